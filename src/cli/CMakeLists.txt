@@ -1,0 +1,9 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(kestrel ${sources})
+target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
+
+# The program uses every module.
+file(GLOB modules CONFIGURE_DEPENDS ../*/CMakeLists.txt)
+list(TRANSFORM modules REPLACE ".*/([a-z_]+)/CMakeLists.txt$" "kestrel_\\1")
+list(REMOVE_ITEM modules kestrel_cli)
+target_link_libraries(kestrel PRIVATE ${modules} CLI11::CLI11)

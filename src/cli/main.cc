@@ -1,0 +1,90 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <map>
+#include <sstream>
+
+#include "base/error.h"
+#include "cli/command.h"
+
+namespace kestrel::cli {
+
+Command::Command(std::string words, std::string summary, std::function<Action(CLI::App&)> define)
+    : words(std::move(words)), summary(std::move(summary)), define(std::move(define)) {
+  all().push_back(this);
+}
+
+std::vector<const Command*>& Command::all() {
+  static std::vector<const Command*> commands;
+  return commands;
+}
+
+namespace {
+
+// Finds or makes the subcommand that `words` name. A group's summary lists its commands.
+CLI::App& subcommand(CLI::App& root, const std::string& words) {
+  CLI::App* app = &root;
+  std::istringstream stream{words};
+  for (std::string word; stream >> word;) {
+    const auto found = app->get_subcommands([&](CLI::App* child) { return child->get_name() == word; });
+    if (found.empty() && app != &root) {
+      app->description(app->get_description() + (app->get_description().empty() ? "" : " | ") + word);
+    }
+    app->require_subcommand(1);
+    app = found.empty() ? app->add_subcommand(word) : found.front();
+  }
+  return *app;
+}
+
+int exit_code(Code code) {
+  switch (code) {
+    case Code::kInvalidArgument:
+    case Code::kOutOfRange:
+      return kExitBadInput;
+    case Code::kUnavailable:
+    case Code::kDeadlineExceeded:
+      return kExitUnreachable;
+    default:
+      return kExitFailed;
+  }
+}
+
+int run(int argc, char** argv) {
+  CLI::App root{"Exact travel times under live traffic.", "kestrel"};
+  root.set_version_flag("--version", "kestrel " KESTREL_VERSION);
+  std::ranges::sort(Command::all(), {}, &Command::words);
+  std::map<const CLI::App*, Action> actions;
+  for (const Command* command : Command::all()) {
+    CLI::App& app = subcommand(root, command->words);
+    app.description(command->summary);
+    actions[&app] = command->define(app);
+  }
+  try {
+    root.parse(argc, argv);
+  } catch (const CLI::ParseError& problem) {
+    return root.exit(problem) == 0 ? kExitOk : kExitBadInput;
+  }
+  for (const auto& [app, action] : actions) {
+    if (app->parsed()) return action();
+  }
+  return kExitBadInput;
+}
+
+}  // namespace
+}  // namespace kestrel::cli
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_color_mt("kestrel"));
+  try {
+    return kestrel::cli::run(argc, argv);
+  } catch (const kestrel::Failure& failure) {
+    fmt::print(stderr, "kestrel: {}\n", failure.what());
+    return kestrel::cli::exit_code(failure.code());
+  } catch (const std::exception& problem) {
+    fmt::print(stderr, "kestrel: {}\n", problem.what());
+    return kestrel::cli::kExitFailed;
+  }
+}

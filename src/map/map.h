@@ -1,0 +1,126 @@
+// The static map: roads, nested cells and regions, in one immutable, memory-mapped file.
+//
+// Junctions are numbered in cell order and segments by their tail, so every cell and every region is one range of
+// junctions and one range of segments. A segment belongs to its tail's cell.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "map/roads.h"
+
+namespace kestrel::map {
+
+// A node of the tree of bisections. Cell 0 is the whole map, and a parent comes before its children.
+struct Cell {
+  bool is_leaf() const { return !left.valid(); }
+
+  IdRange<JunctionId> junctions;
+  CellId left;
+  CellId right;
+};
+
+// The cell that is the unit of sharding. Regions are in cell order and cover the map.
+struct Region {
+  CellId cell;
+  IdRange<JunctionId> junctions;
+  IdRange<SegmentId> segments;
+  // Parts of Map::Arrays::borders.
+  uint32_t first_entry = 0;
+  uint32_t first_exit = 0;
+  uint32_t end_exit = 0;
+};
+
+// Safe to share between threads. Cheap to move, and copies share the file.
+class Map {
+ public:
+  struct Arrays {
+    IdSpan<JunctionId, const Coordinate> junctions;
+    std::span<const SegmentId> first_out;  // One more than junctions.
+    IdSpan<SegmentId, const Segment> segments;
+    std::span<const uint32_t> first_turn;  // One more than segments.
+    std::span<const Turn> turns;
+    IdSpan<RoadId, const Road> roads;  // One more than there are roads; the last only ends the points.
+    std::span<const Coordinate> points;
+    std::span<const int64_t> point_nodes;
+    std::span<const uint32_t> first_name_byte;
+    std::span<const char> name_bytes;
+    IdSpan<CellId, const Cell> cells;
+    IdSpan<RegionId, const Region> regions;
+    std::span<const SegmentId> borders;
+  };
+
+  // Checks the version and every checksum. Throws a Failure that names the cause.
+  static Map open(const std::filesystem::path& file);
+
+  // A hash of the whole content, as 16 hex digits.
+  const std::string& id() const { return id_; }
+
+  IdRange<JunctionId> junctions() const { return arrays_.junctions.ids(); }
+  Coordinate junction(JunctionId id) const { return arrays_.junctions[id]; }
+  // The segments that leave a junction. An original is followed directly by its copies.
+  IdRange<SegmentId> leaving(JunctionId id) const { return leaving(IdRange<JunctionId>{id, id.next()}); }
+  IdRange<SegmentId> leaving(IdRange<JunctionId> ids) const {
+    return {arrays_.first_out[ids.first.value], arrays_.first_out[ids.last.value]};
+  }
+
+  IdRange<SegmentId> segments() const { return arrays_.segments.ids(); }
+  const Segment& segment(SegmentId id) const { return arrays_.segments[id]; }
+  std::span<const Turn> turns(SegmentId from) const {
+    const uint32_t first = arrays_.first_turn[from.value];
+    return arrays_.turns.subspan(first, arrays_.first_turn[from.value + 1] - first);
+  }
+  SegmentId original_of(SegmentId id) const {
+    while (segment(id).has(Segment::kCopy)) id = SegmentId{id.value - 1};
+    return id;
+  }
+  Weight weight(SegmentId id, Speed now) const { return weight_of(segment(id).length_cm, segment(id).free_flow, now); }
+
+  IdRange<RoadId> roads() const { return {RoadId{0}, RoadId{arrays_.roads.size() - 1}}; }
+  const Road& road(RoadId id) const { return arrays_.roads[id]; }
+  // A road's points and their OSM nodes, in the way's direction. See Segment::kReversed.
+  std::span<const Coordinate> points(RoadId id) const { return of_road(arrays_.points, id); }
+  std::span<const int64_t> point_nodes(RoadId id) const { return of_road(arrays_.point_nodes, id); }
+  std::string_view name(RoadId id) const {
+    const uint32_t* bytes = &arrays_.first_name_byte[road(id).name];
+    return {arrays_.name_bytes.data() + bytes[0], bytes[1] - bytes[0]};
+  }
+
+  IdRange<CellId> cells() const { return arrays_.cells.ids(); }
+  const Cell& cell(CellId id) const { return arrays_.cells[id]; }
+
+  IdRange<RegionId> regions() const { return arrays_.regions.ids(); }
+  const Region& region(RegionId id) const { return arrays_.regions[id]; }
+  RegionId region_of(SegmentId id) const {
+    const auto ends_before = [id](const Region& region) { return region.segments.last <= id; };
+    return RegionId(std::ranges::partition_point(arrays_.regions, ends_before) - arrays_.regions.begin());
+  }
+  // Other regions' segments that end in this one, and its own that end in another. Both ascending.
+  std::span<const SegmentId> entries(RegionId id) const {
+    return arrays_.borders.subspan(region(id).first_entry, region(id).first_exit - region(id).first_entry);
+  }
+  std::span<const SegmentId> exits(RegionId id) const {
+    return arrays_.borders.subspan(region(id).first_exit, region(id).end_exit - region(id).first_exit);
+  }
+
+  // For prefetching and for code that reads whole arrays.
+  const Arrays& arrays() const { return arrays_; }
+
+ private:
+  template <typename T>
+  std::span<const T> of_road(std::span<const T> all, RoadId id) const {
+    return all.subspan(road(id).first_point, road(id.next()).first_point - road(id).first_point);
+  }
+
+  std::shared_ptr<const void> storage_;
+  std::string id_;
+  Arrays arrays_;
+};
+
+}  // namespace kestrel::map

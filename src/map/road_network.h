@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "map/roads.h"
+
+namespace kestrel::map {
+
+// A road graph in any order, as an import or a test makes it. Preparing it gives a Map.
+// Loops, parallel roads and islands are all allowed.
+struct RoadNetwork {
+  IdVector<JunctionId, Coordinate> junctions;
+  // A road's points end where the next road's begin, and the last road's at the end of `points`.
+  IdVector<RoadId, Road> roads;
+  std::vector<Coordinate> points;
+  // The OSM node of each of `points`.
+  std::vector<int64_t> point_nodes;
+  std::vector<std::string> names{""};
+  IdVector<SegmentId, Segment> segments;
+  // Segment s has turns[first_turn[s]] up to turns[first_turn[s + 1]].
+  std::vector<uint32_t> first_turn{0};
+  std::vector<Turn> turns;
+  bool drives_on_left = false;
+};
+
+}  // namespace kestrel::map

@@ -1,0 +1,84 @@
+// The records that a road graph is made of, in memory and in the map file alike.
+#pragma once
+
+#include <cstdint>
+
+#include "base/geo.h"
+#include "base/ids.h"
+#include "map/speed.h"
+
+namespace kestrel::map {
+
+enum class RoadClass : uint8_t {
+  kMotorway,
+  kTrunk,
+  kPrimary,
+  kSecondary,
+  kTertiary,
+  kUnclassified,
+  kResidential,
+  kLivingStreet,
+  kService,
+  kFerry,
+};
+
+// The piece of one OSM way between two junctions. Its points run in the way's direction and include both ends.
+struct Road {
+  int64_t osm_way = 0;
+  uint32_t first_point = 0;
+  // Index of the road's name; 0 is the empty name.
+  uint32_t name = 0;
+};
+
+// One direction of one road: the unit that has a speed, and the state of every search.
+//
+// A restriction via ways, or a destination-only area, makes a car's choices depend on how it came. Such a segment has
+// copies: further segments with the same ends, road and speed, but other turns. A trip starts on the original and may
+// end on the original or on any copy.
+struct Segment {
+  enum Flag : uint16_t {
+    kReversed = 1 << 0,  // Runs against the order of the road's points.
+    kCopy = 1 << 1,
+    kSignal = 1 << 2,  // Has traffic signals at its head or along it.
+    kLink = 1 << 3,
+    kRoundabout = 1 << 4,
+    kTunnel = 1 << 5,
+    kBridge = 1 << 6,
+    kDestinationOnly = 1 << 7,
+    kIsland = 1 << 8,  // In a tiny strongly connected piece, which snapping avoids. Set when the map is prepared.
+  };
+
+  bool has(Flag flag) const { return (flags & flag) != 0; }
+
+  JunctionId tail;
+  JunctionId head;
+  RoadId road;
+  uint32_t length_cm = 0;
+  uint16_t flags = 0;
+  RoadClass road_class = RoadClass::kResidential;
+  // What a car averages with no traffic. Never closed.
+  Speed free_flow = Speed::from_kmh(30);
+};
+
+// An allowed move from one segment onto one that leaves its head.
+struct Turn {
+  SegmentId to;
+  // Below 2^24.
+  uint32_t cost_ms = 0;
+};
+
+// A place partway along a segment: offset 0 is its tail and 65535 its head.
+struct Position {
+  static constexpr uint16_t kEnd = 65535;
+  bool operator==(const Position&) const = default;
+
+  SegmentId segment;
+  uint16_t offset = 0;
+};
+
+// The length from a segment's tail to `offset`.
+inline uint32_t part_cm(const Segment& segment, uint16_t offset) {
+  return static_cast<uint32_t>(uint64_t{segment.length_cm} * offset / Position::kEnd);
+}
+
+}  // namespace kestrel::map

@@ -1,0 +1,1 @@
+kestrel_test(base kestrel_base)
