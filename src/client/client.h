@@ -1,0 +1,88 @@
+// Kestrel's C++ client.
+//
+//   kestrel::client::Client client{{.urls = {"http://127.0.0.1:8470"}}};
+//   const kestrel::Result<kestrel::v1::MatrixResponse> times = client.matrix(request);
+//
+// It sends each call straight to a replica of the call's region, hedges and retries within one deadline, and never
+// accepts a snapshot older than one that it had received before the call began.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/error.h"
+#include "base/ids.h"
+#include "kestrel/v1/kestrel.pb.h"
+
+namespace kestrel::net {
+class Loop;
+}
+
+namespace kestrel::client {
+
+struct Options {
+  // Any nodes of the cluster. The rest are learned from them.
+  std::vector<std::string> urls;
+  // Sent as a bearer token, where the cluster asks for one.
+  std::string token;
+  // For a matrix of up to 100 pairs or a route, retries included. Larger matrices get `bulk_deadline`.
+  Duration query_deadline = 300ms;
+  Duration bulk_deadline = 10s;
+  Duration push_deadline = 10s;
+  // Network threads.
+  unsigned threads = 1;
+  // Send JSON in place of protobuf, which is only slower.
+  bool json = false;
+};
+
+// Safe to share between threads, which then share one snapshot floor.
+class Client {
+ public:
+  // Called exactly once, on one of the client's threads. It must not block.
+  template <typename Response>
+  using Done = std::function<void(Result<Response>)>;
+
+  // Throws a Failure for a malformed URL. Does not wait for the cluster.
+  explicit Client(Options options);
+  // Calls still in flight end with `canceled`.
+  ~Client();
+
+  // These wait for the reply, so they must not be called on the client's own threads.
+  Result<v1::MatrixResponse> matrix(v1::MatrixRequest request);
+  Result<v1::RouteResponse> route(v1::RouteRequest request);
+  Result<v1::PushProbesResponse> push_probes(v1::PushProbesRequest request);
+  Result<v1::CheckReceiptResponse> check_receipt(v1::CheckReceiptRequest request);
+
+  // These return at once. A call made on one of the client's threads stays on it, which is the cheapest way to call.
+  void matrix(v1::MatrixRequest request, Done<v1::MatrixResponse> done);
+  void route(v1::RouteRequest request, Done<v1::RouteResponse> done);
+  void push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done);
+  void check_receipt(v1::CheckReceiptRequest request, Done<v1::CheckReceiptResponse> done);
+  // The same for a PushProbesRequest that is already serialized as protobuf.
+  void push_serialized_probes(std::string request, Done<v1::PushProbesResponse> done);
+
+  // Waits until the cluster's layout is known. Calls work before that, with one more hop.
+  Result<> connect(Duration patience);
+
+  // The event loop of one of the client's threads, for work that should run there.
+  net::Loop& loop(unsigned thread);
+
+  // The newest snapshot seen. Raising it carries a floor over from another client or an earlier run.
+  SnapshotId floor() const;
+  void raise_floor(SnapshotId id);
+
+  struct Counters {
+    uint64_t hedges = 0;
+    uint64_t retries = 0;
+  };
+  Counters counters() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace kestrel::client
