@@ -1,0 +1,30 @@
+// OpenStreetMap files in, road networks out. docs/maps.md lists the rules.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "import/report.h"
+#include "map/road_network.h"
+
+namespace kestrel::import {
+
+struct Imported {
+  map::RoadNetwork network;
+  Report report;
+};
+
+// Hears how much of the import is done, from 0 to 1, on the calling thread.
+using Progress = std::function<void(double done)>;
+
+// Reads the roads that a car may use from OSM PBF or XML, in any order of objects. The result depends only on the
+// file's content. Each original segment is followed directly by its copies.
+//
+// Unless `drives_on_left` is given, the way round that most roundabouts go decides it.
+// Throws a Failure (kInvalidArgument) if the file is missing, cut short, not OSM, or without roads.
+Imported read_osm(const std::filesystem::path& file, const Progress& progress = {},
+                  std::optional<bool> drives_on_left = {});
+
+}  // namespace kestrel::import

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+namespace kestrel::import {
+
+// What an import left out, and why.
+struct Report {
+  struct Skipped {
+    uint64_t count = 0;
+    // The lowest OSM id among them, for looking one up.
+    int64_t example = 0;
+  };
+
+  // `reason` starts with the kind of OSM object, as in "ways closed to cars".
+  void skip(std::string_view reason, int64_t osm_id);
+  void merge(const Report& other);
+  // One indented line for each reason.
+  std::string text() const;
+
+  std::map<std::string, Skipped, std::less<>> skipped;
+  // Turn restrictions that the network obeys.
+  uint64_t restrictions = 0;
+};
+
+}  // namespace kestrel::import
