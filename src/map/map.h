@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "map/region_grid.h"
 #include "map/roads.h"
 
 namespace kestrel::map {
@@ -109,6 +110,11 @@ class Map {
     return arrays_.borders.subspan(region(id).first_exit, region(id).end_exit - region(id).first_exit);
   }
 
+  // Which regions lie at or near a coordinate.
+  const RegionGrid& region_grid() const { return *region_grid_; }
+
+  bool drives_on_left() const { return drives_on_left_; }
+
   // For prefetching and for code that reads whole arrays.
   const Arrays& arrays() const { return arrays_; }
 
@@ -121,6 +127,8 @@ class Map {
   std::shared_ptr<const void> storage_;
   std::string id_;
   Arrays arrays_;
+  std::shared_ptr<const RegionGrid> region_grid_;
+  bool drives_on_left_ = false;
 };
 
 }  // namespace kestrel::map

@@ -1,0 +1,48 @@
+// From roads to coordinates. An offset is a share of the length of the road's line of points.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "map/map.h"
+
+namespace kestrel::map {
+
+// A segment's points in driving order, both ends included. Borrows the map.
+class SegmentPoints {
+ public:
+  SegmentPoints(const Map& map, SegmentId id)
+      : points_(map.points(map.segment(id).road)), reversed_(map.segment(id).has(Segment::kReversed)) {}
+
+  size_t size() const { return points_.size(); }
+  Coordinate operator[](size_t index) const { return points_[reversed_ ? size() - 1 - index : index]; }
+
+ private:
+  std::span<const Coordinate> points_;
+  bool reversed_;
+};
+
+struct Pose {
+  Coordinate place;
+  // The driving direction, in degrees clockwise from north.
+  double heading = 0;
+};
+
+Pose pose_at(const Map& map, Position position);
+
+// The original segment that runs the other way along the same road. Not valid on a one-way road.
+SegmentId opposite_of(const Map& map, SegmentId id);
+
+// Appends the line from `start_offset` on the first segment of a path to `end_offset` on its last. Never repeats the
+// point before, so that legs join up. The path must not be empty.
+void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_t start_offset, uint16_t end_offset,
+                        std::vector<Coordinate>& line);
+
+// Google's encoded polyline, with 5 or 6 decimal places.
+std::string encode_polyline(std::span<const Coordinate> line, int precision = 6);
+Result<std::vector<Coordinate>> decode_polyline(std::string_view text, int precision = 6);
+
+}  // namespace kestrel::map

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/geo.h"
+#include "base/ids.h"
+
+namespace kestrel::map {
+
+// Which regions have roads near a coordinate. Small enough to send to a client that has no map, and immutable.
+class RegionGrid {
+ public:
+  // Squares are 2^16 coordinate units wide: 729 m from south to north.
+  static constexpr int kSquareBits = 16;
+  static constexpr double kMarginM = 250;
+
+  // Neighbouring squares of one row that have the same regions.
+  struct Run {
+    int16_t row = 0;
+    int16_t first_column = 0;
+    int16_t last_column = 0;
+    uint16_t region_count = 0;
+    uint32_t first_region = 0;
+  };
+
+  // A grid with no regions anywhere.
+  RegionGrid() = default;
+  // Runs go by row, then by column, and name parts of `regions`.
+  RegionGrid(std::vector<Run> runs, std::vector<RegionId> regions);
+
+  static Result<RegionGrid> from_bytes(std::string_view bytes);
+  std::string to_bytes() const;
+
+  // Every region with a segment within kMarginM of `place`, and perhaps some up to a square further away. The one
+  // with the most road in the place's square comes first. Empty far from any road.
+  std::span<const RegionId> near(Coordinate place) const;
+
+  // The region that `place` most likely snaps to. Not valid far from any road.
+  RegionId at(Coordinate place) const {
+    const std::span<const RegionId> regions = near(place);
+    return regions.empty() ? RegionId{} : regions.front();
+  }
+
+ private:
+  std::vector<Run> runs_;
+  std::vector<RegionId> regions_;
+  // For each row from the first run's on, and one more: where its runs start.
+  std::vector<uint32_t> first_run_;
+};
+
+}  // namespace kestrel::map

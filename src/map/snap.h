@@ -1,0 +1,78 @@
+// From coordinates to roads. Everything here depends on the map alone, never on traffic, so every node places a point
+// in the same way. All calls are safe from any thread, and snapping allocates nothing.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "map/map.h"
+
+namespace kestrel::map {
+
+// A point to be placed on a road. Its numbers must be finite.
+struct Pin {
+  static constexpr float kDefaultRadiusM = 1000;
+  static constexpr float kMaxRadiusM = 10000;
+
+  Coordinate place;
+  // Degrees clockwise from north. Evidence for a road and a direction, not a filter.
+  std::optional<float> heading;
+  // How far away the road may be. Values above kMaxRadiusM count as that.
+  float radius_m = kDefaultRadiusM;
+  // On a two-way road, take only the direction that has the pin on its kerb side.
+  bool curb = false;
+};
+
+// Where a pin was placed: one direction of a road, both, or every road that ties, as at a junction.
+struct Snap {
+  static constexpr size_t kMaxPositions = 8;
+
+  // False if no road lies within the pin's radius.
+  bool placed() const { return count > 0; }
+  // Original segments only, ascending: where a trip from the pin may start. See append_arrivals.
+  std::span<const Position> positions() const { return {slots.data(), count}; }
+
+  Coordinate place;
+  float distance_m = 0;
+  uint32_t count = 0;
+  std::array<Position, kMaxPositions> slots;
+};
+
+// Places each pin alone, and writes snaps[i] for pins[i]. A batch is faster only because its cache misses overlap.
+void snap(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps);
+Snap snap(const Map& map, const Pin& pin);
+
+// Appends the positions where a trip to a snapped pin may end: its own, and the same places on their segments' copies.
+void append_arrivals(const Map& map, const Snap& snap, std::vector<Position>& arrivals);
+
+// The place on one road that is nearest to a point.
+struct NearRoad {
+  Position forward_position() const { return {forward, offset}; }
+  Position backward_position() const { return {backward, static_cast<uint16_t>(Position::kEnd - offset)}; }
+
+  // The original segments along and against the road's points. On a one-way road, one of them is not valid.
+  SegmentId forward;
+  SegmentId backward;
+  // Along `forward`.
+  uint16_t offset = 0;
+  float distance_m = 0;
+  // The unit vector of `forward` at that place.
+  float east = 0;
+  float north = 0;
+};
+
+// Fills `nearest` with the nearest roads within `radius_m`, each once and nearest first, and returns the filled part.
+// The work grows with the square of the radius.
+std::span<NearRoad> roads_near(const Map& map, Coordinate place, float radius_m, std::span<NearRoad> nearest);
+
+// Starts loading what roads_near will read for these places. Best with 8 to 64 of them.
+void prefetch_roads_near(const Map& map, std::span<const Coordinate> places, float radius_m);
+
+// The original segments, ascending, whose road touches a box. The box crosses the antimeridian if its west edge has
+// the greater longitude.
+std::vector<SegmentId> segments_in_box(const Map& map, Coordinate south_west, Coordinate north_east);
+
+}  // namespace kestrel::map
