@@ -1,0 +1,1 @@
+kestrel_module(traffic kestrel_map TBB::tbb)

@@ -1,0 +1,52 @@
+// One GPS fix, and the 16-byte form in which fixes are stored.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/geo.h"
+#include "base/hash.h"
+
+namespace kestrel::traffic {
+
+// 40 bits of the hash of a driver's id. Among a million drivers in one region, about one pair shares a value.
+using DriverHash = uint64_t;
+constexpr int kDriverBits = 40;
+inline DriverHash hash_driver(std::string_view id) { return hash64(id) >> (64 - kDriverBits); }
+
+// A fix is identified by its driver and time.
+struct Fix {
+  // Any negative heading, speed or accuracy means that the device gave none.
+  static constexpr float kUnknown = -1;
+  bool operator==(const Fix&) const = default;
+
+  DriverHash driver = 0;
+  // By the device's own clock.
+  int64_t unix_ms = 0;
+  Coordinate place;
+  // Degrees clockwise from north, up to 360.
+  float heading = kUnknown;
+  float speed_m_s = kUnknown;
+  float accuracy_m = kUnknown;
+};
+
+// How far a packed fix's time may lie from the time at which it was received, either way.
+constexpr int64_t kPackedTimeRangeMs = 7 * 3'600'000;
+
+// A part is a header and then its fixes.
+constexpr size_t kPartHeaderBytes = 8;
+constexpr size_t kPackedFixBytes = 16;
+
+// Adds a fix to `part`, which starts empty. All of a part's fixes have one `received_unix_ms`, and the caller has
+// rejected those beyond kPackedTimeRangeMs of it. Rounds to 0.1 s, 1e-5 degrees, 3 degrees of heading and 0.5 m/s, in a
+// way that does not depend on the time received, so a repeated fix is still equal to the first.
+void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part);
+
+// Replaces `fixes` with a part's, and returns when they were received. Fails on a foreign version or a wrong size.
+Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes);
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,108 @@
+// One region's live traffic: fixes go in, speeds come out. It does no I/O and reads no clock, so it can run faster than
+// real time. The same calls give the same speeds on any number of threads.
+//
+//   RegionTraffic traffic{map, region, {.threads = 4}};
+//   traffic.add(fixes, received_unix_ms);   // Any number of times.
+//   traffic.advance(now_unix_ms, mark);     // Once or twice a second, with or without new fixes.
+//   const Estimate estimate = traffic.estimate();  // Every 5 s. It covers the input up to traffic.decided().
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "map/map.h"
+#include "traffic/fix.h"
+
+namespace kestrel::traffic {
+
+// The caller's name for a point in its input. Marks never fall, and 0 is the start.
+using Mark = uint64_t;
+
+// The matcher waits this long at most for later fixes to settle where a fix was.
+constexpr int64_t kDecideWithinMs = 8'000;
+
+// A region needs the fixes this close to its roads too.
+constexpr double kBorderMarginM = 200;
+
+// What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.
+enum class Use : uint8_t { kEvidence, kTracksOnly };
+
+// The matcher's decision on one fix.
+struct Match {
+  DriverHash driver = 0;
+  int64_t unix_ms = 0;
+  // On an original, never on a copy; it may be just outside the region. Empty if the fix fits no road.
+  std::optional<map::Position> position;
+};
+
+// Both have one entry for each of the region's segments, in order.
+struct Estimate {
+  // Never closed.
+  std::vector<map::Speed> speeds;
+  // How much driving stands behind each speed. With 0 the speed is a prior, and `restore` ignores it: so set the byte
+  // to 0 where something else replaces the speed.
+  std::vector<uint8_t> evidence;
+};
+
+// Totals since construction.
+struct Counts {
+  uint64_t fixes = 0;
+  uint64_t matched = 0;
+  uint64_t unmatched = 0;
+  // Repeated, or overtaken by a later fix of the same driver.
+  uint64_t stale = 0;
+  // Not a total: the drivers being followed now.
+  uint64_t tracks = 0;
+};
+
+// Use from one thread at a time.
+class RegionTraffic {
+ public:
+  struct Options {
+    // The most that one call uses, the caller's included.
+    int threads = 1;
+    // If set, hears of each fix once it is decided, from inside `advance` and on its thread. Repeats are left out.
+    std::function<void(const Match&)> on_match;
+  };
+
+  // Starts at free flow. Keeps a copy of `map`.
+  RegionTraffic(const map::Map& map, RegionId region, Options options);
+  RegionTraffic(RegionTraffic&&) noexcept;
+  RegionTraffic& operator=(RegionTraffic&&) noexcept;
+  ~RegionTraffic();
+
+  // Continues from an estimate made at `made_unix_ms`. Call it first. Fails if the sizes are not the region's.
+  Result<> restore(const Estimate& estimate, int64_t made_unix_ms);
+
+  // Queues fixes for the next `advance`: in any order, with repeats, from any place. `received_unix_ms` is when the
+  // cluster got them. The caller bounds the queue: a few hundred thousand fixes for one `advance` work best.
+  void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use = Use::kEvidence);
+
+  // Matches the queued fixes, and decides those that have waited for kDecideWithinMs. `mark` names the input so far.
+  // `now_unix_ms` is the time up to which the input is complete: the present, or when working off a backlog the time at
+  // which its latest part was received. The clock may step either way.
+  void advance(int64_t now_unix_ms, Mark mark);
+
+  // The latest mark given to `advance` such that all fixes added before it are decided, and so count in `estimate`.
+  Mark decided() const;
+
+  // The speeds as of the last `advance`.
+  Estimate estimate();
+
+  // The time, by their own clocks, of the recent fixes: the median of the latest that were received, none counting as
+  // later than it was received. It falls behind when the feed is late or silent. Empty before the first fix.
+  std::optional<int64_t> recent_fixes_unix_ms() const;
+
+  Counts counts() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::traffic
