@@ -1,0 +1,59 @@
+// Where a map's people are: its metros and their downtowns, found from road density alone.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/random.h"
+#include "map/map.h"
+
+namespace kestrel::sim {
+
+struct Metro {
+  Coordinate centre;
+  double downtown_radius_m = 0;
+  // The share of the map's segments that are nearer to this centre than to any other.
+  double share = 0;
+};
+
+// Draws random places on a map's roads. Immutable, and the same for the same map. Borrows the map.
+class Places {
+ public:
+  explicit Places(const map::Map& map);
+
+  const map::Map& map() const { return map_; }
+  // Largest first, and never empty.
+  const std::vector<Metro>& metros() const { return metros_; }
+  bool is_downtown(Coordinate place) const;
+
+  // A metro, in proportion to its size.
+  const Metro& any_metro(Random& random) const;
+  // Every ordinary segment is as likely as any other, so metros count by their size.
+  map::Position anywhere(Random& random) const { return among(map_.segments(), random); }
+  map::Position among(IdRange<SegmentId> segments, Random& random) const;
+  // On a road between the two distances from `centre`, or nothing if a few dozen tries find none.
+  std::optional<map::Position> around(Coordinate centre, double least_m, double most_m, Random& random) const;
+  map::Position downtown(const Metro& metro, Random& random) const;
+
+ private:
+  void index_runs();
+  void find_metros();
+
+  const map::Map& map_;
+  // Segments are in cell order, so a short run of them lies in one spot. Each tile lists the runs that start in it.
+  uint32_t run_length_;
+  std::vector<SegmentId> runs_;
+  std::unordered_map<uint64_t, std::span<const SegmentId>> tiles_;
+  std::vector<Metro> metros_;
+  std::vector<Plane> planes_;  // Around each metro's centre.
+};
+
+// Whether trips start and end on a segment: not on a copy, an island or a ferry.
+bool is_ordinary(const map::Segment& segment);
+
+// A place `distance_m` from `from` in a random direction.
+Coordinate scatter(Coordinate from, double distance_m, Random& random);
+
+}  // namespace kestrel::sim
