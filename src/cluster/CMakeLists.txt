@@ -1,0 +1,1 @@
+kestrel_module(cluster kestrel_net)

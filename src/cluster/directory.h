@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/view_source.h"
+#include "net/router.h"
+
+namespace kestrel::cluster {
+
+struct DirectoryOptions {
+  // An ingest node's URL must be spelled as in `ingest_urls`.
+  pb::Node self;
+  std::vector<std::string> ingest_urls;
+  // May be empty: the cluster then runs as it does while etcd is down.
+  std::vector<std::string> etcd_urls;
+  // A node whose map is not the controller's gets no regions.
+  std::string map_id;
+  // The number of segments in each region.
+  std::vector<uint32_t> region_segments;
+};
+
+// A node's link to the cluster: it sends the node's report to the controller five times a second, and keeps the view
+// that comes back. If none does, the last view stands. It serves GetView, Status and Drain, and on an ingest node it
+// also stands for controller.
+//
+// Every method may be called from any thread. Destroy it on its loop, or after that has stopped.
+class Directory : public ViewSource {
+ public:
+  // Give it a loop that is never busy for long: a node that is silent for a second and a half counts as dead.
+  Directory(net::Loop& loop, net::Router& router, DirectoryOptions options);
+  ~Directory();
+
+  const pb::Node& self() const;
+  const std::vector<std::string>& ingest_urls() const;
+  // view()->regions_of(self().name())
+  std::vector<RegionId> my_regions() const { return view()->regions_of(self().name()); }
+
+  // `reporter` adds a role's part to each report. It runs on the directory's loop, must not block, and is never
+  // removed.
+  void add_reporter(std::function<void(pb::Report&)> reporter);
+  // Sends a report without waiting for the next turn, as when a snapshot has just been staged.
+  void report_now();
+
+ private:
+  class Link;
+  std::unique_ptr<Link> link_;
+};
+
+}  // namespace kestrel::cluster

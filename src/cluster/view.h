@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "cluster/cluster.pb.h"
+
+namespace kestrel::cluster {
+
+// A node's place in one view. Across views, know a node by its name or URL.
+using NodeIndex = uint32_t;
+
+// Who is in the cluster and who holds what. Immutable. It is advice on where to send work: it may be out of date,
+// and no answer's rightness rests on it. A default-made view is empty, and every region may be asked of any view.
+class ClusterView {
+ public:
+  ClusterView() = default;
+  // Checks a view from the wire. If that leaves out its layout, `known` must have it.
+  static Result<ClusterView> from(pb::View wire, const ClusterView& known);
+  pb::View to_wire(uint64_t known_layout_hash) const;
+
+  bool empty() const { return head_.term() == 0; }
+  bool is_newer_than(const ClusterView& other) const;
+  uint64_t term() const { return head_.term(); }
+  const std::string& controller() const { return head_.controller(); }
+  // Changes when nodes or placement do, and not with loads or snapshots.
+  uint64_t layout_hash() const { return head_.layout_hash(); }
+  const pb::Layout& layout() const { return *layout_; }
+
+  // Live nodes only.
+  const google::protobuf::RepeatedPtrField<pb::Node>& nodes() const { return layout_->nodes(); }
+  const pb::Node& node(NodeIndex index) const { return nodes()[static_cast<int>(index)]; }
+  const pb::Node* find(std::string_view name) const;
+  std::vector<std::string> urls_of(pb::Role role) const;
+  // The share of a node's threads that is busy.
+  double load(NodeIndex index) const { return static_cast<uint8_t>(head_.loads()[index]) / 100.0; }
+
+  // The query nodes to send a region's calls to: they hold it, are alive and keep up.
+  std::span<const NodeIndex> replicas(RegionId region) const;
+  // The traffic node that should work on a region, or null.
+  const pb::Node* owner(RegionId region) const;
+  // Ascending: what a query node should hold, or a traffic node own. A query node leaves replicas() a few seconds
+  // before a region leaves this list, so it may drop the region at once.
+  std::vector<RegionId> regions_of(std::string_view name) const;
+
+  // The newest snapshot that enough replicas of each region have staged, or 0.
+  SnapshotId servable_snapshot() const { return head_.servable_snapshot(); }
+
+ private:
+  const pb::RegionPlacement& placement(RegionId region) const;
+
+  pb::View head_;  // Without its layout.
+  std::shared_ptr<const pb::Layout> layout_ = std::make_shared<pb::Layout>();
+  std::shared_ptr<const std::string> layout_bytes_ = std::make_shared<std::string>();
+};
+
+using ViewPtr = std::shared_ptr<const ClusterView>;
+
+}  // namespace kestrel::cluster

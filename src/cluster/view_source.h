@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "cluster/view.h"
+
+namespace kestrel::cluster {
+
+// Holds the newest view. Every method may be called from any thread.
+class ViewSource {
+ public:
+  // Never null, and empty until a view has been heard.
+  ViewPtr view() const;
+  // Rises with each view. Far cheaper than view(), so a hot path can keep its own copy until this changes.
+  uint64_t generation() const { return generation_.load(std::memory_order_acquire); }
+
+  // Calls `listener` on the publishing thread whenever the layout or the servable snapshot has changed. It must not
+  // block, and is never removed: guard it if it may die before the loop stops.
+  void on_change(std::function<void(const ViewPtr&)> listener);
+
+  void publish(ClusterView view);
+
+ private:
+  mutable std::mutex mutex_;
+  ViewPtr view_ = std::make_shared<ClusterView>();
+  std::atomic<uint64_t> generation_{0};
+  std::vector<std::function<void(const ViewPtr&)>> listeners_;
+};
+
+}  // namespace kestrel::cluster

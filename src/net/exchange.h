@@ -1,0 +1,90 @@
+// One request on its way to being answered.
+#pragma once
+
+#include <google/protobuf/arena.h>
+#include <google/protobuf/message.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "net/loop.h"
+
+namespace kestrel::net {
+
+// What the requests of one connection share.
+struct Session {
+  // The newest snapshot that this connection has been answered from. Handlers keep it.
+  std::atomic<uint64_t> snapshot_floor{0};
+  // True if the caller is Kestrel's own transport, whose connections carry many clients' calls.
+  std::atomic<bool> multiplexed{false};
+};
+
+// May be kept, and answered later from any thread. Only the first answer counts, and an exchange that is dropped
+// unanswered answers `unavailable`.
+class Exchange {
+ public:
+  // Made by a server or a simulation. `deliver` is called once, on the thread that answers.
+  Exchange(Loop& loop, Request request, std::shared_ptr<Session> session, Instant arrived,
+           Callback<void(Response)> deliver);
+  ~Exchange();
+
+  // The loop that the request came in on.
+  Loop& loop() const { return loop_; }
+  const Request& request() const { return request_; }
+  Session& session() const { return *session_; }
+  Instant arrived() const { return arrived_; }
+  // From Connect-Timeout-Ms, or a minute if that is absent.
+  Instant deadline() const { return deadline_; }
+
+  void respond(Response response);
+  void fail(const Error& error) { respond(error_response(error)); }
+
+  // For Connect handlers: reads the body as its Content-Type says, and answers in the same encoding.
+  Result<> decode(google::protobuf::Message& message);
+  void respond(const google::protobuf::Message& message, Headers headers);
+
+ private:
+  Loop& loop_;
+  Request request_;
+  std::shared_ptr<Session> session_;
+  Instant arrived_;
+  Instant deadline_;
+  Callback<void(Response)> deliver_;
+  std::atomic<bool> answered_{false};
+  bool json_ = false;
+};
+
+using ExchangePtr = std::shared_ptr<Exchange>;
+
+// An Exchange with its decoded request. Cheap to copy, and copies share both.
+template <typename In, typename Out>
+class Call {
+ public:
+  explicit Call(ExchangePtr exchange) : state_(std::make_shared<State>(std::move(exchange))) {}
+
+  // Lives as long as any copy of the call. It is on an arena, so moving a message out of it copies; strings do move.
+  In& request() const { return *state_->request; }
+  Exchange& exchange() const { return *state_->exchange; }
+  Loop& loop() const { return exchange().loop(); }
+  Instant deadline() const { return exchange().deadline(); }
+
+  void reply(const Out& response, Headers headers = {}) const { exchange().respond(response, std::move(headers)); }
+  void reply(const Result<Out>& result) const { result ? reply(*result) : exchange().fail(result.error()); }
+  // `return call.reply(error(Code::kNotFound, "no blob {}", hash));`
+  void reply(const tl::unexpected<Error>& failure) const { exchange().fail(failure.value()); }
+
+ private:
+  struct State {
+    explicit State(ExchangePtr from) : exchange(std::move(from)) {}
+
+    ExchangePtr exchange;
+    alignas(8) std::array<char, 768> first_block;  // Enough for a single trip, and small enough for malloc's cache.
+    google::protobuf::Arena arena{first_block.data(), first_block.size()};
+    In* request = google::protobuf::Arena::CreateMessage<In>(&arena);
+  };
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace kestrel::net

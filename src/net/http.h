@@ -1,0 +1,74 @@
+// HTTP messages as plain values, and how an Error travels in one.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/error.h"
+
+namespace kestrel::net {
+
+constexpr std::string_view kProtoType = "application/proto";
+constexpr std::string_view kJsonType = "application/json";
+constexpr std::string_view kTextType = "text/plain; charset=utf-8";
+
+// Header fields, kept as they are on the wire. Names are compared without regard to case.
+class Headers {
+ public:
+  // Line breaks in a value become spaces, so no value can forge a field.
+  void add(std::string_view name, std::string_view value);
+  std::optional<std::string_view> find(std::string_view name) const;
+  std::optional<std::string_view> cookie(std::string_view name) const;
+
+  // Lines of "Name: value\r\n".
+  const std::string& text() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+// The transport adds Host, Content-Length and the like.
+struct Request {
+  // The target up to '?', and what follows it. Neither is unescaped.
+  std::string_view path() const;
+  std::string_view query() const;
+
+  std::string verb = "POST";
+  std::string target;
+  Headers headers;
+  std::string body;
+};
+
+struct Response {
+  int status = 200;
+  Headers headers;
+  std::string body;
+};
+
+Response make_response(int status, std::string_view content_type, std::string body);
+
+// A Connect error, with Retry-After if the error advises a wait, and back.
+Response error_response(const Error& error);
+Error error_in(const Response& failed);
+
+// Reads a whole decimal number, as in a header.
+std::optional<uint64_t> parse_unsigned(std::string_view text);
+
+// "http://host:port" or "https://host:port".
+struct Address {
+  // The scheme may be left out ("host:port"), and so may the port.
+  static Result<Address> parse(std::string_view url);
+
+  std::string authority() const;
+  std::string url() const;
+  // True of "localhost" and of loopback numbers. Looks nothing up.
+  bool is_loopback() const;
+
+  std::string host;
+  uint16_t port = 0;
+  bool tls = false;
+};
+
+}  // namespace kestrel::net

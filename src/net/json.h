@@ -1,0 +1,25 @@
+// Protobuf's JSON mapping for any proto3 message without maps or well-known types. Safe on any thread.
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+
+namespace kestrel::net {
+
+// Fields have their lowerCamelCase names, 64-bit integers are strings, and default values are left out.
+std::string to_json(const google::protobuf::Message& message);
+
+enum class UnknownFields { kRefuse, kSkip };
+
+// Adds to `message`. Fails with `invalid_argument`, naming the field, as in "sources[3].lon: expected a number".
+Result<> from_json(std::string_view json, google::protobuf::Message& message,
+                   UnknownFields unknown = UnknownFields::kRefuse);
+
+// Appends `text` as a JSON string, with its quotes. Bytes that are not UTF-8 become '?'.
+void append_json_string(std::string& out, std::string_view text);
+
+}  // namespace kestrel::net

@@ -1,0 +1,47 @@
+// All that protocol code needs from the world: time, timers and calls. Most code uses it through a Scope.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+#include "base/callback.h"
+#include "base/clock.h"
+#include "net/http.h"
+
+namespace kestrel::net {
+
+// Calls to one peer share connections and are answered in any order, so a call that waits holds up no other. Bytes
+// do queue, so calls that may return much take connections of their own. A large request always does.
+enum class Lane { kQuick, kBulk };
+
+struct TimerId {
+  auto operator<=>(const TimerId&) const = default;
+
+  Instant due;
+  uint64_t number = 0;
+};
+
+// Runs callbacks one at a time, and never from within the call that handed them over. LoopThread makes a real one; a
+// simulation makes its own. Only now() and post() may be called from other threads.
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  virtual Instant now() const = 0;
+  virtual void post(Callback<void()> work) = 0;
+
+  virtual TimerId at(Instant due, Callback<void()> work) = 0;
+  // Harmless if the timer has fired, or is default-made.
+  virtual void cancel(TimerId timer) = 0;
+
+  // Sends a request to the server at `url`, once. `done` gets its response of any status, or else `unavailable`
+  // (no connection, or too much is already waiting for that peer) or `deadline_exceeded`. After either error the
+  // request may or may not have been carried out.
+  virtual void send(std::string_view url, Request request, Duration timeout, Lane lane,
+                    Callback<void(Result<Response>)> done) = 0;
+
+  TimerId after(Duration delay, Callback<void()> work) { return at(now() + delay, std::move(work)); }
+};
+
+}  // namespace kestrel::net

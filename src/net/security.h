@@ -1,0 +1,50 @@
+// Who may call what.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/http.h"
+
+namespace kestrel::net {
+
+enum class Access {
+  kOpen,    // Anyone: health checks and static pages.
+  kQuery,   // Travel times and the cluster's view.
+  kIngest,  // Pushing probes.
+  kAdmin,   // Operators' commands.
+  kNode,    // Node to node.
+};
+
+// What a caller presents, and whom it trusts.
+struct Credentials {
+  // Sent as "Authorization: Bearer TOKEN". Nodes send the cluster's secret.
+  std::string token;
+  // Certificates that https servers are checked against; the system's if empty.
+  std::filesystem::path ca_file;
+};
+
+// What a server demands. With no secret it listens on loopback only, and every local program may call anything.
+struct Security {
+  // Fails with `unauthenticated` or `permission_denied`.
+  Result<> check(const Request& request, Access access) const;
+
+  // Opens everything, and alone opens kNode.
+  std::string secret;
+  // Opens all but kNode. If empty, kAdmin needs the secret.
+  std::string admin_token;
+  // If one is empty, its class of calls needs no token.
+  std::string query_token;
+  std::string ingest_token;
+  // Names besides "localhost" under which callers without a token may reach this server. Numbers always pass.
+  std::vector<std::string> host_names;
+  // PEM files. If set, the server speaks only TLS.
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+};
+
+// Reads a secret or a token from a file, without the white space round it. Throws a Failure if it is too short.
+std::string read_token(const std::filesystem::path& file);
+
+}  // namespace kestrel::net

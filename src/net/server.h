@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "net/router.h"
+
+namespace kestrel::net {
+
+struct ServerOptions {
+  // HOST:PORT. Port 0 takes a free one.
+  std::string listen = "127.0.0.1:0";
+  size_t threads = 1;
+  Security security;
+  // For calls that handlers make from the server's loops.
+  Credentials credentials;
+
+  size_t max_header_bytes = size_t{64} << 10;
+  size_t max_body_bytes = size_t{16} << 20;
+  // For requests to kNode methods, which carry whole regions.
+  size_t max_node_body_bytes = size_t{256} << 20;
+  size_t max_connections = 16'384;
+  // How long a connection may go without sending a whole request or taking a response.
+  Duration idle_timeout = 120s;
+};
+
+// An HTTP/1.1 server with one loop for each thread. A new connection goes to the loop that has fewest.
+class Server {
+ public:
+  // Takes the port and starts the loops, but accepts nothing yet. Throws a Failure if the port is in use, or if the
+  // address is beyond loopback and there is no secret.
+  explicit Server(ServerOptions options);
+  ~Server();
+
+  // With the port that was taken.
+  const std::string& url() const;
+  size_t loop_count() const;
+  Loop& loop(size_t index) const;
+
+  // The router must stay as it is until stop().
+  void start(const Router& router);
+  // Stops the loops and closes the port and every connection. Exchanges may still be answered, to no effect, until the
+  // server is destroyed.
+  void stop();
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace kestrel::net
