@@ -1,0 +1,1 @@
+kestrel_module(overlay kestrel_map TBB::tbb PkgConfig::hwy)

@@ -1,0 +1,97 @@
+// The part of the overlay that follows from one snapshot's weights.
+//
+//   auto layout = std::make_shared<const RegionLayout>(map, region);  // Once.
+//   auto costs = customize(layout, weights);                          // Every snapshot, on nodes that hold the region.
+//   BorderCosts border = border_costs(*costs);                        // Every snapshot, on one node; sent to all.
+//   auto top = customize(top_layout, every_regions_border);           // Every snapshot, on every query node.
+//
+// Everything here is immutable once made, and safe to share between threads. The work runs in parallel in the caller's
+// TBB arena, and its result does not depend on the threads or the processor.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "overlay/layout.h"
+
+namespace kestrel::overlay {
+
+// The time of a path that does not exist, or takes this long or longer.
+constexpr uint32_t kNoPath = (1U << 31) - 1;
+
+// The cost matrices of one region's cells. Dropping it hands its memory to the layout, for the next snapshot.
+class RegionCosts {
+ public:
+  RegionCosts(std::shared_ptr<const RegionLayout> layout, std::shared_ptr<const uint32_t> words)
+      : layout_(std::move(layout)), words_(std::move(words)) {}
+
+  const RegionLayout& layout() const { return *layout_; }
+  // Of one of the region's own segments.
+  map::Weight weight(SegmentId segment) const;
+  size_t bytes() const;
+
+  const uint32_t* words() const { return words_.get(); }
+
+ private:
+  std::shared_ptr<const RegionLayout> layout_;
+  std::shared_ptr<const uint32_t> words_;
+};
+
+// Takes one weight, or one speed, for each of layout->segments(), and keeps no reference to them.
+std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
+                                             std::span<const map::Weight> weights);
+std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
+                                             std::span<const map::Speed> speeds);
+
+// All that the rest of the map needs to know of a region: the fastest way through it from each entry to each exit.
+// A way through starts at the entry's head and includes the whole exit, so no weight is shared between regions, and
+// regions of different ages still make one graph.
+struct BorderCosts {
+  std::string to_bytes() const;
+  // Fails unless the bytes are of this version and fit that region of that map.
+  static Result<BorderCosts> from_bytes(const map::Map& map, RegionId region, std::string_view bytes);
+  bool operator==(const BorderCosts&) const = default;
+
+  // A row an entry and a column an exit, in the overlay's own order.
+  std::vector<uint32_t> times_ms;
+  std::vector<uint64_t> lengths_cm;
+};
+
+BorderCosts border_costs(const RegionCosts& costs);
+
+using Borders = IdVector<RegionId, std::shared_ptr<const BorderCosts>>;
+
+// The cost matrices of the cells above the regions.
+class TopCosts {
+ public:
+  TopCosts(std::shared_ptr<const TopLayout> layout, Borders borders, std::shared_ptr<const uint32_t> words)
+      : layout_(std::move(layout)), borders_(std::move(borders)), words_(std::move(words)) {}
+
+  const TopLayout& layout() const { return *layout_; }
+  const BorderCosts& border(RegionId region) const { return *borders_[region]; }
+  size_t bytes() const;
+
+  const uint32_t* words() const { return words_.get(); }
+
+ private:
+  std::shared_ptr<const TopLayout> layout_;
+  Borders borders_;
+  std::shared_ptr<const uint32_t> words_;
+};
+
+// Takes the border of every region of the map.
+std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders);
+
+// What one node knows of one snapshot.
+struct Costs {
+  std::shared_ptr<const TopCosts> top;
+  // One for each region of the map: null unless held, and else from the same weights as its border in `top`.
+  IdVector<RegionId, std::shared_ptr<const RegionCosts>> regions;
+};
+
+}  // namespace kestrel::overlay

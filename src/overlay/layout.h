@@ -1,0 +1,47 @@
+// The part of the overlay that follows from the roads alone. Build it once a map, and keep it for every snapshot.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "map/map.h"
+
+namespace kestrel::overlay {
+
+struct CellTree;
+
+// One region's cells. Immutable, and safe to share between threads. Keeps the map open.
+class RegionLayout {
+ public:
+  // Runs in parallel, in the caller's TBB arena.
+  RegionLayout(map::Map map, RegionId region);
+
+  const map::Map& map() const { return map_; }
+  RegionId region() const { return region_; }
+  IdRange<SegmentId> segments() const { return map_.region(region_).segments; }
+  size_t bytes() const;
+
+  const CellTree& tree() const { return *tree_; }
+
+ private:
+  map::Map map_;
+  RegionId region_;
+  std::shared_ptr<const CellTree> tree_;
+};
+
+// The few cells above the regions. Immutable, and safe to share between threads. Keeps the map open.
+class TopLayout {
+ public:
+  explicit TopLayout(map::Map map);
+
+  const map::Map& map() const { return map_; }
+  size_t bytes() const;
+
+  const CellTree& tree() const { return *tree_; }
+
+ private:
+  map::Map map_;
+  std::shared_ptr<const CellTree> tree_;
+};
+
+}  // namespace kestrel::overlay

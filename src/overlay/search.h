@@ -1,0 +1,115 @@
+// Exact travel times, distances and routes under one snapshot's costs.
+//
+// A pair's time is the least over its source's and its target's positions. Where several paths take that time, one of
+// them is the pair's path, by a rule that looks only at the cells and the weights (see docs/overlay.md). So a pair has
+// the same time and the same length in every call, whichever regions are held and whichever ends are labels.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "overlay/costs.h"
+
+namespace kestrel::overlay {
+
+enum class Direction : uint8_t { kFromSource, kToTarget };
+
+// Stands in for a point on a node that does not hold the point's region: the costs from a source to its region's
+// exits, or from its region's entries to a target. Good only under the snapshot that it was made under.
+struct Label {
+  std::string to_bytes() const;
+  // Fails unless the bytes are of this version and fit the map.
+  static Result<Label> from_bytes(const map::Map& map, std::string_view bytes);
+  bool operator==(const Label&) const = default;
+
+  RegionId region;
+  Direction direction = Direction::kFromSource;
+  std::vector<uint32_t> times_ms;
+  // Empty unless asked for.
+  std::vector<uint64_t> lengths_cm;
+};
+
+// A source or a target: positions that all lie in one held region, or else a label. Borrows either.
+// With neither, it is a point off the map, and has no paths.
+struct End {
+  std::span<const map::Position> positions;
+  // Must have the end's direction, and lengths if the call gives lengths. A label knows nothing of paths that stay
+  // inside its region, so a pair within one region is exact only if both its ends are positions.
+  const Label* label = nullptr;
+};
+
+struct Matrix {
+  // A row a source and a column a target; kNoPath where there is none.
+  std::vector<uint32_t> times_ms;
+  // Likewise, if asked for; 0 where there is no path.
+  std::vector<uint64_t> lengths_cm;
+  // Ascending: the ends' regions and all that the paths pass through, with at most a few close neighbours besides.
+  std::vector<RegionId> regions;
+};
+
+// A stretch of a route inside a region that is not held, or whose end was a label.
+struct Gap {
+  RegionId region;
+  // The segment driven just before the stretch; none if the stretch starts at the source.
+  SegmentId entry;
+  // The stretch's last segment; none if the stretch ends at the target.
+  SegmentId exit;
+  // The stretch belongs before this element of Route::segments. Gaps at one place are in driving order.
+  uint32_t at = 0;
+};
+
+struct Route {
+  // Of the whole route, gaps included.
+  uint32_t time_ms = 0;
+  uint64_t length_cm = 0;
+  // The positions used. For a label, the segment is none until the gap is filled.
+  map::Position source;
+  map::Position target;
+  // In driving order, from the source's segment to the target's. One segment alone if the trip stays on it.
+  std::vector<SegmentId> segments;
+  // In driving order.
+  std::vector<Gap> gaps;
+  // Ascending: exactly the regions that the route touches.
+  std::vector<RegionId> regions;
+};
+
+// What fills a gap.
+struct Stretch {
+  std::vector<SegmentId> segments;
+  // The position used, if the gap starts at the source or ends at the target.
+  map::Position position;
+};
+
+// Puts one stretch for each of the route's gaps in its place, and leaves no gaps.
+void splice(Route& route, std::span<const Stretch> stretches);
+
+// Holds scratch space and nothing of a snapshot, so keep one for each thread and use it for any costs.
+class Search {
+ public:
+  Search();
+  ~Search();
+
+  // Picks the method that suits the matrix's shape. Lengths cost several times as much as times alone.
+  Matrix matrix(const Costs& costs, std::span<const End> sources, std::span<const End> targets, bool with_lengths);
+
+  // Nothing if there is no path. Labels need lengths.
+  std::optional<Route> route(const Costs& costs, const End& source, const End& target);
+
+  // Takes one or more positions, all in one held region.
+  Label label(const Costs& costs, std::span<const map::Position> positions, Direction direction, bool with_lengths);
+
+  // Fills a gap in another node's route, under the same snapshot. If the gap starts at the source or ends at the
+  // target, `positions` are those that its label was made from. Fails if the region is not held or the gap is no path.
+  Result<Stretch> fill(const Costs& costs, const Gap& gap, std::span<const map::Position> positions);
+
+ private:
+  struct Scratch;
+  std::unique_ptr<Scratch> scratch_;
+};
+
+}  // namespace kestrel::overlay
