@@ -1,0 +1,151 @@
+#include "import/cut_ways.h"
+
+#include <algorithm>
+
+namespace kestrel::import {
+namespace {
+
+using map::Segment;
+using Nodes = std::span<const NodeIndex>;
+
+// Calls `visit` with each stretch of the way whose nodes are all in the file. No road is drawn across a gap.
+template <typename Visit>
+void for_each_stretch(const Extract& extract, const Way& way, Visit visit) {
+  const auto found = [&](NodeIndex node) { return extract.nodes[node].found; };
+  const Nodes nodes = extract.nodes_of(way);
+  for (auto first = nodes.begin(); first != nodes.end();) {
+    const auto last = std::find_if_not(first, nodes.end(), found);
+    if (last - first >= 2) visit(Nodes{first, last});
+    first = std::find_if(last, nodes.end(), found);
+  }
+}
+
+class Cutter {
+ public:
+  explicit Cutter(const Extract& extract) : extract_(extract), junction_at_(extract.nodes.size()) {}
+
+  CutWays run(Report& report) && {
+    add_junctions();
+    reserve();
+    for (const Way& way : extract_.ways) {
+      size_t kept = 0;
+      for_each_stretch(extract_, way, [&](Nodes stretch) {
+        kept += stretch.size();
+        add_roads(way, stretch);
+      });
+      if (kept == 0) report.skip("ways whose nodes are not in the file", way.id);
+      if (kept != 0 && kept != way.node_count) report.skip("ways in part, as some nodes are not in the file", way.id);
+    }
+    return {std::move(network_), std::move(barriers_)};
+  }
+
+ private:
+  enum class Use : uint8_t { kNone, kShape, kJunction };
+
+  IdVector<NodeIndex, Use> find_uses() const {
+    IdVector<NodeIndex, Use> uses(extract_.nodes.size(), Use::kNone);
+    for (const Way& way : extract_.ways) {
+      for_each_stretch(extract_, way, [&](Nodes stretch) {
+        for (const NodeIndex node : stretch) {
+          const bool plain = uses[node] == Use::kNone && !extract_.nodes[node].rules.blocks_cars;
+          uses[node] = plain ? Use::kShape : Use::kJunction;
+        }
+        uses[stretch.front()] = uses[stretch.back()] = Use::kJunction;
+      });
+    }
+    for (const RestrictionRelation& restriction : extract_.restrictions) {
+      for (const int64_t id : restriction.via_nodes) {
+        const NodeIndex via = extract_.find_node(id);
+        if (via.valid() && uses[via] == Use::kShape) uses[via] = Use::kJunction;
+      }
+    }
+    return uses;
+  }
+
+  void add_junctions() {
+    const IdVector<NodeIndex, Use> uses = find_uses();
+    for (const NodeIndex node : uses.ids()) {
+      if (uses[node] != Use::kJunction) continue;
+      junction_at_[node] = network_.junctions.add(extract_.nodes[node].place);
+      if (extract_.nodes[node].rules.blocks_cars) barriers_.push_back(junction_at_[node]);
+    }
+  }
+
+  // Growing by doubling would waste gigabytes on a large map. Pages that stay untouched cost nothing.
+  void reserve() {
+    const auto is_junction = [&](NodeIndex node) { return junction_at_[node].valid(); };
+    const size_t most_roads = std::ranges::count_if(extract_.way_nodes, is_junction);
+    network_.roads.reserve(most_roads);
+    network_.segments.reserve(2 * most_roads);
+    network_.points.reserve(extract_.way_nodes.size() + most_roads);
+    network_.point_nodes.reserve(network_.points.capacity());
+  }
+
+  void add_roads(const Way& way, Nodes stretch) {
+    size_t first = 0;
+    for (size_t last = 1; last < stretch.size(); ++last) {
+      if (!junction_at_[stretch[last]].valid()) continue;
+      add_road(way, stretch.subspan(first, last - first + 1));
+      first = last;
+    }
+  }
+
+  void add_road(const Way& way, Nodes nodes) {
+    const RoadId road = network_.roads.add({way.id, static_cast<uint32_t>(network_.points.size()), way.name});
+    for (const NodeIndex node : nodes) {
+      network_.points.push_back(extract_.nodes[node].place);
+      network_.point_nodes.push_back(extract_.node_ids[node]);
+    }
+    const auto length_cm = static_cast<uint32_t>(std::min(length_m(nodes) * 100 + 0.5, 4e9));
+    for (const size_t direction : {kForward, kBackward}) {
+      const WayRules::Direction& rules = way.rules.directions[direction];
+      if (!rules.open) continue;
+      const bool reversed = direction == kBackward;
+      const int flags =
+          rules.flags | (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
+      network_.segments.add({.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
+                             .head = junction_at_[reversed ? nodes.front() : nodes.back()],
+                             .road = road,
+                             .length_cm = length_cm,
+                             .flags = static_cast<uint16_t>(flags),
+                             .road_class = way.rules.road_class,
+                             .free_flow = timetabled_speed(way).value_or(rules.free_flow)});
+    }
+  }
+
+  // A signal at the tail is behind the car.
+  bool meets_signal(Nodes nodes, size_t direction) const {
+    const Nodes ahead = nodes.subspan(direction == kForward ? 1 : 0, nodes.size() - 1);
+    return std::ranges::any_of(ahead, [&](NodeIndex node) { return extract_.nodes[node].rules.signal[direction]; });
+  }
+
+  // Unknown for a clipped ferry, whose duration covers more than the file holds.
+  std::optional<map::Speed> timetabled_speed(const Way& way) const {
+    const auto found = [&](NodeIndex node) { return extract_.nodes[node].found; };
+    if (way.rules.duration_s == 0 || !std::ranges::all_of(extract_.nodes_of(way), found)) return std::nullopt;
+    return map::Speed::from_kmh(length_m(extract_.nodes_of(way)) / way.rules.duration_s * 3.6);
+  }
+
+  double length_m(Nodes nodes) const {
+    double length = 0;
+    for (size_t i = 1; i < nodes.size(); ++i) {
+      length += distance_m(extract_.nodes[nodes[i - 1]].place, extract_.nodes[nodes[i]].place);
+    }
+    return length;
+  }
+
+  const Extract& extract_;
+  IdVector<NodeIndex, JunctionId> junction_at_;
+  map::RoadNetwork network_;
+  std::vector<JunctionId> barriers_;
+};
+
+}  // namespace
+
+CutWays cut_ways(Extract extract, Report& report) {
+  CutWays cut = Cutter{extract}.run(report);
+  cut.network.names = std::move(extract.names);
+  return cut;
+}
+
+}  // namespace kestrel::import

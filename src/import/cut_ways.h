@@ -1,0 +1,18 @@
+#pragma once
+
+#include "import/extract.h"
+#include "map/road_network.h"
+
+namespace kestrel::import {
+
+struct CutWays {
+  // Has no turns yet. Roads ascend by OSM way, and segments by road, the forward one first.
+  map::RoadNetwork network;
+  // The junctions that a car cannot pass, ascending.
+  std::vector<JunctionId> barriers;
+};
+
+// Cuts ways into roads, wherever they meet or end, and at barriers and restrictions' via nodes.
+CutWays cut_ways(Extract extract, Report& report);
+
+}  // namespace kestrel::import

@@ -1,0 +1,60 @@
+// The part of an OSM file that concerns cars.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "import/read_osm.h"
+#include "import/tags.h"
+
+namespace kestrel::import {
+
+using NodeIndex = Id<struct NodeTag>;
+
+struct Node {
+  Coordinate place;
+  NodeRules rules;
+  // False for a node that a way names but the file lacks, as at the edge of a clipped file.
+  bool found = false;
+};
+
+struct Way {
+  int64_t id = 0;
+  // Its part of Extract::way_nodes.
+  uint32_t first_node = 0;
+  uint32_t node_count = 0;
+  uint32_t name = 0;
+  WayRules rules;
+};
+
+// A turn restriction as the file states it, by OSM ids. It goes via one node or via ways.
+struct RestrictionRelation {
+  int64_t id = 0;
+  RestrictionRules rules;
+  std::vector<int64_t> from_ways;
+  std::vector<int64_t> via_nodes;
+  std::vector<int64_t> via_ways;
+  std::vector<int64_t> to_ways;
+};
+
+// Nodes, ways and restrictions ascend by id, whatever their order in the file.
+struct Extract {
+  std::span<const NodeIndex> nodes_of(const Way& way) const { return {&way_nodes[way.first_node], way.node_count}; }
+  // Invalid if no way has the node.
+  NodeIndex find_node(int64_t id) const;
+
+  IdVector<NodeIndex, int64_t> node_ids;
+  IdVector<NodeIndex, Node> nodes;
+  std::vector<Way> ways;
+  std::vector<NodeIndex> way_nodes;
+  std::vector<std::string> names{""};
+  std::vector<RestrictionRelation> restrictions;
+};
+
+// Reads the file twice: its ways and relations, and then only the nodes that those ways name.
+Extract read_extract(const std::filesystem::path& file, const Progress& progress, Report& report);
+
+}  // namespace kestrel::import

@@ -1,0 +1,115 @@
+#include "import/rat_runs.h"
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <map>
+#include <unordered_map>
+
+#include "import/copies.h"
+#include "import/turns.h"
+#include "map/strong_components.h"
+
+namespace kestrel::import {
+namespace {
+
+using map::RoadNetwork;
+using map::Segment;
+using map::Turn;
+
+// A turn between a zone and a public segment, in either direction.
+struct Gate {
+  JunctionId junction;
+  SegmentId outside;
+  bool inward;
+};
+
+class Zones {
+ public:
+  explicit Zones(const RoadNetwork& network) : network_(network), zones_(network.junctions.size()) {
+    for (const Segment& segment : network.segments) {
+      if (is_local(segment)) zones_.union_set(segment.tail.value, segment.head.value);
+    }
+    components_ = map::strong_components(network, [&](SegmentId id) { return !is_local(network.segments[id]); });
+    for (const auto& [zone, gates] : find_gates()) {
+      const uint32_t main = largest_component(gates);
+      if (is_shortcut(gates, main)) main_component_[zone] = main;
+    }
+  }
+
+  bool is_in_shortcut(SegmentId id) {
+    return is_local(network_.segments[id]) && main_component_.contains(zone_at(network_.segments[id].tail));
+  }
+
+  // Whether `outside` is on the main network of the shortcut that holds `inside`.
+  bool is_main(SegmentId outside, SegmentId inside) {
+    return !is_local(network_.segments[outside]) &&
+           components_.of[outside] == main_component_.at(zone_at(network_.segments[inside].tail));
+  }
+
+ private:
+  uint32_t zone_at(JunctionId junction) { return zones_.find_set(junction.value); }
+
+  std::unordered_map<uint32_t, std::vector<Gate>> find_gates() {
+    std::unordered_map<uint32_t, std::vector<Gate>> gates;
+    for (const SegmentId from : network_.segments.ids()) {
+      const Segment& segment = network_.segments[from];
+      for (const Turn& turn : network_.turns_of(from)) {
+        const bool inward = is_local(network_.segments[turn.to]);
+        if (inward == is_local(segment)) continue;
+        gates[zone_at(segment.head)].push_back({segment.head, inward ? from : turn.to, inward});
+      }
+    }
+    return gates;
+  }
+
+  uint32_t largest_component(const std::vector<Gate>& gates) const {
+    const auto size = [&](const Gate& gate) { return components_.sizes[components_.of[gate.outside]]; };
+    return components_.of[std::ranges::max(gates, {}, size).outside];
+  }
+
+  // Whether a car could leave `component` at one junction and come back at another.
+  bool is_shortcut(std::vector<Gate> gates, uint32_t component) const {
+    std::erase_if(gates, [&](const Gate& gate) { return components_.of[gate.outside] != component; });
+    const auto differs = [&](auto field) {
+      return std::ranges::any_of(gates, [&](const Gate& gate) { return gate.*field != gates.front().*field; });
+    };
+    return differs(&Gate::junction) && differs(&Gate::inward);
+  }
+
+  const RoadNetwork& network_;
+  boost::disjoint_sets_with_storage<> zones_;
+  // Of the public roads alone. Within one, no trip needs a zone.
+  map::StrongComponents components_;
+  // For each zone that is a shortcut.
+  std::unordered_map<uint32_t, uint32_t> main_component_;
+};
+
+}  // namespace
+
+void block_rat_runs(RoadNetwork& network) {
+  Zones zones{network};
+  const IdRange<SegmentId> before = network.segments.ids();
+  IdVector<SegmentId, SegmentId> copy_of(before.size());
+  SegmentId next_copy = before.last;
+  for (const SegmentId id : before) {
+    if (zones.is_in_shortcut(id)) copy_of[id] = std::exchange(next_copy, next_copy.next());
+  }
+
+  std::vector<Turn> turns;
+  for (const SegmentId id : before) {
+    if (!copy_of[id].valid()) continue;
+    turns.clear();
+    for (const Turn& turn : network.turns_of(id)) {
+      if (zones.is_main(turn.to, id)) continue;
+      turns.push_back({copy_of[turn.to].valid() ? copy_of[turn.to] : turn.to, turn.cost_ms});
+    }
+    add_copy(network, id, turns);
+  }
+  for (const SegmentId id : before) {
+    for (Turn& turn : network.turns_of(id)) {
+      if (copy_of[turn.to].valid() && zones.is_main(id, turn.to)) turn.to = copy_of[turn.to];
+    }
+  }
+}
+
+}  // namespace kestrel::import

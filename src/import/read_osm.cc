@@ -1,0 +1,40 @@
+#include "import/read_osm.h"
+
+#include "base/error.h"
+#include "import/angles.h"
+#include "import/copies.h"
+#include "import/cut_ways.h"
+#include "import/extract.h"
+#include "import/rat_runs.h"
+#include "import/restrictions.h"
+#include "import/turns.h"
+
+namespace kestrel::import {
+
+Imported read_osm(const std::filesystem::path& file, const Progress& progress, std::optional<bool> drives_on_left) {
+  const Progress reached = progress ? progress : [](double) {};
+  const Progress reading = [&](double done) { reached(done * 0.5); };
+  Report report;
+
+  Extract extract = read_extract(file, reading, report);
+  const std::vector<RestrictionRelation> relations = extract.restrictions;
+  auto [network, barriers] = cut_ways(std::move(extract), report);
+  if (network.segments.empty()) {
+    fail(Code::kInvalidArgument, "{} holds no roads that a car may use{}{}", file.string(),
+         report.skipped.empty() ? "" : "; skipped:\n", report.text());
+  }
+  network.drives_on_left = drives_on_left ? *drives_on_left : roundabouts_go_clockwise(network);
+  reached(0.7);
+
+  const Restrictions restrictions{network, relations, report};
+  add_turns(network, barriers, restrictions);
+  reached(0.8);
+
+  copy_restricted_paths(network, restrictions);
+  block_rat_runs(network);
+  move_copies_to_originals(network);
+  reached(1);
+  return {std::move(network), std::move(report)};
+}
+
+}  // namespace kestrel::import
