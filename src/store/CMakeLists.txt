@@ -1,0 +1,1 @@
+kestrel_module(store kestrel_net PkgConfig::rocksdb)

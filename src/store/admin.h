@@ -1,0 +1,36 @@
+// What an operator does to the set of ingest nodes. From a thread that is no loop's, use LoopThread and `wait_for`.
+#pragma once
+
+#include <future>
+#include <string>
+#include <vector>
+
+#include "net/scope.h"
+
+namespace kestrel::store {
+
+// Makes a cluster of the ingest nodes at `urls`, which must all be up within `timeout`, and waits until they count.
+// Gives false, and changes nothing, if any of them already holds a cluster's data; so it is safe to repeat.
+net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout);
+
+// Makes `members` the ingest nodes, under load, through any of the present ones at `urls`. It needs a majority of the
+// old and of the new, and every added node. If it is interrupted, run it again.
+net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> urls, std::vector<std::string> members,
+                                   Duration timeout);
+
+// Blocks until the task has run on the scope's loop:
+//
+//   net::LoopThread thread{"init", credentials};
+//   net::Scope scope{thread.loop()};
+//   const Result<bool> made = wait_for(scope, init(scope, urls, 30s));
+//   thread.stop();
+template <typename T>
+T wait_for(net::Scope& scope, net::Task<T> task) {
+  std::promise<T> result;
+  std::future<T> awaited = result.get_future();
+  const auto run = [](net::Task<T> work, std::promise<T> done) -> net::Task<> { done.set_value(co_await work); };
+  scope.spawn(run(std::move(task), std::move(result)));
+  return awaited.get();
+}
+
+}  // namespace kestrel::store

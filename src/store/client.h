@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/scope.h"
+#include "store/disk.h"
+#include "store/manifest.h"
+
+namespace kestrel::store {
+
+struct Cursor {
+  RegionId region;
+  Coverage from;
+};
+
+// The next stretch of one region's probes. Each log's parts come in order; the logs come one after another.
+struct RegionRead {
+  struct Item {
+    Receipt receipt;
+    std::string_view bytes;
+  };
+
+  RegionId region;
+  std::vector<Item> items;
+  // Where to go on from. It covers the cursor, and moves past batches that have nothing for the region too.
+  Coverage coverage;
+  // If set, `coverage` includes every batch that was acknowledged before this instant of the reader's clock.
+  std::optional<Instant> complete_as_of;
+  // The read stopped at its size limit, so read again at once.
+  bool more = false;
+  // Some batches after the cursor have been trimmed. A committed snapshot covers them.
+  bool skipped = false;
+  // Keeps the items' bytes alive.
+  Bytes storage;
+};
+
+// What a majority has accepted, for a publisher to build on.
+struct Accepted {
+  // The next manifest must follow all of these. Usually there is one; at the very start, none. They may never be
+  // committed, and if not, their blobs may be lost.
+  std::vector<ManifestPtr> furthest;
+  // May be null.
+  ManifestPtr newest_committed;
+};
+
+// The store, from any node. Each call goes to one ingest node, and on to the others if that one fails. It stays with a
+// node that works. Calls end within `timeout`.
+//
+// Belongs to its loop, apart from the constructor, and must outlive the coroutines that await it.
+class Client {
+ public:
+  // The first of `ingest_urls` is tried first. One that is up will do: the client learns the members from it.
+  Client(net::Loop& loop, std::vector<std::string> ingest_urls);
+  ~Client();
+
+  // Tells it of more ingest nodes, such as those of the cluster's view.
+  void add_nodes(const std::vector<std::string>& ingest_urls);
+
+  // Gives one result for each cursor, in their order, at once: poll about every 100 ms, or again if `more` is set. Each
+  // region gets up to a few MB, so that no region waits for another's backlog. Only batches that a majority holds are
+  // read. Without a majority `complete_as_of` stops advancing.
+  net::Task<Result<std::vector<RegionRead>>> read(std::vector<Cursor> cursors, Duration timeout = 5s);
+
+  // Succeeds once a majority has synced the blob. Name it in a manifest within Budgets::unnamed_blob_time.
+  net::Task<Result<BlobHash>> put_blob(std::string bytes, Duration timeout = 15s);
+  // Any one node that has the blob will do. The bytes are checked against the hash. `not_found` if no node has it.
+  net::Task<Result<std::string>> get_blob(BlobHash hash, Duration timeout = 15s);
+
+  net::Task<Result<Accepted>> accepted(Duration timeout = 5s);
+  // Succeeds once a majority holds the manifest and its blobs, and knows that it is committed. `aborted` if it does
+  // not follow what was accepted, and `not_found` if a blob is gone. After any error it may still turn out committed;
+  // either way no other manifest is ever committed under its id.
+  net::Task<Result<>> commit(Manifest manifest, Duration timeout = 10s);
+  // A committed manifest, from any one node; for id 0, the newest that the first node to have any knows.
+  // `not_found` if no node has it.
+  net::Task<Result<ManifestPtr>> committed(SnapshotId id, Duration timeout = 5s);
+
+  // A grow-only set of small records, 16 MiB in all. Reading gives every record whose adding succeeded before, sorted.
+  // Both need a majority.
+  net::Task<Result<>> add_record(std::string record, Duration timeout = 5s);
+  net::Task<Result<std::vector<std::string>>> records(Duration timeout = 5s);
+
+ private:
+  class Nodes;
+  std::unique_ptr<Nodes> nodes_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/error.h"
+
+namespace kestrel::store {
+
+// Bytes that are shared instead of copied.
+using Bytes = std::shared_ptr<const std::string>;
+
+// What a replica needs from storage: a sorted table with atomic synced writes, and whole files. Belongs to one loop,
+// where every `done` runs, never from within the call that took it.
+//
+// Damage is reported as `data_loss`, never as absence. After any error from the table, only open() may follow.
+class Disk {
+ public:
+  template <typename T = void>
+  using Done = Callback<void(Result<T>)>;
+
+  // Sets `key`, or if there is no value erases the keys in [key, until).
+  struct Change {
+    std::string key;
+    Bytes value;
+    std::string until;
+  };
+  struct Row {
+    std::string key;
+    std::string value;
+  };
+  struct File {
+    std::string name;
+    uint64_t bytes = 0;
+  };
+  struct Opened {
+    // Writes that were once reported as synced are missing.
+    bool lost_writes = false;
+    std::vector<File> files;
+  };
+
+  virtual ~Disk() = default;
+
+  // Opens the disk, or opens it again after finishing or dropping what was under way. Everything that can then be
+  // read is synced. With `afresh`, the table is first moved aside, and starts empty.
+  virtual void open(bool afresh, Done<Opened> done) = 0;
+  // Frees the space of whatever open() has moved aside.
+  virtual void discard_old_tables() = 0;
+
+  // Applies all of the changes or none, and syncs them. Writes take effect and finish in the order of the calls.
+  virtual void write(std::vector<Change> changes, Done<> done) = 0;
+  // The rows in [from, until), up to and including the one that passes `max_bytes`. Sees every finished write.
+  virtual void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) = 0;
+
+  // Files never hold up the table. Writing and removing take effect in the order of the calls.
+  virtual void write_file(std::string name, Bytes bytes, Done<> done) = 0;
+  virtual void read_file(std::string name, Done<std::string> done) = 0;
+  virtual void remove_file(std::string name) = 0;
+
+  virtual uint64_t free_bytes() const = 0;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,40 @@
+#include "store/manifest.h"
+
+#include <algorithm>
+
+#include "store/store.pb.h"
+
+namespace kestrel::store {
+
+Manifest Manifest::from(const pb::Manifest& stored) {
+  return {.id = stored.id(),
+          .coverage = IdVector<RegionId, Coverage>(stored.coverage().begin(), stored.coverage().end()),
+          .blobs = {stored.blobs().begin(), stored.blobs().end()},
+          .recent_blobs = {stored.recent_blobs().begin(), stored.recent_blobs().end()},
+          .payload = stored.payload()};
+}
+
+void Manifest::save(pb::Manifest& stored) const {
+  stored.Clear();
+  stored.set_id(id);
+  for (const Coverage& region : coverage) region.save(*stored.add_coverage());
+  stored.mutable_blobs()->Add(blobs.begin(), blobs.end());
+  stored.mutable_recent_blobs()->Add(recent_blobs.begin(), recent_blobs.end());
+  stored.set_payload(payload);
+}
+
+bool Manifest::follows(const Manifest& earlier) const {
+  if (id <= earlier.id) return false;
+  if (coverage.size() != earlier.coverage.size()) return covered_everywhere().covers(earlier.covered_everywhere());
+  return std::ranges::equal(coverage, earlier.coverage,
+                            [](const Coverage& now, const Coverage& before) { return now.covers(before); });
+}
+
+Coverage Manifest::covered_everywhere() const {
+  if (coverage.empty()) return {};
+  Coverage common = coverage.front();
+  for (const Coverage& region : coverage) common.intersect(region);
+  return common;
+}
+
+}  // namespace kestrel::store

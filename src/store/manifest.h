@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/coverage.h"
+
+namespace kestrel::store {
+
+namespace pb {
+class Manifest;
+}
+
+// A blob's name: hash64 of its bytes.
+using BlobHash = uint64_t;
+
+// A snapshot, as far as the store understands it.
+struct Manifest {
+  static Manifest from(const pb::Manifest& stored);
+  void save(pb::Manifest& stored) const;
+
+  // True if the id is higher and no region's coverage is lower. If the number of regions differs, the map has changed,
+  // and each region must then cover what all of the earlier ones did.
+  bool follows(const Manifest& earlier) const;
+  // What every region covers. Batches within it are in the snapshot, and may be trimmed once it is committed.
+  Coverage covered_everywhere() const;
+
+  bool operator==(const Manifest&) const = default;
+
+  SnapshotId id = 0;
+  IdVector<RegionId, Coverage> coverage;
+  // Kept as long as the manifest is.
+  std::vector<BlobHash> blobs;
+  // Kept only while the manifest is among the newest few.
+  std::vector<BlobHash> recent_blobs;
+  std::string payload;
+};
+
+using ManifestPtr = std::shared_ptr<const Manifest>;
+
+}  // namespace kestrel::store

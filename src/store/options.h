@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace kestrel::store {
+
+// The defaults carry the mission load on a disk of 8 GiB.
+struct Budgets {
+  // Probes are kept this long, for owners to replay, unless they take more room than this. Either way they stay until
+  // a committed snapshot covers them.
+  Duration probe_time = 45s;
+  uint64_t probe_bytes = uint64_t{2} << 30;
+  // A batch is refused if one of its regions has waited this long for a snapshot, or if the probes that no snapshot
+  // covers fill `probe_bytes`.
+  Duration backlog_time = 45s;
+
+  // Manifests and their blobs. The newest committed one always stays.
+  Duration snapshot_time = 15min;
+  uint64_t snapshot_bytes = uint64_t{4} << 30;
+  // How long a blob that no manifest has named yet is kept.
+  Duration unnamed_blob_time = 60s;
+
+  // With less free space than this, history is given up early and batches are refused.
+  uint64_t reserve_bytes = uint64_t{512} << 20;
+  // The newest probes are also held in memory, for peers and readers.
+  uint64_t cache_bytes = uint64_t{128} << 20;
+};
+
+struct ReplicaOptions {
+  // Where the other nodes reach this one. It is also the node's identity.
+  std::string url;
+  // Ingest nodes to ask when the disk does not say who the members are. May include `url`.
+  std::vector<std::string> seeds;
+  Budgets budgets;
+  // Tells one start from another. 0 draws one; a simulation sets it, and the calendar.
+  uint64_t random_seed = 0;
+  // Only makes epochs unlikely to repeat between clusters. Nothing depends on its being right.
+  std::function<int64_t()> calendar_ms = unix_now_ms;
+};
+
+}  // namespace kestrel::store

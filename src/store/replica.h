@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/router.h"
+#include "store/disk.h"
+#include "store/entry.h"
+#include "store/manifest.h"
+#include "store/options.h"
+
+namespace kestrel::store {
+
+// A region's probes that no committed snapshot covers, as far as one replica knows.
+struct Backlog {
+  uint64_t bytes = 0;
+  Duration age{0};
+};
+
+struct ReplicaStatus {
+  // Whether the node counts towards majorities, and in words what it is doing or waiting for.
+  bool counts = false;
+  std::string state;
+  bool hears_majority = false;
+  // The ingest nodes' URLs, sorted. Empty until the node knows its cluster.
+  std::vector<std::string> members;
+  // Regions beyond its end have none.
+  IdVector<RegionId, Backlog> backlog;
+  uint64_t probe_bytes = 0;
+  uint64_t blob_bytes = 0;
+  SnapshotId oldest_snapshot = 0;
+};
+
+// One ingest node's share of the majority store. It opens the disk, finds out whether the disk can be trusted, catches
+// up, serves Clients and its peers, and starts over by itself if the disk fails.
+//
+// Give it a loop that is never busy for long: every acknowledgement passes through it. Any thread may call it, and
+// callbacks run on the loop. Destroy it on the loop, or after the loop has stopped, and before the disk.
+class Replica {
+ public:
+  Replica(net::Loop& loop, net::Router& router, Disk& disk, ReplicaOptions options);
+  ~Replica();
+
+  // Gives a receipt once a majority has synced the batch. After `deadline_exceeded` it may or may not be stored. Any
+  // other error is a refusal, and nothing was stored: `unavailable` (no majority, or this node is catching up; try
+  // another) and `resource_exhausted` (disk or backlog) say when to retry.
+  void append(Entry batch, Callback<void(Result<Receipt>)> done);
+
+  // The newest manifest that this node knows to be committed, or null. Needs no majority, and never goes back while
+  // the process lives.
+  ManifestPtr newest_committed() const;
+  // Calls `listener` whenever that changes.
+  void on_committed(std::function<void(const ManifestPtr&)> listener);
+
+  // At most a quarter of a second old.
+  std::shared_ptr<const ReplicaStatus> status() const;
+
+ private:
+  class Host;
+  std::unique_ptr<Host> host_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "net/loop.h"
+#include "store/disk.h"
+
+namespace kestrel::store {
+
+// A Disk in `folder`: RocksDB for the table, with group commit, and plain files. It works on threads of its own, and
+// must be destroyed before `loop`.
+std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const std::filesystem::path& folder);
+
+}  // namespace kestrel::store
