@@ -96,8 +96,7 @@ Access car_access(const Tags& tags, std::string_view direction = "") {
 OrSkipped<Highway> highway_of(const Tags& tags) {
   const bool signed_for_cars = access_by(tags, {"motorcar", "motor_vehicle"}) >= Access::kDestination;
   if (is_one_of(tags.get("route"), {"ferry", "shuttle_train"})) {
-    if (tags.says_yes("foot") && car_access(tags) == Access::kUnstated)
-      return tl::unexpected{"ways not meant for cars"};
+    if (tags.says_yes("foot") && car_access(tags) == Access::kUnstated) return skipped("ways not meant for cars");
     return kFerry;
   }
   std::string_view name = tags.get("highway");
@@ -105,8 +104,8 @@ OrSkipped<Highway> highway_of(const Tags& tags) {
   const Highway* const known = std::ranges::find(kHighways, name, &Highway::name);
   if (known != std::end(kHighways)) return *known;
   if (signed_for_cars && is_one_of(name, {"track", "pedestrian", "path", "cycleway", "busway"})) return kPath;
-  if (is_one_of(name, {"construction", "proposed"})) return tl::unexpected{"ways not yet built"};
-  return tl::unexpected{"ways not meant for cars"};
+  if (is_one_of(name, {"construction", "proposed"})) return skipped("ways not yet built");
+  return skipped("ways not meant for cars");
 }
 
 bool is_roundabout(const Tags& tags) { return is_one_of(tags.get("junction"), {"roundabout", "circular"}); }
@@ -169,14 +168,14 @@ bool is_restriction(const osmium::TagList& relation) {
 OrSkipped<WayRules> way_rules(const osmium::TagList& list) {
   const Tags tags{list};
   const OrSkipped<Highway> highway = highway_of(tags);
-  if (!highway) return tl::unexpected{highway.error()};
-  if (tags.says_yes("area")) return tl::unexpected{"ways that outline an area"};
+  if (!highway) return skipped(highway.error());
+  if (tags.says_yes("area")) return skipped("ways that outline an area");
   if (tags.says_yes("impassable") || tags.get("smoothness") == "impassable" ||
       tags.get("service") == "emergency_access") {
-    return tl::unexpected{"ways closed to cars"};
+    return skipped("ways closed to cars");
   }
   const std::string_view oneway = oneway_of(tags);
-  if (oneway == "reversible") return tl::unexpected{"ways whose direction changes with the time"};
+  if (oneway == "reversible") return skipped("ways whose direction changes with the time");
 
   WayRules rules{.road_class = highway->road_class};
   for (const size_t direction : {kForward, kBackward}) {
@@ -187,7 +186,7 @@ OrSkipped<WayRules> way_rules(const osmium::TagList& list) {
                                    .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
                                    .flags = static_cast<uint16_t>(flags_of(tags) | limits)};
   }
-  if (std::ranges::none_of(rules.directions, &WayRules::Direction::open)) return tl::unexpected{"ways closed to cars"};
+  if (std::ranges::none_of(rules.directions, &WayRules::Direction::open)) return skipped("ways closed to cars");
   if (rules.road_class == RoadClass::kFerry) rules.duration_s = duration_s(tags.get("duration")).value_or(0);
   return rules;
 }
@@ -206,7 +205,7 @@ OrSkipped<RestrictionRules> restriction_rules(const osmium::TagList& list) {
       tags.first_of({"restriction:motorcar", "restriction:motor_vehicle", "restriction:vehicle", "restriction"});
   if (tags.says_yes("hour_on") || tags.says_yes("day_on") || value.ends_with("_on_red") ||
       (value.empty() && tags.says_yes("restriction:conditional"))) {
-    return tl::unexpected{"restrictions that hold only at times"};
+    return skipped("restrictions that hold only at times");
   }
   const auto names_cars = [](std::string_view word) {
     return is_one_of(word, {"motorcar", "motor_vehicle", "vehicle"});
@@ -214,10 +213,9 @@ OrSkipped<RestrictionRules> restriction_rules(const osmium::TagList& list) {
   const bool for_cars =
       is_one_of(tags.get("type"), {"restriction", "restriction:motorcar", "restriction:motor_vehicle"});
   if (value.empty() || !for_cars || std::ranges::any_of(split(tags.get("except")), names_cars)) {
-    return tl::unexpected{"restrictions not for cars"};
+    return skipped("restrictions not for cars");
   }
-  if (!value.starts_with("no_") && !value.starts_with("only_"))
-    return tl::unexpected{"restrictions of an unknown kind"};
+  if (!value.starts_with("no_") && !value.starts_with("only_")) return skipped("restrictions of an unknown kind");
   return RestrictionRules{.only = value.starts_with("only_"), .shape = shape_named(value)};
 }
 

@@ -22,6 +22,7 @@ constexpr size_t kBackward = 1;
 // A value, or the reason to give in the Report.
 template <typename T>
 using OrSkipped = tl::expected<T, std::string_view>;
+inline tl::unexpected<std::string_view> skipped(std::string_view reason) { return tl::unexpected{reason}; }
 
 struct WayRules {
   struct Direction {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,19 @@ namespace kestrel::map {
 // A road graph in any order, as an import or a test makes it. Preparing it gives a Map.
 // Loops, parallel roads and islands are all allowed.
 struct RoadNetwork {
+  // A road's part of `points` or of `point_nodes`.
+  template <typename T>
+  std::span<const T> of_road(const std::vector<T>& all, RoadId id) const {
+    const size_t end = id.next().value < roads.size() ? roads[id.next()].first_point : all.size();
+    return {all.begin() + roads[id].first_point, all.begin() + end};
+  }
+  std::span<const Turn> turns_of(SegmentId id) const {
+    return {turns.begin() + first_turn[id.value], turns.begin() + first_turn[id.value + 1]};
+  }
+  std::span<Turn> turns_of(SegmentId id) {
+    return {turns.begin() + first_turn[id.value], turns.begin() + first_turn[id.value + 1]};
+  }
+
   IdVector<JunctionId, Coordinate> junctions;
   // A road's points end where the next road's begin, and the last road's at the end of `points`.
   IdVector<RoadId, Road> roads;

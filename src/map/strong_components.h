@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "map/road_network.h"
+
+namespace kestrel::map {
+
+// Groups of segments within which a car can get from any one to any other.
+struct StrongComponents {
+  static constexpr uint32_t kNone = SegmentId::kNone;
+
+  // An index of `sizes`, or kNone for a segment that was left out.
+  IdVector<SegmentId, uint32_t> of;
+  std::vector<uint32_t> sizes;
+};
+
+// Over the turns between the segments that `included` accepts.
+StrongComponents strong_components(const RoadNetwork& network, const std::function<bool(SegmentId)>& included);
+
+}  // namespace kestrel::map
