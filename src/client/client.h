@@ -7,6 +7,7 @@
 // accepts a snapshot older than one that it had received before the call began.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
@@ -28,6 +29,8 @@ struct Options {
   std::vector<std::string> urls;
   // Sent as a bearer token, where the cluster asks for one.
   std::string token;
+  // Certificates that https nodes are checked against; the system's if empty.
+  std::filesystem::path ca_file;
   // For a matrix of up to 100 pairs or a route, retries included. Larger matrices get `bulk_deadline`.
   Duration query_deadline = 300ms;
   Duration bulk_deadline = 10s;

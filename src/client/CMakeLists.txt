@@ -1,0 +1,1 @@
+kestrel_module(client kestrel_cluster kestrel_map kestrel_proto)

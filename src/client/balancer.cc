@@ -1,0 +1,156 @@
+#include "client/balancer.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+namespace kestrel::client {
+namespace {
+
+constexpr double kBudgetPerCall = 0.1;
+constexpr double kMaxBudget = 500;
+constexpr Duration kMinHedgeDelay = 4ms;
+// A silent node is first waited for no longer than this, which leaves room for two more hedges within 300 ms.
+constexpr Duration kMaxHedgeDelay = 25ms;
+// By now a working node has answered or refused, so a hedge replaces a lost call and needs no budget.
+constexpr Duration kLostAfter = 120ms;
+constexpr Duration kShunTime = 500ms;
+constexpr Duration kFirstPause = 10ms;
+constexpr Duration kMaxPause = 1s;
+constexpr uint32_t kMaxInFlight = 3;
+
+bool another_node_may_answer(Code code) {
+  return code == Code::kUnavailable || code == Code::kDeadlineExceeded || code == Code::kResourceExhausted ||
+         code == Code::kAborted;
+}
+
+}  // namespace
+
+struct Balancer::Call {
+  Destination destination;
+  net::Request request;
+  Effort effort;
+  Callback<void(Result<net::Response>)> done;  // Empty once called.
+  Instant started;
+  Duration hedge_delay;
+  Duration pause = kFirstPause;
+  // In this round.
+  boost::container::small_vector<Peer*, 4> tried;
+  uint32_t in_flight = 0;
+  net::TimerId timer;
+  std::optional<Error> failure;
+  bool failure_from_server = false;
+};
+
+Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds)
+    : peers_(views, seeds, loop.now().time_since_epoch().count()), budget_(kMaxBudget), scope_(loop) {}
+
+void Balancer::send(const Destination& destination, net::Request request, const Effort& effort,
+                    Callback<void(Result<net::Response>)> done) {
+  budget_ = std::min(kMaxBudget, budget_ + kBudgetPerCall);
+  const Instant now = scope_.now();
+  const Duration hedge_delay = effort.lane == net::Lane::kQuick
+                                   ? std::clamp(4 * usual_latency_, kMinHedgeDelay, kMaxHedgeDelay)
+                                   : std::max((effort.deadline - now) / 8, kMaxHedgeDelay);
+  const auto call =
+      std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), now, hedge_delay});
+  if (!attempt(call)) start_round_later(call, 0ms);
+}
+
+bool Balancer::attempt(const CallPtr& call) {
+  const Instant now = scope_.now();
+  if (now >= call->effort.deadline) return false;
+  Peer* peer = peers_.choose(call->destination, {call->tried.data(), call->tried.size()}, now);
+  if (peer == nullptr) return false;
+  call->tried.push_back(peer);
+  ++call->in_flight;
+  ++peer->in_flight;
+  scope_.loop().send(peer->url, call->request, call->effort.deadline - now, call->effort.lane,
+                     scope_.guard([this, call, peer, now](Result<net::Response> reply) {
+                       on_reply(call, *peer, now, std::move(reply));
+                     }));
+  hedge_later(call);
+  return true;
+}
+
+void Balancer::hedge_later(const CallPtr& call) {
+  scope_.cancel(call->timer);
+  call->timer = scope_.after(call->hedge_delay, [this, call] {
+    call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
+    const bool lost =
+        call->in_flight == 1 && scope_.now() - call->started >= kLostAfter && call->effort.lane == net::Lane::kQuick;
+    if (call->in_flight < kMaxInFlight && (lost || budget_ >= 1)) {
+      if (attempt(call)) {
+        spend_budget();
+        hedges_.fetch_add(1, std::memory_order_relaxed);
+        return;
+      }
+      // One node is silent and the others have refused: they may do better now.
+      if (call->effort.persist && call->tried.size() > call->in_flight) call->tried.clear();
+    }
+    hedge_later(call);
+  });
+}
+
+void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply) {
+  --peer.in_flight;
+  --call->in_flight;
+  const Instant now = scope_.now();
+  peer.shunned_until = reply ? Instant{} : now + kShunTime;
+  if (!call->done) return;
+  if (!reply) return on_failure(call, reply.error(), false);
+  if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
+  if (call->effort.lane == net::Lane::kQuick) usual_latency_ += (now - sent - usual_latency_) / 64;
+  finish(*call, std::move(reply));
+}
+
+void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_server) {
+  // A node's own reason says more than a later time-out.
+  if (from_server || !call->failure_from_server) call->failure = failure;
+  call->failure_from_server |= from_server;
+  // A limit that is exceeded comes with no time to retry, and is the same on every node.
+  const bool refused = failure.code == Code::kResourceExhausted;
+  if (!another_node_may_answer(failure.code) || (refused && failure.retry_after == 0ms)) {
+    return finish(*call, tl::unexpected{failure});
+  }
+  if (refused && !spend_budget()) {
+    if (call->in_flight == 0) finish(*call, tl::unexpected{failure});
+    return;
+  }
+  if (attempt(call)) {
+    retries_.fetch_add(1, std::memory_order_relaxed);
+  } else if (call->in_flight == 0) {
+    start_round_later(call, failure.retry_after);
+  }
+}
+
+void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
+  const Duration pause = std::max(at_least, call->pause);
+  call->pause = std::min(call->pause * 3 / 2, kMaxPause);
+  // The first rounds ride out a snapshot that is still being staged. Later ones are paid for.
+  const bool again = call->effort.persist && scope_.now() + pause < call->effort.deadline &&
+                     (call->pause < 5 * kFirstPause || spend_budget());
+  scope_.cancel(call->timer);
+  call->timer = scope_.after(again ? pause : 0ms, [this, call, again] {
+    if (!again) {
+      const Error unknown{Code::kUnavailable, "no node that could answer this call is known to be up"};
+      return finish(*call, tl::unexpected{call->failure.value_or(unknown)});
+    }
+    call->tried.clear();
+    retries_.fetch_add(1, std::memory_order_relaxed);
+    if (!attempt(call)) start_round_later(call, 0ms);
+  });
+}
+
+void Balancer::finish(Call& call, Result<net::Response> result) {
+  scope_.cancel(call.timer);
+  call.request = {};
+  std::exchange(call.done, nullptr)(std::move(result));
+}
+
+bool Balancer::spend_budget() {
+  if (budget_ < 1) return false;
+  --budget_;
+  return true;
+}
+
+}  // namespace kestrel::client

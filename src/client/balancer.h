@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "client/peers.h"
+#include "net/scope.h"
+
+namespace kestrel::client {
+
+// How hard to try with one call. Every call must be safe to carry out twice.
+struct Effort {
+  // Short calls are hedged after a few times their usual latency; others after a share of their deadline.
+  static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
+  static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
+
+  Instant deadline;
+  net::Lane lane;
+  // Whether to go round again once every candidate has failed.
+  bool persist;
+};
+
+// Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
+// within one deadline. Extra attempts that add to the servers' work draw on one budget, a tenth of the calls, so that
+// they cannot keep an overload going. Belongs to one loop.
+class Balancer {
+ public:
+  Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds);
+
+  // `done` gets the first response of status 200, or else the error that best tells why there was none.
+  void send(const Destination& destination, net::Request request, const Effort& effort,
+            Callback<void(Result<net::Response>)> done);
+
+  template <typename In, typename Out, typename Done>
+  void call(const Destination& destination, const net::Method<In, Out>& method, const In& request, const Effort& effort,
+            Done done) {
+    send(destination, net::encode_request(method.path, request), effort,
+         [done = std::move(done)](Result<net::Response> response) mutable {
+           done(net::decode_response<Out>(response));
+         });
+  }
+
+  // May be read from any thread.
+  uint64_t hedges() const { return hedges_.load(std::memory_order_relaxed); }
+  uint64_t retries() const { return retries_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Call;
+  using CallPtr = std::shared_ptr<Call>;
+
+  bool attempt(const CallPtr& call);
+  void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
+  void on_failure(const CallPtr& call, const Error& failure, bool from_server);
+  void hedge_later(const CallPtr& call);
+  void start_round_later(const CallPtr& call, Duration at_least);
+  void finish(Call& call, Result<net::Response> result);
+  bool spend_budget();
+
+  Peers peers_;
+  double budget_;
+  Duration usual_latency_ = 1ms;
+  std::atomic<uint64_t> hedges_{0};
+  std::atomic<uint64_t> retries_{0};
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::client

@@ -1,0 +1,233 @@
+#include "client/client.h"
+
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "client/balancer.h"
+#include "client/methods.h"
+#include "cluster/view_follower.h"
+#include "net/json.h"
+#include "net/loop_thread.h"
+
+namespace kestrel::client {
+namespace {
+
+// Tells its caller `canceled` if it is dropped uncalled.
+template <typename Out>
+class Reply {
+ public:
+  explicit Reply(Client::Done<Out> done) : done_(std::move(done)) {}
+  Reply(Reply&& other) noexcept : done_(std::exchange(other.done_, nullptr)) {}
+  ~Reply() {
+    if (done_) done_(error(Code::kCanceled, "the client was closed"));
+  }
+  void operator()(Result<Out> result) { std::exchange(done_, nullptr)(std::move(result)); }
+
+ private:
+  Client::Done<Out> done_;
+};
+
+template <typename Out>
+Result<Out> wait_for(const std::function<void(Client::Done<Out>)>& start) {
+  const auto promise = std::make_shared<std::promise<Result<Out>>>();
+  auto future = promise->get_future();
+  start([promise](Result<Out> result) { promise->set_value(std::move(result)); });
+  return future.get();
+}
+
+net::Request make_request(std::string_view path, std::string_view type, std::string body) {
+  net::Request request{.target = std::string{path}, .body = std::move(body)};
+  request.headers.add("Content-Type", type);
+  return request;
+}
+
+template <typename Out>
+Result<Out> decode(const Result<net::Response>& response, bool json) {
+  if (!json || !response) return net::decode_response<Out>(response);
+  Out out;
+  return net::from_json(response->body, out, net::UnknownFields::kSkip).map([&] { return std::move(out); });
+}
+
+// One network thread, and what only it touches.
+struct Worker {
+  explicit Worker(const Options& options) : thread("client", {options.token, options.ca_file}) {
+    id = thread.run([] { return std::this_thread::get_id(); });
+  }
+
+  net::LoopThread thread;
+  std::thread::id id;
+  std::optional<Balancer> balancer;
+  map::RegionGrid grid;
+};
+
+}  // namespace
+
+struct Client::State {
+  explicit State(Options from) : options(std::move(from)) {
+    if (options.urls.empty()) fail(Code::kInvalidArgument, "the client needs the URL of at least one node");
+    for (std::string& url : options.urls) url = value_or_fail(net::Address::parse(url)).url();
+    for (unsigned i = 0; i < std::max(1U, options.threads); ++i) workers.emplace_back(options);
+    views.emplace(workers[0].thread.loop(), options.urls);
+    for (Worker& worker : workers)
+      worker.balancer.emplace(worker.thread.loop(), *views, Seeds{options.urls, options.urls});
+    scope.emplace(workers[0].thread.loop());
+    scope->every(50ms, [this] { fetch_grid_if_old(); });
+  }
+
+  ~State() {
+    for (Worker& worker : workers) worker.thread.stop();
+  }
+
+  void fetch_grid_if_old() {
+    const cluster::ViewPtr view = views->view();
+    if (fetching_grid || view->empty() || view->layout().map() == grid_map) return;
+    fetching_grid = true;
+    const auto spread = [this](const Result<pb::GetRegionGridResponse>& reply) {
+      fetching_grid = false;
+      const auto grid = reply.and_then([](const auto& got) { return map::RegionGrid::from_bytes(got.grid()); });
+      if (!grid) return;
+      grid_map = reply->map();
+      for (Worker& worker : workers) worker.thread.loop().post([&worker, grid = *grid] { worker.grid = grid; });
+      connected = true;
+    };
+    workers[0].balancer->call(Destination::near({}), kGetRegionGrid, {}, Effort::bulk(BootClock::now() + 5s), spread);
+  }
+
+  // Runs `work(worker)` on this thread if it is a worker's, and else on the next worker's.
+  template <typename F>
+  void on_worker(F work) {
+    for (Worker& worker : workers) {
+      if (worker.id == std::this_thread::get_id()) return work(worker);
+    }
+    Worker& worker = workers[turn.fetch_add(1, std::memory_order_relaxed) % workers.size()];
+    worker.thread.loop().post([&worker, work = std::move(work)]() mutable { work(worker); });
+  }
+
+  net::Request encode(std::string_view path, const google::protobuf::Message& message) const {
+    return options.json ? make_request(path, net::kJsonType, net::to_json(message))
+                        : net::encode_request(path, message);
+  }
+
+  template <typename In, typename Out>
+  void query(const net::Method<In, Out>& method, In request, Done<Out> done) {
+    request.set_min_snapshot(std::max(request.min_snapshot(), floor.load()));
+    const Instant now = BootClock::now();
+    const Effort effort =
+        is_bulk(request) ? Effort::bulk(now + options.bulk_deadline) : Effort::quick(now + options.query_deadline);
+    on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
+      auto accept = [this, least = request.min_snapshot(),
+                     reply = std::move(reply)](const Result<net::Response>& response) mutable {
+        reply(past_floor(decode<Out>(response, options.json), least));
+      };
+      worker.balancer->send(Destination::near(home_region(worker.grid, request)), encode(method.path, request), effort,
+                            std::move(accept));
+    });
+  }
+
+  template <typename Out>
+  Result<Out> past_floor(Result<Out> answer, SnapshotId least) {
+    if (!answer) return answer;
+    const SnapshotId id = answer->snapshot().id();
+    if (id < least) return error(Code::kInternal, "a node answered from snapshot {}, below the floor {}", id, least);
+    raise_floor(id);
+    return answer;
+  }
+
+  template <typename Out>
+  void to_ingest(net::Request request, bool json, Done<Out> done) {
+    const Effort effort = Effort::bulk(BootClock::now() + options.push_deadline);
+    on_worker([=, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
+      worker.balancer->send(Destination::ingest(), std::move(request), effort,
+                            [json, reply = std::move(reply)](const Result<net::Response>& response) mutable {
+                              reply(decode<Out>(response, json));
+                            });
+    });
+  }
+
+  void raise_floor(SnapshotId id) {
+    SnapshotId seen = floor.load();
+    while (seen < id && !floor.compare_exchange_weak(seen, id)) {
+    }
+  }
+
+  Options options;
+  std::atomic<SnapshotId> floor{0};
+  std::atomic<unsigned> turn{0};
+  std::atomic<bool> connected{false};
+  std::deque<Worker> workers;
+  // These belong to the first worker's thread.
+  std::optional<cluster::ViewFollower> views;
+  std::string grid_map;
+  bool fetching_grid = false;
+  std::optional<net::Scope> scope;
+};
+
+Client::Client(Options options) : state_(std::make_unique<State>(std::move(options))) {}
+Client::~Client() = default;
+
+void Client::matrix(v1::MatrixRequest request, Done<v1::MatrixResponse> done) {
+  state_->query(kMatrix, std::move(request), std::move(done));
+}
+
+void Client::route(v1::RouteRequest request, Done<v1::RouteResponse> done) {
+  state_->query(kRoute, std::move(request), std::move(done));
+}
+
+void Client::push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done) {
+  state_->to_ingest(state_->encode(kPushProbes.path, request), state_->options.json, std::move(done));
+}
+
+void Client::push_serialized_probes(std::string request, Done<v1::PushProbesResponse> done) {
+  state_->to_ingest(make_request(kPushProbes.path, net::kProtoType, std::move(request)), false, std::move(done));
+}
+
+void Client::check_receipt(v1::CheckReceiptRequest request, Done<v1::CheckReceiptResponse> done) {
+  state_->to_ingest(state_->encode(kCheckReceipt.path, request), state_->options.json, std::move(done));
+}
+
+Result<v1::MatrixResponse> Client::matrix(v1::MatrixRequest request) {
+  return wait_for<v1::MatrixResponse>([&](auto done) { matrix(std::move(request), std::move(done)); });
+}
+
+Result<v1::RouteResponse> Client::route(v1::RouteRequest request) {
+  return wait_for<v1::RouteResponse>([&](auto done) { route(std::move(request), std::move(done)); });
+}
+
+Result<v1::PushProbesResponse> Client::push_probes(v1::PushProbesRequest request) {
+  return wait_for<v1::PushProbesResponse>([&](auto done) { push_probes(std::move(request), std::move(done)); });
+}
+
+Result<v1::CheckReceiptResponse> Client::check_receipt(v1::CheckReceiptRequest request) {
+  return wait_for<v1::CheckReceiptResponse>([&](auto done) { check_receipt(std::move(request), std::move(done)); });
+}
+
+Result<> Client::connect(Duration patience) {
+  const Instant deadline = BootClock::now() + patience;
+  while (!state_->connected) {
+    if (BootClock::now() >= deadline) {
+      const std::string& url = state_->options.urls.front();
+      const auto view = state_->workers[0].thread.call(url, cluster::kGetView, {}, 1s);
+      if (!view) return error(view.error().code, "no cluster answers at {}: {}", url, view.error().message);
+      return error(Code::kUnavailable, "the cluster at {} names no node that can be reached from here", url);
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return {};
+}
+
+net::Loop& Client::loop(unsigned thread) { return state_->workers.at(thread).thread.loop(); }
+
+SnapshotId Client::floor() const { return state_->floor; }
+void Client::raise_floor(SnapshotId id) { state_->raise_floor(id); }
+
+Client::Counters Client::counters() const {
+  Counters sum;
+  for (const Worker& worker : state_->workers) {
+    sum.hedges += worker.balancer->hedges();
+    sum.retries += worker.balancer->retries();
+  }
+  return sum;
+}
+
+}  // namespace kestrel::client

@@ -1,0 +1,38 @@
+#include "client/methods.h"
+
+namespace kestrel::client {
+namespace {
+
+using Points = google::protobuf::RepeatedPtrField<v1::Point>;
+
+RegionId first_region(const map::RegionGrid& grid, const Points& points) {
+  for (const v1::Point& point : points) {
+    if (!Coordinate::in_range(point.lon(), point.lat())) continue;
+    if (const RegionId region = grid.at(Coordinate::from_degrees(point.lon(), point.lat())); region.valid()) {
+      return region;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_bulk(const v1::MatrixRequest& request) {
+  return int64_t{request.sources_size()} * request.targets_size() > 100 ||
+         request.sources_size() + request.targets_size() > 101;
+}
+
+bool is_bulk(const v1::RouteRequest& request) { return request.points_size() > 8; }
+
+RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request) {
+  // The smaller side is the one that the other gathers round: a matching call belongs where its pickup is.
+  const bool to_few = request.targets_size() < request.sources_size();
+  const RegionId region = first_region(grid, to_few ? request.targets() : request.sources());
+  return region.valid() ? region : first_region(grid, to_few ? request.sources() : request.targets());
+}
+
+RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request) {
+  return first_region(grid, request.points());
+}
+
+}  // namespace kestrel::client

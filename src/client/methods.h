@@ -1,0 +1,28 @@
+// The public calls, and what clients and nodes must agree on about them.
+#pragma once
+
+#include "client/routing.pb.h"
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/region_grid.h"
+#include "net/method.h"
+
+namespace kestrel::client {
+
+constexpr net::Method<v1::MatrixRequest, v1::MatrixResponse> kMatrix{"/kestrel.v1.Kestrel/Matrix", net::Access::kQuery};
+constexpr net::Method<v1::RouteRequest, v1::RouteResponse> kRoute{"/kestrel.v1.Kestrel/Route", net::Access::kQuery};
+constexpr net::Method<v1::PushProbesRequest, v1::PushProbesResponse> kPushProbes{
+    "/kestrel.v1.Kestrel/PushProbes", net::Access::kIngest, net::Lane::kBulk};
+constexpr net::Method<v1::CheckReceiptRequest, v1::CheckReceiptResponse> kCheckReceipt{
+    "/kestrel.v1.Kestrel/CheckReceipt", net::Access::kIngest};
+constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetRegionGrid{
+    "/kestrel.client.pb.Routing/GetRegionGrid", net::Access::kQuery, net::Lane::kBulk};
+
+// Whether a call is too large to share a thread, or a deadline, with matching calls.
+bool is_bulk(const v1::MatrixRequest& request);
+bool is_bulk(const v1::RouteRequest& request);
+
+// The region whose replicas can best answer a call. Only a guess, and not valid if the call is far from any road.
+RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
+RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
+
+}  // namespace kestrel::client

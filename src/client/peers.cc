@@ -1,0 +1,70 @@
+#include "client/peers.h"
+
+#include <algorithm>
+
+namespace kestrel::client {
+
+Peers::Peers(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed)
+    : views_(views), random_(random_seed) {
+  for (const std::string& url : seeds.query) query_seeds_.push_back(peer_at(url));
+  for (const std::string& url : seeds.ingest) ingest_seeds_.push_back(peer_at(url));
+}
+
+Peer* Peers::peer_at(const std::string& url) { return &by_url_.try_emplace(url, Peer{.url = url}).first->second; }
+
+void Peers::follow_view() {
+  generation_ = views_.generation();
+  const cluster::ViewPtr view = views_.view();
+  if (std::exchange(layout_hash_, view->layout_hash()) != view->layout_hash()) {
+    nodes_ = query_nodes_ = ingest_nodes_ = {};
+    for (const cluster::pb::Node& node : view->nodes()) {
+      nodes_.push_back(peer_at(node.url()));
+      if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(nodes_.back());
+      if (node.role() == cluster::pb::INGEST) ingest_nodes_.push_back(nodes_.back());
+    }
+    replicas_.assign(view->layout().regions_size(), {});
+    for (size_t region = 0; region < replicas_.size(); ++region) {
+      for (const cluster::NodeIndex node : view->replicas(RegionId{region})) replicas_[region].push_back(nodes_[node]);
+    }
+  }
+  for (cluster::NodeIndex node = 0; node < nodes_.size(); ++node) nodes_[node]->load = view->load(node);
+}
+
+Peer* Peers::choose(const Destination& destination, std::span<Peer* const> tried, Instant now) {
+  if (views_.generation() != generation_) follow_view();
+  static const List kNone;
+  const bool ingest = destination.role == cluster::pb::INGEST;
+  const List& replicas = destination.region.value < replicas_.size() ? replicas_[destination.region.value] : kNone;
+  if (destination.holders_only) return best_of_two(replicas, tried, now);
+
+  const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
+  Peer* chosen = best_of_two(first, tried, now);
+  if (chosen != nullptr && chosen->shunned_until <= now) return chosen;
+  Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, tried, now);
+  return chosen == nullptr || (seed != nullptr && seed->shunned_until <= now) ? seed : chosen;
+}
+
+Peer* Peers::best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now) {
+  if (candidates.empty()) return nullptr;
+  // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
+  // keeps every client from flocking to the node that last reported least.
+  const auto cost = [&](const Peer& peer) {
+    return (peer.shunned_until > now ? 1e9 : 0) + peer.in_flight + 2 * peer.load + random_.uniform(0, 0.5);
+  };
+  Peer* best = nullptr;
+  double best_cost = 0;
+  int healthy = 0;
+  size_t at = random_.below(candidates.size());
+  for (size_t seen = 0; seen < candidates.size() && healthy < 2; ++seen, at = (at + 1) % candidates.size()) {
+    Peer* peer = candidates[at];
+    if (std::ranges::find(tried, peer) != tried.end()) continue;
+    if (peer->shunned_until <= now) ++healthy;
+    if (const double peer_cost = cost(*peer); best == nullptr || peer_cost < best_cost) {
+      best = peer;
+      best_cost = peer_cost;
+    }
+  }
+  return best;
+}
+
+}  // namespace kestrel::client

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/random.h"
+#include "cluster/view_source.h"
+
+namespace kestrel::client {
+
+// Which nodes can take a call.
+struct Destination {
+  static Destination ingest() { return {cluster::pb::INGEST, {}, false}; }
+  // The region's replicas, or any query node if it has none or is not valid.
+  static Destination near(RegionId region) { return {cluster::pb::QUERY, region, false}; }
+  // The region's replicas only.
+  static Destination holder_of(RegionId region) { return {cluster::pb::QUERY, region, true}; }
+
+  cluster::pb::Role role;
+  RegionId region;
+  bool holders_only;
+};
+
+// What one thread has seen of one node.
+struct Peer {
+  std::string url;
+  uint32_t in_flight = 0;
+  // The share of its threads that the node says is busy.
+  double load = 0;
+  // It failed lately, so others go first.
+  Instant shunned_until;
+};
+
+// Nodes to fall back on where the view names none, or none that answers.
+struct Seeds {
+  std::vector<std::string> query;
+  std::vector<std::string> ingest;
+};
+
+// Chooses among the nodes of the cluster's view. For one thread.
+class Peers {
+ public:
+  Peers(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed);
+
+  // The less busy of two random candidates that are not in `tried`, or null if all are. Peers live as long as this.
+  Peer* choose(const Destination& destination, std::span<Peer* const> tried, Instant now);
+
+ private:
+  using List = std::vector<Peer*>;
+
+  void follow_view();
+  Peer* peer_at(const std::string& url);
+  Peer* best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now);
+
+  const cluster::ViewSource& views_;
+  uint64_t generation_ = 0;
+  uint64_t layout_hash_ = 0;
+  Random random_;
+  std::map<std::string, Peer> by_url_;
+  List nodes_;
+  std::vector<List> replicas_;
+  List query_nodes_;
+  List ingest_nodes_;
+  List query_seeds_;
+  List ingest_seeds_;
+};
+
+}  // namespace kestrel::client
