@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "cluster/directory.h"
+#include "map/map.h"
+#include "net/router.h"
+
+namespace kestrel::ingest {
+
+struct IngestOptions {
+  // The node's data folder.
+  std::filesystem::path data;
+  // For calls to other nodes.
+  net::Credentials credentials;
+  Duration snapshot_period = 5s;
+  // How long snapshots stay exportable.
+  Duration snapshot_history = 15min;
+  // For the regions that this node adopts.
+  int threads = 2;
+};
+
+// All that an ingest node does: it holds a replica of the majority store, serves PushProbes, CheckReceipt, the override
+// calls and snapshots, takes its turn at publishing, and adopts regions that no traffic node advances.
+//
+// It runs on threads of its own. Make it before the server starts, and destroy it after the server and the directory's
+// loop have stopped.
+class IngestRole {
+ public:
+  // Throws a Failure if the data folder cannot be used.
+  IngestRole(map::Map map, net::Router& router, cluster::Directory& directory, const IngestOptions& options);
+  ~IngestRole();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::ingest

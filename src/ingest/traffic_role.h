@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/directory.h"
+#include "map/map.h"
+#include "net/router.h"
+
+namespace kestrel::ingest {
+
+struct TrafficOptions {
+  // For calls to other nodes.
+  net::Credentials credentials;
+  // For matching and sealing, over all regions.
+  int threads = 2;
+};
+
+// All that a traffic node does: it turns probes into seals for the regions that the publisher asks it for. It keeps
+// nothing on disk.
+//
+// It runs on threads of its own. Make it before the server starts, and destroy it after the server and the directory's
+// loop have stopped.
+class TrafficRole {
+ public:
+  TrafficRole(map::Map map, net::Router& router, cluster::Directory& directory, const TrafficOptions& options);
+  ~TrafficRole();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::ingest

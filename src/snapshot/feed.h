@@ -1,0 +1,57 @@
+// How query nodes get snapshots.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/view_source.h"
+#include "map/map.h"
+#include "net/router.h"
+#include "snapshot/snapshot.h"
+
+namespace kestrel::snapshot {
+
+struct FeedOptions {
+  // The ingest nodes. Any one of them is enough.
+  std::vector<std::string> source_urls;
+  // Optional, and borrowed. With both, the feed follows changes of ingest nodes and shares fetching with its peers.
+  const cluster::ViewSource* views = nullptr;
+  std::string self_name;
+};
+
+// Hears of each committed snapshot of its map within a round trip, and fetches its parts. Every method may be called
+// from any thread. Destroy it on its loop, or after that has stopped.
+class Feed {
+ public:
+  Feed(net::Loop& loop, map::Map map, FeedOptions options);
+  ~Feed();
+
+  // Answers peers' and tools' calls for snapshots. Every query node must; TrafficRole and IngestRole do it themselves.
+  void serve(net::Router& router);
+
+  // Null until one is heard of. Ids only rise.
+  SnapshotPtr newest() const;
+  // Calls `listener` on the feed's loop whenever newest() has changed. It must not block, and is never removed.
+  void on_newest(std::function<void(const SnapshotPtr&)> listener);
+
+  // Ends the blocking calls below, now and in future, so that a node can shut down.
+  void cancel();
+
+  // The rest block for a bounded time, so they are for any thread but the loop's. They fail with `not_found` for what
+  // was never committed or is no longer kept, with `unavailable` if no source answers, and with `canceled`.
+
+  // A snapshot more than a few minutes old comes with unknown ages.
+  Result<SnapshotPtr> find(SnapshotId id) const;
+  // One for each of the region's segments, overrides included.
+  Result<std::vector<map::Speed>> speeds(const Snapshot& snapshot, RegionId region) const;
+  // For overlay::BorderCosts::from_bytes: one for each of `regions`, all fetched at once.
+  Result<std::vector<std::string>> borders(const Snapshot& snapshot, std::span<const RegionId> regions) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,51 @@
+#include "snapshot/snapshot.h"
+
+#include <algorithm>
+
+namespace kestrel::snapshot {
+
+using std::chrono::milliseconds;
+
+std::optional<Instant> Freshness::as_of() const {
+  if (!complete_as_of || !fixes_as_of) return std::nullopt;
+  return std::min(*complete_as_of, *fixes_as_of);
+}
+
+std::string Freshness::degraded_reason(RegionId region, Instant now, Duration limit) const {
+  const auto seconds_since = [now](Instant then) { return to_ms(now - then) / 1000; };
+  if (!complete_as_of) return fmt::format("the age of region {}'s traffic is unknown since a restart", region);
+  if (now - *complete_as_of > limit) {
+    return fmt::format("region {}'s traffic was last complete {} s ago: it has a backlog, or this node is cut off",
+                       region, seconds_since(*complete_as_of));
+  }
+  if (!fixes_as_of) return fmt::format("region {} has had no recent probes", region);
+  if (now - *fixes_as_of > limit) {
+    return fmt::format("region {}'s latest probes are {} s old: its feed is silent or late", region,
+                       seconds_since(*fixes_as_of));
+  }
+  return {};
+}
+
+pb::Ages to_ages(const Freshness& freshness, Instant request_arrived) {
+  const auto age_ms = [&](Instant then) { return std::chrono::ceil<milliseconds>(request_arrived - then).count(); };
+  pb::Ages ages;
+  if (freshness.complete_as_of) ages.set_complete_ms(age_ms(*freshness.complete_as_of));
+  if (freshness.fixes_as_of) ages.set_fixes_ms(age_ms(*freshness.fixes_as_of));
+  return ages;
+}
+
+Freshness from_ages(const pb::Ages& ages, Instant request_sent) {
+  Freshness freshness;
+  if (ages.has_complete_ms()) freshness.complete_as_of = request_sent - milliseconds{ages.complete_ms()};
+  if (ages.has_fixes_ms()) freshness.fixes_as_of = request_sent - milliseconds{ages.fixes_ms()};
+  return freshness;
+}
+
+std::optional<Instant> Snapshot::as_of() const {
+  std::optional<Instant> oldest = Instant::max();
+  // An empty optional is less than any instant.
+  for (const Freshness& region : freshness) oldest = std::min(oldest, region.as_of());
+  return oldest;
+}
+
+}  // namespace kestrel::snapshot

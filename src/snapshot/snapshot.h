@@ -1,0 +1,51 @@
+// A committed snapshot, and how old its traffic is.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "snapshot/snapshot.pb.h"
+
+namespace kestrel::snapshot {
+
+// Traffic older than this makes an answer degraded, unless a node is told otherwise.
+constexpr Duration kDegradedAfter = 10min;
+
+// How recent one region's traffic is, on this machine's BootClock. Either instant may be unknown.
+struct Freshness {
+  // The older of the two. Empty if either is unknown.
+  std::optional<Instant> as_of() const;
+  // Why an answer that uses this region is degraded at `now`. Empty if it is not.
+  std::string degraded_reason(RegionId region, Instant now, Duration limit) const;
+  bool operator==(const Freshness&) const = default;
+
+  // The speeds count every batch that was acknowledged before this instant.
+  std::optional<Instant> complete_as_of;
+  // When the region's recent fixes were taken. Unknown if it has never had any.
+  std::optional<Instant> fixes_as_of;
+};
+
+// Instants mean nothing on another machine, so a reply gives each as the time from it to the request's arrival, and the
+// caller counts back from when it sent the request. Time on the wire or in a paused node can then only add to an age.
+pb::Ages to_ages(const Freshness& freshness, Instant request_arrived);
+Freshness from_ages(const pb::Ages& ages, Instant request_sent);
+
+// Immutable, and safe to share between threads.
+struct Snapshot {
+  SnapshotId id() const { return manifest.id(); }
+  // Two seals with equal `speeds()` have the same speeds, and likewise for `border()`.
+  const pb::Seal& seal(RegionId region) const { return manifest.seals(static_cast<int>(region.value)); }
+  // The oldest region's instant. Empty if any is unknown.
+  std::optional<Instant> as_of() const;
+
+  pb::Manifest manifest;
+  // One for each seal.
+  IdVector<RegionId, Freshness> freshness;
+};
+
+using SnapshotPtr = std::shared_ptr<const Snapshot>;
+
+}  // namespace kestrel::snapshot
