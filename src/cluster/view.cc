@@ -60,7 +60,7 @@ std::vector<std::string> ClusterView::urls_of(pb::Role role) const {
 
 std::span<const NodeIndex> ClusterView::replicas(RegionId region) const {
   const auto& replicas = placement(region).replicas();
-  return {replicas.begin(), replicas.end()};
+  return {replicas.data(), static_cast<size_t>(replicas.size())};
 }
 
 const pb::Node* ClusterView::owner(RegionId region) const {

@@ -23,12 +23,14 @@ struct TimerId {
 };
 
 // Runs callbacks one at a time, and never from within the call that handed them over. LoopThread makes a real one; a
-// simulation makes its own. Only now() and post() may be called from other threads.
+// simulation makes its own. Only the clocks and post() may be called from other threads.
 class Loop {
  public:
   virtual ~Loop() = default;
 
   virtual Instant now() const = 0;
+  // The calendar, which may step either way.
+  virtual int64_t unix_ms() const { return unix_now_ms(); }
   virtual void post(Callback<void()> work) = 0;
 
   virtual TimerId at(Instant due, Callback<void()> work) = 0;
