@@ -1,0 +1,232 @@
+#include "overlay/cell_tree.h"
+
+#include <tbb/parallel_for.h>
+#include <tbb/parallel_sort.h>
+
+#include <algorithm>
+#include <limits>
+#include <unordered_map>
+#include <vector>
+
+#include "base/error.h"
+#include "overlay/leaf_arcs.h"
+
+namespace kestrel::overlay {
+namespace {
+
+// A segment on a boundary.
+struct Link {
+  bool operator<(const Link& other) const { return std::pair{head, id} < std::pair{other.head, other.id}; }
+
+  SegmentId id;
+  JunctionId tail;
+  JunctionId head;
+};
+
+using Boundaries = std::array<std::vector<Link>, 2>;
+
+Link link_of(const map::Map& map, SegmentId id) { return {id, map.segment(id).tail, map.segment(id).head}; }
+
+std::vector<Link> links_of(const map::Map& map, std::span<const SegmentId> ids) {
+  std::vector<Link> links;
+  links.reserve(ids.size());
+  for (const SegmentId id : ids) links.push_back(link_of(map, id));
+  return links;
+}
+
+uint16_t checked_size(size_t size) {
+  if (size > std::numeric_limits<uint16_t>::max()) {
+    fail(Code::kOutOfRange, "a cell of this map has {} segments in or around it; the limit is 65535", size);
+  }
+  return static_cast<uint16_t>(size);
+}
+
+// Builds a tree bottom-up: each cell's boundaries follow from its children's.
+class TreeBuilder {
+ public:
+  TreeBuilder(const map::Map& map, RegionId region) : map_(map), region_(region) {}
+
+  std::shared_ptr<const CellTree> build() {
+    const CellId root = region_.valid() ? map_.region(region_).cell : CellId{0};
+    if (region_.valid()) {
+      list_leaf_entries(root);
+      words_ = whole_lines(map_.region(region_).segments.size());
+    } else {
+      for (const RegionId region : map_.regions()) region_at_[map_.region(region).cell] = region;
+    }
+    add(root);
+    return finish();
+  }
+
+ private:
+  struct Draft {
+    Cell cell;
+    IdRange<JunctionId> junctions;
+    size_t first_place = 0;
+    size_t first_arc = 0;
+    Run entries;
+  };
+
+  void list_leaf_entries(CellId root) {
+    leaf_entries_ = links_of(map_, map_.entries(region_));
+    list_exits_into_region(root);
+    tbb::parallel_sort(leaf_entries_);
+    for (const Link& link : leaf_entries_) leaf_entry_ids_.push_back(link.id);
+  }
+
+  void list_exits_into_region(CellId id) {
+    const map::Cell& cell = map_.cell(id);
+    if (!cell.is_leaf()) {
+      list_exits_into_region(cell.left);
+      list_exits_into_region(cell.right);
+      return;
+    }
+    for (const Link& link : leaf_exits(cell.junctions)) {
+      if (map_.region(region_).junctions.contains(link.head)) leaf_entries_.push_back(link);
+    }
+  }
+
+  std::vector<Link> leaf_exits(IdRange<JunctionId> junctions) const {
+    std::vector<Link> exits;
+    exits.reserve(junctions.size());
+    for (const SegmentId id : map_.leaving(junctions)) {
+      if (!junctions.contains(map_.segment(id).head)) exits.push_back(link_of(map_, id));
+    }
+    return exits;
+  }
+
+  Boundaries add(CellId id) {
+    const map::Cell& source = map_.cell(id);
+    const size_t index = drafts_.size();
+    drafts_.push_back(
+        {.cell = {.segments = map_.leaving(source.junctions), .region = region_}, .junctions = source.junctions});
+
+    const auto region = region_at_.find(id);
+    Boundaries boundaries = region != region_at_.end() ? add_region(drafts_[index].cell, region->second)
+                            : source.is_leaf()         ? add_leaf(drafts_[index])
+                                                       : add_inner(index, source);
+    Cell& cell = drafts_[index].cell;
+    for (const Boundary by : {kExits, kEntries}) cell.boundary[by] = checked_size(boundaries[by].size());
+    cell.first_line = words_ / kLineWords;
+    words_ += whole_lines(matrix_words(cell));
+    return boundaries;
+  }
+
+  Boundaries add_region(Cell& cell, RegionId region) const {
+    cell.kind = Cell::kRegion;
+    cell.region = region;
+    return {links_of(map_, map_.exits(region)), links_of(map_, ordered_entries(map_, region))};
+  }
+
+  Boundaries add_leaf(Draft& draft) {
+    Cell& cell = draft.cell;
+    Boundaries boundaries{leaf_exits(draft.junctions)};
+    draft.entries.first = next_entry_;
+    while (next_entry_ < leaf_entries_.size() && draft.junctions.contains(leaf_entries_[next_entry_].head)) {
+      boundaries[kEntries].push_back(leaf_entries_[next_entry_++]);
+    }
+    draft.entries.size = boundaries[kEntries].size();
+    checked_size(cell.segments.size() + draft.entries.size);
+
+    cell.kind = Cell::kLeaf;
+    cell.first_weight = map_.region(region_).segments.index_of(cell.segments.first);
+    cell.arc_count = count_arcs(map_, draft.junctions, entry_ids(draft));
+    draft.first_arc = std::exchange(arc_count_, arc_count_ + cell.arc_count);
+    draft.first_place = places_.size();
+    for (const Link& exit : boundaries[kExits]) places_.push_back(cell.segments.index_of(exit.id));
+    return boundaries;
+  }
+
+  Boundaries add_inner(size_t index, const map::Cell& source) {
+    const Boundaries left = add(source.left);
+    drafts_[index].cell.right_child = drafts_.size() - index;
+    const Boundaries right = add(source.right);
+
+    drafts_[index].first_place = places_.size();
+    Cell& cell = drafts_[index].cell;
+    cell.child_split = map_.leaving(map_.cell(source.right).junctions).first;
+    Boundaries own;
+    for (const Boundary by : {kExits, kEntries}) {
+      own[by].reserve(left[by].size() + right[by].size());
+      const uint16_t left_cut = place_child(left[by], source.junctions, own[by]);
+      cell.passed_by_left[by] = own[by].size();
+      const uint16_t right_cut = place_child(right[by], source.junctions, own[by]);
+      if (by == kExits) cell.leaving = {left_cut, right_cut};
+    }
+    return own;
+  }
+
+  // Lists the places of a child's boundary, cut first, and appends what it passes up. Returns the size of its cut part.
+  uint16_t place_child(const std::vector<Link>& links, IdRange<JunctionId> parent, std::vector<Link>& passed) {
+    const auto is_cut = [parent](const Link& link) { return parent.contains(link.tail) && parent.contains(link.head); };
+    const size_t first = places_.size();
+    for (size_t i = 0; i < links.size(); ++i) {
+      if (is_cut(links[i])) places_.push_back(i);
+    }
+    std::sort(places_.begin() + first, places_.end(),
+              [&](uint16_t a, uint16_t b) { return links[a].id < links[b].id; });
+    const size_t cut = places_.size() - first;
+    for (size_t i = 0; i < links.size(); ++i) {
+      if (is_cut(links[i])) continue;
+      places_.push_back(i);
+      passed.push_back(links[i]);
+    }
+    return cut;
+  }
+
+  std::span<const SegmentId> entry_ids(const Draft& leaf) const {
+    return std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size);
+  }
+
+  std::shared_ptr<const CellTree> finish() const {
+    // Kernels read whole vectors, so both places and words end in spare room.
+    auto tree = std::make_shared<CellTree>(CellTree{
+        .cells = allocate_pages<Cell>(drafts_.size()),
+        .cell_count = drafts_.size(),
+        .places = allocate_pages<uint16_t>(places_.size() + kLineWords),
+        .arcs = allocate_pages<Arc>(arc_count_),
+        .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + arc_count_ * sizeof(Arc),
+        .pool = std::make_shared<PagePool>(words_ + kLineWords),
+    });
+    std::ranges::copy(places_, tree->places.get());
+    tbb::parallel_for(size_t{0}, drafts_.size(), [&](size_t index) {
+      const Draft& draft = drafts_[index];
+      Cell& cell = tree->cells[index] = draft.cell;
+      Arc* const arcs = tree->arcs.get() + draft.first_arc;
+      cell.places = tree->places.get() + draft.first_place;
+      cell.arcs = arcs;
+      if (cell.kind == Cell::kLeaf) write_arcs(map_, draft.junctions, entry_ids(draft), arcs);
+    });
+    return tree;
+  }
+
+  const map::Map& map_;
+  RegionId region_;
+  std::unordered_map<CellId, RegionId> region_at_;
+  // The entries of all leaves, leaf by leaf.
+  std::vector<Link> leaf_entries_;
+  std::vector<SegmentId> leaf_entry_ids_;
+  uint32_t next_entry_ = 0;
+  std::vector<Draft> drafts_;
+  std::vector<uint16_t> places_;
+  size_t arc_count_ = 0;
+  size_t words_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region) {
+  return TreeBuilder{map, region}.build();
+}
+
+std::shared_ptr<const CellTree> CellTree::above_regions(const map::Map& map) {
+  return TreeBuilder{map, RegionId{}}.build();
+}
+
+std::vector<SegmentId> ordered_entries(const map::Map& map, RegionId region) {
+  std::vector<SegmentId> entries{map.entries(region).begin(), map.entries(region).end()};
+  std::ranges::sort(entries, [&](SegmentId a, SegmentId b) { return link_of(map, a) < link_of(map, b); });
+  return entries;
+}
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,155 @@
+// The shape of the overlay: which rows and columns each cell's matrices have, and where they lie.
+//
+// A vertex is the head end of a segment. A cell's *exits* are its segments that end outside it, in id order. Its
+// *entries* are other cells' segments that end inside it, ordered by head and then id. So either *boundary* of an inner
+// cell is what its left child *passes* up, followed by what its right child does. The rest of the children's
+// boundaries is the cell's *cut*: first the segments from left to right, then those from right to left.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "map/map.h"
+#include "overlay/costs.h"
+#include "overlay/pages.h"
+
+namespace kestrel::overlay {
+
+// A search from a source climbs by exits, and one from a target by entries.
+enum Boundary : uint8_t { kExits, kEntries };
+enum Side : uint8_t { kLeft, kRight };
+
+constexpr std::array kSides{kLeft, kRight};
+constexpr Boundary opposite(Boundary boundary) { return boundary == kExits ? kEntries : kExits; }
+constexpr Side opposite(Side side) { return side == kLeft ? kRight : kLeft; }
+
+// Some consecutive rows or columns.
+struct Run {
+  uint32_t end() const { return first + size; }
+
+  uint32_t first = 0;
+  uint32_t size = 0;
+};
+
+// A turn within a leaf, whose vertices are its segments and then its entries.
+struct Arc {
+  uint16_t from = 0;
+  uint16_t to = 0;
+  uint32_t turn_ms = 0;
+};
+
+// The time of a turn and of the whole segment that it leads onto. The closed bit alone is more than kNoPath.
+inline uint32_t time_of(Arc arc, map::Weight onto) { return std::min(arc.turn_ms + onto.bits, kNoPath); }
+
+struct alignas(kCacheLine) Cell {
+  // The top overlay's tree ends in regions, and a region's in leaves.
+  enum Kind : uint8_t { kInner, kLeaf, kRegion };
+
+  // Of an inner cell. Cells lie in preorder.
+  const Cell& child(Side side) const { return this[side == kLeft ? 1 : right_child]; }
+  Side side_of(SegmentId id) const { return id < child_split ? kLeft : kRight; }
+  uint32_t cut_size() const { return leaving[kLeft] + leaving[kRight]; }
+  // The part of the cut that is on one child's boundary.
+  Run cut(Boundary by, Side side) const {
+    return (by == kExits) == (side == kLeft) ? Run{0, leaving[kLeft]} : Run{leaving[kLeft], leaving[kRight]};
+  }
+  // The part of this cell's boundary that is on one child's.
+  Run passed(Boundary by, Side side) const {
+    const uint32_t left = passed_by_left[by];
+    return side == kLeft ? Run{0, left} : Run{left, boundary[by] - left};
+  }
+  // Where in the child's boundary each element of cut(by, side), and then of passed(by, side), is.
+  const uint16_t* child_places(Boundary by, Side side) const {
+    return places + (by == kExits ? 0 : cut_size() + boundary[kExits]) +
+           (side == kLeft ? 0 : cut(by, kLeft).size + passed_by_left[by]);
+  }
+
+  // Of a leaf. Its arcs are grouped by `from`, in an order that settles in few sweeps, with the entries' last.
+  uint32_t vertices() const { return segments.size() + boundary[kEntries]; }
+  std::span<const Arc> all_arcs() const { return {arcs, arc_count}; }
+  // The vertex of each exit.
+  std::span<const uint16_t> exit_vertices() const { return {places, boundary[kExits]}; }
+
+  const uint16_t* places = nullptr;
+  const Arc* arcs = nullptr;
+  // Where in a snapshot's words the matrices start, in cache lines.
+  uint32_t first_line = 0;
+  uint32_t right_child = 0;
+  SegmentId child_split;
+  IdRange<SegmentId> segments;
+  // Of a leaf: where in a snapshot's words its weights start.
+  uint32_t first_weight = 0;
+  uint32_t arc_count = 0;
+  // None for a cell above the regions.
+  RegionId region;
+  std::array<uint16_t, 2> boundary{};
+  std::array<uint16_t, 2> passed_by_left{};
+  std::array<uint16_t, 2> leaving{};
+  Kind kind = kInner;
+};
+static_assert(sizeof(Cell) == kCacheLine);
+
+constexpr size_t kLineWords = kCacheLine / sizeof(uint32_t);
+constexpr size_t whole_lines(size_t words) { return (words + kLineWords - 1) / kLineWords * kLineWords; }
+
+// Costs, row by row.
+template <typename Word>
+struct Rows {
+  Word* operator[](size_t row) const { return first + row * stride; }
+  Rows from(size_t row, size_t column = 0) const { return {(*this)[row] + column, stride}; }
+  operator Rows<const Word>() const { return {first, stride}; }
+
+  Word* first = nullptr;
+  size_t stride = 0;
+};
+
+// A cell with its matrices in one snapshot. Each holds the fastest times within the cell.
+template <typename Word>
+struct BasicCellCosts {
+  const Cell* operator->() const { return cell; }
+  Word* matrices() const { return words + cell->first_line * kLineWords; }
+
+  // Of an inner cell, with a row for each cut segment: from it to the exits, or to it from the entries.
+  Rows<Word> with_boundary(Boundary by) const {
+    return {matrices() + (by == kExits ? 0 : size_t{cell->cut_size()} * cell->boundary[kExits]), cell->boundary[by]};
+  }
+  Rows<Word> cut_to_cut() const { return {with_boundary(kEntries)[cell->cut_size()], cell->cut_size()}; }
+
+  // Of a leaf, with a row or a weight for each segment.
+  Rows<Word> to_exits() const { return {matrices(), cell->boundary[kExits]}; }
+  map::Weight weight(uint32_t vertex) const { return {words[cell->first_weight + vertex]}; }
+
+  const Cell* cell = nullptr;
+  // A region's weights and then its matrices, or the top overlay's matrices.
+  Word* words = nullptr;
+};
+using CellCosts = BasicCellCosts<const uint32_t>;
+
+// The number of words in a cell's matrices.
+inline size_t matrix_words(const Cell& cell) {
+  if (cell.kind == Cell::kLeaf) return size_t{cell.segments.size()} * cell.boundary[kExits];
+  return size_t{cell.cut_size()} * (cell.cut_size() + cell.boundary[kExits] + cell.boundary[kEntries]);
+}
+
+struct CellTree {
+  // Both throw a Failure if a cell has more than 65,535 rows or columns.
+  static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region);
+  static std::shared_ptr<const CellTree> above_regions(const map::Map& map);
+
+  const Cell& root() const { return cells[0]; }
+
+  Pages<Cell> cells;
+  size_t cell_count = 0;
+  Pages<uint16_t> places;
+  Pages<Arc> arcs;
+  size_t bytes = 0;
+  // Memory for one snapshot's words.
+  std::shared_ptr<PagePool> pool;
+};
+
+// A region's entries in the overlay's order.
+std::vector<SegmentId> ordered_entries(const map::Map& map, RegionId region);
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,209 @@
+// Fills every cell's matrices, bottom-up.
+#include <tbb/blocked_range.h>
+#include <tbb/parallel_for.h>
+#include <tbb/parallel_invoke.h>
+
+#include <algorithm>
+
+#include "overlay/arena.h"
+#include "overlay/costs.h"
+#include "overlay/kernels.h"
+
+namespace kestrel::overlay {
+namespace {
+
+using kernels::Scratch;
+
+// Less work than these is not worth a task.
+constexpr uint32_t kTaskSegments = 4096;
+constexpr size_t kTaskSums = size_t{1} << 20;
+
+// Tasks that a thread takes on while it waits end before the wait does, so one stack a thread serves them all.
+Arena& thread_arena() {
+  thread_local Arena arena;
+  return arena;
+}
+
+// An inner cell's times, with a row for each cut segment and entry, and a column for each cut segment and exit.
+class Table {
+ public:
+  Table(const Cell& cell, Arena& arena) : cell_(cell), columns_(cell.cut_size() + cell.boundary[kExits]) {
+    times_.stride = whole_lines(columns_);
+    times_.first = arena.take<uint32_t>(times_.stride * (cell.cut_size() + cell.boundary[kEntries]));
+  }
+
+  // The two children write different rows, so they may do it at once.
+  void add_child(Side side, kernels::Costs through_child, Arena& arena) const {
+    const size_t exits = whole_lines(cell_.child(side).boundary[kExits]);
+    auto* const is_cut = arena.take<uint32_t>(exits);
+    std::fill_n(is_cut, exits, 0);
+    for (const uint16_t place : std::span{cell_.child_places(kExits, side), cell_.cut(kExits, side).size}) {
+      is_cut[place] = 1;
+    }
+    kernels::place_child(times_, cell_, side, through_child, is_cut);
+  }
+
+  // Floyd-Warshall with the cut as pivots. A path crosses the cut in turn rightwards and leftwards, so only one half of
+  // the cut needs closing, and every other row is one product away: half the sums of the plain method.
+  void close() const {
+    const Run rightwards = cell_.cut(kExits, kLeft), leftwards = cell_.cut(kExits, kRight);
+    const Run right_entries = cell_.passed(kEntries, kRight);
+    extend(rightwards, leftwards);
+    close(rightwards);
+    extend({leftwards.first, leftwards.size + right_entries.first}, rightwards);
+    extend({cell_.cut_size() + right_entries.first, right_entries.size}, leftwards);
+  }
+
+  void store(BasicCellCosts<uint32_t> out) const {
+    const uint32_t cut = cell_.cut_size();
+    kernels::copy(out.with_boundary(kExits), times_.from(0, cut), {cut, cell_.boundary[kExits]});
+    kernels::copy_transposed(out.with_boundary(kEntries), times_.from(cut), {cut, cell_.boundary[kEntries]});
+    const Scratch cut_to_cut = out.cut_to_cut();
+    kernels::copy(cut_to_cut, times_, {cut, cut});
+    for (uint32_t i = 0; i < cut; ++i) cut_to_cut[i][i] = 0;
+  }
+
+  kernels::Costs entries_to_exits() const { return times_.from(cell_.cut_size(), cell_.cut_size()); }
+
+ private:
+  // Lets the paths of `rows` go on by way of the cut segments `via`.
+  void extend(Run rows, Run via) const {
+    const auto multiply = [&](uint32_t first, uint32_t end) {
+      kernels::multiply(times_.from(first), times_.from(first, via.first), times_.from(via.first),
+                        {end - first, columns_}, via.size);
+    };
+    if (size_t{rows.size} * columns_ * via.size < kTaskSums) return multiply(rows.first, rows.end());
+    constexpr uint32_t kBand = 16;
+    tbb::parallel_for(rows.first, rows.end(), kBand,
+                      [&](uint32_t first) { multiply(first, std::min(first + kBand, rows.end())); });
+  }
+
+  void close(Run pivots) const {
+    constexpr uint32_t kFewPivots = 4;
+    if (pivots.size <= 1) return;
+    if (pivots.size <= kFewPivots) {
+      return kernels::close_rows(times_.from(pivots.first), {pivots.size, columns_}, pivots.first);
+    }
+    const Run low{pivots.first, (pivots.size / 2 + kFewPivots - 1) / kFewPivots * kFewPivots};
+    const Run high{low.end(), pivots.size - low.size};
+    close(low);
+    extend(high, low);
+    close(high);
+    extend(low, high);
+  }
+
+  const Cell& cell_;
+  uint32_t columns_;
+  Scratch times_;
+};
+
+// `WriteWeights` is called with each leaf and where its weights go, just before they are needed.
+template <typename WriteWeights>
+class Customizer {
+ public:
+  Customizer(uint32_t* words, const Borders* borders, WriteWeights write_weights)
+      : words_(words), borders_(borders), write_weights_(write_weights) {}
+
+  void fill_tree(const CellTree& tree) const {
+    Arena& arena = thread_arena();
+    const Arena::Mark mark = arena.mark();
+    fill(tree.root(), arena);
+    arena.rewind(mark);
+  }
+
+ private:
+  // Each returns the cell's entry-to-exit times, which lie in `arena`.
+  kernels::Costs fill(const Cell& cell, Arena& arena) const {
+    if (cell.kind == Cell::kInner) return fill_inner(cell, arena);
+    return cell.kind == Cell::kLeaf ? fill_leaf(cell, arena) : copy_border(cell, arena);
+  }
+
+  kernels::Costs fill_inner(const Cell& cell, Arena& arena) const {
+    const Table table{cell, arena};
+    const auto add_child = [&](Side side, Arena& own) {
+      const Arena::Mark mark = own.mark();
+      table.add_child(side, fill(cell.child(side), own), own);
+      own.rewind(mark);
+    };
+    if (cell.segments.size() > kTaskSegments) {
+      tbb::parallel_invoke([&] { add_child(kRight, thread_arena()); }, [&] { add_child(kLeft, thread_arena()); });
+    } else {
+      for (const Side side : kSides) add_child(side, arena);
+    }
+    table.close();
+    table.store({&cell, words_});
+    return table.entries_to_exits();
+  }
+
+  kernels::Costs fill_leaf(const Cell& cell, Arena& arena) const {
+    const BasicCellCosts<uint32_t> leaf{&cell, words_};
+    write_weights_(cell, words_ + cell.first_weight);
+    auto* const arc_ms = arena.take<uint32_t>(cell.arc_count);
+    std::ranges::transform(cell.all_arcs(), arc_ms, [leaf](Arc arc) { return time_of(arc, leaf.weight(arc.to)); });
+
+    const size_t stride = whole_lines(cell.boundary[kExits]);
+    const Scratch times{arena.take<uint32_t>(stride * cell.vertices()), stride};
+    kernels::settle_leaf(times, cell, arc_ms);
+    kernels::copy(leaf.to_exits(), times, {cell.segments.size(), cell.boundary[kExits]});
+    return times.from(cell.segments.size());
+  }
+
+  kernels::Costs copy_border(const Cell& cell, Arena& arena) const {
+    const std::vector<uint32_t>& times = (*borders_)[cell.region]->times_ms;
+    KESTREL_CHECK(times.size() == size_t{cell.boundary[kEntries]} * cell.boundary[kExits]);
+    auto* const padded = arena.take<uint32_t>(times.size());
+    std::ranges::copy(times, padded);
+    return {padded, cell.boundary[kExits]};
+  }
+
+  uint32_t* words_;
+  const Borders* borders_;
+  WriteWeights write_weights_;
+};
+
+// `weight_of` takes a segment and its index in the region.
+std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const RegionLayout> layout, size_t weight_count,
+                                                    const auto& weight_of) {
+  KESTREL_CHECK(weight_count == layout->segments().size());
+  const auto write_weights = [&](const Cell& leaf, uint32_t* out) {
+    for (uint32_t i = 0, end = leaf.segments.size(); i < end; ++i) {
+      out[i] = weight_of(leaf.segments[i], leaf.first_weight + i).bits;
+    }
+  };
+  std::shared_ptr<uint32_t> words = layout->tree().pool->take();
+  Customizer{words.get(), nullptr, write_weights}.fill_tree(layout->tree());
+  return std::make_shared<const RegionCosts>(std::move(layout), std::move(words));
+}
+
+}  // namespace
+
+std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
+                                             std::span<const map::Weight> weights) {
+  return customize_region(std::move(layout), weights.size(), [&](SegmentId, size_t index) { return weights[index]; });
+}
+
+std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
+                                             std::span<const map::Speed> speeds) {
+  const map::Map& map = layout->map();
+  return customize_region(std::move(layout), speeds.size(),
+                          [&](SegmentId id, size_t index) { return map.weight(id, speeds[index]); });
+}
+
+std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders) {
+  KESTREL_CHECK(borders.size() == layout->map().regions().size());
+  std::shared_ptr<uint32_t> words = layout->tree().pool->take();
+  Customizer{words.get(), &borders, [](const Cell&, uint32_t*) {}}.fill_tree(layout->tree());
+  return std::make_shared<const TopCosts>(std::move(layout), std::move(borders), std::move(words));
+}
+
+map::Weight RegionCosts::weight(SegmentId segment) const { return {words()[layout_->segments().index_of(segment)]}; }
+
+size_t RegionCosts::bytes() const { return layout_->tree().pool->bytes(); }
+
+size_t TopCosts::bytes() const {
+  size_t bytes = layout_->tree().pool->bytes();
+  for (const auto& border : borders_) bytes += border->times_ms.size() * (sizeof(uint32_t) + sizeof(uint64_t));
+  return bytes;
+}
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,16 @@
+#include "overlay/layout.h"
+
+#include "overlay/cell_tree.h"
+
+namespace kestrel::overlay {
+
+RegionLayout::RegionLayout(map::Map map, RegionId region)
+    : map_(std::move(map)), region_(region), tree_(CellTree::of_region(map_, region)) {}
+
+size_t RegionLayout::bytes() const { return tree_->bytes; }
+
+TopLayout::TopLayout(map::Map map) : map_(std::move(map)), tree_(CellTree::above_regions(map_)) {}
+
+size_t TopLayout::bytes() const { return tree_->bytes; }
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,52 @@
+// Memory for the overlay's large arrays. Searches jump about in them, so they ask for huge pages.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstdlib>
+#include <memory>
+#include <mutex>
+
+namespace kestrel::overlay {
+
+constexpr size_t kCacheLine = 64;
+
+struct FreePages {
+  void operator()(void* memory) const { std::free(memory); }
+};
+
+template <typename T>
+using Pages = std::unique_ptr<T[], FreePages>;
+
+// Starts on a cache line, and is not cleared.
+void* allocate_bytes(size_t bytes);
+
+template <typename T>
+Pages<T> allocate_pages(size_t count) {
+  return Pages<T>{static_cast<T*>(allocate_bytes(count * sizeof(T)))};
+}
+
+// Hands out arrays of one size, and keeps the last one that came back: faulting in fresh pages for every snapshot
+// would take as long as filling them. Safe to share between threads.
+class PagePool : public std::enable_shared_from_this<PagePool> {
+ public:
+  explicit PagePool(size_t words) : words_(words) {}
+
+  size_t bytes() const { return words_ * sizeof(uint32_t); }
+  std::shared_ptr<uint32_t> take();
+
+ private:
+  Pages<uint32_t> exchange_spare(Pages<uint32_t> spare);
+
+  size_t words_;
+  std::mutex mutex_;
+  Pages<uint32_t> spare_;
+};
+
+inline void prefetch(const void* start, size_t bytes) {
+  const auto* const first = static_cast<const char*>(start);
+  for (size_t at = 0; at < bytes; at += kCacheLine) __builtin_prefetch(first + at);
+  __builtin_prefetch(first + bytes);
+}
+
+}  // namespace kestrel::overlay
