@@ -9,8 +9,7 @@
 namespace kestrel::cluster {
 
 // Any node answers with the view that it has, or `unavailable` if it has none.
-constexpr net::Method<pb::GetViewRequest, pb::View> kGetView{"/kestrel.cluster.pb.Cluster/GetView",
-                                                             net::Access::kQuery};
+constexpr net::Method<pb::GetViewRequest, pb::View> kGetView{"/kestrel.cluster.pb.Cluster/GetView", net::Access::kView};
 
 // Keeps a client's view fresh. It asks `seed_urls` first, and then any node that a view has named.
 // Destroy it on its loop, or after that has stopped.

@@ -53,6 +53,8 @@ Response make_response(int status, std::string_view content_type, std::string bo
 Response error_response(const Error& error);
 Error error_in(const Response& failed);
 
+bool equal_ignoring_case(std::string_view a, std::string_view b);
+
 // Reads a whole decimal number, as in a header.
 std::optional<uint64_t> parse_unsigned(std::string_view text);
 
@@ -63,6 +65,7 @@ struct Address {
 
   std::string authority() const;
   std::string url() const;
+  bool is_numeric() const;
   // True of "localhost" and of loopback numbers. Looks nothing up.
   bool is_loopback() const;
 

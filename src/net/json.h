@@ -19,7 +19,7 @@ enum class UnknownFields { kRefuse, kSkip };
 Result<> from_json(std::string_view json, google::protobuf::Message& message,
                    UnknownFields unknown = UnknownFields::kRefuse);
 
-// Appends `text` as a JSON string, with its quotes. Bytes that are not UTF-8 become '?'.
+// Appends `text` as a JSON string, with its quotes. If it is not UTF-8, bytes beyond ASCII become '?'.
 void append_json_string(std::string& out, std::string_view text);
 
 }  // namespace kestrel::net

@@ -35,8 +35,8 @@ class Router {
 
   bool handles(std::string_view verb, std::string_view path) const;
 
-  // Gives the error that a request would get before its body is looked at: no such path, or no right to it.
-  Result<> admit(const Request& request, const Security& security) const;
+  // Gives a request's class before its body is read, or an error: no such path, or no right to it.
+  Result<Access> admit(const Request& request, const Security& security) const;
   // Runs the handler. It is for the server to admit() the request first.
   void dispatch(const ExchangePtr& exchange) const;
 

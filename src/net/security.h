@@ -3,7 +3,6 @@
 
 #include <filesystem>
 #include <string>
-#include <vector>
 
 #include "net/http.h"
 
@@ -11,7 +10,8 @@ namespace kestrel::net {
 
 enum class Access {
   kOpen,    // Anyone: health checks and static pages.
-  kQuery,   // Travel times and the cluster's view.
+  kView,    // Where the nodes are: for those who may query, and for holders of the ingest token.
+  kQuery,   // Travel times.
   kIngest,  // Pushing probes.
   kAdmin,   // Operators' commands.
   kNode,    // Node to node.
@@ -37,8 +37,9 @@ struct Security {
   // If one is empty, its class of calls needs no token.
   std::string query_token;
   std::string ingest_token;
-  // Names besides "localhost" under which callers without a token may reach this server. Numbers always pass.
-  std::vector<std::string> host_names;
+  // Callers without a token must address the server by number or as "localhost", so that no web site can point a
+  // name of its own at it. A Server that listens beyond loopback turns this off.
+  bool check_host = true;
   // PEM files. If set, the server speaks only TLS.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;

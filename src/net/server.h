@@ -19,6 +19,8 @@ struct ServerOptions {
   size_t max_body_bytes = size_t{16} << 20;
   // For requests to kNode methods, which carry whole regions.
   size_t max_node_body_bytes = size_t{256} << 20;
+  // For all the large bodies that are being received at one time.
+  size_t max_receiving_bytes = size_t{512} << 20;
   size_t max_connections = 16'384;
   // How long a connection may go without sending a whole request or taking a response.
   Duration idle_timeout = 120s;
@@ -39,13 +41,12 @@ class Server {
 
   // The router must stay as it is until stop().
   void start(const Router& router);
-  // Stops the loops and closes the port and every connection. Exchanges may still be answered, to no effect, until the
-  // server is destroyed.
+  // Stops the loops and closes the port and every connection. Exchanges may still be answered, to no effect.
   void stop();
 
  private:
-  class Listener;
-  std::unique_ptr<Listener> listener_;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace kestrel::net

@@ -1,0 +1,84 @@
+#include "net/asio/asio_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+
+#include "net/asio/connection_pool.h"
+
+namespace kestrel::net {
+
+void Mailbox::post(Callback<void()> work) {
+  const std::lock_guard lock{mutex_};
+  if (io_ == nullptr) return;
+  if (waiting_.empty()) asio::post(*io_, [this] { drain(); });
+  waiting_.push_back(std::move(work));
+}
+
+void Mailbox::run_loop() {
+  running_here = this;
+  const auto keep_running = asio::make_work_guard(*io_);
+  io_->run();
+}
+
+void Mailbox::close() {
+  std::vector<Callback<void()>> dropped;  // Outlives the lock, since their destructors may post.
+  const std::lock_guard lock{mutex_};
+  io_ = nullptr;
+  dropped.swap(waiting_);
+}
+
+void Mailbox::drain() {
+  {
+    const std::lock_guard lock{mutex_};
+    running_.swap(waiting_);
+  }
+  for (Callback<void()>& work : running_) std::exchange(work, nullptr)();
+  running_.clear();
+}
+
+AsioLoop::AsioLoop(const Credentials& credentials) : pool_(std::make_unique<ConnectionPool>(*this, credentials)) {}
+
+AsioLoop::~AsioLoop() { close(); }
+
+TimerId AsioLoop::at(Instant due, Callback<void()> work) {
+  if (!alarm_) return {};
+  const TimerId timer{due, ++timers_made_};
+  timers_.emplace(timer, std::move(work));
+  if (due < alarm_due_) set_alarm(due);
+  return timer;
+}
+
+void AsioLoop::send(std::string_view url, Request request, Duration timeout, Lane lane,
+                    Callback<void(Result<Response>)> done) {
+  if (pool_) pool_->send(url, request, timeout, lane, std::move(done));
+}
+
+void AsioLoop::run() { mailbox_->run_loop(); }
+
+void AsioLoop::close() {
+  mailbox_->close();
+  alarm_.reset();
+  pool_.reset();
+  std::exchange(timers_, {});
+  io_.reset();
+}
+
+void AsioLoop::set_alarm(Instant due) {
+  alarm_due_ = due;
+  alarm_->expires_at(due);
+  alarm_->async_wait([this](ErrorCode cancelled) {
+    if (!cancelled) run_due_timers();
+  });
+}
+
+void AsioLoop::run_due_timers() {
+  const Instant time = now();
+  const uint64_t newest = timers_made_;  // A timer that keeps setting overdue timers must not starve the sockets.
+  alarm_due_ = Instant::min();
+  while (!timers_.empty() && timers_.begin()->first.due <= time && timers_.begin()->first.number <= newest) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+  alarm_due_ = Instant::max();
+  if (!timers_.empty()) set_alarm(timers_.begin()->first.due);
+}
+
+}  // namespace kestrel::net

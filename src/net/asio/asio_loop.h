@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "net/asio/asio.h"
+#include "net/loop.h"
+#include "net/security.h"
+
+namespace kestrel::net {
+
+class ConnectionPool;
+
+// Work on its way to a loop from any thread. It may outlive the loop, and then drops what it is given.
+class Mailbox {
+ public:
+  explicit Mailbox(asio::io_context& io) : io_(&io) {}
+
+  void post(Callback<void()> work);
+  bool is_this_thread() const { return running_here == this; }
+  void run_loop();
+  void close();
+
+ private:
+  void drain();
+
+  static inline thread_local const Mailbox* running_here = nullptr;
+
+  std::mutex mutex_;
+  asio::io_context* io_;
+  std::vector<Callback<void()>> waiting_;
+  std::vector<Callback<void()>> running_;
+};
+
+// The real Loop.
+class AsioLoop final : public Loop {
+ public:
+  explicit AsioLoop(const Credentials& credentials);
+  ~AsioLoop() override;
+
+  Instant now() const override { return BootClock::now(); }
+  void post(Callback<void()> work) override { mailbox_->post(std::move(work)); }
+  TimerId at(Instant due, Callback<void()> work) override;
+  void cancel(TimerId timer) override { timers_.extract(timer); }
+  void send(std::string_view url, Request request, Duration timeout, Lane lane,
+            Callback<void(Result<Response>)> done) override;
+
+  asio::io_context& io() { return *io_; }
+  const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
+
+  // Runs until interrupt(), which any thread may call.
+  void run();
+  void interrupt() { io_->stop(); }
+  // After run(): drops all work and closes every socket. The Loop's methods stay safe to call, and do nothing.
+  void close();
+
+ private:
+  void set_alarm(Instant due);
+  void run_due_timers();
+
+  std::optional<asio::io_context> io_{std::in_place, 1};
+  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>(*io_);
+  // Nearly every timer is a deadline that gets cancelled, so all share one alarm, which is left to ring in vain.
+  std::map<TimerId, Callback<void()>> timers_;
+  std::optional<asio::basic_waitable_timer<BootClock>> alarm_{*io_};
+  Instant alarm_due_ = Instant::max();
+  uint64_t timers_made_ = 0;
+  std::unique_ptr<ConnectionPool> pool_;
+};
+
+}  // namespace kestrel::net

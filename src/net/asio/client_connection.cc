@@ -1,0 +1,108 @@
+#include "net/asio/client_connection.h"
+
+#include <fmt/format.h>
+
+namespace kestrel::net {
+namespace {
+
+constexpr size_t kMaxHeaderBytes = size_t{64} << 10;
+constexpr size_t kMaxBodyBytes = size_t{1} << 30;
+
+// After an outage TCP may back off for minutes, where a new connection would get through at once.
+constexpr Duration kLongestSilence = 1s;
+
+}  // namespace
+
+ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token)
+    : Wire(loop, Socket{loop.io()}, tls),
+      address_(std::move(address)),
+      host_line_(fmt::format(" HTTP/1.1\r\nHost: {}\r\n", address_.authority())),
+      token_line_(token.empty() ? "" : fmt::format("Authorization: Bearer {}\r\n", token)),
+      parser_(kMaxHeaderBytes) {}
+
+void ClientConnection::connect() {
+  if (address_.is_numeric()) return connect_to({{asio::ip::make_address(address_.host), address_.port}});
+  // Asio looks names up on a thread of its own.
+  const auto resolver = std::make_shared<Tcp::resolver>(loop().io());
+  resolver->async_resolve(address_.host, std::to_string(address_.port), Tcp::resolver::numeric_service,
+                          [this, resolver, self = shared_from_this()](ErrorCode problem, const auto& found) {
+                            problem ? close(problem.message()) : connect_to({found.begin(), found.end()});
+                          });
+}
+
+void ClientConnection::connect_to(const std::vector<Tcp::endpoint>& endpoints) {
+  if (is_closed()) return;
+  asio::async_connect(socket(), endpoints, [this, self = shared_from_this()](ErrorCode problem, const Tcp::endpoint&) {
+    problem ? close(problem.message()) : open_as_client(address_.host);
+  });
+}
+
+void ClientConnection::send(const Request& request, Duration timeout, Done done) {
+  const Instant now = loop().now();
+  if (calls_.empty()) busy_since_ = now;
+  const uint64_t call = ++calls_made_;
+  // The pool keeps a connection until it is closed, and closing cancels this timer.
+  const TimerId deadline = loop().at(now + timeout, [this, call] { give_up(call); });
+  calls_.emplace_hint(calls_.end(), call, Pending{std::move(done), deadline});
+  ++awaited_;
+
+  std::string& out = outbox();
+  out.append(request.verb).append(" ").append(request.target).append(host_line_);
+  if (!token_line_.empty() && !request.headers.find("Authorization")) out.append(token_line_);
+  const fmt::format_int timeout_ms{std::max<int64_t>(1, to_ms(timeout))};
+  out.append("Connect-Timeout-Ms: ").append(timeout_ms.data(), timeout_ms.size()).append("\r\n");
+  finish_message(call, request.headers, request.body);
+}
+
+void ClientConnection::close_if_idle_since(Instant time) {
+  if (awaited_ == 0 && std::max(last_read(), busy_since_) < time) close("idle");
+}
+
+void ClientConnection::give_up(uint64_t call) {
+  if (loop().now() - std::max(last_read(), busy_since_) >= kLongestSilence) retired_ = true;
+  finish(calls_.at(call), error(Code::kDeadlineExceeded, "{} did not answer in time", address_.url()));
+}
+
+void ClientConnection::finish(Pending& call, Result<Response> result) {
+  if (!call.done) return;
+  const auto keep_alive = shared_from_this();
+  const Done done = std::exchange(call.done, nullptr);
+  loop().cancel(call.deadline);
+  if (--awaited_ == 0 && retired_) close("retired");
+  done(std::move(result));
+}
+
+size_t ClientConnection::on_bytes(std::string_view bytes) {
+  std::string_view rest = bytes;
+  while (!is_closed()) {
+    const Result<bool> progressed = parser_->feed(rest);
+    if (!progressed) close(progressed.error().message);
+    if (!progressed.value_or(false)) break;
+    if (parser_->message.body.size() > kMaxBodyBytes) close("the response is too large");
+    if (parser_->is_done()) deliver_response();
+  }
+  return bytes.size() - rest.size();
+}
+
+void ClientConnection::deliver_response() {
+  const auto found = parser_->call != 0 ? calls_.find(parser_->call) : calls_.begin();
+  if (found == calls_.end()) return close("a response came that no call had asked for");
+  auto call = calls_.extract(found);
+  Response response = std::move(parser_->message);
+  if (!parser_->keep_alive()) retired_ = true;
+  parser_.emplace(kMaxHeaderBytes);
+  finish(call.mapped(), std::move(response));
+}
+
+void ClientConnection::on_end_of_input() {
+  if (parser_->is_header_done() && parser_->need_eof()) deliver_response();
+  close("it closed the connection");
+}
+
+void ClientConnection::on_closed(std::string_view reason) {
+  for (auto& [number, call] : std::exchange(calls_, {})) {
+    finish(call, error(Code::kUnavailable, "cannot reach {}: {}", address_.url(), reason));
+  }
+}
+
+}  // namespace kestrel::net

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "net/asio/parser.h"
+
+namespace kestrel::net {
+
+// Carries many calls to one server at once. A Kestrel server answers them in any order, and any other in turn.
+class ClientConnection final : public Wire {
+ public:
+  using Done = Callback<void(Result<Response>)>;
+
+  ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token);
+
+  void connect();
+  void send(const Request& request, Duration timeout, Done done);
+
+  // Calls that the server has not answered, whether or not anyone still waits for them.
+  size_t unanswered() const { return calls_.size(); }
+  bool takes_calls() const { return !retired_ && !is_closed(); }
+  void close_if_idle_since(Instant time);
+
+ private:
+  struct Pending {
+    Done done;  // Empty once its deadline has passed.
+    TimerId deadline;
+  };
+
+  void connect_to(const std::vector<Tcp::endpoint>& endpoints);
+  void give_up(uint64_t call);
+  void deliver_response();
+  void finish(Pending& call, Result<Response> result);
+
+  size_t on_bytes(std::string_view bytes) override;
+  void on_end_of_input() override;
+  void on_closed(std::string_view reason) override;
+
+  Address address_;
+  std::string host_line_;
+  std::string token_line_;
+  std::optional<Parser<Response>> parser_;
+  std::map<uint64_t, Pending> calls_;
+  uint64_t calls_made_ = 0;
+  size_t awaited_ = 0;
+  Instant busy_since_;
+  bool retired_ = false;
+};
+
+}  // namespace kestrel::net

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/beast/http/basic_parser.hpp>
+#include <limits>
+#include <string_view>
+
+#include "net/asio/wire.h"
+
+namespace kestrel::net {
+
+// Beast's HTTP parser, filling one Request or Response of ours. It stops after the header, so that the caller can
+// decide on the body, whose size is the caller's to limit.
+template <typename Message>
+class Parser final : public boost::beast::http::basic_parser<std::is_same_v<Message, Request>> {
+ public:
+  explicit Parser(size_t max_header_bytes) : max_header_bytes_(max_header_bytes) {
+    this->header_limit(static_cast<uint32_t>(max_header_bytes));
+    this->body_limit(std::numeric_limits<uint64_t>::max());
+  }
+
+  // Removes what it has used from `bytes`. Returns false if it needs more to go on.
+  Result<bool> feed(std::string_view& bytes) {
+    if (bytes.empty()) return false;
+    ErrorCode problem;
+    bytes.remove_prefix(this->put(asio::buffer(bytes.data(), bytes.size()), problem));
+    if (problem == boost::beast::http::error::header_limit || message.headers.text().size() > max_header_bytes_) {
+      return error(Code::kInvalidArgument, "the HTTP header is longer than {} bytes", max_header_bytes_);
+    }
+    if (problem == boost::beast::http::error::need_more) return false;
+    if (problem) return error(Code::kInvalidArgument, "malformed HTTP: {}", problem.message());
+    return true;
+  }
+
+  Message message;
+  // From kCallHeader, or 0.
+  uint64_t call = 0;
+  bool expects_continue = false;
+  bool is_encoded = false;
+
+ private:
+  using Text = boost::beast::string_view;
+  using Field = boost::beast::http::field;
+
+  static std::string_view view(Text text) { return {text.data(), text.size()}; }
+
+  void on_request_impl(boost::beast::http::verb, Text verb, Text target, int, ErrorCode&) override {
+    if constexpr (std::is_same_v<Message, Request>) {
+      message.verb = view(verb);
+      message.target = view(target);
+    }
+  }
+  void on_response_impl(int status, Text, int, ErrorCode&) override {
+    if constexpr (std::is_same_v<Message, Response>) message.status = status;
+  }
+  void on_field_impl(Field field, Text name, Text value, ErrorCode&) override {
+    // Fields about this one hop are left out, so that a message can be passed on as it is.
+    if (field == Field::content_length || field == Field::transfer_encoding || field == Field::connection) return;
+    if (field == Field::content_encoding) is_encoded = value != "identity";
+    if (field == Field::expect) {
+      expects_continue = true;
+    } else if (equal_ignoring_case(view(name), kCallHeader)) {
+      call = parse_unsigned(view(value)).value_or(0);
+    } else {
+      message.headers.add(view(name), view(value));
+    }
+  }
+  size_t on_body_impl(Text bytes, ErrorCode&) override {
+    message.body.append(view(bytes));
+    return bytes.size();
+  }
+  size_t on_chunk_body_impl(uint64_t, Text bytes, ErrorCode& problem) override { return on_body_impl(bytes, problem); }
+
+  void on_header_impl(ErrorCode&) override {}
+  void on_body_init_impl(const boost::optional<uint64_t>&, ErrorCode&) override {}
+  void on_chunk_header_impl(uint64_t, Text, ErrorCode&) override {}
+  void on_finish_impl(ErrorCode&) override {}
+
+  size_t max_header_bytes_;
+};
+
+}  // namespace kestrel::net

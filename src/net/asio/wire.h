@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "net/asio/asio_loop.h"
+
+namespace kestrel::net {
+
+// Marks a request whose response may overtake earlier ones, and comes back on that response.
+constexpr std::string_view kCallHeader = "Kestrel-Call";
+
+// The bytes of one connection, plain or under TLS. All that is written in one turn of the loop leaves in one system
+// call. Its pending operations keep it alive.
+class Wire : public std::enable_shared_from_this<Wire> {
+ public:
+  virtual ~Wire() = default;
+
+  bool is_closed() const { return closed_; }
+  size_t unsent_bytes() const { return queued_.size() + sending_.size() - sent_; }
+  // Calls on_closed(), once.
+  void close(std::string_view reason);
+
+ protected:
+  // `tls` is null for a plain connection.
+  Wire(AsioLoop& loop, Socket socket, asio::ssl::context* tls);
+
+  // Takes what it can from the start of `bytes`, and returns how many it took.
+  virtual size_t on_bytes(std::string_view bytes) = 0;
+  // While this is false nothing is read. Call resume_reading() when it may have become true.
+  virtual bool wants_bytes() const { return true; }
+  // The peer will send no more.
+  virtual void on_end_of_input() = 0;
+  virtual void on_sent() {}
+  virtual void on_closed(std::string_view /*reason*/) {}
+
+  // Once the socket is connected. A client names the host whose certificate it expects.
+  void open_as_server();
+  void open_as_client(const std::string& host);
+
+  void resume_reading();
+  // Sends the start line and the fields that are in outbox(), and then these.
+  void finish_message(uint64_t call, const Headers& headers, std::string_view body);
+  // Bytes appended here are sent at the end of this turn.
+  std::string& outbox();
+
+  AsioLoop& loop() const { return loop_; }
+  Socket& socket() { return socket_; }
+  Instant last_read() const { return last_read_; }
+
+  template <typename Derived>
+  std::shared_ptr<Derived> shared_as() {
+    return std::static_pointer_cast<Derived>(shared_from_this());
+  }
+
+ private:
+  void open(asio::ssl::stream_base::handshake_type side);
+  void read();
+  void make_room();
+  void write();
+
+  AsioLoop& loop_;
+  Socket socket_;
+  std::unique_ptr<asio::ssl::stream<Socket&>> tls_;
+  bool open_ = false;
+  bool closed_ = false;
+
+  std::string input_;
+  size_t taken_ = 0;
+  size_t filled_ = 0;
+  bool reading_ = false;
+  Instant last_read_;
+
+  std::string queued_;
+  std::string sending_;
+  size_t sent_ = 0;
+  bool writing_ = false;
+};
+
+}  // namespace kestrel::net

@@ -1,0 +1,152 @@
+#include "net/http.h"
+
+#include <arpa/inet.h>
+#include <simdjson.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "net/json.h"
+
+namespace kestrel::net {
+namespace {
+
+// Retry-After counts whole seconds, which is too coarse for our own callers.
+constexpr std::string_view kRetryAfterMs = "Kestrel-Retry-After-Ms";
+
+// In the order of Code, as the Connect protocol lays down.
+constexpr std::array<int, 16> kStatusOfCode = {499, 500, 400, 504, 404, 409, 403, 429,
+                                               400, 409, 400, 501, 500, 503, 500, 401};
+
+// For a response that is no Connect error, as from a proxy.
+Code code_of_status(int status) {
+  if (status == 401) return Code::kUnauthenticated;
+  if (status == 403) return Code::kPermissionDenied;
+  if (status == 404) return Code::kUnimplemented;
+  if (status == 429 || (status >= 502 && status <= 504)) return Code::kUnavailable;
+  return Code::kUnknown;
+}
+
+// Removes and returns all up to the next `separator`.
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view taken = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), taken.size() + 1));
+  return taken;
+}
+
+}  // namespace
+
+bool equal_ignoring_case(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && strncasecmp(a.data(), b.data(), a.size()) == 0;
+}
+
+void Headers::add(std::string_view name, std::string_view value) {
+  constexpr size_t kUsualBytes = 160;
+  if (text_.empty()) text_.reserve(kUsualBytes);
+  text_.append(name).append(": ").append(value);
+  std::replace_if(text_.end() - std::ssize(value), text_.end(), [](char c) { return c == '\r' || c == '\n'; }, ' ');
+  text_.append("\r\n");
+}
+
+std::optional<std::string_view> Headers::find(std::string_view name) const {
+  for (std::string_view rest = text_; !rest.empty();) {
+    const std::string_view line = take_until(rest, '\n');
+    if (line.size() > name.size() && line[name.size()] == ':' &&
+        equal_ignoring_case(line.substr(0, name.size()), name)) {
+      return line.substr(name.size() + 2, line.size() - name.size() - 3);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string_view> Headers::cookie(std::string_view name) const {
+  for (std::string_view rest = find("Cookie").value_or(""); !rest.empty();) {
+    std::string_view pair = take_until(rest, ';');
+    while (pair.starts_with(' ')) pair.remove_prefix(1);
+    if (take_until(pair, '=') == name) return pair;
+  }
+  return std::nullopt;
+}
+
+std::string_view Request::path() const { return std::string_view{target}.substr(0, target.find('?')); }
+
+std::string_view Request::query() const {
+  return std::string_view{target}.substr(std::min(target.size(), path().size() + 1));
+}
+
+Response make_response(int status, std::string_view content_type, std::string body) {
+  Response response{.status = status, .body = std::move(body)};
+  response.headers.add("Content-Type", content_type);
+  return response;
+}
+
+Response error_response(const Error& error) {
+  std::string body = fmt::format(R"({{"code":"{}","message":)", code_name(error.code));
+  append_json_string(body, error.message);
+  body += '}';
+  Response response = make_response(kStatusOfCode.at(static_cast<size_t>(error.code)), kJsonType, std::move(body));
+  if (error.retry_after > 0ms) {
+    response.headers.add("Retry-After",
+                         std::to_string(std::chrono::ceil<std::chrono::seconds>(error.retry_after).count()));
+    response.headers.add(kRetryAfterMs, std::to_string(error.retry_after.count()));
+  }
+  return response;
+}
+
+Error error_in(const Response& failed) {
+  const std::chrono::milliseconds wait{parse_unsigned(failed.headers.find(kRetryAfterMs).value_or("")).value_or(0)};
+  simdjson::dom::parser parser;
+  const auto json = parser.parse(failed.body);
+  std::string_view code;
+  std::string_view message;
+  if (json["code"].get(code) == simdjson::SUCCESS && json["message"].get(message) == simdjson::SUCCESS) {
+    return {code_named(code), std::string{message}, wait};
+  }
+  return {code_of_status(failed.status), fmt::format("HTTP {}: {}", failed.status, failed.body.substr(0, 200)), wait};
+}
+
+std::optional<uint64_t> parse_unsigned(std::string_view text) {
+  uint64_t value = 0;
+  const auto [end, problem] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (problem != std::errc{} || end != text.data() + text.size()) return std::nullopt;
+  return value;
+}
+
+Result<Address> Address::parse(std::string_view url) {
+  Address address{.tls = url.starts_with("https://")};
+  std::string_view rest = url;
+  if (address.tls || url.starts_with("http://")) rest.remove_prefix(url.find("//") + 2);
+  if (rest.ends_with('/')) rest.remove_suffix(1);
+
+  std::optional<uint64_t> port = address.tls ? 443 : 80;
+  if (const size_t colon = rest.rfind(':'); colon != std::string_view::npos && !rest.ends_with(']')) {
+    port = parse_unsigned(rest.substr(colon + 1));
+    rest = rest.substr(0, colon);
+  }
+  if (rest.starts_with('[') && rest.ends_with(']')) rest = rest.substr(1, rest.size() - 2);
+  if (rest.empty() || rest.find_first_of("/@ \r\n") != std::string_view::npos || !port || *port > UINT16_MAX) {
+    return error(Code::kInvalidArgument, "'{}' is not an address such as http://127.0.0.1:8470", url);
+  }
+  address.host = rest;
+  address.port = static_cast<uint16_t>(*port);
+  return address;
+}
+
+std::string Address::authority() const {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
+}
+
+std::string Address::url() const { return (tls ? "https://" : "http://") + authority(); }
+
+bool Address::is_numeric() const {
+  in6_addr number{};
+  return inet_pton(AF_INET, host.c_str(), &number) == 1 || inet_pton(AF_INET6, host.c_str(), &number) == 1;
+}
+
+bool Address::is_loopback() const {
+  return host == "localhost" || host == "::1" || (host.starts_with("127.") && is_numeric());
+}
+
+}  // namespace kestrel::net

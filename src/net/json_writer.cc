@@ -1,0 +1,138 @@
+#include <fmt/compile.h>
+#include <openssl/evp.h>
+#include <simdjson.h>
+
+#include <array>
+#include <cmath>
+
+#include "net/json.h"
+
+namespace kestrel::net {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+using google::protobuf::Reflection;
+
+template <typename T>
+void append_number(std::string& out, T number) {
+  if constexpr (std::is_floating_point_v<T>) {
+    if (!std::isfinite(number)) {
+      out += std::isnan(number) ? R"("NaN")" : number > 0 ? R"("Infinity")" : R"("-Infinity")";
+      return;
+    }
+  }
+  constexpr bool kQuoted = std::is_integral_v<T> && sizeof(T) == 8;
+  std::array<char, 32> digits;
+  if (kQuoted) out += '"';
+  out.append(digits.data(), fmt::format_to(digits.data(), FMT_COMPILE("{}"), number) - digits.data());
+  if (kQuoted) out += '"';
+}
+
+void append_base64(std::string& out, const std::string& bytes) {
+  out += '"';
+  const size_t start = out.size();
+  out.resize(start + (bytes.size() + 2) / 3 * 4 + 1);
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(&out[start]), reinterpret_cast<const uint8_t*>(bytes.data()),
+                  static_cast<int>(bytes.size()));
+  out.back() = '"';  // In place of the terminating zero.
+}
+
+void append_message(std::string& out, const Message& message);
+
+// One value of a field: its only one, or else the one at `index`.
+struct Value {
+  template <typename One, typename OfMany>
+  decltype(auto) get(One one, OfMany of_many) const {
+    return index < 0 ? (reflection.*one)(message, &field) : (reflection.*of_many)(message, &field, index);
+  }
+
+  const Message& message;
+  const Reflection& reflection;
+  const FieldDescriptor& field;
+  int index = -1;
+};
+
+void append_value(std::string& out, const Value& value) {
+  const auto& [message, reflection, field, index] = value;
+  switch (field.cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32:
+      return append_number(out, value.get(&Reflection::GetInt32, &Reflection::GetRepeatedInt32));
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return append_number(out, value.get(&Reflection::GetUInt32, &Reflection::GetRepeatedUInt32));
+    case FieldDescriptor::CPPTYPE_INT64:
+      return append_number(out, value.get(&Reflection::GetInt64, &Reflection::GetRepeatedInt64));
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return append_number(out, value.get(&Reflection::GetUInt64, &Reflection::GetRepeatedUInt64));
+    case FieldDescriptor::CPPTYPE_FLOAT:
+      return append_number(out, value.get(&Reflection::GetFloat, &Reflection::GetRepeatedFloat));
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return append_number(out, value.get(&Reflection::GetDouble, &Reflection::GetRepeatedDouble));
+    case FieldDescriptor::CPPTYPE_BOOL:
+      out += value.get(&Reflection::GetBool, &Reflection::GetRepeatedBool) ? "true" : "false";
+      return;
+    case FieldDescriptor::CPPTYPE_ENUM: {
+      const int number = value.get(&Reflection::GetEnumValue, &Reflection::GetRepeatedEnumValue);
+      const auto* known = field.enum_type()->FindValueByNumber(number);
+      return known != nullptr ? append_json_string(out, known->name()) : append_number(out, number);
+    }
+    case FieldDescriptor::CPPTYPE_STRING: {
+      const std::string text = value.get(&Reflection::GetString, &Reflection::GetRepeatedString);
+      return field.type() == FieldDescriptor::TYPE_BYTES ? append_base64(out, text) : append_json_string(out, text);
+    }
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      return append_message(out, index < 0 ? reflection.GetMessage(message, &field)
+                                           : reflection.GetRepeatedMessage(message, &field, index));
+  }
+}
+
+void append_list(std::string& out, Value value, int count) {
+  for (value.index = 0; value.index < count; ++value.index) {
+    out += value.index == 0 ? '[' : ',';
+    append_value(out, value);
+  }
+  out += ']';
+}
+
+void append_message(std::string& out, const Message& message) {
+  const Reflection& reflection = *message.GetReflection();
+  const auto& type = *message.GetDescriptor();
+  out += '{';
+  for (int i = 0; i < type.field_count(); ++i) {
+    const FieldDescriptor& field = *type.field(i);
+    const int count =
+        field.is_repeated() ? reflection.FieldSize(message, &field) : reflection.HasField(message, &field);
+    if (count == 0) continue;
+    out.append(out.back() == '{' ? "\"" : ",\"").append(field.json_name()).append("\":");
+    const Value value{message, reflection, field};
+    field.is_repeated() ? append_list(out, value, count) : append_value(out, value);
+  }
+  out += '}';
+}
+
+}  // namespace
+
+std::string to_json(const Message& message) {
+  constexpr size_t kUsualBytes = 512;
+  std::string out;
+  out.reserve(kUsualBytes);
+  append_message(out, message);
+  return out;
+}
+
+void append_json_string(std::string& out, std::string_view text) {
+  const bool is_utf8 = simdjson::validate_utf8(text);
+  out += '"';
+  for (const char c : text) {
+    const auto byte = static_cast<uint8_t>(c);
+    if (c == '"' || c == '\\') out += '\\';
+    if (byte < 0x20) {
+      out += fmt::format("\\u{:04x}", byte);
+    } else {
+      out += byte < 0x80 || is_utf8 ? c : '?';
+    }
+  }
+  out += '"';
+}
+
+}  // namespace kestrel::net

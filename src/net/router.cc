@@ -1,0 +1,58 @@
+#include "net/router.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace kestrel::net {
+
+void Router::handle(std::string_view verb, std::string_view path, Access access, Handler handler) {
+  const bool is_prefix = path.ends_with('*');
+  if (is_prefix) path.remove_suffix(1);
+  std::vector<Route>& routes = (is_prefix ? prefixes_ : exact_)[std::string{path}];
+  KESTREL_CHECK(std::ranges::find(routes, verb, &Route::verb) == routes.end());
+  routes.push_back({std::string{verb}, access, std::move(handler)});
+}
+
+bool Router::handles(std::string_view verb, std::string_view path) const { return find(verb, path).has_value(); }
+
+Result<Access> Router::admit(const Request& request, const Security& security) const {
+  const Result<const Route*> route = find(request.verb, request.path());
+  if (!route) return error_of(route);
+  const Access access = (*route)->access;
+  return security.check(request, access).map([access] { return access; });
+}
+
+void Router::dispatch(const ExchangePtr& exchange) const {
+  const Request& request = exchange->request();
+  const Result<const Route*> route = find(request.verb, request.path());
+  if (!route) return exchange->fail(route.error());
+  try {
+    (*route)->handler(exchange);
+  } catch (const Failure& failure) {
+    exchange->fail({failure.code(), failure.what()});
+  } catch (const std::exception& problem) {
+    spdlog::error("a handler failed: {}", problem.what());  // Not the path, which may hold positions.
+    exchange->fail({Code::kInternal, problem.what()});
+  }
+}
+
+Result<const Router::Route*> Router::find(std::string_view verb, std::string_view path) const {
+  const std::vector<Route>* routes = nullptr;
+  if (const auto found = exact_.find(path); found != exact_.end()) {
+    routes = &found->second;
+  } else {
+    for (const auto& [prefix, its_routes] : prefixes_) {  // Of two that match, the longer comes later.
+      if (path.starts_with(prefix)) routes = &its_routes;
+    }
+  }
+  if (routes == nullptr) {
+    return error(verb == "POST" ? Code::kUnimplemented : Code::kNotFound, "this node has no {}", path);
+  }
+  const auto route = std::ranges::find(*routes, verb, &Route::verb);
+  if (route == routes->end())
+    return error(Code::kUnimplemented, "{} takes {}, not {}", path, routes->front().verb, verb);
+  return &*route;
+}
+
+}  // namespace kestrel::net

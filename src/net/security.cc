@@ -1,0 +1,86 @@
+#include "net/security.h"
+
+#include <openssl/crypto.h>
+
+#include <fstream>
+
+namespace kestrel::net {
+namespace {
+
+constexpr size_t kShortestToken = 16;
+
+std::string_view token_in(const Request& request) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view value = request.headers.find("Authorization").value_or("");
+  return equal_ignoring_case(value.substr(0, kScheme.size()), kScheme) ? value.substr(kScheme.size()) : "";
+}
+
+// Takes the same time wherever the two differ.
+bool is(std::string_view presented, const std::string& token) {
+  return !token.empty() && presented.size() == token.size() &&
+         CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
+}
+
+// A browser lends its place on the network to any page that it shows, but it does say which page is calling.
+Result<> check_not_from_another_site(const Request& request, bool check_host) {
+  const std::string_view host = request.headers.find("Host").value_or("localhost");
+  if (check_host) {
+    const Result<Address> address = Address::parse(host);
+    if (!address || !(address->is_numeric() || address->is_loopback())) {
+      return error(Code::kPermissionDenied,
+                   "this node listens on loopback; call it as localhost or by number, not as '{}'", host);
+    }
+  }
+  const auto origin = request.headers.find("Origin");
+  if (origin && *origin != fmt::format("http://{}", host) && *origin != fmt::format("https://{}", host)) {
+    return error(Code::kPermissionDenied, "a page from {} may not call this node", *origin);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> Security::check(const Request& request, Access access) const {
+  const std::string_view token = token_in(request);
+  if (is(token, secret) || (access != Access::kNode && is(token, admin_token))) return {};
+
+  const auto demand = [&](bool demanded, const std::string& own_token, std::string_view what) -> Result<> {
+    if (!demanded) return check_not_from_another_site(request, check_host);
+    if (is(token, own_token)) return {};
+    const bool known = is(token, query_token) || is(token, ingest_token) || is(token, admin_token);
+    return error(known ? Code::kPermissionDenied : Code::kUnauthenticated,
+                 "{} needs {}, sent as 'Authorization: Bearer TOKEN'", request.path(), what);
+  };
+  switch (access) {
+    case Access::kOpen:
+      break;
+    case Access::kView:
+      if (is(token, ingest_token)) return {};
+      [[fallthrough]];
+    case Access::kQuery:
+      return demand(!query_token.empty(), query_token, "the query token");
+    case Access::kIngest:
+      return demand(!ingest_token.empty(), ingest_token, "the ingest token");
+    case Access::kAdmin:
+      return demand(!secret.empty() || !admin_token.empty(), admin_token, "the admin token or the cluster's secret");
+    case Access::kNode:
+      return demand(!secret.empty(), secret, "the cluster's secret");
+  }
+  return check_not_from_another_site(request, check_host);
+}
+
+std::string read_token(const std::filesystem::path& file) {
+  std::ifstream stream{file};
+  if (!stream) fail(Code::kInvalidArgument, "cannot read the token file {}", file.string());
+  std::string token;
+  std::string more;
+  stream >> token >> more;
+  if (token.size() < kShortestToken || !more.empty()) {
+    fail(Code::kInvalidArgument,
+         "{} must hold one word of at least {} characters; make one with `openssl rand -hex 32`", file.string(),
+         kShortestToken);
+  }
+  return token;
+}
+
+}  // namespace kestrel::net

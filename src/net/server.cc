@@ -1,0 +1,141 @@
+#include "net/server.h"
+
+#include <sys/resource.h>
+
+#include <deque>
+
+#include "net/asio/server_connection.h"
+#include "net/asio/tls.h"
+#include "net/loop_thread.h"
+
+namespace kestrel::net {
+namespace {
+
+struct Worker {
+  Worker(const std::string& name, const Credentials& credentials) : thread(name, credentials) {}
+
+  std::atomic<size_t> connections{0};
+  LoopThread thread;
+};
+
+// Connections beyond the limit are told why they are refused, unless there are this many of them.
+constexpr size_t kMostBeingRefused = 256;
+
+// The usual soft limit of 1,024 files exists for the sake of select(), which nothing here uses.
+void allow_many_files() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+void check_safe(const Address& address, const Security& security) {
+  if (!security.secret.empty()) return;
+  if (!address.is_loopback()) {
+    fail(Code::kInvalidArgument, "listening on {}, beyond loopback, needs a secret: give --secret-file",
+         address.authority());
+  }
+  if (!security.query_token.empty() || !security.ingest_token.empty() || !security.admin_token.empty()) {
+    fail(Code::kInvalidArgument, "tokens protect nothing while node-to-node calls are open: give --secret-file too");
+  }
+}
+
+// Runs on the first worker's loop, whose pending operation owns it once it has started.
+class Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  Listener(const Address& address, Service& service, std::deque<Worker>& workers)
+      : service_(service), workers_(workers), acceptor_(workers.front().thread.asio().io()) {
+    try {
+      Tcp::resolver resolver{acceptor_.get_executor()};
+      const auto found = resolver.resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service);
+      acceptor_ = Tcp::acceptor{acceptor_.get_executor(), found.begin()->endpoint()};
+    } catch (const boost::system::system_error& problem) {
+      fail(Code::kFailedPrecondition, "cannot listen on {}: {}", address.authority(), problem.code().message());
+    }
+  }
+
+  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+  void accept() {
+    acceptor_.async_accept([this, self = shared_from_this()](ErrorCode problem, Tcp::socket socket) {
+      if (problem) {  // Out of files, most likely, so an immediate retry would spin.
+        workers_.front().thread.loop().after(50ms, [self] { self->accept(); });
+        return;
+      }
+      hand_over(std::move(socket));
+      accept();
+    });
+  }
+
+ private:
+  void hand_over(Tcp::socket accepted) {
+    size_t total = 0;
+    for (const Worker& worker : workers_) total += worker.connections;
+    const size_t limit = service_.options.max_connections;
+    if (total >= limit + kMostBeingRefused) return;
+    std::optional<Error> refusal;
+    if (total >= limit)
+      refusal = Error{Code::kUnavailable, fmt::format("the node has its limit of {} connections", limit), 1s};
+
+    Worker& worker = *std::ranges::min_element(workers_, {}, [](const Worker& one) { return one.connections.load(); });
+    AsioLoop& loop = worker.thread.asio();
+    Socket socket{loop.io()};
+    ErrorCode problem;
+    socket.assign(acceptor_.local_endpoint().protocol(), accepted.release(), problem);
+    if (problem) return;
+    ++worker.connections;
+    loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.connections,
+                                                               refusal)] { connection->start(); });
+  }
+
+  Service& service_;
+  std::deque<Worker>& workers_;
+  Tcp::acceptor acceptor_;
+};
+
+}  // namespace
+
+struct Server::Parts {
+  Service service;
+  std::deque<Worker> workers;
+  std::shared_ptr<Listener> listener;
+  std::string url;
+};
+
+Server::Server(ServerOptions options) : parts_(std::make_unique<Parts>()) {
+  Address address = value_or_fail(Address::parse(options.listen));
+  check_safe(address, options.security);
+  options.security.check_host = address.is_loopback();
+  address.tls = !options.security.certificate_file.empty();
+  if (address.tls) parts_->service.tls = make_server_tls(options.security);
+  allow_many_files();
+
+  for (size_t i = 0; i < std::max<size_t>(1, options.threads); ++i) {
+    parts_->workers.emplace_back(fmt::format("io-{}", i), options.credentials);
+  }
+  parts_->service.options = std::move(options);
+  parts_->listener = std::make_shared<Listener>(address, parts_->service, parts_->workers);
+  address.port = parts_->listener->port();
+  parts_->url = address.url();
+}
+
+Server::~Server() { stop(); }
+
+const std::string& Server::url() const { return parts_->url; }
+
+size_t Server::loop_count() const { return parts_->workers.size(); }
+
+Loop& Server::loop(size_t index) const { return parts_->workers.at(index).thread.loop(); }
+
+void Server::start(const Router& router) {
+  KESTREL_CHECK(parts_->listener != nullptr);
+  parts_->service.router = &router;
+  loop(0).post([listener = std::move(parts_->listener)] { listener->accept(); });
+}
+
+void Server::stop() {
+  parts_->listener.reset();
+  for (Worker& worker : parts_->workers) worker.thread.stop();  // The listener's first.
+}
+
+}  // namespace kestrel::net

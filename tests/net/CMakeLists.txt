@@ -1,0 +1,1 @@
+kestrel_test(net kestrel_net kestrel_proto)
