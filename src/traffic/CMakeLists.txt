@@ -1,1 +1,2 @@
 kestrel_module(traffic kestrel_map TBB::tbb)
+target_compile_options(kestrel_traffic PRIVATE -fno-math-errno)

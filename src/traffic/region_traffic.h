@@ -24,7 +24,7 @@ namespace kestrel::traffic {
 using Mark = uint64_t;
 
 // The matcher waits this long at most for later fixes to settle where a fix was.
-constexpr int64_t kDecideWithinMs = 8'000;
+constexpr int64_t kDecideWithinMs = 2'000;
 
 // A region needs the fixes this close to its roads too.
 constexpr double kBorderMarginM = 200;

@@ -1,0 +1,59 @@
+#include "traffic/estimate/corridors.h"
+
+#include "map/geometry.h"
+#include "traffic/match/vec.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// A right angle is another road, and so is a change of four classes.
+constexpr float kLeastFit = 0.3F;
+constexpr float kFitPerClass = 0.2F;
+constexpr float kSameNameFit = 0.3F;
+
+Vec direction(Coordinate from, Coordinate to, float metres_per_x) {
+  const Vec line = Frame{from, metres_per_x}.to_metres(to);
+  return line * (1 / std::max(line.length(), 1e-3F));
+}
+
+// How much `to` looks like the continuation of `from`.
+float fit(const map::Map& map, SegmentId from, SegmentId to, float metres_per_x) {
+  const map::Segment& before = map.segment(from);
+  const map::Segment& after = map.segment(to);
+  if (before.road == after.road) return 0;
+  const map::SegmentPoints in{map, from};
+  const map::SegmentPoints out{map, to};
+  const float cosine =
+      direction(in[in.size() - 2], in[in.size() - 1], metres_per_x).dot(direction(out[0], out[1], metres_per_x));
+  const int classes = std::abs(static_cast<int>(before.road_class) - static_cast<int>(after.road_class)) +
+                      (before.has(map::Segment::kLink) != after.has(map::Segment::kLink));
+  const uint32_t name = map.road(before.road).name;
+  const bool same_name = name != 0 && name == map.road(after.road).name;
+  return cosine - kFitPerClass * static_cast<float>(classes) + (same_name ? kSameNameFit : 0);
+}
+
+}  // namespace
+
+// Each segment picks its best continuation, and where several pick the same one, the best of them keeps it.
+Corridors::Corridors(const map::Map& map, RegionId region) {
+  const IdRange<SegmentId> segments = map.region(region).segments;
+  links_.assign(segments.size(), {kEnd, kEnd});
+  std::vector<float> fit_behind(segments.size(), kLeastFit);
+  for (const SegmentId id : segments) {
+    if (map.segment(id).has(map::Segment::kCopy)) continue;
+    const float metres_per_x = Frame::metres_per_x_at(map.junction(map.segment(id).head));
+    std::pair<float, uint32_t> best{kLeastFit, kEnd};
+    for (const map::Turn& turn : map.turns(id)) {
+      const SegmentId to = map.original_of(turn.to);
+      if (segments.contains(to)) best = std::max(best, {fit(map, id, to, metres_per_x), segments.index_of(to)});
+    }
+    const auto [best_fit, ahead] = best;
+    if (ahead == kEnd || best_fit <= fit_behind[ahead]) continue;
+    if (const uint32_t rival = links_[ahead][kBehind]; rival != kEnd) links_[rival][kAhead] = kEnd;
+    fit_behind[ahead] = best_fit;
+    links_[ahead][kBehind] = segments.index_of(id);
+    links_[segments.index_of(id)][kAhead] = ahead;
+  }
+}
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "traffic/estimate/observations.h"
+#include "traffic/estimate/zones.h"
+#include "traffic/region_traffic.h"
+
+namespace kestrel::traffic {
+
+// Ordinary traffic: each segment's mean time, from those who drove it and from the roads around it. It moves smoothly
+// and no driver can pull it far. Sudden, deep slowdowns are left to Jams.
+//
+// A segment's time is its moving time, which changes by the minute, plus the wait at its end, which varies so much from
+// car to car that it is averaged for far longer. The wait is net of what the router charges for the turn.
+class Flow {
+ public:
+  Flow(const map::Map& map, RegionId region);
+
+  // Takes passages on any segments, and keeps the region's.
+  void add(std::span<const Passage> passages);
+  void pass_time(float elapsed_s) { unfaded_s_ += elapsed_s; }
+
+  // Both take a segment counted from the region's first.
+  void restore(uint32_t index, map::Speed speed, uint8_t evidence, float age_s);
+  void forget(uint32_t index);
+
+  // Leaves the entries of copies unset.
+  void estimate(Estimate& out);
+
+ private:
+  struct alignas(32) Road {
+    Tally pace;
+    Tally wait_s;
+    float length_m = 0;
+    // As of the last estimate.
+    float expected_pace = 1;
+    // The latest two drivers, and in 1/100 how much of the pace's weight each still has.
+    std::array<DriverTag, 2> drivers{};
+    std::array<uint8_t, 2> driver_weights{};
+    map::Speed free_flow;
+    uint8_t group : 2 = 0;
+    bool signal : 1 = false;
+  };
+  static_assert(sizeof(Road) == 32);
+
+  void add(const Passage& passage, Road& road);
+  float admit(Road& road, DriverTag driver, float weight);
+  void fade_and_tally();
+
+  IdRange<SegmentId> segments_;
+  std::vector<Road> roads_;
+  Zones zones_;
+  // The usual wait of each group of roads, without and with traffic lights.
+  std::array<std::array<Tally, 2>, kRoadGroups> usual_wait_s_{};
+  // Evidence fades when an estimate is made.
+  float unfaded_s_ = 0;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,148 @@
+#include "traffic/estimate/jams.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr double kClockStartS = 100'000;
+constexpr float kWitnessLastsS = 75;
+// A crawling witness is overtaken only by those who passed this recently.
+constexpr float kOvertakenWithinS = 40;
+// A car that was about to leave when the jam began proves nothing.
+constexpr float kOnsetS = 4;
+constexpr float kCrawlersNeeded = 2;
+constexpr float kWitnessesNeeded = 3;
+// Witnesses this far apart along a road are in one jam, and it is taken to reach this far beyond them.
+constexpr float kTogetherM = 500;
+constexpr float kBeyondM = 250;
+constexpr int kMaxSegmentsWalked = 40;
+
+}  // namespace
+
+Jams::Jams(const map::Map& map, RegionId region)
+    : map_(map),
+      segments_(map.region(region).segments),
+      corridors_(map, region),
+      passers_(segments_.size()),
+      now_s_(kClockStartS) {}
+
+Jams::Second Jams::seconds_ago(float age_s) const {
+  return static_cast<Second>(now_s_ - std::min<double>(age_s, kClockStartS / 2));
+}
+
+void Jams::add(const Observations& observations) {
+  constexpr size_t kAhead = 16;
+  const std::span<const Passage> passages = observations.passages;
+  for (size_t i = 0; i < passages.size(); ++i) {
+    const SegmentId later = passages[std::min(i + kAhead, passages.size() - 1)].segment;
+    if (segments_.contains(later)) __builtin_prefetch(&passers_[segments_.index_of(later)]);
+    if (passages[i].unhindered && segments_.contains(passages[i].segment)) note_passer(passages[i]);
+  }
+  for (const Complaint& complaint : observations.complaints) {
+    if (!segments_.contains(complaint.segment) || complaint.age_s > kWitnessLastsS) continue;
+    const bool is_standing = complaint.kind == Complaint::Kind::kStanding;
+    const float lasted_s = is_standing ? complaint.lasted_s : std::min(complaint.lasted_s, kOvertakenWithinS);
+    witnesses_.push_back({segments_.index_of(complaint.segment), complaint.driver, complaint.kind,
+                          seconds_ago(complaint.age_s), seconds_ago(complaint.age_s + lasted_s - kOnsetS),
+                          complaint.pace});
+  }
+}
+
+void Jams::note_passer(const Passage& passage) {
+  Passers& passers = passers_[segments_.index_of(passage.segment)];
+  const size_t slot = passers.drivers[0] == passage.driver ? 0 : 1;
+  const Second when = seconds_ago(passage.age_s);
+  if (when <= passers.when[slot]) return;
+  passers.when[slot] = when;
+  passers.drivers[slot] = passage.driver;
+  if (passers.when[1] > passers.when[0]) {
+    std::swap(passers.when[0], passers.when[1]);
+    std::swap(passers.drivers[0], passers.drivers[1]);
+  }
+}
+
+void Jams::restore(Jammed jammed, float age_s) {
+  for (DriverTag driver = 0; driver < kWitnessesNeeded; ++driver) {
+    const Second heard = seconds_ago(age_s);
+    witnesses_.push_back({jammed.index, driver, Complaint::Kind::kCrawling, heard, heard, jammed.pace});
+  }
+}
+
+// Leaves each driver's latest word on each segment, if it still stands, ordered by segment.
+void Jams::drop_void_witnesses() {
+  std::ranges::stable_sort(witnesses_, {}, [](const Witness& w) { return std::tuple{w.index, w.driver, w.heard}; });
+  const Second oldest = seconds_ago(kWitnessLastsS);
+  size_t kept = 0;
+  for (size_t i = 0; i < witnesses_.size(); ++i) {
+    const Witness& witness = witnesses_[i];
+    const bool is_replaced = i + 1 < witnesses_.size() && witnesses_[i + 1].index == witness.index &&
+                             witnesses_[i + 1].driver == witness.driver;
+    const bool is_overtaken = passers_[witness.index].when[1] > witness.since;
+    if (is_replaced || is_overtaken || witness.heard < oldest || witness.kind == Complaint::Kind::kWithdrawn) continue;
+    witnesses_[kept++] = witness;
+  }
+  witnesses_.resize(kept);
+}
+
+std::span<const Jams::Witness> Jams::witnesses_on(uint32_t index) const {
+  return std::ranges::equal_range(witnesses_, index, {}, &Witness::index);
+}
+
+// Visits the segments within `reach_m` of one along its corridor, up to the first that `passers` drivers have got
+// through after `since`.
+template <typename Visit>
+void Jams::walk(uint32_t from, float reach_m, Second since, size_t passers, Visit visit) const {
+  for (const Corridors::Way way : {Corridors::kAhead, Corridors::kBehind}) {
+    float walked_m = 0;
+    uint32_t index = corridors_.next(from, way);
+    for (int count = 0; count < kMaxSegmentsWalked && index != Corridors::kEnd && walked_m < reach_m; ++count) {
+      if (passers_[index].when[passers - 1] > since) break;
+      const float length_m = static_cast<float>(map_.segment(segments_[index]).length_cm) / 100;
+      visit(index, std::min(1.F, (reach_m - walked_m) / std::max(length_m, 1.F)));
+      walked_m += length_m;
+      index = corridors_.next(index, way);
+    }
+  }
+}
+
+float Jams::confirmed_pace(uint32_t index, Second since) {
+  nearby_.clear();
+  const auto gather = [&](uint32_t other, float) {
+    std::ranges::copy(witnesses_on(other), std::back_inserter(nearby_));
+  };
+  gather(index, 1);
+  // A crowd on the segment itself needs no support.
+  if (nearby_.size() < 2 * kWitnessesNeeded) walk(index, kTogetherM, since, 2, gather);
+
+  std::ranges::sort(nearby_, {}, [](const Witness& w) { return std::tuple{w.driver, ~w.heard, w.index}; });
+  nearby_.erase(std::ranges::unique(nearby_, {}, &Witness::driver).begin(), nearby_.end());
+  const auto crawlers = std::ranges::count(nearby_, Complaint::Kind::kCrawling, &Witness::kind);
+  if (crawlers < kCrawlersNeeded && nearby_.size() < kWitnessesNeeded) return 0;
+  const auto median = nearby_.begin() + static_cast<ptrdiff_t>((nearby_.size() - 1) / 2);
+  std::ranges::nth_element(nearby_, median, {}, &Witness::pace);
+  return median->pace;
+}
+
+std::vector<Jams::Jammed> Jams::find() {
+  drop_void_witnesses();
+  std::vector<Jammed> jammed;
+  for (size_t first = 0; first < witnesses_.size();) {
+    const uint32_t index = witnesses_[first].index;
+    const std::span<const Witness> here = witnesses_on(index);
+    first += here.size();
+    const Second since = std::ranges::min(here, {}, &Witness::since).since;
+    const float pace = confirmed_pace(index, since);
+    if (pace == 0) continue;
+    jammed.push_back({index, pace});
+    walk(index, kBeyondM, since, 1, [&](uint32_t other, float share) {
+      if (witnesses_on(other).empty()) jammed.push_back({other, 1 + (pace - 1) * share});
+    });
+  }
+  std::ranges::sort(jammed, {}, [](const Jammed& one) { return std::pair{one.index, -one.pace}; });
+  jammed.erase(std::ranges::unique(jammed, {}, &Jammed::index).begin(), jammed.end());
+  return jammed;
+}
+
+}  // namespace kestrel::traffic

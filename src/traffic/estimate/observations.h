@@ -1,0 +1,53 @@
+// What the matcher tells the estimator. A pace is a time divided by the free-flow time: 1 is free flow, 4 a jam.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace kestrel::traffic {
+
+// Slower than this is a crawl. Jams are told from ordinary congestion here.
+constexpr float kCrawlPace = 3.2F;
+
+// Tells the drivers on one road apart.
+using DriverTag = uint16_t;
+
+// One driver's way along a segment, or along part of it.
+struct Passage {
+  SegmentId segment;
+  float driven_m = 0;
+  float moving_s = 0;
+  float stood_s = 0;
+  // What the router charges for the turn by which the driver left.
+  float turn_s = 0;
+  // How long ago it ended.
+  float age_s = 0;
+  // From 0 to 1, lower where GPS is poor.
+  float trust = 1;
+  DriverTag driver = 0;
+  // Whether it ends at the segment's head, and if so whether the driver got through at an ordinary speed.
+  bool left = false;
+  bool unhindered = false;
+};
+
+// A driver's word that it is held up on a segment. It replaces that driver's earlier word on the segment.
+struct Complaint {
+  enum class Kind : uint8_t { kCrawling, kStanding, kWithdrawn };
+
+  SegmentId segment;
+  float pace = 0;
+  float age_s = 0;
+  // How long the driver had been held up by then.
+  float lasted_s = 0;
+  DriverTag driver = 0;
+  Kind kind = Kind::kCrawling;
+};
+
+struct Observations {
+  std::vector<Passage> passages;
+  std::vector<Complaint> complaints;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,179 @@
+#include "traffic/match/piece_graph.h"
+
+#include <algorithm>
+#include <set>
+
+#include "map/geometry.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// Points that stray less than this from a straight line are dropped. GPS cannot tell.
+constexpr float kStraightWithinM = 1.5;
+constexpr size_t kMaxPointsSkipped = 32;
+
+bool is_original(const map::Map& map, SegmentId id) { return !map.segment(id).has(map::Segment::kCopy); }
+
+// Calls visit(junction, regions near it). Junctions in cell order mostly share their square with the one before.
+template <typename Visit>
+void for_regions_near(const map::Map& map, RegionId region, Visit visit) {
+  constexpr int kBits = map::RegionGrid::kSquareBits;
+  std::span<const RegionId> near;
+  Coordinate last_square{INT32_MAX, 0};
+  for (const JunctionId junction : map.region(region).junctions) {
+    const Coordinate place = map.junction(junction);
+    if (const Coordinate square{place.x >> kBits, place.y >> kBits}; square != last_square) {
+      near = map.region_grid().near(place);
+      last_square = square;
+    }
+    visit(junction, near);
+  }
+}
+
+// Other regions' junctions whose fixes this region also gets, and those that a road joins to it.
+std::set<JunctionId> rim_of(const map::Map& map, RegionId region) {
+  std::set<JunctionId> rim;
+  for (const SegmentId entry : map.entries(region)) rim.insert(map.segment(entry).tail);
+  for (const SegmentId exit : map.exits(region)) rim.insert(map.segment(exit).head);
+
+  std::set<RegionId> neighbours;
+  for_regions_near(map, region, [&](JunctionId, std::span<const RegionId> near) {
+    if (near.size() > 1) neighbours.insert(near.begin(), near.end());
+  });
+  neighbours.erase(region);
+  for (const RegionId neighbour : neighbours) {
+    for_regions_near(map, neighbour, [&](JunctionId junction, std::span<const RegionId> near) {
+      if (std::ranges::find(near, region) != near.end()) rim.insert(junction);
+    });
+  }
+  return rim;
+}
+
+bool is_straight(const map::SegmentPoints& points, size_t first, size_t last, const Frame& frame) {
+  const Vec line = frame.to_metres(points[last]);
+  for (size_t i = first + 1; i < last; ++i) {
+    const Vec point = frame.to_metres(points[i]);
+    const float share = std::clamp(point.dot(line) / std::max(line.dot(line), 1e-6F), 0.F, 1.F);
+    if ((point - line * share).length() > kStraightWithinM) return false;
+  }
+  return true;
+}
+
+// The longest straight piece from point `at`, which moves to its end.
+Piece cut_piece(const map::Map& map, SegmentId id, size_t& at) {
+  const map::SegmentPoints points{map, id};
+  const Frame frame{points[at], Frame::metres_per_x_at(points[at])};
+  const size_t first = at++;
+  while (at + 1 < points.size() && at - first < kMaxPointsSkipped && is_straight(points, first, at + 1, frame)) ++at;
+
+  const Vec line = frame.to_metres(points[at]);
+  const Vec direction = line.length() > 0 ? line * (1 / line.length()) : Vec{1, 0};
+  const map::Segment& segment = map.segment(id);
+  return {.start = points[first],
+          .east = static_cast<int16_t>(direction.x * Piece::kDirectionScale),
+          .north = static_cast<int16_t>(direction.y * Piece::kDirectionScale),
+          .length_m = std::max(line.length(), 0.01F),
+          .segment = id,
+          .free_flow = segment.free_flow,
+          .road_class = segment.road_class,
+          .ends_segment = at + 1 == points.size(),
+          .signal = segment.has(map::Segment::kSignal)};
+}
+
+uint32_t turn_code(uint32_t cost_ms) {
+  const auto& seconds = Piece::kTurnSeconds;
+  uint32_t code = 0;
+  while (code + 1 < Piece::kBanned && static_cast<float>(cost_ms) > (seconds[code] + seconds[code + 1]) * 500) ++code;
+  return code;
+}
+
+}  // namespace
+
+PieceGraph::PieceGraph(const map::Map& map, RegionId region) : map_(map), junctions_(map.region(region).junctions) {
+  own_first_.reserve(junctions_.size());
+  for (const JunctionId junction : junctions_) {
+    own_first_.emplace_back(pieces_.size());
+    add_pieces(junction);
+  }
+  for (const JunctionId junction : rim_of(map, region)) {
+    rim_first_.emplace(junction, pieces_.size());
+    add_pieces(junction);
+  }
+  // Prefetching and the search may look at the piece after the last.
+  pieces_.emplace_back();
+  pieces_.shrink_to_fit();
+  for (Piece& piece : pieces_) {
+    if (piece.ends_segment) link_turns(piece);
+  }
+}
+
+// First the opening piece of each segment that leaves the junction, then the rest of each.
+void PieceGraph::add_pieces(JunctionId junction) {
+  PieceId opening{pieces_.size()};
+  for (const SegmentId id : map_.leaving(junction)) {
+    if (is_original(map_, id)) pieces_.emplace_back();
+  }
+  for (const SegmentId id : map_.leaving(junction)) {
+    if (!is_original(map_, id)) continue;
+    size_t at = 0;
+    pieces_[opening] = cut_piece(map_, id, at);
+    for (PieceId last = opening; !pieces_[last].ends_segment;) {
+      pieces_[last].first_next = PieceId{pieces_.size()};
+      pieces_[last].next_count = 1;
+      last = pieces_.add(cut_piece(map_, id, at));
+    }
+    opening = opening.next();
+  }
+}
+
+void PieceGraph::link_turns(Piece& last) const {
+  const JunctionId head = map_.segment(last.segment).head;
+  const PieceId first = first_leaving(head);
+  last.first_next = first.valid() ? first : PieceId{0};
+  if (!first.valid()) return;
+  for (const SegmentId id : map_.leaving(head)) {
+    if (!is_original(map_, id) || last.next_count == Piece::kMaxNext) continue;
+    uint32_t code = Piece::kBanned;
+    for (const map::Turn& turn : map_.turns(last.segment)) {
+      if (map_.original_of(turn.to) == id) code = turn_code(turn.cost_ms);
+    }
+    last.turn_codes |= code << (4 * last.next_count++);
+  }
+}
+
+PieceId PieceGraph::first_leaving(JunctionId junction) const {
+  if (junctions_.contains(junction)) return own_first_[junctions_.index_of(junction)];
+  const auto found = rim_first_.find(junction);
+  return found == rim_first_.end() ? PieceId{} : found->second;
+}
+
+PieceId PieceGraph::first_piece(SegmentId segment) const {
+  PieceId piece = first_leaving(map_.segment(segment).tail);
+  while (piece.valid() && pieces_[piece].segment != segment) piece = piece.next();
+  return piece;
+}
+
+float PieceGraph::length_m(PieceId first) const {
+  float total_m = pieces_[first].length_m;
+  while (!pieces_[first].ends_segment) total_m += pieces_[first = pieces_[first].first_next].length_m;
+  return total_m;
+}
+
+Spot PieceGraph::spot_at(map::Position position) const {
+  Spot spot{first_piece(position.segment)};
+  if (!spot.piece.valid()) return spot;
+  spot.along_m = length_m(spot.piece) * static_cast<float>(position.offset) / map::Position::kEnd;
+  while (spot.along_m > pieces_[spot.piece].length_m && !pieces_[spot.piece].ends_segment) {
+    spot = {pieces_[spot.piece].first_next, spot.along_m - pieces_[spot.piece].length_m};
+  }
+  return spot;
+}
+
+map::Position PieceGraph::position_of(Spot spot) const {
+  const SegmentId segment = pieces_[spot.piece].segment;
+  const float total_m = length_m(first_piece(segment));
+  const float share = std::clamp(1 - (length_m(spot.piece) - spot.along_m) / total_m, 0.F, 1.F);
+  return {segment, static_cast<uint16_t>(share * map::Position::kEnd)};
+}
+
+}  // namespace kestrel::traffic

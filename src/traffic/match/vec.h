@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+
+#include "base/geo.h"
+
+namespace kestrel::traffic {
+
+// Metres east and north, or a direction.
+struct Vec {
+  Vec operator+(Vec other) const { return {x + other.x, y + other.y}; }
+  Vec operator-(Vec other) const { return {x - other.x, y - other.y}; }
+  Vec operator*(float factor) const { return {x * factor, y * factor}; }
+  float dot(Vec other) const { return x * other.x + y * other.y; }
+  float length() const { return std::sqrt(dot(*this)); }
+
+  float x = 0;
+  float y = 0;
+};
+
+constexpr float square(float value) { return value * value; }
+
+// Like Plane, but in single precision and with the scale given, as one is made for every fix.
+class Frame {
+ public:
+  static float metres_per_x_at(Coordinate place) {
+    return static_cast<float>(kMetresPerUnit * std::cos(place.lat() * kRadiansPerDegree));
+  }
+
+  Frame() = default;
+  Frame(Coordinate origin, float metres_per_x) : origin_(origin), metres_per_x_(metres_per_x) {}
+
+  Coordinate origin() const { return origin_; }
+  Vec to_metres(Coordinate place) const {
+    constexpr int64_t kHalfTurn = 1'800'000'000;
+    int64_t x = int64_t{place.x} - origin_.x;
+    if (std::abs(x) > kHalfTurn) [[unlikely]]
+      x -= x > 0 ? 2 * kHalfTurn : -2 * kHalfTurn;
+    return {static_cast<float>(x) * metres_per_x_,
+            static_cast<float>(place.y - origin_.y) * static_cast<float>(kMetresPerUnit)};
+  }
+
+ private:
+  Coordinate origin_;
+  float metres_per_x_ = 0;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,230 @@
+#include "traffic/region_traffic.h"
+
+#include <tbb/parallel_for_each.h>
+#include <tbb/task_arena.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "traffic/estimate/flow.h"
+#include "traffic/estimate/jams.h"
+#include "traffic/match/shard.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// Fixed, so that the order in which evidence is summed does not depend on the number of threads.
+constexpr size_t kShards = 16;
+constexpr int64_t kTrackLastsMs = 120'000;
+// A bigger step of the clock is taken for a step, not for time that has passed.
+constexpr int64_t kLongestRoundMs = 600'000;
+// Bounds the wait for a decision when the clock stands still, and keeps a round's number within 16 bits of the present.
+constexpr size_t kMaxRoundsUndecided = 256;
+// The evidence byte of a jammed segment. Ordinary evidence stays below it.
+constexpr uint8_t kJamEvidence = 255;
+
+// The times of the latest fixes, thinned out.
+class RecentFixes {
+ public:
+  void add(std::span<const Fix> fixes, int64_t received_unix_ms) {
+    const size_t stride = fixes.size() / kPerBatch + 1;
+    for (size_t i = 0; i < fixes.size(); i += stride) {
+      times_[added_++ % times_.size()] = {std::min(fixes[i].unix_ms, received_unix_ms), received_unix_ms};
+    }
+  }
+
+  std::optional<int64_t> median() const {
+    if (added_ == 0) return std::nullopt;
+    const std::span<const Time> held = std::span{times_}.first(std::min(added_, times_.size()));
+    const int64_t latest = times_[(added_ - 1) % times_.size()].received_unix_ms;
+    std::vector<int64_t> own;
+    for (const Time& time : held) {
+      if (std::abs(time.received_unix_ms - latest) <= kWindowMs) own.push_back(time.own_unix_ms);
+    }
+    const auto middle = own.begin() + static_cast<ptrdiff_t>(own.size() / 2);
+    std::ranges::nth_element(own, middle);
+    return *middle;
+  }
+
+ private:
+  static constexpr size_t kPerBatch = 16;
+  static constexpr int64_t kWindowMs = 10'000;
+  struct Time {
+    int64_t own_unix_ms = 0;
+    int64_t received_unix_ms = 0;
+  };
+
+  std::array<Time, 1024> times_;
+  size_t added_ = 0;
+};
+
+}  // namespace
+
+class RegionTraffic::Parts {
+ public:
+  Parts(const map::Map& map, RegionId region, Options options)
+      : map_(map),
+        segments_(map.region(region).segments),
+        options_(std::move(options)),
+        arena_(std::max(options_.threads, 1)),
+        graph_(map_, region),
+        flow_(map_, region),
+        jams_(map_, region) {
+    shards_.reserve(kShards);
+    for (size_t i = 0; i < kShards; ++i) shards_.emplace_back(graph_, options_.on_match != nullptr);
+    for (const SegmentId id : segments_) {
+      if (map.segment(id).has(map::Segment::kCopy)) copies_.push_back(segments_.index_of(id));
+    }
+  }
+
+  Result<> restore(const Estimate& estimate, int64_t made_unix_ms) {
+    if (estimate.speeds.size() != segments_.size() || estimate.evidence.size() != segments_.size()) {
+      return error(Code::kInvalidArgument, "{} speeds and {} evidence bytes do not fit a region of {} segments",
+                   estimate.speeds.size(), estimate.evidence.size(), segments_.size());
+    }
+    now_unix_ms_ = made_unix_ms;
+    for (const SegmentId id : segments_) {
+      const uint32_t index = segments_.index_of(id);
+      const map::Speed speed = estimate.speeds[index];
+      if (estimate.evidence[index] == 0 || speed.is_closed() || map_.segment(id).has(map::Segment::kCopy)) continue;
+      if (estimate.evidence[index] == kJamEvidence) {
+        jams_.restore({index, static_cast<float>(map_.segment(id).free_flow.kmh() / speed.kmh())}, 0);
+      } else {
+        flow_.restore(index, speed, estimate.evidence[index], 0);
+      }
+    }
+    return {};
+  }
+
+  void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
+    recent_.add(fixes, received_unix_ms);
+    for (const Fix& fix : fixes) shards_[(fix.driver >> 16 ^ fix.driver) % kShards].add(fix, use);
+  }
+
+  void advance(int64_t now_unix_ms, Mark mark) {
+    pass_time(now_unix_ms);
+    const Shard::Orders orders = plan_round(now_unix_ms, mark);
+    arena_.execute([&] { tbb::parallel_for_each(shards_, [&](Shard& shard) { shard.advance(orders); }); });
+    Round waiting_since = Shard::kNever;
+    for (Shard& shard : shards_) {
+      collect(shard.output());
+      waiting_since = std::min(waiting_since, shard.waiting_since());
+    }
+    for (; !open_rounds_.empty() && open_rounds_.front().round < waiting_since; open_rounds_.pop_front()) {
+      decided_ = open_rounds_.front().mark;
+    }
+  }
+
+  Mark decided() const { return decided_; }
+
+  Estimate estimate() {
+    const std::vector<Jams::Jammed> jammed = jams_.find();
+    // What was learned in a jam would outlast it.
+    for (const Jams::Jammed& jam : jammed) flow_.forget(jam.index);
+    Estimate estimate;
+    flow_.estimate(estimate);
+    for (const Jams::Jammed& jam : jammed) {
+      const map::Speed speed = map::Speed::from_kmh(map_.segment(segments_[jam.index]).free_flow.kmh() / jam.pace);
+      if (speed.code >= estimate.speeds[jam.index].code) continue;
+      estimate.speeds[jam.index] = speed;
+      estimate.evidence[jam.index] = kJamEvidence;
+    }
+    for (const uint32_t copy : copies_) {
+      estimate.speeds[copy] = estimate.speeds[copy - 1];
+      estimate.evidence[copy] = estimate.evidence[copy - 1];
+    }
+    return estimate;
+  }
+
+  std::optional<int64_t> recent_fixes_unix_ms() const { return recent_.median(); }
+
+  Counts counts() const {
+    Counts counts = counts_;
+    for (const Shard& shard : shards_) counts.tracks += shard.track_count();
+    return counts;
+  }
+
+ private:
+  struct OpenRound {
+    Round round = 0;
+    int64_t clock_ms = 0;
+    Mark mark = 0;
+  };
+
+  // The calendar may step; `clock_ms_` only ever goes forward.
+  void pass_time(int64_t now_unix_ms) {
+    const int64_t elapsed_ms =
+        std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
+    now_unix_ms_ = now_unix_ms;
+    clock_ms_ += elapsed_ms;
+    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
+    jams_.pass_time(static_cast<float>(elapsed_ms) / 1000);
+  }
+
+  Shard::Orders plan_round(int64_t now_unix_ms, Mark mark) {
+    Shard::Orders orders{.round = ++round_, .now_unix_ms = now_unix_ms};
+    open_rounds_.push_back({round_, clock_ms_, mark});
+    orders.decide_before =
+        std::ranges::find_if(open_rounds_, [&](const OpenRound& open) {
+          return clock_ms_ - open.clock_ms < kDecideWithinMs && round_ - open.round < kMaxRoundsUndecided;
+        })->round;
+    if (clock_ms_ - last_expiry_.clock_ms >= kTrackLastsMs) {
+      orders.expire_before = last_expiry_.round;
+      last_expiry_ = open_rounds_.back();
+    }
+    return orders;
+  }
+
+  void collect(Matcher::Output& output) {
+    flow_.add(output.observations.passages);
+    jams_.add(output.observations);
+    for (const Match& match : output.matches) options_.on_match(match);
+    counts_.fixes += output.counts.fixes;
+    counts_.matched += output.counts.matched;
+    counts_.unmatched += output.counts.unmatched;
+    counts_.stale += output.counts.stale;
+    output.counts = {};
+    output.observations.passages.clear();
+    output.observations.complaints.clear();
+    output.matches.clear();
+  }
+
+  map::Map map_;
+  IdRange<SegmentId> segments_;
+  Options options_;
+  tbb::task_arena arena_;
+  PieceGraph graph_;
+  std::vector<Shard> shards_;
+  Flow flow_;
+  Jams jams_;
+  std::vector<uint32_t> copies_;
+  RecentFixes recent_;
+  Counts counts_;
+
+  std::optional<int64_t> now_unix_ms_;
+  int64_t clock_ms_ = 0;
+  Round round_ = 0;
+  std::deque<OpenRound> open_rounds_;
+  OpenRound last_expiry_;
+  Mark decided_ = 0;
+};
+
+RegionTraffic::RegionTraffic(const map::Map& map, RegionId region, Options options)
+    : parts_(std::make_unique<Parts>(map, region, std::move(options))) {}
+RegionTraffic::RegionTraffic(RegionTraffic&&) noexcept = default;
+RegionTraffic& RegionTraffic::operator=(RegionTraffic&&) noexcept = default;
+RegionTraffic::~RegionTraffic() = default;
+
+Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) {
+  return parts_->restore(estimate, made_unix_ms);
+}
+void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
+  parts_->add(fixes, received_unix_ms, use);
+}
+void RegionTraffic::advance(int64_t now_unix_ms, Mark mark) { parts_->advance(now_unix_ms, mark); }
+Mark RegionTraffic::decided() const { return parts_->decided(); }
+Estimate RegionTraffic::estimate() { return parts_->estimate(); }
+std::optional<int64_t> RegionTraffic::recent_fixes_unix_ms() const { return parts_->recent_fixes_unix_ms(); }
+Counts RegionTraffic::counts() const { return parts_->counts(); }
+
+}  // namespace kestrel::traffic
