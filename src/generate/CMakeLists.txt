@@ -1,0 +1,1 @@
+kestrel_module(generate kestrel_base TBB::tbb Boost::headers ZLIB::ZLIB)

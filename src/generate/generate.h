@@ -1,0 +1,38 @@
+// Made-up countries for tests and benchmarks, as OpenStreetMap files. docs/maps.md describes them.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+
+namespace kestrel::generate {
+
+constexpr uint64_t kMinSegments = 2'000;
+constexpr uint64_t kMaxSegments = 200'000'000;
+constexpr uint32_t kMaxMetros = 1'000;
+
+struct Options {
+  // About how many directed segments the map has once it is imported.
+  uint64_t segments = 0;
+  // 0 gives 40, or fewer where 40 would be mere villages.
+  uint32_t metros = 0;
+  uint64_t seed = 1;
+  // One square grid of two-way streets in place of metros: the worst case for a partition.
+  bool grid = false;
+};
+
+struct Summary {
+  uint32_t metros = 0;
+  uint64_t nodes = 0;
+  uint64_t ways = 0;
+  uint64_t restrictions = 0;
+};
+
+// Hears how much is done, from 0 to 1, on one thread at a time.
+using Progress = std::function<void(double done)>;
+
+// Writes a file sorted by type and id: XML if its name ends in ".osm", and otherwise PBF. The same options give the
+// same file on any number of threads. Throws a Failure, and then leaves an earlier file of that name as it was.
+Summary generate_map(const Options& options, const std::filesystem::path& file, const Progress& progress = {});
+
+}  // namespace kestrel::generate
