@@ -1,1 +1,1 @@
-kestrel_module(map kestrel_base TBB::tbb Boost::headers)
+kestrel_module(map kestrel_base TBB::tbb Boost::headers PkgConfig::hwy)

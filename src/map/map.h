@@ -15,6 +15,7 @@
 
 #include "map/region_grid.h"
 #include "map/roads.h"
+#include "map/tiles.h"
 
 namespace kestrel::map {
 
@@ -55,6 +56,8 @@ class Map {
     IdSpan<CellId, const Cell> cells;
     IdSpan<RegionId, const Region> regions;
     std::span<const SegmentId> borders;
+    std::span<const char> region_grid;  // RegionGrid::to_bytes.
+    Tiles tiles;
   };
 
   // Checks the version and every checksum. Throws a Failure that names the cause.

@@ -1,0 +1,79 @@
+#include <tbb/global_control.h>
+#include <tbb/info.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "cli/command.h"
+#include "cli/map_summary.h"
+#include "cli/progress_bar.h"
+#include "import/read_osm.h"
+#include "prepare/build_map.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path osm;
+  std::filesystem::path out;
+  prepare::BuildOptions build;
+  std::string driving_side;
+  int threads = tbb::info::default_concurrency();
+  bool json = false;
+};
+
+// A build can take minutes, so a bad destination should not wait for its end.
+void check_destination(const Options& options) {
+  const std::filesystem::path folder = std::filesystem::absolute(options.out).parent_path();
+  if (access(folder.c_str(), W_OK) != 0) {
+    fail(Code::kInvalidArgument, "cannot write into {}: {}", folder.string(), std::strerror(errno));
+  }
+  std::error_code missing;
+  if (std::filesystem::equivalent(options.osm, options.out, missing) ||
+      (std::filesystem::exists(options.out) && !std::filesystem::is_regular_file(options.out))) {
+    fail(Code::kInvalidArgument, "--out {} is the input or not a plain file; name a new file", options.out.string());
+  }
+}
+
+int build(Options options) {
+  check_destination(options);
+  const tbb::global_control threads{tbb::global_control::max_allowed_parallelism, static_cast<size_t>(options.threads)};
+  ProgressBar bar;
+  options.build.progress = [&bar](std::string_view step, double done) { bar.show(step, done); };
+  const std::optional<bool> drives_on_left =
+      options.driving_side.empty() ? std::nullopt : std::optional{options.driving_side == "left"};
+
+  bar.show("reading", 0);
+  import::Imported imported =
+      import::read_osm(options.osm, [&bar](double done) { bar.show("reading", done); }, drives_on_left);
+  prepare::build_map(std::move(imported.network), options.build, options.out);
+  bar.finish();
+
+  fmt::print(stderr, "{} turn restrictions obeyed.{}\n{}", imported.report.restrictions,
+             imported.report.skipped.empty() ? "" : " Skipped:", imported.report.text());
+  print_map_summary(options.out, {.json = options.json});
+  return kExitOk;
+}
+
+const Command kBuild{
+    "map build", "Prepare a map from an OpenStreetMap file", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      app.add_option("FILE", options->osm, "OSM PBF or XML")->required();
+      app.add_option("--out", options->out, "Where to write the map")->required();
+      app.add_option("--region-segments", options->build.region_segments, "The most segments in one region")
+          ->check(CLI::Range(1U, 1U << 31))
+          ->capture_default_str();
+      app.add_option("--leaf-junctions", options->build.leaf_junctions, "The most junctions in one leaf cell")
+          ->check(CLI::Range(1U, 64U))
+          ->capture_default_str();
+      app.add_option("--driving-side", options->driving_side, "By default, the map's roundabouts decide")
+          ->check(CLI::IsMember({"left", "right"}));
+      app.add_option("--threads", options->threads, "By default, one a core. The map is the same on any number")
+          ->check(CLI::Range(1, 1024));
+      app.add_flag("--json", options->json, "Print the summary as JSON");
+      return [options] { return build(*options); };
+    }};
+
+}  // namespace
+}  // namespace kestrel::cli

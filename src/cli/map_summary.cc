@@ -1,0 +1,70 @@
+#include "cli/map_summary.h"
+
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "map/map.h"
+
+namespace kestrel::cli {
+namespace {
+
+// The median longitude and latitude of a region's junctions.
+Coordinate middle_of(const map::Map& map, RegionId id) {
+  std::vector<Coordinate> places;
+  for (const JunctionId junction : map.region(id).junctions) places.push_back(map.junction(junction));
+  const auto median = [&places](int32_t Coordinate::* axis) {
+    std::ranges::nth_element(places, places.begin() + places.size() / 2, {}, axis);
+    return places[places.size() / 2].*axis;
+  };
+  return {median(&Coordinate::x), median(&Coordinate::y)};
+}
+
+const char* driving_side(const map::Map& map) { return map.drives_on_left() ? "left" : "right"; }
+
+void print_json(const map::Map& map, uintmax_t bytes) {
+  std::vector<std::string> regions;
+  for (const RegionId id : map.regions()) {
+    const Coordinate middle = middle_of(map, id);
+    regions.push_back(fmt::format(R"({{"segments":{},"entries":{},"exits":{},"lon":{},"lat":{}}})",
+                                  map.region(id).segments.size(), map.entries(id).size(), map.exits(id).size(),
+                                  middle.lon(), middle.lat()));
+  }
+  fmt::print(R"({{"id":"{}","bytes":{},"segments":{},"junctions":{},"cells":{},"drivingSide":"{}","regions":[{}]}})"
+             "\n",
+             map.id(), bytes, map.segments().size(), map.junctions().size(), map.cells().size(), driving_side(map),
+             fmt::join(regions, ","));
+}
+
+void print_regions(const map::Map& map) {
+  fmt::print("\n{:>6} {:>10} {:>8} {:>6}  {}\n", "region", "segments", "entries", "exits", "middle (lon,lat)");
+  for (const RegionId id : map.regions()) {
+    const Coordinate middle = middle_of(map, id);
+    fmt::print("{:>6} {:>10} {:>8} {:>6}  {:.5f},{:.5f}\n", id.value, map.region(id).segments.size(),
+               map.entries(id).size(), map.exits(id).size(), middle.lon(), middle.lat());
+  }
+}
+
+const Command kInfo{"map info", "Check a map's checksums and list its regions", [](CLI::App& app) -> Action {
+                      auto file = std::make_shared<std::filesystem::path>();
+                      auto style = std::make_shared<SummaryStyle>(SummaryStyle{.list_regions = true});
+                      app.add_option("MAP", *file, "A file made by `kestrel map build`")->required();
+                      app.add_flag("--json", style->json, "Print JSON");
+                      return [file, style] {
+                        print_map_summary(*file, *style);
+                        return kExitOk;
+                      };
+                    }};
+
+}  // namespace
+
+void print_map_summary(const std::filesystem::path& file, SummaryStyle style) {
+  const map::Map map = map::Map::open(file);
+  const uintmax_t bytes = std::filesystem::file_size(file);
+  if (style.json) return print_json(map, bytes);
+  fmt::print("Map {}: {} segments, {} junctions, {} region{}, driving on the {}, {:.1f} MB in {}\n", map.id(),
+             map.segments().size(), map.junctions().size(), map.regions().size(), map.regions().size() == 1 ? "" : "s",
+             driving_side(map), static_cast<double>(bytes) / 1e6, file.string());
+  if (style.list_regions) print_regions(map);
+}
+
+}  // namespace kestrel::cli

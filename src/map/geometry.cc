@@ -1,0 +1,142 @@
+#include "map/geometry.h"
+
+#include <optional>
+
+#include "map/lines.h"
+
+namespace kestrel::map {
+namespace {
+
+// A place on a segment's line, `share` of the way from point `index` to the next.
+struct Along {
+  size_t index = 0;
+  double share = 0;
+};
+
+Along locate(const SegmentPoints& points, uint16_t offset) {
+  const size_t last = points.size() - 2;
+  if (last == 0) return {0, static_cast<double>(offset) / Position::kEnd};
+  const Ruler ruler{points[0], points[last + 1]};
+  double length_m = 0;
+  for (size_t index = 0; index <= last; ++index) length_m += ruler.metres(points[index], points[index + 1]);
+  double left_m = length_m * offset / Position::kEnd;
+  for (size_t index = 0;; ++index) {
+    const double step_m = ruler.metres(points[index], points[index + 1]);
+    if (left_m < step_m) return {index, left_m / step_m};
+    if (index == last) return {index, 1};
+    left_m -= step_m;
+  }
+}
+
+Coordinate place_at(const SegmentPoints& points, Along along) {
+  return between(points[along.index], points[along.index + 1], along.share);
+}
+
+constexpr int kPolylineBase = 63;
+constexpr int kPolylineMore = 0x20;
+
+int64_t units_per_step(int precision) {
+  KESTREL_CHECK(precision == 5 || precision == 6);
+  return precision == 5 ? 100 : 10;
+}
+
+char* write_number(int64_t number, char* out) {
+  auto bits = static_cast<uint64_t>((number << 1) ^ (number >> 63));
+  for (; bits >= kPolylineMore; bits >>= 5) *out++ = static_cast<char>((kPolylineMore | (bits & 0x1f)) + kPolylineBase);
+  *out++ = static_cast<char>(bits + kPolylineBase);
+  return out;
+}
+
+std::optional<int64_t> take_number(std::string_view& text) {
+  int64_t bits = 0;
+  for (int shift = 0; shift < 35 && !text.empty(); shift += 5) {
+    const int chunk = text.front() - kPolylineBase;
+    text.remove_prefix(1);
+    if (chunk < 0 || chunk > 0x3f) break;
+    bits |= int64_t{chunk & 0x1f} << shift;
+    if (chunk < kPolylineMore) return (bits >> 1) ^ -(bits & 1);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Pose pose_at(const Map& map, Position position) {
+  const SegmentPoints points{map, position.segment};
+  const Along along = locate(points, position.offset);
+  return {place_at(points, along), heading_between(points[along.index], points[along.index + 1])};
+}
+
+SegmentId opposite_of(const Map& map, SegmentId id) {
+  const Segment& segment = map.segment(id);
+  for (const SegmentId other : map.leaving(segment.head)) {
+    const Segment& back = map.segment(other);
+    if (back.road == segment.road && back.has(Segment::kReversed) != segment.has(Segment::kReversed)) return other;
+  }
+  return {};
+}
+
+void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_t start_offset, uint16_t end_offset,
+                        std::vector<Coordinate>& line) {
+  // A segment's points lie three dependent loads away. Taking each step for the whole path overlaps the misses.
+  for (const SegmentId id : path) __builtin_prefetch(&map.segment(id).road);
+  for (const SegmentId id : path) __builtin_prefetch(&map.road(map.segment(id).road));
+  for (const SegmentId id : path) __builtin_prefetch(map.points(map.segment(id).road).data());
+
+  const auto append = [&line](Coordinate point) {
+    if (line.empty() || line.back() != point) line.push_back(point);
+  };
+  const auto append_inner = [&](const SegmentPoints& points, size_t first, size_t last) {
+    for (size_t index = first; index <= last; ++index) append(points[index]);
+  };
+  const Along start = locate({map, path.front()}, start_offset);
+  const Along end = locate({map, path.back()}, end_offset);
+  append(place_at({map, path.front()}, start));
+  for (size_t step = 0; step < path.size(); ++step) {
+    const SegmentPoints points{map, path[step]};
+    append_inner(points, step == 0 ? start.index + 1 : 1, step + 1 == path.size() ? end.index : points.size() - 1);
+  }
+  append(place_at({map, path.back()}, end));
+}
+
+std::string encode_polyline(std::span<const Coordinate> line, int precision) {
+  constexpr size_t kMaxPointBytes = 12;
+  // Constant divisors, because this runs for every point of every route.
+  const auto steps = [fine = units_per_step(precision) == 10](int64_t units) {
+    const int64_t sign = units < 0 ? -1 : 1;
+    return fine ? (units + 5 * sign) / 10 : (units + 50 * sign) / 100;
+  };
+  std::string text(line.size() * kMaxPointBytes, '\0');
+  char* out = text.data();
+  int64_t x = 0;
+  int64_t y = 0;
+  for (const Coordinate point : line) {
+    out = write_number(steps(point.y) - y, out);
+    out = write_number(steps(point.x) - x, out);
+    x = steps(point.x);
+    y = steps(point.y);
+  }
+  text.resize(out - text.data());
+  return text;
+}
+
+Result<std::vector<Coordinate>> decode_polyline(std::string_view text, int precision) {
+  std::vector<Coordinate> line;
+  int64_t x = 0;
+  int64_t y = 0;
+  while (!text.empty()) {
+    const std::optional<int64_t> north = take_number(text);
+    const std::optional<int64_t> east = take_number(text);
+    if (!north || !east) return error(Code::kInvalidArgument, "the polyline is malformed at point {}", line.size());
+    x += *east * units_per_step(precision);
+    y += *north * units_per_step(precision);
+    if (!Coordinate::in_range(x / kUnitsPerDegree, y / kUnitsPerDegree)) {
+      return error(Code::kInvalidArgument, "point {} of the polyline is out of range; check its precision",
+                   line.size());
+    }
+    line.push_back({static_cast<int32_t>(x), static_cast<int32_t>(y)});
+  }
+  return line;
+}
+
+}  // namespace kestrel::map

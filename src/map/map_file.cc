@@ -1,0 +1,203 @@
+#include "map/map_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <tbb/parallel_for.h>
+#include <unistd.h>
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace kestrel::map {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'R', 'M', 'A', 'P'};
+constexpr uint32_t kVersion = 1;
+constexpr uint32_t kDrivesOnLeft = 1;
+constexpr size_t kSectionCount = 17;
+constexpr size_t kAlignment = 64;
+constexpr size_t kChunkBytes = size_t{4} << 20;
+
+struct Section {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+};
+
+struct Header {
+  std::array<char, 8> magic = kMagic;
+  uint32_t version = kVersion;
+  uint32_t flags = 0;
+  uint64_t file_size = 0;
+  std::array<Section, kSectionCount> sections;
+  // Of everything above, and so of the whole content.
+  uint64_t checksum = 0;
+};
+
+// Calls visit(index, name, array) for each section, in the file's order.
+template <typename Arrays, typename Visit>
+void for_each_section(Arrays& arrays, Visit visit) {
+  size_t index = 0;
+  visit(index++, "junctions", arrays.junctions);
+  visit(index++, "first_out", arrays.first_out);
+  visit(index++, "segments", arrays.segments);
+  visit(index++, "first_turn", arrays.first_turn);
+  visit(index++, "turns", arrays.turns);
+  visit(index++, "roads", arrays.roads);
+  visit(index++, "points", arrays.points);
+  visit(index++, "point_nodes", arrays.point_nodes);
+  visit(index++, "first_name_byte", arrays.first_name_byte);
+  visit(index++, "name_bytes", arrays.name_bytes);
+  visit(index++, "cells", arrays.cells);
+  visit(index++, "regions", arrays.regions);
+  visit(index++, "borders", arrays.borders);
+  visit(index++, "region_grid", arrays.region_grid);
+  visit(index++, "blocks", arrays.tiles.blocks);
+  visit(index++, "first_piece", arrays.tiles.first_piece);
+  visit(index++, "piece_words", arrays.tiles.words);
+  KESTREL_CHECK(index == kSectionCount);
+}
+
+template <typename T>
+std::string_view bytes_of(std::span<const T> items) {
+  static_assert(std::has_unique_object_representations_v<T>, "padding would make two builds of one map differ");
+  return {reinterpret_cast<const char*>(items.data()), items.size_bytes()};
+}
+
+std::string_view bytes_of(const Header& header) { return bytes_of(std::span{&header, 1}); }
+
+uint64_t checksum_of(const Header& header) { return hash64(bytes_of(header).substr(0, offsetof(Header, checksum))); }
+
+// A hash of the hashes of chunks, so that all cores can help.
+uint64_t checksum_of(std::string_view bytes) {
+  std::vector<uint64_t> hashes((bytes.size() + kChunkBytes - 1) / kChunkBytes);
+  tbb::parallel_for(size_t{0}, hashes.size(),
+                    [&](size_t chunk) { hashes[chunk] = hash64(bytes.substr(chunk * kChunkBytes, kChunkBytes)); });
+  return hash64(bytes_of<uint64_t>(hashes));
+}
+
+Header header_of(const Map::Arrays& arrays, bool drives_on_left) {
+  Header header{.flags = drives_on_left ? kDrivesOnLeft : 0, .file_size = sizeof(Header)};
+  for_each_section(arrays, [&](size_t index, const char*, const auto& array) {
+    const uint64_t offset = (header.file_size + kAlignment - 1) / kAlignment * kAlignment;
+    header.sections[index] = {offset, array.size_bytes(), checksum_of(bytes_of(array))};
+    header.file_size = offset + array.size_bytes();
+  });
+  header.checksum = checksum_of(header);
+  return header;
+}
+
+struct OpenFile {
+  OpenFile(const std::filesystem::path& file, int flags) : descriptor(::open(file.c_str(), flags | O_CLOEXEC, 0644)) {}
+  ~OpenFile() {
+    if (descriptor >= 0) ::close(descriptor);
+  }
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+
+  int descriptor;
+};
+
+bool write_at(const OpenFile& out, uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::pwrite(out.descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written < 0) return false;
+    bytes.remove_prefix(written);
+    offset += written;
+  }
+  return true;
+}
+
+struct MappedBytes {
+  std::shared_ptr<const void> storage;
+  std::string_view bytes;
+};
+
+MappedBytes map_into_memory(const std::filesystem::path& file) {
+  const OpenFile in{file, O_RDONLY | O_NONBLOCK};
+  struct stat status = {};
+  if (in.descriptor < 0 || ::fstat(in.descriptor, &status) != 0) {
+    fail(Code::kInvalidArgument, "cannot open the map {}: {}", file.string(), std::strerror(errno));
+  }
+  if (!S_ISREG(status.st_mode)) fail(Code::kInvalidArgument, "the map {} is not a file", file.string());
+  const size_t size = status.st_size;
+  if (size == 0) fail(Code::kInvalidArgument, "the map {} is empty", file.string());
+  void* start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, in.descriptor, 0);
+  if (start == MAP_FAILED) fail(Code::kResourceExhausted, "cannot map {}: {}", file.string(), std::strerror(errno));
+  // Look-ups land all over the file, and huge pages spare them a page walk each. Only a hint.
+  ::madvise(start, size, MADV_HUGEPAGE);
+  return {{start, [size](void* mapped) { ::munmap(mapped, size); }}, {static_cast<const char*>(start), size}};
+}
+
+Header checked_header(std::string_view bytes, const std::string& name) {
+  if (!bytes.starts_with(std::string_view{kMagic.data(), kMagic.size()})) {
+    fail(Code::kInvalidArgument, "{} is not a Kestrel map; make one from an OSM file with `kestrel map build`", name);
+  }
+  Header header;
+  if (bytes.size() < sizeof header) fail(Code::kInvalidArgument, "the map {} is truncated within its header", name);
+  std::memcpy(&header, bytes.data(), sizeof header);
+  if (header.version != kVersion) {
+    fail(Code::kInvalidArgument, "the map {} has format version {}, and this program reads {}; build the map again",
+         name, header.version, kVersion);
+  }
+  if (header.checksum != checksum_of(header)) {
+    fail(Code::kInvalidArgument, "the map {} is damaged: its header has the wrong checksum", name);
+  }
+  if (bytes.size() != header.file_size) {
+    fail(Code::kInvalidArgument, "the map {} is {}: it has {} bytes and should have {}", name,
+         bytes.size() < header.file_size ? "truncated" : "damaged", bytes.size(), header.file_size);
+  }
+  return header;
+}
+
+// Whether a section lies in the file, has its checksum, and follows `start` after a gap of zeros.
+bool is_sound(std::string_view bytes, uint64_t start, const Section& section) {
+  return start <= section.offset && section.offset <= bytes.size() && section.size <= bytes.size() - section.offset &&
+         bytes.substr(start, section.offset - start).find_first_not_of('\0') == std::string_view::npos &&
+         checksum_of(bytes.substr(section.offset, section.size)) == section.checksum;
+}
+
+}  // namespace
+
+void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::filesystem::path& file) {
+  const Header header = header_of(arrays, drives_on_left);
+  const std::string aside = fmt::format("{}.{}.partial", file.string(), ::getpid());
+  const OpenFile out{aside, O_WRONLY | O_CREAT | O_TRUNC};
+  bool written = out.descriptor >= 0 && write_at(out, 0, bytes_of(header));
+  for_each_section(arrays, [&](size_t index, const char*, const auto& array) {
+    written = written && write_at(out, header.sections[index].offset, bytes_of(array));
+  });
+  if (written && ::fsync(out.descriptor) == 0 && ::rename(aside.c_str(), file.c_str()) == 0) return;
+  const int cause = errno;
+  ::unlink(aside.c_str());
+  fail(Code::kFailedPrecondition, "cannot write the map {}: {}", file.string(), std::strerror(cause));
+}
+
+MapFile read_map_file(const std::filesystem::path& file) {
+  const MappedBytes mapped = map_into_memory(file);
+  const Header header = checked_header(mapped.bytes, file.string());
+  MapFile read{
+      .storage = mapped.storage, .drives_on_left = (header.flags & kDrivesOnLeft) != 0, .checksum = header.checksum};
+  uint64_t end = sizeof header;
+  for_each_section(read.arrays, [&]<typename Array>(size_t index, const char* name, Array& array) {
+    const Section& section = header.sections[index];
+    if (!is_sound(mapped.bytes, end, section)) {
+      fail(Code::kInvalidArgument,
+           "the map {} is damaged: its section \"{}\" has the wrong checksum; copy or build it again", file.string(),
+           name);
+    }
+    using Item = typename Array::element_type;
+    array = std::span{reinterpret_cast<Item*>(mapped.bytes.data() + section.offset), section.size / sizeof(Item)};
+    end = section.offset + section.size;
+  });
+  return read;
+}
+
+}  // namespace kestrel::map

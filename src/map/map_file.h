@@ -1,0 +1,24 @@
+// The map file: a header, then one section for each array. docs/map-format.md gives the bytes.
+#pragma once
+
+#include <filesystem>
+
+#include "map/map.h"
+
+namespace kestrel::map {
+
+// Writes `file` aside, syncs it and renames it into place. Throws a Failure that names the cause.
+void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::filesystem::path& file);
+
+struct MapFile {
+  // Keeps the arrays mapped.
+  std::shared_ptr<const void> storage;
+  Map::Arrays arrays;
+  bool drives_on_left = false;
+  uint64_t checksum = 0;
+};
+
+// Maps a file into memory and checks its version and checksums. Throws a Failure that names the cause.
+MapFile read_map_file(const std::filesystem::path& file);
+
+}  // namespace kestrel::map

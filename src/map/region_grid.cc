@@ -1,0 +1,77 @@
+#include "map/region_grid.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace kestrel::map {
+namespace {
+
+constexpr uint32_t kVersion = 1;
+
+struct Header {
+  uint32_t version = kVersion;
+  uint32_t run_count = 0;
+  uint32_t region_count = 0;
+};
+
+template <typename T>
+void append(std::string& bytes, std::span<const T> items) {
+  bytes.append(reinterpret_cast<const char*>(items.data()), items.size_bytes());
+}
+
+template <typename T>
+std::vector<T> take(std::string_view& bytes, size_t count) {
+  std::vector<T> items(count);
+  bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(items.data()), count * sizeof(T)));
+  return items;
+}
+
+}  // namespace
+
+RegionGrid::RegionGrid(std::vector<Run> runs, std::vector<RegionId> regions)
+    : runs_(std::move(runs)), regions_(std::move(regions)) {
+  for (uint32_t index = 0; index < runs_.size(); ++index) first_run_.resize(runs_[index].row - runs_[0].row + 1, index);
+  first_run_.push_back(runs_.size());
+}
+
+Result<RegionGrid> RegionGrid::from_bytes(std::string_view bytes) {
+  const Header header = take<Header>(bytes, 1).front();
+  if (header.version != kVersion) {
+    return error(Code::kDataLoss, "the region grid has version {}, not {}", header.version, kVersion);
+  }
+  if (bytes.size() != header.run_count * sizeof(Run) + header.region_count * sizeof(RegionId)) {
+    return error(Code::kDataLoss, "the region grid has the wrong size");
+  }
+  std::vector<Run> runs = take<Run>(bytes, header.run_count);
+  const auto fits = [&](const Run& run) {
+    return uint64_t{run.first_region} + run.region_count <= header.region_count;
+  };
+  const auto start = [](const Run& run) { return std::pair{run.row, run.first_column}; };
+  if (!std::ranges::all_of(runs, fits) || !std::ranges::is_sorted(runs, {}, start)) {
+    return error(Code::kDataLoss, "the region grid is damaged");
+  }
+  return RegionGrid{std::move(runs), take<RegionId>(bytes, header.region_count)};
+}
+
+std::string RegionGrid::to_bytes() const {
+  const Header header{.run_count = static_cast<uint32_t>(runs_.size()),
+                      .region_count = static_cast<uint32_t>(regions_.size())};
+  std::string bytes;
+  append<Header>(bytes, {&header, 1});
+  append<Run>(bytes, runs_);
+  append<RegionId>(bytes, regions_);
+  return bytes;
+}
+
+std::span<const RegionId> RegionGrid::near(Coordinate place) const {
+  if (runs_.empty()) return {};
+  const auto row = static_cast<uint32_t>((place.y >> kSquareBits) - runs_[0].row);
+  if (row >= first_run_.size() - 1) return {};
+  const int column = place.x >> kSquareBits;
+  const std::span<const Run> runs{runs_.data() + first_run_[row], runs_.data() + first_run_[row + 1]};
+  const auto run = std::ranges::lower_bound(runs, column, {}, &Run::last_column);
+  if (run == runs.end() || run->first_column > column) return {};
+  return std::span{regions_}.subspan(run->first_region, run->region_count);
+}
+
+}  // namespace kestrel::map

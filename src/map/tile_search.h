@@ -1,0 +1,182 @@
+// Walks the spatial index: the tiles in a box, and the pieces near a place.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "map/lines.h"
+#include "map/piece_distances.h"
+#include "map/tiles.h"
+
+namespace kestrel::map {
+
+// Edges included. Longitudes may run past the antimeridian.
+struct Box {
+  int64_t west = 0;
+  int64_t east = 0;
+  int32_t south = 0;
+  int32_t north = 0;
+};
+
+struct Tile {
+  uint32_t index = 0;
+  // On the same side of the antimeridian as the box that found it.
+  int64_t centre_x = 0;
+  int32_t centre_y = 0;
+};
+
+// Calls visit(Tile) for a block's tiles that touch `side`: the part of a box that for_each_side moved by `shift`.
+template <typename Visit>
+void for_each_tile_of(const Block& block, const Box& side, int64_t shift, Visit visit) {
+  const int bits = block.tile_bits;
+  const int32_t half = 1 << (bits - 1);
+  const Coordinate corner = block.south_west();
+  const auto first_step = [bits](int64_t units) { return static_cast<int32_t>(std::max<int64_t>(units, 0) >> bits); };
+  const auto last_step = [bits](int64_t units) {
+    return static_cast<int32_t>(std::min<int64_t>(units, (1 << Block::kBits) - 1) >> bits);
+  };
+  const int32_t first_column = first_step(side.west - corner.x);
+  const int32_t last_column = last_step(side.east - corner.x);
+  const int32_t last_row = last_step(side.north - corner.y);
+  for (int32_t row = first_step(side.south - corner.y); row <= last_row; ++row) {
+    for (int32_t column = first_column; column <= last_column; ++column) {
+      visit(Tile{static_cast<uint32_t>(block.first_tile + (row << (Block::kBits - bits)) + column),
+                 corner.x + (column << bits) + half - shift, corner.y + (row << bits) + half});
+    }
+  }
+}
+
+template <typename Visit>
+void for_each_tile(const Tiles& tiles, const Box& box, Visit visit) {
+  for_each_side(box.west, box.east, [&](int32_t west, int32_t east, int64_t shift) {
+    for (int32_t row = box.south >> Block::kBits; row <= box.north >> Block::kBits; ++row) {
+      for (int32_t column = west >> Block::kBits; column <= east >> Block::kBits; ++column) {
+        const Block* block = tiles.find(Block::key_of(column, row));
+        if (block != nullptr) for_each_tile_of(*block, {west, east, box.south, box.north}, shift, visit);
+      }
+    }
+  });
+}
+
+// The pieces of one tile.
+class TilePieces {
+ public:
+  TilePieces(const Tiles& tiles, uint32_t tile)
+      : words_(tiles.words.data() + size_t{kPieceRows} * tiles.first_piece[tile]),
+        size_(tiles.first_piece[tile + 1] - tiles.first_piece[tile]) {}
+
+  size_t size() const { return size_; }
+  const uint32_t* row(PieceRow row) const { return words_ + row * size_; }
+  // Units from the tile's centre, for kStartRow or kEndRow.
+  Coordinate point(PieceRow end, size_t piece) const {
+    return {static_cast<int16_t>(row(end)[piece]), static_cast<int16_t>(row(end)[piece] >> 16)};
+  }
+
+ private:
+  const uint32_t* words_;
+  size_t size_;
+};
+
+// A piece, and its place nearest to where a search looks from.
+struct NearPiece {
+  uint32_t word(PieceRow row) const { return pieces.row(row)[index]; }
+  // Coordinate units from the search's place to the piece's start, and from there to its end.
+  Coordinate start() const {
+    return {pieces.point(kStartRow, index).x - from.x, pieces.point(kStartRow, index).y - from.y};
+  }
+  Coordinate step() const {
+    const Coordinate first = pieces.point(kStartRow, index);
+    const Coordinate last = pieces.point(kEndRow, index);
+    return {last.x - first.x, last.y - first.y};
+  }
+  // Along the forward segment.
+  uint16_t offset() const {
+    const auto first = static_cast<float>(word(kOffsetsRow) & 0xffff);
+    const auto last = static_cast<float>(word(kOffsetsRow) >> 16);
+    return static_cast<uint16_t>(first + share * (last - first) + 0.5F);  // NOLINT(bugprone-incorrect-roundings)
+  }
+
+  const TilePieces& pieces;
+  const Viewpoint& from;
+  size_t index;
+  float square_m2;
+  float share;
+};
+
+// Searches around one place, on a flat map that is true at its latitude.
+class Vicinity {
+ public:
+  static constexpr auto kMetresPerY = static_cast<float>(kMetresPerUnit);
+
+  Vicinity() = default;
+  explicit Vicinity(Coordinate place)
+      : place_(place),
+        metres_per_x_(static_cast<float>(kMetresPerUnit * std::max(squeeze_at(place.y), kLeastSqueeze))) {}
+
+  Coordinate place() const { return place_; }
+  float metres_per_x() const { return metres_per_x_; }
+
+  Box box(float radius_m) const {
+    // The spare units cover rounding.
+    const int32_t x = static_cast<int32_t>(radius_m / metres_per_x_) + 2;
+    const int32_t y = static_cast<int32_t>(radius_m * (1 / kMetresPerY)) + 2;
+    return {int64_t{place_.x} - x, int64_t{place_.x} + x, place_.y - y, place_.y + y};
+  }
+
+  // Calls visit(NearPiece) for the pieces of a tile within `limit_m2`, which the visitor may lower as it goes.
+  template <typename Visit>
+  void for_each_piece(const Tiles& tiles, const Tile& tile, const float& limit_m2, Visit visit) const {
+    const TilePieces pieces{tiles, tile.index};
+    const Viewpoint from{static_cast<int32_t>(place_.x - tile.centre_x), place_.y - tile.centre_y, metres_per_x_};
+    PieceDistances distances;
+    for (size_t first = 0; first < pieces.size(); first += PieceDistances::kMaxPieces) {
+      const size_t count = std::min(pieces.size() - first, PieceDistances::kMaxPieces);
+      uint64_t within =
+          measure_pieces(pieces.row(kStartRow) + first, pieces.row(kEndRow) + first, count, from, limit_m2, distances);
+      for (; within != 0; within &= within - 1) {
+        const int lane = std::countr_zero(within);
+        visit(NearPiece{pieces, from, first + lane, distances.square_m2[lane], distances.share[lane]});
+      }
+    }
+  }
+
+ private:
+  // Bounds the width of a search near the poles.
+  static constexpr double kLeastSqueeze = 0.01;
+
+  Coordinate place_;
+  float metres_per_x_ = kMetresPerY;
+};
+
+// The three loads of a look-up. Doing each for a whole batch before the next lets the cache misses overlap.
+inline void prefetch_block(const Tiles& tiles, Coordinate place) {
+  const uint32_t key = Block::key_of(place.x >> Block::kBits, place.y >> Block::kBits);
+  __builtin_prefetch(&tiles.blocks[Block::home_slot(key, tiles.blocks.size())]);
+}
+
+inline void prefetch_start(const Tiles& tiles, uint32_t tile) { __builtin_prefetch(&tiles.first_piece[tile]); }
+
+inline void prefetch_pieces(const Tiles& tiles, uint32_t tile) {
+  constexpr size_t kWordsPerLine = 16;
+  const TilePieces pieces{tiles, tile};
+  for (const uint32_t* word = pieces.row(kStartRow); word < pieces.row(kPieceRows); word += kWordsPerLine) {
+    __builtin_prefetch(word);
+  }
+  __builtin_prefetch(pieces.row(kPieceRows));
+}
+
+// Starts loading the tiles within `radius_m` of each of a few dozen places.
+inline void prefetch_tiles(const Tiles& tiles, std::span<const Coordinate> places, float radius_m) {
+  std::array<uint32_t, 256> wanted;
+  size_t count = 0;
+  for (const Coordinate place : places) prefetch_block(tiles, place);
+  for (const Coordinate place : places) {
+    for_each_tile(tiles, Vicinity{place}.box(radius_m), [&](const Tile& tile) {
+      prefetch_start(tiles, tile.index);
+      if (count < wanted.size()) wanted[count++] = tile.index;
+    });
+  }
+  for (const uint32_t tile : std::span{wanted}.first(count)) prefetch_pieces(tiles, tile);
+}
+
+}  // namespace kestrel::map

@@ -1,0 +1,1 @@
+kestrel_module(prepare kestrel_map TBB::tbb)

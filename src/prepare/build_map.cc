@@ -1,0 +1,84 @@
+#include "prepare/build_map.h"
+
+#include <tbb/parallel_invoke.h>
+
+#include "base/error.h"
+#include "map/map_file.h"
+#include "prepare/build_regions.h"
+#include "prepare/build_tiles.h"
+#include "prepare/islands.h"
+#include "prepare/partition.h"
+#include "prepare/renumber.h"
+
+namespace kestrel::prepare {
+namespace {
+
+struct PackedNames {
+  std::vector<uint32_t> first_byte{0};
+  std::string bytes;
+};
+
+PackedNames pack(const std::vector<std::string>& names) {
+  PackedNames packed;
+  for (const std::string& name : names) {
+    packed.bytes += name;
+    packed.first_byte.push_back(packed.bytes.size());
+  }
+  return packed;
+}
+
+struct SpatialIndex {
+  BuiltTiles tiles;
+  std::string region_grid;
+};
+
+SpatialIndex index_roads(const map::RoadNetwork& network, std::span<const map::Region> regions) {
+  const RoadPieces roads = cut_into_pieces(network);
+  SpatialIndex index;
+  tbb::parallel_invoke([&] { index.tiles = build_tiles(network, roads); },
+                       [&] { index.region_grid = build_region_grid(roads, regions).to_bytes(); });
+  return index;
+}
+
+}  // namespace
+
+void build_map(map::RoadNetwork network, const BuildOptions& options, const std::filesystem::path& file) {
+  if (network.segments.empty()) fail(Code::kInvalidArgument, "there are no roads for cars to build a map from");
+  if (network.segments.size() > map::WayWord::kSegmentMask) {
+    fail(Code::kOutOfRange, "{} segments exceed the {} that a map can hold; use a smaller extract",
+         network.segments.size(), map::WayWord::kSegmentMask);
+  }
+  const Partition cells = partition(network, options);
+
+  options.progress("numbering", 0);
+  const std::vector<SegmentId> first_out = renumber(network, cells.order);
+  network.roads.add({.first_point = static_cast<uint32_t>(network.points.size())});
+  options.progress("numbering", 0.5);
+  mark_islands(network);
+  const BuiltRegions regions = build_regions(network, first_out, cells);
+
+  options.progress("indexing", 0);
+  const SpatialIndex index = index_roads(network, regions.regions);
+
+  options.progress("writing", 0);
+  const PackedNames names = pack(network.names);
+  map::write_map_file({.junctions = {network.junctions},
+                       .first_out = first_out,
+                       .segments = {network.segments},
+                       .first_turn = network.first_turn,
+                       .turns = network.turns,
+                       .roads = {network.roads},
+                       .points = network.points,
+                       .point_nodes = network.point_nodes,
+                       .first_name_byte = names.first_byte,
+                       .name_bytes = names.bytes,
+                       .cells = {cells.cells},
+                       .regions = {regions.regions},
+                       .borders = regions.borders,
+                       .region_grid = index.region_grid,
+                       .tiles = index.tiles.view()},
+                      network.drives_on_left, file);
+  options.progress("writing", 1);
+}
+
+}  // namespace kestrel::prepare

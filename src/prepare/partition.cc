@@ -1,0 +1,115 @@
+#include "prepare/partition.h"
+
+#include <tbb/parallel_invoke.h>
+
+#include <cmath>
+#include <memory>
+#include <mutex>
+#include <numeric>
+
+#include "prepare/bisect.h"
+#include "prepare/cut_graph.h"
+#include "prepare/metros.h"
+
+namespace kestrel::prepare {
+namespace {
+
+constexpr uint32_t kMinParallelNodes = 1000;
+
+struct Tree {
+  uint32_t junction_count = 0;
+  bool is_region = false;
+  std::array<std::unique_ptr<Tree>, 2> children;
+};
+
+// What the cells above have left to be decided.
+enum class Stage { kPartingMetros, kSizingRegions, kWithinRegion };
+
+class Partitioner {
+ public:
+  Partitioner(const map::RoadNetwork& network, const BuildOptions& options)
+      : options_(options), out_degree_(network.junctions.size()), total_work_(work_of(network.junctions.size())) {
+    for (const map::Segment& segment : network.segments) ++out_degree_[segment.tail];
+    partition_.order.resize(network.junctions.size());
+  }
+
+  Partition run(CutGraph graph) && {
+    metros_ = Metros{graph};
+    add_cells(*divide(std::move(graph), JunctionId{0}, Stage::kPartingMetros, metros_.all()), JunctionId{0});
+    return std::move(partition_);
+  }
+
+ private:
+  // Makes the cells of `graph`, whose junctions get the ids from `first` on.
+  std::unique_ptr<Tree> divide(CutGraph graph, JunctionId first, Stage stage, const std::vector<MetroId>& metros) {
+    auto tree = std::make_unique<Tree>(Tree{.junction_count = graph.size()});
+    if (stage == Stage::kPartingMetros && metros.size() == 1) stage = Stage::kSizingRegions;
+    if (stage == Stage::kSizingRegions && fits_region(graph)) {
+      tree->is_region = true;
+      stage = Stage::kWithinRegion;
+    }
+    if (stage == Stage::kWithinRegion && graph.size() <= std::max(1U, options_.leaf_junctions)) {
+      std::ranges::copy(graph.junctions, &partition_.order[first]);
+      return tree;
+    }
+    const Metros::Parting parting =
+        stage == Stage::kPartingMetros ? metros_.part(graph, metros) : Metros::Parting{.sides = bisect(graph)};
+    std::array<CutGraph, 2> halves = graph.split(parting.sides);
+    graph = {};
+    const std::array firsts{first, JunctionId{first.value + halves[kLeft].size()}};
+    const auto descend = [&](Side side) {
+      tree->children[side] = divide(std::move(halves[side]), firsts[side], stage, parting.metros[side]);
+    };
+    if (tree->junction_count >= kMinParallelNodes) {
+      report(tree->junction_count, halves[kLeft].size(), halves[kRight].size());
+      tbb::parallel_invoke([&] { descend(kLeft); }, [&] { descend(kRight); });
+    } else {
+      descend(kLeft);
+      descend(kRight);
+    }
+    return tree;
+  }
+
+  bool fits_region(const CutGraph& graph) const {
+    uint64_t segments = 0;
+    for (const JunctionId junction : graph.junctions) segments += out_degree_[junction];
+    return segments <= options_.region_segments || graph.size() == 1;
+  }
+
+  // Roughly what it costs to divide a graph down to the size where progress is no longer reported.
+  static double work_of(double nodes) { return nodes < kMinParallelNodes ? 0 : nodes * std::log(nodes); }
+
+  void report(uint32_t nodes, uint32_t left, uint32_t right) {
+    const std::lock_guard lock{progress_mutex_};
+    work_done_ += work_of(nodes) - work_of(left) - work_of(right);
+    options_.progress("cutting cells", std::min(1.0, work_done_ / total_work_));
+  }
+
+  CellId add_cells(const Tree& tree, JunctionId first) {
+    const CellId id = partition_.cells.add({.junctions = {first, JunctionId{first.value + tree.junction_count}}});
+    if (tree.is_region) partition_.regions.push_back(id);
+    if (!tree.children[kLeft]) return id;
+    const CellId left = add_cells(*tree.children[kLeft], first);
+    const CellId right = add_cells(*tree.children[kRight], partition_.cells[left].junctions.last);
+    partition_.cells[id].left = left;
+    partition_.cells[id].right = right;
+    return id;
+  }
+
+  const BuildOptions& options_;
+  IdVector<JunctionId, uint32_t> out_degree_;
+  Metros metros_;
+  Partition partition_;
+  std::mutex progress_mutex_;
+  double total_work_;
+  double work_done_ = 0;
+};
+
+}  // namespace
+
+Partition partition(const map::RoadNetwork& network, const BuildOptions& options) {
+  options.progress("cutting cells", 0);
+  return Partitioner{network, options}.run(CutGraph::of(network));
+}
+
+}  // namespace kestrel::prepare

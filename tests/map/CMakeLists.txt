@@ -1,0 +1,1 @@
+kestrel_test(map kestrel_test_support PkgConfig::hwy)

@@ -1,0 +1,169 @@
+#include "map/snap.h"
+
+#include <gmock/gmock.h>
+
+#include "map/geometry.h"
+#include "support/town.h"
+
+namespace kestrel::map {
+namespace {
+
+using test::Town;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr float kNorth = 0;
+constexpr float kEast = 90;
+constexpr float kWest = 270;
+
+// The names of the segments that a pin at a mark snaps to.
+std::vector<std::string> roads_for(const Town& town, char mark, Pin pin = {}) {
+  pin.place = town.place(mark);
+  const Snap placed = snap(town.map(), pin);
+  std::vector<std::string> names;
+  for (const Position position : placed.positions()) names.push_back(town.name(position.segment));
+  return names;
+}
+
+test::TownOptions with_rows_of(double row_m, std::function<void(std::string_view, Segment&)> edit = {}) {
+  return {.row_m = row_m, .edit = std::move(edit)};
+}
+
+TEST(Snap, WithoutAHeadingTakesBothDirections) {
+  const Town town{R"(
+    A---B
+     1)",
+                  with_rows_of(10)};
+  const Snap placed = snap(town.map(), {.place = town.place('1')});
+  EXPECT_THAT(roads_for(town, '1'), UnorderedElementsAre("AB", "BA"));
+  EXPECT_NEAR(placed.distance_m, 10, 0.02);
+  for (const Position position : placed.positions()) {
+    EXPECT_NEAR(position.offset / 65535.0, town.name(position.segment) == "AB" ? 0.25 : 0.75, 0.001);
+    EXPECT_LT(distance_m(pose_at(town.map(), position).place, placed.place), 0.03);
+  }
+}
+
+TEST(Snap, AHeadingPicksTheDirectionUnlessItIsCrosswise) {
+  const Town town{"A-1-B"};
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre("AB"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kWest + 50}), ElementsAre("BA"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kNorth + 10}), UnorderedElementsAre("AB", "BA"));
+}
+
+TEST(Snap, AHeadingPicksTheCarriageway) {
+  const Town town{R"(
+    A--<--B
+    |  1  |
+    |     |
+    |     |
+    C-->--D)",
+                  with_rows_of(6)};
+  EXPECT_THAT(roads_for(town, '1'), ElementsAre("BA"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre("CD"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kWest}), ElementsAre("BA"));
+}
+
+TEST(Snap, AWrongHeadingDoesNotSendThePinToAFarRoad) {
+  const Town town{R"(
+    A--1<-B
+    |     |
+    C-->--D)"};
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre("BA"));
+}
+
+TEST(Snap, AtAFlyoverAPickupIsOnTheStreetAndADriverFollowsTheHeading) {
+  const auto motorway = [](std::string_view name, Segment& segment) {
+    if (name == "AB" || name == "BA") segment.road_class = RoadClass::kMotorway;
+  };
+  const Town town{R"(
+    E---C
+    |   |
+    A--1+---B
+        |
+        D)",
+                  {.column_m = 8, .edit = motorway}};
+  EXPECT_THAT(roads_for(town, '1'), UnorderedElementsAre("CD", "DC"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre("AB"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kNorth}), ElementsAre("DC"));
+}
+
+TEST(Snap, APickupAboveATunnelIsOnTheSurface) {
+  const auto tunnel = [](std::string_view name, Segment& segment) {
+    if (name == "AB" || name == "BA") segment.flags |= Segment::kTunnel;
+  };
+  const Town town{R"(
+    A--1--B
+    |     |
+    C-----D)",
+                  with_rows_of(12, tunnel)};
+  EXPECT_THAT(roads_for(town, '1'), UnorderedElementsAre("CD", "DC"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre("AB"));
+}
+
+TEST(Snap, ReachesAsFarAsTheRadius) {
+  const Town town{R"(
+    A---B
+
+      1)"};
+  EXPECT_NEAR(snap(town.map(), {.place = town.place('1')}).distance_m, 100, 0.1);
+  EXPECT_THAT(roads_for(town, '1', {.radius_m = 101}), UnorderedElementsAre("AB", "BA"));
+  EXPECT_THAT(roads_for(town, '1', {.radius_m = 99}), IsEmpty());
+}
+
+TEST(Snap, TheEndsOfTheEarthAreOffTheMap) {
+  const Town town{"A-B"};
+  for (const auto& [lon, lat] : {std::pair{0, 0}, {180, 90}, {-180, -90}, {180, 0}}) {
+    EXPECT_FALSE(snap(town.map(), {.place = Coordinate::from_degrees(lon, lat), .radius_m = 1e30}).placed());
+  }
+}
+
+TEST(Snap, AvoidsATinyIslandUnlessNothingElseIsNear) {
+  const Town town{R"(
+    A-B-C-D-E                    H-2-I
+
+    F-1-G)"};
+  EXPECT_EQ(snap(town.map(), {.place = town.place('1')}).place, town.place('B'));
+  EXPECT_THAT(roads_for(town, '1', {.radius_m = 50}), UnorderedElementsAre("FG", "GF"));
+  EXPECT_THAT(roads_for(town, '2'), UnorderedElementsAre("HI", "IH"));
+}
+
+TEST(Snap, ARealIslandKeepsItsRoads) {
+  const Town town{R"(
+    A-B-C-D-E
+
+    F-1-G-H-I)"};
+  EXPECT_THAT(roads_for(town, '1'), UnorderedElementsAre("FG", "GF"));
+}
+
+TEST(Snap, AvoidsAOneWayRoadWithNoWayOut) {
+  const Town town{R"(
+    A---B---C
+    |
+    D-1>E)"};
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre("AB"));
+}
+
+TEST(Snap, CurbTakesTheDirectionWithThePinOnTheKerbSide) {
+  constexpr std::string_view kDrawing = R"(
+      1
+    A-3-B
+      2)";
+  const Town right{kDrawing, with_rows_of(5)};
+  EXPECT_THAT(roads_for(right, '1', {.curb = true}), ElementsAre("BA"));
+  EXPECT_THAT(roads_for(right, '2', {.curb = true}), ElementsAre("AB"));
+  EXPECT_THAT(roads_for(right, '3', {.curb = true}), UnorderedElementsAre("AB", "BA"));
+  const Town left{kDrawing, {.row_m = 5, .drives_on_left = true}};
+  EXPECT_THAT(roads_for(left, '1', {.curb = true}), ElementsAre("AB"));
+}
+
+TEST(Snap, AJunctionGivesAllItsRoads) {
+  const Town town{R"(
+    A-B>C
+      | |
+      D-E)"};
+  EXPECT_THAT(roads_for(town, 'B'), UnorderedElementsAre("AB", "BA", "BC", "BD", "DB"));
+}
+
+}  // namespace
+}  // namespace kestrel::map
