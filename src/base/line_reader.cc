@@ -1,0 +1,67 @@
+#include "base/line_reader.h"
+
+#include <unistd.h>
+#include <ext/stdio_filebuf.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <system_error>
+#include <utility>
+
+namespace kestrel {
+
+LineReader LineReader::open(const std::string& path) {
+  if (path == "-") {
+    // std::cin reads a byte at a time, through C's stdio.
+    static __gnu_cxx::stdio_filebuf<char> standard_input{STDIN_FILENO, std::ios::in};
+    return {std::make_unique<std::istream>(&standard_input), "standard input"};
+  }
+  if (std::filesystem::is_directory(path)) fail(Code::kInvalidArgument, "{} is a folder, not a file", path);
+  auto file = std::make_unique<std::ifstream>(path, std::ios::binary);
+  if (!*file) fail(Code::kInvalidArgument, "cannot read {}: {}", path, std::generic_category().message(errno));
+  return {std::move(file), path};
+}
+
+LineReader LineReader::of_text(std::string text, std::string name) {
+  return {std::make_unique<std::istringstream>(std::move(text)), std::move(name)};
+}
+
+std::optional<std::string_view> LineReader::next() {
+  if (std::exchange(is_put_back_, false)) return line_;
+  constexpr int kEnd = std::char_traits<char>::eof();
+  std::streambuf& bytes = *input_->rdbuf();
+  int byte = bytes.sbumpc();
+  if (ended_in_return_ && byte == '\n') byte = bytes.sbumpc();
+  if (byte == kEnd) return std::nullopt;
+
+  ++line_number_;
+  line_.clear();
+  for (; byte != kEnd && byte != '\n' && byte != '\r'; byte = bytes.sbumpc()) {
+    if (byte == 0) fail(Code::kInvalidArgument, "{} line {}: not UTF-8 text; save it as UTF-8", name_, line_number_);
+    if (line_.size() == kMaxLineBytes) {
+      fail(Code::kInvalidArgument, "{} line {}: longer than {} bytes", name_, line_number_, kMaxLineBytes);
+    }
+    line_.push_back(static_cast<char>(byte));
+  }
+  ended_in_return_ = byte == '\r';
+  // On any line, as files get joined end to end.
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
+  return line_;
+}
+
+std::string_view trimmed(std::string_view text) {
+  constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
+  for (size_t size = 0; size != text.size();) {
+    size = text.size();
+    for (const std::string_view space : {std::string_view{" "}, std::string_view{"\t"}, kNoBreakSpace}) {
+      if (text.starts_with(space)) text.remove_prefix(space.size());
+      if (text.ends_with(space)) text.remove_suffix(space.size());
+    }
+  }
+  return text;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <istream>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+
+namespace kestrel {
+
+// UTF-8 text, a line at a time, from a file or an endless pipe. Takes a byte order mark and any system's line ends.
+// Never waits for more input than the line that it returns.
+class LineReader {
+ public:
+  static constexpr size_t kMaxLineBytes = 4 << 20;
+
+  // "-" is standard input. Throws a Failure if the file cannot be read.
+  static LineReader open(const std::string& path);
+  static LineReader of_text(std::string text, std::string name = "input");
+
+  // The next line, valid until the next call, or nothing at the end. Throws a Failure if the input is not text.
+  std::optional<std::string_view> next();
+  // Makes `next` give the same line again.
+  void put_back() { is_put_back_ = true; }
+
+  // Of the line last given, from 1.
+  size_t line_number() const { return line_number_; }
+  const std::string& name() const { return name_; }
+
+ private:
+  LineReader(std::unique_ptr<std::istream> input, std::string name)
+      : input_(std::move(input)), name_(std::move(name)) {}
+
+  std::unique_ptr<std::istream> input_;
+  std::string name_;
+  std::string line_;
+  size_t line_number_ = 0;
+  bool is_put_back_ = false;
+  bool ended_in_return_ = false;
+};
+
+// Without the spaces, tabs and no-break spaces at either end.
+std::string_view trimmed(std::string_view text);
+
+}  // namespace kestrel

@@ -1,0 +1,79 @@
+// CSV as people really save it: with commas, semicolons, tabs or bars, quotes, blank rows, a title, a header or none.
+//
+//   enum { kFrom, kTo, kKmh };
+//   TextTable table{LineReader::open(path), {{{"from", "from_osm_node"}}, {{"to"}}, {{"kmh", "speed"}}}};
+//   while (table.next()) use(value_or_fail(table.integer(kFrom)), value_or_fail(table.number(kKmh)));
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/line_reader.h"
+
+namespace kestrel {
+
+class TextTable {
+ public:
+  struct Column {
+    // What a header may call it, the usual name first. Letter case, spaces and punctuation do not matter.
+    std::vector<std::string_view> names;
+    bool required = true;
+  };
+
+  // Without a header, `columns` are taken to come in this order, so the required ones must be first. Reads up to the
+  // first row, and throws a Failure if the header lacks a required column or has one twice.
+  TextTable(LineReader lines, std::vector<Column> columns);
+
+  // Moves to the next row that is neither blank nor the header again. False at the end.
+  bool next();
+
+  // These take an index into `columns`, and fail on any cell of a row that is malformed. An error names the file, the
+  // line, the column and the value.
+  //
+  // Without the spaces around it. Empty only in a column that is not required.
+  Result<std::string_view> text(size_t column) const;
+  // Finite. A decimal comma will do.
+  Result<double> number(size_t column) const;
+  // Nothing for an empty cell, or for NA, NaN, null and the like.
+  Result<std::optional<double>> optional_number(size_t column) const;
+  Result<int64_t> integer(size_t column) const;
+
+  // Whether the header names a column. False without a header.
+  bool names(size_t column) const { return !header_.empty() && places_[column] != kAbsent; }
+  // The header's cells that name no column.
+  const std::vector<std::string>& ignored() const { return ignored_; }
+  // Where the row starts.
+  size_t line_number() const { return line_number_; }
+  // For what the caller finds wrong with the row: "trips.csv line 7: CAUSE".
+  tl::unexpected<Error> fault(std::string_view cause) const;
+  tl::unexpected<Error> fault(size_t column, std::string_view cause) const;
+
+ private:
+  static constexpr size_t kAbsent = SIZE_MAX;
+
+  void read_start();
+  bool read_row();
+  bool read_quoted(std::string_view& rest, std::string& cell);
+  bool is_blank() const;
+  size_t column_named(std::string_view cell) const;
+  void take_header();
+
+  LineReader lines_;
+  std::vector<Column> columns_;
+  // Which cell holds each column.
+  std::vector<size_t> places_;
+  std::vector<std::string> header_;
+  std::vector<std::string> ignored_;
+  char separator_ = 0;
+
+  std::vector<std::string> cells_;
+  size_t line_number_ = 0;
+  std::string malformed_;
+  bool holds_first_row_ = false;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,72 @@
+#include "base/text_table.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel {
+namespace {
+
+// The rows as "name=value/note", or the first error.
+std::string read(std::string text) {
+  std::string rows;
+  try {
+    TextTable table{LineReader::of_text(std::move(text), "t.csv"),
+                    {{{"name"}}, {{"top_speed", "kmh"}}, {{"note"}, false}}};
+    while (table.next()) {
+      const std::string_view name = value_or_fail(table.text(0));
+      rows += fmt::format("{}={}/{} ", name, value_or_fail(table.number(1)), *table.text(2));
+    }
+  } catch (const Failure& failure) {
+    return failure.what();
+  }
+  return rows;
+}
+
+TEST(TextTable, ReadsOneTableHoweverItIsSaved) {
+  for (const char* text : {
+           "name,top_speed,note\na,1.5,x\nb,2\n",
+           "a,1.5,x\nb,2",
+           "\xEF\xBB\xBFname,top_speed,note\r\na,1.5,x\r\nb,2,\r\n",
+           "a,1.5,x\rb,2\r",
+           "a;1,5;x\nb;2;\n",
+           "NAME\tTop Speed\tNote\na\t1,5\tx\nb\t2\t\n",
+           "sep=;\nSpeeds in May;;\n\nnote;KMH;id;Name\nx;1.5;7;a\n;;;\n;+2;8;b\n\n",
+           "# by me, today\n a , \"1,5\" ,\"x\"\n\"b\",2e0\n",
+           "name,kmh,note\na,1.5,x,,\nname,kmh,note\nb\xC2\xA0,2\n",
+       }) {
+    EXPECT_EQ(read(text), "a=1.5/x b=2/ ") << text;
+  }
+}
+
+TEST(TextTable, KeepsWhatIsQuoted) {
+  EXPECT_EQ(read("\"a;b,\"\"c\"\"\",1,\"two\r\nlines\"\n007,2"), "a;b,\"c\"=1/two\nlines 007=2/ ");
+}
+
+TEST(TextTable, AnEmptyInputHasNoRows) {
+  EXPECT_EQ(read(""), "");
+  EXPECT_EQ(read("\n\nname,kmh\n"), "");
+}
+
+TEST(TextTable, NamesTheLineAndTheCause) {
+  EXPECT_EQ(read("a,1\n\nb,fast"), R"(t.csv line 3: top_speed "fast" is not a number)");
+  EXPECT_EQ(read("a,1\nb,inf"), R"(t.csv line 2: top_speed "inf" is not a number)");
+  EXPECT_EQ(read("a,1\r\nb"), "t.csv line 2: top_speed is missing");
+  EXPECT_EQ(read("name,kmh\na,1,5"), "t.csv line 2: 3 cells, but the header has 2");
+  EXPECT_EQ(read("a,1\n\"b,2\nc,3"), "t.csv line 2: a quote is never closed");
+  EXPECT_EQ(read("name,note\n"), "t.csv line 1: the header has no column top_speed");
+  EXPECT_EQ(read("name,kmh,Top speed\n"),
+            R"(t.csv line 1: both "kmh" and "Top speed" name the column top_speed; remove one)");
+  EXPECT_EQ(read("a 1\nb 2"), "t.csv line 1: one cell only; separate the columns by commas, semicolons or tabs");
+  EXPECT_EQ(read({"\xFF\xFEn\0a\0", 6}), "t.csv line 1: not UTF-8 text; save it as UTF-8");
+}
+
+TEST(TextTable, TakesNoRoundedNumberForAnInteger) {
+  TextTable table{LineReader::of_text("9007199254740993,12.0,1.23457E+11,N/A"), {{{"a"}}, {{"b"}}, {{"c"}}, {{"d"}}}};
+  ASSERT_TRUE(table.next());
+  EXPECT_EQ(table.integer(0), 9007199254740993);
+  EXPECT_EQ(table.integer(1), 12);
+  EXPECT_FALSE(table.integer(2));
+  EXPECT_FALSE(table.optional_number(3).value());
+}
+
+}  // namespace
+}  // namespace kestrel
