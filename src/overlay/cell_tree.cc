@@ -179,6 +179,7 @@ class TreeBuilder {
   }
 
   std::shared_ptr<const CellTree> finish() const {
+    const Cell& root = drafts_.front().cell;
     // Kernels read whole vectors, so both places and words end in spare room.
     auto tree = std::make_shared<CellTree>(CellTree{
         .cells = allocate_pages<Cell>(drafts_.size()),
@@ -186,7 +187,9 @@ class TreeBuilder {
         .places = allocate_pages<uint16_t>(places_.size() + kLineWords),
         .arcs = allocate_pages<Arc>(arc_count_),
         .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + arc_count_ * sizeof(Arc),
-        .pool = std::make_shared<PagePool>(words_ + kLineWords),
+        .first_through = words_,
+        .pool =
+            std::make_shared<PagePool>(words_ + size_t{root.boundary[kEntries]} * root.boundary[kExits] + kLineWords),
     });
     std::ranges::copy(places_, tree->places.get());
     tbb::parallel_for(size_t{0}, drafts_.size(), [&](size_t index) {

@@ -21,7 +21,7 @@ namespace kestrel::overlay {
 enum Boundary : uint8_t { kExits, kEntries };
 enum Side : uint8_t { kLeft, kRight };
 
-constexpr std::array kSides{kLeft, kRight};
+inline constexpr std::array<Side, 2> kSides{kLeft, kRight};
 constexpr Boundary opposite(Boundary boundary) { return boundary == kExits ? kEntries : kExits; }
 constexpr Side opposite(Side side) { return side == kLeft ? kRight : kLeft; }
 
@@ -145,6 +145,8 @@ struct CellTree {
   Pages<uint16_t> places;
   Pages<Arc> arcs;
   size_t bytes = 0;
+  // Where a snapshot's words keep the root's entry-to-exit times.
+  size_t first_through = 0;
   // Memory for one snapshot's words.
   std::shared_ptr<PagePool> pool;
 };

@@ -35,6 +35,8 @@ class RegionCosts {
   map::Weight weight(SegmentId segment) const;
   size_t bytes() const;
 
+  // As in BorderCosts.
+  std::span<const uint32_t> times_through() const;
   const uint32_t* words() const { return words_.get(); }
 
  private:

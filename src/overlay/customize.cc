@@ -107,7 +107,8 @@ class Customizer {
   void fill_tree(const CellTree& tree) const {
     Arena& arena = thread_arena();
     const Arena::Mark mark = arena.mark();
-    fill(tree.root(), arena);
+    const kernels::Shape through{tree.root().boundary[kEntries], tree.root().boundary[kExits]};
+    kernels::copy({words_ + tree.first_through, through.columns}, fill(tree.root(), arena), through);
     arena.rewind(mark);
   }
 
@@ -197,6 +198,11 @@ std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layou
 }
 
 map::Weight RegionCosts::weight(SegmentId segment) const { return {words()[layout_->segments().index_of(segment)]}; }
+
+std::span<const uint32_t> RegionCosts::times_through() const {
+  const CellTree& tree = layout_->tree();
+  return {words() + tree.first_through, size_t{tree.root().boundary[kEntries]} * tree.root().boundary[kExits]};
+}
 
 size_t RegionCosts::bytes() const { return layout_->tree().pool->bytes(); }
 

@@ -1,0 +1,87 @@
+// A climb carries times from one end of a trip up the tree: from a source to the exits of each cell around it, or to a
+// target from each cell's entries. Every search is made of climbs.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "overlay/arena.h"
+#include "overlay/cell_tree.h"
+#include "overlay/search.h"
+
+namespace kestrel::overlay {
+
+// The longest time that is an answer. As a limit, it prunes nothing.
+constexpr uint32_t kNoLimit = kNoPath - 1;
+
+inline uint32_t add_times(uint32_t a, uint32_t b) { return std::min(a + b, kNoPath); }
+
+inline CellCosts root_of(const TopCosts& top) { return {&top.layout().tree().root(), top.words()}; }
+inline CellCosts root_of(const RegionCosts& region) { return {&region.layout().tree().root(), region.words()}; }
+inline CellCosts child_of(CellCosts parent, Side side) { return {&parent->child(side), parent.words}; }
+
+// One cell of a climb. Its times are those of the fastest paths within the cell. An end's positions may lie in several
+// leaves, so a climb is a tree of steps, though nearly always a chain.
+struct Step {
+  // Collects the children's times, or starts from the positions or the label.
+  void gather(Arena& arena);
+  // Carries on to the boundary. Only paths that reach the cut within `limit` are sure to be counted.
+  void extend(uint32_t limit) const;
+  // Does both, for this step and all below it.
+  void run(Arena& arena, uint32_t limit);
+
+  // The part of the cut that the children have times for.
+  Run cut_part() const {
+    if (children[kLeft] != nullptr && children[kRight] != nullptr) return {0, cell->cut_size()};
+    return cell->cut(by, children[kLeft] != nullptr ? kLeft : kRight);
+  }
+
+  CellCosts cell;
+  Boundary by = kExits;
+  std::array<Step*, 2> children{};
+  // In a leaf, sorted.
+  std::span<const map::Position> positions;
+  // In a kRegion cell.
+  const Label* label = nullptr;
+
+  // Indexed like the cut, for paths within a child. In a target's leaf, for every vertex instead.
+  uint32_t* inner = nullptr;
+  uint32_t* boundary = nullptr;
+  // No time on the cut or the boundary is less.
+  uint32_t least = kNoPath;
+};
+
+// Lays out the climb from an end up to `root`, and starts loading what it will read. Null for an end off the map.
+Step* plan_climb(const Costs& costs, CellCosts root, const End& end, Boundary by, Arena& arena);
+
+// Start loading what a step reads: of an inner cell for one child, and of a leaf for one position.
+void prefetch_step(CellCosts cell, Boundary by, Side side);
+void prefetch_start(CellCosts leaf, Boundary by, map::Position position);
+
+RegionId region_of(const Costs& costs, const End& end);
+
+// The time from a position to the head of its segment.
+inline uint32_t time_to_head(CellCosts leaf, map::Position source) {
+  const map::Weight weight = leaf.weight(leaf->segments.index_of(source.segment));
+  return weight.ms() - weight.part_ms(source.offset);
+}
+
+// The time from the head of an arc's first segment to a position on its second.
+inline uint32_t time_onto(CellCosts leaf, Arc arc, map::Position target) {
+  const map::Weight weight = leaf.weight(arc.to);
+  return weight.closed() ? kNoPath : arc.turn_ms + weight.part_ms(target.offset);
+}
+
+// The fastest way between two ends that stays in a leaf that holds both.
+struct LeafPath {
+  uint32_t time = kNoPath;
+  map::Position source;
+  // Set only if the way stays on one segment.
+  map::Position target;
+};
+LeafPath path_in_leaf(std::span<const map::Position> sources, const Step& target);
+
+// Writes the times from a source to the part `to` of a cell's cut, by any path within the cell.
+void close_cut(uint32_t* out, const Step& source, Run to, uint32_t limit);
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,70 @@
+// Unpacking stored times into paths. No parent pointers are kept: a path is found again by seeing which sums attain its
+// time. Every choice among ties looks only at the cell and the two vertices, which makes paths the same in every call.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "overlay/climb.h"
+
+namespace kestrel::overlay {
+
+// The path within a cell from one vertex to another. It leaves out the first one's segment and includes the second's.
+struct Crossing {
+  static Crossing through(CellCosts cell, uint32_t entry, uint32_t exit, uint32_t time) {
+    const uint32_t first_entry = cell->kind == Cell::kLeaf ? cell->segments.size() : cell->cut_size();
+    return {cell, first_entry + entry, cell->cut_size() + exit, time};
+  }
+
+  CellCosts cell;
+  // Counts the cut, or a leaf's segments, and then the entries.
+  uint32_t from = 0;
+  // Counts the cut and then the exits.
+  uint32_t to = 0;
+  uint32_t time = 0;
+};
+
+// Appends the crossings of an inner cell's children that make up a crossing of it, in driving order.
+void split(const Crossing& crossing, std::vector<Crossing>& out);
+
+// Appends the segments of a leaf's crossing.
+void walk(const Crossing& crossing, std::vector<SegmentId>& out);
+
+// Starts loading what split() or walk() will read.
+void prefetch(const Crossing& crossing);
+
+// The path between a climb's end and one place on the boundary of one of its steps.
+struct Reach {
+  uint32_t time() const { return step->boundary[place]; }
+
+  const Step* step = nullptr;
+  uint32_t place = 0;
+};
+
+// The reach of a child that ends at a cut segment or, counting on after the cut, on the step's own boundary.
+Reach reach_of_child(const Step& step, uint32_t vertex);
+
+// A reach of an inner cell is a reach of a child and then, unless that ends on the boundary, a crossing.
+struct ReachParts {
+  Reach below;
+  std::optional<Crossing> crossing;
+};
+ReachParts split(Reach reach);
+
+// For a reach of a source's leaf: the position that it starts at, and its crossing of the leaf.
+std::pair<map::Position, Crossing> leave_source(Reach reach);
+
+// Appends the segments from a vertex of a target's leaf to the target, and returns the position that they lead to.
+map::Position arrive(const Step& target, uint32_t vertex, std::vector<SegmentId>& out);
+
+// A trip's path, in the highest cell whose cut it crosses.
+struct Summit {
+  Reach source;
+  Crossing crossing;
+  Reach target;
+};
+
+// Takes the first place on target.cut_part() where the trip attains its time, and the time from the source to there.
+Summit summit_at(const Step& source, const Step& target, uint32_t cut_place, uint32_t time_to_there);
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,59 @@
+// Many sources to one target, or one source to many targets. The one end climbs to the root. Then one descent into the
+// cells that hold the many turns the times on each cell's boundary, now over the whole map, into those on its
+// children's.
+#pragma once
+
+#include <vector>
+
+#include "overlay/climb.h"
+
+namespace kestrel::overlay {
+
+class FanSearch {
+ public:
+  explicit FanSearch(Arena& arena) : arena_(arena) {}
+
+  // `by` is kExits if the one end is the source. Lowers each of `times` to that of a path to or from its end in `many`,
+  // which is the fastest path if that is within `limit`.
+  void run(const Costs& costs, const End& one, Boundary by, std::span<const End> many, uint32_t limit,
+           std::span<uint32_t> times);
+
+  // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
+  void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
+
+ private:
+  // One position of one of the many ends. A label counts as a position on its region's first segment.
+  struct Foot {
+    map::Position position;
+    uint32_t end = 0;
+  };
+
+  struct Visit {
+    CellCosts cell;
+    std::span<Foot> feet;
+    // The one end's step in this cell, if it has one.
+    const Step* step = nullptr;
+    const Visit* parent = nullptr;
+    Side side = kLeft;
+    // Between the one end and the boundary that the many climb by.
+    const uint32_t* times = nullptr;
+  };
+
+  std::span<Foot> list_feet(const Costs& costs);
+  void plan_descent(const Costs& costs, std::span<Foot> feet);
+  void plan_region(const Costs& costs, Visit& visit);
+  void plan_children(const Visit& visit);
+  const uint32_t* hand_down(const Visit& visit, Side side, uint32_t limit);
+  void finish(const Visit& visit, std::span<uint32_t> times);
+  uint32_t time_in_leaf(const Visit& leaf, const map::Position& position);
+  void add_regions_within(const Visit& visit, uint32_t time, std::vector<RegionId>& regions);
+
+  Arena& arena_;
+  // What the many climb by.
+  Boundary by_ = kExits;
+  std::span<const End> many_;
+  Visit root_;
+  std::vector<Visit*> visits_;
+};
+
+}  // namespace kestrel::overlay

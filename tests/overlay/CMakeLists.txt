@@ -1,0 +1,1 @@
+kestrel_test(overlay kestrel_overlay kestrel_test_support)

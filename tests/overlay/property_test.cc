@@ -1,0 +1,221 @@
+// Every search against Dijkstra, and against every other search, on seeded random maps and on each vector width.
+#include <gmock/gmock.h>
+#include <hwy/targets.h>
+
+#include <deque>
+#include <set>
+
+#include "base/random.h"
+#include "overlay/all_costs.h"
+#include "overlay/search.h"
+#include "support/maps.h"
+
+namespace kestrel::overlay {
+namespace {
+
+using test::Weights;
+using Positions = std::vector<map::Position>;
+
+Weights random_weights(const map::Map& map, Random& random) {
+  const uint64_t style = random.below(5);
+  const double closed_share = random.chance(0.5) ? 0 : random.uniform(0, 0.2);
+  Weights weights = test::free_flow_weights(map);
+  for (map::Weight& weight : weights) {
+    if (style == 1) weight.bits = 1 + random.below(2);  // Ties everywhere.
+    if (style == 2) weight.bits = 1 + random.below(100'000);
+    if (style == 3) weight.bits = random.chance(0.3) ? map::Weight::kMaxMs - random.below(3) : 1;
+    if (style == 4) weight.bits = std::max<uint32_t>(1, map::Weight::kMaxMs >> random.below(31));
+    if (random.chance(closed_share)) weight.bits |= map::Weight::kClosedBit;
+  }
+  return weights;
+}
+
+// A few positions in one region, mostly close together. Now and then none.
+Positions random_point(const map::Map& map, SegmentId near, uint32_t spread, Random& random) {
+  const SegmentId first{std::min<size_t>(near.value + random.below(spread), map.segments().size() - 1)};
+  const IdRange<SegmentId> region = map.region(map.region_of(first)).segments;
+  Positions positions(random.chance(0.03) ? 0 : 1 + random.below(3));
+  for (map::Position& position : positions) {
+    position.segment = region[(region.index_of(first) + random.below(random.chance(0.8) ? 3 : 500)) % region.size()];
+    position.offset = random.chance(0.4) ? random.below(2) * map::Position::kEnd : random.below(65536);
+  }
+  return positions;
+}
+
+// One map, one set of weights and some points, with the checks that they must pass.
+class Trial {
+ public:
+  Trial(map::Map map, uint64_t seed, size_t points)
+      : map_(std::move(map)),
+        random_(seed),
+        weights_(random_weights(map_, random_)),
+        all_(test::all_costs(map_, weights_)) {
+    const bool close_together = random_.chance(0.5);
+    const SegmentId near{close_together ? random_.below(map_.segments().size()) : 0};
+    const uint32_t spread = close_together ? 1 + random_.below(60) : map_.segments().size();
+    for (std::vector<Positions>* side : {&sources_, &targets_}) {
+      while (side->size() < points) side->push_back(random_point(map_, near, spread, random_));
+    }
+  }
+
+  void run() {
+    ASSERT_NO_FATAL_FAILURE(check_routes());
+    check_matrices(all_);
+    const Costs some = hold_some_regions();
+    check_matrices(some);
+    check_routes_with_gaps(some);
+  }
+
+ private:
+  const std::optional<Route>& route(size_t source, size_t target) const {
+    return routes_[source * targets_.size() + target];
+  }
+
+  void check_routes() {
+    for (const Positions& source : sources_) {
+      const test::Dijkstra dijkstra{map_, weights_, source};
+      for (const Positions& target : targets_) {
+        const std::optional<Route>& found = routes_.emplace_back(search_.route(all_, {source}, {target}));
+        ASSERT_EQ(found ? found->time_ms : kNoPath, dijkstra.time_to(target));
+        if (!found) continue;
+        ASSERT_THAT(source, testing::Contains(found->source));
+        ASSERT_THAT(target, testing::Contains(found->target));
+        ASSERT_NO_FATAL_FAILURE(check_drivable(*found));
+      }
+    }
+  }
+
+  void check_drivable(const Route& found) const {
+    ASSERT_TRUE(found.gaps.empty());
+    ASSERT_EQ(found.segments.front(), found.source.segment);
+    ASSERT_EQ(found.segments.back(), found.target.segment);
+    int64_t time = int64_t{weights_[found.target.segment].part_ms(found.target.offset)} -
+                   weights_[found.source.segment].part_ms(found.source.offset);
+    int64_t length = int64_t{map::part_cm(map_.segment(found.target.segment), found.target.offset)} -
+                     map::part_cm(map_.segment(found.source.segment), found.source.offset);
+    std::set<RegionId> regions{map_.region_of(found.source.segment)};
+    for (size_t i = 1; i < found.segments.size(); ++i) {
+      const SegmentId from = found.segments[i - 1], to = found.segments[i];
+      const auto turn = std::ranges::find(map_.turns(from), to, &map::Turn::to);
+      ASSERT_TRUE(turn != map_.turns(from).end() && !weights_[to].closed());
+      time += weights_[from].ms() + turn->cost_ms;
+      length += map_.segment(from).length_cm;
+      regions.insert(map_.region_of(to));
+    }
+    ASSERT_EQ(time, found.time_ms);
+    ASSERT_EQ(length, found.length_cm);
+    ASSERT_THAT(found.regions, testing::ElementsAreArray(regions));
+  }
+
+  Costs hold_some_regions() {
+    Costs some = all_;
+    const double share = random_.uniform();
+    for (auto& region : some.regions) {
+      if (random_.chance(share)) region = nullptr;
+    }
+    return some;
+  }
+
+  End end_of(const Costs& costs, const Positions& point, Direction direction, bool with_lengths) {
+    if (point.empty() || costs.regions[map_.region_of(point.front().segment)] != nullptr) return {point};
+    const std::string bytes = search_.label(all_, point, direction, with_lengths).to_bytes();
+    return {.label = &labels_.emplace_back(value_or_fail(Label::from_bytes(map_, bytes)))};
+  }
+
+  static bool in_one_unheld_region(const End& source, const End& target) {
+    return source.label != nullptr && target.label != nullptr && source.label->region == target.label->region;
+  }
+
+  void check_matrices(const Costs& costs) {
+    const size_t all = sources_.size();
+    for (const bool with_lengths : {false, true}) {
+      for (const auto& [rows, columns] :
+           {std::pair<size_t, size_t>{1, 1}, {all, 1}, {1, all}, {3, all}, {all, 2}, {all, all}}) {
+        SCOPED_TRACE(fmt::format("{} x {}, lengths {}", rows, columns, with_lengths));
+        check_matrix(costs, random_.below(all - rows + 1), rows, random_.below(all - columns + 1), columns,
+                     with_lengths);
+      }
+    }
+  }
+
+  void check_matrix(const Costs& costs, size_t first_row, size_t rows, size_t first_column, size_t columns,
+                    bool with_lengths) {
+    std::vector<End> from, to;
+    for (size_t i = 0; i < rows; ++i)
+      from.push_back(end_of(costs, sources_[first_row + i], Direction::kFromSource, with_lengths));
+    for (size_t j = 0; j < columns; ++j)
+      to.push_back(end_of(costs, targets_[first_column + j], Direction::kToTarget, with_lengths));
+    const Matrix matrix = search_.matrix(costs, from, to, with_lengths);
+    for (size_t pair = 0; pair < rows * columns; ++pair) {
+      if (in_one_unheld_region(from[pair / columns], to[pair % columns])) continue;
+      const Route expected = route(first_row + pair / columns, first_column + pair % columns).value_or(Route{kNoPath});
+      ASSERT_EQ(matrix.times_ms[pair], expected.time_ms) << "pair " << pair;
+      ASSERT_TRUE(std::ranges::includes(matrix.regions, expected.regions)) << "pair " << pair;
+      if (with_lengths) {
+        ASSERT_EQ(matrix.lengths_cm[pair], expected.length_cm) << "pair " << pair;
+      }
+    }
+  }
+
+  void check_routes_with_gaps(const Costs& costs) {
+    for (size_t i = 0; i < sources_.size(); ++i) {
+      const size_t j = random_.below(targets_.size());
+      const End from = end_of(costs, sources_[i], Direction::kFromSource, true);
+      const End to = end_of(costs, targets_[j], Direction::kToTarget, true);
+      if (in_one_unheld_region(from, to)) continue;
+      std::optional<Route> found = search_.route(costs, from, to);
+      ASSERT_EQ(found.has_value(), route(i, j).has_value());
+      if (!found) continue;
+      std::vector<Stretch> stretches;
+      for (const Gap& gap : found->gaps) {
+        stretches.push_back(value_or_fail(search_.fill(all_, gap, gap.entry.valid() ? targets_[j] : sources_[i])));
+      }
+      splice(*found, stretches);
+      ASSERT_NO_FATAL_FAILURE(check_drivable(*found));
+      ASSERT_EQ(found->segments, route(i, j)->segments);
+      ASSERT_TRUE(found->source == route(i, j)->source && found->target == route(i, j)->target);
+    }
+  }
+
+  map::Map map_;
+  Random random_;
+  Weights weights_;
+  Costs all_;
+  Search search_;
+  std::vector<Positions> sources_;
+  std::vector<Positions> targets_;
+  std::vector<std::optional<Route>> routes_;
+  std::deque<Label> labels_;
+};
+
+class EveryWidth : public testing::TestWithParam<int64_t> {
+ protected:
+  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+  // --gtest_random_seed=N tries other seeds.
+  static void for_each_seed(uint64_t count, const auto& run) {
+    const uint64_t first = testing::GTEST_FLAG(random_seed) * count;
+    for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
+      SCOPED_TRACE(fmt::format("seed {}", seed));
+      run(seed);
+    }
+  }
+};
+
+TEST_P(EveryWidth, NastyMaps) {
+  for_each_seed(200, [](uint64_t seed) { Trial{test::random_map(seed), seed, 14}.run(); });
+}
+
+TEST_P(EveryWidth, GridsWithWideCutsAndManyTies) {
+  for_each_seed(10, [](uint64_t seed) {
+    const prepare::BuildOptions options{.region_segments = 600U << seed % 5, .leaf_junctions = 4U << seed % 4};
+    Trial{test::make_map(test::grid_network(36, 40), options), seed, 24}.run();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Overlay, EveryWidth, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                         [](const auto& width) { return std::string{hwy::TargetName(width.param)}; });
+
+}  // namespace
+}  // namespace kestrel::overlay
