@@ -1,0 +1,1 @@
+kestrel_test(traffic kestrel_traffic kestrel_test_support)
