@@ -84,8 +84,11 @@ void Balancer::hedge_later(const CallPtr& call) {
         hedges_.fetch_add(1, std::memory_order_relaxed);
         return;
       }
-      // One node is silent and the others have refused: they may do better now.
-      if (call->effort.persist && call->tried.size() > call->in_flight) call->tried.clear();
+      // One node is silent and the others have refused. They may do better now, or the caller may have another way.
+      if (call->effort.lane == net::Lane::kQuick && call->tried.size() > call->in_flight) {
+        if (!call->effort.persist && call->failure_from_server) return finish(*call, tl::unexpected{*call->failure});
+        call->tried.clear();
+      }
     }
     hedge_later(call);
   });

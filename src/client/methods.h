@@ -15,7 +15,7 @@ constexpr net::Method<v1::PushProbesRequest, v1::PushProbesResponse> kPushProbes
 constexpr net::Method<v1::CheckReceiptRequest, v1::CheckReceiptResponse> kCheckReceipt{
     "/kestrel.v1.Kestrel/CheckReceipt", net::Access::kIngest};
 constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetRegionGrid{
-    "/kestrel.client.pb.Routing/GetRegionGrid", net::Access::kQuery, net::Lane::kBulk};
+    "/kestrel.client.pb.Routing/GetRegionGrid", net::Access::kView, net::Lane::kBulk};
 
 // Whether a call is too large to share a thread, or a deadline, with matching calls.
 bool is_bulk(const v1::MatrixRequest& request);

@@ -1,0 +1,1 @@
+kestrel_module(api kestrel_query)

@@ -1,0 +1,44 @@
+#include "api/connect_api.h"
+
+#include "api/floor.h"
+#include "client/methods.h"
+
+namespace kestrel::api {
+namespace {
+
+constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
+    {client::kPushProbes.path, client::kPushProbes.access},
+    {client::kCheckReceipt.path, client::kCheckReceipt.access},
+    {"/kestrel.v1.Kestrel/SetOverride", net::Access::kAdmin},
+    {"/kestrel.v1.Kestrel/RemoveOverride", net::Access::kAdmin},
+    {"/kestrel.v1.Kestrel/ListOverrides", net::Access::kAdmin},
+};
+
+template <typename In, typename Out>
+void serve_query(net::Router& router, const net::Method<In, Out>& method, Front& front) {
+  router.handle(method, [&front](const net::Call<In, Out>& call) {
+    front.answer(call.exchange(), call.request(), [call](const Result<Out>& answer) {
+      if (!answer) return call.reply(error_of(answer));
+      call.reply(*answer, raise_floor(call.exchange(), answer->snapshot().id()));
+    });
+  });
+}
+
+}  // namespace
+
+void serve_connect_api(net::Router& router, Front& front) {
+  serve_query(router, client::kMatrix, front);
+  serve_query(router, client::kRoute, front);
+  for (const auto& [path, access] : kIngestNodeMethods) {
+    if (router.handles("POST", path)) continue;
+    router.handle("POST", path, access,
+                  [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); });
+  }
+
+  client::pb::GetRegionGridResponse grid;
+  grid.set_map(front.map().id());
+  grid.set_grid(front.map().region_grid().to_bytes());
+  router.handle(client::kGetRegionGrid, [grid](const auto& call) { call.reply(grid); });
+}
+
+}  // namespace kestrel::api

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "api/front.h"
+#include "net/router.h"
+
+namespace kestrel::api {
+
+// Serves the methods of kestrel.proto, and the region grid. Call it after the node's role has added its handlers: the
+// ingest nodes' methods are forwarded unless they have one.
+void serve_connect_api(net::Router& router, Front& front);
+
+}  // namespace kestrel::api

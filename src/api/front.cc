@@ -1,0 +1,69 @@
+#include "api/front.h"
+
+#include "api/floor.h"
+#include "client/methods.h"
+#include "query/limits.h"
+
+namespace kestrel::api {
+namespace {
+
+// The longest that a call is worked on, whatever its caller allows. A small call outlasts the loss of every replica of
+// a region, or of the view.
+constexpr Duration kQuickPatience = 3s;
+constexpr Duration kBulkPatience = 30s;
+constexpr Duration kIngestPatience = 10s;
+
+}  // namespace
+
+Front::Front(map::Map map, std::span<net::Loop* const> server_loops, const cluster::Directory& directory,
+             query::QueryRole* queries)
+    : map_(std::move(map)), queries_(queries) {
+  for (net::Loop* loop : server_loops) {
+    balancers_.try_emplace(loop, *loop, directory, client::Seeds{.ingest = directory.ingest_urls()});
+  }
+}
+
+void Front::answer(const net::Exchange& exchange, v1::MatrixRequest& request, query::Done<v1::MatrixResponse> done) {
+  answer(client::kMatrix, exchange, request, std::move(done));
+}
+
+void Front::answer(const net::Exchange& exchange, v1::RouteRequest& request, query::Done<v1::RouteResponse> done) {
+  answer(client::kRoute, exchange, request, std::move(done));
+}
+
+template <typename In, typename Out>
+void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
+                   query::Done<Out> done) {
+  if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
+  const bool bulk = client::is_bulk(request);
+  const query::Terms terms{
+      .floor = std::max(request.min_snapshot(), floor_of(exchange)),
+      .home = client::home_region(map_.region_grid(), request),
+      .arrived = exchange.arrived(),
+      .deadline = std::min(exchange.deadline(), exchange.arrived() + (bulk ? kBulkPatience : kQuickPatience))};
+
+  // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
+  if (queries_ != nullptr && (exchange.session().multiplexed || queries_->is_at_home(terms))) {
+    return queries_->answer(exchange.loop(), request, terms, std::move(done));
+  }
+  request.set_min_snapshot(terms.floor);
+  const client::Effort effort = bulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
+  balancers_.at(&exchange.loop()).call(client::Destination::near(terms.home), method, request, effort, std::move(done));
+}
+
+void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
+  const net::Request& original = exchange->request();
+  net::Request request{.target = original.target, .body = original.body};
+  for (const std::string_view name : {"Content-Type", "Content-Encoding"}) {
+    if (const auto value = original.headers.find(name)) request.headers.add(name, *value);
+  }
+  const auto pass_back = [exchange](Result<net::Response> response) {
+    if (!response) return exchange->fail(response.error());
+    const std::string_view type = response->headers.find("Content-Type").value_or(net::kProtoType);
+    exchange->respond(net::make_response(200, type, std::move(response->body)));
+  };
+  const auto effort = client::Effort::bulk(std::min(exchange->deadline(), exchange->arrived() + kIngestPatience));
+  balancers_.at(&exchange->loop()).send(client::Destination::ingest(), std::move(request), effort, pass_back);
+}
+
+}  // namespace kestrel::api

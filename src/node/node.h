@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/front.h"
+#include "ingest/ingest_role.h"
+#include "ingest/traffic_role.h"
+#include "net/server.h"
+
+namespace kestrel::node {
+
+struct NodeOptions {
+  cluster::pb::Role role = cluster::pb::QUERY;
+  std::string name;
+  std::string machine;
+  std::filesystem::path map;
+  // The URL that others reach this node at. If empty, the one that it listens on.
+  std::string advertise;
+  std::vector<std::string> ingest_urls;
+  std::vector<std::string> etcd_urls;
+  // For the role's work.
+  int threads = 2;
+  net::ServerOptions server;
+  // Only the role's own are used, and their credentials and threads come from above.
+  ingest::IngestOptions ingest;
+  query::QueryOptions query;
+};
+
+// One running node: a server, a link to the cluster, one role, and the public APIs.
+class Node {
+ public:
+  // Serves until it is destroyed. Throws a Failure that names the cause if it cannot start.
+  explicit Node(NodeOptions options);
+  ~Node();
+
+ private:
+  void start_role(NodeOptions& options);
+  // Why calls should not be sent here. Empty if they may be.
+  std::string why_not_ready() const;
+
+  net::Router router_;
+  net::Server server_;
+  std::vector<net::Loop*> loops_;
+  const map::Map map_;
+  net::LoopThread directory_thread_;
+  cluster::Directory directory_;
+  std::optional<ingest::IngestRole> ingest_;
+  std::optional<ingest::TrafficRole> traffic_;
+  std::optional<query::QueryRole> query_;
+  std::optional<api::Front> front_;
+};
+
+}  // namespace kestrel::node

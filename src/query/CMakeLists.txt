@@ -1,0 +1,1 @@
+kestrel_module(query kestrel_client kestrel_overlay kestrel_snapshot)

@@ -1,0 +1,158 @@
+#include "query/across_regions.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+namespace {
+
+// Copies one site's block into the rows, or the columns, of its parts.
+void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, bool parts_are_rows, size_t others,
+           size_t columns, overlay::Matrix& matrix) {
+  KESTREL_CHECK(static_cast<size_t>(block.times_ms_size()) == parts.size() * others);
+  for (size_t own = 0; own < parts.size(); ++own) {
+    for (size_t other = 0; other < others; ++other) {
+      const auto from = static_cast<int>(parts_are_rows ? own * others + other : other * parts.size() + own);
+      const size_t to = parts_are_rows ? parts[own] * columns + other : other * columns + parts[own];
+      matrix.times_ms[to] = block.times_ms(from);
+      if (!matrix.lengths_cm.empty()) matrix.lengths_cm[to] = block.lengths_cm(from);
+    }
+  }
+  for (const uint32_t region : block.regions()) matrix.regions.emplace_back(region);
+}
+
+}  // namespace
+
+AcrossRegions::PartsBySite AcrossRegions::by_site(const Side& side) const {
+  PartsBySite parts;
+  for (uint32_t part = 0; part < side.parts().size(); ++part) parts[site_of(side.parts()[part].region)].push_back(part);
+  return parts;
+}
+
+template <typename In, typename Out>
+net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out>& method, In request) {
+  request.set_snapshot(staged_.id());
+  net::Future<Result<Out>> reply;
+  if (site == kHere) {
+    reply.set(work_on(request, staged_, search_));
+  } else {
+    // One round only: if no replica has this snapshot, the caller tries its other one.
+    const client::Effort effort{deadline_, is_bulk(request) ? net::Lane::kBulk : net::Lane::kQuick, false};
+    replicas_.call(client::Destination::holder_of(site), method, request, effort,
+                   [reply](Result<Out> result) { reply.set(std::move(result)); });
+  }
+  return reply;
+}
+
+net::Task<Result<std::vector<std::string>>> AcrossRegions::labels(const Side& side, const PartsBySite& users,
+                                                                  bool with_lengths) {
+  const PartsBySite owners = by_site(side);
+  std::map<Site, net::Future<Result<pb::LabelResponse>>> replies;
+  for (const auto& [site, parts] : owners) {
+    if (users.size() == users.count(site)) continue;
+    pb::LabelRequest request;
+    request.set_to_target(side.direction() == overlay::Direction::kToTarget);
+    request.set_with_lengths(with_lengths);
+    for (const uint32_t part : parts)
+      to_wire(side.positions(side.parts()[part]), *request.add_ends()->mutable_positions());
+    replies.emplace(site, ask(site, kLabel, std::move(request)));
+  }
+  std::vector<std::string> all(side.parts().size());
+  for (const auto& [site, reply] : replies) {
+    Result<pb::LabelResponse> made = co_await reply;
+    if (!made) co_return error_of(made);
+    const std::vector<uint32_t>& parts = owners.at(site);
+    KESTREL_CHECK(static_cast<size_t>(made->labels_size()) == parts.size());
+    for (int i = 0; i < made->labels_size(); ++i) all[parts[i]] = std::move(*made->mutable_labels(i));
+  }
+  co_return all;
+}
+
+void AcrossRegions::set_end(pb::End& end, Site site, const Side& side, uint32_t part,
+                            const std::vector<std::string>& labels) const {
+  if (site_of(side.parts()[part].region) == site) {
+    to_wire(side.positions(side.parts()[part]), *end.mutable_positions());
+  } else {
+    end.set_label(labels[part]);
+  }
+}
+
+// The smaller side travels as labels. Each site of the larger side then solves its own rows, or columns, whole.
+net::Task<Result<overlay::Matrix>> AcrossRegions::matrix(const Side& sources, const Side& targets, bool with_lengths) {
+  const size_t rows = sources.parts().size();
+  const size_t columns = targets.parts().size();
+  const bool sources_stay = rows != columns ? rows > columns : targets.is_held(staged_.costs);
+  const Side& staying = sources_stay ? sources : targets;
+  const Side& travelling = sources_stay ? targets : sources;
+  const PartsBySite sites = by_site(staying);
+  const Result<std::vector<std::string>> made = co_await labels(travelling, sites, with_lengths);
+  if (!made) co_return error_of(made);
+
+  std::map<Site, net::Future<Result<pb::BlockResponse>>> blocks;
+  for (const auto& [site, parts] : sites) {  // kHere sorts last, so the others work meanwhile.
+    pb::BlockRequest request;
+    request.set_with_lengths(with_lengths);
+    auto& own = sources_stay ? *request.mutable_sources() : *request.mutable_targets();
+    auto& others = sources_stay ? *request.mutable_targets() : *request.mutable_sources();
+    for (const uint32_t part : parts) set_end(*own.Add(), site, staying, part, {});
+    for (uint32_t part = 0; part < made->size(); ++part) set_end(*others.Add(), site, travelling, part, *made);
+    blocks.emplace(site, ask(site, kBlock, std::move(request)));
+  }
+
+  overlay::Matrix matrix;
+  matrix.times_ms.resize(rows * columns, overlay::kNoPath);
+  matrix.lengths_cm.resize(with_lengths ? rows * columns : 0);
+  for (const auto& [site, reply] : blocks) {
+    const Result<pb::BlockResponse> block = co_await reply;
+    if (!block) co_return error_of(block);
+    paste(*block, sites.at(site), sources_stay, made->size(), columns, matrix);
+  }
+  co_return matrix;
+}
+
+net::Task<Result<std::optional<overlay::Route>>> AcrossRegions::leg(const Side& source, const Side& target) {
+  const PartsBySite sites = by_site(source);
+  const Result<std::vector<std::string>> made = co_await labels(target, sites, true);
+  if (!made) co_return error_of(made);
+
+  std::optional<overlay::Route> best;
+  uint32_t best_target = 0;
+  for (uint32_t from = 0; from < source.parts().size(); ++from) {
+    const Site site = site_of(source.parts()[from].region);
+    for (uint32_t to = 0; to < target.parts().size(); ++to) {
+      pb::LegRequest request;
+      set_end(*request.mutable_source(), site, source, from, {});
+      set_end(*request.mutable_target(), site, target, to, *made);
+      const auto reply = ask(site, kLeg, std::move(request));
+      const Result<pb::LegResponse> found = co_await reply;
+      if (!found) co_return error_of(found);
+      if (std::optional<overlay::Route> route = from_wire(*found); is_faster(route, best)) {
+        best = std::move(route);
+        best_target = to;
+      }
+    }
+  }
+  if (!best) co_return best;
+  const Result<> filled = co_await fill_gaps(*best, target.positions(target.parts()[best_target]));
+  if (!filled) co_return error_of(filled);
+  co_return best;
+}
+
+net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<const map::Position> target) {
+  std::vector<net::Future<Result<pb::FillResponse>>> replies;
+  for (const overlay::Gap& gap : route.gaps) {
+    pb::FillRequest request;
+    to_wire(gap, *request.mutable_gap());
+    if (!gap.exit.valid()) to_wire(target, *request.mutable_positions());
+    replies.push_back(ask(site_of(gap.region), kFill, std::move(request)));
+  }
+  std::vector<overlay::Stretch> stretches;
+  for (const auto& reply : replies) {
+    const Result<pb::FillResponse> stretch = co_await reply;
+    if (!stretch) co_return error_of(stretch);
+    stretches.push_back(from_wire(*stretch));
+  }
+  overlay::splice(route, stretches);
+  co_return Result<>{};
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,51 @@
+// Searches whose ends, or whose path, lie in regions that this node does not hold.
+#pragma once
+
+#include "client/balancer.h"
+#include "query/points.h"
+#include "query/region_work.h"
+
+namespace kestrel::query {
+
+// Splits one search into pieces, and runs each on a node that holds its region, all under one snapshot. A search fails
+// whole if any piece does: with `aborted` where the replicas lack that snapshot. Borrows all that it is given, and its
+// tasks must be awaited at once.
+class AcrossRegions {
+ public:
+  AcrossRegions(const Staged& staged, overlay::Search& search, client::Balancer& replicas, Instant deadline)
+      : staged_(staged), search_(search), replicas_(replicas), deadline_(deadline) {}
+
+  // A row for each of the sources' parts, and a column for each of the targets'.
+  net::Task<Result<overlay::Matrix>> matrix(const Side& sources, const Side& targets, bool with_lengths);
+  // The fastest route from any part of `source` to any of `target`, with no gaps.
+  net::Task<Result<std::optional<overlay::Route>>> leg(const Side& source, const Side& target);
+
+ private:
+  // Where work on a region is done: kHere for every held region, and else the region's replicas.
+  using Site = RegionId;
+  static constexpr Site kHere{};
+  // The indexes of a side's parts, for each site that has any.
+  using PartsBySite = std::map<Site, std::vector<uint32_t>>;
+
+  Site site_of(RegionId region) const { return staged_.holds(region) ? kHere : region; }
+  PartsBySite by_site(const Side& side) const;
+  template <typename In, typename Out>
+  net::Future<Result<Out>> ask(Site site, const net::Method<In, Out>& method, In request);
+
+  // A label for each of the side's parts that some site of `users` lacks, and an empty string for the others.
+  net::Task<Result<std::vector<std::string>>> labels(const Side& side, const PartsBySite& users, bool with_lengths);
+  void set_end(pb::End& end, Site site, const Side& side, uint32_t part, const std::vector<std::string>& labels) const;
+  net::Task<Result<>> fill_gaps(overlay::Route& route, std::span<const map::Position> target);
+
+  const Staged& staged_;
+  overlay::Search& search_;
+  client::Balancer& replicas_;
+  Instant deadline_;
+};
+
+// Whether `candidate` replaces `best`. Of equally fast parts the first wins, in matrices and routes alike.
+inline bool is_faster(const std::optional<overlay::Route>& candidate, const std::optional<overlay::Route>& best) {
+  return candidate && (!best || candidate->time_ms < best->time_ms);
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,81 @@
+#include "query/engine.h"
+
+#include "query/citation.h"
+#include "query/matrix_job.h"
+#include "query/route_job.h"
+
+namespace kestrel::query {
+namespace {
+
+// Between tries at finding a snapshot that every region's replicas have.
+constexpr Duration kRestartPause = 15ms;
+constexpr int kMaxRestarts = 8;
+
+Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
+  const StagedPtr newest = shelf.newest();
+  if (!newest) return {Code::kUnavailable, "this node has no snapshot yet"};
+  return {Code::kUnavailable,
+          fmt::format("snapshot {} or later is asked for, and this node's newest is {}", floor, newest->id())};
+}
+
+}  // namespace
+
+Engine::Engine(net::Loop& loop, map::Map map, const Shelf& shelf, const cluster::ViewSource& views,
+               Duration degraded_after)
+    : map_(std::move(map)), shelf_(shelf), degraded_after_(degraded_after), replicas_(loop, views, {}), scope_(loop) {}
+
+void Engine::answer(const v1::MatrixRequest& request, const Terms& terms, Done<v1::MatrixResponse> done) {
+  run<MatrixJob>(request, terms, std::move(done));
+}
+
+void Engine::answer(const v1::RouteRequest& request, const Terms& terms, Done<v1::RouteResponse> done) {
+  run<RouteJob>(request, terms, std::move(done));
+}
+
+template <typename Job>
+void Engine::run(const typename Job::Request& request, const Terms& terms, Done<typename Job::Response> done) {
+  const StagedPtr staged = shelf_.choices(terms.floor, terms.home, scope_.now())[0];
+  if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
+  Job job{map_, request};
+  if (job.solve_here(staged->costs, search_)) return done(reply(job, *staged, request.refuse_degraded()));
+  scope_.spawn(run_across_regions(std::move(job), request.refuse_degraded(), terms, std::move(done)));
+}
+
+template <typename Job>
+net::Task<> Engine::run_across_regions(Job job, bool refuse_degraded, Terms terms, Done<typename Job::Response> done) {
+  Error failure = no_snapshot(shelf_, terms.floor);
+  for (int restart = 0; restart <= kMaxRestarts && scope_.now() < terms.deadline; ++restart) {
+    if (restart > 0) co_await scope_.sleep(kRestartPause);
+    const std::array<StagedPtr, 2> choices = shelf_.choices(terms.floor, terms.home, scope_.now());
+    for (const StagedPtr& staged : choices) {
+      if (!staged) continue;
+      AcrossRegions regions{*staged, search_, replicas_, terms.deadline};
+      const Result<> solved = co_await job.solve(regions);
+      if (solved) co_return done(reply(job, *staged, refuse_degraded));
+      failure = solved.error();
+      if (failure.code != Code::kAborted) break;
+    }
+    if (failure.code != Code::kAborted) break;
+  }
+  if (failure.code != Code::kResourceExhausted) failure.code = Code::kUnavailable;
+  failure.message = "a region of this call cannot answer: " + failure.message;
+  done(tl::unexpected{std::move(failure)});
+}
+
+template <typename Job>
+Result<typename Job::Response> Engine::reply(Job& job, const Staged& staged, bool refuse_degraded) const {
+  Result<typename Job::Response> response = job.reply();
+  // "No route" is an answer too, and rests on every region.
+  v1::Snapshot of_error;
+  v1::Snapshot& citation = response ? *response->mutable_snapshot() : of_error;
+  cite(*staged.snapshot, response ? job.regions_used() : std::span<const RegionId>{}, scope_.now(), degraded_after_,
+       citation);
+  if (citation.degraded() && refuse_degraded) {
+    response = error(Code::kUnavailable, "the answer would be degraded: {}", citation.degraded_reason());
+  } else if (!response) {
+    response.error().message += fmt::format(" (snapshot {}{})", citation.id(), citation.degraded() ? ", degraded" : "");
+  }
+  return response;
+}
+
+}  // namespace kestrel::query

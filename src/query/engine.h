@@ -1,0 +1,52 @@
+#pragma once
+
+#include "client/balancer.h"
+#include "kestrel/v1/kestrel.pb.h"
+#include "overlay/search.h"
+#include "query/shelf.h"
+
+namespace kestrel::query {
+
+// What a caller asks of an answer, besides its points.
+struct Terms {
+  // No older snapshot may be used.
+  SnapshotId floor = 0;
+  // client::home_region of the call.
+  RegionId home;
+  Instant arrived;
+  Instant deadline;
+};
+
+template <typename Response>
+using Done = Callback<void(Result<Response>)>;
+
+// Answers calls on one loop, each under one pinned snapshot. A call that needs only held regions is answered at once;
+// any other waits for the replicas of the regions that it lacks, and starts again whole if they lack its snapshot.
+class Engine {
+ public:
+  Engine(net::Loop& loop, map::Map map, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after);
+
+  // The request has passed check_request, and lives as long as `done` does.
+  void answer(const v1::MatrixRequest& request, const Terms& terms, Done<v1::MatrixResponse> done);
+  void answer(const v1::RouteRequest& request, const Terms& terms, Done<v1::RouteResponse> done);
+
+  net::Loop& loop() const { return scope_.loop(); }
+  overlay::Search& search() { return search_; }
+
+ private:
+  template <typename Job>
+  void run(const typename Job::Request& request, const Terms& terms, Done<typename Job::Response> done);
+  template <typename Job>
+  net::Task<> run_across_regions(Job job, bool refuse_degraded, Terms terms, Done<typename Job::Response> done);
+  template <typename Job>
+  Result<typename Job::Response> reply(Job& job, const Staged& staged, bool refuse_degraded) const;
+
+  const map::Map map_;
+  const Shelf& shelf_;
+  const Duration degraded_after_;
+  overlay::Search search_;
+  client::Balancer replicas_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::query

@@ -1,0 +1,17 @@
+// What a call may ask for.
+#pragma once
+
+#include "base/error.h"
+#include "kestrel/v1/kestrel.pb.h"
+
+namespace kestrel::query {
+
+constexpr int kMaxMatrixSide = 10'000;
+constexpr int64_t kMaxMatrixPairs = 1'000'000;
+constexpr int kMaxRoutePoints = 500;
+
+// Fails with `invalid_argument`, naming the field.
+Result<> check_request(const v1::MatrixRequest& request);
+Result<> check_request(const v1::RouteRequest& request);
+
+}  // namespace kestrel::query

@@ -1,0 +1,113 @@
+#include "query/matrix_job.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+namespace {
+
+using overlay::kNoPath;
+
+void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const Side& side, uint32_t index,
+                std::string reason) {
+  v1::Unplaced& point = *list.Add();
+  point.set_side(side.direction() == overlay::Direction::kFromSource ? "source" : "target");
+  point.set_index(index);
+  point.set_reason(std::move(reason));
+}
+
+void list_placements(const Side& side, const std::vector<map::Snap>& snaps,
+                     google::protobuf::RepeatedPtrField<v1::Placement>& placements) {
+  for (const map::Snap& snap : snaps) {
+    v1::Placement& placement = *placements.Add();
+    if (!snap.placed()) continue;
+    placement.set_lon(snap.place.lon());
+    placement.set_lat(snap.place.lat());
+    placement.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
+  }
+  for (const Part& part : side.parts()) {
+    to_wire(side.positions(part), *placements[static_cast<int>(part.point)].mutable_positions());
+  }
+}
+
+}  // namespace
+
+MatrixJob::MatrixJob(const map::Map& map, const Request& request)
+    : request_(request),
+      source_snaps_(snap_all(map, request.sources())),
+      target_snaps_(snap_all(map, request.targets())),
+      sources_(map, source_snaps_, overlay::Direction::kFromSource),
+      targets_(map, target_snaps_, overlay::Direction::kToTarget) {}
+
+bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
+  if (!has_pairs()) return true;
+  if (!sources_.is_held(costs) || !targets_.is_held(costs)) return false;
+  matrix_ = search.matrix(costs, sources_.ends(), targets_.ends(), request_.with_distances());
+  return true;
+}
+
+net::Task<Result<>> MatrixJob::solve(AcrossRegions& regions) {
+  Result<overlay::Matrix> matrix = co_await regions.matrix(sources_, targets_, request_.with_distances());
+  if (!matrix) co_return error_of(matrix);
+  matrix_ = std::move(*matrix);
+  co_return Result<>{};
+}
+
+// Turns a matrix of parts into one of points.
+void MatrixJob::fold_parts() {
+  const size_t columns = targets_.point_count();
+  std::vector<uint32_t> times_ms(sources_.point_count() * columns, kNoPath);
+  std::vector<uint64_t> lengths_cm(request_.with_distances() ? times_ms.size() : 0);
+  size_t from = 0;
+  for (const Part& source : sources_.parts()) {
+    for (const Part& target : targets_.parts()) {
+      if (const size_t to = source.point * columns + target.point; matrix_.times_ms[from] < times_ms[to]) {
+        times_ms[to] = matrix_.times_ms[from];
+        if (request_.with_distances()) lengths_cm[to] = matrix_.lengths_cm[from];
+      }
+      ++from;
+    }
+  }
+  matrix_.times_ms = std::move(times_ms);
+  matrix_.lengths_cm = std::move(lengths_cm);
+}
+
+void MatrixJob::list_points_without_answers(Response& response) const {
+  const size_t columns = targets_.point_count();
+  std::vector<bool> source_joined(sources_.point_count());
+  std::vector<bool> target_joined(columns);
+  for (size_t pair = 0; pair < matrix_.times_ms.size(); ++pair) {
+    if (matrix_.times_ms[pair] != kNoPath) source_joined[pair / columns] = target_joined[pair % columns] = true;
+  }
+  const auto list = [&](const Side& side, const Points& points, const std::vector<map::Snap>& snaps,
+                        const std::vector<bool>& joined, const char* no_way) {
+    for (int i = 0; i < points.size(); ++i) {
+      if (!snaps[i].placed()) {
+        list_point(*response.mutable_unplaced(), side, i, off_map_reason(points[i]));
+      } else if (!joined[i] && has_pairs()) {
+        list_point(*response.mutable_unreachable(), side, i, no_way);
+      }
+    }
+  };
+  list(sources_, request_.sources(), source_snaps_, source_joined, "no open road leads from it to any target");
+  list(targets_, request_.targets(), target_snaps_, target_joined, "no open road leads to it from any source");
+}
+
+Result<v1::MatrixResponse> MatrixJob::reply() {
+  if (!sources_.has_one_part_a_point() || !targets_.has_one_part_a_point()) fold_parts();
+  Result<Response> response;
+  const std::vector<uint32_t>& times_ms = matrix_.times_ms;
+  response->mutable_durations_ms()->Resize(static_cast<int>(times_ms.size()), 0);
+  std::ranges::transform(times_ms, response->mutable_durations_ms()->begin(),
+                         [](uint32_t ms) { return ms == kNoPath ? -1 : static_cast<int32_t>(ms); });
+  for (size_t pair = 0; pair < matrix_.lengths_cm.size(); ++pair) {
+    response->add_distances_m(times_ms[pair] == kNoPath ? -1 : static_cast<double>(matrix_.lengths_cm[pair]) / 100);
+  }
+  if (std::ranges::find(times_ms, kNoPath) != times_ms.end()) list_points_without_answers(*response);
+  if (request_.with_positions()) {
+    list_placements(sources_, source_snaps_, *response->mutable_source_positions());
+    list_placements(targets_, target_snaps_, *response->mutable_target_positions());
+  }
+  return response;
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,59 @@
+#include "query/points.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+
+map::Pin pin_of(const v1::Point& point) {
+  map::Pin pin{.place = Coordinate::from_degrees(point.lon(), point.lat()), .curb = point.curb()};
+  if (point.has_heading()) pin.heading = static_cast<float>(point.heading());
+  if (point.has_radius_m()) pin.radius_m = static_cast<float>(point.radius_m());
+  return pin;
+}
+
+std::vector<map::Snap> snap_all(const map::Map& map, const Points& points) {
+  std::vector<map::Pin> pins(points.size());
+  std::ranges::transform(points, pins.begin(), pin_of);
+  std::vector<map::Snap> snaps(pins.size());
+  map::snap(map, pins, snaps);
+  return snaps;
+}
+
+std::string off_map_reason(const v1::Point& point) {
+  return fmt::format("no road within {} m", pin_of(point).radius_m);
+}
+
+Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction)
+    : direction_(direction), point_count_(snaps.size()) {
+  positions_.reserve(2 * snaps.size());
+  parts_.reserve(snaps.size());
+  RegionId region{0};
+  for (uint32_t point = 0; point < snaps.size(); ++point) {
+    const size_t first = positions_.size();
+    if (direction == overlay::Direction::kToTarget) {
+      map::append_arrivals(map, snaps[point], positions_);
+      std::ranges::sort(std::span{positions_}.subspan(first), {}, &map::Position::segment);
+    } else {
+      positions_.insert(positions_.end(), snaps[point].positions().begin(), snaps[point].positions().end());
+    }
+    for (auto at = static_cast<uint32_t>(first); at < positions_.size(); ++at) {
+      const bool moved = !map.region(region).segments.contains(positions_[at].segment);
+      if (moved) region = map.region_of(positions_[at].segment);
+      if (moved || at == first) parts_.push_back({point, region, at, 0});
+      ++parts_.back().position_count;
+    }
+    one_part_a_point_ &= parts_.size() == point + 1;
+  }
+}
+
+std::vector<overlay::End> Side::ends() const {
+  std::vector<overlay::End> ends(parts_.size());
+  std::ranges::transform(parts_, ends.begin(), [&](const Part& part) { return overlay::End{positions(part)}; });
+  return ends;
+}
+
+bool Side::is_held(const overlay::Costs& costs) const {
+  return std::ranges::all_of(parts_, [&](const Part& part) { return costs.regions[part.region] != nullptr; });
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,154 @@
+#include "query/query_role.h"
+
+#include "client/methods.h"
+#include "query/priority.h"
+#include "query/region_work.h"
+
+namespace kestrel::query {
+namespace {
+
+// Reading and answering a request, which the meter cannot time.
+constexpr Duration kTransportCost = 6us;
+constexpr uint32_t kMaxBulkQueue = 64;
+
+Urgency urgency_of(const v1::MatrixRequest& request) {
+  if (client::is_bulk(request)) return Urgency::kBulk;
+  return request.sources_size() > 1 && request.targets_size() == 1 ? Urgency::kMatching : Urgency::kOrdinary;
+}
+
+template <typename Request, typename Response>
+auto answering(const Request& request, const Terms& terms, Done<Response> done) {
+  return [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
+    if (!engine) return done(error_of(engine));
+    (*engine)->answer(request, terms, std::move(done));
+  };
+}
+
+}  // namespace
+
+struct QueryRole::Worker {
+  Worker(net::Loop& loop, const QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
+      : engine(loop, role.map_, role.shelf_, views, degraded_after) {}
+
+  Engine engine;
+  Shedder shedder;
+  // What a call has cost lately, which is what a refused one is counted as.
+  Duration usual_cost = 0ms;
+  std::atomic<uint32_t> queued{0};
+};
+
+QueryRole::QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net::Router& router,
+                     cluster::Directory& directory, const QueryOptions& options)
+    : map_(std::move(map)),
+      meter_(map_.regions().size()),
+      feed_thread_("feed", options.credentials),
+      feed_(feed_thread_.loop(), map_, {directory.ingest_urls(), &directory, directory.self().name()}),
+      stager_(map_, feed_, shelf_, static_cast<int>(server_loops.size()), [&directory] { directory.report_now(); }) {
+  for (net::Loop* loop : server_loops) {
+    workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
+    net::Loop& bulk_loop = bulk_threads_.emplace_back("bulk", options.credentials).loop();
+    bulk_loop.post(yield_to_calls);
+    bulk_workers_.push_back(std::make_unique<Worker>(bulk_loop, *this, directory, options.degraded_after));
+  }
+  serve_peers(router, kLabel);
+  serve_peers(router, kBlock);
+  serve_peers(router, kLeg);
+  serve_peers(router, kFill);
+  feed_.serve(router);
+
+  feed_.on_newest([this](const snapshot::SnapshotPtr&) { stager_.notice_snapshot(); });
+  stager_.notice_snapshot();
+  const auto follow = [this, &directory](const cluster::ViewPtr&) {
+    shelf_.set_servable(directory.view()->servable_snapshot());
+    stager_.hold(directory.my_regions());
+  };
+  directory.on_change(follow);
+  follow(directory.view());
+  directory.add_reporter([this](cluster::pb::Report& into) { report(into); });
+}
+
+QueryRole::~QueryRole() {
+  feed_.cancel();
+  feed_thread_.stop();
+  for (net::LoopThread& thread : bulk_threads_) thread.stop();
+}
+
+bool QueryRole::is_at_home(const Terms& terms) const {
+  const StagedPtr newest = shelf_.newest();
+  return newest && newest->id() >= terms.floor && (!terms.home.valid() || newest->holds(terms.home));
+}
+
+void QueryRole::answer(net::Loop& loop, const v1::MatrixRequest& request, const Terms& terms,
+                       Done<v1::MatrixResponse> done) {
+  schedule(loop, urgency_of(request), terms, answering(request, terms, std::move(done)));
+}
+
+void QueryRole::answer(net::Loop& loop, const v1::RouteRequest& request, const Terms& terms,
+                       Done<v1::RouteResponse> done) {
+  const Urgency urgency = client::is_bulk(request) ? Urgency::kBulk : Urgency::kOrdinary;
+  schedule(loop, urgency, terms, answering(request, terms, std::move(done)));
+}
+
+void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, Work work) {
+  Worker& here = **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
+  if (const Result<> admitted = here.shedder.admit(urgency, terms.arrived, terms.deadline, loop.now()); !admitted) {
+    meter_.add(terms.home, here.usual_cost);
+    return work(error_of(admitted));
+  }
+  if (urgency != Urgency::kBulk) return run(here, terms.home, work);
+
+  Worker& bulk =
+      **std::ranges::min_element(bulk_workers_, {}, [](const auto& worker) { return worker->queued.load(); });
+  if (bulk.queued >= kMaxBulkQueue) {
+    return work(tl::unexpected{Error{Code::kResourceExhausted, "too many large calls are waiting on this node", 1s}});
+  }
+  ++bulk.queued;
+  bulk.engine.loop().post([this, &bulk, terms, work = std::move(work)] {
+    if (BootClock::now() < terms.deadline) {
+      run(bulk, terms.home, work);
+    } else {
+      work(error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
+    }
+    --bulk.queued;
+  });
+}
+
+void QueryRole::run(Worker& worker, RegionId region, const Work& work) {
+  const Instant start = BootClock::now();
+  work(&worker.engine);
+  const Duration cost = BootClock::now() - start + kTransportCost;
+  worker.usual_cost += (cost - worker.usual_cost) / 64;
+  meter_.add(region, cost);
+}
+
+// A piece of another node's call has been admitted there, and may be a matching call's, so it is the last to be shed.
+template <typename In, typename Out>
+void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& method) {
+  router.handle(method, [this](net::Call<In, Out> call) {
+    const Terms terms{0, region_of(map_, call.request()), call.exchange().arrived(), call.deadline()};
+    const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
+    schedule(call.loop(), urgency, terms, [this, call](const Result<Engine*>& engine) {
+      if (!engine) return call.reply(error_of(engine));
+      const StagedPtr staged = shelf_.find(call.request().snapshot());
+      if (!staged) return call.reply(error(Code::kAborted, "a replica lacks snapshot {}", call.request().snapshot()));
+      call.reply(work_on(call.request(), *staged, (*engine)->search()));
+    });
+  });
+}
+
+void QueryRole::report(cluster::pb::Report& report) {
+  const Instant now = BootClock::now();
+  const IdVector<RegionId, double>& loads = meter_.sample(now);
+  const StagedPtr newest = shelf_.newest();
+  if (!newest) return;
+  report.set_snapshot(newest->id());
+  if (const std::optional<Instant> as_of = newest->snapshot->as_of()) report.set_snapshot_age_ms(to_ms(now - *as_of));
+  for (const RegionId region : map_.regions()) {
+    if (!newest->holds(region)) continue;
+    cluster::pb::RegionReport& held = *report.add_regions();
+    held.set_region(region.value);
+    held.set_load(static_cast<float>(loads[region]));
+  }
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/directory.h"
+#include "net/loop_thread.h"
+#include "query/engine.h"
+#include "query/load_meter.h"
+#include "query/shedder.h"
+#include "query/stager.h"
+
+namespace kestrel::query {
+
+struct QueryOptions {
+  // For calls to other nodes.
+  net::Credentials credentials;
+  Duration degraded_after = snapshot::kDegradedAfter;
+};
+
+// All that a query node does: it stages snapshots for the regions that it is given, and answers calls from them.
+//
+// Small calls are answered on the server's thread that read them. Large ones, and staging, have threads of their own
+// that give way to those. Make it before the server starts, and destroy it after the server and the directory's loop
+// have stopped.
+class QueryRole {
+ public:
+  QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net::Router& router, cluster::Directory& directory,
+            const QueryOptions& options);
+  ~QueryRole();
+
+  // Whether this node has the call's home region under a snapshot that is new enough.
+  bool is_at_home(const Terms& terms) const;
+  bool has_snapshot() const { return shelf_.newest() != nullptr; }
+
+  // Call these on `loop`, one of the server's. `done` may be called on another thread. See Engine::answer.
+  void answer(net::Loop& loop, const v1::MatrixRequest& request, const Terms& terms, Done<v1::MatrixResponse> done);
+  void answer(net::Loop& loop, const v1::RouteRequest& request, const Terms& terms, Done<v1::RouteResponse> done);
+
+ private:
+  struct Worker;
+  // Gets an engine to work with, or the reason why the call is refused.
+  using Work = Callback<void(Result<Engine*>)>;
+
+  void schedule(net::Loop& loop, Urgency urgency, const Terms& terms, Work work);
+  void run(Worker& worker, RegionId region, const Work& work);
+  template <typename In, typename Out>
+  void serve_peers(net::Router& router, const net::Method<In, Out>& method);
+  void report(cluster::pb::Report& report);
+
+  const map::Map map_;
+  Shelf shelf_;
+  LoadMeter meter_;
+  net::LoopThread feed_thread_;
+  snapshot::Feed feed_;
+  std::deque<net::LoopThread> bulk_threads_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::unique_ptr<Worker>> bulk_workers_;
+  Stager stager_;
+};
+
+}  // namespace kestrel::query

@@ -1,0 +1,41 @@
+// The overlay's searches as messages, so that a piece of a call can run on whichever node holds its region.
+#pragma once
+
+#include "net/method.h"
+#include "overlay/search.h"
+#include "query/region_work.pb.h"
+#include "query/shelf.h"
+
+namespace kestrel::query {
+
+constexpr net::Method<pb::LabelRequest, pb::LabelResponse> kLabel{"/kestrel.query.pb.Region/Label"};
+constexpr net::Method<pb::BlockRequest, pb::BlockResponse> kBlock{"/kestrel.query.pb.Region/Block"};
+constexpr net::Method<pb::LegRequest, pb::LegResponse> kLeg{"/kestrel.query.pb.Region/Leg"};
+constexpr net::Method<pb::FillRequest, pb::FillResponse> kFill{"/kestrel.query.pb.Region/Fill"};
+
+Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged& staged, overlay::Search& search);
+Result<pb::BlockResponse> work_on(const pb::BlockRequest& request, const Staged& staged, overlay::Search& search);
+Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& staged, overlay::Search& search);
+Result<pb::FillResponse> work_on(const pb::FillRequest& request, const Staged& staged, overlay::Search& search);
+
+// Whether a piece is too large to share a thread with matching calls.
+bool is_bulk(const pb::LabelRequest& request);
+bool is_bulk(const pb::BlockRequest& request);
+inline bool is_bulk(const pb::LegRequest& /*request*/) { return false; }
+inline bool is_bulk(const pb::FillRequest& /*request*/) { return false; }
+
+// The region that a piece works in, or the first if there are several. Not valid for a malformed piece.
+RegionId region_of(const map::Map& map, const pb::LabelRequest& request);
+RegionId region_of(const map::Map& map, const pb::BlockRequest& request);
+RegionId region_of(const map::Map& map, const pb::LegRequest& request);
+RegionId region_of(const map::Map& map, const pb::FillRequest& request);
+
+using WirePositions = google::protobuf::RepeatedPtrField<v1::Position>;
+
+void to_wire(map::Position position, v1::Position& wire);
+void to_wire(std::span<const map::Position> positions, WirePositions& wire);
+void to_wire(const overlay::Gap& gap, pb::Gap& wire);
+std::optional<overlay::Route> from_wire(const pb::LegResponse& wire);
+overlay::Stretch from_wire(const pb::FillResponse& wire);
+
+}  // namespace kestrel::query

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "query/across_regions.h"
+
+namespace kestrel::query {
+
+// One Route call, from its points to its reply. Borrows the map and the request. See Engine for how a job is run.
+class RouteJob {
+ public:
+  using Request = v1::RouteRequest;
+  using Response = v1::RouteResponse;
+
+  RouteJob(const map::Map& map, const Request& request);
+
+  // Solves it on this node alone, or returns false if that needs a region that is not held.
+  bool solve_here(const overlay::Costs& costs, overlay::Search& search);
+  net::Task<Result<>> solve(AcrossRegions& regions);
+
+  // Once it is solved. The reply lacks only its snapshot, or is `not_found`.
+  Result<Response> reply();
+  // After reply().
+  std::span<const RegionId> regions_used() const { return regions_; }
+
+ private:
+  struct Leg {
+    Side source;
+    Side target;
+    std::optional<overlay::Route> route;
+  };
+
+  const map::Map& map_;
+  const Request& request_;
+  std::vector<map::Snap> snaps_;
+  // Empty if a point is off the map.
+  std::vector<Leg> legs_;
+  std::vector<RegionId> regions_;
+};
+
+}  // namespace kestrel::query

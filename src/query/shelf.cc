@@ -1,0 +1,43 @@
+#include "query/shelf.h"
+
+namespace kestrel::query {
+
+void Shelf::put(StagedPtr staged, Instant now) {
+  StagedPtr retired;  // Freed after the lock is.
+  const std::scoped_lock lock{mutex_};
+  KESTREL_CHECK(!newer_ || staged->id() >= newer_->id());
+  if (newer_ && staged->id() == newer_->id()) {
+    retired = std::exchange(newer_, std::move(staged));
+    return;
+  }
+  retired = std::exchange(older_, std::exchange(newer_, std::move(staged)));
+  newer_since_ = now;
+}
+
+void Shelf::set_servable(SnapshotId id) {
+  const std::scoped_lock lock{mutex_};
+  servable_ = id;
+}
+
+std::array<StagedPtr, 2> Shelf::choices(SnapshotId floor, RegionId home, Instant now) const {
+  const std::scoped_lock lock{mutex_};
+  if (!newer_ || newer_->id() < floor) return {};
+  if (!older_ || older_->id() < floor) return {newer_, nullptr};
+  const bool rolled_out = servable_ >= newer_->id() || now - newer_since_ >= kRolloutDeadline;
+  const bool only_newer_holds = home.valid() && newer_->holds(home) && !older_->holds(home);
+  if (rolled_out || only_newer_holds) return {newer_, older_};
+  return {older_, newer_};
+}
+
+StagedPtr Shelf::find(SnapshotId id) const {
+  const std::scoped_lock lock{mutex_};
+  if (newer_ && newer_->id() == id) return newer_;
+  return older_ && older_->id() == id ? older_ : nullptr;
+}
+
+StagedPtr Shelf::newest() const {
+  const std::scoped_lock lock{mutex_};
+  return newer_;
+}
+
+}  // namespace kestrel::query

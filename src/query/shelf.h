@@ -1,0 +1,51 @@
+// The snapshots that a query node can answer from.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <mutex>
+
+#include "overlay/costs.h"
+#include "snapshot/snapshot.h"
+
+namespace kestrel::query {
+
+// One snapshot with its costs. Immutable: a call pins one and sees nothing else.
+struct Staged {
+  SnapshotId id() const { return snapshot->id(); }
+  bool holds(RegionId region) const { return costs.regions[region] != nullptr; }
+
+  snapshot::SnapshotPtr snapshot;
+  overlay::Costs costs;
+};
+
+using StagedPtr = std::shared_ptr<const Staged>;
+
+// Keeps the two newest staged snapshots. Every method may be called from any thread.
+class Shelf {
+ public:
+  // The newer snapshot waits this long at most for other replicas. Until then, only clients that have seen it get it,
+  // so that their floors do not crowd them onto the replica that staged first.
+  static constexpr Duration kRolloutDeadline = 2s;
+
+  // Adds a newer snapshot, or replaces the newest with one of the same id and other regions.
+  void put(StagedPtr staged, Instant now);
+  // Enough replicas have this snapshot for it to be used by default.
+  void set_servable(SnapshotId id);
+
+  // The snapshots no older than `floor`, the one to try first in front and nulls last. One that holds `home` goes
+  // before one that does not.
+  std::array<StagedPtr, 2> choices(SnapshotId floor, RegionId home, Instant now) const;
+  // Null if there is none.
+  StagedPtr find(SnapshotId id) const;
+  StagedPtr newest() const;
+
+ private:
+  mutable std::mutex mutex_;
+  StagedPtr older_;
+  StagedPtr newer_;
+  Instant newer_since_;
+  SnapshotId servable_ = 0;
+};
+
+}  // namespace kestrel::query
