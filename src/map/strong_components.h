@@ -8,7 +8,7 @@
 
 namespace kestrel::map {
 
-// Groups of segments within which a car can get from any one to any other.
+// Groups of segments within which a car can get from any one to any other. Turns between groups lead to lower indexes.
 struct StrongComponents {
   static constexpr uint32_t kNone = SegmentId::kNone;
 

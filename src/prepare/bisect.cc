@@ -10,29 +10,18 @@
 #include <cmath>
 #include <limits>
 
-#include "map/lines.h"
 #include "prepare/flow.h"
+#include "prepare/inertia.h"
 
 namespace kestrel::prepare {
 namespace {
 
-double knob(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
 // The share of the nodes that each side starts with, and so the least that it ends with.
 const double kFirstShare = knob("SHARE", 0.2);
-// What one more level of cells costs, in segments of cut.
-const double kLevelCost = knob("LEVEL", 2);
-const double kPower = knob("POWER", 1);
 // A side that must raise the flow to grow takes one in this many of the nodes beyond its cut at once.
 const size_t kPierceOneIn = knob("PIERCE", 16);
 const size_t kManyDirections = knob("MANY", 1e9);
 constexpr uint32_t kMinParallelNodes = 20'000;
-
-constexpr std::array<Metres, 8> kDirections{{{1, 0}, {0, 1}, {1, 1}, {1, -1}, {12, 5}, {5, 12}, {12, -5}, {5, -12}}};
-
-// Lower is better.
-double cost_of(int64_t capacity, double one_side, double nodes) {
-  return (static_cast<double>(capacity) + kLevelCost) / std::pow(one_side * (nodes - one_side), kPower);
-}
 
 struct Cut {
   double cost = std::numeric_limits<double>::infinity();
@@ -40,28 +29,11 @@ struct Cut {
   std::vector<Node> members;
 };
 
-// How far along a direction a node lies. No two are equal.
-using Rank = int64_t;
-
-std::vector<Rank> ranks_along(const CutGraph& graph, Metres direction) {
-  const Coordinate origin = graph.places.front();
-  const double scale = 1 / (std::abs(direction.east) + std::abs(direction.north));
-  const double per_x = direction.east * map::squeeze_at(origin.y) * scale;
-  const double per_y = direction.north * scale;
-  std::vector<Rank> ranks(graph.size());
-  for (Node node = 0; node < graph.size(); ++node) {
-    const Coordinate place = graph.places[node];
-    const double along = map::wrap_x(int64_t{place.x} - origin.x) * per_x + (place.y - origin.y) * per_y;
-    ranks[node] = static_cast<Rank>(along) * (Rank{1} << 32) + node;
-  }
-  return ranks;
-}
-
 // The series of cuts in one direction.
 class Cutter {
  public:
   Cutter(const CutGraph& graph, Metres direction)
-      : graph_(graph), ranks_(ranks_along(graph, direction)), flow_(graph) {}
+      : graph_(graph), ranks_(ranks_along(graph.places, direction)), flow_(graph) {}
 
   // Stops when no later cut can match `best_cost`, which all directions share. Only cuts that lose anyway are skipped,
   // so the winner does not depend on timing.
@@ -69,11 +41,11 @@ class Cutter {
     add_first_terminals();
     Cut best;
     size_t best_size = 0;
-    while (cost_of(flow_.value(), graph_.size() / 2.0, graph_.size()) <= best_cost) {
+    while (cut_cost(flow_.value(), graph_.size() / 2.0, graph_.size()) <= best_cost) {
       const Side side = flow_.reach_size(kLeft) <= flow_.reach_size(kRight) ? kLeft : kRight;
       settle(side);
       const size_t size = flow_.terminals(side).size();
-      const double cost = cost_of(flow_.value(), size, graph_.size());
+      const double cost = cut_cost(flow_.value(), size, graph_.size());
       if (cost < best.cost) {
         best = {.cost = cost, .side = side};
         best_size = size;

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <array>
+#include <map>
+#include <utility>
 #include <vector>
 
 #include "prepare/cut_graph.h"
@@ -9,22 +10,21 @@ namespace kestrel::prepare {
 
 using MetroId = Id<struct MetroTag>;
 
-// The built-up areas of a map. Geography finds them, because cut sizes cannot: the bridges of a city's river are often
-// fewer than the roads out of it, yet most calls near the river cross it.
-class Metros {
- public:
-  struct Parting {
-    std::vector<Side> sides;
-    std::array<std::vector<MetroId>, 2> metros;
+// The built-up areas of a map: at least one. Geography finds them, because cut sizes cannot. The bridges over a city's
+// river are often fewer than the roads out of the city, yet most calls near the river cross it.
+struct Metros {
+  struct Membership {
+    MetroId metro;
+    // In the metro's denser part, which no region border may cut.
+    bool core = false;
   };
 
-  Metros() = default;
-  explicit Metros(const CutGraph& whole_map);
-
-  // At least one.
-  std::vector<MetroId> all() const;
-  // Divides two or more metros into two groups, and `graph`, which holds their cores, by a minimum cut between those.
-  Parting part(const CutGraph& graph, const std::vector<MetroId>& metros) const;
+  IdVector<MetroId, Coordinate> centres;
+  IdVector<JunctionId, Membership> of;
+  // How many segments join two metros, the lower id first.
+  std::map<std::pair<MetroId, MetroId>, int64_t> crossings;
 };
+
+Metros find_metros(const CutGraph& whole_map);
 
 }  // namespace kestrel::prepare

@@ -9,7 +9,7 @@
 
 #include "prepare/bisect.h"
 #include "prepare/cut_graph.h"
-#include "prepare/metros.h"
+#include "prepare/part_metros.h"
 
 namespace kestrel::prepare {
 namespace {
@@ -34,8 +34,10 @@ class Partitioner {
   }
 
   Partition run(CutGraph graph) && {
-    metros_ = Metros{graph};
-    add_cells(*divide(std::move(graph), JunctionId{0}, Stage::kPartingMetros, metros_.all()), JunctionId{0});
+    metros_ = find_metros(graph);
+    std::vector<MetroId> all;
+    for (const MetroId id : metros_.centres.ids()) all.push_back(id);
+    add_cells(*divide(std::move(graph), JunctionId{0}, Stage::kPartingMetros, all), JunctionId{0});
     return std::move(partition_);
   }
 
@@ -52,13 +54,13 @@ class Partitioner {
       std::ranges::copy(graph.junctions, &partition_.order[first]);
       return tree;
     }
-    const Metros::Parting parting =
-        stage == Stage::kPartingMetros ? metros_.part(graph, metros) : Metros::Parting{.sides = bisect(graph)};
+    const Parting parting =
+        stage == Stage::kPartingMetros ? part_metros(graph, metros_, metros) : Parting{.sides = bisect(graph)};
     std::array<CutGraph, 2> halves = graph.split(parting.sides);
     graph = {};
     const std::array firsts{first, JunctionId{first.value + halves[kLeft].size()}};
     const auto descend = [&](Side side) {
-      tree->children[side] = divide(std::move(halves[side]), firsts[side], stage, parting.metros[side]);
+      tree->children[side] = divide(std::move(halves[side]), firsts[side], stage, parting.groups[side]);
     };
     if (tree->junction_count >= kMinParallelNodes) {
       report(tree->junction_count, halves[kLeft].size(), halves[kRight].size());

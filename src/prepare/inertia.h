@@ -1,0 +1,45 @@
+// What every kind of cut shares: the directions to look along, and what makes one cut better than another.
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "map/lines.h"
+
+namespace kestrel::prepare {
+
+// Eight, evenly spaced; so are the first four.
+constexpr std::array<Metres, 8> kDirections{{{1, 0}, {0, 1}, {1, 1}, {1, -1}, {12, 5}, {5, 12}, {12, -5}, {5, -12}}};
+
+// How far along a direction a place lies, above its index, so that no two are equal.
+using Rank = int64_t;
+constexpr uint32_t index_of(Rank rank) { return static_cast<uint32_t>(rank); }
+
+inline std::vector<Rank> ranks_along(std::span<const Coordinate> places, Metres direction) {
+  const Coordinate origin = places.front();
+  const double scale = 1 / (std::abs(direction.east) + std::abs(direction.north));
+  const double per_x = direction.east * map::squeeze_at(origin.y) * scale;
+  const double per_y = direction.north * scale;
+  std::vector<Rank> ranks(places.size());
+  for (uint32_t index = 0; index < places.size(); ++index) {
+    const Coordinate place = places[index];
+    const double along = map::wrap_x(int64_t{place.x} - origin.x) * per_x + (place.y - origin.y) * per_y;
+    ranks[index] = static_cast<Rank>(along) * (Rank{1} << 32) + index;
+  }
+  return ranks;
+}
+
+inline double knob(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
+// What one more level of cells costs, in segments of cut.
+inline const double kLevelCost = knob("LEVEL", 2);
+inline const double kPower = knob("POWER", 1);
+
+// Lower is better: few segments cut, and sides of similar size.
+inline double cut_cost(int64_t segments, double one_side, double both_sides) {
+  return (static_cast<double>(segments) + kLevelCost) / std::pow(one_side * (both_sides - one_side), kPower);
+}
+
+}  // namespace kestrel::prepare
