@@ -1,0 +1,65 @@
+# shellcheck shell=bash
+# What the scripts share. Source it; it moves to the repository's root.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+say() { printf '==> %s\n' "$*" >&2; }
+
+die() {
+  printf 'error: %s\n' "$*" >&2
+  exit 1
+}
+
+as_root() {
+  if ((EUID == 0)); then
+    "$@"
+  else
+    command -v sudo >/dev/null || die "\"$*\" needs root, and there is no sudo"
+    sudo "$@"
+  fi
+}
+
+apt_get() { as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"; }
+
+# Installs those Debian packages listed in the given files that are missing.
+install_packages() {
+  command -v dpkg-query >/dev/null || die "these scripts need Debian; elsewhere, install the likes of $* and use CMake"
+  local package missing=()
+  while read -r package; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] || missing+=("$package")
+  done < <(grep -hv -e '^#' -e '^$' "$@")
+  ((${#missing[@]} > 0)) || return 0
+  say "Installing ${missing[*]}"
+  apt_get update
+  apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
+}
+
+# Puts etcd into a folder. Installing its package would start a system service, so this only unpacks it.
+unpack_etcd() {
+  local folder=$1 scratch
+  [[ ! -x $folder/etcd ]] || return 0
+  say "Unpacking etcd into $folder"
+  apt_get update
+  scratch=$(mktemp -d)
+  (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download etcd-server && dpkg -x ./*.deb .)
+  install -D -m 644 "$scratch/usr/share/doc/etcd-server/copyright" "$folder/etcd.copyright"
+  install -D "$scratch/usr/bin/etcd" "$folder/etcd"
+  rm -r "$scratch"
+}
+
+# $JOBS, or as many compilers as there are cores and 1.5 GiB of free memory for.
+job_count() {
+  local by_memory
+  by_memory=$(awk '/^MemAvailable/ { print int($2 / 1500000) }' /proc/meminfo)
+  echo "${JOBS:-$((by_memory < 1 ? 1 : by_memory < $(nproc) ? by_memory : $(nproc)))}"
+}
+
+# Builds a CMake preset's target, with etcd beside the programs.
+build() {
+  local preset=$1 target=$2
+  unpack_etcd "build/$preset"
+  say "Building $target in build/$preset"
+  cmake --preset "$preset" --log-level=WARNING >/dev/null
+  cmake --build --preset "$preset" --parallel "$(job_count)" --target "$target"
+}
