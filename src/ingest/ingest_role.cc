@@ -1,0 +1,48 @@
+#include "ingest/ingest_role.h"
+
+#include "ingest/pipeline.h"
+#include "net/loop_thread.h"
+#include "store/rocks_disk.h"
+
+namespace kestrel::ingest {
+namespace {
+
+store::ReplicaOptions replica_options(const cluster::Directory& directory, const IngestOptions& options) {
+  store::ReplicaOptions replica{.url = directory.self().url(), .seeds = directory.ingest_urls()};
+  replica.budgets.snapshot_time = options.snapshot_history;
+  replica.budgets.backlog_time += options.snapshot_period;
+  return replica;
+}
+
+}  // namespace
+
+struct IngestRole::Parts {
+  Parts(const map::Map& map, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
+      : replica_thread("replica", options.credentials),
+        pipeline_thread("pipeline", options.credentials),
+        disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store")),
+        replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
+        workers(make_worker_threads(options.threads)),
+        pipeline(pipeline_thread.loop(), router, map, replica, *workers, directory,
+                 {directory.self().url(), directory.ingest_urls(), options.snapshot_period}) {
+    directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
+  }
+  ~Parts() {
+    pipeline_thread.stop();
+    replica_thread.stop();
+  }
+
+  net::LoopThread replica_thread;
+  net::LoopThread pipeline_thread;
+  std::unique_ptr<store::Disk> disk;
+  store::Replica replica;
+  std::unique_ptr<Workers> workers;
+  Pipeline pipeline;
+};
+
+IngestRole::IngestRole(map::Map map, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
+    : parts_(std::make_unique<Parts>(map, router, directory, options)) {}
+
+IngestRole::~IngestRole() = default;
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,177 @@
+#include "ingest/owner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "snapshot/format.h"
+
+namespace kestrel::ingest {
+namespace {
+
+namespace pb = snapshot::pb;
+
+// A new owner's first seal waits this long for the replay, so that it has progress to show.
+constexpr Duration kWarmUp = 1500ms;
+// Smaller reads say more about fixed costs than about speed.
+constexpr size_t kFixesToMeasure = 50'000;
+
+net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
+  Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
+  done.set(std::move(stored));
+}
+
+}  // namespace
+
+Owner::Owner(Workshop& shop, const SealCall& first)
+    : shop_(shop), region_(first.request().region()), last_report_(shop.loop.now()), scope_(shop.loop) {
+  ask(first);
+  scope_.spawn(run(first.request().previous()));
+}
+
+void Owner::ask(const SealCall& call) {
+  waiting_ = call;
+  wanted_until_ = scope_.now() + std::chrono::milliseconds{call.request().hold_ms()};
+  calendar_offset_ms_ = call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
+  shop_.reads.hurry();
+}
+
+cluster::pb::RegionReport Owner::report() {
+  const Duration elapsed = scope_.now() - std::exchange(last_report_, scope_.now());
+  cluster::pb::RegionReport report;
+  report.set_region(region_.value);
+  report.set_load(static_cast<float>(to_seconds(std::exchange(busy_, {})) / std::max(to_seconds(elapsed), 0.1)));
+  if (complete_as_of_) report.set_age_ms(to_ms(scope_.now() - *complete_as_of_));
+  return report;
+}
+
+template <typename Job>
+net::Task<std::invoke_result_t<Job&>> Owner::work(Job job) {
+  auto timed = [&loop = shop_.loop, job = std::move(job)]() mutable {
+    const Instant started = loop.now();
+    auto result = job();
+    return std::pair{std::move(result), loop.now() - started};
+  };
+  const auto done = shop_.workers.run(shop_.loop, std::move(timed));
+  auto outcome = co_await done;
+  busy_ += outcome.second;
+  co_return std::move(outcome.first);
+}
+
+net::Task<> Owner::run(pb::Seal start) {
+  Result<> going = co_await restore(start);
+  store::Cursor cursor{region_, store::Coverage{start.replay_from()}};
+  while (going) {
+    const auto next = shop_.reads.read(cursor);
+    if (has_backlog_ || (waiting_ && can_seal())) shop_.reads.hurry();
+    Result<store::RegionRead> read = co_await next;
+    if (!read) {
+      has_backlog_ = false;
+      co_await scope_.sleep(100ms);
+      continue;
+    }
+    if (read->skipped && cursor.from.covers(store::Coverage{start.coverage()})) {
+      going = error(Code::kAborted, "another owner has got further, and the probes in between are trimmed");
+      break;
+    }
+    cursor.from = read->coverage;
+    co_await match(std::move(*read));
+    if (!waiting_ || !can_seal()) continue;
+    const SealCall call = *std::exchange(waiting_, std::nullopt);
+    const Result<pb::SealReply> reply = co_await seal(call);
+    call.reply(reply);
+  }
+  spdlog::info("region {} starts again at the next request: {}", region_, going.error().message);
+  if (waiting_) waiting_->reply(error_of(going));
+  gave_up_ = true;
+}
+
+net::Task<Result<>> Owner::restore(pb::Seal start) {
+  auto make = [map = shop_.map, region = region_, threads = shop_.workers.threads(), start] {
+    return std::make_shared<Sealer>(map, region, threads, start);
+  };
+  sealer_ = co_await work(std::move(make));
+  if (snapshot::is_blank(start)) co_return Result<>{};
+
+  const Result<std::string> speeds = co_await shop_.store.get_blob(start.speeds());
+  const Result<std::string> evidence = co_await shop_.store.get_blob(start.evidence());
+  auto job = [sealer = sealer_, speeds, evidence]() -> Result<> {
+    if (!speeds || !evidence) return error_of(speeds ? evidence : speeds);
+    return sealer->restore(*speeds, *evidence);
+  };
+  const Result<> restored = co_await work(std::move(job));
+  if (restored || restored.error().code == Code::kUnavailable || restored.error().code == Code::kDeadlineExceeded) {
+    co_return restored;
+  }
+  // New probes rebuild the speeds within a minute or two, which beats never sealing again.
+  spdlog::warn("region {} starts from free flow: {}", region_, restored.error().message);
+  co_return Result<>{};
+}
+
+net::Task<> Owner::match(store::RegionRead read) {
+  has_backlog_ = read.more;
+  auto job = [&loop = shop_.loop, sealer = sealer_, read = std::move(read), now = unix_ms()] {
+    const Instant started = loop.now();
+    const size_t fixes = sealer->take(read, now);
+    return fixes < kFixesToMeasure ? 0 : static_cast<double>(fixes) / std::max(to_seconds(loop.now() - started), 1e-3);
+  };
+  const double fixes_per_s = co_await work(std::move(job));
+  if (fixes_per_s > 0 && has_sealed_)
+    shop_.fixes_per_s += (fixes_per_s - shop_.fixes_per_s) / (shop_.fixes_per_s > 0 ? 8 : 1);
+  complete_as_of_ = sealer_->complete_as_of();
+}
+
+bool Owner::can_seal() const {
+  const bool warm = has_sealed_ || !has_backlog_ || scope_.now() - waiting_->exchange().arrived() > kWarmUp;
+  return warm && sealer_->covered().covers(store::Coverage{waiting_->request().at_least()});
+}
+
+net::Task<Result<pb::SealReply>> Owner::seal(SealCall call) {
+  const pb::SealRequest& request = call.request();
+  const Result<> loaded = co_await load_overrides(request);
+  if (!loaded) co_return error_of(loaded);
+  auto job = [sealer = sealer_, overrides = overrides_, previous = request.rewrite() ? pb::Seal{} : request.previous(),
+              now = unix_ms()] { return sealer->seal(overrides, previous, now); };
+  Sealed sealed = co_await work(std::move(job));
+  const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
+  if (!stored) co_return error_of(stored);
+  has_sealed_ = true;
+
+  *sealed.seal.mutable_overrides() = request.overrides();
+  sealed.seal.set_owner(shop_.node_hash);
+  sealed.seal.set_fixes_per_s(static_cast<uint32_t>(shop_.fixes_per_s));
+  pb::SealReply reply;
+  *reply.mutable_seal() = std::move(sealed.seal);
+  *reply.mutable_ages() = snapshot::to_ages({.complete_as_of = complete_as_of_}, call.exchange().arrived());
+  co_return reply;
+}
+
+net::Task<Result<>> Owner::load_overrides(const pb::SealRequest& request) {
+  std::vector<OverrideSpeeds> wanted;
+  for (const store::BlobHash hash : request.overrides()) {
+    OverrideSpeeds held = shop_.overrides[hash].lock();
+    if (!held) {
+      const Result<std::string> blob = co_await shop_.store.get_blob(hash);
+      Result<std::vector<snapshot::SetSpeed>> speeds = blob.and_then(snapshot::decode_override);
+      if (!speeds) co_return error_of(speeds);
+      // Another region may have loaded it meanwhile.
+      held = shop_.overrides[hash].lock();
+      if (!held) held = std::make_shared<const std::vector<snapshot::SetSpeed>>(std::move(*speeds));
+      shop_.overrides[hash] = held;
+    }
+    wanted.push_back(std::move(held));
+  }
+  overrides_ = std::move(wanted);
+  std::erase_if(shop_.overrides, [](const auto& entry) { return entry.second.expired(); });
+  co_return Result<>{};
+}
+
+net::Task<Result<>> Owner::store_blobs(std::vector<std::string> blobs) {
+  std::vector<net::Future<Result<store::BlobHash>>> puts(blobs.size());
+  for (size_t i = 0; i < blobs.size(); ++i) scope_.spawn(put_blob(shop_.store, std::move(blobs[i]), puts[i]));
+  for (const auto& put : puts) {
+    const Result<store::BlobHash> stored = co_await put;
+    if (!stored) co_return error_of(stored);
+  }
+  co_return Result<>{};
+}
+
+}  // namespace kestrel::ingest

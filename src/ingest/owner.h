@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/cluster.pb.h"
+#include "ingest/sealer.h"
+#include "ingest/shared_reads.h"
+#include "ingest/workers.h"
+
+namespace kestrel::ingest {
+
+// What the owners on one node share.
+struct Workshop {
+  map::Map map;
+  net::Loop& loop;
+  store::Client& store;
+  Workers& workers;
+  // For Seal::owner.
+  uint32_t node_hash = 0;
+  SharedReads reads{loop, store};
+  // How fast the node has lately worked off backlogs, or 0.
+  double fixes_per_s = 0;
+  // The overrides that some owner is using.
+  std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
+};
+
+using SealCall = net::Call<snapshot::pb::SealRequest, snapshot::pb::SealReply>;
+
+// Works on one region: restores the last seal, then reads and matches without pause, and seals when asked. Any number
+// of nodes may own a region at once, since a seal states what it covers.
+//
+// Belongs to the workshop's loop, and borrows the workshop.
+class Owner {
+ public:
+  Owner(Workshop& shop, const SealCall& first);
+
+  // Answers once the seal's blobs are stored. A request that is still waiting is dropped.
+  void ask(const SealCall& call);
+  // True once nobody has asked for a while, or once it has fallen so far behind that it must start again.
+  bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
+  // Its load is since the last report.
+  cluster::pb::RegionReport report();
+
+ private:
+  net::Task<> run(snapshot::pb::Seal start);
+  net::Task<Result<>> restore(snapshot::pb::Seal start);
+  net::Task<> match(store::RegionRead read);
+  bool can_seal() const;
+  net::Task<Result<snapshot::pb::SealReply>> seal(SealCall call);
+  net::Task<Result<>> load_overrides(const snapshot::pb::SealRequest& request);
+  net::Task<Result<>> store_blobs(std::vector<std::string> blobs);
+  int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + calendar_offset_ms_; }
+  template <typename Job>
+  net::Task<std::invoke_result_t<Job&>> work(Job job);
+
+  Workshop& shop_;
+  const RegionId region_;
+  // Workers use it while run() waits for them.
+  std::shared_ptr<Sealer> sealer_;
+  std::vector<OverrideSpeeds> overrides_;
+
+  std::optional<SealCall> waiting_;
+  Instant wanted_until_;
+  int64_t calendar_offset_ms_ = 0;
+  bool gave_up_ = false;
+  bool has_backlog_ = false;
+  bool has_sealed_ = false;
+
+  std::optional<Instant> complete_as_of_;
+  Duration busy_{0};
+  Instant last_report_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::ingest

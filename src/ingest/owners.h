@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "ingest/owner.h"
+
+namespace kestrel::ingest {
+
+// The regions that one node works on: those that a publisher has lately asked it to seal.
+//
+// Belongs to its loop, apart from the constructor and add_to(). Borrows the store and the workers.
+class Owners {
+ public:
+  Owners(net::Loop& loop, net::Router& router, const map::Map& map, store::Client& store, Workers& workers,
+         std::string_view self_url);
+
+  void add_to(cluster::pb::Report& report) const;
+
+ private:
+  void on_request(const SealCall& call);
+  void tidy_and_report();
+
+  Workshop shop_;
+  std::map<RegionId, Owner> owners_;
+  mutable std::mutex reports_mutex_;
+  std::vector<cluster::pb::RegionReport> reports_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::ingest

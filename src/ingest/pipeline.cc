@@ -1,0 +1,55 @@
+#include "ingest/pipeline.h"
+
+namespace kestrel::ingest {
+namespace {
+
+std::vector<std::string> own_first(const PipelineOptions& options) {
+  std::vector<std::string> urls = options.ingest_urls;
+  std::erase(urls, options.self_url);
+  urls.insert(urls.begin(), options.self_url);
+  return urls;
+}
+
+std::vector<std::string> other_members(const snapshot::Peers& peers) {
+  std::vector<std::string> urls = peers.members();
+  std::erase(urls, peers.self_url());
+  return urls;
+}
+
+}  // namespace
+
+Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Map& map, store::Replica& replica, Workers& workers,
+                   const cluster::ViewSource& views, const PipelineOptions& options)
+    : replica_(replica),
+      store_(loop, own_first(options)),
+      peers_(loop, router, options.self_url, [&replica] { return replica.status()->members; }),
+      bulletin_(loop, map.id(), [this] { return other_members(peers_); }),
+      origin_(store_),
+      relay_(loop, bulletin_, origin_),
+      publisher_(loop, store_, bulletin_, peers_, views, {map.id(), map.regions().size(), options.snapshot_period}),
+      adopted_(loop, router, map, store_, workers, options.self_url),
+      intake_(loop, router, map, replica, peers_, bulletin_),
+      scope_(loop) {
+  bulletin_.serve(router);
+  relay_.serve(router);
+  scope_.every(100ms, [this, noted = store::ManifestPtr{}]() mutable {
+    const store::ManifestPtr committed = replica_.newest_committed();
+    if (committed && std::exchange(noted, committed) != committed) publisher_.note_committed(committed);
+  });
+}
+
+void Pipeline::add_to(cluster::pb::Report& report) const {
+  adopted_.add_to(report);
+  if (const snapshot::SnapshotPtr snapshot = newest()) {
+    report.set_snapshot(snapshot->id());
+    if (const std::optional<Instant> as_of = snapshot->as_of())
+      report.set_snapshot_age_ms(to_ms(scope_.now() - *as_of));
+  }
+  const auto status = replica_.status();
+  for (const store::Backlog& backlog : status->backlog)
+    report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);
+  if (!status->counts || !status->hears_majority) report.set_problem(status->state);
+  if (const Result<> same_map = intake_.check_map(); !same_map) report.set_problem(same_map.error().message);
+}
+
+}  // namespace kestrel::ingest

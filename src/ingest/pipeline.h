@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+
+#include "ingest/intake.h"
+#include "ingest/owners.h"
+#include "snapshot/publisher.h"
+#include "snapshot/store_origin.h"
+
+namespace kestrel::ingest {
+
+struct PipelineOptions {
+  std::string self_url;
+  std::vector<std::string> ingest_urls;
+  Duration snapshot_period = 5s;
+};
+
+// An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.
+// Borrows its arguments. Destroy it on its loop, or after that has stopped.
+class Pipeline {
+ public:
+  Pipeline(net::Loop& loop, net::Router& router, const map::Map& map, store::Replica& replica, Workers& workers,
+           const cluster::ViewSource& views, const PipelineOptions& options);
+
+  // Any thread may call these.
+  snapshot::SnapshotPtr newest() const { return bulletin_.newest(); }
+  void on_newest(std::function<void(const snapshot::SnapshotPtr&)> listener) {
+    bulletin_.on_newest(std::move(listener));
+  }
+  void add_to(cluster::pb::Report& report) const;
+
+ private:
+  store::Replica& replica_;
+  store::Client store_;
+  snapshot::Peers peers_;
+  snapshot::Bulletin bulletin_;
+  snapshot::StoreOrigin origin_;
+  snapshot::Relay relay_;
+  snapshot::Publisher publisher_;
+  Owners adopted_;
+  Intake intake_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,42 @@
+// From a pushed batch to the parts that are stored.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/map.h"
+#include "store/entry.h"
+#include "traffic/fix.h"
+
+namespace kestrel::ingest {
+
+constexpr int kMaxProbesInBatch = 100'000;
+constexpr size_t kMaxDriverBytes = 256;
+// How far a probe's time may be from the cluster's.
+constexpr Duration kMaxProbeAge = 1h;
+constexpr Duration kMaxProbeLead = 5min;
+
+// Fails with the reason that the sender is given, which never holds the driver's id. Phones give a negative heading,
+// speed or accuracy when they have none, so that is no error.
+Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms);
+
+// Only cars count towards speeds. Other vehicles' probes are accepted, and not stored.
+bool is_car(const v1::Probe& probe);
+
+// The regions that get a fix: more than one near a border, and none off the map.
+std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& fix);
+
+struct PackedBatch {
+  store::Entry entry;
+  // Those with a part in the entry, ascending.
+  std::vector<RegionId> regions;
+  // Without its receipt.
+  v1::PushProbesResponse reply;
+};
+
+// A bad probe costs the batch nothing but itself. Fails only if there are too many.
+Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms);
+
+}  // namespace kestrel::ingest

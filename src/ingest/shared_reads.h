@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "net/scope.h"
+#include "store/client.h"
+
+namespace kestrel::ingest {
+
+// Gathers the reads of a node's regions into one call, since they all walk the same batches.
+//
+// Belongs to its loop, apart from the constructor. Borrows the store.
+class SharedReads {
+ public:
+  SharedReads(net::Loop& loop, store::Client& store) : store_(store), scope_(loop) {}
+
+  // Is sent with the next call, within half a second.
+  net::Future<Result<store::RegionRead>> read(store::Cursor cursor);
+  // Brings that call forward.
+  void hurry();
+
+ private:
+  using Waiter = net::Future<Result<store::RegionRead>>;
+
+  void send_within(Duration delay);
+  net::Task<> send(std::vector<store::Cursor> cursors, std::vector<Waiter> waiters);
+
+  store::Client& store_;
+  std::vector<store::Cursor> cursors_;
+  std::vector<Waiter> waiters_;
+  std::optional<net::TimerId> next_call_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::ingest

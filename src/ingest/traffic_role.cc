@@ -1,0 +1,38 @@
+#include "ingest/traffic_role.h"
+
+#include "ingest/owners.h"
+#include "net/loop_thread.h"
+#include "snapshot/feed.h"
+
+namespace kestrel::ingest {
+
+struct TrafficRole::Parts {
+  Parts(const map::Map& map, net::Router& router, cluster::Directory& directory, const TrafficOptions& options)
+      : thread("traffic", options.credentials),
+        store(thread.loop(), directory.ingest_urls()),
+        workers(make_worker_threads(options.threads)),
+        owners(thread.loop(), router, map, store, *workers, directory.self().url()),
+        feed(thread.loop(), map, {directory.ingest_urls(), &directory, directory.self().name()}),
+        scope(thread.loop()) {
+    feed.serve(router);
+    directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
+    scope.every(1s, [this, &directory] { store.add_nodes(directory.view()->urls_of(cluster::pb::INGEST)); });
+  }
+  ~Parts() { thread.stop(); }
+
+  net::LoopThread thread;
+  store::Client store;
+  std::unique_ptr<Workers> workers;
+  Owners owners;
+  // Only for tools that ask this node for snapshots.
+  snapshot::Feed feed;
+  net::Scope scope;
+};
+
+TrafficRole::TrafficRole(map::Map map, net::Router& router, cluster::Directory& directory,
+                         const TrafficOptions& options)
+    : parts_(std::make_unique<Parts>(map, router, directory, options)) {}
+
+TrafficRole::~TrafficRole() = default;
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,126 @@
+#include "snapshot/bulletin.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "snapshot/format.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr size_t kRecentSnapshots = 48;
+constexpr Duration kHoldWatch = 1s;
+// Also the most that one hop can add to an age.
+constexpr Duration kWatchTimeout = 3s;
+constexpr Duration kRetryPause = 200ms;
+
+void inherit_ages(const Snapshot& earlier, Snapshot& later) {
+  for (const RegionId region : later.freshness.ids()) {
+    const Freshness& was = earlier.freshness[region];
+    Freshness& is = later.freshness[region];
+    is.complete_as_of = std::max(is.complete_as_of, was.complete_as_of);
+    if (later.seal(region).fixes_unix_ms() == earlier.seal(region).fixes_unix_ms()) is.fixes_as_of = was.fixes_as_of;
+  }
+}
+
+}  // namespace
+
+Bulletin::Bulletin(net::Loop& loop, std::string map_id, std::function<std::vector<std::string>()> sources)
+    : map_id_(std::move(map_id)), find_sources_(std::move(sources)), scope_(loop) {
+  scope_.every(1s, [this] { update_sources(); });
+}
+
+void Bulletin::serve(net::Router& router) {
+  scope_.serve(router, kWatch, [this](const Watcher& watcher) {
+    newest_id() > watcher.request().after() ? answer(watcher) : hold(watcher);
+  });
+}
+
+SnapshotPtr Bulletin::newest() const {
+  const std::lock_guard lock{mutex_};
+  return recent_.empty() ? nullptr : recent_.back();
+}
+
+void Bulletin::on_newest(std::function<void(const SnapshotPtr&)> listener) {
+  const std::lock_guard lock{mutex_};
+  listeners_.push_back(std::move(listener));
+}
+
+SnapshotPtr Bulletin::recent(SnapshotId id) const {
+  const auto found = std::ranges::find(recent_, id, &Snapshot::id);
+  return found == recent_.end() ? nullptr : *found;
+}
+
+std::vector<std::string> Bulletin::sources(size_t turn) const {
+  std::vector<std::string> urls;
+  for (const auto& [url, source] : sources_) urls.push_back(url);
+  const auto silent = std::ranges::stable_partition(
+      urls, [this](const std::string& url) { return sources_.at(url).answered > scope_.now() - kHoldWatch * 3 / 2; });
+  if (const size_t lively = urls.size() - silent.size()) {
+    std::rotate(urls.begin(), urls.begin() + turn % lively, silent.begin());
+  }
+  return urls;
+}
+
+void Bulletin::post(Snapshot snapshot) {
+  if (snapshot.id() <= newest_id()) return;
+  if (snapshot.manifest.map() != map_id_) {
+    if (std::exchange(other_map_, snapshot.manifest.map()) == snapshot.manifest.map()) return;
+    return spdlog::warn("ignoring snapshots of map {}: the map here is {}", other_map_, map_id_);
+  }
+  if (!recent_.empty()) inherit_ages(*recent_.back(), snapshot);
+  const auto posted = std::make_shared<const Snapshot>(std::move(snapshot));
+
+  std::unique_lock lock{mutex_};
+  recent_.push_back(posted);
+  if (recent_.size() > kRecentSnapshots) recent_.pop_front();
+  const auto listeners = listeners_;
+  lock.unlock();
+
+  for (const auto& [number, watcher] : std::exchange(watchers_, {})) answer(watcher);
+  for (const auto& listener : listeners) listener(posted);
+}
+
+void Bulletin::update_sources() {
+  for (auto& [url, source] : sources_) source.wanted = false;
+  for (const std::string& url : find_sources_()) {
+    const auto [source, is_new] = sources_.try_emplace(url);
+    source->second.wanted = true;
+    if (is_new) scope_.spawn(watch(url));
+  }
+}
+
+net::Task<> Bulletin::watch(std::string url) {
+  Source& source = sources_.at(url);
+  pb::WatchRequest request;
+  while (source.wanted) {
+    request.set_after(std::max(request.after(), newest_id()));
+    const Instant sent = scope_.now();
+    Result<pb::SnapshotReply> reply = co_await scope_.call(url, kWatch, request, kWatchTimeout);
+    source.answered = reply ? std::optional{scope_.now()} : std::nullopt;
+    if (!reply) {
+      co_await scope_.sleep(kRetryPause);
+    } else if (reply->has_manifest()) {
+      request.set_after(reply->manifest().id());
+      Result<Snapshot> snapshot = from_reply(std::move(*reply), sent);
+      snapshot ? post(std::move(*snapshot)) : spdlog::warn("from {}: {}", url, snapshot.error().message);
+    }
+  }
+  sources_.erase(url);
+}
+
+void Bulletin::hold(const Watcher& watcher) {
+  watchers_.emplace(++watchers_seen_, watcher);
+  scope_.after(kHoldWatch, [this, number = watchers_seen_] {
+    if (const auto held = watchers_.extract(number)) answer(held.mapped());
+  });
+}
+
+void Bulletin::answer(const Watcher& watcher) const {
+  const bool has_news = newest_id() > watcher.request().after();
+  watcher.reply(has_news ? to_reply(*recent_.back(), watcher.exchange().arrived()) : pb::SnapshotReply{});
+}
+
+}  // namespace kestrel::snapshot

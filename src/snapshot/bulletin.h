@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "net/scope.h"
+#include "snapshot/snapshot.h"
+
+namespace kestrel::snapshot {
+
+// The recent snapshots of one map that this node has heard of. It watches every source at once, so one that is frozen
+// or cut off costs no time. Ingest nodes watch each other, so the news gets round any one broken link.
+//
+// Belongs to its loop, apart from the constructor, serve(), newest() and on_newest().
+class Bulletin {
+ public:
+  // `sources` is asked on the loop, about once a second.
+  Bulletin(net::Loop& loop, std::string map_id, std::function<std::vector<std::string>()> sources);
+
+  // Answers Watch.
+  void serve(net::Router& router);
+
+  SnapshotPtr newest() const;
+  void on_newest(std::function<void(const SnapshotPtr&)> listener);
+  // Null unless it is one of the last few dozen.
+  SnapshotPtr recent(SnapshotId id) const;
+  // Those that have answered lately come first, and `turn` picks among them.
+  std::vector<std::string> sources(size_t turn) const;
+
+  // Takes a committed snapshot if it is the newest. What is known of the one before still holds for it, so its
+  // `complete_as_of` may be left unknown, and a region with no new fixes keeps their instant whatever the calendar did.
+  void post(Snapshot snapshot);
+
+ private:
+  using Watcher = net::Call<pb::WatchRequest, pb::SnapshotReply>;
+  struct Source {
+    bool wanted = true;
+    std::optional<Instant> answered;
+  };
+
+  SnapshotId newest_id() const { return recent_.empty() ? 0 : recent_.back()->id(); }
+  void update_sources();
+  net::Task<> watch(std::string url);
+  void hold(const Watcher& watcher);
+  void answer(const Watcher& watcher) const;
+
+  const std::string map_id_;
+  const std::function<std::vector<std::string>()> find_sources_;
+  std::map<std::string, Source> sources_;
+  std::string other_map_;
+  std::map<uint64_t, Watcher> watchers_;
+  uint64_t watchers_seen_ = 0;
+
+  // Other threads read `recent_` and add listeners.
+  mutable std::mutex mutex_;
+  std::deque<SnapshotPtr> recent_;
+  std::vector<std::function<void(const SnapshotPtr&)>> listeners_;
+
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::snapshot

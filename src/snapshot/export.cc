@@ -1,0 +1,83 @@
+#include "snapshot/export.h"
+
+#include <fmt/compile.h>
+#include <tbb/parallel_pipeline.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+
+#include "base/error.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr size_t kSegmentsPerChunk = 1 << 15;
+constexpr size_t kChunksInFlight = 32;
+
+// Formats in parallel and writes in order. Returns the number of rows.
+template <typename AppendRows>
+uint64_t write_table(const std::filesystem::path& file, std::string_view header, IdRange<SegmentId> segments,
+                     AppendRows append_rows) {
+  const std::filesystem::path partial = file.string() + ".partial";
+  std::ofstream out{partial, std::ios::binary};
+  const auto check = [&] {
+    if (!out) fail(Code::kFailedPrecondition, "cannot write {}: {}", file.string(), std::strerror(errno));
+  };
+  check();
+  out << header << '\n';
+
+  uint64_t rows = 0;
+  size_t next = 0;
+  const auto next_chunk = [&](tbb::flow_control& flow) {
+    if (next >= segments.size()) flow.stop();
+    return std::exchange(next, next + kSegmentsPerChunk);
+  };
+  const auto format = [&](size_t first) {
+    const IdRange<SegmentId> chunk{segments[first], std::min(segments[first + kSegmentsPerChunk], segments.last)};
+    fmt::memory_buffer text;
+    for (const SegmentId segment : chunk) append_rows(segment, fmt::appender{text});
+    return fmt::to_string(text);
+  };
+  const auto write = [&](const std::string& text) {
+    rows += std::ranges::count(text, '\n');
+    out << text;
+    check();
+  };
+  using enum tbb::filter_mode;
+  tbb::parallel_pipeline(kChunksInFlight, tbb::make_filter<void, size_t>(serial_in_order, next_chunk) &
+                                              tbb::make_filter<size_t, std::string>(parallel, format) &
+                                              tbb::make_filter<std::string, void>(serial_in_order, write));
+  out.close();
+  check();
+  std::filesystem::rename(partial, file);
+  return rows;
+}
+
+}  // namespace
+
+ExportedRows export_graph(const map::Map& map, const IdVector<SegmentId, map::Speed>& speeds,
+                          const std::filesystem::path& folder) {
+  const auto segment_row = [&](SegmentId id, fmt::appender out) {
+    const map::Segment& segment = map.segment(id);
+    const std::span<const int64_t> nodes = map.point_nodes(segment.road);
+    const bool reversed = segment.has(map::Segment::kReversed);
+    fmt::format_to(out, FMT_COMPILE("{},{},{},{},{}\n"), id.value, map.weight(id, speeds[id]).ms(),
+                   map.road(segment.road).osm_way, reversed ? nodes.back() : nodes.front(),
+                   reversed ? nodes.front() : nodes.back());
+  };
+  const auto turn_rows = [&](SegmentId from, fmt::appender out) {
+    for (const map::Turn& turn : map.turns(from)) {
+      if (speeds[turn.to].is_closed()) continue;
+      fmt::format_to(out, FMT_COMPILE("{},{},{}\n"), from.value, turn.to.value, turn.cost_ms);
+    }
+  };
+  std::filesystem::create_directories(folder);
+  return {
+      write_table(folder / "segments.csv", "segment,weight_ms,osm_way,from_osm_node,to_osm_node", map.segments(),
+                  segment_row),
+      write_table(folder / "turns.csv", "from_segment,to_segment,cost_ms", map.segments(), turn_rows),
+  };
+}
+
+}  // namespace kestrel::snapshot

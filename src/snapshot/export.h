@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "map/map.h"
+
+namespace kestrel::snapshot {
+
+struct ExportedRows {
+  uint64_t segments = 0;
+  uint64_t turns = 0;
+};
+
+// Writes segments.csv and turns.csv into `folder`, which is made if need be: the graph that answers under these speeds
+// are exact on. A file appears whole or not at all. Throws a Failure if it cannot be written.
+ExportedRows export_graph(const map::Map& map, const IdVector<SegmentId, map::Speed>& speeds,
+                          const std::filesystem::path& folder);
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,116 @@
+#include "snapshot/feed.h"
+
+#include <atomic>
+#include <future>
+
+#include "snapshot/format.h"
+#include "snapshot/remote_origin.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+std::vector<std::string> current_sources(const FeedOptions& options) {
+  std::vector<std::string> urls = options.source_urls;
+  if (options.views == nullptr) return urls;
+  for (std::string& url : options.views->view()->urls_of(cluster::pb::INGEST)) urls.push_back(std::move(url));
+  return urls;
+}
+
+net::Task<Result<std::vector<store::Bytes>>> fetch_all(Relay& relay, std::vector<pb::GetBlobRequest> requests) {
+  constexpr size_t kMaxInFlight = 32;
+  std::vector<net::Future<Result<store::Bytes>>> started;
+  std::vector<store::Bytes> blobs;
+  while (blobs.size() < requests.size()) {
+    while (started.size() < std::min(requests.size(), blobs.size() + kMaxInFlight)) {
+      started.push_back(relay.blob(requests[started.size()]));
+    }
+    const Result<store::Bytes> blob = co_await started[blobs.size()];
+    if (!blob) co_return error_of(blob);
+    blobs.push_back(*blob);
+  }
+  co_return blobs;
+}
+
+template <typename T>
+net::Task<> fulfil(net::Task<T> task, std::promise<T> promise) {
+  T result = co_await task;
+  promise.set_value(std::move(result));
+}
+
+}  // namespace
+
+struct Feed::Parts {
+  Parts(net::Loop& loop, map::Map feed_map, const FeedOptions& options)
+      : map(std::move(feed_map)),
+        bulletin(loop, map.id(), [options] { return current_sources(options); }),
+        origin(loop, bulletin, options.views, options.self_name),
+        relay(loop, bulletin, origin),
+        scope(loop) {}
+
+  // Every task here ends by its calls' timeouts, unless the loop stops.
+  template <typename T>
+  Result<T> wait_for(net::Task<Result<T>> task) {
+    if (!canceled) {
+      std::promise<Result<T>> promise;
+      std::future<Result<T>> result = promise.get_future();
+      scope.spawn(fulfil(std::move(task), std::move(promise)));
+      while (!canceled) {
+        if (result.wait_for(50ms) == std::future_status::ready) return result.get();
+      }
+    }
+    return error(Code::kCanceled, "the node is shutting down");
+  }
+
+  const map::Map map;
+  std::atomic<bool> canceled{false};
+  Bulletin bulletin;
+  RemoteOrigin origin;
+  Relay relay;
+  net::Scope scope;
+};
+
+Feed::Feed(net::Loop& loop, map::Map map, FeedOptions options)
+    : parts_(std::make_unique<Parts>(loop, std::move(map), options)) {}
+
+Feed::~Feed() = default;
+
+void Feed::serve(net::Router& router) {
+  parts_->bulletin.serve(router);
+  parts_->relay.serve(router);
+}
+
+SnapshotPtr Feed::newest() const { return parts_->bulletin.newest(); }
+
+void Feed::on_newest(std::function<void(const SnapshotPtr&)> listener) {
+  parts_->bulletin.on_newest(std::move(listener));
+}
+
+void Feed::cancel() { parts_->canceled = true; }
+
+Result<SnapshotPtr> Feed::find(SnapshotId id) const {
+  Result<SnapshotPtr> found = parts_->wait_for(parts_->relay.snapshot(id));
+  if (!found || (*found)->manifest.map() == parts_->map.id()) return found;
+  return error(Code::kFailedPrecondition, "snapshot {} is of map {}, but the map given is {}", (*found)->id(),
+               (*found)->manifest.map(), parts_->map.id());
+}
+
+Result<std::vector<map::Speed>> Feed::speeds(const Snapshot& snapshot, RegionId region) const {
+  pb::GetBlobRequest request;
+  request.set_hash(snapshot.seal(region).speeds());
+  request.set_region(region.value);
+  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, {request}));
+  if (!blobs) return error_of(blobs);
+  return decode_speeds(parts_->map, region, *blobs->front());
+}
+
+Result<std::vector<std::string>> Feed::borders(const Snapshot& snapshot, std::span<const RegionId> regions) const {
+  std::vector<pb::GetBlobRequest> requests;
+  for (const RegionId region : regions) requests.emplace_back().set_hash(snapshot.seal(region).border());
+  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, std::move(requests)));
+  if (!blobs) return error_of(blobs);
+  std::vector<std::string> borders;
+  for (const store::Bytes& blob : *blobs) borders.push_back(*blob);
+  return borders;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,112 @@
+#include "snapshot/format.h"
+
+#include <zstd.h>
+
+#include <algorithm>
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr std::string_view kSpeedsMagic = "KSP1";
+constexpr std::string_view kEvidenceMagic = "KEV1";
+constexpr int kZstdLevel = 1;
+
+std::string compress(std::string_view magic, std::span<const uint8_t> bytes) {
+  std::string blob{magic};
+  blob.resize(magic.size() + ZSTD_compressBound(bytes.size()));
+  const size_t size =
+      ZSTD_compress(blob.data() + magic.size(), blob.size() - magic.size(), bytes.data(), bytes.size(), kZstdLevel);
+  KESTREL_CHECK(!ZSTD_isError(size));
+  blob.resize(magic.size() + size);
+  return blob;
+}
+
+Result<std::vector<uint8_t>> decompress(std::string_view magic, std::string_view blob, size_t size) {
+  if (!blob.starts_with(magic)) return error(Code::kDataLoss, "a seal's blob is not of the format {}", magic);
+  blob.remove_prefix(magic.size());
+  std::vector<uint8_t> bytes(size);
+  if (ZSTD_decompress(bytes.data(), size, blob.data(), blob.size()) != size) {
+    return error(Code::kDataLoss, "a seal's {} blob does not hold its region's {} segments", magic, size);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher) {
+  // The year 2527. Half of the ids below 2^53 are then left, whatever a clock has said.
+  constexpr int64_t kLatestMs = int64_t{1} << (52 - kPublisherBits);
+  const uint64_t tick = std::max<uint64_t>((last >> kPublisherBits) + 1, std::clamp<int64_t>(unix_ms, 0, kLatestMs));
+  return (tick << kPublisherBits) | publisher_of(publisher);
+}
+
+store::Manifest to_stored(const pb::Manifest& manifest) {
+  store::Manifest stored{.id = manifest.id(), .payload = manifest.SerializeAsString()};
+  for (const pb::Seal& seal : manifest.seals()) {
+    stored.coverage.emplace_back(seal.coverage());
+    stored.blobs.insert(stored.blobs.end(), {seal.speeds(), seal.border()});
+    stored.recent_blobs.push_back(seal.evidence());
+  }
+  stored.coverage.emplace_back(manifest.overrides().coverage());
+  for (const pb::Override& entry : manifest.overrides().overrides()) {
+    if (entry.blob() != 0) stored.recent_blobs.push_back(entry.blob());
+  }
+  return stored;
+}
+
+Result<pb::Manifest> from_stored(const store::Manifest& stored) {
+  pb::Manifest manifest;
+  if (!manifest.ParseFromString(stored.payload) || manifest.version() != kManifestVersion) {
+    return error(Code::kFailedPrecondition, "snapshot {} is not of format {}", stored.id, kManifestVersion);
+  }
+  return manifest;
+}
+
+Result<> check_map(const pb::Manifest& manifest, const std::string& map_id) {
+  if (manifest.map() == map_id) return {};
+  return error(Code::kFailedPrecondition,
+               "this cluster's data is of map {}, but this node has map {}; start it with that map, or start a new "
+               "cluster in empty data folders",
+               manifest.map(), map_id);
+}
+
+pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived) {
+  pb::SnapshotReply reply;
+  *reply.mutable_manifest() = snapshot.manifest;
+  for (const Freshness& region : snapshot.freshness) *reply.add_ages() = to_ages(region, request_arrived);
+  return reply;
+}
+
+Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent) {
+  Snapshot snapshot{.manifest = std::move(*reply.mutable_manifest())};
+  if (snapshot.manifest.version() != kManifestVersion || reply.ages_size() != snapshot.manifest.seals_size()) {
+    return error(Code::kFailedPrecondition, "snapshot {} is not of format {}", snapshot.id(), kManifestVersion);
+  }
+  for (const pb::Ages& ages : reply.ages()) snapshot.freshness.push_back(from_ages(ages, request_sent));
+  return snapshot;
+}
+
+std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds) {
+  const IdRange<SegmentId> segments = map.region(region).segments;
+  KESTREL_CHECK(speeds.size() == segments.size());
+  std::vector<uint8_t> drops(speeds.size());
+  for (size_t i = 0; i < drops.size(); ++i) drops[i] = map.segment(segments[i]).free_flow.code - speeds[i].code;
+  return compress(kSpeedsMagic, drops);
+}
+
+Result<std::vector<map::Speed>> decode_speeds(const map::Map& map, RegionId region, std::string_view blob) {
+  const IdRange<SegmentId> segments = map.region(region).segments;
+  return decompress(kSpeedsMagic, blob, segments.size()).map([&](const std::vector<uint8_t>& drops) {
+    std::vector<map::Speed> speeds(drops.size());
+    for (size_t i = 0; i < drops.size(); ++i) speeds[i].code = map.segment(segments[i]).free_flow.code - drops[i];
+    return speeds;
+  });
+}
+
+std::string encode_evidence(std::span<const uint8_t> evidence) { return compress(kEvidenceMagic, evidence); }
+
+Result<std::vector<uint8_t>> decode_evidence(const map::Map& map, RegionId region, std::string_view blob) {
+  return decompress(kEvidenceMagic, blob, map.region(region).segments.size());
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,43 @@
+// The stored forms of manifests and seals. docs/snapshots.md gives their bytes.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "map/map.h"
+#include "snapshot/snapshot.h"
+#include "store/manifest.h"
+
+namespace kestrel::snapshot {
+
+constexpr uint32_t kManifestVersion = 1;
+
+// Overrides travel through the store as the parts of one region more than the map has.
+constexpr RegionId overrides_region(size_t region_count) { return RegionId{region_count}; }
+
+// An id's low bits are its publisher's place among the ingest nodes.
+constexpr int kPublisherBits = 8;
+constexpr size_t publisher_of(SnapshotId id) { return id % (1U << kPublisherBits); }
+// Above `last`, and above the ids of an earlier cluster too if the calendar is right.
+SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher);
+
+store::Manifest to_stored(const pb::Manifest& manifest);
+Result<pb::Manifest> from_stored(const store::Manifest& stored);
+// Fails, with the remedy, unless the cluster's snapshot is of this node's map.
+Result<> check_map(const pb::Manifest& manifest, const std::string& map_id);
+
+pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived);
+Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent);
+
+// Has never been sealed, as in the request for a region's first seal.
+inline bool is_blank(const pb::Seal& seal) { return seal.speeds() == 0; }
+
+// Both hold one byte for each of a region's segments. Decoding fails on a foreign version or a wrong size.
+std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds);
+Result<std::vector<map::Speed>> decode_speeds(const map::Map& map, RegionId region, std::string_view blob);
+std::string encode_evidence(std::span<const uint8_t> evidence);
+Result<std::vector<uint8_t>> decode_evidence(const map::Map& map, RegionId region, std::string_view blob);
+
+}  // namespace kestrel::snapshot

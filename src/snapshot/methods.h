@@ -1,0 +1,20 @@
+// The calls by which snapshots are made and spread.
+#pragma once
+
+#include "net/method.h"
+#include "snapshot/snapshot.pb.h"
+
+namespace kestrel::snapshot {
+
+// Every node serves these three, and admins' tools may call them.
+constexpr net::Method<pb::WatchRequest, pb::SnapshotReply> kWatch{"/kestrel.snapshot.pb.Snapshots/Watch",
+                                                                  net::Access::kAdmin};
+constexpr net::Method<pb::GetSnapshotRequest, pb::SnapshotReply> kGetSnapshot{
+    "/kestrel.snapshot.pb.Snapshots/GetSnapshot", net::Access::kAdmin};
+constexpr net::Method<pb::GetBlobRequest, pb::GetBlobReply> kGetBlob{"/kestrel.snapshot.pb.Snapshots/GetBlob",
+                                                                     net::Access::kAdmin, net::Lane::kBulk};
+
+constexpr net::Method<pb::SealRequest, pb::SealReply> kSeal{"/kestrel.snapshot.pb.Snapshots/Seal"};
+constexpr net::Method<pb::GetTimeRequest, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};
+
+}  // namespace kestrel::snapshot

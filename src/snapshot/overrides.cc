@@ -1,0 +1,109 @@
+#include "snapshot/overrides.h"
+
+#include <algorithm>
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr std::string_view kMagic = "KOV1";
+constexpr int64_t kKeepNamesMs = to_ms(3min);
+
+template <typename Predicate>
+void erase_overrides(pb::OverrideTable& table, Predicate unwanted) {
+  auto& entries = *table.mutable_overrides();
+  entries.erase(std::remove_if(entries.begin(), entries.end(), unwanted), entries.end());
+}
+
+}  // namespace
+
+std::string encode_override(std::span<const SetSpeed> speeds) {
+  pb::OverrideSpeeds stored;
+  uint32_t previous = 0;
+  for (const auto& [segment, speed] : speeds) {
+    stored.add_segment_steps(segment.value - std::exchange(previous, segment.value));
+    stored.mutable_speeds()->push_back(static_cast<char>(speed.code));
+  }
+  return std::string{kMagic} + stored.SerializeAsString();
+}
+
+Result<std::vector<SetSpeed>> decode_override(std::string_view blob) {
+  pb::OverrideSpeeds stored;
+  if (!blob.starts_with(kMagic) ||
+      !stored.ParseFromArray(blob.data() + kMagic.size(), static_cast<int>(blob.size() - kMagic.size())) ||
+      stored.speeds().size() != static_cast<size_t>(stored.segment_steps_size())) {
+    return error(Code::kDataLoss, "an override's blob is not of the format {}", kMagic);
+  }
+  std::vector<SetSpeed> speeds;
+  uint32_t segment = 0;
+  for (const uint32_t step : stored.segment_steps()) {
+    segment += step;
+    speeds.push_back({SegmentId{segment}, map::Speed{static_cast<uint8_t>(stored.speeds()[speeds.size()])}});
+  }
+  return speeds;
+}
+
+void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region, std::span<map::Speed> region_speeds,
+                    std::span<uint8_t> region_evidence) {
+  auto next = std::ranges::lower_bound(speeds, region.first, {}, &SetSpeed::segment);
+  for (; next != speeds.end() && region.contains(next->segment); ++next) {
+    const uint32_t index = region.index_of(next->segment);
+    if (!region_speeds[index].is_closed()) region_speeds[index] = next->speed;
+    region_evidence[index] = 0;
+  }
+}
+
+const pb::Override* find_override(const pb::OverrideTable& table, std::string_view name) {
+  const auto named = [name](const pb::Override& entry) { return entry.about().name() == name; };
+  const auto found = std::find_if(table.overrides().begin(), table.overrides().end(), named);
+  return found == table.overrides().end() ? nullptr : &*found;
+}
+
+void enter_override(pb::OverrideTable& table, const pb::Override& change) {
+  const pb::Override* held = find_override(table, change.about().name());
+  if (held != nullptr && held->version() > change.version()) return;
+  erase_overrides(table, [&](const pb::Override& entry) { return entry.about().name() == change.about().name(); });
+  *table.add_overrides() = change;
+  std::stable_sort(table.mutable_overrides()->pointer_begin(), table.mutable_overrides()->pointer_end(),
+                   [](const pb::Override* a, const pb::Override* b) { return a->version() < b->version(); });
+}
+
+void expire_overrides(pb::OverrideTable& table, int64_t unix_ms) {
+  erase_overrides(table, [=](const pb::Override& entry) {
+    return !is_active(entry) && entry.about().expires_unix_ms() + kKeepNamesMs < unix_ms;
+  });
+  for (pb::Override& entry : *table.mutable_overrides()) {
+    if (entry.about().expires_unix_ms() > unix_ms) continue;
+    entry.clear_blob();
+    entry.clear_regions();
+  }
+}
+
+std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region) {
+  std::vector<uint64_t> blobs;
+  for (const bool ignoring : {true, false}) {
+    for (const pb::Override& entry : table.overrides()) {
+      if ((entry.about().action() == kIgnoreLiveAction) != ignoring) continue;
+      if (std::binary_search(entry.regions().begin(), entry.regions().end(), region.value)) {
+        blobs.push_back(entry.blob());
+      }
+    }
+  }
+  return blobs;
+}
+
+v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
+  v1::ListOverridesResponse list;
+  list.set_snapshot_id(snapshot.id());
+  for (const pb::Override& entry : snapshot.manifest.overrides().overrides()) {
+    if (!is_active(entry)) continue;
+    const auto sealed_in = [&](uint32_t region) {
+      const auto& applied = snapshot.seal(RegionId{region}).overrides();
+      return std::find(applied.begin(), applied.end(), entry.blob()) != applied.end();
+    };
+    v1::Override& listed = *list.add_overrides() = entry.about();
+    listed.set_in_effect(std::all_of(entry.regions().begin(), entry.regions().end(), sealed_in));
+  }
+  return list;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,51 @@
+// Operators' overrides as snapshots hold them: a table in the manifest, and a blob of speeds for each.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "map/speed.h"
+#include "snapshot/snapshot.h"
+
+namespace kestrel::snapshot {
+
+// The values of v1::Override::action.
+constexpr std::string_view kCloseAction = "close";
+constexpr std::string_view kSpeedAction = "speed";
+constexpr std::string_view kIgnoreLiveAction = "ignore_live";
+constexpr std::string_view kSpeedFileAction = "speed_file";
+
+struct SetSpeed {
+  bool operator==(const SetSpeed&) const = default;
+
+  SegmentId segment;
+  map::Speed speed;
+};
+
+// `speeds` ascend by segment.
+std::string encode_override(std::span<const SetSpeed> speeds);
+Result<std::vector<SetSpeed>> decode_override(std::string_view blob);
+
+// Applies an override to one region's speeds, and clears their evidence. What is closed stays closed.
+void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region, std::span<map::Speed> region_speeds,
+                    std::span<uint8_t> region_evidence);
+
+// Neither removed nor expired.
+inline bool is_active(const pb::Override& entry) { return entry.blob() != 0; }
+const pb::Override* find_override(const pb::OverrideTable& table, std::string_view name);
+
+// Enters a change, unless the table has a later one of that name. Changes may come in any order.
+void enter_override(pb::OverrideTable& table, const pb::Override& change);
+// Ends the overrides whose time is up. Their names are kept a while longer, to outvote earlier changes that come late.
+void expire_overrides(pb::OverrideTable& table, int64_t unix_ms);
+
+// The blobs to apply to a region, in order.
+std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region);
+
+// The active overrides, as users see them.
+v1::ListOverridesResponse list_overrides(const Snapshot& snapshot);
+
+}  // namespace kestrel::snapshot

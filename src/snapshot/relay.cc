@@ -1,0 +1,79 @@
+#include "snapshot/relay.h"
+
+#include "snapshot/format.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr Duration kKeepBlobs = 8s;
+constexpr size_t kMaxKeptBytes = size_t{128} << 20;
+
+}  // namespace
+
+Relay::Relay(net::Loop& loop, const Bulletin& bulletin, Origin& origin)
+    : bulletin_(bulletin), origin_(origin), scope_(loop) {
+  scope_.every(1s, [this] { evict(); });
+}
+
+void Relay::serve(net::Router& router) {
+  const auto start_answer = [this](auto call) { scope_.spawn(answer(std::move(call))); };
+  scope_.serve(router, kGetSnapshot, start_answer);
+  scope_.serve(router, kGetBlob, start_answer);
+}
+
+net::Task<Result<SnapshotPtr>> Relay::snapshot(SnapshotId id) {
+  if (SnapshotPtr known = id == 0 ? bulletin_.newest() : bulletin_.recent(id)) co_return known;
+  Result<Snapshot> fetched = co_await origin_.snapshot(id);
+  if (!fetched) co_return error_of(fetched);
+  co_return std::make_shared<const Snapshot>(std::move(*fetched));
+}
+
+net::Future<Result<store::Bytes>> Relay::blob(const pb::GetBlobRequest& request) {
+  const net::Future<Result<store::Bytes>> future;
+  if (const auto kept = blobs_.find(request.hash()); kept != blobs_.end()) {
+    future.set(kept->second);
+    return future;
+  }
+  if (!waiting_.contains(request.hash())) scope_.spawn(fetch(request));
+  waiting_[request.hash()].push_back(future);
+  return future;
+}
+
+net::Task<> Relay::fetch(pb::GetBlobRequest request) {
+  Result<std::string> fetched = co_await origin_.blob(request);
+  const Result<store::Bytes> blob =
+      std::move(fetched).map([](std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); });
+  if (blob) {
+    blobs_.emplace(request.hash(), *blob);
+    oldest_first_.push_back({request.hash(), scope_.now()});
+    bytes_ += (*blob)->size();
+    evict();
+  }
+  const auto waiters = waiting_.extract(request.hash());
+  for (const auto& waiter : waiters.mapped()) waiter.set(blob);
+}
+
+void Relay::evict() {
+  while (!oldest_first_.empty() &&
+         (bytes_ > kMaxKeptBytes || scope_.now() - oldest_first_.front().since > kKeepBlobs)) {
+    bytes_ -= blobs_.extract(oldest_first_.front().hash).mapped()->size();
+    oldest_first_.pop_front();
+  }
+}
+
+net::Task<> Relay::answer(net::Call<pb::GetSnapshotRequest, pb::SnapshotReply> call) {
+  const Result<SnapshotPtr> found = co_await snapshot(call.request().id());
+  call.reply(found.map([&](const SnapshotPtr& known) { return to_reply(*known, call.exchange().arrived()); }));
+}
+
+net::Task<> Relay::answer(net::Call<pb::GetBlobRequest, pb::GetBlobReply> call) {
+  const Result<store::Bytes> found = co_await blob(call.request());
+  call.reply(found.map([](const store::Bytes& bytes) {
+    pb::GetBlobReply reply;
+    reply.set_blob(*bytes);
+    return reply;
+  }));
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "snapshot/bulletin.h"
+#include "store/disk.h"
+#include "store/manifest.h"
+
+namespace kestrel::snapshot {
+
+// Where a node gets what it does not hold: the store on an ingest node, and other nodes elsewhere.
+class Origin {
+ public:
+  virtual ~Origin() = default;
+  // Id 0 asks for the newest.
+  virtual net::Task<Result<Snapshot>> snapshot(SnapshotId id) = 0;
+  // Checked against its hash.
+  virtual net::Task<Result<std::string>> blob(pb::GetBlobRequest request) = 0;
+};
+
+// Gives snapshots and their blobs to this node and to others. However many ask for a blob, it is fetched once, and
+// kept for the few seconds in which a snapshot spreads.
+//
+// Belongs to its loop, apart from the constructor and serve(). Borrows its arguments.
+class Relay {
+ public:
+  Relay(net::Loop& loop, const Bulletin& bulletin, Origin& origin);
+
+  // Answers GetSnapshot and GetBlob.
+  void serve(net::Router& router);
+
+  net::Task<Result<SnapshotPtr>> snapshot(SnapshotId id);
+  net::Future<Result<store::Bytes>> blob(const pb::GetBlobRequest& request);
+
+ private:
+  struct Kept {
+    store::BlobHash hash = 0;
+    Instant since;
+  };
+
+  net::Task<> fetch(pb::GetBlobRequest request);
+  void evict();
+  net::Task<> answer(net::Call<pb::GetSnapshotRequest, pb::SnapshotReply> call);
+  net::Task<> answer(net::Call<pb::GetBlobRequest, pb::GetBlobReply> call);
+
+  const Bulletin& bulletin_;
+  Origin& origin_;
+  std::map<store::BlobHash, std::vector<net::Future<Result<store::Bytes>>>> waiting_;
+  std::map<store::BlobHash, store::Bytes> blobs_;
+  std::deque<Kept> oldest_first_;
+  size_t bytes_ = 0;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/view_source.h"
+#include "snapshot/relay.h"
+
+namespace kestrel::snapshot {
+
+// The nodes that want one blob form a tree. Only its roots ask an ingest node, so the cost there is the same for any
+// number of query nodes, and 1,755 of them are at most four hops away.
+constexpr size_t kTreeRoots = 3;
+constexpr size_t kTreeFanOut = 8;
+
+// The query node from which `self_name` should fetch a blob. Null for a root, and for a node outside the tree.
+const cluster::pb::Node* parent_in_tree(const cluster::ClusterView& view, const std::string& self_name,
+                                        const pb::GetBlobRequest& request);
+
+// Fetches from the node's parent in the tree, and failing that from the bulletin's sources. Borrows its arguments, of
+// which `views` may be null.
+class RemoteOrigin : public Origin {
+ public:
+  RemoteOrigin(net::Loop& loop, const Bulletin& bulletin, const cluster::ViewSource* views, std::string self_name)
+      : bulletin_(bulletin), views_(views), self_name_(std::move(self_name)), scope_(loop) {}
+
+  net::Task<Result<Snapshot>> snapshot(SnapshotId id) override;
+  net::Task<Result<std::string>> blob(pb::GetBlobRequest request) override;
+
+ private:
+  std::string usable_parent(const pb::GetBlobRequest& request);
+  net::Task<Result<std::string>> blob_from(std::string url, pb::GetBlobRequest request, Duration timeout);
+
+  const Bulletin& bulletin_;
+  const cluster::ViewSource* views_;
+  const std::string self_name_;
+  // Parents that have failed, and until when they are passed over.
+  std::map<std::string, Instant> shunned_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,136 @@
+#include "snapshot/seal_orders.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "snapshot/methods.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr Duration kSealTimeout = 20s;
+// Well within the time for which the store keeps blobs that no manifest names.
+constexpr Duration kOfferLasts = 40s;
+
+// How long, beyond one period, a region may go without progress before an ingest node adopts it: if its owner refuses
+// calls, if the owner is only slow or silent, and however often the owner changes.
+constexpr Duration kFailedOwnerPatience = 2s;
+constexpr Duration kOwnerPatience = 7s;
+constexpr Duration kRegionPatience = 15s;
+// An owner that advances but is this far behind gets help too.
+constexpr Duration kFarBehind = 30s;
+// At the start the first view is usually only a moment away.
+constexpr Duration kWaitForFirstView = 1500ms;
+// With nothing new to cover, an owner shows progress by having been complete this recently.
+constexpr Duration kIdleButComplete = 5s;
+
+}  // namespace
+
+net::Task<> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience) {
+  regions_.resize(requests.size(), Region{.advanced = scope_.now()});
+  ++round_;
+  round_done_ = {};
+  const cluster::ViewPtr view = views_.view();
+  for (const RegionId id : regions_.ids()) {
+    choose_workers(id, *view);
+    regions_[id].awaited = 0;
+    ask(&Region::owner, requests[id.value]);
+    ask(&Region::adopter, requests[id.value]);
+  }
+  scope_.after(patience, [done = round_done_] { done.set({}); });
+  end_round_if_done();
+  co_await round_done_;
+}
+
+std::optional<Offer> SealOrders::best(RegionId region, const store::Coverage& at_least) const {
+  const std::optional<Offer>& offer = regions_[region].offer;
+  const bool usable =
+      offer && scope_.now() - offer->ordered < kOfferLasts && store::Coverage{offer->seal.coverage()}.covers(at_least);
+  return usable ? offer : std::nullopt;
+}
+
+SealOrders::Worker SealOrders::hire(std::string url) {
+  return {.url = std::move(url), .number = ++workers_hired_, .advanced = scope_.now(), .caught_up = scope_.now()};
+}
+
+void SealOrders::choose_workers(RegionId id, const cluster::ClusterView& view) {
+  Region& region = regions_[id];
+  const std::string owner = view.owner(id) != nullptr ? view.owner(id)->url() : "";
+  if (region.owner.url != owner) region.owner = hire(owner);
+
+  Worker& adopter = region.adopter;
+  if (!needs_adopter(region)) {
+    if (!adopter.url.empty()) spdlog::info("region {} goes back to {}", id, owner);
+    adopter = {};
+    return;
+  }
+  const std::vector<std::string> lively = peers_.lively();
+  const bool adopter_works = std::ranges::count(lively, adopter.url) != 0 && !adopter.failed &&
+                             scope_.now() - adopter.advanced < period_ + kRegionPatience;
+  if (adopter_works || lively.empty()) return;
+  adopter = hire(lively[(id.value + region.adoptions++) % lively.size()]);
+  spdlog::info("region {} is adopted by {}", id, adopter.url);
+}
+
+bool SealOrders::needs_adopter(const Region& region) const {
+  const Instant now = scope_.now();
+  const Worker& owner = region.owner;
+  const bool adopted = !region.adopter.url.empty();
+  if (owner.url.empty()) return adopted || region.offer || now - region.advanced > kWaitForFirstView;
+  if (adopted && !owner.has_advanced) return true;
+  return now - owner.advanced > period_ + (owner.failed ? kFailedOwnerPatience : kOwnerPatience) ||
+         now - region.advanced > period_ + kRegionPatience || now - owner.caught_up > period_ + kFarBehind;
+}
+
+void SealOrders::ask(Worker Region::* role, const pb::SealRequest& request) {
+  const RegionId id{request.region()};
+  Worker& asked = regions_[id].*role;
+  if (asked.url.empty() || asked.asking) return;
+  asked.asking = true;
+  ++regions_[id].awaited;
+
+  auto on_reply = [this, id, role, number = asked.number, round = round_, sent = scope_.now(),
+                   at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply) {
+    if (regions_.empty() || (regions_[id].*role).number != number) return;
+    Region& region = regions_[id];
+    Worker& worker = region.*role;
+    worker.asking = false;
+    if (!reply && !worker.failed)
+      spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
+    worker.failed = !reply;
+    const bool advanced =
+        reply && take_offer(region, worker, {reply->seal(), from_ages(reply->ages(), sent).complete_as_of, sent, round},
+                            at_least);
+    if (round != round_) return;
+    region.awaited = advanced ? 0 : std::max(0, region.awaited - 1);
+    end_round_if_done();
+  };
+  scope_.call(asked.url, kSeal, request, kSealTimeout, std::move(on_reply));
+}
+
+// Returns whether the offer shows progress.
+bool SealOrders::take_offer(Region& region, Worker& worker, Offer offer, const store::Coverage& at_least) {
+  const store::Coverage coverage{offer.seal.coverage()};
+  const bool advanced = coverage != at_least || offer.complete_as_of > offer.ordered - kIdleButComplete;
+  if (advanced) {
+    worker.has_advanced = true;
+    worker.advanced = region.advanced = scope_.now();
+  }
+  worker.caught_up = std::max(worker.caught_up, offer.complete_as_of.value_or(worker.caught_up));
+
+  // A seal from an earlier round may have older overrides, and within a round the further seal is the better.
+  const bool replaces = !region.offer || offer.round > region.offer->round ||
+                        (offer.round == region.offer->round && advanced &&
+                         coverage.covers(store::Coverage{region.offer->seal.coverage()}));
+  if (replaces) region.offer = std::move(offer);
+  return advanced;
+}
+
+void SealOrders::end_round_if_done() {
+  if (std::ranges::any_of(regions_, &Region::awaited)) return;
+  // Not from inside a reply's handler, as the round may go on to reset().
+  scope_.post([done = round_done_] { done.set({}); });
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/view_source.h"
+#include "snapshot/peers.h"
+#include "snapshot/snapshot.h"
+#include "store/coverage.h"
+
+namespace kestrel::snapshot {
+
+// A seal that an owner has stored.
+struct Offer {
+  pb::Seal seal;
+  std::optional<Instant> complete_as_of;
+  // When it was ordered.
+  Instant ordered;
+  uint64_t round = 0;
+};
+
+// The publisher's dealings with owners. Takeover follows progress: each region is ordered from the traffic node that
+// the view names, and also from an ingest node for as long as that one is missing, silent, stuck or far behind.
+//
+// Belongs to its loop, apart from the constructor. Borrows its arguments.
+class SealOrders {
+ public:
+  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period)
+      : views_(views), peers_(peers), period_(period), scope_(loop) {}
+
+  // Sends one request for each region, and ends when all have been met or have failed, or after `patience`. A seal
+  // that comes later is there for the next round.
+  net::Task<> order(std::vector<pb::SealRequest> requests, Duration patience);
+  // The furthest new seal of a region, if one covers `at_least`. It stays until a later one comes, or it is too old.
+  std::optional<Offer> best(RegionId region, const store::Coverage& at_least) const;
+  // Forgets everything, as when another node has taken over publishing.
+  void reset() { regions_.clear(); }
+
+ private:
+  struct Worker {
+    std::string url;
+    // Tells its replies from those of an earlier worker.
+    uint64_t number = 0;
+    bool asking = false;
+    bool failed = false;
+    bool has_advanced = false;
+    // Both start at its hiring.
+    Instant advanced;
+    Instant caught_up;
+  };
+  struct Region {
+    Worker owner;
+    // Has no URL unless the region is adopted.
+    Worker adopter;
+    size_t adoptions = 0;
+    Instant advanced;
+    std::optional<Offer> offer;
+    // The round waits for this many of its calls, or for one that advances.
+    int awaited = 0;
+  };
+
+  Worker hire(std::string url);
+  void choose_workers(RegionId id, const cluster::ClusterView& view);
+  bool needs_adopter(const Region& region) const;
+  void ask(Worker Region::* role, const pb::SealRequest& request);
+  bool take_offer(Region& region, Worker& worker, Offer offer, const store::Coverage& at_least);
+  void end_round_if_done();
+
+  const cluster::ViewSource& views_;
+  const Peers& peers_;
+  const Duration period_;
+  IdVector<RegionId, Region> regions_;
+  uint64_t workers_hired_ = 0;
+  uint64_t round_ = 0;
+  net::Future<std::monostate> round_done_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::snapshot
