@@ -3,13 +3,12 @@
 #include <string>
 #include <vector>
 
+#include "base/random.h"
+#include "cluster/methods.h"
 #include "cluster/view_source.h"
 #include "net/scope.h"
 
 namespace kestrel::cluster {
-
-// Any node answers with the view that it has, or `unavailable` if it has none.
-constexpr net::Method<pb::GetViewRequest, pb::View> kGetView{"/kestrel.cluster.pb.Cluster/GetView", net::Access::kView};
 
 // Keeps a client's view fresh. It asks `seed_urls` first, and then any node that a view has named.
 // Destroy it on its loop, or after that has stopped.
@@ -19,10 +18,10 @@ class ViewFollower : public ViewSource {
 
  private:
   net::Task<> follow();
-  std::string next_source();
+  std::string pick_source();
 
   std::vector<std::string> seed_urls_;
-  uint64_t turn_;
+  Random random_;
   net::Scope scope_;
 };
 

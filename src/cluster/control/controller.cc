@@ -1,0 +1,140 @@
+#include "cluster/control/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "cluster/control/status.h"
+
+namespace kestrel::cluster {
+namespace {
+
+// Time enough for every live node's heartbeat to arrive.
+constexpr Duration kSettle = 3 * kHeartbeatPeriod;
+constexpr Duration kLongestGathering = 5s;
+// Each new layout goes to every node, so a large cluster gets them less often.
+constexpr Duration kPlanPeriod = 100ms;
+constexpr Duration kPlanPeriodForEachNode = 1ms;
+
+std::vector<const Member*> workers_among(Members living, pb::Role role) {
+  std::vector<const Member*> workers;
+  std::ranges::copy_if(living, std::back_inserter(workers),
+                       [&](const Member* member) { return member->node.role() == role && member->has_our_map; });
+  return workers;
+}
+
+}  // namespace
+
+Controller::Controller(const DirectoryOptions& options, Roster& roster, SnapshotId servable,
+                       std::set<std::string> drained, Instant now)
+    : options_(options),
+      roster_(roster),
+      drained_(std::move(drained)),
+      replicas_(options.region_segments, now),
+      owners_(options.region_segments, now),
+      rollout_(servable),
+      last_tick_(now),
+      next_plan_(now + kSettle),
+      gather_until_(servable == 0 ? now + kLongestGathering : now) {
+  roster_.forget_roll_calls();
+}
+
+void Controller::tick(uint64_t term, Instant now) {
+  const bool planning = is_ready_to_plan(now);
+  if (planning) plan(now);
+  if (!planning && view_.empty()) return;
+  rollout_.observe(replicas_.regions(), now);
+  update_view(term, planning);
+}
+
+bool Controller::is_ready_to_plan(Instant now) {
+  // When this node has been paused, or hears nobody, it is more likely at fault than all the others at once.
+  const bool was_paused = now - std::exchange(last_tick_, now) > kSettle;
+  const bool is_cut_off = living_.size() > 2 && std::ranges::none_of(roster_.members(), [&](const auto& entry) {
+                            return entry.first != options_.self.name() && now - entry.second.heard < kSettle;
+                          });
+  if (was_paused || is_cut_off) next_plan_ = now + kSettle;
+
+  // The first nodes of a new cluster would otherwise be given every region, only to hand most of them over.
+  if (view_.empty() && now < gather_until_ &&
+      std::exchange(gathered_, roster_.members().size()) != roster_.members().size()) {
+    next_plan_ = now + kSettle;
+  }
+  return now >= next_plan_;
+}
+
+void Controller::plan(Instant now) {
+  const std::vector<const Member*> before = std::exchange(living_, roster_.call_roll(now, drained_));
+  for (const Member* member : before) {
+    if (!member->alive) spdlog::warn("{} has gone silent", member->node.name());
+  }
+  for (const Member* member : living_) {
+    if (member->newcomer) spdlog::info("{} is at {}", member->node.name(), member->node.url());
+  }
+  replicas_.plan(workers_among(living_, pb::QUERY), rollout_.due(), now);
+  owners_.plan(workers_among(living_, pb::TRAFFIC), now);
+  next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
+}
+
+pb::Layout Controller::layout() const {
+  pb::Layout layout;
+  layout.set_map(options_.map_id);
+  for (const Member* member : living_) *layout.add_nodes() = member->node;
+  for (const std::string& name : drained_) layout.add_drained(name);
+  for (const ReplicaSet& set : replicas_.regions()) {
+    pb::RegionPlacement& placement = *layout.add_regions();
+    for (const Holder& holder : set.holders) {
+      placement.add_holders(holder.member->index);
+      if (holder.serving) placement.add_replicas(holder.member->index);
+    }
+    if (const Member* owner = owners_.regions()[set.region].owner) placement.set_owner(owner->index);
+  }
+  return layout;
+}
+
+void Controller::update_view(uint64_t term, bool planned) {
+  pb::View wire;
+  wire.set_term(term);
+  wire.set_sequence(++sequence_);
+  wire.set_controller(options_.self.url());
+  wire.set_servable_snapshot(rollout_.servable());
+  if (planned) wire.set_layout(layout().SerializeAsString());
+  wire.set_layout_hash(planned ? hash64(wire.layout()) : view_.layout_hash());
+  for (const Member* member : living_) {
+    wire.mutable_loads()->push_back(static_cast<char>(static_cast<uint8_t>(std::min(255.0, member->load() * 100))));
+  }
+  view_ = ClusterView::from(std::move(wire), view_).value();
+}
+
+Result<pb::DrainResponse> Controller::drain(const pb::DrainRequest& request) {
+  const std::string& name = request.node();
+  if (view_.empty()) return error(Code::kUnavailable, "the controller has only just taken over");
+  pb::DrainResponse response;
+  response.set_regions_left(view_.regions_of(name).size());
+  if (request.undo() && drained_.erase(name) > 0) return response;
+
+  const pb::Node* node = view_.find(name);
+  if (node == nullptr) return error(Code::kNotFound, "no live node is named '{}'; `kestrel status` lists them", name);
+  if (request.undo()) return response;
+  if (node->role() == pb::INGEST) {
+    return error(Code::kInvalidArgument,
+                 "{} is an ingest node, which holds no regions; change the store's members instead", name);
+  }
+  const bool has_successor = std::ranges::any_of(workers_among(living_, node->role()), [&](const Member* member) {
+    return member->node.name() != name && !drained_.contains(member->node.name());
+  });
+  if (!has_successor)
+    return error(Code::kFailedPrecondition, "no other node can take {}'s regions; start one first", name);
+  drained_.insert(name);
+  return response;
+}
+
+pb::Status Controller::status(Instant now) const {
+  pb::Status status = describe(roster_, replicas_, owners_, options_.ingest_urls, now);
+  status.set_controller(options_.self.name());
+  status.set_servable_snapshot(rollout_.servable());
+  return status;
+}
+
+}  // namespace kestrel::cluster

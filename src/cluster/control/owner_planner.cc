@@ -1,0 +1,148 @@
+#include "cluster/control/owner_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace kestrel::cluster {
+namespace {
+
+using Ownership = OwnerPlanner::Ownership;
+
+constexpr Duration kLoadSmoothing = 30s;
+// Three snapshots' time, and well within the two minutes that a probe may take to reach one.
+constexpr Duration kStalledAfter = 15s;
+// A new owner replays half a minute of probes, so moves for the sake of balance are few and far apart.
+constexpr Duration kMovePeriod = 2s;
+constexpr Duration kLeastTenure = 20s;
+constexpr double kMoveMargin = 0.85;
+// The thread-seconds a second that sealing the whole map is taken to cost. It decides until load has been measured.
+constexpr double kLoadOfSize = 0.5;
+
+double weight(const Ownership& one) { return one.load + kLoadOfSize * one.size; }
+
+void observe(Ownership& one, double blend, Instant now) {
+  const pb::RegionReport* report = one.owner->report_on(one.region);
+  if (report == nullptr) return;
+  one.load += blend * (report->load() - one.load);
+  const Instant complete_as_of =
+      report->has_age_ms() ? one.owner->heard - std::chrono::milliseconds{report->age_ms()} : Instant{};
+  // The slack of a second is for the heartbeat's time on the way.
+  const bool more_complete = complete_as_of > one.complete_as_of + 1s;
+  if (more_complete) one.complete_as_of = complete_as_of;
+  // An owner that works through a burst may not be complete for long, but its backlog shrinks.
+  if (more_complete || report->backlog() < one.backlog) one.advanced = now;
+  one.backlog = report->backlog();
+}
+
+// The decisions of one step.
+class Round {
+ public:
+  Round(IdVector<RegionId, Ownership>& regions, Members nodes, Instant now) : regions_(regions), now_(now) {
+    for (const Member* member : nodes) {
+      if (!member->node.draining()) takers_[member->index].member = member;
+    }
+    for (const Ownership& one : regions_) {
+      if (Taker* taker = taker_of(one)) {
+        taker->weight += weight(one);
+        taker->stalled |= is_stalled(one);
+      }
+    }
+  }
+
+  void place_the_needy() {
+    std::vector<Ownership*> needy;
+    for (Ownership& one : regions_) {
+      if (taker_of(one) == nullptr || is_stalled(one)) needy.push_back(&one);
+    }
+    std::ranges::stable_sort(needy, std::greater{}, [](const Ownership* one) { return weight(*one); });
+    for (Ownership* one : needy) {
+      Taker* taker = lightest_for(*one);
+      // If every node has stalled, the cause is not theirs.
+      if (taker != nullptr && (!taker->stalled || taker_of(*one) == nullptr)) give(*one, *taker);
+    }
+  }
+
+  // Makes the one move that takes most off the busiest node without making another as busy.
+  void rebalance() {
+    if (takers_.empty()) return;
+    const Taker& busiest =
+        std::ranges::max_element(takers_, {}, [](const auto& entry) { return entry.second.busyness(0); })->second;
+    Ownership* best = nullptr;
+    for (Ownership& one : regions_) {
+      if (one.owner != busiest.member || now_ - one.since < kLeastTenure) continue;
+      const Taker* taker = lightest_for(one);
+      if (taker->stalled || taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0)) continue;
+      if (best == nullptr || weight(one) > weight(*best)) best = &one;
+    }
+    if (best != nullptr) give(*best, *lightest_for(*best));
+  }
+
+ private:
+  struct Taker {
+    double busyness(double more) const { return (weight + more) / member->threads(); }
+
+    const Member* member = nullptr;
+    double weight = 0;
+    bool stalled = false;
+  };
+
+  bool is_stalled(const Ownership& one) const { return now_ - one.advanced > kStalledAfter; }
+
+  // Null if the region has no owner, or one that is draining.
+  Taker* taker_of(const Ownership& one) {
+    const auto found = one.owner != nullptr ? takers_.find(one.owner->index) : takers_.end();
+    return found == takers_.end() ? nullptr : &found->second;
+  }
+
+  Taker* lightest_for(const Ownership& one) {
+    const auto found = std::ranges::min_element(takers_, {}, [&](const auto& entry) {
+      return std::pair{entry.second.stalled, entry.second.busyness(weight(one))};
+    });
+    return found == takers_.end() ? nullptr : &found->second;
+  }
+
+  void give(Ownership& one, Taker& taker) {
+    if (Taker* former = taker_of(one)) former->weight -= weight(one);
+    taker.weight += weight(one);
+    one.owner = taker.member;
+    one.since = one.advanced = now_;
+  }
+
+  IdVector<RegionId, Ownership>& regions_;
+  Instant now_;
+  std::map<NodeIndex, Taker> takers_;
+};
+
+}  // namespace
+
+OwnerPlanner::OwnerPlanner(std::span<const uint32_t> region_segments, Instant now) : last_planned_(now - 1h) {
+  const double total = std::accumulate(region_segments.begin(), region_segments.end(), 1.0);
+  for (const uint32_t segments : region_segments) {
+    regions_.add({.region = RegionId{regions_.size()}, .size = segments / total});
+  }
+}
+
+void OwnerPlanner::plan(Members nodes, Instant now) {
+  const double blend = 1 - std::exp(-to_seconds(now - std::exchange(last_planned_, now)) / to_seconds(kLoadSmoothing));
+  for (Ownership& one : regions_) {
+    if (one.owner != nullptr && (!one.owner->alive || !one.owner->has_our_map)) one.owner = nullptr;
+    if (one.owner == nullptr) {  // A node that is working on it anyway, as under an earlier controller, goes on.
+      const auto worker =
+          std::ranges::find_if(nodes, [&](const Member* member) { return member->report_on(one.region) != nullptr; });
+      if (worker == nodes.end()) continue;
+      one.owner = *worker;
+      one.since = one.advanced = now;
+    }
+    observe(one, blend, now);
+  }
+
+  Round round{regions_, nodes, now};
+  round.place_the_needy();
+  if (now >= next_move_) {
+    round.rebalance();
+    next_move_ = now + kMovePeriod;
+  }
+}
+
+}  // namespace kestrel::cluster

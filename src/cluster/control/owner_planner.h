@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cluster/control/roster.h"
+
+namespace kestrel::cluster {
+
+// Decides which traffic node owns each region. It does no I/O.
+class OwnerPlanner {
+ public:
+  struct Ownership {
+    RegionId region;
+    // Its part of the map's segments.
+    double size = 0;
+    // Smoothed over long enough that a burst of probes moves nothing.
+    double load = 0;
+    const Member* owner = nullptr;
+    Instant since;
+    // The last sign that the owner is getting on, and the state that it then reached.
+    Instant advanced;
+    Instant complete_as_of;
+    uint64_t backlog = 0;
+  };
+
+  OwnerPlanner(std::span<const uint32_t> region_segments, Instant now);
+
+  // One step. `nodes` are the live traffic nodes that have the map.
+  void plan(Members nodes, Instant now);
+
+  const IdVector<RegionId, Ownership>& regions() const { return regions_; }
+
+ private:
+  IdVector<RegionId, Ownership> regions_;
+  Instant last_planned_;
+  Instant next_move_;
+};
+
+}  // namespace kestrel::cluster

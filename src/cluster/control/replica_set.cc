@@ -1,0 +1,78 @@
+#include "cluster/control/replica_set.h"
+
+#include <algorithm>
+
+namespace kestrel::cluster {
+namespace {
+
+// Longer than the time between snapshots, so that a node which is late with every one stays out.
+constexpr Duration kBarredFor = 6s;
+constexpr Duration kStuckAfter = 10s;
+// Views reach clients in well under this.
+constexpr Duration kDropDelay = 3s;
+
+}  // namespace
+
+void ReplicaSet::observe(SnapshotId due, Instant now) {
+  std::erase_if(holders, [&](const Holder& holder) {
+    return !holder.member->alive || !holder.member->has_our_map || (holder.drop_at && now >= *holder.drop_at);
+  });
+
+  std::vector<Holder*> laggards;
+  size_t serving = 0;
+  for (Holder& holder : holders) {
+    if (holder.member->node.draining()) holder.outgoing = true;
+    const bool ready = !holder.drop_at && holder.member->report_on(region) != nullptr;
+    const bool behind = ready && holder.member->staged(region) < due;
+    if (behind && (holder.serving || now < holder.barred_until)) holder.barred_until = now + kBarredFor;
+    holder.serving = ready && !behind && now >= holder.barred_until;
+    serving += holder.serving;
+    if (ready && !holder.serving) laggards.push_back(&holder);
+  }
+
+  // When most lag the cause is load, and leaving it all to the few would only make it worse.
+  std::ranges::stable_sort(laggards, std::greater{},
+                           [&](const Holder* holder) { return holder->member->staged(region); });
+  const size_t half = (serving + laggards.size() + 1) / 2;
+  for (size_t i = 0; serving < half; ++i, ++serving) laggards[i]->serving = true;
+
+  for (Holder& holder : holders) {
+    // If none serves, there is no snapshot yet, and other nodes would do no better.
+    if (holder.serving || serving == 0) holder.last_served = now;
+    holder.stuck = now - holder.last_served > kStuckAfter;
+  }
+}
+
+void ReplicaSet::retire_outgoing(size_t least, Instant now) {
+  const bool all_serve =
+      std::ranges::all_of(holders, [](const Holder& holder) { return !holder.counts() || holder.serving; });
+  if (!all_serve || counted() < std::max<size_t>(1, least)) return;
+  for (Holder& holder : holders) {
+    if (!holder.outgoing || holder.drop_at) continue;
+    holder.serving = false;
+    holder.drop_at = now + kDropDelay;
+  }
+}
+
+Holder* ReplicaSet::find(const Member* member) {
+  const auto found = std::ranges::find(holders, member, &Holder::member);
+  return found == holders.end() ? nullptr : &*found;
+}
+
+size_t ReplicaSet::counted() const { return std::ranges::count_if(holders, &Holder::counts); }
+
+bool ReplicaSet::is_settled() const {
+  return std::ranges::all_of(holders, [](const Holder& holder) {
+    return holder.outgoing ? holder.drop_at.has_value() : holder.serving || holder.stuck;
+  });
+}
+
+std::multiset<std::string_view> ReplicaSet::machines() const {
+  std::multiset<std::string_view> names;
+  for (const Holder& holder : holders) {
+    if (holder.counts()) names.insert(holder.member->node.machine());
+  }
+  return names;
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/control/burdens.h"
+
+namespace kestrel::cluster {
+
+// A query node's hold on one region.
+struct Holder {
+  // It is one of the replicas that the region is meant to have.
+  bool counts() const { return !outgoing && !stuck; }
+
+  const Member* member = nullptr;
+  Instant since;
+  // Calls go to it.
+  bool serving = false;
+  Instant last_served = since;
+  // It fell behind, and stays out of the rotation until then.
+  Instant barred_until;
+  // It has been loading or lagging for too long, so another is wanted in its place.
+  bool stuck = false;
+  // It goes once the others can do without it. It then stops serving, and drops the region a little later, when
+  // callers have heard.
+  bool outgoing = false;
+  std::optional<Instant> drop_at;
+};
+
+// One region's holders, and the rules by which each comes into the rotation and leaves it.
+struct ReplicaSet {
+  // Takes in the holders' reports. One that has not staged `due` is lagging.
+  void observe(SnapshotId due, Instant now);
+  // Lets outgoing holders go, if at least `least` others serve and none is still loading.
+  void retire_outgoing(size_t least, Instant now);
+
+  Holder* find(const Member* member);
+  size_t counted() const;
+  bool is_settled() const;
+  // The machines of the holders that count, with a machine once for each.
+  std::multiset<std::string_view> machines() const;
+  Share share_among(size_t replicas) const {
+    return {load / static_cast<double>(std::max<size_t>(1, replicas)), segments};
+  }
+
+  RegionId region;
+  double segments = 0;
+  // Smoothed over a few seconds.
+  double load = 0;
+  std::vector<Holder> holders;
+  // The last time that it had no more replicas than it could use.
+  Instant last_needed_all;
+};
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,99 @@
+#include "cluster/control/status.h"
+
+#include <algorithm>
+
+namespace kestrel::cluster {
+namespace {
+
+using NodesByName = std::map<std::string, pb::NodeStatus*>;
+
+pb::NodeStatus describe_node(const Member& member, Instant now) {
+  pb::NodeStatus status;
+  *status.mutable_node() = member.node;
+  status.set_alive(now - member.heard < kDeadAfter);
+  status.set_silent_ms(to_ms(now - member.heard));
+  status.set_load(status.alive() ? static_cast<float>(member.load()) : 0);
+  *status.mutable_report() = member.report;
+  status.mutable_report()->clear_regions();
+  if (!member.has_our_map)
+    status.mutable_report()->set_problem("its map is not the controller's, so it gets no regions");
+  return status;
+}
+
+pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, NodesByName& nodes) {
+  pb::RegionStatus status;
+  status.set_region(set.region.value);
+  status.set_segments(static_cast<uint32_t>(set.segments));
+  status.set_load(static_cast<float>(set.load));
+  const auto charge = [&](const Member* member) -> const std::string& {
+    pb::NodeStatus& node = *nodes.at(member->node.name());
+    node.set_regions(node.regions() + 1);
+    node.set_segments(node.segments() + status.segments());
+    return member->node.name();
+  };
+  for (const Holder& holder : set.holders) {
+    *(holder.serving ? status.add_replicas() : status.add_out_of_rotation()) = charge(holder.member);
+  }
+  if (owner == nullptr) return status;
+  status.set_owner(charge(owner));
+  if (const pb::RegionReport* report = owner->report_on(set.region)) {
+    status.set_backlog(report->backlog());
+    if (report->has_age_ms()) status.set_age_ms(report->age_ms());
+  }
+  return status;
+}
+
+void add_node_problems(pb::Status& status, std::span<const std::string> ingest_urls) {
+  for (const pb::NodeStatus& one : status.nodes()) {
+    const std::string& name = one.node().name();
+    if (!one.alive() && !one.node().draining()) {
+      status.add_problems(fmt::format("{} has been silent for {} s", name, one.silent_ms() / 1000));
+    } else if (one.alive() && !one.report().problem().empty()) {
+      status.add_problems(fmt::format("{}: {}", name, one.report().problem()));
+    }
+  }
+  for (const std::string& url : ingest_urls) {
+    if (std::ranges::none_of(status.nodes(), [&](const pb::NodeStatus& one) { return one.node().url() == url; })) {
+      status.add_problems(fmt::format("the ingest node at {} has not been heard from", url));
+    }
+  }
+}
+
+void add_region_problems(pb::Status& status) {
+  const auto query_nodes = std::ranges::count_if(status.nodes(), [](const pb::NodeStatus& one) {
+    return one.alive() && one.node().role() == pb::QUERY && !one.node().draining();
+  });
+  const auto least = std::min<int64_t>(kLeastReplicas, query_nodes);
+  const auto note = [&](std::string_view trouble, auto has_it) {
+    const auto count = std::ranges::count_if(status.regions(), has_it);
+    if (count > 0) status.add_problems(fmt::format("{} of {} regions have {}", count, status.regions_size(), trouble));
+  };
+  note("no query replica", [](const pb::RegionStatus& one) { return one.replicas().empty(); });
+  note("too few query replicas",
+       [&](const pb::RegionStatus& one) { return !one.replicas().empty() && one.replicas_size() < least; });
+  note("no traffic node", [](const pb::RegionStatus& one) { return one.owner().empty(); });
+}
+
+}  // namespace
+
+pb::Status describe(const Roster& roster, const ReplicaPlanner& replicas, const OwnerPlanner& owners,
+                    std::span<const std::string> ingest_urls, Instant now) {
+  pb::Status status;
+  status.set_map(roster.map_id());
+  NodesByName nodes;
+  for (const auto& [name, member] : roster.members()) {
+    *(nodes[name] = status.add_nodes()) = describe_node(member, now);
+    if (member.node.role() == pb::INGEST) {
+      status.set_committed_snapshot(std::max(status.committed_snapshot(), member.report.snapshot()));
+    }
+  }
+  for (const ReplicaSet& set : replicas.regions()) {
+    const auto& region = *status.add_regions() = describe_region(set, owners.regions()[set.region].owner, nodes);
+    status.set_backlog(status.backlog() + region.backlog());
+  }
+  add_node_problems(status, ingest_urls);
+  add_region_problems(status);
+  return status;
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,163 @@
+#include "cluster/directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "cluster/control/candidate.h"
+#include "cluster/methods.h"
+
+namespace kestrel::cluster {
+namespace {
+
+constexpr Duration kHeartbeatTimeout = 1s;
+// With no answer straight from the controller for this long, a node tries every ingest node.
+constexpr Duration kDoubtAfter = 2 * kHeartbeatPeriod + 50ms;
+constexpr Duration kRelayTimeout = 2s;
+
+tl::unexpected<Error> no_controller() {
+  return tl::unexpected{
+      Error{Code::kUnavailable, "this node is in touch with no controller; are the ingest nodes running?", 500ms}};
+}
+
+}  // namespace
+
+class Directory::Link {
+ public:
+  Link(net::Loop& loop, net::Router& router, DirectoryOptions options, ViewSource& views)
+      : options_(std::move(options)),
+        views_(views),
+        start_(mix64(loop.now().time_since_epoch().count()) ^ loop.unix_ms()),
+        scope_(loop) {
+    if (options_.ingest_urls.empty())
+      fail(Code::kInvalidArgument, "a node needs the ingest nodes' URLs: give --ingest");
+    if (options_.self.role() == pb::INGEST) {
+      candidate_.emplace(loop, options_, allegiance_, views_);
+      scope_.serve(router, kHeartbeat, [this](const auto& call) { serve_heartbeat(call); });
+    }
+    scope_.serve(router, kStatus,
+                 [this](const auto& call) { controller() ? call.reply(status()) : relay(kStatus, call); });
+    scope_.serve(router, kDrain, [this](const auto& call) {
+      controller() ? call.reply(controller()->drain(call.request())) : relay(kDrain, call);
+    });
+    router.handle(kGetView, [&views](const auto& call) {
+      const ViewPtr view = views.view();
+      view->empty() ? call.reply(no_controller()) : call.reply(view->to_wire(call.request().known_layout_hash()));
+    });
+    scope_.every(kHeartbeatPeriod, [this] { beat(); });
+  }
+
+  const DirectoryOptions& options() const { return options_; }
+
+  void add_reporter(std::function<void(pb::Report&)> reporter) {
+    scope_.post([this, reporter = std::move(reporter)] { reporters_.push_back(reporter); });
+  }
+
+  // A burst of calls costs one heartbeat.
+  void beat_soon() {
+    scope_.post([this] {
+      scope_.cancel(extra_beat_);
+      extra_beat_ = scope_.after(5ms, [this] { beat(); });
+    });
+  }
+
+ private:
+  Controller* controller() { return candidate_ ? candidate_->controller() : nullptr; }
+
+  void beat() {
+    const ViewPtr known = views_.view();
+    pb::HeartbeatRequest heartbeat;
+    *heartbeat.mutable_node() = options_.self;
+    heartbeat.set_map(options_.map_id);
+    for (const auto& reporter : reporters_) reporter(*heartbeat.mutable_report());
+    heartbeat.set_start(start_);
+    heartbeat.set_sequence(++sequence_);
+    heartbeat.set_term(allegiance_.term);
+    heartbeat.set_orphaned(allegiance_.is_orphaned(scope_.now()));
+    heartbeat.set_known_layout_hash(known->layout_hash());
+    for (const std::string& url : listeners()) {
+      scope_.call(url, kHeartbeat, heartbeat, kHeartbeatTimeout,
+                  [this, url, known](Result<pb::HeartbeatResponse> response) {
+                    response ? follow(url, std::move(*response), *known) : complain(response.error());
+                  });
+    }
+  }
+
+  // Ingest nodes always call each other, which is how two controllers find out.
+  std::set<std::string> listeners() const {
+    const bool is_sure = allegiance_.term != 0 && scope_.now() - heard_directly_ < kDoubtAfter;
+    std::set<std::string> urls;
+    if (!is_sure || candidate_) urls.insert(options_.ingest_urls.begin(), options_.ingest_urls.end());
+    if (candidate_) urls.insert(options_.self.url());
+    if (!is_sure) {  // The ingest nodes may have changed since this node started.
+      for (std::string& url : views_.view()->urls_of(pb::INGEST)) urls.insert(std::move(url));
+    }
+    if (allegiance_.term != 0) urls.insert(allegiance_.controller);
+    return urls;
+  }
+
+  void follow(const std::string& source, pb::HeartbeatResponse response, const ClusterView& known) {
+    if (response.term() < allegiance_.term) return;
+    if (response.controller() != allegiance_.controller) spdlog::info("the controller is at {}", response.controller());
+    allegiance_ = {response.term(), response.controller(), scope_.now()};
+    if (source == response.controller()) heard_directly_ = scope_.now();
+    if (!response.has_view()) return;
+    Result<ClusterView> view = ClusterView::from(std::move(*response.mutable_view()), known);
+    if (!view) return complain(view.error());
+    if (view->is_newer_than(*views_.view())) views_.publish(std::move(*view));
+  }
+
+  // Only of what an operator must put right, and only once.
+  void complain(const Error& problem) {
+    if (problem.code == Code::kUnavailable || problem.code == Code::kDeadlineExceeded) return;
+    if (std::exchange(last_complaint_, problem.message) != problem.message)
+      spdlog::error("cannot join: {}", problem.message);
+  }
+
+  void serve_heartbeat(const net::Call<pb::HeartbeatRequest, pb::HeartbeatResponse>& call) {
+    const auto answer = candidate_->hear(call.request());
+    answer ? call.reply(*answer) : relay(kHeartbeat, call);
+  }
+
+  pb::Status status() {
+    pb::Status status = controller()->status(scope_.now());
+    status.set_etcd(candidate_->etcd_state());
+    return status;
+  }
+
+  // Passes a call on to the controller. Relaying heartbeats keeps a node in the cluster when only its own link to the
+  // controller has failed.
+  template <typename In, typename Out>
+  void relay(const net::Method<In, Out>& method, const net::Call<In, Out>& call) {
+    if (call.request().relayed() || allegiance_.is_orphaned(scope_.now())) return call.reply(no_controller());
+    call.request().set_relayed(true);
+    scope_.call(allegiance_.controller, method, call.request(), std::min(kRelayTimeout, call.deadline() - scope_.now()),
+                [call](const Result<Out>& result) { call.reply(result); });
+  }
+
+  const DirectoryOptions options_;
+  ViewSource& views_;
+  std::vector<std::function<void(pb::Report&)>> reporters_;
+  uint64_t start_;
+  uint64_t sequence_ = 0;
+  net::TimerId extra_beat_;
+  Allegiance allegiance_;
+  Instant heard_directly_;
+  std::string last_complaint_;
+  std::optional<Candidate> candidate_;
+  net::Scope scope_;
+};
+
+Directory::Directory(net::Loop& loop, net::Router& router, DirectoryOptions options)
+    : link_(std::make_unique<Link>(loop, router, std::move(options), *this)) {}
+
+Directory::~Directory() = default;
+
+const pb::Node& Directory::self() const { return link_->options().self; }
+
+const std::vector<std::string>& Directory::ingest_urls() const { return link_->options().ingest_urls; }
+
+void Directory::add_reporter(std::function<void(pb::Report&)> reporter) { link_->add_reporter(std::move(reporter)); }
+
+void Directory::report_now() { link_->beat_soon(); }
+
+}  // namespace kestrel::cluster
