@@ -105,17 +105,19 @@ void Places::find_metros() {
   }
   for (const Coordinate centre : summits(std::move(peaks))) metros_.push_back({centre});
 
-  for (const auto& [tile, runs] : tiles_) {
-    const Plane around{start_of(map_, runs.front())};
-    const auto distance = [&](const Metro& metro) { return flat_distance_m(around, metro.centre); };
-    std::ranges::min_element(metros_, {}, distance)->share += runs.size();
-  }
+  for (const auto& [tile, runs] : tiles_) metros_[nearest_metro(start_of(map_, runs.front()))].share += runs.size();
   std::ranges::stable_sort(metros_, std::greater{}, &Metro::share);
   for (Metro& metro : metros_) {
     metro.share /= runs_.size();
     metro.downtown_radius_m = downtown_radius_m(metro.share * map_.segments().size());
     planes_.emplace_back(metro.centre);
   }
+}
+
+size_t Places::nearest_metro(Coordinate place) const {
+  const Plane around{place};
+  const auto distance = [&](const Metro& metro) { return flat_distance_m(around, metro.centre); };
+  return std::ranges::min_element(metros_, {}, distance) - metros_.begin();
 }
 
 bool Places::is_downtown(Coordinate place) const {

@@ -26,6 +26,7 @@ class Places {
   const map::Map& map() const { return map_; }
   // Largest first, and never empty.
   const std::vector<Metro>& metros() const { return metros_; }
+  const Metro& metro_at(Coordinate place) const { return metros_[nearest_metro(place)]; }
   bool is_downtown(Coordinate place) const;
 
   // A metro, in proportion to its size.
@@ -38,6 +39,7 @@ class Places {
   map::Position downtown(const Metro& metro, Random& random) const;
 
  private:
+  size_t nearest_metro(Coordinate place) const;
   void index_runs();
   void find_metros();
 

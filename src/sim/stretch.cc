@@ -22,6 +22,17 @@ SegmentId straight_on(const map::Map& map, SegmentId from, bool main_only) {
 
 }  // namespace
 
+std::vector<map::Position> Stretch::waypoints(const map::Map& map) const {
+  constexpr uint32_t kShortestCm = 3000;  // On a shorter segment a point might snap to a side street.
+  constexpr size_t kMostInBetween = 20;
+  std::vector<map::Position> points{start()};
+  for (size_t i = 1; i + 1 < segments.size(); i += 1 + segments.size() / kMostInBetween) {
+    if (map.segment(segments[i]).length_cm >= kShortestCm) points.push_back({segments[i], map::Position::kEnd / 2});
+  }
+  points.push_back(end());
+  return points;
+}
+
 bool is_main_road(const map::Segment& segment) {
   return segment.road_class <= map::RoadClass::kSecondary && !segment.has(map::Segment::kLink);
 }

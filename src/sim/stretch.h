@@ -13,6 +13,9 @@ struct Stretch {
   map::Position start() const { return {segments.front(), map::Position::kEnd / 4}; }
   map::Position end() const { return {segments.back(), map::Position::kEnd / 4 * 3}; }
 
+  // From start() to end() by way of places in between, so that a route through them cannot go round the stretch.
+  std::vector<map::Position> waypoints(const map::Map& map) const;
+
   // In driving order, joined by allowed turns.
   std::vector<SegmentId> segments;
   double length_m = 0;

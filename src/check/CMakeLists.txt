@@ -1,0 +1,1 @@
+kestrel_module(check kestrel_sim kestrel_traffic)

@@ -1,0 +1,67 @@
+// Travel times by plain Dijkstra, straight from the definition of an answer. It shares no code with the overlay.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "map/map.h"
+
+namespace kestrel::check {
+
+using Weights = std::function<map::Weight(SegmentId)>;
+
+// Everywhere that one point may be. Empty for a point off the map.
+using Positions = std::vector<map::Position>;
+
+constexpr int64_t kNoAnswer = -1;
+
+// The segments that end at each junction. Immutable. Borrows the map.
+class Arrivals {
+ public:
+  explicit Arrivals(const map::Map& map);
+
+  const map::Map& map() const { return map_; }
+  std::span<const SegmentId> at(JunctionId id) const {
+    return {segments_.data() + first_[id.value], segments_.data() + first_[id.value + 1]};
+  }
+
+ private:
+  const map::Map& map_;
+  std::vector<uint32_t> first_;
+  std::vector<SegmentId> segments_;
+};
+
+// Holds 4 bytes of scratch space a segment, so use one per thread. Borrows the arrivals.
+class Dijkstra {
+ public:
+  explicit Dijkstra(const Arrivals& arrivals);
+
+  // Milliseconds row by row, with a row a source. It searches once from each point of the shorter side.
+  std::vector<int64_t> matrix(const Weights& weights, std::span<const Positions> sources,
+                              std::span<const Positions> targets);
+  int64_t time_ms(const Weights& weights, const Positions& source, const Positions& target) {
+    return matrix(weights, {&source, 1}, {&target, 1}).front();
+  }
+
+ private:
+  // A forward search labels each segment with the time to its tail, and a backward one with the time from its head.
+  enum class Direction { kForward, kBackward };
+  class Goal;
+
+  std::vector<int64_t> search(const Weights& weights, Direction direction, const Positions& start,
+                              std::span<const Positions> ends);
+  void go_on_from(SegmentId id, uint64_t time_ms, Direction direction);
+  void offer(SegmentId id, uint64_t time_ms);
+  void clear();
+
+  const Arrivals& arrivals_;
+  const map::Map& map_;
+  IdVector<SegmentId, uint32_t> time_ms_;
+  std::vector<SegmentId> reached_;
+  // A binary heap of times above segments.
+  std::vector<uint64_t> queue_;
+};
+
+}  // namespace kestrel::check

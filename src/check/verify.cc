@@ -1,0 +1,168 @@
+#include "check/verify.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/clock.h"
+#include "check/answers.h"
+#include "sim/record.h"
+
+namespace kestrel::check {
+namespace {
+
+constexpr Duration kLongestSilence = 60s;
+constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kProgressPeriod = 10s;
+constexpr int kMostDifferencesListed = 10;
+constexpr size_t kSnapshotsKept = 16;
+
+// A record runs through snapshots in order, so the oldest are dropped.
+class SpeedCache {
+ public:
+  explicit SpeedCache(const SpeedSource& source) : source_(source) {}
+
+  std::shared_future<Result<Speeds>> get(SnapshotId id) {
+    const std::lock_guard lock{mutex_};
+    if (const auto found = kept_.find(id); found != kept_.end()) return found->second;
+    if (kept_.size() == kSnapshotsKept) kept_.erase(kept_.begin());
+    return kept_[id] = std::async(std::launch::deferred, std::cref(source_), id);
+  }
+
+ private:
+  const SpeedSource& source_;
+  std::mutex mutex_;
+  std::map<SnapshotId, std::shared_future<Result<Speeds>>> kept_;
+};
+
+struct NumberedCall {
+  sim::pb::RecordLine call;
+  size_t line_number = 0;
+};
+
+class Verifier {
+ public:
+  Verifier(const map::Map& map, const SpeedSource& source, const VerifyOptions& options)
+      : map_(map), follow_(options.follow), record_(options.record), arrivals_(map), speeds_(source) {
+    verdict_.set_checked(0);
+    verdict_.set_different(0);
+    verdict_.set_unchecked(0);
+    verdict_.set_cross_region(0);
+  }
+
+  void work() {
+    Dijkstra dijkstra{arrivals_};
+    while (const std::optional<NumberedCall> next = next_call()) {
+      const SnapshotId id = snapshot_of(next->call);
+      if (id == 0) {
+        note_checked(*next, error(Code::kDataLoss, "the answer names no snapshot"));
+        continue;
+      }
+      const std::shared_future<Result<Speeds>> fetched = speeds_.get(id);
+      const Result<Speeds>& speeds = fetched.get();
+      if (!speeds) {
+        note_unchecked(speeds.error());
+        continue;
+      }
+      const Weights weights = [&](SegmentId segment) { return map_.weight(segment, (*speeds)[segment]); };
+      note_checked(*next, check_answer(map_, weights, dijkstra, next->call));
+    }
+  }
+
+  const pb::Verdict& verdict() const { return verdict_; }
+
+ private:
+  std::optional<NumberedCall> next_call() {
+    const std::lock_guard lock{record_mutex_};
+    for (;; std::this_thread::sleep_for(kPollPeriod)) {
+      if (std::optional<sim::pb::RecordLine> call = record_.next()) {
+        require_same_map(*call);
+        last_line_ = BootClock::now();
+        return NumberedCall{std::move(*call), record_.line_number()};
+      }
+      if (!follow_ || record_.ended() || BootClock::now() - last_line_ > kLongestSilence) return std::nullopt;
+    }
+  }
+
+  void require_same_map(const sim::pb::RecordLine& call) const {
+    const std::string& id =
+        (call.has_matrix() ? call.matrix().answer().snapshot() : call.route().answer().snapshot()).map();
+    if (!id.empty() && id != map_.id()) {
+      fail(Code::kInvalidArgument, "the record is of map {}, but --map is {}", id, map_.id());
+    }
+  }
+
+  void note_unchecked(const Error& reason) {
+    const std::lock_guard lock{verdict_mutex_};
+    if (verdict_.unchecked() == 0) verdict_.set_unchecked_reason(reason.message);
+    verdict_.set_unchecked(verdict_.unchecked() + 1);
+  }
+
+  void note_checked(const NumberedCall& numbered, const Result<Coverage>& found) {
+    const std::lock_guard lock{verdict_mutex_};
+    snapshots_.insert(snapshot_of(numbered.call));
+    verdict_.set_snapshots(snapshots_.size());
+    verdict_.set_checked(verdict_.checked() + 1);
+    if (found) {
+      verdict_.set_routes(verdict_.routes() + (numbered.call.has_route() ? 1 : 0));
+      verdict_.set_cross_region(verdict_.cross_region() + (found->crosses_regions ? 1 : 0));
+      verdict_.set_pairs(verdict_.pairs() + found->pairs);
+      verdict_.set_pairs_without_answer(verdict_.pairs_without_answer() + found->pairs_without_answer);
+    } else {
+      verdict_.set_different(verdict_.different() + 1);
+      if (verdict_.differences_size() < kMostDifferencesListed) {
+        verdict_.add_differences(fmt::format("line {}, snapshot {}: {}", numbered.line_number,
+                                             snapshot_of(numbered.call), found.error().message));
+      }
+    }
+    if (BootClock::now() < next_progress_) return;
+    next_progress_ = BootClock::now() + kProgressPeriod;
+    spdlog::info("{} calls checked, {} different", verdict_.checked(), verdict_.different());
+  }
+
+  const map::Map& map_;
+  bool follow_;
+  std::mutex record_mutex_;
+  sim::RecordReader record_;
+  Arrivals arrivals_;
+  SpeedCache speeds_;
+  Instant last_line_ = BootClock::now();
+
+  std::mutex verdict_mutex_;
+  pb::Verdict verdict_;
+  std::set<SnapshotId> snapshots_;
+  Instant next_progress_ = BootClock::now() + kProgressPeriod;
+};
+
+}  // namespace
+
+pb::Verdict verify(const map::Map& map, const SpeedSource& source, const VerifyOptions& options) {
+  const Instant give_up = BootClock::now() + kLongestSilence;
+  while (options.follow && !exists(options.record) && BootClock::now() < give_up)
+    std::this_thread::sleep_for(kPollPeriod);
+  Verifier verifier{map, source, options};
+  std::vector<std::future<void>> workers(options.threads);
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, [&] { verifier.work(); });
+  for (std::future<void>& worker : workers) worker.get();
+  return verifier.verdict();
+}
+
+std::string to_text(const pb::Verdict& verdict) {
+  std::string text;
+  for (const std::string& difference : verdict.differences()) text += difference + '\n';
+  if (verdict.unchecked() > 0) {
+    text += fmt::format("{} calls could not be checked: {}\n", verdict.unchecked(), verdict.unchecked_reason());
+  }
+  if (verdict.checked() == 0) return text + "FAILED: nothing could be checked\n";
+  return text + fmt::format(
+                    "{}: {} of {} calls differ from Dijkstra, under {} snapshots\n"
+                    "Right: {} travel times ({} with no answer), {} routes, {} calls across regions\n",
+                    passed(verdict) ? "OK" : "FAILED", verdict.different(), verdict.checked(), verdict.snapshots(),
+                    verdict.pairs(), verdict.pairs_without_answer(), verdict.routes(), verdict.cross_region());
+}
+
+}  // namespace kestrel::check

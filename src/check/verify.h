@@ -1,0 +1,33 @@
+// Recomputes a record of answers.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "base/error.h"
+#include "check/results.pb.h"
+#include "map/map.h"
+
+namespace kestrel::check {
+
+using Speeds = IdVector<SegmentId, map::Speed>;
+// Called from several threads, and seldom twice for one snapshot.
+using SpeedSource = std::function<Result<Speeds>(SnapshotId)>;
+
+struct VerifyOptions {
+  std::filesystem::path record;
+  // Wait for the file and for more lines, until the load ends or has been silent for a minute.
+  bool follow = false;
+  unsigned threads = 8;
+};
+
+// Throws a Failure if the record cannot be read or is of another map.
+pb::Verdict verify(const map::Map& map, const SpeedSource& source, const VerifyOptions& options);
+
+// Something was checked, and nothing differed.
+inline bool passed(const pb::Verdict& verdict) { return verdict.checked() > 0 && verdict.different() == 0; }
+
+std::string to_text(const pb::Verdict& verdict);
+
+}  // namespace kestrel::check

@@ -1,0 +1,51 @@
+// The calls that riders and dispatchers make.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/error.h"
+#include "kestrel/v1/kestrel.pb.h"
+#include "sim/places.h"
+
+namespace kestrel::sim {
+
+// Pickups and trips start in the hot spot, or else anywhere, so that metros count by their size. Safe to share between
+// threads. Borrows the places.
+class Demand {
+ public:
+  static constexpr double kMissionHotShare = 0.3;
+
+  // The hot spot starts as the largest metro's downtown.
+  explicit Demand(const Places& places) : places_(places), hot_centre_(places.metros().front().centre) {}
+
+  // The hot spot keeps its size. Fails if no road is near.
+  Result<> move_hot_spot(Coordinate centre);
+  void set_hot_share(double share) { hot_share_ = share; }
+
+  // 50 drivers within 3 km of a pickup, or in a tenth of the calls within 8 km.
+  v1::MatrixRequest matching(Random& random) const;
+  // A trip of 1 to 30 km as the crow flies, each doubling as likely as the next; 1% go to another metro.
+  v1::MatrixRequest travel_time(Random& random) const;
+  v1::RouteRequest route(Random& random) const;
+  // Drivers and pickups within 8 km of one place.
+  v1::MatrixRequest dispatch(int drivers, int pickups, Random& random) const;
+
+  // The parts that calls are made of.
+  map::Position origin(Random& random) const;
+  map::Position destination(map::Position origin, Random& random) const;
+  std::vector<map::Position> candidates(map::Position pickup, Random& random) const;
+
+ private:
+  map::Position near(map::Position centre, double within_m, Random& random) const;
+  Coordinate start_of(map::Position position) const;
+  double hot_radius_m() const { return places_.metros().front().downtown_radius_m; }
+  void write_driver(map::Position position, v1::Point& point, Random& random) const;
+  void write_pin(map::Position position, v1::Point& point, Random& random) const;
+
+  const Places& places_;
+  std::atomic<Coordinate> hot_centre_;
+  std::atomic<double> hot_share_ = kMissionHotShare;
+};
+
+}  // namespace kestrel::sim
