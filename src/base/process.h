@@ -1,0 +1,51 @@
+// Child processes, and the signals that ask this one to stop.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace kestrel {
+
+std::filesystem::path this_program();
+
+// A running program, in a process group of its own. It is killed when this object is destroyed, or when the thread
+// that started it ends.
+class ChildProcess {
+ public:
+  // `argv[0]` is the program's path. Output is appended to `log`, or shared with this process if that is empty.
+  explicit ChildProcess(const std::vector<std::string>& argv, const std::filesystem::path& log = {});
+  ChildProcess(const ChildProcess&) = delete;
+  ~ChildProcess();
+
+  pid_t pid() const { return pid_; }
+  // Does nothing once the child has been seen to end, since its id may then be another's.
+  void signal(int number) const;
+  // SIGTERM, which also reaches a paused child.
+  void ask_to_end() const;
+  // Waits up to `patience`. If the child has ended says how, as in "exited with status 2".
+  const std::optional<std::string>& ending(Duration patience = 0s);
+
+ private:
+  pid_t pid_;
+  std::optional<std::string> ending_;
+};
+
+// Holds SIGINT and SIGTERM back, to be waited for. Make it before any other thread starts.
+class StopSignals {
+ public:
+  StopSignals();
+
+  // True once either has come.
+  bool wait(Duration patience);
+
+ private:
+  bool stopped_ = false;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,51 @@
+#include <thread>
+
+#include "cli/security_options.h"
+#include "cluster/methods.h"
+#include "net/loop_thread.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  std::string node;
+  std::string url = "http://127.0.0.1:8470";
+  bool undo = false;
+  double timeout_s = 300;
+  CredentialOptions credentials;
+};
+
+int drain(const Options& options) {
+  const net::LoopThread caller{"drain", options.credentials.read()};
+  cluster::pb::DrainRequest request;
+  request.set_node(options.node);
+  request.set_undo(options.undo);
+  const auto ask = [&] { return caller.call(options.url, cluster::kDrain, request, 5s); };
+
+  const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
+  for (uint32_t left = value_or_fail(ask()).regions_left(); left > 0 && !options.undo;) {
+    if (BootClock::now() > deadline)
+      fail(Code::kAborted, "{} still holds {} regions, and goes on draining", options.node, left);
+    std::this_thread::sleep_for(250ms);
+    // A change of controller is waited out.
+    const auto answer = ask();
+    if (answer || answer.error().code == Code::kNotFound) left = value_or_fail(answer).regions_left();
+  }
+  fmt::print("{} {}\n", options.node, options.undo ? "takes regions again" : "holds no regions, and can be stopped");
+  return kExitOk;
+}
+
+const Command kDrain{"drain", "Move a query or traffic node's regions to other nodes", [](CLI::App& app) -> Action {
+                       auto options = std::make_shared<Options>();
+                       app.add_option("node", options->node, "The node's name")->required();
+                       app.add_option("--url", options->url, "Any node")->capture_default_str();
+                       app.add_flag("--undo", options->undo, "Let the node take regions again");
+                       app.add_option("--timeout", options->timeout_s, "Seconds to wait")
+                           ->check(CLI::Range(0, 86'400))
+                           ->capture_default_str();
+                       options->credentials.add_to(app);
+                       return [options] { return drain(*options); };
+                     }};
+
+}  // namespace
+}  // namespace kestrel::cli

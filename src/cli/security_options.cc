@@ -1,0 +1,71 @@
+#include "cli/security_options.h"
+
+#include <array>
+
+namespace kestrel::cli {
+namespace {
+
+constexpr const char* kGroup = "Security";
+
+struct FileOption {
+  const char* flag;
+  std::string SecurityOptions::* file;
+  const char* help;
+};
+
+constexpr std::array<FileOption, 7> kFileOptions{{
+    {"--secret-file", &SecurityOptions::secret_file, "The secret that all nodes share; needed beyond loopback"},
+    {"--query-token-file", &SecurityOptions::query_token_file, "A token that queries must present"},
+    {"--ingest-token-file", &SecurityOptions::ingest_token_file, "A token that senders of probes must present"},
+    {"--admin-token-file", &SecurityOptions::admin_token_file, "A token for operators, in place of the secret"},
+    {"--tls-cert", &SecurityOptions::certificate_file, "Speak only TLS, with this PEM certificate chain"},
+    {"--tls-key", &SecurityOptions::key_file, "The certificate's PEM key"},
+    {"--ca-file", &SecurityOptions::ca_file, "PEM certificates to check other nodes against; the system's by default"},
+}};
+
+std::string token_in(const std::string& file) { return file.empty() ? "" : net::read_token(file); }
+
+}  // namespace
+
+void CredentialOptions::add_to(CLI::App& app) {
+  app.add_option("--token-file,--secret-file", token_file, "A token, or the cluster's secret, to present")
+      ->envname("KESTREL_TOKEN_FILE")
+      ->check(CLI::ExistingFile)
+      ->group(kGroup);
+  app.add_option("--ca-file", ca_file, "PEM certificates to check https nodes against; the system's by default")
+      ->envname("KESTREL_CA_FILE")
+      ->check(CLI::ExistingFile)
+      ->group(kGroup);
+}
+
+net::Credentials CredentialOptions::read() const { return {.token = token_in(token_file), .ca_file = ca_file}; }
+
+void SecurityOptions::add_to(CLI::App& app) {
+  for (const FileOption& option : kFileOptions) {
+    app.add_option(option.flag, this->*option.file, option.help)->check(CLI::ExistingFile)->group(kGroup);
+  }
+  app.get_option("--tls-cert")->needs("--tls-key");
+  app.get_option("--tls-key")->needs("--tls-cert");
+}
+
+net::Security SecurityOptions::security() const {
+  return {.secret = token_in(secret_file),
+          .admin_token = token_in(admin_token_file),
+          .query_token = token_in(query_token_file),
+          .ingest_token = token_in(ingest_token_file),
+          .certificate_file = certificate_file,
+          .key_file = key_file};
+}
+
+net::Credentials SecurityOptions::credentials() const { return CredentialOptions{secret_file, ca_file}.read(); }
+
+std::vector<std::string> SecurityOptions::flags() const {
+  std::vector<std::string> words;
+  for (const FileOption& option : kFileOptions) {
+    const std::string& file = this->*option.file;
+    if (!file.empty()) words.insert(words.end(), {option.flag, std::filesystem::absolute(file)});
+  }
+  return words;
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,42 @@
+// The options for secrets, tokens and TLS, which every command spells alike. Tokens come from files, since a command
+// line is visible to every user of a machine.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "net/security.h"
+
+namespace kestrel::cli {
+
+// For commands that call a cluster.
+struct CredentialOptions {
+  void add_to(CLI::App& app);
+  net::Credentials read() const;
+
+  std::string token_file;
+  std::string ca_file;
+};
+
+// For commands that serve.
+struct SecurityOptions {
+  void add_to(CLI::App& app);
+  net::Security security() const;
+  // For the node's own calls to other nodes.
+  net::Credentials credentials() const;
+  bool uses_tls() const { return !certificate_file.empty(); }
+  // The same options, for another process.
+  std::vector<std::string> flags() const;
+
+  std::string secret_file;
+  std::string query_token_file;
+  std::string ingest_token_file;
+  std::string admin_token_file;
+  std::string certificate_file;
+  std::string key_file;
+  std::string ca_file;
+};
+
+}  // namespace kestrel::cli

@@ -1,0 +1,73 @@
+#include "cluster/etcd/peer_certificate.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <fstream>
+#include <memory>
+
+#include "net/http.h"
+
+namespace kestrel::cluster::etcd {
+namespace {
+
+template <typename T>
+using Owned = std::unique_ptr<T, void (*)(T*)>;
+
+Owned<EVP_PKEY> derive_key(std::string_view secret) {
+  // Slow on purpose: anyone who connects sees the public key, and could try guesses of the secret against it.
+  constexpr int kRounds = 100'000;
+  constexpr std::string_view kPurpose = "kestrel etcd peer key 1";
+  std::array<uint8_t, 32> seed{};
+  KESTREL_CHECK(PKCS5_PBKDF2_HMAC(secret.data(), std::ssize(secret), reinterpret_cast<const uint8_t*>(kPurpose.data()),
+                                  kPurpose.size(), kRounds, EVP_sha256(), seed.size(), seed.data()) == 1);
+  return {EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free};
+}
+
+void add_extension(X509* certificate, int kind, const std::string& value) {
+  const Owned<X509_EXTENSION> extension{X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()),
+                                        X509_EXTENSION_free};
+  if (!extension) fail(Code::kInvalidArgument, "cannot put '{}' in a certificate", value);
+  X509_add_ext(certificate, extension.get(), -1);
+}
+
+Owned<X509> make_certificate(EVP_PKEY* key, std::span<const std::string> hosts) {
+  Owned<X509> certificate{X509_new(), X509_free};
+  X509* fields = certificate.get();
+  X509_set_version(fields, X509_VERSION_3);
+  ASN1_INTEGER_set(X509_get_serialNumber(fields), 1);
+  // Valid at all times, so that no step of a clock can break etcd.
+  ASN1_TIME_set_string_X509(X509_getm_notBefore(fields), "19700101000000Z");
+  ASN1_TIME_set_string_X509(X509_getm_notAfter(fields), "99991231235959Z");
+  X509_NAME* name = X509_get_subject_name(fields);
+  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, reinterpret_cast<const uint8_t*>("kestrel etcd"), -1, -1, 0);
+  X509_set_issuer_name(fields, name);
+  X509_set_pubkey(fields, key);
+
+  std::string names;
+  for (const std::string& host : hosts) {
+    names += fmt::format("{}{}:{}", names.empty() ? "" : ",", net::Address{host}.is_numeric() ? "IP" : "DNS", host);
+  }
+  add_extension(fields, NID_subject_alt_name, names);
+  add_extension(fields, NID_basic_constraints, "critical,CA:TRUE");
+  KESTREL_CHECK(X509_sign(fields, key, nullptr) > 0);
+  return certificate;
+}
+
+}  // namespace
+
+void write_peer_certificate(const std::filesystem::path& file, std::string_view secret,
+                            std::span<const std::string> hosts) {
+  const Owned<EVP_PKEY> key = derive_key(secret);
+  std::ofstream{file}.close();
+  std::filesystem::permissions(file, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+  const Owned<BIO> out{BIO_new_file(file.c_str(), "w"), BIO_free_all};
+  if (!out || PEM_write_bio_X509(out.get(), make_certificate(key.get(), hosts).get()) != 1 ||
+      PEM_write_bio_PrivateKey(out.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1 ||
+      BIO_flush(out.get()) != 1) {
+    fail(Code::kFailedPrecondition, "cannot write {}", file.string());
+  }
+}
+
+}  // namespace kestrel::cluster::etcd

@@ -1,0 +1,221 @@
+#include "cluster/launch/launcher.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <deque>
+#include <fstream>
+#include <future>
+
+#include "base/scope_exit.h"
+#include "cluster/control/replica_planner.h"
+#include "cluster/methods.h"
+#include "net/json.h"
+#include "net/loop_thread.h"
+#include "net/server.h"
+
+namespace kestrel::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPoll = 50ms;
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kNotePeriod = 10s;
+constexpr Duration kLongestStart = 10min;
+constexpr Duration kLongestStop = 5s;
+
+std::string last_lines(const fs::path& log) {
+  constexpr size_t kLines = 5;
+  std::deque<std::string> lines;
+  std::ifstream stream{log};
+  for (std::string line; std::getline(stream, line);) {
+    lines.push_back(std::move(line));
+    if (lines.size() > kLines) lines.pop_front();
+  }
+  return fmt::to_string(fmt::join(lines, "\n  "));
+}
+
+void write_whole(const fs::path& file, std::string_view text) {
+  const fs::path aside = file.string() + ".new";
+  if (!(std::ofstream{aside} << text << '\n' << std::flush))
+    fail(Code::kFailedPrecondition, "cannot write {}", aside.string());
+  fs::rename(aside, file);
+}
+
+// Otherwise another cluster's nodes on the same ports could be taken for ours.
+void check_ports_free(const pb::LocalCluster& cluster) {
+  for (const auto& process : cluster.nodes())
+    net::Server{{.listen = process.url(), .security = {.secret = "unused"}}}.stop();
+}
+
+// The cluster's processes.
+class Processes {
+ public:
+  explicit Processes(pb::LocalCluster& cluster) : cluster_(cluster) {
+    for (auto& process : *cluster.mutable_nodes()) {
+      fs::create_directories(process.data());
+      fs::create_directories(fs::path{process.log()}.parent_path());
+      children_.emplace_back(std::vector<std::string>{process.argv().begin(), process.argv().end()}, process.log());
+      process.set_pid(children_.back().pid());
+    }
+  }
+
+  ~Processes() {
+    for (const ChildProcess& child : children_) child.ask_to_end();
+    const Instant deadline = BootClock::now() + kLongestStop;
+    for (ChildProcess& child : children_) child.ending(deadline - BootClock::now());
+  }
+
+  // Describes a process that has ended since the last call, if there is one.
+  std::optional<std::string> next_death() {
+    for (int i = 0; i < cluster_.nodes_size(); ++i) {
+      const auto& ending = children_[i].ending();
+      if (!ending || !mourned_.insert(i).second) continue;
+      const auto& process = cluster_.nodes(i);
+      return fmt::format("{} {}. The end of {}:\n  {}", process.name(), *ending, process.log(),
+                         last_lines(process.log()));
+    }
+    return std::nullopt;
+  }
+
+ private:
+  const pb::LocalCluster& cluster_;
+  std::deque<ChildProcess> children_;
+  std::set<int> mourned_;
+};
+
+// The steps from running processes to a cluster that answers.
+class Start {
+ public:
+  Start(const LaunchOptions& options, const pb::LocalCluster& cluster, Processes& processes, StopSignals& signals)
+      : options_(options),
+        cluster_(cluster),
+        processes_(processes),
+        signals_(signals),
+        thread_("up", options.credentials) {}
+  ~Start() { thread_.stop(); }
+
+  // Each returns false if a stop signal came first.
+
+  bool init_store(const LaunchHooks& hooks) {
+    std::promise<Result<bool>> promise;
+    auto made = promise.get_future();
+    scope_.spawn(fulfil(hooks.init_store(scope_, urls_of(cluster_, "ingest")), std::move(promise)));
+    const bool done = wait_until([&]() -> Result<> {
+      if (made.wait_for(0s) == std::future_status::ready) return {};
+      return error(Code::kUnavailable, "the ingest nodes are starting");
+    });
+    if (done) value_or_fail(made.get());
+    return done;
+  }
+
+  bool wait_for_service() {
+    return wait_until([&] { return check_placement().and_then([&] { return check_nodes_ready(); }); }) &&
+           !signals_.wait(2 * kHeartbeatPeriod);  // For every node to hear of the placement.
+  }
+
+ private:
+  static net::Task<> fulfil(net::Task<Result<bool>> task, std::promise<Result<bool>> promise) {
+    promise.set_value(co_await task);
+  }
+
+  bool wait_until(const std::function<Result<>()>& check) {
+    const Instant deadline = BootClock::now() + kLongestStart;
+    for (Instant next_note = BootClock::now() + kNotePeriod; !signals_.wait(kPoll);) {
+      const Result<> met = check();
+      if (const auto death = processes_.next_death()) fail(Code::kFailedPrecondition, "{}", *death);
+      if (met) return true;
+      if (BootClock::now() > deadline)
+        fail(Code::kDeadlineExceeded, "the cluster did not start: {}", met.error().message);
+      if (BootClock::now() < next_note) continue;
+      spdlog::info("still waiting: {}", met.error().message);
+      next_note += kNotePeriod;
+    }
+    return false;
+  }
+
+  Result<> check_placement() const {
+    const Result<pb::Status> status = thread_.call(cluster_.nodes(0).url(), kStatus, {}, kCallTimeout);
+    if (!status) return error_of(status);
+    const int least = std::min<int>(kLeastReplicas, options_.query);
+    const auto is_placed = [&](const pb::RegionStatus& region) { return region.replicas_size() >= least; };
+    if (std::ranges::all_of(status->regions(), is_placed)) return {};
+    return error(Code::kUnavailable, "{}", fmt::join(status->problems(), "; "));
+  }
+
+  Result<> check_nodes_ready() const {
+    for (const auto& process : cluster_.nodes()) {
+      if (process.role() == "etcd") continue;  // Nothing waits for it.
+      const auto response = thread_.send(process.url(), {.verb = "GET", .target = "/ready"}, kCallTimeout);
+      if (!response) return error_of(response);
+      if (response->status != 200)
+        return error(Code::kUnavailable, "{} is not ready: {}", process.name(), response->body);
+    }
+    return {};
+  }
+
+  const LaunchOptions& options_;
+  const pb::LocalCluster& cluster_;
+  Processes& processes_;
+  StopSignals& signals_;
+  net::LoopThread thread_;
+  net::Scope scope_{thread_.loop()};
+};
+
+// The file that says that the store has had its init, and with which members.
+class InitRecord {
+ public:
+  InitRecord(const fs::path& data, const pb::LocalCluster& cluster)
+      : file_(data / "initialized"), members_(fmt::to_string(fmt::join(urls_of(cluster, "ingest"), ","))) {
+    std::string recorded;
+    if (std::ifstream{file_} >> recorded && recorded != members_) {
+      fail(Code::kInvalidArgument,
+           "{} holds a cluster whose ingest nodes are {}; keep its --ingest, --port and --host, or use another --data",
+           data.string(), recorded);
+    }
+  }
+
+  bool exists() const { return fs::exists(file_); }
+  void write() const { write_whole(file_, members_); }
+
+ private:
+  fs::path file_;
+  std::string members_;
+};
+
+}  // namespace
+
+void run_local_cluster(const LaunchOptions& options, const LaunchHooks& hooks, StopSignals& signals) {
+  pb::LocalCluster cluster = plan_local_cluster(options);
+  fs::create_directories(options.data);
+  const int folder = open(options.data.c_str(), O_RDONLY | O_CLOEXEC);
+  const ScopeExit unlock{[&] { close(folder); }};
+  if (flock(folder, LOCK_EX | LOCK_NB) != 0) {
+    fail(Code::kFailedPrecondition, "another `kestrel up` is using {}", options.data.string());
+  }
+  const fs::path listing = options.data / "cluster.json";
+  fs::remove(listing);
+  const InitRecord record{options.data, cluster};
+  check_ports_free(cluster);
+
+  Processes processes{cluster};
+  Start start{options, cluster, processes, signals};
+  if (!record.exists()) {
+    if (!start.init_store(hooks)) return;
+    record.write();
+  }
+  if (!start.wait_for_service()) return;
+  write_whole(listing, net::to_json(cluster));
+  hooks.on_ready(cluster);
+
+  while (!signals.wait(kPoll)) {
+    if (const auto death = processes.next_death()) spdlog::warn("{}", *death);
+  }
+  fs::remove(listing);  // Its process ids are about to be free for others.
+}
+
+}  // namespace kestrel::cluster

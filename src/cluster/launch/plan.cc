@@ -1,0 +1,72 @@
+#include "cluster/launch/plan.h"
+
+#include <fmt/format.h>
+
+#include "cluster/etcd/member.h"
+
+namespace kestrel::cluster {
+namespace {
+
+constexpr int kFirstIngestPort = 1;
+constexpr int kFirstEtcdPort = 10;
+constexpr int kFirstOtherPort = 40;
+
+using Process = pb::LocalCluster::Process;
+
+void add_process(pb::LocalCluster& cluster, const LaunchOptions& options, std::string_view role, int index,
+                 int offset) {
+  const int port = options.port + offset;
+  if (port > UINT16_MAX)
+    fail(Code::kInvalidArgument, "--port {} leaves too few ports for this many nodes", options.port);
+  const std::filesystem::path data = std::filesystem::absolute(options.data).lexically_normal();
+  Process& process = *cluster.add_nodes();
+  process.set_name(fmt::format("{}-{}", role, index));
+  process.set_role(std::string{role});
+  process.set_url(net::Address{options.host, static_cast<uint16_t>(port), options.tls}.url());
+  process.set_data(data / process.name());
+  process.set_log(data / "logs" / (process.name() + ".log"));
+}
+
+std::vector<std::string> command_line(const Process& process, const pb::LocalCluster& cluster,
+                                      const LaunchOptions& options) {
+  const auto list_of = [&](std::string_view role) { return fmt::to_string(fmt::join(urls_of(cluster, role), ",")); };
+  std::vector<std::string> argv{options.program};
+  const auto add = [&](const std::vector<std::string>& words) { argv.insert(argv.end(), words.begin(), words.end()); };
+  if (process.role() == "etcd") {
+    add({"etcd", "--members", list_of("etcd")});
+  } else {
+    add({"node", "--role", process.role(), "--name", process.name(), "--map", std::filesystem::absolute(options.map)});
+    add({"--ingest", list_of("ingest"), "--etcd", list_of("etcd")});
+    add(options.node_flags);
+  }
+  add({"--data", process.data(), "--listen", value_or_fail(net::Address::parse(process.url())).authority()});
+  add(options.security_flags);
+  return argv;
+}
+
+}  // namespace
+
+pb::LocalCluster plan_local_cluster(const LaunchOptions& options) {
+  KESTREL_CHECK(kFirstIngestPort + options.ingest <= kFirstEtcdPort);
+  pb::LocalCluster cluster;
+  int other = kFirstOtherPort;
+  for (int i = 0; i < options.query; ++i) add_process(cluster, options, "query", i, i == 0 ? 0 : other++);
+  for (int i = 0; i < options.traffic; ++i) add_process(cluster, options, "traffic", i, other++);
+  for (int i = 0; i < options.ingest; ++i) add_process(cluster, options, "ingest", i, kFirstIngestPort + i);
+  for (int i = 0; i < options.ingest; ++i)
+    add_process(cluster, options, "etcd", i, kFirstEtcdPort + i * etcd::kPortsOfMember);
+  for (Process& process : *cluster.mutable_nodes()) {
+    for (const std::string& word : command_line(process, cluster, options)) process.add_argv(word);
+  }
+  return cluster;
+}
+
+std::vector<std::string> urls_of(const pb::LocalCluster& cluster, std::string_view role) {
+  std::vector<std::string> urls;
+  for (const Process& process : cluster.nodes()) {
+    if (process.role() == role) urls.push_back(process.url());
+  }
+  return urls;
+}
+
+}  // namespace kestrel::cluster

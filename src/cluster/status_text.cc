@@ -1,0 +1,82 @@
+#include "cluster/status_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace kestrel::cluster {
+namespace {
+
+using Row = std::vector<std::string>;
+
+std::string table(const std::vector<Row>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t i = 0; i + 1 < row.size(); ++i) text += fmt::format("{:<{}}  ", row[i], widths[i]);
+    text += row.back() + '\n';
+  }
+  return text;
+}
+
+std::string number_or_dash(uint64_t number) { return number == 0 ? "-" : std::to_string(number); }
+
+std::string age(bool known, uint64_t age_ms) {
+  return known ? fmt::format("{:.1f} s", static_cast<double>(age_ms) / 1000) : "-";
+}
+
+std::string_view state_of(const pb::NodeStatus& one) {
+  if (!one.alive()) return "down";
+  if (one.node().draining()) return one.regions() == 0 ? "drained" : "draining";
+  return one.report().problem().empty() ? "up" : "not ready";
+}
+
+std::string node_table(const pb::Status& status) {
+  std::vector<Row> rows{{"NODE", "URL", "MACHINE", "STATE", "LOAD", "REGIONS", "SEGMENTS", "SNAPSHOT", "AGE"}};
+  for (const pb::NodeStatus& one : status.nodes()) {
+    const pb::Report& report = one.report();
+    rows.push_back({one.node().name(), one.node().url(), one.node().machine(), std::string{state_of(one)},
+                    fmt::format("{:.0f}%", one.load() * 100), number_or_dash(one.regions()),
+                    number_or_dash(one.segments()), number_or_dash(report.snapshot()),
+                    age(report.has_snapshot_age_ms(), report.snapshot_age_ms())});
+  }
+  return table(rows);
+}
+
+std::string region_table(const pb::Status& status, size_t most_regions) {
+  std::vector<pb::RegionStatus> regions{status.regions().begin(), status.regions().end()};
+  std::ranges::stable_sort(regions, std::greater{},
+                           [](const auto& one) { return std::pair{one.load(), one.segments()}; });
+  const size_t left_out = regions.size() - std::min(regions.size(), most_regions);
+  regions.resize(regions.size() - left_out);
+
+  std::vector<Row> rows{{"REGION", "SEGMENTS", "CORES", "OWNER", "BACKLOG", "BEHIND", "REPLICAS"}};
+  for (const pb::RegionStatus& one : regions) {
+    std::string replicas = fmt::to_string(fmt::join(one.replicas(), " "));
+    if (!one.out_of_rotation().empty())
+      replicas += fmt::format(" (not serving: {})", fmt::join(one.out_of_rotation(), " "));
+    rows.push_back({std::to_string(one.region()), std::to_string(one.segments()), fmt::format("{:.2f}", one.load()),
+                    one.owner().empty() ? "-" : one.owner(), std::to_string(one.backlog()),
+                    age(one.has_age_ms(), one.age_ms()), replicas});
+  }
+  return table(rows) + (left_out > 0 ? fmt::format("and {} more; --regions lists all\n", left_out) : "");
+}
+
+}  // namespace
+
+std::string status_text(const pb::Status& status, size_t most_regions) {
+  std::vector<Row> summary{
+      {"Map", fmt::format("{} (regions: {})", status.map(), status.regions_size())},
+      {"Snapshot", fmt::format("{} served, {} committed", number_or_dash(status.servable_snapshot()),
+                               number_or_dash(status.committed_snapshot()))},
+      {"Backlog", fmt::format("{} probes", status.backlog())},
+      {"Controller", fmt::format("{} (etcd: {})", status.controller(), status.etcd())}};
+  for (const std::string& problem : status.problems()) summary.push_back({"PROBLEM", problem});
+  return fmt::format("{}\n{}\n{}", table(summary), node_table(status), region_table(status, most_regions));
+}
+
+}  // namespace kestrel::cluster
