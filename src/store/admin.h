@@ -18,6 +18,21 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
 net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> urls, std::vector<std::string> members,
                                    Duration timeout);
 
+struct MemberState {
+  std::string url;
+  // "voter", or during a change "learner", "joining" or "leaving".
+  std::string role;
+  bool counts = false;
+  std::string state;
+};
+
+// The ingest nodes as the ones at `urls` know them, each with what it says of itself.
+net::Task<Result<std::vector<MemberState>>> list_members(net::Scope& scope, std::vector<std::string> urls);
+
+// The last resort when a majority of the disks is gone for good: makes the node at `url` the only ingest node, with
+// whatever it holds. Batches and snapshots that only the others held are lost. Refused while it hears a majority.
+net::Task<Result<>> salvage(net::Scope& scope, std::string url);
+
 // Blocks until the task has run on the scope's loop:
 //
 //   net::LoopThread thread{"init", credentials};

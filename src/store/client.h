@@ -78,11 +78,6 @@ class Client {
   // `not_found` if no node has it.
   net::Task<Result<ManifestPtr>> committed(SnapshotId id, Duration timeout = 5s);
 
-  // A grow-only set of small records, 16 MiB in all. Reading gives every record whose adding succeeded before, sorted.
-  // Both need a majority.
-  net::Task<Result<>> add_record(std::string record, Duration timeout = 5s);
-  net::Task<Result<std::vector<std::string>>> records(Duration timeout = 5s);
-
  private:
   class Nodes;
   std::unique_ptr<Nodes> nodes_;

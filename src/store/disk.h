@@ -21,6 +21,9 @@ class Disk {
   template <typename T = void>
   using Done = Callback<void(Result<T>)>;
 
+  // Keys that start with this hold large values, which are written and erased in order and not kept for long.
+  static constexpr char kBulkPrefix = 'L';
+
   // Sets `key`, or if there is no value erases the keys in [key, until).
   struct Change {
     std::string key;
@@ -52,6 +55,7 @@ class Disk {
   // Applies all of the changes or none, and syncs them. Writes take effect and finish in the order of the calls.
   virtual void write(std::vector<Change> changes, Done<> done) = 0;
   // The rows in [from, until), up to and including the one that passes `max_bytes`. Sees every finished write.
+  // Here and in a Change, both ends of a range have the bulk prefix or neither has.
   virtual void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) = 0;
 
   // Files never hold up the table. Writing and removing take effect in the order of the calls.

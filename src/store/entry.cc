@@ -89,4 +89,15 @@ Part Entry::part(size_t index) const {
   return {RegionId{slot.region}, std::string_view{bytes_}.substr(begin, slot.end - begin)};
 }
 
+std::optional<std::string_view> Entry::find(RegionId region) const {
+  size_t low = 0;
+  for (size_t high = part_count(); low < high;) {
+    const size_t middle = (low + high) / 2;
+    const Part found = part(middle);
+    if (found.region == region) return found.bytes;
+    found.region < region ? low = middle + 1 : high = middle;
+  }
+  return std::nullopt;
+}
+
 }  // namespace kestrel::store

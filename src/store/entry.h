@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,11 +35,14 @@ class Entry {
   // Ordered by region.
   size_t part_count() const;
   Part part(size_t index) const;
+  std::optional<std::string_view> find(RegionId region) const;
 
  private:
   Entry() = default;
 
   std::string bytes_;
 };
+
+using EntryPtr = std::shared_ptr<const Entry>;
 
 }  // namespace kestrel::store

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,7 +16,7 @@ struct Budgets {
   uint64_t probe_bytes = uint64_t{2} << 30;
   // A batch is refused if one of its regions has waited this long for a snapshot, or if the probes that no snapshot
   // covers fill `probe_bytes`.
-  Duration backlog_time = 45s;
+  Duration backlog_time = 60s;
 
   // Manifests and their blobs. The newest committed one always stays.
   Duration snapshot_time = 15min;
@@ -37,10 +36,8 @@ struct ReplicaOptions {
   // Ingest nodes to ask when the disk does not say who the members are. May include `url`.
   std::vector<std::string> seeds;
   Budgets budgets;
-  // Tells one start from another. 0 draws one; a simulation sets it, and the calendar.
+  // Tells one start from another. 0 draws one; a simulation sets it.
   uint64_t random_seed = 0;
-  // Only makes epochs unlikely to repeat between clusters. Nothing depends on its being right.
-  std::function<int64_t()> calendar_ms = unix_now_ms;
 };
 
 }  // namespace kestrel::store

@@ -1,0 +1,142 @@
+#include "store/admin.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "store/hello.h"
+#include "store/membership.h"
+
+namespace kestrel::store {
+namespace {
+
+using Hellos = std::vector<Result<pb::HelloReply>>;
+
+constexpr Duration kRetryPause = 100ms;
+constexpr Duration kCallTimeout = 3s;
+constexpr Duration kChangeTimeout = 30s;
+
+// Fails unless every node is up, and calls itself by the URL at which it was reached.
+Result<> check_all_answered(const std::vector<std::string>& urls, const Hellos& hellos) {
+  for (size_t index = 0; index < urls.size(); ++index) {
+    const Result<pb::HelloReply>& hello = hellos[index];
+    if (!hello) return error(hello.error().code, "{}: {}", urls[index], hello.error().message);
+    if (hello->roster().url() != urls[index]) {
+      return error(Code::kInvalidArgument, "the node at {} calls itself {}; name it so", urls[index],
+                   hello->roster().url());
+    }
+  }
+  return {};
+}
+
+bool are_one_cluster(const Hellos& hellos) {
+  return std::ranges::all_of(hellos, [&](const Result<pb::HelloReply>& hello) {
+    return hello->roster().trusted() && hello->roster().cluster() == hellos[0]->roster().cluster();
+  });
+}
+
+bool is_worth_retrying(const Error& failure) {
+  return failure.code == Code::kUnavailable || failure.code == Code::kDeadlineExceeded ||
+         failure.code == Code::kAborted;
+}
+
+// Each node refuses if it has taken data or restarted since its hello. If some do, the next round starts afresh.
+net::Task<> found_cluster(net::Scope& scope, const std::vector<std::string>& urls, const Hellos& hellos) {
+  pb::InitRequest request;
+  request.mutable_members()->Add(urls.begin(), urls.end());
+  for (const Result<pb::HelloReply>& hello : hellos) request.set_cluster(mix64(request.cluster() ^ hello->nonce()) | 1);
+  std::vector<net::Future<Result<pb::Nothing>>> calls;
+  for (size_t index = 0; index < urls.size(); ++index) {
+    request.set_nonce(hellos[index]->nonce());
+    calls.push_back(scope.call(urls[index], wire::kInit, request, kCallTimeout));
+  }
+  for (const auto& call : calls) co_await call;
+}
+
+std::string role_in(const Membership& membership, const Member& member) {
+  const bool votes = std::ranges::count(membership.voters, member) > 0;
+  if (membership.next_voters.empty()) return votes ? "voter" : "learner";
+  if (!votes) return "joining";
+  return std::ranges::count(membership.next_voters, member) > 0 ? "voter" : "leaving";
+}
+
+}  // namespace
+
+net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout) {
+  const Result<Members> members = parse_members(urls);
+  if (!members) co_return error_of(members);
+  urls = urls_of(*members);
+
+  bool founded = false;
+  for (const Instant deadline = scope.now() + timeout;;) {
+    const Hellos hellos = co_await say_hello(scope, urls);
+    const auto holds_data = [](const Result<pb::HelloReply>& hello) { return hello && !hello->empty(); };
+    if (!founded && std::ranges::any_of(hellos, holds_data)) co_return false;
+
+    Result<> ready = check_all_answered(urls, hellos);
+    if (ready && are_one_cluster(hellos)) {
+      const auto late = std::ranges::find_if(hellos, [](const auto& hello) { return !hello->counts(); });
+      if (late == hellos.end()) co_return founded;
+      ready = error(Code::kUnavailable, "{} is {}", (*late)->roster().url(), (*late)->state());
+    } else if (ready) {
+      if (std::ranges::any_of(hellos, holds_data)) co_return founded;
+      co_await found_cluster(scope, urls, hellos);
+      founded = true;
+      ready = error(Code::kUnavailable, "the ingest nodes did not take up the new cluster");
+    }
+    if (!is_worth_retrying(ready.error()) || scope.now() > deadline) co_return error_of(ready);
+    co_await scope.sleep(kRetryPause);
+  }
+}
+
+net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> urls, std::vector<std::string> members,
+                                   Duration timeout) {
+  if (const Result<Members> valid = parse_members(members); !valid) co_return error_of(valid);
+  if (urls.empty()) co_return error(Code::kInvalidArgument, "name an ingest node to ask");
+  pb::Members request;
+  request.mutable_urls()->Add(members.begin(), members.end());
+  // The node that was asked may leave the cluster halfway, and then one that stays finishes the change.
+  urls.insert(urls.end(), members.begin(), members.end());
+
+  Error failure{Code::kUnavailable, "no ingest node that counts could be reached"};
+  for (const Instant deadline = scope.now() + timeout; scope.now() < deadline;) {
+    const Hellos hellos = co_await say_hello(scope, urls);
+    const auto leader = std::ranges::find_if(hellos, [](const auto& hello) { return hello && hello->counts(); });
+    if (leader != hellos.end()) {
+      const std::string& url = urls[leader - hellos.begin()];
+      const Result<pb::Nothing> changed = co_await scope.call(url, wire::kChangeMembers, request, kChangeTimeout);
+      if (changed) co_return Result<>{};
+      failure = changed.error();
+    } else if (!hellos[0] && !is_worth_retrying(hellos[0].error())) {
+      failure = hellos[0].error();
+    }
+    if (!is_worth_retrying(failure) || failure.code == Code::kAborted) break;
+    co_await scope.sleep(kRetryPause);
+  }
+  co_return tl::unexpected{failure};
+}
+
+net::Task<Result<std::vector<MemberState>>> list_members(net::Scope& scope, std::vector<std::string> urls) {
+  if (urls.empty()) co_return error(Code::kInvalidArgument, "name an ingest node to ask");
+  const Hellos first = co_await say_hello(scope, urls);
+  const Membership membership = newest_membership_in(first);
+  if (membership.voters.empty() && !first[0]) co_return error_of(first[0]);
+  if (membership.voters.empty()) co_return error(Code::kFailedPrecondition, "{} is {}", urls[0], first[0]->state());
+
+  const Members members = membership.everyone();
+  const Hellos hellos = co_await say_hello(scope, urls_of(members));
+  std::vector<MemberState> states;
+  for (const Result<pb::HelloReply>& hello : hellos) {
+    const Member& member = members[states.size()];
+    states.push_back({member.url, role_in(membership, member), hello && hello->counts(),
+                      hello ? hello->state() : hello.error().message});
+  }
+  co_return states;
+}
+
+net::Task<Result<>> salvage(net::Scope& scope, std::string url) {
+  const pb::Nothing nothing;
+  const Result<pb::Nothing> done = co_await scope.call(url, wire::kSalvage, nothing, kCallTimeout);
+  co_return done.map([](const pb::Nothing&) {});
+}
+
+}  // namespace kestrel::store

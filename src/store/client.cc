@@ -1,0 +1,198 @@
+#include "store/client.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "store/hello.h"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kRefreshPeriod = 5s;
+// A node whose reads are older than this has lost its majority or fallen behind, and another may do better.
+constexpr Duration kStaleRead = 1s;
+// How many nodes must fit into a call's timeout, if each stays silent.
+constexpr int kAttemptsInTime = 3;
+
+// Another node would say the same.
+bool is_final(Code code) { return code == Code::kAborted || code == Code::kInvalidArgument; }
+
+std::optional<Duration> age_of(const pb::ReadReply& reply) {
+  if (!reply.has_complete_age_us()) return std::nullopt;
+  return std::chrono::microseconds{reply.complete_age_us()};
+}
+
+Result<RegionRead> unpack(const pb::RegionRead& read, RegionId region, const Bytes& data) {
+  RegionRead result{.region = region,
+                    .coverage = Coverage{read.coverage()},
+                    .more = read.more(),
+                    .skipped = read.skipped(),
+                    .storage = data};
+  for (const pb::Run& run : read.runs()) {
+    uint64_t offset = run.offset();
+    for (int index = 0; index < run.sizes_size(); offset += run.sizes(index++)) {
+      if (index >= run.indexes_size() || offset > data->size() || run.sizes(index) > data->size() - offset) {
+        return error(Code::kInternal, "an ingest node sent a malformed read");
+      }
+      const Receipt receipt{MemberId{run.writer()}, {run.epoch(), run.indexes(index)}};
+      result.items.push_back({receipt, std::string_view{*data}.substr(offset, run.sizes(index))});
+    }
+  }
+  return result;
+}
+
+ManifestPtr share(const pb::Manifest& manifest) { return std::make_shared<const Manifest>(Manifest::from(manifest)); }
+
+}  // namespace
+
+// The ingest nodes, the one to try first in front.
+class Client::Nodes {
+ public:
+  template <typename Out>
+  using Preference = std::function<bool(const Out&)>;
+
+  explicit Nodes(net::Loop& loop) : scope_(loop) {}
+
+  Instant now() const { return scope_.now(); }
+
+  void add(const std::vector<std::string>& urls) {
+    for (const std::string& url : urls) {
+      if (std::ranges::count(urls_, url) == 0) urls_.push_back(url);
+    }
+  }
+
+  // Tries each node once, until one gives a reply that is preferred. Failing that, gives the first reply.
+  template <typename In, typename Out>
+  net::Task<Result<Out>> call(const net::Method<In, Out>& method, const In& request, Duration timeout,
+                              const Preference<Out>& preferred = {}) {
+    const Instant deadline = now() + timeout;
+    const std::vector<std::string> urls = urls_;
+    std::optional<Out> fallback;
+    std::vector<Error> failures;
+    for (const std::string& url : urls) {
+      if (now() >= deadline) break;
+      const Duration allowed = urls.size() == 1 ? timeout : std::min(deadline - now(), timeout / kAttemptsInTime);
+      Result<Out> reply = co_await scope_.call(url, method, request, allowed);
+      if (reply || reply.error().code == Code::kNotFound) refresh_from(url);
+      if (reply ? !preferred || preferred(*reply) : is_final(reply.error().code)) co_return reply;
+      if (reply && !fallback) fallback = std::move(*reply);
+      if (!reply) failures.push_back(reply.error());
+      if (reply || reply.error().code != Code::kNotFound) demote(url);
+    }
+    if (fallback) co_return std::move(*fallback);
+    co_return tl::unexpected{summarize(failures)};
+  }
+
+ private:
+  // A thing is missing only if most nodes say so.
+  static Error summarize(const std::vector<Error>& failures) {
+    const auto is_missing = [](const Error& failure) { return failure.code == Code::kNotFound; };
+    if (2 * static_cast<size_t>(std::ranges::count_if(failures, is_missing)) > failures.size()) {
+      return *std::ranges::find_if(failures, is_missing);
+    }
+    Error summary{Code::kUnavailable, failures.empty() ? "no ingest node is known" : "no ingest node could help"};
+    for (const Error& failure : failures) summary.message += "; " + failure.message;
+    return summary;
+  }
+
+  void demote(const std::string& url) {
+    std::ranges::stable_partition(urls_, [&](const std::string& other) { return other != url; });
+  }
+
+  void refresh_from(const std::string& url) {
+    if (now() < next_refresh_) return;
+    next_refresh_ = now() + kRefreshPeriod;
+    scope_.call(url, wire::kHello, pb::Nothing{}, kRefreshPeriod, [this](const Result<pb::HelloReply>& reply) {
+      if (!reply || !reply->counts()) return;
+      const std::vector<std::string> members = urls_of(newest_membership_in({reply}).everyone());
+      std::erase_if(urls_, [&](const std::string& known) { return std::ranges::count(members, known) == 0; });
+      add(members);
+    });
+  }
+
+  std::vector<std::string> urls_;
+  Instant next_refresh_ = Instant::min();
+  net::Scope scope_;
+};
+
+Client::Client(net::Loop& loop, std::vector<std::string> ingest_urls) : nodes_(std::make_unique<Nodes>(loop)) {
+  add_nodes(ingest_urls);
+}
+Client::~Client() = default;
+
+void Client::add_nodes(const std::vector<std::string>& ingest_urls) { nodes_->add(ingest_urls); }
+
+net::Task<Result<std::vector<RegionRead>>> Client::read(std::vector<Cursor> cursors, Duration timeout) {
+  pb::ReadRequest request;
+  for (const Cursor& cursor : cursors) {
+    pb::Cursor& sent = *request.add_cursors();
+    sent.set_region(cursor.region.value);
+    cursor.from.save(*sent.mutable_from());
+  }
+  const Nodes::Preference<pb::ReadReply> is_fresh_and_whole = [](const pb::ReadReply& reply) {
+    return age_of(reply).value_or(Duration::max()) < kStaleRead &&
+           std::ranges::none_of(reply.regions(), &pb::RegionRead::skipped);
+  };
+  // Ages count from before the request, so a reply that was held up on its way can only look older than it is.
+  const Instant asked = nodes_->now();
+  Result<pb::ReadReply> reply = co_await nodes_->call(wire::kRead, request, timeout, is_fresh_and_whole);
+  if (!reply) co_return error_of(reply);
+  if (reply->regions_size() != request.cursors_size())
+    co_return error(Code::kInternal, "an ingest node left regions out of a read");
+
+  const Bytes data = std::make_shared<const std::string>(std::move(*reply->mutable_data()));
+  std::vector<RegionRead> reads;
+  for (const Cursor& cursor : cursors) {
+    Result<RegionRead> read = unpack(reply->regions(reads.size()), cursor.region, data);
+    if (!read) co_return error_of(read);
+    if (const std::optional<Duration> age = age_of(*reply); age && !read->more) read->complete_as_of = asked - *age;
+    reads.push_back(std::move(*read));
+  }
+  co_return reads;
+}
+
+net::Task<Result<BlobHash>> Client::put_blob(std::string bytes, Duration timeout) {
+  pb::Blob blob;
+  blob.set_data(std::move(bytes));
+  const Result<pb::BlobName> name = co_await nodes_->call(wire::kPutBlob, blob, timeout);
+  if (!name) co_return error_of(name);
+  if (name->hash() != hash64(blob.data()))
+    co_return error(Code::kDataLoss, "a blob was damaged on its way to the store");
+  co_return name->hash();
+}
+
+net::Task<Result<std::string>> Client::get_blob(BlobHash hash, Duration timeout) {
+  pb::BlobName name;
+  name.set_hash(hash);
+  Result<pb::Blob> blob = co_await nodes_->call(wire::kGetBlob, name, timeout);
+  if (!blob) co_return error_of(blob);
+  if (hash64(blob->data()) != hash)
+    co_return error(Code::kDataLoss, "the blob {:016x} was damaged on its way here", hash);
+  co_return std::move(*blob->mutable_data());
+}
+
+net::Task<Result<Accepted>> Client::accepted(Duration timeout) {
+  const pb::Nothing nothing;
+  const Result<pb::AcceptedReply> reply = co_await nodes_->call(wire::kAccepted, nothing, timeout);
+  if (!reply) co_return error_of(reply);
+  Accepted accepted;
+  for (const pb::Manifest& manifest : reply->furthest()) accepted.furthest.push_back(share(manifest));
+  if (reply->has_newest_committed()) accepted.newest_committed = share(reply->newest_committed());
+  co_return accepted;
+}
+
+net::Task<Result<>> Client::commit(Manifest manifest, Duration timeout) {
+  pb::Manifest request;
+  manifest.save(request);
+  const Result<pb::Nothing> reply = co_await nodes_->call(wire::kCommit, request, timeout);
+  co_return reply.map([](const pb::Nothing&) {});
+}
+
+net::Task<Result<ManifestPtr>> Client::committed(SnapshotId id, Duration timeout) {
+  pb::ManifestName name;
+  name.set_id(id);
+  const Result<pb::Manifest> reply = co_await nodes_->call(wire::kCommitted, name, timeout);
+  co_return reply.map(share);
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,25 @@
+#include "store/hello.h"
+
+namespace kestrel::store {
+
+net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope, std::vector<std::string> urls) {
+  constexpr Duration kTimeout = 1s;
+  std::vector<net::Future<Result<pb::HelloReply>>> calls;
+  calls.reserve(urls.size());
+  for (const std::string& url : urls) calls.push_back(scope.call(url, wire::kHello, pb::Nothing{}, kTimeout));
+  std::vector<Result<pb::HelloReply>> replies(calls.size());
+  for (size_t index = 0; index < calls.size(); ++index) replies[index] = co_await calls[index];
+  co_return replies;
+}
+
+Membership newest_membership_in(const std::vector<Result<pb::HelloReply>>& replies) {
+  Membership newest;
+  for (const Result<pb::HelloReply>& reply : replies) {
+    if (reply && Membership::version_of(reply->roster().membership()) > newest.version) {
+      newest = Membership::from(reply->roster().membership());
+    }
+  }
+  return newest;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/scope.h"
+#include "store/membership.h"
+#include "store/wire.h"
+
+namespace kestrel::store {
+
+// Asks the nodes, all at once, who they are. Gives one result for each, in their order, within about a second.
+net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope, std::vector<std::string> urls);
+
+// Has no voters if none of the nodes belongs to a cluster.
+Membership newest_membership_in(const std::vector<Result<pb::HelloReply>>& replies);
+
+}  // namespace kestrel::store

@@ -1,0 +1,160 @@
+#include "store/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <random>
+
+#include "store/replica/node.h"
+
+namespace kestrel::store {
+namespace {
+
+using Phase = Node::Phase;
+
+template <typename Part, typename In, typename Out>
+using Handler = net::Task<Result<Out>> (Part::*)(In&);
+
+template <typename Message>
+concept HasHeader = requires(Message message) { message.header(); };
+
+ReplicaOptions completed(ReplicaOptions options) {
+  options.url = value_or_fail(net::Address::parse(options.url)).url();
+  for (std::string& seed : options.seeds) seed = value_or_fail(net::Address::parse(seed)).url();
+  if (options.random_seed == 0) {
+    std::random_device device;
+    options.random_seed = uint64_t{device()} << 32 | device();
+  }
+  return options;
+}
+
+// Calls between members carry a header both ways. Others need the node to have reached a phase.
+template <typename Part, typename In, typename Out>
+net::Task<> answer(Node& node, Phase needed, Handler<Part, In, Out> handler, net::Call<In, Out> call) {
+  Result<> admitted = node.check_reached(needed);
+  if constexpr (HasHeader<In>) admitted = node.admit(call.request().header());
+  if (!admitted) co_return call.reply(error_of(admitted));
+
+  Result<Out> reply = co_await (node.part<Part>().*handler)(call.request());
+  if constexpr (HasHeader<Out>) {
+    if (reply) node.part<Peers>().stamp(*reply->mutable_header());
+  }
+  call.reply(reply);
+}
+
+}  // namespace
+
+// Outlives the Nodes: it routes calls to the present one, replaces it, and shows its state to other threads.
+class Replica::Host final : public Node::Listener {
+ public:
+  Host(net::Loop& loop, net::Router& router, Disk& disk, ReplicaOptions options)
+      : disk_(disk), options_(completed(std::move(options))), random_(options_.random_seed), scope_(loop) {
+    scope_.post([this] { replace_node({}); });
+    add_routes(router);
+  }
+
+  void append(Entry batch, Writer::Done done) {
+    scope_.post([this, batch = std::move(batch), done = std::move(done)]() mutable {
+      node_->append(std::move(batch), std::move(done));
+    });
+  }
+
+  ManifestPtr newest_committed() const {
+    const std::lock_guard lock{mutex_};
+    return newest_;
+  }
+
+  void on_committed(std::function<void(const ManifestPtr&)> listener) {
+    scope_.post([this, listener = std::move(listener)] { listeners_.push_back(listener); });
+  }
+
+  std::shared_ptr<const ReplicaStatus> status() const {
+    const std::lock_guard lock{mutex_};
+    return status_;
+  }
+
+ private:
+  void add_routes(net::Router& router) {
+    route(router, wire::kHello, Phase::kSurveying, &Node::on_hello);
+    route(router, wire::kInit, Phase::kSurveying, &Node::on_init);
+    route(router, wire::kSalvage, Phase::kSurveying, &Node::on_salvage);
+    route(router, wire::kGetBlob, Phase::kSurveying, &Snapshots::on_get_blob);
+    route(router, wire::kCommitted, Phase::kSurveying, &Snapshots::on_committed);
+
+    route(router, wire::kPush, Phase::kJoining, &Copier::on_push);
+    route(router, wire::kPull, Phase::kJoining, &Copier::on_pull);
+    route(router, wire::kShare, Phase::kJoining, &Snapshots::on_share);
+    route(router, wire::kHold, Phase::kJoining, &Snapshots::on_hold);
+    route(router, wire::kPropose, Phase::kJoining, &Snapshots::on_propose);
+    route(router, wire::kCatchUp, Phase::kJoining, &Recovery::on_catch_up);
+
+    route(router, wire::kRead, Phase::kCounting, &Reads::on_read);
+    route(router, wire::kPutBlob, Phase::kCounting, &Snapshots::on_put_blob);
+    route(router, wire::kAccepted, Phase::kCounting, &Snapshots::on_accepted);
+    route(router, wire::kCommit, Phase::kCounting, &Snapshots::on_commit);
+    route(router, wire::kChangeMembers, Phase::kCounting, &MemberChange::on_change);
+  }
+
+  template <typename Part, typename In, typename Out>
+  void route(net::Router& router, const net::Method<In, Out>& method, Phase needed, Handler<Part, In, Out> handler) {
+    scope_.serve(router, method, [this, needed, handler](net::Call<In, Out> call) {
+      node_->part<net::Scope>().spawn(answer(*node_, needed, handler, std::move(call)));
+    });
+  }
+
+  void restart(Node::Start start) override {
+    const auto level = start.roster ? spdlog::level::info : spdlog::level::warn;
+    if (start.cause != last_cause_) spdlog::log(level, "store: {} starts again, because {}", options_.url, start.cause);
+    last_cause_ = start.cause;
+    scope_.post([this, start = std::move(start)] { replace_node(start); });
+  }
+
+  void replace_node(Node::Start start) {
+    node_.reset();
+    node_ = std::make_unique<Node>(scope_.loop(), disk_, options_, random_, *this, std::move(start));
+  }
+
+  void on_published(const ManifestPtr& manifest) override {
+    {
+      const std::lock_guard lock{mutex_};
+      if (newest_ && newest_->id >= manifest->id) return;
+      newest_ = manifest;
+    }
+    for (const auto& listener : listeners_) listener(manifest);
+  }
+
+  void on_status(std::shared_ptr<const ReplicaStatus> status) override {
+    if (status->counts) last_cause_.clear();
+    const std::lock_guard lock{mutex_};
+    status_ = std::move(status);
+  }
+
+  Disk& disk_;
+  const ReplicaOptions options_;
+  Random random_;
+  std::string last_cause_;
+  std::vector<std::function<void(const ManifestPtr&)>> listeners_;
+
+  mutable std::mutex mutex_;
+  ManifestPtr newest_;
+  std::shared_ptr<const ReplicaStatus> status_ =
+      std::make_shared<const ReplicaStatus>(ReplicaStatus{.state = "starting"});
+
+  std::unique_ptr<Node> node_;
+  net::Scope scope_;
+};
+
+Replica::Replica(net::Loop& loop, net::Router& router, Disk& disk, ReplicaOptions options)
+    : host_(std::make_unique<Host>(loop, router, disk, std::move(options))) {}
+Replica::~Replica() = default;
+
+void Replica::append(Entry batch, Callback<void(Result<Receipt>)> done) {
+  host_->append(std::move(batch), std::move(done));
+}
+ManifestPtr Replica::newest_committed() const { return host_->newest_committed(); }
+void Replica::on_committed(std::function<void(const ManifestPtr&)> listener) {
+  host_->on_committed(std::move(listener));
+}
+std::shared_ptr<const ReplicaStatus> Replica::status() const { return host_->status(); }
+
+}  // namespace kestrel::store

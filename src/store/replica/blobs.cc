@@ -1,0 +1,123 @@
+#include "store/replica/blobs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+#include <unordered_set>
+
+#include "base/hash.h"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kFetchTimeout = 5s;
+constexpr uint64_t kMaxUnsyncedBytes = uint64_t{256} << 20;
+
+std::string file_name(BlobHash hash) { return fmt::format("{:016x}", hash); }
+
+template <typename T>
+Disk::Done<T> deliver_to(const net::Scope& scope, net::Future<Result<T>> future) {
+  return scope.guard([future](Result<T> result) { future.set(std::move(result)); });
+}
+
+}  // namespace
+
+void Blobs::load(const std::vector<Disk::File>& files) {
+  for (const auto& [name, bytes] : files) {
+    BlobHash hash = 0;
+    std::from_chars(name.data(), name.data() + name.size(), hash, 16);
+    if (name != file_name(hash)) continue;
+    held_[hash] = {bytes, scope_.now()};
+    bytes_ += bytes;
+  }
+}
+
+std::vector<BlobHash> Blobs::hashes() const {
+  std::vector<BlobHash> all;
+  all.reserve(held_.size());
+  for (const auto& [hash, held] : held_) all.push_back(hash);
+  return all;
+}
+
+net::Task<Result<BlobHash>> Blobs::put(std::string bytes) {
+  const BlobHash hash = hash64(bytes);
+  const uint64_t size = bytes.size();
+  if (renew(hash)) co_return hash;
+  // Blobs may take half of the reserve, because only a new snapshot lets probes be trimmed.
+  if (unsynced_bytes_ > kMaxUnsyncedBytes || disk_.free_bytes() < budgets_.reserve_bytes / 2 + size) {
+    co_return error(Code::kResourceExhausted, "an ingest node's disk is too full or too slow for a blob of {} bytes",
+                    size);
+  }
+  const net::Future<Result<>> writing;
+  unsynced_bytes_ += size;
+  disk_.write_file(file_name(hash), std::make_shared<const std::string>(std::move(bytes)), deliver_to(scope_, writing));
+  const Result<> written = co_await writing;
+  unsynced_bytes_ -= size;
+  if (!written) co_return error(Code::kUnavailable, "cannot store a blob: {}", written.error().message);
+  if (held_.try_emplace(hash, Held{size, scope_.now()}).second) bytes_ += size;
+  co_return hash;
+}
+
+net::Task<Result<std::string>> Blobs::get(BlobHash hash) {
+  if (has(hash)) {
+    const net::Future<Result<std::string>> reading;
+    disk_.read_file(file_name(hash), deliver_to(scope_, reading));
+    Result<std::string> bytes = co_await reading;
+    if (bytes ? hash64(*bytes) == hash : bytes.error().code != Code::kDataLoss) co_return bytes;
+    if (has(hash)) {
+      spdlog::warn("store: the blob {} is damaged; fetching it again", file_name(hash));
+      remove(hash);
+    }
+  }
+  co_return error(Code::kNotFound, "no blob {}", file_name(hash));
+}
+
+net::Task<Result<>> Blobs::hold(BlobHash hash, MemberId first) {
+  if (renew(hash)) co_return Result<>{};
+  if (const auto [fetching, is_first] = fetches_.try_emplace(hash); !is_first) {
+    const net::Future<Result<>> shared = fetching->second.emplace_back();
+    co_return co_await shared;
+  }
+  const Result<> fetched = co_await fetch(hash, first);
+  const auto finished = fetches_.extract(hash);
+  for (const net::Future<Result<>>& waiter : finished.mapped()) waiter.set(fetched);
+  co_return fetched;
+}
+
+void Blobs::trim(const std::vector<BlobHash>& named) {
+  const std::unordered_set<BlobHash> kept{named.begin(), named.end()};
+  const Instant too_old = scope_.now() - budgets_.unnamed_blob_time;
+  std::vector<BlobHash> unwanted;
+  for (const auto& [hash, held] : held_) {
+    if (held.wanted < too_old && !kept.contains(hash)) unwanted.push_back(hash);
+  }
+  for (const BlobHash hash : unwanted) remove(hash);
+}
+
+bool Blobs::renew(BlobHash hash) {
+  if (has(hash)) held_[hash].wanted = scope_.now();
+  return has(hash);
+}
+
+net::Task<Result<>> Blobs::fetch(BlobHash hash, MemberId first) {
+  Members sources = peers_.others();
+  std::erase_if(sources, [&](const Member& member) { return member.id != first && !peers_.is_up(member.id); });
+  std::ranges::stable_partition(sources, [&](const Member& member) { return member.id == first; });
+  pb::BlobName name;
+  name.set_hash(hash);
+  for (const Member& source : sources) {
+    Result<pb::Blob> blob = co_await scope_.call(source.url, wire::kGetBlob, name, kFetchTimeout);
+    if (!blob) continue;
+    const Result<BlobHash> stored = co_await put(std::move(*blob->mutable_data()));
+    if (!stored) co_return error_of(stored);
+    if (*stored == hash) co_return Result<>{};
+  }
+  co_return error(Code::kNotFound, "no ingest node that is up has the blob {}", file_name(hash));
+}
+
+void Blobs::remove(BlobHash hash) {
+  bytes_ -= held_.extract(hash).mapped().bytes;
+  disk_.remove_file(file_name(hash));
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "store/manifest.h"
+#include "store/replica/peers.h"
+
+namespace kestrel::store {
+
+// The blobs that this node holds, a file each, and the fetching of those that it lacks.
+class Blobs {
+ public:
+  Blobs(net::Scope& scope, Disk& disk, const Peers& peers, const Budgets& budgets)
+      : scope_(scope), disk_(disk), peers_(peers), budgets_(budgets) {}
+
+  void load(const std::vector<Disk::File>& files);
+
+  // True once it is synced.
+  bool has(BlobHash hash) const { return held_.contains(hash); }
+  uint64_t size_of(BlobHash hash) const { return has(hash) ? held_.at(hash).bytes : 0; }
+  uint64_t bytes() const { return bytes_; }
+  std::vector<BlobHash> hashes() const;
+
+  net::Task<Result<BlobHash>> put(std::string bytes);
+  // A file that turns out damaged is dropped, and so fetched again later.
+  net::Task<Result<std::string>> get(BlobHash hash);
+  // Fetches the blob unless it is here, asking `first` first, and keeps it for at least the time of an unnamed one.
+  net::Task<Result<>> hold(BlobHash hash, MemberId first = {});
+
+  // Removes the blobs that are not named and have had their time.
+  void trim(const std::vector<BlobHash>& named);
+
+ private:
+  struct Held {
+    uint64_t bytes = 0;
+    Instant wanted;
+  };
+
+  bool renew(BlobHash hash);
+  net::Task<Result<>> fetch(BlobHash hash, MemberId first);
+  void remove(BlobHash hash);
+
+  net::Scope& scope_;
+  Disk& disk_;
+  const Peers& peers_;
+  const Budgets& budgets_;
+  std::map<BlobHash, Held> held_;
+  uint64_t bytes_ = 0;
+  uint64_t unsynced_bytes_ = 0;
+  // Who is waiting for each fetch that is under way.
+  std::map<BlobHash, std::vector<net::Future<Result<>>>> fetches_;
+};
+
+}  // namespace kestrel::store

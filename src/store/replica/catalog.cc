@@ -1,0 +1,168 @@
+#include "store/replica/catalog.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/hash.h"
+
+namespace kestrel::store {
+namespace {
+
+// How many published manifests keep their `recent_blobs`.
+constexpr int kRecentManifests = 3;
+
+}  // namespace
+
+net::Task<> Catalog::load() {
+  const Storage::Rows manifests = co_await storage_.scan_all(keys::kManifest);
+  for (const Disk::Row& row : manifests) {
+    pb::StagedManifest stored;
+    if (!stored.ParseFromString(row.value)) storage_.fail({Code::kDataLoss, "a stored manifest is malformed"});
+    const auto manifest = std::make_shared<const Manifest>(Manifest::from(stored.manifest()));
+    manifests_[key_of(*manifest)] = {manifest, stored.stage(), scope_.now()};
+  }
+  if (const ManifestPtr published = newest(pb::STAGE_PUBLISHED)) on_published(published);
+}
+
+Result<> Catalog::may_accept(const Manifest& manifest) const {
+  if (const ManifestPtr same_id = committed(manifest.id); same_id && *same_id == manifest) return {};
+  for (const ManifestPtr& earlier : furthest()) {
+    if (manifest.follows(*earlier) || manifest == *earlier) continue;
+    return error(Code::kAborted, "manifest {} does not follow {}: its {} is not higher; build on what was accepted",
+                 manifest.id, earlier->id, manifest.id <= earlier->id ? "id" : "coverage");
+  }
+  return {};
+}
+
+void Catalog::add(Manifest manifest, pb::Stage stage, Duration age) {
+  const Key key = key_of(manifest);
+  const auto [place, is_new] = manifests_.try_emplace(key);
+  Held& held = place->second;
+  if (!is_new && held.stage >= stage) return;
+  if (is_new) held = {.manifest = std::make_shared<const Manifest>(std::move(manifest)), .arrived = scope_.now() - age};
+  held.stage = stage;
+
+  pb::StagedManifest stored;
+  held.manifest->save(*stored.mutable_manifest());
+  stored.set_stage(stage);
+  storage_.put(keys::make(keys::kManifest, {key.id, key.hash}), stored.SerializeAsString());
+  if (newest(pb::STAGE_PUBLISHED) == held.manifest) {
+    storage_.after_sync([this, published = held.manifest] { on_published(published); });
+  }
+}
+
+std::vector<ManifestPtr> Catalog::furthest() const {
+  std::vector<ManifestPtr> found;
+  for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held) {
+    if (!is_superseded(*held->second.manifest)) found.push_back(held->second.manifest);
+  }
+  return found;
+}
+
+ManifestPtr Catalog::newest(pb::Stage at_least) const {
+  const auto found = std::find_if(manifests_.rbegin(), manifests_.rend(),
+                                  [&](const auto& held) { return held.second.stage >= at_least; });
+  return found == manifests_.rend() ? nullptr : found->second.manifest;
+}
+
+ManifestPtr Catalog::committed(SnapshotId id) const {
+  for (auto held = manifests_.lower_bound({id, 0}); held != manifests_.end() && held->first.id == id; ++held) {
+    if (held->second.stage >= pb::STAGE_DECIDED) return held->second.manifest;
+  }
+  return nullptr;
+}
+
+pb::Summary Catalog::summary() const {
+  pb::Summary summary;
+  summary.set_oldest_wanted(oldest_wanted_);
+  for (const auto& [key, held] : manifests_) (*summary.mutable_manifests())[key.hash] = held.stage;
+  return summary;
+}
+
+pb::Catalog Catalog::missing_from(const pb::Summary& summary) const {
+  pb::Catalog missing;
+  for (const auto& [key, held] : manifests_) {
+    const auto theirs = summary.manifests().find(key.hash);
+    if (key.id < summary.oldest_wanted() || (theirs != summary.manifests().end() && theirs->second >= held.stage))
+      continue;
+    if (held.stage == pb::STAGE_ACCEPTED && is_superseded(*held.manifest)) continue;
+    pb::StagedManifest& offered = *missing.add_manifests();
+    held.manifest->save(*offered.mutable_manifest());
+    offered.set_stage(held.stage);
+    offered.set_age_ms(to_ms(scope_.now() - held.arrived));
+  }
+  return missing;
+}
+
+void Catalog::merge(const pb::Catalog& other) {
+  for (const pb::StagedManifest& offered : other.manifests()) {
+    if (offered.manifest().id() < oldest_wanted_) continue;
+    add(Manifest::from(offered.manifest()), offered.stage(), std::chrono::milliseconds{offered.age_ms()});
+  }
+}
+
+std::vector<BlobHash> Catalog::live_blobs() const {
+  std::vector<BlobHash> blobs;
+  const SnapshotId oldest = oldest_live_id();
+  for (auto held = manifests_.rbegin(); held != manifests_.rend() && held->first.id >= oldest; ++held) {
+    const Manifest& manifest = *held->second.manifest;
+    blobs.insert(blobs.end(), manifest.blobs.begin(), manifest.blobs.end());
+    blobs.insert(blobs.end(), manifest.recent_blobs.begin(), manifest.recent_blobs.end());
+  }
+  return blobs;
+}
+
+std::vector<BlobHash> Catalog::named_blobs() const {
+  std::vector<BlobHash> blobs = live_blobs();
+  for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held) {
+    blobs.insert(blobs.end(), held->second.manifest->blobs.begin(), held->second.manifest->blobs.end());
+  }
+  return blobs;
+}
+
+void Catalog::trim(const BlobSizes& size_of, uint64_t max_bytes) {
+  const Instant now = scope_.now();
+  const SnapshotId oldest_live = oldest_live_id();
+  std::unordered_set<BlobHash> counted;
+  uint64_t bytes = 0;
+  for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held) {
+    for (const BlobHash blob : held->second.manifest->blobs) bytes += counted.insert(blob).second ? size_of(blob) : 0;
+    if (held->first.id < oldest_live && (bytes > max_bytes || now - held->second.arrived > budgets_.snapshot_time)) {
+      oldest_wanted_ = std::max(oldest_wanted_, held->first.id + 1);
+      break;
+    }
+  }
+  std::erase_if(manifests_, [&](const auto& entry) {
+    const auto& [key, held] = entry;
+    const bool abandoned = held.stage == pb::STAGE_ACCEPTED && now - held.arrived > budgets_.unnamed_blob_time &&
+                           is_superseded(*held.manifest);
+    if (key.id >= oldest_wanted_ && !abandoned) return false;
+    const std::string row = keys::make(keys::kManifest, {key.id, key.hash});
+    storage_.erase(row, keys::after(row));
+    return true;
+  });
+}
+
+Catalog::Key Catalog::key_of(const Manifest& manifest) {
+  pb::Manifest stored;
+  manifest.save(stored);
+  return {manifest.id, hash64(stored.SerializeAsString())};
+}
+
+// Of two committed manifests the later follows the earlier. So one below a decided id is either followed by that, or
+// will never be committed.
+bool Catalog::is_superseded(const Manifest& manifest) const {
+  return std::any_of(manifests_.lower_bound({manifest.id + 1, 0}), manifests_.end(), [&](const auto& later) {
+    return later.second.stage >= pb::STAGE_DECIDED || later.second.manifest->follows(manifest);
+  });
+}
+
+SnapshotId Catalog::oldest_live_id() const {
+  int published = 0;
+  for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held) {
+    if (held->second.stage == pb::STAGE_PUBLISHED && ++published == kRecentManifests) return held->first.id;
+  }
+  return 0;
+}
+
+}  // namespace kestrel::store

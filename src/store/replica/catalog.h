@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "store/manifest.h"
+#include "store/options.h"
+#include "store/replica/storage.h"
+#include "store/wire.h"
+
+namespace kestrel::store {
+
+// The manifests that this node holds. Catalogs merge in any order: the union, with each manifest at the
+// higher of its stages. Changes are on their way to the disk when a call returns.
+class Catalog {
+ public:
+  using BlobSizes = std::function<uint64_t(BlobHash)>;
+
+  Catalog(net::Scope& scope, Storage& storage, const Budgets& budgets)
+      : scope_(scope), storage_(storage), budgets_(budgets) {}
+
+  // Runs when a newer published manifest has been synced or loaded.
+  std::function<void(const ManifestPtr&)> on_published;
+
+  net::Task<> load();
+  bool empty() const { return manifests_.empty(); }
+
+  // This node's vote: fails with `aborted` unless the manifest follows every one that may have been committed.
+  Result<> may_accept(const Manifest& manifest) const;
+  void add(Manifest manifest, pb::Stage stage, Duration age = {});
+
+  // What the next manifest must follow.
+  std::vector<ManifestPtr> furthest() const;
+  // These give null if there is none.
+  ManifestPtr newest(pb::Stage at_least) const;
+  ManifestPtr committed(SnapshotId id) const;
+  SnapshotId oldest_id() const { return manifests_.empty() ? 0 : manifests_.begin()->first.id; }
+
+  pb::Summary summary() const;
+  pb::Catalog missing_from(const pb::Summary& summary) const;
+  void merge(const pb::Catalog& other);
+
+  // The blobs that the next snapshot may need, and those with the history's, newest first. They may repeat.
+  std::vector<BlobHash> live_blobs() const;
+  std::vector<BlobHash> named_blobs() const;
+
+  // Forgets manifests that are out of time or whose blobs are out of room, oldest first.
+  void trim(const BlobSizes& size_of, uint64_t max_bytes);
+
+ private:
+  // Two manifests with one id can both be accepted, by different nodes. At most one of them is ever decided.
+  struct Key {
+    auto operator<=>(const Key&) const = default;
+
+    SnapshotId id = 0;
+    uint64_t hash = 0;
+  };
+  struct Held {
+    ManifestPtr manifest;
+    pb::Stage stage = pb::STAGE_ACCEPTED;
+    Instant arrived;
+  };
+
+  static Key key_of(const Manifest& manifest);
+  // True of a manifest that no later one needs to be checked against.
+  bool is_superseded(const Manifest& manifest) const;
+  // From this id on, manifests keep all of their blobs.
+  SnapshotId oldest_live_id() const;
+
+  net::Scope& scope_;
+  Storage& storage_;
+  const Budgets& budgets_;
+  std::map<Key, Held> manifests_;
+  // Keeps peers from handing back what was trimmed.
+  SnapshotId oldest_wanted_ = 0;
+};
+
+}  // namespace kestrel::store

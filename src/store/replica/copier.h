@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "store/replica/peers.h"
+
+namespace kestrel::store {
+
+// Spreads the logs. A writer pushes its own to each peer, one page at a time, so a slow peer gets larger pages and
+// costs no memory; an empty push is the heartbeat. A log that nobody is pushing is pulled from whoever has more of it.
+class Copier {
+ public:
+  Copier(net::Scope& scope, Storage& storage, const Roster& roster, Peers& peers, Logs& logs);
+
+  // Follows changes of membership, sends heartbeats and starts pulls.
+  void tick();
+  // Call it when this node's own log has grown.
+  void push_now();
+
+  net::Task<Result<pb::PeerReply>> on_push(pb::PushRequest& request);
+  net::Task<Result<pb::PullReply>> on_pull(pb::PullRequest& request);
+
+ private:
+  struct Source {
+    Instant last_pushed = Instant::min();
+    bool pulling = false;
+    // Picks another peer after a failure.
+    size_t turn = 0;
+  };
+
+  net::Task<> push_to(Member member);
+  net::Task<> pull(MemberId writer);
+  // The peers that are up and have more of this log, unless its writer is pushing it.
+  Members peers_to_pull_from(MemberId writer);
+
+  net::Scope& scope_;
+  Storage& storage_;
+  const Roster& roster_;
+  Peers& peers_;
+  Logs& logs_;
+  // One for each peer that is being pushed to, which is set to wake the pusher.
+  std::map<MemberId, net::Future<std::monostate>> wakers_;
+  bool waking_ = false;
+  std::map<MemberId, Source> sources_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+
+#include "store/entry.h"
+#include "store/replica/storage.h"
+
+namespace kestrel::store {
+
+// This node's copy of one writer's log. It holds every entry up to its end that was or will be acknowledged, apart
+// from those at or below its floor, which a committed snapshot covers. Copies can differ only in entries that an
+// earlier start of the writer left unacknowledged.
+class Log {
+ public:
+  // Entries that arrived at about the same time. The log is trimmed, and its backlog measured, in these.
+  struct Stretch {
+    Position last;
+    Instant arrived;
+    uint64_t bytes = 0;
+    IdVector<RegionId, uint32_t> region_bytes;
+  };
+
+  // Everything that the log holds in (after, through].
+  struct Page {
+    Position after;
+    Position through;
+    std::vector<EntryPtr> entries;
+  };
+
+  Log(net::Scope& scope, Storage& storage, MemberId writer) : scope_(scope), storage_(storage), writer_(writer) {}
+
+  // Reads every entry, so that damage is found before the node counts.
+  net::Task<> load(std::string bounds);
+
+  Position floor() const { return floor_; }
+  Position end() const { return end_; }
+  Position synced_end() const { return synced_end_; }
+  const std::deque<Stretch>& stretches() const { return stretches_; }
+
+  // The entries must lie beyond the end, in order, with no acknowledged one left out.
+  void append(std::span<const EntryPtr> entries);
+  // Drops the entries up to `floor`, and moves the end there if it was lower.
+  void trim(Position floor);
+
+  // Starts at `after` or the floor, whichever is higher, and stops at `limit` or when it has enough.
+  net::Task<Page> read(Position after, Position limit, size_t max_bytes);
+
+  // Only the newest entries stay in memory, and those not yet synced.
+  void shrink_cache(uint64_t max_bytes);
+
+ private:
+  std::string key_of(Position position) const;
+  net::Task<std::vector<EntryPtr>> read_disk(Position after, Position limit, size_t max_bytes);
+  std::vector<EntryPtr> read_cache(Position after, Position limit, size_t max_bytes) const;
+  void drop_orphans(Position last_kept);
+  void tally(const Entry& entry);
+  void save_bounds();
+
+  net::Scope& scope_;
+  Storage& storage_;
+  MemberId writer_;
+  Position floor_;
+  Position end_;
+  Position synced_end_;
+  std::deque<Stretch> stretches_;
+  // Every entry after `uncached_`.
+  std::deque<EntryPtr> cache_;
+  Position uncached_;
+  uint64_t cache_bytes_ = 0;
+};
+
+}  // namespace kestrel::store

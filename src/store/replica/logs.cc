@@ -1,0 +1,130 @@
+#include "store/replica/logs.h"
+
+#include <algorithm>
+
+namespace kestrel::store {
+namespace {
+
+constexpr size_t kPeerPageBytes = size_t{2} << 20;
+
+}  // namespace
+
+net::Task<> Logs::load() {
+  const Storage::Rows rows = co_await storage_.scan_all(keys::kLogBounds);
+  for (const Disk::Row& row : rows) {
+    Log& log = of(MemberId{keys::number_in(row.key, 0)});
+    co_await log.load(row.value);
+  }
+}
+
+Log& Logs::of(MemberId writer) { return logs_.try_emplace(writer, scope_, storage_, writer).first->second; }
+
+Coverage Logs::synced_ends() const {
+  Coverage ends;
+  for (const auto& [writer, log] : logs_) ends.extend(Receipt{writer, log.synced_end()});
+  return ends;
+}
+
+bool Logs::has_held_probes() const {
+  return std::ranges::any_of(logs_, [](const auto& named) {
+    const auto has_probes = [](const Log::Stretch& stretch) { return !stretch.region_bytes.empty(); };
+    return named.second.floor() != Position{} || std::ranges::any_of(named.second.stretches(), has_probes);
+  });
+}
+
+uint64_t Logs::bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [writer, log] : logs_) {
+    for (const Log::Stretch& stretch : log.stretches()) bytes += stretch.bytes;
+  }
+  return bytes;
+}
+
+net::Task<pb::Page> Logs::page_for_peer(MemberId writer, Position after) {
+  Log& log = of(writer);
+  const Log::Page read = co_await log.read(std::max(after, covered_.of(writer)), log.end(), kPeerPageBytes);
+  pb::Page page;
+  page.set_writer(writer.value);
+  wire::save(read.after, *page.mutable_after());
+  page.set_covered(read.after > after);
+  for (const EntryPtr& entry : read.entries) page.add_entries(entry->bytes());
+  co_return page;
+}
+
+void Logs::take(pb::Page& page) {
+  if (storage_.is_congested()) return;
+  Log& log = of(MemberId{page.writer()});
+  if (const Position after = wire::position_in(page.after()); log.end() < after) {
+    if (!page.covered()) return;
+    log.trim(after);
+  }
+  std::vector<EntryPtr> fresh;
+  for (std::string& bytes : *page.mutable_entries()) {
+    Result<Entry> entry = Entry::parse(std::move(bytes));
+    if (!entry) break;
+    if (entry->position() <= (fresh.empty() ? log.end() : fresh.back()->position())) continue;
+    fresh.push_back(std::make_shared<const Entry>(std::move(*entry)));
+  }
+  log.append(fresh);
+}
+
+void Logs::cover(ManifestPtr committed) {
+  covered_ = committed->covered_everywhere();
+  committed_ = std::move(committed);
+}
+
+void Logs::trim(bool short_of_space) {
+  std::vector<std::pair<const Log::Stretch*, MemberId>> covered;
+  for (const auto& [writer, log] : logs_) {
+    for (const Log::Stretch& stretch : log.stretches()) {
+      if (stretch.last <= covered_.of(writer)) covered.emplace_back(&stretch, writer);
+    }
+  }
+  std::ranges::stable_sort(covered, {}, [](const auto& entry) { return entry.first->arrived; });
+
+  Coverage floors;
+  uint64_t kept_bytes = bytes();
+  for (const auto& [stretch, writer] : covered) {
+    const bool expired = scope_.now() - stretch->arrived > budgets_.probe_time;
+    if (!expired && !short_of_space && kept_bytes <= budgets_.probe_bytes) break;
+    floors.extend(Receipt{writer, stretch->last});
+    kept_bytes -= stretch->bytes;
+  }
+  for (const Receipt& floor : floors.ends()) of(floor.writer).trim(floor.position);
+}
+
+void Logs::shrink_caches() {
+  const auto is_active = [](const auto& named) { return !named.second.stretches().empty(); };
+  const size_t active = std::max<size_t>(std::ranges::count_if(logs_, is_active), 1);
+  for (auto& [writer, log] : logs_) log.shrink_cache(budgets_.cache_bytes / active);
+}
+
+IdVector<RegionId, Backlog> Logs::backlog() const {
+  const Instant now = scope_.now();
+  const auto coverage_of = [this](RegionId region) -> const Coverage& {
+    return committed_ && committed_->coverage.ids().contains(region) ? committed_->coverage[region] : covered_;
+  };
+  IdVector<RegionId, Backlog> backlog;
+  for (const auto& [writer, log] : logs_) {
+    for (const Log::Stretch& stretch : log.stretches()) {
+      if (stretch.last <= covered_.of(writer)) continue;
+      backlog.resize(std::max(backlog.size(), stretch.region_bytes.size()));
+      for (const RegionId region : stretch.region_bytes.ids()) {
+        if (stretch.region_bytes[region] == 0 || stretch.last <= coverage_of(region).of(writer)) continue;
+        backlog[region].bytes += stretch.region_bytes[region];
+        backlog[region].age = std::max(backlog[region].age, now - stretch.arrived);
+      }
+    }
+  }
+  return backlog;
+}
+
+uint64_t Logs::uncovered_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [writer, log] : logs_) {
+    for (const Log::Stretch& stretch : log.stretches()) bytes += stretch.last > covered_.of(writer) ? stretch.bytes : 0;
+  }
+  return bytes;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/random.h"
+#include "store/replica/peers.h"
+
+namespace kestrel::store {
+
+// Changes the set of ingest nodes in steps, such that the quorums of each step meet those of the next: the new nodes
+// copy the data as learners; then everything needs a majority of both sets; then, once a majority of the new set holds
+// all that came before, only that.
+//
+// Any node may lead a change. As in Paxos it takes a higher ballot, builds on the newest membership that a quorum
+// knows, and stops when it hears of a higher one. Ballots and memberships travel in every header.
+class MemberChange {
+ public:
+  MemberChange(net::Scope& scope, Roster& roster, Peers& peers, Random& random)
+      : scope_(scope), roster_(roster), peers_(peers), random_(random) {}
+
+  // If it fails, the cluster works on in whichever step it had reached, and the next change starts from there.
+  net::Task<Result<pb::Nothing>> on_change(pb::Members& wanted);
+
+  uint64_t draw_ballot();
+
+ private:
+  net::Task<Result<>> take_over(uint64_t ballot);
+  net::Task<Result<>> admit_learners(uint64_t ballot, const Members& wanted);
+  net::Task<Result<>> hand_over(uint64_t ballot);
+
+  net::Task<Result<>> step_to(uint64_t ballot, Membership membership);
+  // Has a quorum sync this node's roster, and takes in theirs.
+  net::Task<Result<>> confirm(uint64_t ballot);
+  Result<> check_leads(uint64_t ballot) const;
+
+  net::Scope& scope_;
+  Roster& roster_;
+  Peers& peers_;
+  Random& random_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,277 @@
+#include "store/replica/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/hello.h"
+#include "store/replica/survey.h"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kTickPeriod = 50ms;
+constexpr Duration kStatusPeriod = 250ms;
+constexpr Duration kTrimPeriod = 2s;
+constexpr Duration kRetryPause = 100ms;
+constexpr Duration kDiskRetryPause = 1s;
+
+template <typename... Args>
+tl::unexpected<Error> refusal(Code code, std::chrono::milliseconds retry_after, fmt::format_string<Args...> format,
+                              Args&&... args) {
+  return tl::unexpected{Error{code, fmt::format(format, std::forward<Args>(args)...), retry_after}};
+}
+
+Node::Start start_after(const Error& failure) {
+  if (failure.code != Code::kDataLoss)
+    return {.delay = kDiskRetryPause, .cause = "the disk failed: " + failure.message};
+  return {.afresh = true, .delay = kRetryPause, .cause = "the data is damaged, and is set aside: " + failure.message};
+}
+
+}  // namespace
+
+Node::Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& random, Listener& listener, Start start)
+    : disk_(disk),
+      options_(options),
+      random_(random),
+      listener_(listener),
+      seeds_(options.seeds.begin(), options.seeds.end()),
+      storage_(scope_, disk, [this](const Error& failure) { restart(start_after(failure)); }),
+      scope_(loop) {
+  peers_.on_news = [this] { writer_.acknowledge(); };
+  peers_.on_superseded = [this] { restart({.cause = "a peer remembers a later start of this node"}); };
+  catalog_.on_published = [this](const ManifestPtr& manifest) {
+    logs_.cover(manifest);
+    listener_.on_published(manifest);
+  };
+  scope_.spawn(run(std::move(start)));
+  scope_.every(kStatusPeriod, [this] { report_status(); });
+}
+
+void Node::append(Entry batch, Writer::Done done) {
+  if (const Result<> allowed = check_may_append(batch); !allowed) return done(error_of(allowed));
+  writer_.append(std::move(batch), std::move(done));
+  copier_.push_now();
+}
+
+Result<> Node::check_reached(Phase phase) const {
+  const bool removed = phase == Phase::kCounting && !roster_.membership().lists(roster_.self().id);
+  if (phase_ >= phase && !removed) return {};
+  return refusal(Code::kUnavailable, 500ms, "the ingest node {} is {}", options_.url, state());
+}
+
+Result<> Node::admit(const pb::Header& header) {
+  // A node that is being added may have been told of no other.
+  if (phase_ == Phase::kSurveying && seeds_.size() < 4 * kMaxVoters) seeds_.insert(header.roster().url());
+  return check_reached(Phase::kJoining).and_then([&] { return peers_.take_in(header); });
+}
+
+net::Task<Result<pb::HelloReply>> Node::on_hello(pb::Nothing&) {
+  pb::HelloReply reply;
+  co_await storage_.synced();  // An epoch that others have heard of must outlive a power cut.
+  roster_.describe(*reply.mutable_roster());
+  reply.set_empty(is_empty());
+  reply.set_nonce(nonce_);
+  reply.set_counts(check_reached(Phase::kCounting) && peers_.hears_quorum());
+  reply.set_state(state());
+  co_return reply;
+}
+
+net::Task<Result<pb::Nothing>> Node::on_init(pb::InitRequest& request) {
+  const Result<Members> members = parse_members({request.members().begin(), request.members().end()});
+  if (!members) co_return error_of(members);
+  if (request.nonce() != nonce_ || !is_empty())
+    co_return error(Code::kAborted, "{} has changed since it was asked", options_.url);
+  pb::Roster roster;
+  roster.set_cluster(request.cluster());
+  roster.set_trusted(true);
+  Membership{.version = {.step = 1}, .voters = *members}.save(*roster.mutable_membership());
+  restart({.afresh = true, .roster = std::move(roster), .cause = "a new cluster is being made"});
+  co_return pb::Nothing{};
+}
+
+net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
+  if (roster_.cluster() == 0) co_return error(Code::kFailedPrecondition, "{} holds no cluster's data", options_.url);
+  if (phase_ == Phase::kCounting && peers_.hears_quorum()) {
+    co_return error(Code::kFailedPrecondition, "a majority of ingest nodes is up, so there is nothing to salvage");
+  }
+  const uint64_t ballot = member_change_.draw_ballot();
+  roster_.raise_ballot(ballot);
+  roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
+  co_await storage_.synced();
+  restart({.cause = "an operator made this the only ingest node"});
+  co_return pb::Nothing{};
+}
+
+net::Task<> Node::run(Start start) {
+  co_await open(start);
+  const std::optional<uint64_t> epoch = co_await survey();
+  if (epoch) co_await join(*epoch);
+}
+
+net::Task<> Node::open(const Start& start) {
+  state_ = start.cause.empty() ? "opening its disk" : "starting again, because " + start.cause;
+  co_await scope_.sleep(start.delay);
+  const Disk::Opened opened = co_await storage_.open(start.afresh);
+  co_await roster_.load();
+  if (start.roster) roster_.create(*start.roster);
+  if (opened.lost_writes) {
+    spdlog::warn("store: the disk has lost writes that were synced");
+    roster_.distrust();
+  }
+  blobs_.load(opened.files);
+  co_await logs_.load();
+  co_await catalog_.load();
+  co_await storage_.synced();
+  phase_ = Phase::kSurveying;
+}
+
+net::Task<std::optional<uint64_t>> Node::survey() {
+  set_state(roster_.cluster() != 0 ? "waiting for a majority of ingest nodes"
+            : roster_.other_owner().empty()
+                ? "blank, and waiting for `kestrel init` or for its cluster's other nodes"
+                : fmt::format("holding the data of {}, and waiting for its own cluster", roster_.other_owner()));
+  Verdict verdict;
+  while (true) {
+    for (const Member& member : roster_.membership().everyone()) seeds_.insert(member.url);
+    seeds_.erase(options_.url);
+    const std::vector<std::string> urls{seeds_.begin(), seeds_.end()};
+    const std::vector<Result<pb::HelloReply>> replies = co_await say_hello(scope_, urls);
+    verdict = judge(roster_, replies);
+    if (verdict.kind != Verdict::Kind::kUndecided) break;
+    for (const Member& member : newest_membership_in(replies).everyone()) seeds_.insert(member.url);
+    co_await scope_.sleep(kRetryPause);
+  }
+
+  if (verdict.kind == Verdict::Kind::kOtherCluster) {
+    verdict.roster.set_trusted(false);
+    restart(
+        {.afresh = true, .roster = std::move(verdict.roster), .cause = "its disk does not hold its cluster's data"});
+    co_return std::nullopt;
+  }
+  if (verdict.remembered > roster_.seen(roster_.self().id) && roster_.trusted()) {
+    spdlog::warn("store: the disk is an old copy: a peer has seen this node get further");
+    roster_.distrust();
+  }
+  roster_.merge(verdict.roster);
+  // The calendar and the random part keep apart two starts that know nothing of each other. Neither has to be right.
+  const uint64_t calendar = static_cast<uint64_t>(std::max<int64_t>(scope_.loop().unix_ms(), 0)) << 16;
+  co_return std::max({roster_.epoch(), verdict.remembered.epoch, calendar}) + 1 + random_.below(1 << 16);
+}
+
+net::Task<> Node::join(uint64_t epoch) {
+  // A lone node has nobody to catch up from.
+  if (roster_.membership().voters == Members{roster_.self()} && roster_.membership().next_voters.empty())
+    roster_.trust();
+  roster_.begin_epoch(epoch);
+  co_await storage_.synced();
+  phase_ = Phase::kJoining;
+  scope_.every(kTickPeriod, [this] { tick(); });
+  scope_.every(kTrimPeriod, [this] { trim(); });
+
+  const std::string_view doing = roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes";
+  set_state(std::string{doing});
+  for (Instant quiet_until = scope_.now() + 2s;;) {
+    const Result<> caught_up = co_await recovery_.catch_up();
+    if (caught_up) break;
+    if (scope_.now() > quiet_until) set_state(fmt::format("{}, but {}", doing, caught_up.error().message));
+    co_await scope_.sleep(kRetryPause);
+  }
+  roster_.trust();
+  co_await storage_.synced();
+  if (ended_) co_return;
+
+  disk_.discard_old_tables();
+  peers_.start_counting();
+  writer_.begin();
+  snapshots_.start();
+  phase_ = Phase::kCounting;
+  set_state("serving");
+  report_status();
+}
+
+void Node::restart(Start start) {
+  if (std::exchange(ended_, true)) return;
+  phase_ = Phase::kOpening;
+  writer_.give_up(Instant::max());
+  listener_.restart(std::move(start));
+}
+
+void Node::tick() {
+  copier_.tick();
+  reads_.tick();
+  writer_.give_up(scope_.now());
+  logs_.shrink_caches();
+}
+
+// Short of space, it first drops the probes that are only kept for replay, and then a part of the history each time.
+void Node::trim() {
+  const Budgets& budgets = options_.budgets;
+  const bool short_of_space = free_bytes_ < 2 * budgets.reserve_bytes;
+  const uint64_t history_bytes = short_of_space ? blobs_.bytes() - blobs_.bytes() / 8 : budgets.snapshot_bytes;
+  logs_.trim(short_of_space);
+  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); },
+                std::min(history_bytes, budgets.snapshot_bytes));
+  blobs_.trim(catalog_.named_blobs());
+}
+
+void Node::report_status() {
+  if (phase_ >= Phase::kJoining) roster_.save_sequences();
+  uncovered_bytes_ = logs_.uncovered_bytes();
+  free_bytes_ = disk_.free_bytes();
+  status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{
+      .counts = check_reached(Phase::kCounting).has_value(),
+      .state = state(),
+      .hears_majority = phase_ >= Phase::kJoining && peers_.hears_quorum(),
+      .members = urls_of(roster_.membership().everyone()),
+      .backlog = logs_.backlog(),
+      .probe_bytes = logs_.bytes(),
+      .blob_bytes = blobs_.bytes(),
+      .oldest_snapshot = catalog_.oldest_id(),
+  });
+  listener_.on_status(status_);
+}
+
+void Node::set_state(std::string state) {
+  if (state != state_) spdlog::info("store: {} is {}", options_.url, state);
+  state_ = std::move(state);
+}
+
+std::string Node::state() const {
+  if (phase_ >= Phase::kJoining && !roster_.membership().lists(roster_.self().id)) return "no longer a member";
+  if (phase_ == Phase::kCounting && !peers_.hears_quorum()) return "cut off from a majority of ingest nodes";
+  return state_;
+}
+
+bool Node::is_empty() const { return catalog_.empty() && !logs_.has_held_probes(); }
+
+Result<> Node::check_may_append(const Entry& batch) const {
+  const Budgets& budgets = options_.budgets;
+  if (batch.bytes().size() > Entry::kMaxBytes) {
+    return error(Code::kInvalidArgument, "a batch of {} bytes exceeds {}; split it", batch.bytes().size(),
+                 Entry::kMaxBytes);
+  }
+  if (Result<> counts = check_reached(Phase::kCounting); !counts) return counts;
+  if (!peers_.hears_quorum()) {
+    return refusal(Code::kUnavailable, 500ms, "the ingest node {} cannot reach a majority of the {} ingest nodes",
+                   options_.url, roster_.membership().voters.size());
+  }
+  if (storage_.is_congested() || writer_.is_congested()) {
+    return refusal(Code::kResourceExhausted, 200ms, "probes are arriving faster than the ingest nodes can store them");
+  }
+  if (free_bytes_ < budgets.reserve_bytes) {
+    return refusal(Code::kResourceExhausted, 5s, "the disk of the ingest node {} has only {} MiB free", options_.url,
+                   free_bytes_ >> 20);
+  }
+  if (uncovered_bytes_ > budgets.probe_bytes) {
+    return refusal(Code::kResourceExhausted, 2s, "{} MiB of probes are waiting for a snapshot", uncovered_bytes_ >> 20);
+  }
+  for (size_t index = 0; index < batch.part_count(); ++index) {
+    const RegionId region = batch.part(index).region;
+    if (status_->backlog.ids().contains(region) && status_->backlog[region].age > budgets.backlog_time) {
+      return refusal(Code::kResourceExhausted, 2s, "the probes of region {} have waited {:.0f} s for a snapshot",
+                     region, to_seconds(status_->backlog[region].age));
+    }
+  }
+  return {};
+}
+
+}  // namespace kestrel::store

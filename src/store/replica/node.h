@@ -1,0 +1,108 @@
+#pragma once
+
+#include "base/random.h"
+#include "store/replica/copier.h"
+#include "store/replica/member_change.h"
+#include "store/replica/reads.h"
+#include "store/replica/recovery.h"
+#include "store/replica/snapshots.h"
+#include "store/replica/writer.h"
+
+namespace kestrel::store {
+
+// One start of a replica, from opening the disk until something makes it start again. It puts the parts together, takes
+// them through the phases, and decides which batches to refuse.
+class Node {
+ public:
+  enum class Phase {
+    kOpening,    // Says nothing.
+    kSurveying,  // Says hello, and gives out committed snapshots. Writes nothing.
+    kJoining,    // Has a new epoch and talks to its peers, but is part of no quorum.
+    kCounting,
+  };
+
+  // How to begin.
+  struct Start {
+    // Sets the table aside.
+    bool afresh = false;
+    // With `afresh`: the cluster to belong to.
+    std::optional<pb::Roster> roster;
+    Duration delay{0};
+    // Why, for the status.
+    std::string cause;
+  };
+
+  struct Listener {
+    virtual ~Listener() = default;
+    // The node is of no more use. It must be destroyed, but not from within this call.
+    virtual void restart(Start start) = 0;
+    virtual void on_published(const ManifestPtr& manifest) = 0;
+    virtual void on_status(std::shared_ptr<const ReplicaStatus> status) = 0;
+  };
+
+  Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& random, Listener& listener, Start start);
+
+  void append(Entry batch, Writer::Done done);
+
+  // Fails with `unavailable`, and what the node is doing, unless it has reached this phase.
+  Result<> check_reached(Phase phase) const;
+  // The same for a peer's request, whose header it takes in.
+  Result<> admit(const pb::Header& header);
+
+  net::Task<Result<pb::HelloReply>> on_hello(pb::Nothing&);
+  net::Task<Result<pb::Nothing>> on_init(pb::InitRequest& request);
+  net::Task<Result<pb::Nothing>> on_salvage(pb::Nothing&);
+
+  // The part that has a given handler.
+  template <typename Part>
+  Part& part() {
+    return std::get<Part&>(std::tie(*this, scope_, peers_, copier_, reads_, snapshots_, recovery_, member_change_));
+  }
+
+ private:
+  net::Task<> run(Start start);
+  net::Task<> open(const Start& start);
+  // Gives this start's epoch, or nothing if the disk must make way for another cluster's.
+  net::Task<std::optional<uint64_t>> survey();
+  net::Task<> join(uint64_t epoch);
+  void restart(Start start);
+
+  void tick();
+  void trim();
+  void report_status();
+  void set_state(std::string state);
+  std::string state() const;
+  bool is_empty() const;
+  Result<> check_may_append(const Entry& batch) const;
+
+  Disk& disk_;
+  const ReplicaOptions& options_;
+  Random& random_;
+  Listener& listener_;
+  const uint64_t nonce_ = random_();
+  Phase phase_ = Phase::kOpening;
+  bool ended_ = false;
+  std::string state_;
+  std::set<std::string> seeds_;
+  // As of the last status.
+  std::shared_ptr<const ReplicaStatus> status_;
+  uint64_t uncovered_bytes_ = 0;
+  uint64_t free_bytes_ = 0;
+
+  // The parts only keep the scope while they are made. It comes last, so that its work ends before they do.
+  Storage storage_;
+  Roster roster_{storage_, options_.url};
+  Logs logs_{scope_, storage_, options_.budgets};
+  Catalog catalog_{scope_, storage_, options_.budgets};
+  Peers peers_{scope_, roster_, logs_};
+  Blobs blobs_{scope_, disk_, peers_, options_.budgets};
+  Writer writer_{scope_, storage_, roster_, peers_, logs_};
+  Copier copier_{scope_, storage_, roster_, peers_, logs_};
+  Reads reads_{scope_, roster_, peers_, logs_};
+  Snapshots snapshots_{scope_, storage_, peers_, catalog_, blobs_};
+  Recovery recovery_{scope_, storage_, roster_, peers_, logs_, catalog_, blobs_};
+  MemberChange member_change_{scope_, roster_, peers_, random_};
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,107 @@
+#include "store/replica/reads.h"
+
+#include <numeric>
+
+namespace kestrel::store {
+namespace {
+
+constexpr size_t kMaxBounds = 64;
+// For each log. Regions whose cursors lie close together share a page.
+constexpr size_t kPageBytes = size_t{8} << 20;
+constexpr size_t kRegionBytes = size_t{1} << 20;
+
+// Copies a region's parts after `from` into the reply, and returns how far it got.
+Position copy_parts(const Log::Page& page, Receipt from, RegionId region, pb::RegionRead& read, std::string& data) {
+  const size_t start = data.size();
+  pb::Run* run = nullptr;
+  for (const EntryPtr& entry : page.entries) {
+    const Position position = entry->position();
+    if (position <= from.position) continue;
+    const std::optional<std::string_view> part = entry->find(region);
+    if (!part) continue;
+    if (run == nullptr || run->epoch() != position.epoch) {
+      run = read.add_runs();
+      run->set_writer(from.writer.value);
+      run->set_epoch(position.epoch);
+      run->set_offset(data.size());
+    }
+    run->add_indexes(position.index);
+    run->add_sizes(part->size());
+    data.append(*part);
+    if (data.size() - start >= kRegionBytes) return position;
+  }
+  return page.through;
+}
+
+}  // namespace
+
+void Reads::tick() {
+  note_bound();
+  advance();
+}
+
+net::Task<Result<pb::ReadReply>> Reads::on_read(pb::ReadRequest& request) {
+  advance();
+  const Coverage limits = readable_;
+  const std::optional<Instant> complete_as_of = complete_as_of_;
+
+  pb::ReadReply reply;
+  std::vector<Coverage> cursors;
+  for (const pb::Cursor& cursor : request.cursors()) {
+    cursors.emplace_back(cursor.from());
+    reply.add_regions();
+  }
+  for (const Receipt& limit : limits.ends()) co_await read_log(limit, request, cursors, reply);
+  for (int index = 0; index < reply.regions_size(); ++index) {
+    cursors[index].save(*reply.mutable_regions(index)->mutable_coverage());
+    reply.mutable_regions(index)->set_more(!cursors[index].covers(limits));
+  }
+  if (complete_as_of)
+    reply.set_complete_age_us(std::chrono::ceil<std::chrono::microseconds>(scope_.now() - *complete_as_of).count());
+  co_return reply;
+}
+
+void Reads::note_bound() {
+  Bound bound{.time = peers_.quorum_heard()};
+  if (bound.time == Instant::min() || (!bounds_.empty() && bound.time <= bounds_.back().time)) return;
+  for (const Member& member : roster_.membership().everyone()) {
+    const Peers::Peer peer = peers_.view_of(member.id);
+    if (peer.counts && peer.asked >= bound.time) bound.ends.extend(peer.ends);
+  }
+  if (bounds_.size() == kMaxBounds) bounds_.erase(bounds_.begin() + kMaxBounds / 2);
+  bounds_.push_back(std::move(bound));
+}
+
+void Reads::advance() {
+  const Coverage synced = logs_.synced_ends();
+  for (const auto& [writer, end] : synced.ends()) {
+    const Position held = std::max(peers_.held_by_quorum(writer, end.epoch), logs_.of(writer).floor());
+    readable_.extend(Receipt{writer, std::min(end, held)});
+  }
+  const auto is_reached = [this](const Bound& bound) { return readable_.covers(bound.ends); };
+  const auto newest = std::find_if(bounds_.rbegin(), bounds_.rend(), is_reached);
+  if (newest == bounds_.rend()) return;
+  complete_as_of_ = std::max(complete_as_of_.value_or(newest->time), newest->time);
+  bounds_.erase(bounds_.begin(), newest.base());
+}
+
+net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::vector<Coverage>& cursors,
+                            pb::ReadReply& reply) {
+  std::vector<int> order(cursors.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](int index) { return cursors[index].of(limit.writer); });
+
+  Log::Page page;
+  for (const int index : order) {
+    const Receipt from{limit.writer, cursors[index].of(limit.writer)};
+    if (from.position >= limit.position) break;
+    if (from.position >= page.through)
+      page = co_await logs_.of(limit.writer).read(from.position, limit.position, kPageBytes);
+    pb::RegionRead& read = *reply.mutable_regions(index);
+    if (from.position < page.after) read.set_skipped(true);
+    const RegionId region{request.cursors(index).region()};
+    cursors[index].extend(Receipt{limit.writer, copy_parts(page, from, region, read, *reply.mutable_data())});
+  }
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "store/replica/peers.h"
+
+namespace kestrel::store {
+
+// Serves readers from this node's copies alone. Heartbeats tell it which entries a quorum holds, and so may be read,
+// and as of when those include everything that was acknowledged anywhere.
+class Reads {
+ public:
+  Reads(net::Scope& scope, const Roster& roster, const Peers& peers, Logs& logs)
+      : scope_(scope), roster_(roster), peers_(peers), logs_(logs) {}
+
+  void tick();
+  net::Task<Result<pb::ReadReply>> on_read(pb::ReadRequest& request);
+
+ private:
+  // Every batch acknowledged before `time` lies within `ends`, because one member of any quorum had it by then.
+  struct Bound {
+    Instant time;
+    Coverage ends;
+  };
+
+  void note_bound();
+  void advance();
+  net::Task<> read_log(Receipt limit, const pb::ReadRequest& request, std::vector<Coverage>& cursors,
+                       pb::ReadReply& reply);
+
+  net::Scope& scope_;
+  const Roster& roster_;
+  const Peers& peers_;
+  Logs& logs_;
+  Coverage readable_;
+  std::optional<Instant> complete_as_of_;
+  // Those that `readable_` has not reached yet, oldest first. One may never be reached, if its only holder has died.
+  std::deque<Bound> bounds_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,79 @@
+#include "store/replica/recovery.h"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kWitnessTimeout = 3s;
+// More witnesses than are needed make up for a rollback that was too small for any of them to notice.
+constexpr Duration kPatience = 500ms;
+constexpr Duration kStall = 2s;
+constexpr Duration kCheckPeriod = 10ms;
+
+}  // namespace
+
+Recovery::Recovery(net::Scope& scope, Storage& storage, const Roster& roster, Peers& peers, Logs& logs,
+                   Catalog& catalog, Blobs& blobs)
+    : scope_(scope), storage_(storage), roster_(roster), peers_(peers), logs_(logs), catalog_(catalog), blobs_(blobs) {}
+
+net::Task<Result<>> Recovery::catch_up() {
+  pb::ShareRequest request;
+  *request.mutable_summary() = catalog_.summary();
+  request.set_list_blobs(true);
+  const Peers::Goal goal = [this](const auto& headers) { return are_enough_witnesses(headers); };
+  const auto witnesses = co_await peers_.poll(wire::kShare, request, kWitnessTimeout, goal, kPatience);
+  if (!witnesses) co_return error(Code::kUnavailable, "too few ingest nodes with sound disks are up");
+
+  Coverage ends;
+  std::set<BlobHash> blobs;
+  for (const pb::ShareReply& witness : *witnesses) {
+    catalog_.merge(witness.catalog());
+    ends.extend(Coverage{witness.header().ends()});
+    blobs.insert(witness.blobs().begin(), witness.blobs().end());
+  }
+  Result<> done = co_await fetch_live_blobs(blobs);
+  if (done) done = co_await wait_for_logs(ends);
+  co_await storage_.synced();
+  co_return done;
+}
+
+net::Task<Result<pb::PeerReply>> Recovery::on_catch_up(pb::CatchUpRequest&) {
+  const Result<> done = co_await catch_up();
+  co_return done.map([] { return pb::PeerReply{}; });
+}
+
+// A node with a sound disk is its own witness, and needs a quorum. One without needs a witness from every quorum that
+// it may have been part of.
+bool Recovery::are_enough_witnesses(const std::vector<const pb::Header*>& headers) const {
+  MemberSet witnesses;
+  for (const pb::Header* header : headers) {
+    if (header->roster().trusted() && peers_.still_stands(*header)) witnesses.insert(sender_of(*header));
+  }
+  return roster_.trusted() ? roster_.membership().is_quorum(witnesses)
+                           : roster_.membership().meets_every_quorum(witnesses);
+}
+
+net::Task<Result<>> Recovery::fetch_live_blobs(const std::set<BlobHash>& on_offer) {
+  const std::vector<BlobHash> live = catalog_.live_blobs();
+  for (const BlobHash blob : live) {
+    if (!on_offer.contains(blob)) continue;
+    const Result<> held = co_await blobs_.hold(blob);
+    if (!held) co_return held;
+  }
+  co_return Result<>{};
+}
+
+// The Copier does the work.
+net::Task<Result<>> Recovery::wait_for_logs(const Coverage& ends) {
+  Coverage reached;
+  for (Instant moved = scope_.now(); reached != ends;) {
+    if (scope_.now() - moved > kStall)
+      co_return error(Code::kUnavailable, "the ingest node that has the newest probes went silent");
+    co_await scope_.sleep(kCheckPeriod);
+    Coverage synced = logs_.synced_ends();
+    synced.intersect(ends);
+    if (std::exchange(reached, synced) != synced) moved = scope_.now();
+  }
+  co_return Result<>{};
+}
+
+}  // namespace kestrel::store

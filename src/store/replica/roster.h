@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+
+#include "store/membership.h"
+#include "store/replica/storage.h"
+#include "store/wire.h"
+
+namespace kestrel::store {
+
+// How far a node's disk has got: the epoch of its latest start, and its count of synced writes.
+struct Progress {
+  auto operator<=>(const Progress&) const = default;
+
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
+};
+
+Progress progress_in(const pb::Roster& roster, MemberId member);
+
+// What this node knows of its cluster: who belongs, and how far each node has been seen to get. All of it only grows,
+// so rosters merge in any order. Changes are on their way to the disk when a call returns.
+class Roster {
+ public:
+  Roster(Storage& storage, std::string url) : storage_(storage), self_(std::move(url)) {}
+
+  // A disk that was written at another URL gives a blank roster.
+  net::Task<> load();
+  // Starts from `roster` on an empty disk.
+  void create(const pb::Roster& roster);
+  void describe(pb::Roster& roster) const;
+
+  const Member& self() const { return self_; }
+  // The URL of the node whose disk this is, if that is another.
+  const std::string& other_owner() const { return other_owner_; }
+  // 0 for a blank roster.
+  uint64_t cluster() const { return cluster_; }
+  const Membership& membership() const { return membership_; }
+  uint64_t highest_ballot() const { return highest_ballot_; }
+  Progress seen(MemberId member) const;
+  uint64_t epoch() const { return seen(self_.id).epoch; }
+
+  // Whether the disk holds all that this node ever vouched for. Only then can it tell others what they have missed.
+  bool trusted() const { return trusted_; }
+  // Takes effect on disk with the next change.
+  void distrust() { trusted_ = false; }
+  void trust();
+
+  void begin_epoch(uint64_t epoch);
+  void raise_ballot(uint64_t ballot);
+  void set_membership(Membership membership);
+  // Takes in all but what `other` says about this node.
+  void merge(const pb::Roster& other);
+  // Peers' sequences change with every write, so they are saved only now and then, by this.
+  void save_sequences();
+
+ private:
+  void adopt(const pb::Roster& roster);
+  std::string serialize() const;
+  void save();
+
+  Storage& storage_;
+  Member self_;
+  std::string other_owner_;
+  uint64_t cluster_ = 0;
+  bool trusted_ = false;
+  Membership membership_;
+  uint64_t highest_ballot_ = 0;
+  std::map<MemberId, Progress> seen_;
+  bool has_unsaved_sequences_ = false;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,152 @@
+#include "store/replica/snapshots.h"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kShareTimeout = 2s;
+// These may have to fetch blobs.
+constexpr Duration kVoteTimeout = 5s;
+constexpr Duration kFollowPeriod = 1s;
+constexpr Duration kBackfillPeriod = 3s;
+
+}  // namespace
+
+Snapshots::Snapshots(net::Scope& scope, Storage& storage, Peers& peers, Catalog& catalog, Blobs& blobs)
+    : scope_(scope), storage_(storage), peers_(peers), catalog_(catalog), blobs_(blobs) {}
+
+void Snapshots::start() {
+  scope_.spawn(follow_catalogs());
+  scope_.spawn(fetch_named_blobs());
+}
+
+net::Task<Result<pb::PeerReply>> Snapshots::on_hold(pb::HoldRequest& request) {
+  const Result<> held = co_await blobs_.hold(request.blob(), sender_of(request.header()));
+  co_return held.map([] { return pb::PeerReply{}; });
+}
+
+net::Task<Result<pb::PeerReply>> Snapshots::on_propose(pb::ProposeRequest& request) {
+  // A node that is catching up may not know yet what it has accepted before.
+  if (!peers_.counts()) co_return error(Code::kUnavailable, "an ingest node is still catching up");
+  Manifest manifest = Manifest::from(request.manifest());
+  std::vector<BlobHash> named = manifest.blobs;
+  named.insert(named.end(), manifest.recent_blobs.begin(), manifest.recent_blobs.end());
+  for (const BlobHash blob : named) {
+    const Result<> held = co_await blobs_.hold(blob, sender_of(request.header()));
+    if (!held) co_return error_of(held);
+  }
+  if (!std::ranges::all_of(named, [this](BlobHash blob) { return blobs_.has(blob); })) {
+    co_return error(Code::kUnavailable, "a blob of manifest {} was dropped while the others were fetched", manifest.id);
+  }
+  if (const Result<> allowed = catalog_.may_accept(manifest); !allowed) co_return error_of(allowed);
+  catalog_.add(std::move(manifest), pb::STAGE_ACCEPTED);
+  co_await storage_.synced();
+  co_return pb::PeerReply{};
+}
+
+net::Task<Result<pb::ShareReply>> Snapshots::on_share(pb::ShareRequest& request) {
+  catalog_.merge(request.offered());
+  co_await storage_.synced();
+  pb::ShareReply reply;
+  if (request.has_summary()) *reply.mutable_catalog() = catalog_.missing_from(request.summary());
+  if (request.list_blobs()) {
+    for (const BlobHash blob : blobs_.hashes()) reply.add_blobs(blob);
+  }
+  co_return reply;
+}
+
+// Peers fetch the blob from here, so that nothing large waits in a queue for one that is frozen.
+net::Task<Result<pb::BlobName>> Snapshots::on_put_blob(pb::Blob& blob) {
+  const Result<BlobHash> hash = co_await blobs_.put(std::move(*blob.mutable_data()));
+  if (!hash) co_return error_of(hash);
+  pb::HoldRequest request;
+  request.set_blob(*hash);
+  const auto held = co_await peers_.poll(wire::kHold, request, kVoteTimeout, peers_.quorum());
+  if (!held) co_return error(Code::kUnavailable, "no majority stored the blob: {}", held.error().message);
+  pb::BlobName name;
+  name.set_hash(*hash);
+  co_return name;
+}
+
+net::Task<Result<pb::Blob>> Snapshots::on_get_blob(pb::BlobName& name) {
+  Result<std::string> bytes = co_await blobs_.get(name.hash());
+  if (!bytes) co_return error_of(bytes);
+  pb::Blob blob;
+  blob.set_data(std::move(*bytes));
+  co_return blob;
+}
+
+net::Task<Result<pb::AcceptedReply>> Snapshots::on_accepted(pb::Nothing&) {
+  pb::ShareRequest request;
+  *request.mutable_summary() = catalog_.summary();
+  const auto shared = co_await peers_.poll(wire::kShare, request, kShareTimeout, peers_.quorum());
+  if (!shared) co_return error_of(shared);
+  for (const pb::ShareReply& peer : *shared) catalog_.merge(peer.catalog());
+
+  pb::AcceptedReply reply;
+  for (const ManifestPtr& manifest : catalog_.furthest()) manifest->save(*reply.add_furthest());
+  if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) newest->save(*reply.mutable_newest_committed());
+  co_return reply;
+}
+
+// The first round commits the manifest. The second makes sure that whoever has seen it can find it again by its id.
+net::Task<Result<pb::Nothing>> Snapshots::on_commit(pb::Manifest& manifest) {
+  if (manifest.id() == 0 || manifest.id() >> 53 != 0) {
+    co_return error(Code::kInvalidArgument, "the snapshot id {} is not between 1 and 2^53", manifest.id());
+  }
+  pb::ProposeRequest request;
+  *request.mutable_manifest() = manifest;
+  const auto accepted = co_await peers_.poll(wire::kPropose, request, kVoteTimeout, peers_.quorum());
+  if (!accepted) co_return error_of(accepted);
+  const Result<pb::Nothing> decided = co_await spread(manifest, pb::STAGE_DECIDED);
+  if (!decided) co_return decided;
+  co_return co_await spread(manifest, pb::STAGE_PUBLISHED);
+}
+
+net::Task<Result<pb::Manifest>> Snapshots::on_committed(pb::ManifestName& name) {
+  const ManifestPtr manifest = name.id() == 0 ? catalog_.newest(pb::STAGE_PUBLISHED) : catalog_.committed(name.id());
+  if (!manifest && name.id() == 0) co_return error(Code::kNotFound, "no snapshot has been committed yet");
+  if (!manifest)
+    co_return error(Code::kNotFound, "no snapshot {}; the oldest that is kept is {}", name.id(), catalog_.oldest_id());
+  pb::Manifest found;
+  manifest->save(found);
+  co_return found;
+}
+
+net::Task<Result<pb::Nothing>> Snapshots::spread(const pb::Manifest& manifest, pb::Stage stage) {
+  pb::ShareRequest request;
+  pb::StagedManifest& offered = *request.mutable_offered()->add_manifests();
+  *offered.mutable_manifest() = manifest;
+  offered.set_stage(stage);
+  const auto shared = co_await peers_.poll(wire::kShare, request, kShareTimeout, peers_.quorum());
+  if (!shared) co_return error_of(shared);
+  co_return pb::Nothing{};
+}
+
+net::Task<> Snapshots::follow_catalogs() {
+  for (size_t turn = 0;; ++turn) {
+    co_await scope_.sleep(kFollowPeriod);
+    const Members up = peers_.others_up();
+    if (up.empty()) continue;
+    pb::ShareRequest request;
+    *request.mutable_summary() = catalog_.summary();
+    const Result<pb::ShareReply> reply =
+        co_await peers_.call(up[turn % up.size()], wire::kShare, request, kShareTimeout);
+    if (reply) catalog_.merge(reply->catalog());
+  }
+}
+
+// One at a time and newest first, so that a node that was away takes little from the others.
+net::Task<> Snapshots::fetch_named_blobs() {
+  while (true) {
+    co_await scope_.sleep(kBackfillPeriod);
+    const Instant list_is_stale = scope_.now() + kBackfillPeriod;
+    const std::vector<BlobHash> named = catalog_.named_blobs();
+    for (const BlobHash blob : named) {
+      if (blobs_.has(blob)) continue;
+      co_await blobs_.hold(blob);  // If no peer has it now, the next round asks again.
+      if (scope_.now() > list_is_stale) break;
+    }
+  }
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "store/replica/blobs.h"
+#include "store/replica/catalog.h"
+
+namespace kestrel::store {
+
+// The protocol for manifests and blobs: this node as a voter, and as the one that gathers the votes for a
+// client. Any node gathers them, and any number at once.
+class Snapshots {
+ public:
+  Snapshots(net::Scope& scope, Storage& storage, Peers& peers, Catalog& catalog, Blobs& blobs);
+
+  // Starts fetching, in the background, whatever this node has missed.
+  void start();
+
+  net::Task<Result<pb::PeerReply>> on_hold(pb::HoldRequest& request);
+  net::Task<Result<pb::PeerReply>> on_propose(pb::ProposeRequest& request);
+  net::Task<Result<pb::ShareReply>> on_share(pb::ShareRequest& request);
+
+  net::Task<Result<pb::BlobName>> on_put_blob(pb::Blob& blob);
+  net::Task<Result<pb::Blob>> on_get_blob(pb::BlobName& name);
+  net::Task<Result<pb::AcceptedReply>> on_accepted(pb::Nothing&);
+  net::Task<Result<pb::Nothing>> on_commit(pb::Manifest& manifest);
+  net::Task<Result<pb::Manifest>> on_committed(pb::ManifestName& name);
+
+ private:
+  // Has a quorum sync the manifest at this stage.
+  net::Task<Result<pb::Nothing>> spread(const pb::Manifest& manifest, pb::Stage stage);
+  net::Task<> follow_catalogs();
+  net::Task<> fetch_named_blobs();
+
+  net::Scope& scope_;
+  Storage& storage_;
+  Peers& peers_;
+  Catalog& catalog_;
+  Blobs& blobs_;
+};
+
+}  // namespace kestrel::store

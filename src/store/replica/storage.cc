@@ -1,0 +1,121 @@
+#include "store/replica/storage.h"
+
+#include <limits>
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::string_view kFormatName = "kestrel store 1";
+constexpr uint64_t kMaxUnsyncedBytes = uint64_t{64} << 20;
+
+Bytes share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }
+
+}  // namespace
+
+std::string keys::make(char kind, std::initializer_list<uint64_t> numbers) {
+  std::string key{kind};
+  for (const uint64_t number : numbers) {
+    for (int shift = 56; shift >= 0; shift -= 8) key.push_back(static_cast<char>(number >> shift));
+  }
+  return key;
+}
+
+uint64_t keys::number_in(std::string_view key, size_t index) {
+  uint64_t number = 0;
+  for (const char byte : key.substr(std::min(1 + 8 * index, key.size()), 8))
+    number = number << 8 | static_cast<uint8_t>(byte);
+  return number;
+}
+
+std::string keys::after_all(const std::string& prefix) { return prefix + std::string(32, '\xff'); }
+
+Storage::Storage(net::Scope& scope, Disk& disk, std::function<void(const Error&)> on_failure)
+    : scope_(scope), disk_(disk), on_failure_(std::move(on_failure)) {}
+
+net::Task<Disk::Opened> Storage::open(bool afresh) {
+  const net::Future<Disk::Opened> opening;
+  disk_.open(afresh, deliver_to(opening));
+  Disk::Opened opened = co_await opening;
+
+  const Rows format = co_await scan_all(keys::kFormat);
+  if (!format.empty() && format[0].value != kFormatName) {
+    fail({Code::kFailedPrecondition,
+          fmt::format("the data is in the format '{}' and this program reads '{}'; run the version that wrote it",
+                      format[0].value, kFormatName)});
+  }
+  const Rows sequence = co_await scan_all(keys::kSequence);
+  if (!sequence.empty()) sequence_ = keys::number_in(sequence[0].value, 0);
+  co_return opened;
+}
+
+net::Future<Storage::Rows> Storage::scan(std::string from, std::string until, size_t max_bytes) {
+  net::Future<Rows> rows;
+  disk_.scan(std::move(from), std::move(until), max_bytes, deliver_to(rows));
+  return rows;
+}
+
+net::Future<Storage::Rows> Storage::scan_all(char kind) {
+  return scan(keys::make(kind), keys::after_all(keys::make(kind)), std::numeric_limits<size_t>::max());
+}
+
+void Storage::fail(const Error& cause) {
+  if (!std::exchange(failed_, true)) on_failure_(cause);
+}
+
+void Storage::put(std::string key, Bytes value) {
+  next_.bytes += value->size();
+  next_.advances_sequence = true;
+  add({.key = std::move(key), .value = std::move(value)});
+}
+
+void Storage::put(std::string key, std::string value) { put(std::move(key), share(std::move(value))); }
+void Storage::put_hint(std::string key, std::string value) {
+  add({.key = std::move(key), .value = share(std::move(value))});
+}
+void Storage::erase(std::string from, std::string until) { add({.key = std::move(from), .until = std::move(until)}); }
+
+void Storage::after_sync(Callback<void()> work) {
+  if (failed_) return;
+  if (!next_.changes.empty()) return next_.waiters.push_back(std::move(work));
+  if (writing_) return writing_->waiters.push_back(std::move(work));
+  work();
+}
+
+net::Future<std::monostate> Storage::synced() {
+  net::Future<std::monostate> done;
+  after_sync([done] { done.set({}); });
+  return done;
+}
+
+bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->bytes : 0) > kMaxUnsyncedBytes; }
+
+void Storage::add(Disk::Change change) {
+  if (next_.changes.empty() && !writing_) scope_.post([this] { write_next(); });
+  next_.changes.push_back(std::move(change));
+}
+
+void Storage::write_next() {
+  if (failed_ || writing_ || next_.changes.empty()) return;
+  writing_ = std::exchange(next_, {});
+  std::vector<Disk::Change>& changes = writing_->changes;
+  if (sequence_ == 0) changes.push_back({keys::make(keys::kFormat), share(std::string{kFormatName})});
+  if (writing_->advances_sequence) {
+    changes.push_back({keys::make(keys::kSequence), share(keys::make(keys::kSequence, {sequence_ + 1}))});
+  }
+  disk_.write(std::move(changes), scope_.guard([this](const Result<>& result) { on_written(result); }));
+}
+
+void Storage::on_written(const Result<>& result) {
+  if (!result) fail(result.error());
+  if (failed_) return;
+  sequence_ += writing_->advances_sequence;
+  // A waiter may add others, which must not pass the ones before them.
+  for (size_t index = 0; index < writing_->waiters.size(); ++index) {
+    const Callback<void()> waiter = std::move(writing_->waiters[index]);
+    waiter();
+  }
+  writing_.reset();
+  write_next();
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "net/scope.h"
+#include "store/disk.h"
+
+namespace kestrel::store {
+
+// The first byte of every key in the table.
+namespace keys {
+constexpr char kFormat = 'F';
+constexpr char kRoster = 'N';
+constexpr char kSequence = 'S';
+constexpr char kLogBounds = 'B';
+constexpr char kEntry = Disk::kBulkPrefix;
+constexpr char kManifest = 'M';
+
+// The kind and then each number as eight bytes, big-endian, so that keys sort as their numbers do.
+std::string make(char kind, std::initializer_list<uint64_t> numbers = {});
+uint64_t number_in(std::string_view key, size_t index);
+// Above every key that starts with `prefix`.
+std::string after_all(const std::string& prefix);
+// The lowest key above `key`.
+inline std::string after(const std::string& key) { return key + '\0'; }
+}  // namespace keys
+
+// The table, as the rest of a replica uses it. Changes made while a write is under way go together into the next one,
+// so one sync serves many. After the first failure nothing here finishes any more: no caller has to handle it, and
+// none can act on a write that may be lost.
+class Storage {
+ public:
+  using Rows = std::vector<Disk::Row>;
+
+  Storage(net::Scope& scope, Disk& disk, std::function<void(const Error&)> on_failure);
+
+  // Also checks the format.
+  net::Task<Disk::Opened> open(bool afresh);
+  net::Future<Rows> scan(std::string from, std::string until, size_t max_bytes);
+  net::Future<Rows> scan_all(char kind);
+  void fail(const Error& cause);
+
+  // Changes made in one turn of the loop are atomic.
+  void put(std::string key, Bytes value);
+  void put(std::string key, std::string value);
+  void erase(std::string from, std::string until);
+  // For what may be lost without harm. It leaves the sequence alone.
+  void put_hint(std::string key, std::string value);
+
+  // Runs `work` once every change so far is synced, which may be at once.
+  void after_sync(Callback<void()> work);
+  net::Future<std::monostate> synced();
+
+  // Counts the synced writes over the life of the disk. An old copy of the disk has a lower one.
+  uint64_t sequence() const { return sequence_; }
+  // So much is waiting for the disk that no more probes should be taken.
+  bool is_congested() const;
+
+ private:
+  struct Group {
+    std::vector<Disk::Change> changes;
+    std::vector<Callback<void()>> waiters;
+    uint64_t bytes = 0;
+    bool advances_sequence = false;
+  };
+
+  void add(Disk::Change change);
+  void write_next();
+  void on_written(const Result<>& result);
+
+  // A callback for the disk that passes on only success.
+  template <typename T>
+  Disk::Done<T> deliver_to(net::Future<T> future) {
+    return scope_.guard([this, future](Result<T> result) {
+      if (!result) fail(result.error());
+      if (!failed_) future.set(std::move(*result));
+    });
+  }
+
+  net::Scope& scope_;
+  Disk& disk_;
+  std::function<void(const Error&)> on_failure_;
+  bool failed_ = false;
+  uint64_t sequence_ = 0;
+  std::optional<Group> writing_;
+  Group next_;
+};
+
+}  // namespace kestrel::store

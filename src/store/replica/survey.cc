@@ -1,0 +1,56 @@
+#include "store/replica/survey.h"
+
+namespace kestrel::store {
+namespace {
+
+// The nodes that answered for one cluster.
+struct Camp {
+  MemberSet members;
+  const pb::Roster* newest = nullptr;
+  Progress remembered;
+};
+
+std::map<uint64_t, Camp> camps_in(const std::vector<Result<pb::HelloReply>>& replies, MemberId self) {
+  std::map<uint64_t, Camp> camps;
+  for (const Result<pb::HelloReply>& reply : replies) {
+    if (!reply) continue;
+    const pb::Roster& roster = reply->roster();
+    if (roster.cluster() == 0 || member_at(roster.url()) == self) continue;
+    Camp& camp = camps[roster.cluster()];
+    camp.members.insert(member_at(roster.url()));
+    camp.remembered = std::max(camp.remembered, progress_in(roster, self));
+    if (!camp.newest ||
+        Membership::version_of(roster.membership()) > Membership::version_of(camp.newest->membership())) {
+      camp.newest = &roster;
+    }
+  }
+  return camps;
+}
+
+}  // namespace
+
+Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies) {
+  const MemberId self = own.self().id;
+  std::map<uint64_t, Camp> camps = camps_in(replies, self);
+  for (const auto& [cluster, camp] : camps) {
+    const Membership membership = Membership::from(camp.newest->membership());
+    // It takes a whole quorum to outvote a disk that holds a cluster.
+    const bool convincing =
+        own.cluster() == 0 ? membership.meets_every_quorum(camp.members) : membership.is_quorum(camp.members);
+    if (cluster != own.cluster() && membership.lists(self) && convincing) {
+      return {.kind = Verdict::Kind::kOtherCluster, .roster = *camp.newest};
+    }
+  }
+  if (own.cluster() == 0) return {};
+
+  Camp& camp = camps[own.cluster()];
+  camp.members.insert(self);
+  Verdict verdict{.remembered = camp.remembered};
+  if (camp.newest) verdict.roster = *camp.newest;
+  const Membership theirs = Membership::from(verdict.roster.membership());
+  const Membership& newest = theirs.version > own.membership().version ? theirs : own.membership();
+  if (newest.is_quorum(camp.members)) verdict.kind = Verdict::Kind::kOwnCluster;
+  return verdict;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,24 @@
+// The first step of every start. Before a node writes or says anything, it asks the others what they remember of it.
+#pragma once
+
+#include "store/replica/roster.h"
+
+namespace kestrel::store {
+
+struct Verdict {
+  enum class Kind {
+    kUndecided,     // Too few nodes answered.
+    kOwnCluster,    // The disk belongs here.
+    kOtherCluster,  // The disk is blank or another's, and `roster` is that of the cluster that lists this node.
+  };
+
+  Kind kind = Kind::kUndecided;
+  // For kOwnCluster: the furthest that anyone has seen this node get. A disk that is behind it is an old copy.
+  Progress remembered;
+  // The one with the newest membership.
+  pb::Roster roster;
+};
+
+Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
+
+}  // namespace kestrel::store

@@ -1,0 +1,43 @@
+// The calls that a replica serves. Internal to the store.
+#pragma once
+
+#include "net/method.h"
+#include "store/coverage.h"
+#include "store/wire.pb.h"
+
+namespace kestrel::store::wire {
+
+using net::Access;
+using net::Lane;
+using net::Method;
+
+// Between members. Each request and reply has a Header.
+constexpr Method<pb::PushRequest, pb::PeerReply> kPush{"/kestrel.store.pb.Peer/Push"};
+constexpr Method<pb::PullRequest, pb::PullReply> kPull{"/kestrel.store.pb.Peer/Pull", Access::kNode, Lane::kBulk};
+constexpr Method<pb::ShareRequest, pb::ShareReply> kShare{"/kestrel.store.pb.Peer/Share", Access::kNode, Lane::kBulk};
+constexpr Method<pb::HoldRequest, pb::PeerReply> kHold{"/kestrel.store.pb.Peer/Hold"};
+constexpr Method<pb::ProposeRequest, pb::PeerReply> kPropose{"/kestrel.store.pb.Peer/Propose"};
+constexpr Method<pb::CatchUpRequest, pb::PeerReply> kCatchUp{"/kestrel.store.pb.Peer/CatchUp"};
+
+// From Clients.
+constexpr Method<pb::ReadRequest, pb::ReadReply> kRead{"/kestrel.store.pb.Store/Read", Access::kNode, Lane::kBulk};
+constexpr Method<pb::Blob, pb::BlobName> kPutBlob{"/kestrel.store.pb.Store/PutBlob"};
+constexpr Method<pb::BlobName, pb::Blob> kGetBlob{"/kestrel.store.pb.Store/GetBlob", Access::kAdmin, Lane::kBulk};
+constexpr Method<pb::Nothing, pb::AcceptedReply> kAccepted{"/kestrel.store.pb.Store/Accepted"};
+constexpr Method<pb::Manifest, pb::Nothing> kCommit{"/kestrel.store.pb.Store/Commit"};
+constexpr Method<pb::ManifestName, pb::Manifest> kCommitted{"/kestrel.store.pb.Store/Committed", Access::kAdmin};
+
+// From operators.
+constexpr Method<pb::Nothing, pb::HelloReply> kHello{"/kestrel.store.pb.Store/Hello", Access::kAdmin};
+constexpr Method<pb::InitRequest, pb::Nothing> kInit{"/kestrel.store.pb.Store/Init", Access::kAdmin};
+constexpr Method<pb::Members, pb::Nothing> kChangeMembers{"/kestrel.store.pb.Store/ChangeMembers", Access::kAdmin};
+constexpr Method<pb::Nothing, pb::Nothing> kSalvage{"/kestrel.store.pb.Store/Salvage", Access::kAdmin};
+
+inline Position position_in(const pb::Position& stored) { return {stored.epoch(), stored.index()}; }
+
+inline void save(Position position, pb::Position& stored) {
+  stored.set_epoch(position.epoch);
+  stored.set_index(position.index);
+}
+
+}  // namespace kestrel::store::wire

@@ -1,0 +1,1 @@
+kestrel_test(store kestrel_store kestrel_test_support)

@@ -1,0 +1,199 @@
+// The store on RocksDB and real sockets. tests/simulation covers the protocol under faults.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "store/local_store.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::store {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+constexpr RegionId kNorth{0};
+constexpr RegionId kSouth{1};
+
+class RealStore : public testing::Test {
+ protected:
+  // A status may lag a little, and must not be one from before the test.
+  void SetUp() override {
+    for (size_t node = 0; node < 3; ++node) ASSERT_TRUE(comes_to_say(node, "serving"));
+  }
+
+  // Tries again only after a refusal, which stores nothing.
+  Receipt append(size_t node, const std::vector<Part>& parts) {
+    Result<Receipt> receipt;
+    LocalStore::eventually(
+        [&] { return (receipt = store_.append(node, parts)) || receipt.error().code == Code::kDeadlineExceeded; });
+    return value_or_fail(receipt);
+  }
+
+  // Everything that was acknowledged for the region before this call.
+  std::vector<std::string> read_all(RegionId region) {
+    std::vector<std::string> parts;
+    Cursor cursor{region, {}};
+    const Instant started = BootClock::now();
+    EXPECT_TRUE(LocalStore::eventually([&] {
+      const auto reads = store_.run(store_.client().read({cursor}));
+      if (!reads) return false;
+      for (const RegionRead::Item& item : reads->front().items) parts.emplace_back(item.bytes);
+      cursor.from = reads->front().coverage;
+      return reads->front().complete_as_of >= started;
+    }));
+    return parts;
+  }
+
+  bool comes_to_say(size_t node, const std::string& words) {
+    return LocalStore::eventually(
+        [&] { return store_.replica(node).status()->state.find(words) != std::string::npos; });
+  }
+
+  // Leaves a batch on nodes 0 and 1 alone, and all three stopped.
+  void acknowledge_without_node_2() {
+    store_.stop(2);
+    append(0, {{kNorth, std::string(100'000, 'x')}});
+    store_.stop(0);
+    store_.stop(1);
+  }
+
+  // Node 1 has forgotten that batch, so it must wait for node 0, and then be able to do without it.
+  void expect_node_1_rebuilds() {
+    store_.start(1);
+    store_.start(2);
+    EXPECT_TRUE(LocalStore::eventually([&] {
+      return store_.replica(1).status()->state.starts_with("blank") ||
+             store_.replica(1).status()->state.starts_with("rebuilding");
+    }));
+    EXPECT_EQ(store_.append(2, {{kNorth, "refused"}}).error().code, Code::kUnavailable);
+    store_.start(0);
+    ASSERT_TRUE(comes_to_say(1, "serving"));
+    store_.stop(0);
+    EXPECT_THAT(read_all(kNorth), ElementsAre(std::string(100'000, 'x')));
+  }
+
+  fs::path newest_file(size_t node, std::string_view extension) const {
+    fs::path newest;
+    for (const auto& file : fs::directory_iterator{store_.folder(node) / "table"}) {
+      if (file.path().extension() == extension) newest = std::max(newest, file.path());
+    }
+    return newest;
+  }
+
+  static void garble(const fs::path& file) {
+    std::fstream stream{file, std::ios::in | std::ios::out | std::ios::binary};
+    stream.seekp(fs::file_size(file) / 2) << "garbage";
+  }
+
+  test::TempDir folder_;
+  LocalStore store_{folder_.path(), 3};
+};
+
+TEST_F(RealStore, GivesEachRegionItsParts) {
+  append(0, {{kSouth, "s1"}, {kNorth, "n1"}});
+  append(1, {{kSouth, "s2"}});
+  EXPECT_THAT(read_all(kNorth), ElementsAre("n1"));
+  EXPECT_THAT(read_all(kSouth), UnorderedElementsAre("s1", "s2"));
+}
+
+TEST_F(RealStore, KeepsEverythingThroughARestartOfAll) {
+  const Receipt receipt = append(0, {{kNorth, "n1"}});
+  Manifest manifest{.id = 7, .blobs = {value_or_fail(store_.run(store_.client().put_blob("speeds")))}, .payload = "p"};
+  manifest.coverage.resize(2);
+  value_or_fail(store_.run(store_.client().commit(manifest)));
+  for (size_t node = 0; node < 3; ++node) store_.stop(node);
+  for (size_t node = 0; node < 3; ++node) store_.start(node);
+
+  EXPECT_GT(append(0, {{kNorth, "n2"}}), receipt);
+  EXPECT_THAT(read_all(kNorth), ElementsAre("n1", "n2"));
+  EXPECT_EQ(*value_or_fail(store_.run(store_.client().committed(7))), manifest);
+  EXPECT_EQ(value_or_fail(store_.run(store_.client().get_blob(manifest.blobs[0]))), "speeds");
+  EXPECT_FALSE(value_or_fail(store_.run(init(store_.scope(), store_.urls(), 10s))));
+}
+
+TEST_F(RealStore, RefusesWithoutAMajority) {
+  store_.stop(1);
+  store_.stop(2);
+  ASSERT_TRUE(comes_to_say(0, "cut off"));
+  const Error refusal = store_.append(0, {{kNorth, "n1"}}).error();
+  EXPECT_EQ(refusal.code, Code::kUnavailable);
+  EXPECT_THAT(refusal.message, HasSubstr("majority"));
+  EXPECT_GT(refusal.retry_after, 0ms);
+}
+
+TEST_F(RealStore, RebuildsAnEmptyDisk) {
+  acknowledge_without_node_2();
+  fs::remove_all(store_.folder(1));
+  expect_node_1_rebuilds();
+}
+
+TEST_F(RealStore, RebuildsADiskWhoseWriteAheadLogIsGarbled) {
+  acknowledge_without_node_2();
+  garble(newest_file(1, ".log"));
+  expect_node_1_rebuilds();
+}
+
+TEST_F(RealStore, RebuildsADiskWhoseWriteAheadLogIsCutShort) {
+  acknowledge_without_node_2();
+  fs::resize_file(newest_file(1, ".log"), 50'000);
+  expect_node_1_rebuilds();
+}
+
+TEST_F(RealStore, RebuildsADiskWhoseProbesAreGarbled) {
+  acknowledge_without_node_2();
+  store_.start(1);  // Opening moves the probes out of the write-ahead log.
+  ASSERT_TRUE(comes_to_say(1, "waiting for a majority"));
+  store_.stop(1);
+  garble(newest_file(1, ".blob"));
+  expect_node_1_rebuilds();
+}
+
+TEST_F(RealStore, RebuildsAnotherNodesDisk) {
+  acknowledge_without_node_2();
+  fs::remove_all(store_.folder(1));
+  fs::copy(store_.folder(2), store_.folder(1), fs::copy_options::recursive);
+  for (size_t node = 0; node < 3; ++node) store_.start(node);
+  ASSERT_TRUE(comes_to_say(1, "serving"));
+  store_.stop(0);
+  EXPECT_THAT(read_all(kNorth), ElementsAre(std::string(100'000, 'x')));
+  EXPECT_TRUE(LocalStore::eventually([&] { return !fs::exists(store_.folder(1) / "set-aside"); }));
+}
+
+TEST_F(RealStore, ServesAGarbledBlobFromAnotherNode) {
+  const BlobHash hash = value_or_fail(store_.run(store_.client().put_blob("the speeds of a region")));
+  garble(fs::directory_iterator{store_.folder(0) / "blobs"} -> path());
+  EXPECT_EQ(value_or_fail(store_.run(store_.client().get_blob(hash))), "the speeds of a region");
+}
+
+TEST_F(RealStore, GrowsToFiveAndLosesTwoOfTheFirst) {
+  append(0, {{kNorth, "n1"}});
+  store_.add_node();
+  store_.add_node();
+  value_or_fail(store_.run(change_members(store_.scope(), {store_.urls()[0]}, store_.urls(), LocalStore::kPatience)));
+  store_.stop(0);
+  store_.stop(1);
+  append(4, {{kNorth, "n2"}});
+  EXPECT_THAT(read_all(kNorth), UnorderedElementsAre("n1", "n2"));
+}
+
+TEST_F(RealStore, IsSalvagedFromItsLastDisk) {
+  append(0, {{kNorth, "n1"}});
+  EXPECT_THAT(read_all(kNorth), ElementsAre("n1"));
+  for (const size_t node : {1, 2}) {
+    store_.stop(node);
+    fs::remove_all(store_.folder(node));
+    store_.start(node);
+  }
+  ASSERT_TRUE(comes_to_say(0, "cut off"));
+  value_or_fail(store_.run(salvage(store_.scope(), store_.urls()[0])));
+  value_or_fail(store_.run(change_members(store_.scope(), {store_.urls()[0]}, store_.urls(), LocalStore::kPatience)));
+  store_.stop(0);
+  EXPECT_THAT(read_all(kNorth), ElementsAre("n1"));
+}
+
+}  // namespace
+}  // namespace kestrel::store
