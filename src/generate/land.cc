@@ -16,9 +16,9 @@ using enum Dice::Purpose;
 using enum LandUse;
 
 // The mean number of imported segments that a tile of each use brings, with its share of the larger roads. Measured.
-constexpr std::array<uint64_t, 7> kSegmentsPerTile{0, 30, 150, 290, 370, 390, 420};
+constexpr std::array<uint64_t, 7> kSegmentsPerTile{0, 30, 150, 305, 375, 390, 420};
 constexpr double kMeanSegmentsPerTile = 290;
-constexpr uint64_t kSegmentsPerOuterEdge = 7;
+constexpr uint64_t kSegmentsPerOuterEdge = 2;
 
 constexpr double kDowntownShare = 0.03;
 // Downtown blocks are this much shorter than others.

@@ -50,8 +50,8 @@ class Planner {
     return std::nullopt;
   }
 
-  static Spot edge_of_downtown(const Metro& metro, Spot direction) {
-    return metro.centre + direction * (0.5 + 0.15 * metro.radius);
+  static Spot into_downtown(const Metro& metro, Spot direction) {
+    return metro.centre + direction * (0.5 + 0.09 * metro.radius);
   }
 
   void add(std::optional<Spot> from, std::optional<Spot> to) {
@@ -60,7 +60,7 @@ class Planner {
 
   void add_link(const Metro& a, const Metro& b) {
     const Spot direction = unit(b.centre - a.centre);
-    add(end_near(a, edge_of_downtown(a, direction)), end_near(b, edge_of_downtown(b, -direction)));
+    add(end_near(a, into_downtown(a, direction)), end_near(b, into_downtown(b, -direction)));
   }
 
   void add_rings(const Metro& metro) {
@@ -91,7 +91,7 @@ class Planner {
       };
       if (std::ranges::any_of(land_.metros(), is_served)) continue;
       const Spot start =
-          spoke % 2 == 0 ? edge_of_downtown(metro, direction) : metro.centre + direction * metro.radius * 0.25;
+          spoke % 2 == 0 ? into_downtown(metro, direction) : metro.centre + direction * metro.radius * 0.25;
       add(end_near(metro, start), end_near(metro, metro.centre + direction * metro.radius * 1.05));
     }
   }

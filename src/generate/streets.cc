@@ -97,7 +97,7 @@ class Neighbourhood {
   Spot curved(Spot blocks) const {
     const Spot t = blocks / double{kBlocks};
     const auto arch = [](double x) { return 4 * x * (1 - x); };
-    const auto wave = [](double x) { return 10 * x * (1 - x) * (1 - 2 * x); };
+    const auto wave = [](double x) { return 6 * x * (1 - x) * (1 - 2 * x); };
     const Spot swing = swings_[0] * arch(t.real()) * arch(t.imag()) + swings_[1] * wave(t.real()) * arch(t.imag()) +
                        swings_[2] * arch(t.real()) * wave(t.imag()) + swings_[3] * wave(t.real()) * wave(t.imag());
     return tile_.corner() + t + swing * (0.8 / kBlocks);

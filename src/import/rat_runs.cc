@@ -16,7 +16,10 @@ using map::RoadNetwork;
 using map::Segment;
 using map::Turn;
 
-// A turn between a zone and a public segment, in either direction.
+// In segments.
+constexpr uint32_t kSmallestNetwork = 1000;
+
+// A turn between a zone and a segment outside, in either direction.
 struct Gate {
   JunctionId junction;
   SegmentId outside;
@@ -25,11 +28,14 @@ struct Gate {
 
 class Zones {
  public:
-  explicit Zones(const RoadNetwork& network) : network_(network), zones_(network.junctions.size()) {
-    for (const Segment& segment : network.segments) {
-      if (is_local(segment)) zones_.union_set(segment.tail.value, segment.head.value);
+  explicit Zones(const RoadNetwork& network)
+      : network_(network),
+        zones_(network.junctions.size()),
+        components_(map::strong_components(network, [&](SegmentId id) { return !is_local(network.segments[id]); })) {
+    find_inside();
+    for (const SegmentId id : network.segments.ids()) {
+      if (inside_[id]) zones_.union_set(network.segments[id].tail.value, network.segments[id].head.value);
     }
-    components_ = map::strong_components(network, [&](SegmentId id) { return !is_local(network.segments[id]); });
     for (const auto& [zone, gates] : find_gates()) {
       const uint32_t main = largest_component(gates);
       if (is_shortcut(gates, main)) main_component_[zone] = main;
@@ -37,16 +43,25 @@ class Zones {
   }
 
   bool is_in_shortcut(SegmentId id) {
-    return is_local(network_.segments[id]) && main_component_.contains(zone_at(network_.segments[id].tail));
+    return inside_[id] && main_component_.contains(zone_at(network_.segments[id].tail));
   }
 
   // Whether `outside` is on the main network of the shortcut that holds `inside`.
   bool is_main(SegmentId outside, SegmentId inside) {
-    return !is_local(network_.segments[outside]) &&
-           components_.of[outside] == main_component_.at(zone_at(network_.segments[inside].tail));
+    return components_.of[outside] == main_component_.at(zone_at(network_.segments[inside].tail));
   }
 
  private:
+  // A few public streets behind local roads belong to the zone, or a car could turn round in one and count as starting.
+  void find_inside() {
+    const uint32_t largest = components_.sizes.empty() ? 0 : std::ranges::max(components_.sizes);
+    inside_.reserve(network_.segments.size());
+    for (const uint32_t component : components_.of) {
+      inside_.push_back(component == map::StrongComponents::kNone ||
+                        components_.sizes[component] < std::min(largest, kSmallestNetwork));
+    }
+  }
+
   uint32_t zone_at(JunctionId junction) { return zones_.find_set(junction.value); }
 
   std::unordered_map<uint32_t, std::vector<Gate>> find_gates() {
@@ -54,8 +69,8 @@ class Zones {
     for (const SegmentId from : network_.segments.ids()) {
       const Segment& segment = network_.segments[from];
       for (const Turn& turn : network_.turns_of(from)) {
-        const bool inward = is_local(network_.segments[turn.to]);
-        if (inward == is_local(segment)) continue;
+        if (inside_[turn.to] == inside_[from]) continue;
+        const bool inward = inside_[turn.to] != 0;
         gates[zone_at(segment.head)].push_back({segment.head, inward ? from : turn.to, inward});
       }
     }
@@ -80,6 +95,7 @@ class Zones {
   boost::disjoint_sets_with_storage<> zones_;
   // Of the public roads alone. Within one, no trip needs a zone.
   map::StrongComponents components_;
+  IdVector<SegmentId, uint8_t> inside_;
   // For each zone that is a shortcut.
   std::unordered_map<uint32_t, uint32_t> main_component_;
 };

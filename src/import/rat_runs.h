@@ -6,10 +6,9 @@ namespace kestrel::import {
 
 // Keeps through traffic off service roads and destination-only roads, with no penalty in any travel time.
 //
-// A *zone* is a connected group of such roads. A car that enters one from the main network drives on copies, which have
-// no turns back onto that network; a car that starts inside drives on the originals. A zone with one gate is no
-// shortcut and gets no copies. Whatever could be reached before still can: streets behind a zone are entered through
-// it.
+// A *zone* is a connected group of such roads, with any few public streets behind them. A car that enters one from the
+// main network drives on copies, which have no turns back onto that network; a car that starts inside drives on the
+// originals. A zone with one gate is no shortcut and gets no copies. Whatever could be reached before still can.
 void block_rat_runs(map::RoadNetwork& network);
 
 }  // namespace kestrel::import

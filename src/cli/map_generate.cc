@@ -1,0 +1,49 @@
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/progress_bar.h"
+#include "generate/generate.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  generate::Options map;
+  std::string out;
+  bool json = false;
+};
+
+int run(const Options& options) {
+  ProgressBar bar;
+  const generate::Summary summary =
+      generate::generate_map(options.map, options.out, [&](double done) { bar.show("Drawing roads", done); });
+  bar.finish();
+  if (options.json) {
+    fmt::print("{{\"metros\":{},\"nodes\":{},\"ways\":{},\"restrictions\":{}}}\n", summary.metros, summary.nodes,
+               summary.ways, summary.restrictions);
+  } else {
+    fmt::print("Wrote {}: {} metros, {} nodes, {} ways, {} turn restrictions\n", options.out, summary.metros,
+               summary.nodes, summary.ways, summary.restrictions);
+  }
+  return kExitOk;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("--segments", options->map.segments, "About how many directed segments the built map will have")
+      ->required();
+  app.add_option("--out", options->out, "Where to write it: FILE.osm.pbf, or FILE.osm for XML")->required();
+  CLI::Option* metros = app.add_option("--metros", options->map.metros, "How many metros [40, or fewer in a small map]")
+                            ->check(CLI::Range(1U, generate::kMaxMetros));
+  app.add_option("--seed", options->map.seed, "The same seed gives the same map")->capture_default_str();
+  app.add_flag("--grid", options->map.grid, "Make one unbroken grid, the hardest kind of map")->excludes(metros);
+  app.add_flag("--json", options->json, "Print the summary as JSON");
+  return [options] { return run(*options); };
+}
+
+const Command kGenerate{"map generate", "Make up a country of cities, as an OpenStreetMap file", define};
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "generate/generate.h"
+#include "import/read_osm.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::generate {
+
+inline import::Imported generate_and_import(const Options& options) {
+  const test::TempDir folder;
+  generate_map(options, folder / "map.osm.pbf");
+  return import::read_osm(folder / "map.osm.pbf");
+}
+
+}  // namespace kestrel::generate

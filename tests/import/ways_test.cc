@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+
+#include "import/drawn_osm.h"
+#include "import/values.h"
+
+namespace kestrel::import {
+namespace {
+
+using map::Segment;
+
+// The way AB has the tags. CD keeps the file from being without roads.
+Streets with_way(std::string_view tags) { return DrawnOsm{{"A B C D"}}.way("AB", tags).way("CD").import(); }
+
+std::string directions(std::string_view tags) {
+  const Streets streets = with_way(tags);
+  return std::string{streets.has("BA") ? "<" : ""} + (streets.has("AB") ? ">" : "");
+}
+
+TEST(Ways, AreCutWhereTheyMeetOrEndAndNotWhereTheyOnlyCross) {
+  DrawnOsm osm{{"      F  ",  //
+                "A b C   D E", "    H G  "}};
+  const Streets streets = osm.way("AbCD", "name=Rua Nova").way("DE").way("CH").way("FG", "bridge=yes").import();
+  EXPECT_EQ(streets.network.roads.size(), 5);
+  EXPECT_EQ(streets.route('A', 'E'), "ACDE");
+  EXPECT_EQ(streets.route('A', 'F'), "");
+  EXPECT_NEAR(streets.segment("AC").length_cm, 20000, 5);
+  EXPECT_EQ(streets.network.of_road(streets.network.points, streets.segment("AC").road).size(), 3);
+  EXPECT_EQ(streets.network.names[streets.network.roads[streets.segment("CA").road].name], "Rua Nova");
+  EXPECT_TRUE(streets.segment("FG").has(Segment::kBridge));
+}
+
+TEST(Ways, OneWaysAreStatedReversedOrImplied) {
+  EXPECT_EQ(directions(""), "<>");
+  EXPECT_EQ(directions("oneway=yes"), ">");
+  EXPECT_EQ(directions("oneway=-1"), "<");
+  EXPECT_EQ(directions("oneway=alternating"), "<>");
+  EXPECT_EQ(directions("oneway=reversible"), "");
+  EXPECT_EQ(directions("oneway=yes,oneway:bicycle=no"), ">");
+  EXPECT_EQ(directions("oneway:motor_vehicle=yes"), ">");
+  EXPECT_EQ(directions("junction=roundabout"), ">");
+  EXPECT_EQ(directions("highway=motorway"), ">");
+  EXPECT_EQ(directions("highway=motorway_link"), ">");
+  EXPECT_EQ(directions("highway=motorway,oneway=no"), "<>");
+}
+
+TEST(Ways, TheMostSpecificAccessTagDecides) {
+  EXPECT_EQ(directions("access=no"), "");
+  EXPECT_EQ(directions("access=private"), "");
+  EXPECT_EQ(directions("access=no,motor_vehicle=yes"), "<>");
+  EXPECT_EQ(directions("access=yes,vehicle=no"), "");
+  EXPECT_EQ(directions("motor_vehicle=no,motorcar=yes"), "<>");
+  EXPECT_EQ(directions("motor_vehicle=yes,motorcar=no"), "");
+  EXPECT_EQ(directions("access=no,motorcar=unknown"), "");
+  EXPECT_EQ(directions("access=no,bus=yes"), "");
+  EXPECT_EQ(directions("motor_vehicle=agricultural;forestry"), "");
+  EXPECT_EQ(directions("motor_vehicle:backward=no"), ">");
+  EXPECT_TRUE(with_way("motor_vehicle=agricultural; destination").segment("AB").has(Segment::kDestinationOnly));
+}
+
+TEST(Ways, PathsAreForCarsOnlyIfSignedSo) {
+  EXPECT_EQ(directions("highway=footway"), "");
+  EXPECT_EQ(directions("highway=track,access=yes"), "");
+  EXPECT_EQ(directions("highway=track,motorcar=yes"), "<>");
+  EXPECT_EQ(directions("highway=pedestrian,motor_vehicle=destination"), "<>");
+  EXPECT_EQ(directions("highway=steps,motorcar=yes"), "");
+}
+
+TEST(Ways, TheReportSaysWhatWasSkippedAndWhy) {
+  DrawnOsm osm{{"A B"}};
+  osm.way("AB").way("AB", "access=no").way("AB", "motorcar=no").way("AB", "highway=construction").way("AA");
+  EXPECT_EQ(osm.way("AB", "area=yes").import().report.text(),
+            "         2 ways closed to cars (such as 2)\n"
+            "         1 ways not yet built (such as 4)\n"
+            "         1 ways that outline an area (such as 6)\n"
+            "         1 ways with fewer than two nodes (such as 5)\n");
+}
+
+TEST(Ways, CarsDriveSomewhatBelowTheLimitOfTheirDirection) {
+  EXPECT_EQ(with_way("highway=primary").kmh("AB"), 55);
+  EXPECT_EQ(with_way("highway=primary,maxspeed=signals").kmh("AB"), 55);
+  EXPECT_EQ(with_way("highway=primary,maxspeed=100").kmh("AB"), 85);
+  EXPECT_EQ(with_way("highway=residential,maxspeed=100").kmh("AB"), 35);
+  EXPECT_EQ(with_way("highway=primary,surface=dirt").kmh("AB"), 25);
+  const Streets streets = with_way("highway=primary,maxspeed=100,maxspeed:backward=40");
+  EXPECT_EQ(streets.kmh("AB"), 85);
+  EXPECT_EQ(streets.kmh("BA"), 34);
+}
+
+TEST(Values, SpeedLimitsComeInAnyUnit) {
+  for (const char* fifty : {"50", "50 km/h", "50kmh", "PT:urban", "70;50", "DE:zone50", "DE:zone:50", "50.0"}) {
+    EXPECT_EQ(speed_limit_kmh(fifty), 50) << fifty;
+  }
+  EXPECT_NEAR(*speed_limit_kmh("30 mph"), 48.28, 0.01);
+  EXPECT_NEAR(*speed_limit_kmh("GB:nsl_single"), 96.56, 0.01);
+  EXPECT_NEAR(*speed_limit_kmh("10 knots"), 18.52, 0.01);
+  for (const char* nonsense : {"", "0", "-5", "nan", "inf", "fast", "50 furlongs", ":", ";"}) {
+    EXPECT_EQ(speed_limit_kmh(nonsense), std::nullopt) << nonsense;
+  }
+}
+
+TEST(Values, DurationsComeInFourForms) {
+  for (const char* text : {"90", "1:30", "01:30:00", "PT1H30M"}) EXPECT_EQ(duration_s(text), 5400) << text;
+  for (const char* text : {"", "soon", "1:2:3:4", "PT5", "-1"}) EXPECT_EQ(duration_s(text), std::nullopt) << text;
+}
+
+TEST(Ferries, KeepTheirTimetableAndTakeTimeToBoard) {
+  const Streets streets =
+      DrawnOsm{{"A B                   C D"}}.way("AB").way("BC", "route=ferry,duration=00:06").way("CD").import();
+  EXPECT_EQ(streets.kmh("BC"), 10);
+  EXPECT_EQ(streets.turning_s("ABCD"), 600);
+  EXPECT_TRUE(streets.allow("ABA"));
+}
+
+TEST(Ferries, ForPassengersCarryNoCars) {
+  EXPECT_EQ(directions("route=ferry,foot=yes"), "");
+  EXPECT_EQ(directions("route=ferry,motor_vehicle=no"), "");
+  EXPECT_EQ(directions("route=ferry,foot=yes,motorcar=yes"), "<>");
+}
+
+}  // namespace
+}  // namespace kestrel::import
