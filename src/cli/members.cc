@@ -1,0 +1,132 @@
+// `init` and `members`: the set of ingest nodes.
+#include <fmt/ranges.h>
+
+#include "cli/command.h"
+#include "cli/security_options.h"
+#include "net/json.h"
+#include "net/loop_thread.h"
+#include "store/admin.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  std::vector<std::string> urls;
+  std::vector<std::string> ingest;
+  double timeout_s = 0;
+  bool json = false;
+  CredentialOptions credentials;
+};
+
+// A loop on which to wait for one of store/admin.h's tasks.
+struct Caller {
+  explicit Caller(const Options& options) : thread("members", options.credentials.read()) {}
+  ~Caller() { thread.stop(); }
+
+  template <typename T>
+  T run(net::Task<Result<T>> task) {
+    return value_or_fail(store::wait_for(scope, std::move(task)));
+  }
+
+  net::LoopThread thread;
+  net::Scope scope{thread.loop()};
+};
+
+std::shared_ptr<Options> options_of(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->credentials.add_to(app);
+  return options;
+}
+
+void add_url(CLI::App& app, Options& options) {
+  app.add_option("--url", options.urls, "One of the present ingest nodes, or several")->delimiter(',')->required();
+}
+
+void add_ingest(CLI::App& app, Options& options, double default_timeout_s) {
+  options.timeout_s = default_timeout_s;
+  app.add_option("--ingest", options.ingest, "The URL of every ingest node, usually 3 or 5")
+      ->delimiter(',')
+      ->required();
+  app.add_option("--timeout", options.timeout_s, "Seconds to wait for the nodes")
+      ->check(CLI::Range(0.0, 1e6))
+      ->capture_default_str();
+}
+
+std::string to_json(const store::MemberState& member) {
+  const auto quoted = [](const std::string& text) {
+    std::string out;
+    net::append_json_string(out, text);
+    return out;
+  };
+  return fmt::format(R"({{"url":{},"role":{},"counts":{},"state":{}}})", quoted(member.url), quoted(member.role),
+                     member.counts, quoted(member.state));
+}
+
+int init(const Options& options) {
+  Caller caller{options};
+  const bool made = caller.run(store::init(caller.scope, options.ingest, from_seconds(options.timeout_s)));
+  fmt::print("{}\n", made ? "Made a new cluster." : "These nodes already have a cluster; nothing was changed.");
+  return kExitOk;
+}
+
+int list(const Options& options) {
+  Caller caller{options};
+  const std::vector<store::MemberState> members = caller.run(store::list_members(caller.scope, options.urls));
+  if (options.json) {
+    std::vector<std::string> objects(members.size());
+    std::ranges::transform(members, objects.begin(), to_json);
+    fmt::print("{{\"members\":[{}]}}\n", fmt::join(objects, ","));
+    return kExitOk;
+  }
+  for (const store::MemberState& member : members)
+    fmt::print("{:<32} {:<8} {}\n", member.url, member.role, member.state);
+  return kExitOk;
+}
+
+int set(const Options& options) {
+  Caller caller{options};
+  caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
+  fmt::print("The ingest nodes are now {}. Any others may be stopped.\n", fmt::join(options.ingest, ", "));
+  return kExitOk;
+}
+
+int salvage(const Options& options) {
+  Caller caller{options};
+  caller.run(store::salvage(caller.scope, options.urls.front()));
+  fmt::print("{} is now the only ingest node. Add others, with empty data folders, by `kestrel members set`.\n",
+             options.urls.front());
+  return kExitOk;
+}
+
+const Command kInit{"init", "Make a cluster of blank ingest nodes, once; safe to repeat", [](CLI::App& app) -> Action {
+                      const auto options = options_of(app);
+                      add_ingest(app, *options, 60);
+                      return [options] { return init(*options); };
+                    }};
+
+const Command kList{"members list", "Show the ingest nodes, and what each is doing", [](CLI::App& app) -> Action {
+                      const auto options = options_of(app);
+                      add_url(app, *options);
+                      app.add_flag("--json", options->json, "Print JSON");
+                      return [options] { return list(*options); };
+                    }};
+
+const Command kSet{"members set", "Add, remove or replace ingest nodes under load; start the new ones first",
+                   [](CLI::App& app) -> Action {
+                     const auto options = options_of(app);
+                     add_url(app, *options);
+                     add_ingest(app, *options, 300);
+                     return [options] { return set(*options); };
+                   }};
+
+const Command kSalvage{
+    "members salvage", "After most disks are gone for good, carry on from one that is left",
+    [](CLI::App& app) -> Action {
+      const auto options = options_of(app);
+      app.add_option("--url", options->urls, "The ingest node whose data to keep")->expected(1)->required();
+      app.add_flag("--accept-data-loss", "Whatever only the other nodes held is lost")->required();
+      return [options] { return salvage(*options); };
+    }};
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,7 @@
+# world/ simulates time, machines, links and disks. The tests beside it run production code there.
+file(GLOB sources CONFIGURE_DEPENDS world/*.cc)
+add_library(kestrel_simulation STATIC ${sources})
+target_include_directories(kestrel_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(kestrel_simulation PUBLIC kestrel_store)
+
+kestrel_test(simulation kestrel_simulation)

@@ -1,0 +1,99 @@
+#include "simulation/world/faulty_disk.h"
+
+namespace kestrel::simulation {
+
+void FaultyDisk::attach(Machine& machine) {
+  machine_ = &machine;
+  if (!before_recent_writes_.empty()) contents_ = before_recent_writes_.front().second;
+  before_recent_writes_.clear();
+}
+
+void FaultyDisk::stall(Duration duration) {
+  table_queue_end_ = std::max(table_queue_end_, world_.now() + duration);
+  file_queue_end_ = std::max(file_queue_end_, world_.now() + duration);
+}
+
+template <typename T, typename Work>
+void FaultyDisk::enqueue(Instant& queue_end, Done<T> done, Work work) {
+  queue_end = std::max(queue_end, world_.now()) + world_.between(50us, most_sync_time_);
+  Machine& machine = *machine_;
+  world_.after(queue_end - world_.now(), [this, &machine, life = machine.life(), done = std::move(done),
+                                          work = std::move(work)]() mutable {
+    if (machine.life() != life) return;
+    world_.after(40us, [&machine, life, done = std::move(done), result = Result<T>{work()}]() mutable {
+      machine.run(life, [done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
+    });
+  });
+}
+
+void FaultyDisk::open(bool afresh, Done<Opened> done) {
+  table_queue_end_ = std::max(table_queue_end_, file_queue_end_);
+  enqueue(table_queue_end_, std::move(done), [this, afresh]() -> Result<Opened> {
+    if (afresh) contents_ = {.files = contents_.files};
+    Opened opened{.lost_writes = contents_.lost_writes};
+    for (const auto& [name, bytes] : contents_.files) opened.files.push_back({name, bytes->size()});
+    return opened;
+  });
+}
+
+void FaultyDisk::write(std::vector<Change> changes, Done<> done) {
+  enqueue(table_queue_end_, std::move(done), [this, changes = std::move(changes)]() -> Result<> {
+    if (full_) return error(Code::kUnavailable, "no space left");
+    const bool fails = std::exchange(fails_next_write_, false);
+    if (!fails || world_.random().chance(0.5)) apply(changes);
+    if (fails) return error(Code::kUnavailable, "the sync failed");
+    return {};
+  });
+}
+
+void FaultyDisk::apply(const std::vector<Change>& changes) {
+  if (lies_) {
+    std::erase_if(before_recent_writes_, [this](const auto& before) { return before.first < world_.now() - 1s; });
+    before_recent_writes_.emplace_back(world_.now(), contents_);
+  }
+  contents_.lost_writes = false;
+  auto& table = contents_.table;
+  for (const auto& [key, value, until] : changes) {
+    KESTREL_CHECK(value || key <= until);
+    if (value) table[key] = value;
+    if (!value) table.erase(table.lower_bound(key), table.lower_bound(until));
+  }
+}
+
+void FaultyDisk::scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) {
+  Instant at_once;
+  enqueue(at_once, std::move(done),
+          [this, from = std::move(from), until = std::move(until), max_bytes]() -> Result<std::vector<Row>> {
+            if (contents_.damaged && from[0] == kBulkPrefix) return error(Code::kDataLoss, "a checksum does not match");
+            std::vector<Row> rows;
+            size_t bytes = 0;
+            for (auto row = contents_.table.lower_bound(from);
+                 row != contents_.table.end() && row->first < until && bytes < max_bytes; ++row) {
+              bytes += rows.emplace_back(Row{row->first, *row->second}).value.size();
+            }
+            return rows;
+          });
+}
+
+void FaultyDisk::write_file(std::string name, store::Bytes bytes, Done<> done) {
+  enqueue(file_queue_end_, std::move(done), [this, name = std::move(name), bytes = std::move(bytes)]() -> Result<> {
+    if (full_) return error(Code::kUnavailable, "no space left");
+    contents_.files[name] = bytes;
+    return {};
+  });
+}
+
+void FaultyDisk::read_file(std::string name, Done<std::string> done) {
+  Instant at_once;
+  enqueue(at_once, std::move(done), [this, name = std::move(name)]() -> Result<std::string> {
+    if (!contents_.files.contains(name)) return error(Code::kDataLoss, "no such file");
+    return *contents_.files[name];
+  });
+}
+
+void FaultyDisk::remove_file(std::string name) {
+  enqueue(file_queue_end_, Done<size_t>{[](const Result<size_t>&) {}},
+          [this, name = std::move(name)] { return contents_.files.erase(name); });
+}
+
+}  // namespace kestrel::simulation

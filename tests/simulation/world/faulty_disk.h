@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "simulation/world/world.h"
+#include "store/disk.h"
+
+namespace kestrel::simulation {
+
+// A Disk in memory, which outlives the programs that use it. What is under way when its program ends may or may not
+// have reached it.
+class FaultyDisk final : public store::Disk {
+ public:
+  // All that survives a restart. Change it only while the program is down.
+  struct Contents {
+    std::map<std::string, store::Bytes> table;
+    std::map<std::string, store::Bytes> files;
+    // Reading the table fails until it is set aside.
+    bool damaged = false;
+    // The next opening reports that synced writes are missing.
+    bool lost_writes = false;
+  };
+
+  explicit FaultyDisk(World& world) : world_(world) {}
+
+  // Call it whenever a program starts to use the disk.
+  void attach(Machine& machine);
+  Contents& contents() { return contents_; }
+
+  void fail_next_write() { fails_next_write_ = true; }
+  void set_full(bool full) { full_ = full; }
+  void stall(Duration duration);
+  void set_sync_time(Duration most) { most_sync_time_ = most; }
+  // A planted bug: writes are reported as synced, but those of the last second are lost when the program ends.
+  void lie_about_syncs() { lies_ = true; }
+
+  void open(bool afresh, Done<Opened> done) override;
+  void discard_old_tables() override {}
+  void write(std::vector<Change> changes, Done<> done) override;
+  void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) override;
+  void write_file(std::string name, store::Bytes bytes, Done<> done) override;
+  void read_file(std::string name, Done<std::string> done) override;
+  void remove_file(std::string name) override;
+  uint64_t free_bytes() const override { return full_ ? 0 : uint64_t{1} << 40; }
+
+ private:
+  // Does `work` after the earlier work of the same queue, and reports to the program a little later.
+  template <typename T, typename Work>
+  void enqueue(Instant& queue_end, Done<T> done, Work work);
+  void apply(const std::vector<Change>& changes);
+
+  World& world_;
+  Machine* machine_ = nullptr;
+  Contents contents_;
+  Instant table_queue_end_;
+  Instant file_queue_end_;
+  Duration most_sync_time_ = 3ms;
+  bool fails_next_write_ = false;
+  bool full_ = false;
+  bool lies_ = false;
+  std::deque<std::pair<Instant, Contents>> before_recent_writes_;
+};
+
+}  // namespace kestrel::simulation

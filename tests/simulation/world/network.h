@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "simulation/world/machine.h"
+
+namespace kestrel::simulation {
+
+// The links between machines. Every message takes its own time, so they pass each other. A machine always reaches
+// itself.
+class Network {
+ public:
+  struct Weather {
+    Duration least_delay = 100us;
+    Duration most_delay = 1ms;
+    // The shares of messages that vanish, and that straggle for up to `most_straggle`.
+    double lost = 0;
+    double straggling = 0;
+    Duration most_straggle = 5s;
+  };
+
+  explicit Network(World& world) : world_(world) {}
+
+  void set_weather(const Weather& weather) { weather_ = weather; }
+  // In one direction. Of the messages sent meanwhile, half are lost and half arrive once the link is back.
+  void cut(const Machine& from, const Machine& to) { cut_.emplace(from.url(), to.url()); }
+  void mend(const Machine& from, const Machine& to) { cut_.erase({from.url(), to.url()}); }
+  void mend_all() { cut_.clear(); }
+
+  uint64_t messages() const { return messages_; }
+  uint64_t bytes() const { return bytes_; }
+
+  // For Machine. `done` may never run.
+  void call(Machine& from, std::string_view url, net::Request request, Callback<void(Result<net::Response>)> done);
+
+ private:
+  void carry(const Machine& from, const Machine& to, size_t bytes, Callback<void()> arrive);
+  void arrive_when_mended(const Machine& from, const Machine& to, Callback<void()> arrive);
+  void serve(Machine& from, Machine& to, net::Request request, Callback<void(Result<net::Response>)> done);
+  bool is_cut(const Machine& from, const Machine& to) const {
+    return &from != &to && cut_.contains({from.url(), to.url()});
+  }
+
+  World& world_;
+  Weather weather_;
+  std::set<std::pair<std::string, std::string>> cut_;
+  uint64_t messages_ = 0;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace kestrel::simulation
