@@ -16,7 +16,7 @@ function(kestrel_add_protos target root)
     set(outputs ${PROJECT_BINARY_DIR}/generated/${stem}.pb.cc ${PROJECT_BINARY_DIR}/generated/${stem}.pb.h)
     add_custom_command(
       OUTPUT ${outputs}
-      COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src -I${PROJECT_SOURCE_DIR}/proto
+      COMMAND protobuf::protoc -I${root} -I${PROJECT_SOURCE_DIR}/src -I${PROJECT_SOURCE_DIR}/proto
               --cpp_out=${PROJECT_BINARY_DIR}/generated ${proto}
       DEPENDS ${proto})
     target_sources(${target} PRIVATE ${outputs})

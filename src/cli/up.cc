@@ -1,0 +1,55 @@
+#include "cli/security_options.h"
+#include "cluster/launch/launcher.h"
+#include "store/admin.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  cluster::LaunchOptions launch;
+  SecurityOptions security;
+};
+
+int up(const Options& options) {
+  StopSignals signals;
+  cluster::LaunchOptions launch = options.launch;
+  launch.program = this_program();
+  launch.tls = options.security.uses_tls();
+  launch.security_flags = options.security.flags();
+  launch.credentials = options.security.credentials();
+
+  const auto init_store = [](net::Scope& scope, std::vector<std::string> urls) {
+    return store::init(scope, std::move(urls), 10min);
+  };
+  const auto announce = [&](const cluster::pb::LocalCluster& cluster) {
+    fmt::print("Kestrel is answering at {}. Its nodes are listed in {}. Ctrl-C stops it.\n", cluster.nodes(0).url(),
+               (launch.data / "cluster.json").string());
+    std::fflush(stdout);
+  };
+  cluster::run_local_cluster(launch, {init_store, announce}, signals);
+  return kExitOk;
+}
+
+const Command kUp{
+    "up", "Run a whole cluster on this machine", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      cluster::LaunchOptions& launch = options->launch;
+      app.add_option("--map", launch.map, "A map from `kestrel map build`")->required()->check(CLI::ExistingFile);
+      app.add_option("--data", launch.data, "The cluster's folder; one that was used before restarts that cluster")
+          ->required();
+      app.add_option("--ingest", launch.ingest, "Ingest nodes, each with an etcd member")
+          ->check(CLI::Range(1, 9))
+          ->capture_default_str();
+      app.add_option("--traffic", launch.traffic, "Traffic nodes")->check(CLI::Range(0, 1000))->capture_default_str();
+      app.add_option("--query", launch.query, "Query nodes")->check(CLI::Range(1, 1000))->capture_default_str();
+      app.add_option("--port", launch.port, "query-0's port, and the first of the 200 used")
+          ->check(CLI::Range(1, 65'535))
+          ->capture_default_str();
+      app.add_option("--host", launch.host, "The address that nodes listen on and are known by")->capture_default_str();
+      app.add_option("node-flags", launch.node_flags, "After --: further flags for every `kestrel node`");
+      options->security.add_to(app);
+      return [options] { return up(*options); };
+    }};
+
+}  // namespace
+}  // namespace kestrel::cli

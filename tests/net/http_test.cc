@@ -1,0 +1,187 @@
+// What a plain HTTP client sees, byte by byte.
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <deque>
+
+#include "net/echo_server.h"
+
+namespace kestrel::net {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class RawClient {
+ public:
+  explicit RawClient(const std::string& url) : socket_(socket(AF_INET, SOCK_STREAM, 0)) {
+    const sockaddr_in address{AF_INET, htons(Address::parse(url)->port), {htonl(INADDR_LOOPBACK)}};
+    const int on = 1;
+    setsockopt(socket_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    EXPECT_EQ(connect(socket_, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  }
+  RawClient(const RawClient&) = delete;
+  ~RawClient() { close(socket_); }
+
+  RawClient& send(std::string_view bytes) {
+    EXPECT_EQ(::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+    return *this;
+  }
+  RawClient& finish() {
+    shutdown(socket_, SHUT_WR);
+    return *this;
+  }
+
+  // Up to the end of `last`, or of the stream.
+  std::string read(std::string_view last = "\xff") const {
+    std::string bytes;
+    for (char byte = 0; !bytes.ends_with(last) && recv(socket_, &byte, 1, 0) == 1;) bytes += byte;
+    return bytes;
+  }
+
+ private:
+  int socket_;
+};
+
+std::string post(std::string_view body, std::string_view fields = "", std::string_view path = kEcho.path) {
+  return fmt::format("POST {} HTTP/1.1\r\nContent-Type: application/json\r\n{}Content-Length: {}\r\n\r\n{}", path,
+                     fields, body.size(), body);
+}
+
+constexpr std::string_view kOne = R"({"receipt":"one"})";
+constexpr std::string_view kTwo = R"({"receipt":"two"})";
+constexpr std::string_view kOk = "HTTP/1.1 200 OK\r\n";
+
+struct HttpTest : testing::Test {
+  std::string answer_to(std::string_view bytes) const { return RawClient{url}.send(bytes).finish().read(); }
+
+  EchoServer echo{{.max_header_bytes = 1'000, .max_body_bytes = 200'000, .max_receiving_bytes = 300'000}};
+  std::string url = echo.start();
+};
+
+TEST_F(HttpTest, AnswersJsonWithJson) {
+  EXPECT_THAT(answer_to(post(kOne)),
+              AllOf(StartsWith(kOk), HasSubstr("Content-Type: application/json"), EndsWith(kOne)));
+}
+
+TEST_F(HttpTest, ReadsARequestThatComesByteByByte) {
+  RawClient client{url};
+  for (const char byte : post(kOne)) client.send({&byte, 1});
+  EXPECT_THAT(client.read(kOne), StartsWith(kOk));
+}
+
+TEST_F(HttpTest, AnswersPipelinedRequestsInTurn) {
+  RawClient client{url};
+  client.send(post("{}", "", kHold.path) + post(kTwo)).finish();
+  echo.held.get_future().get().reply(text("one"));
+  EXPECT_THAT(client.read(kOne), StartsWith(kOk));
+  EXPECT_THAT(client.read(), AllOf(StartsWith(kOk), EndsWith(kTwo)));
+}
+
+TEST_F(HttpTest, ClosesWhenAskedTo) {
+  EXPECT_THAT(RawClient{url}.send(post(kOne, "Connection: close\r\n") + post(kTwo)).read(),
+              AllOf(HasSubstr("Connection: close"), EndsWith(kOne)));
+}
+
+TEST_F(HttpTest, ReadsAChunkedBody) {
+  EXPECT_THAT(answer_to("POST /test/Echo HTTP/1.1\r\nContent-Type: application/json; charset=utf-8\r\n"
+                        "Transfer-Encoding: chunked\r\n\r\nb\r\n{\"receipt\":\r\n6\r\n\"one\"}\r\n0\r\n\r\n"),
+              EndsWith(kOne));
+}
+
+TEST_F(HttpTest, LetsAClientContinue) {
+  const std::string request = post(kOne, "Expect: 100-continue\r\n");
+  RawClient client{url};
+  EXPECT_EQ(client.send(request.substr(0, request.size() - kOne.size())).read("\r\n\r\n"),
+            "HTTP/1.1 100 Continue\r\n\r\n");
+  EXPECT_THAT(client.send(kOne).read(kOne), StartsWith(kOk));
+}
+
+TEST_F(HttpTest, NamesWhatIsWrongWithARequest) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"hello\r\n\r\n", "malformed HTTP"},
+      {post("{"), "malformed JSON"},
+      {post(R"({"recipe":1})"), "recipe: no such field"},
+      {post("{}", "", "/test/Absent"), "this node has no /test/Absent"},
+      {"GET /test/Echo HTTP/1.1\r\n\r\n", "takes POST, not GET"},
+      {"POST /test/Echo HTTP/1.1\r\n\r\n", "send application/json or application/proto"},
+      {"POST /test/Echo HTTP/1.1\r\nContent-Type: application/proto\r\nContent-Length: 1\r\n\r\n\xfe",
+       "not a valid kestrel.v1"},
+      {post("{}", "Content-Encoding: gzip\r\n"), "compressed requests are not supported"},
+      {post("{}", "Content-Length: 7\r\n"), "malformed HTTP"},
+      {post("{}", "Long: " + std::string(2'000, 'x') + "\r\n"), "longer than 1000 bytes"},
+      {post(std::string(3'000'000, ' ')), "over the limit of 200000"},
+      {"POST /test/Echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n40000\r\n" + std::string(0x40000, ' '),
+       "over the limit of 200000"},
+  };
+  for (const auto& [request, complaint] : cases) EXPECT_THAT(answer_to(request), HasSubstr(complaint));
+  EXPECT_THAT(answer_to(post(kOne)), EndsWith(kOne));
+}
+
+TEST_F(HttpTest, KeepsTheConnectionAfterASmallRefusal) {
+  EXPECT_THAT(answer_to(post("{}", "", "/test/Absent") + post(kOne)),
+              AllOf(StartsWith("HTTP/1.1 501"), EndsWith(kOne)));
+}
+
+TEST_F(HttpTest, LimitsTheBodiesBeingReceived) {
+  const std::string_view header = "POST /test/Echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 200000\r\n\r\n";
+  RawClient first{url};
+  EXPECT_THAT(first.send(header).read("\r\n\r\n"), HasSubstr("100 Continue"));
+  EXPECT_THAT(answer_to(header), AllOf(StartsWith("HTTP/1.1 429"), HasSubstr("Retry-After: 1")));
+  first.send(std::string(200'000, ' ')).read("}");
+  EXPECT_THAT(answer_to(header), HasSubstr("100 Continue"));
+}
+
+TEST(HttpLimits, TellsAConnectionTooManyWhyItIsRefused) {
+  EchoServer echo{{.max_connections = 1}};
+  RawClient first{echo.start()};
+  EXPECT_THAT(first.send(post(kOne)).read(kOne), StartsWith(kOk));
+  EXPECT_THAT(RawClient{echo.server.url()}.send(post(kOne)).read(), HasSubstr("limit of 1 connections"));
+}
+
+TEST(HttpLimits, ClosesAConnectionThatNeverFinishesItsRequest) {
+  EchoServer echo{{.idle_timeout = 200ms}};
+  EXPECT_EQ(RawClient{echo.start()}.send("POST /test/Ec").read(), "");
+}
+
+TEST(HttpLimits, SpreadsConnectionsOverThreads) {
+  EchoServer echo{{.threads = 3}};
+  echo.router.handle("GET", "/loop/*", Access::kOpen, [](const ExchangePtr& exchange) {
+    exchange->respond(make_response(200, kTextType, fmt::format("{}.", fmt::ptr(&exchange->loop()))));
+  });
+  const std::string url = echo.start();
+  std::deque<RawClient> clients;
+  std::map<std::string, int> answers;
+  for (int i = 0; i < 6; ++i) {
+    RawClient& client = clients.emplace_back(url);
+    client.send("GET /loop/which?x HTTP/1.1\r\n\r\n").read("\r\n\r\n");
+    ++answers[client.read(".")];
+  }
+  EXPECT_THAT(answers, AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, 2))));
+}
+
+TEST(Headers, FindFieldsAndCookies) {
+  Headers headers;
+  headers.add("Note", "a\r\nForged: b");
+  headers.add("cookie", "first=1; floor=42");
+  EXPECT_EQ(headers.find("Forged"), std::nullopt);
+  EXPECT_EQ(headers.find("NOTE"), "a  Forged: b");
+  EXPECT_EQ(headers.cookie("floor"), "42");
+  EXPECT_EQ(headers.cookie("flo"), std::nullopt);
+}
+
+TEST(Address, IsReadInItsUsualForms) {
+  EXPECT_EQ(Address::parse("node0:8470")->url(), "http://node0:8470");
+  EXPECT_EQ(Address::parse("https://[::1]/")->url(), "https://[::1]:443");
+  for (const char* bad : {"", "http://", "host:99999", "host:port", "ftp://host:1", "http://host:1/path"}) {
+    EXPECT_FALSE(Address::parse(bad)) << bad;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::net

@@ -1,0 +1,100 @@
+#include "cluster/etcd/peer_certificate.h"
+#include "net/echo_server.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::net {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Request request_with(const std::vector<std::pair<std::string, std::string>>& fields) {
+  Request request;
+  for (const auto& [name, value] : fields) request.headers.add(name, value);
+  return request;
+}
+
+// The initials of the classes that a token opens: open, view, query, ingest, admin, node.
+std::string opened_by(const std::string& token, const Security& security) {
+  const Request request = request_with({{"Authorization", "Bearer " + token}});
+  std::string initials;
+  for (size_t i = 0; i <= static_cast<size_t>(Access::kNode); ++i) {
+    if (security.check(request, static_cast<Access>(i))) initials += "ovqian"[i];
+  }
+  return initials;
+}
+
+TEST(Security, EachTokenOpensItsOwnClass) {
+  const Security security{.secret = "secret", .admin_token = "admin", .query_token = "query", .ingest_token = "ingest"};
+  EXPECT_EQ(opened_by("secret", security), "ovqian");
+  EXPECT_EQ(opened_by("admin", security), "ovqia");
+  EXPECT_EQ(opened_by("ingest", security), "ovi");
+  EXPECT_EQ(opened_by("query", security), "ovq");
+  for (const char* wrong : {"", "secre", "secrets", "Secret"}) EXPECT_EQ(opened_by(wrong, security), "o");
+}
+
+TEST(Security, ASecretAloneGuardsAdminAndNodeCalls) { EXPECT_EQ(opened_by("", {.secret = "secret"}), "ovqi"); }
+
+TEST(Security, AnotherWebSiteCannotDriveALocalNode) {
+  const auto check = [](const std::vector<std::pair<std::string, std::string>>& fields) {
+    return Security{}.check(request_with(fields), Access::kAdmin);
+  };
+  EXPECT_TRUE(check({{"Host", "localhost:8470"}, {"Origin", "http://localhost:8470"}}));
+  EXPECT_TRUE(check({{"Host", "[::1]:8470"}}));
+  for (const char* origin : {"https://site.example", "http://127.0.0.1:3000", "null"}) {
+    EXPECT_THAT(check({{"Host", "127.0.0.1:8470"}, {"Origin", origin}}), FailsWith(Code::kPermissionDenied, origin));
+  }
+  // A site that has pointed its own name at loopback is its own origin.
+  EXPECT_THAT(check({{"Host", "127.site.example:8470"}, {"Origin", "http://127.site.example:8470"}}),
+              FailsWith(Code::kPermissionDenied, "listens on loopback"));
+}
+
+TEST(Security, AServerRefusesToStartUnprotected) {
+  EXPECT_THAT([] { Server{{.listen = "0.0.0.0:0"}}; }, ThrowsMessage<Failure>(HasSubstr("needs a secret")));
+  EXPECT_THAT([] { Server{{.security = {.query_token = "query"}}}; },
+              ThrowsMessage<Failure>(HasSubstr("--secret-file")));
+}
+
+TEST(Security, AServerDemandsTheToken) {
+  EchoServer echo{{.security = {.secret = "secret", .query_token = "query", .ingest_token = "ingest"}}};
+  const std::string url = echo.start();
+  const auto call_with = [&](const std::string& token) {
+    return LoopThread{"client", {token}}.call(url, kEcho, text(""), kPatience);
+  };
+  EXPECT_TRUE(call_with("query"));
+  EXPECT_THAT(call_with(""), FailsWith(Code::kUnauthenticated, "the query token"));
+  EXPECT_THAT(call_with("ingest"), FailsWith(Code::kPermissionDenied, "the query token"));
+}
+
+struct TlsTest : testing::Test {
+  std::filesystem::path certificate(const std::string& secret, const std::string& host) const {
+    cluster::etcd::write_peer_certificate(folder / secret, secret, {{host}});
+    return folder / secret;
+  }
+  static Result<Text> call(const std::string& url, const std::filesystem::path& trusted,
+                           const std::string& words = "") {
+    return LoopThread{"client", {.ca_file = trusted}}.call(url, kEcho, text(words), kPatience);
+  }
+
+  test::TempDir folder;
+  std::filesystem::path own = certificate("own", "127.0.0.1");
+  EchoServer echo{{.security = {.certificate_file = own, .key_file = own}}};
+  std::string url = echo.start();
+};
+
+TEST_F(TlsTest, CarriesCalls) {
+  EXPECT_THAT(url, testing::StartsWith("https://"));
+  const std::string words(3'000'000, 'x');
+  EXPECT_TRUE(call(url, own, words).value().receipt() == words);
+}
+
+TEST_F(TlsTest, RefusesAServerThatItCannotTrust) {
+  const uint16_t port = Address::parse(url)->port;
+  EXPECT_THAT(call(url, certificate("other", "127.0.0.1")), FailsWith(Code::kUnavailable, "certificate verify failed"));
+  EXPECT_THAT(call(fmt::format("https://localhost:{}", port), own),
+              FailsWith(Code::kUnavailable, "certificate verify failed"));
+  EXPECT_FALSE(call(fmt::format("http://127.0.0.1:{}", port), own));
+}
+
+}  // namespace
+}  // namespace kestrel::net
