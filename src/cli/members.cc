@@ -124,7 +124,7 @@ const Command kSalvage{
     [](CLI::App& app) -> Action {
       const auto options = options_of(app);
       app.add_option("--url", options->urls, "The ingest node whose data to keep")->expected(1)->required();
-      app.add_flag("--accept-data-loss", "Whatever only the other nodes held is lost")->required();
+      app.add_flag("--accept-data-loss")->description("Whatever only the other nodes held is lost")->required();
       return [options] { return salvage(*options); };
     }};
 
