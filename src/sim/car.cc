@@ -61,7 +61,6 @@ bool Car::drive(const World& world, int64_t unix_ms, double seconds, Random& ran
   if (habit_ == Habit::kParked || habit_ == Habit::kQueueing) return true;
   const map::Map& map = world.map();
   const bool honest = habit_ == Habit::kDriving;
-  if (honest && wait_s_ == 0) end_trip_if_due(map, seconds, random);
 
   for (double left_s = seconds; left_s > 0;) {
     if (wait_s_ > 0) {
@@ -128,6 +127,7 @@ const map::Turn* Car::choose_turn(const map::Map& map, Random& random) const {
 }
 
 void Car::end_trip_if_due(const map::Map& map, double seconds, Random& random) {
+  if (habit_ != Habit::kDriving || wait_s_ > 0) return;
   const map::Segment& here = map.segment(segment_);
   const Coordinate place = map.junction(here.tail);
   const double off_units = std::max(std::abs(int64_t{place.x} - goal_.x), std::abs(int64_t{place.y} - goal_.y));

@@ -26,6 +26,8 @@ class Car {
   Car() = default;
   Car(const map::Map& map, map::Position start, Habit habit, float range_m, Random& random);
 
+  // May stop at the kerb and pick a new goal. Call it once for every `seconds` of driving.
+  void end_trip_if_due(const map::Map& map, double seconds, Random& random);
   // Drives for `seconds` from `unix_ms` on. False if the car has met a road with no way out.
   bool drive(const World& world, int64_t unix_ms, double seconds, Random& random, Trail* trail = nullptr);
 
@@ -37,7 +39,6 @@ class Car {
  private:
   double cruising_speed_mps(const World& world, int64_t unix_ms, Random& random) const;
   const map::Turn* choose_turn(const map::Map& map, Random& random) const;
-  void end_trip_if_due(const map::Map& map, double seconds, Random& random);
   void enter(const map::Map& map, SegmentId id, Random& random);
 
   Coordinate home_;

@@ -179,6 +179,7 @@ Upload Fleet::take_fix(size_t member, int64_t unix_ms) {
   const double seconds = options_.fix_interval_ms / 1000.0;
   Driver& driver = drivers_[member];
   Trail* trail = options_.keep_trails ? &trails_[member] : nullptr;
+  driver.car.end_trip_if_due(world_.map(), seconds, random_);
   const bool has_way_on = driver.car.drive(world_, unix_ms - options_.fix_interval_ms, seconds, random_, trail);
   if (!has_way_on || random_.chance(seconds / kMeanShiftS)) start_shift(member, random_);
 

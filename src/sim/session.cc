@@ -21,13 +21,6 @@ namespace {
 constexpr size_t kLongestLine = 4096;
 constexpr double kLatestOrderS = 1e9;
 
-volatile std::sig_atomic_t stop_requested = 0;
-
-void request_stop(int number) {
-  stop_requested = 1;
-  std::signal(number, SIG_DFL);  // A second one ends the process at once.
-}
-
 // NaN, which is in no range, if the text is not a number.
 double parse_number(std::string_view text) {
   double number = 0;
@@ -93,8 +86,6 @@ Session::Session(SessionOptions options, Grammar grammar, std::string items)
 }
 
 Duration Session::run(Meter& meter, const std::function<Result<>(const Order&)>& obey) {
-  std::signal(SIGINT, request_stop);
-  std::signal(SIGTERM, request_stop);
   std::signal(SIGTTIN, SIG_IGN);  // In the background of a terminal, reading then fails and does not stop the process.
   const Instant start = BootClock::now();
   const Duration end = options_.seconds > 0 ? from_seconds(options_.seconds) : Duration::max();
@@ -128,8 +119,6 @@ std::vector<std::string> Session::read_lines(Duration patience) {
   }
   return lines;
 }
-
-bool Session::interrupted() const { return stop_requested != 0; }
 
 void Session::print(const pb::Report& report) const {
   fmt::print("{}", options_.json ? net::to_json(report) + '\n' : to_text(report, items_));

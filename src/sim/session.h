@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/geo.h"
+#include "base/process.h"
 #include "sim/meter.h"
 
 namespace kestrel::sim {
@@ -48,19 +49,21 @@ struct SessionOptions {
 
 class Session {
  public:
-  // Throws a Failure for a malformed order. `items` names what the meter counts.
+  // Make it before any other thread starts. Throws a Failure for a malformed order. `items` names what the meter
+  // counts.
   Session(SessionOptions options, Grammar grammar, std::string items);
 
   // Obeys the timed orders, and those on standard input, until the run's end. Returns how long it ran. A timed order
   // that fails ends the run with a Failure; a typed one only gets a warning.
   Duration run(Meter& meter, const std::function<Result<>(const Order&)>& obey);
 
-  bool interrupted() const;
+  bool interrupted() { return signals_.wait(0s); }
   void print(const pb::Report& report) const;
 
  private:
   std::vector<std::string> read_lines(Duration patience);
 
+  StopSignals signals_;
   SessionOptions options_;
   Grammar grammar_;
   std::string items_;

@@ -68,20 +68,27 @@ void ControlScore::add(Kind kind, const std::optional<sim::Stretch>& stretch) {
 
 void ControlScore::add_to(pb::Score& score, Solver& solver) const {
   std::vector<Share> of_site(inquiries_.size());
+  std::vector<Share> plain_of_site(inquiries_.size());
   tbb::parallel_for(size_t{0}, inquiries_.size(), [&](size_t i) {
+    const int64_t plain_ms = solver.snapped(inquiries_[i].question, free_flow_weights(world_.map())).front();
     for (const auto& [unix_ms, answer] : inquiries_[i].replies) {
       const int64_t true_ms = solver.exact(inquiries_[i].question, true_weights(world_, unix_ms)).front();
       if (answer.empty() || true_ms == kNoAnswer) continue;
-      of_site[i].add(answer.front() > std::max(kFalseFactor * true_ms, true_ms + kFalseExcessMs));
+      const int64_t most_ms = std::max(kFalseFactor * true_ms, true_ms + kFalseExcessMs);
+      of_site[i].add(answer.front() > most_ms);
+      plain_of_site[i].add(plain_ms > most_ms);
     }
   });
   Share all;
+  Share plain;
   std::array<Share, kKinds> of_kind{};
   for (size_t i = 0; i < of_site.size(); ++i) {
-    for (Share* sum : {&all, &of_kind[kinds_[i]]})
-      *sum = {sum->hits + of_site[i].hits, sum->trials + of_site[i].trials};
+    all += of_site[i];
+    of_kind[kinds_[i]] += of_site[i];
+    plain += plain_of_site[i];
   }
-  add_share(score, "False jams among control answers", all, {.at_most = 0.5});
+  pb::Measure& measure = add_share(score, "False jams among control answers", all, {.at_most = 0.5});
+  if (measure.has_value()) measure.set_without_live_traffic(plain.percent());
   constexpr std::array kNames{"  by parked cars", "  by queues", "  at red lights", "  opposite a jam",
                               "  by lying devices"};
   for (size_t kind = 0; kind < kKinds; ++kind) add_share(score, kNames[kind], of_kind[kind]);

@@ -16,6 +16,7 @@ struct Share {
     hits += hit ? 1 : 0;
     ++trials;
   }
+  void operator+=(Share more) { *this = {hits + more.hits, trials + more.trials}; }
   double percent() const { return 100.0 * hits / trials; }
 
   uint32_t hits = 0;

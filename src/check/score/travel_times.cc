@@ -46,13 +46,16 @@ Weights true_weights(const sim::World& world, int64_t unix_ms) {
   return [&world, unix_ms](SegmentId id) { return world.weight(id, unix_ms); };
 }
 
+Weights free_flow_weights(const map::Map& map) {
+  return [&map](SegmentId id) { return map.weight(id, map.segment(id).free_flow); };
+}
+
 void score_travel_times(const sim::World& world, Solver& solver, std::span<const Inquiry> calls, pb::Score& score) {
-  const Weights free_flow = [&map = world.map()](SegmentId id) { return map.weight(id, map.segment(id).free_flow); };
   std::vector<Answer> truths(calls.size());
   std::vector<Answer> without_traffic(calls.size());
   tbb::parallel_for(size_t{0}, calls.size(), [&](size_t i) {
     truths[i] = solver.exact(calls[i].question, true_weights(world, calls[i].replies.front().unix_ms));
-    without_traffic[i] = solver.snapped(calls[i].question, free_flow);
+    without_traffic[i] = solver.snapped(calls[i].question, free_flow_weights(world.map()));
   });
   Errors live;
   Errors plain;

@@ -1,0 +1,134 @@
+#include "sim/load.h"
+
+#include "cli/tool_options.h"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard input:
+  hot [LON,LAT] [metro=N] [share=0.3]   Set the hot spot's share, and move it to a place or to the Nth largest metro
+  rate [times=1]                        Multiply the rates that the run started with
+Exits with 1 if any call failed.)";
+
+constexpr double kCallsPerThread = 40'000;
+constexpr double kMostCallsPerSecond = 1e8;
+
+struct Options {
+  std::filesystem::path map;
+  ClusterOptions cluster;
+  sim::SessionOptions session;
+  sim::LoadOptions load;
+  double scale = 0.1;
+  std::optional<double> matching;
+  std::optional<double> travel_times;
+  std::optional<double> routes;
+  double hot_share = sim::Demand::kMissionHotShare;
+  std::string hot_place;
+  double deadline_ms = 300;
+  std::filesystem::path record;
+  std::optional<unsigned> threads;
+  bool send_json = false;
+  bool osrm = false;
+};
+
+sim::Rates rates_of(const Options& options) {
+  const sim::Rates mission;
+  const sim::Rates rates{options.matching.value_or(mission.matching * options.scale),
+                         options.travel_times.value_or(mission.travel_times * options.scale),
+                         options.routes.value_or(mission.routes * options.scale)};
+  if (rates.total() < 0.01 && (!options.load.dispatch || options.load.in_flight > 0 || rates.total() > 0)) {
+    fail(Code::kInvalidArgument, "the rates come to {} calls a second; raise --scale or a stream's rate",
+         rates.total());
+  }
+  return rates;
+}
+
+std::unique_ptr<sim::Service> connect(const Options& options, const sim::Rates& rates) {
+  client::Options cluster = options.cluster.for_client();
+  cluster.json = options.send_json;
+  cluster.query_deadline = from_seconds(options.deadline_ms / 1000);
+  cluster.threads = options.threads.value_or(std::clamp(std::ceil(rates.total() / kCallsPerThread), 1.0, 64.0));
+  return options.osrm ? sim::connect_to_osrm(cluster) : sim::connect_to_kestrel(cluster);
+}
+
+Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& demand, sim::Load& load) {
+  if (order.verb == "rate") {
+    load.set_factor(order.number("times"));
+    return {};
+  }
+  const auto metro = static_cast<size_t>(order.number("metro"));
+  if (metro > places.metros().size())
+    return error(Code::kInvalidArgument, "the map has {} metros", places.metros().size());
+  if (order.number("share") >= 0) demand.set_hot_share(order.number("share"));
+  if (metro > 0) return demand.move_hot_spot(places.metros()[metro - 1].centre);
+  return order.place ? demand.move_hot_spot(*order.place) : Result<>{};
+}
+
+int run_load(const Options& options) {
+  // What an order leaves out stays as it is.
+  const sim::Grammar grammar{{"hot", {{"metro", 0, 1, 1000}, {"share", -1, 0, 1}}},
+                             {"rate", {{"times", 1, 0.01, 100}}}};
+  sim::Session session{options.session, grammar, "travel times"};
+  sim::LoadOptions settings = options.load;
+  settings.rates = rates_of(options);
+  std::optional<sim::RecordWriter> record;
+  if (!options.record.empty()) settings.record = &record.emplace(options.record);
+  const map::Map map = map::Map::open(options.map);
+  const sim::Places places{map};
+  sim::Demand demand{places};
+  demand.set_hot_share(options.hot_share);
+  if (!options.hot_place.empty())
+    value_or_fail(demand.move_hot_spot(value_or_fail(sim::parse_place(options.hot_place))));
+
+  sim::Load load{demand, connect(options, settings.rates), settings};
+  const Duration ran = session.run(load.meter(), [&](const auto& order) { return obey(order, places, demand, load); });
+  load.finish();
+  const sim::pb::Report summary = load.meter().summary(ran);
+  session.print(summary);
+  if (record) value_or_fail(record->close());
+  return sim::has_failures(summary) ? kExitFailed : kExitOk;
+}
+
+void add_mix_options(CLI::App& app, Options& options) {
+  const CLI::Validator rate = between(0, kMostCallsPerSecond);
+  app.add_option("--scale", options.scale, "Share of the mission's 145,200 calls a second")
+      ->check(between(0, 1000))
+      ->capture_default_str();
+  app.add_option("--matching", options.matching, "Matching calls a second, whatever the scale")->check(rate);
+  app.add_option("--travel-times", options.travel_times, "Single travel times a second, likewise")->check(rate);
+  app.add_option("--routes", options.routes, "Routes a second, likewise")->check(rate);
+  app.add_flag("--dispatch", options.load.dispatch, "Add matrices of 25x25, 100x100, 500x200 and 1x2000 every 2 s");
+  app.add_option("--saturate", options.load.in_flight,
+                 "Keep this many calls in flight; the rates then only set the mix")
+      ->check(between(1, 100'000));
+  app.add_option("--hot-share", options.hot_share, "Share of calls that start in the hot spot")
+      ->check(between(0, 1))
+      ->capture_default_str();
+  app.add_option("--hot-place", options.hot_place, "LON,LAT; by default the largest downtown");
+  app.add_option("--seed", options.load.seed, "Decides the calls")->capture_default_str();
+}
+
+const Command kLoad{
+    "load", "Call a cluster with the mission's mix, and time the answers", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      add_map_option(app, options->map);
+      options->cluster.add_to(app)->required();
+      add_mix_options(app, *options);
+      add_session_options(app, options->session);
+      CLI::Option* record =
+          app.add_option("--record", options->record, "Write a sample of calls and answers for `verify`");
+      app.add_option("--record-rate", options->load.recorded_per_second, "Calls recorded a second")
+          ->check(between(0.001, kMostCallsPerSecond))
+          ->capture_default_str();
+      app.add_flag("--send-json", options->send_json, "Send JSON in place of protobuf");
+      app.add_flag("--osrm", options->osrm, "The URL serves OSRM's /table and /route")->excludes(record);
+      app.add_option("--deadline-ms", options->deadline_ms, "After which a call has failed")
+          ->check(between(1, 600'000))
+          ->capture_default_str();
+      app.add_option("--threads", options->threads, "By default one for 40,000 calls a second")->check(between(1, 256));
+      app.footer(kOrderHelp);
+      return [options] { return run_load(*options); };
+    }};
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,50 @@
+#include "check/score/score.h"
+
+#include <tbb/task_arena.h>
+
+#include "cli/tool_options.h"
+#include "net/json.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path map;
+  ClusterOptions cluster;
+  check::ScoreOptions score;
+  unsigned warm_up_s = 60;
+  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  bool json = false;
+};
+
+int score(const Options& options) {
+  const map::Map map = map::Map::open(options.map);
+  check::ScoreOptions settings = options.score;
+  settings.population = with_default_drivers(settings.population, map);
+  settings.warm_up = std::chrono::seconds{options.warm_up_s};
+  if (!options.cluster.urls.empty()) settings.cluster = options.cluster.for_client();
+  const check::pb::Score score = tbb::task_arena(options.threads).execute([&] { return check::score(map, settings); });
+  fmt::print("{}", options.json ? net::to_json(score) + '\n' : check::to_text(score));
+  return check::passed(score) ? kExitOk : kExitFailed;
+}
+
+const Command kScore{
+    "score", "Measure matching, travel times and jams against a simulated truth", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      add_map_option(app, options->map);
+      options->cluster.add_to(app);
+      add_population_options(app, options->score.population);
+      app.add_option("--seed", options->score.seed, "Decides the world, the jams and the calls")->capture_default_str();
+      app.add_option("--warm-up", options->warm_up_s, "Seconds of driving before the jams; 285 more follow")
+          ->check(between(10, 7200))
+          ->capture_default_str();
+      app.add_option("--threads", options->threads, "The most to use")->check(between(1, 256))->capture_default_str();
+      app.add_flag("--json", options->json, "Print the score as JSON");
+      app.footer(
+          "With --url it feeds that cluster, which should have no other feed, in real time. Without, it runs the\n"
+          "matcher and the estimator in this process, as fast as it can. Exits with 1 if a target is missed.");
+      return [options] { return score(*options); };
+    }};
+
+}  // namespace
+}  // namespace kestrel::cli

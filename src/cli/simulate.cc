@@ -1,0 +1,89 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/tool_options.h"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard input:
+  jam [LON,LAT] [metres=600] [seconds=300] [share=0.15]   Slow the nearest main road, and time its way into answers
+  clear                                                   End every jam
+  burst [LON,LAT] [probes=5000000] [seconds=2]            A stadium's crowd uploads all at once
+Exits with 1 if a batch failed or missed its snapshot, or if a jam never showed.)";
+
+struct Options {
+  std::filesystem::path map;
+  ClusterOptions cluster;
+  sim::PopulationOptions population;
+  sim::SessionOptions session;
+  uint64_t seed = 1;
+};
+
+sim::Grammar grammar() {
+  const sim::JamOptions jam;
+  const sim::BurstOptions burst;
+  return {{"jam",
+           {{"metres", jam.length_m, 50, 20'000},
+            {"seconds", to_seconds(jam.lasts), 1, 1e6},
+            {"share", jam.speed_share, 0.01, 0.9}}},
+          {"clear", {}},
+          {"burst",
+           {{"probes", static_cast<double>(burst.probes), 1, 500e6}, {"seconds", to_seconds(burst.within), 0.1, 60}}}};
+}
+
+Result<> obey(const sim::Order& order, sim::World& world, sim::Simulation& simulation) {
+  if (order.verb == "clear") {
+    world.end_jams(unix_now_ms());
+    return {};
+  }
+  const Duration lasts = from_seconds(order.number("seconds"));
+  if (order.verb == "burst")
+    return simulation.burst({order.place, static_cast<uint64_t>(order.number("probes")), lasts});
+  return simulation.jam({order.place, order.number("metres"), lasts, order.number("share")}).map([](const sim::Jam&) {
+  });
+}
+
+int simulate(const Options& options) {
+  if (options.population.shard >= options.population.shards) {
+    fail(Code::kInvalidArgument, "--shard {} must be below --shards {}", options.population.shard,
+         options.population.shards);
+  }
+  sim::Session session{options.session, grammar(), "probes"};
+  const map::Map map = map::Map::open(options.map);
+  value_or_fail(client::Client{options.cluster.for_client()}.connect(5s));
+  const sim::Places places{map};
+  sim::World world{places, options.seed};
+  const sim::PopulationOptions population = with_default_drivers(options.population, map);
+  sim::Simulation simulation{world, options.cluster.for_client(), population};
+  spdlog::info("{} drivers in {} metros; the largest downtown is at {:.5f},{:.5f}",
+               population.drivers / population.shards, places.metros().size(), places.metros().front().centre.lon(),
+               places.metros().front().centre.lat());
+
+  const Duration ran =
+      session.run(simulation.meter(), [&](const auto& order) { return obey(order, world, simulation); });
+  simulation.finish([&] { return session.interrupted(); });
+  sim::pb::Report summary = simulation.meter().summary(ran);
+  for (const sim::pb::JamTiming& jam : simulation.jam_timings()) *summary.add_jams() = jam;
+  session.print(summary);
+  return sim::has_failures(summary) ? kExitFailed : kExitOk;
+}
+
+const Command kSimulate{
+    "simulate", "Send a cluster the GPS fixes of simulated drivers", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      add_map_option(app, options->map);
+      options->cluster.add_to(app)->required();
+      add_population_options(app, options->population);
+      add_session_options(app, options->session);
+      app.add_option("--seed", options->seed, "Decides the true speeds and the drivers")->capture_default_str();
+      app.add_option("--shards", options->population.shards, "Processes that share the drivers")
+          ->check(between(1, 1000));
+      app.add_option("--shard", options->population.shard, "Which of them this is, from 0");
+      app.add_option("--threads", options->population.threads, "By default one for 500,000 fixes a second")
+          ->check(between(1, 256));
+      app.footer(kOrderHelp);
+      return [options] { return simulate(*options); };
+    }};
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,51 @@
+#include "cli/tool_options.h"
+
+namespace kestrel::cli {
+
+CLI::Validator between(double least, double most) {
+  const auto check = [=](const std::string& text) {
+    const double number = std::strtod(text.c_str(), nullptr);
+    return number >= least && number <= most ? "" : fmt::format("{} is not from {} to {}", text, least, most);
+  };
+  return {check, ""};
+}
+
+void add_map_option(CLI::App& app, std::filesystem::path& map) {
+  app.add_option("--map", map, "The cluster's map")->required();
+}
+
+CLI::Option* ClusterOptions::add_to(CLI::App& app) {
+  CLI::Option* url = app.add_option("--url", urls, "Any node of the cluster, or several")->delimiter(',');
+  credentials.add_to(app);
+  return url;
+}
+
+client::Options ClusterOptions::for_client() const {
+  const net::Credentials read = credentials.read();
+  return {.urls = urls, .token = read.token, .ca_file = read.ca_file};
+}
+
+void add_population_options(CLI::App& app, sim::PopulationOptions& population) {
+  app.add_option("--drivers", population.drivers, "How many; by default 3 for every 10 segments, as in the mission")
+      ->check(between(1, 200e6));
+  app.add_option("--fix-seconds", population.fix_intervals_s, "Time between fixes; a list such as 1,4,30 mixes phones")
+      ->delimiter(',')
+      ->check(between(1, 30))
+      ->capture_default_str();
+}
+
+void add_session_options(CLI::App& app, sim::SessionOptions& session) {
+  app.add_option("--seconds", session.seconds, "How long to run; by default until Ctrl-C")->check(between(0, 1e9));
+  app.add_option("--window", session.window_s, "Seconds for each report")
+      ->check(between(0.1, 1e6))
+      ->capture_default_str();
+  app.add_option("--at", session.timed_orders, "'SECOND ORDER': give an order at that second; may be repeated");
+  app.add_flag("--json", session.json, "Print each report as one line of JSON");
+}
+
+sim::PopulationOptions with_default_drivers(sim::PopulationOptions population, const map::Map& map) {
+  if (population.drivers == 0) population.drivers = std::ceil(sim::kMissionDriversPerSegment * map.segments().size());
+  return population;
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,1 @@
+kestrel_test(check kestrel_check kestrel_test_support)

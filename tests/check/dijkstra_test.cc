@@ -1,0 +1,78 @@
+#include "check/dijkstra.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "support/maps.h"
+#include "support/town.h"
+
+namespace kestrel::check {
+namespace {
+
+class DijkstraTest : public testing::Test {
+ protected:
+  int64_t seconds(std::string_view from, double from_share, std::string_view to, double to_share) {
+    const Weights weights = [&](SegmentId id) {
+      return town_.map().weight(id, town_.name(id) == closed_ ? map::Speed::closed() : map::Speed::from_kmh(36));
+    };
+    const int64_t ms = dijkstra_.time_ms(weights, {town_.position(from, from_share)}, {town_.position(to, to_share)});
+    return ms == kNoAnswer ? kNoAnswer : (ms + 500) / 1000;
+  }
+
+  // Each side takes 10 s.
+  test::Town town_{R"(
+    A>B>C
+    ^ v v
+    D<E<F   G-H)"};
+  Arrivals arrivals_{town_.map()};
+  Dijkstra dijkstra_{arrivals_};
+  std::string closed_;
+};
+
+TEST_F(DijkstraTest, CountsPartsOfTheEndSegments) {
+  EXPECT_EQ(seconds("AB", 0.2, "AB", 0.9), 7);
+  EXPECT_EQ(seconds("AB", 0.2, "CF", 0.5), 23);
+}
+
+TEST_F(DijkstraTest, ATargetJustBehindNeedsALoop) { EXPECT_EQ(seconds("AB", 0.6, "AB", 0.5), 39); }
+
+TEST_F(DijkstraTest, AClosedSegmentCanBeLeftButNotEntered) {
+  closed_ = "BE";
+  EXPECT_EQ(seconds("AB", 0.6, "AB", 0.5), 59);
+  EXPECT_EQ(seconds("BE", 0.5, "ED", 0.5), 10);
+  EXPECT_EQ(seconds("AB", 0.5, "BE", 0.5), kNoAnswer);
+}
+
+TEST_F(DijkstraTest, AnIslandHasNoAnswer) { EXPECT_EQ(seconds("AB", 0.5, "GH", 0.5), kNoAnswer); }
+
+TEST(Dijkstra, SearchesBackwardsAndToManyAsItDoesPairByPair) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    const Weights weights = [&](SegmentId id) {
+      const uint64_t drawn = mix64(seed << 32 | id.value);
+      return map.weight(id, drawn % 10 == 0 ? map::Speed::closed() : map::Speed{static_cast<uint8_t>(drawn >> 8)});
+    };
+    Random random{seed};
+    std::vector<Positions> points(12);
+    for (Positions& point : points) {
+      point.resize(random.below(3));
+      for (map::Position& place : point)
+        place = {SegmentId{random.below(map.segments().size())}, static_cast<uint16_t>(random())};
+    }
+    const Arrivals arrivals{map};
+    Dijkstra dijkstra{arrivals};
+    const std::span<const Positions> few = std::span{points}.first(4);
+    const std::vector<int64_t> forwards = dijkstra.matrix(weights, few, points);
+    const std::vector<int64_t> backwards = dijkstra.matrix(weights, points, few);
+    for (size_t i = 0; i < few.size(); ++i) {
+      for (size_t j = 0; j < points.size(); ++j) {
+        ASSERT_EQ(forwards[i * points.size() + j], dijkstra.time_ms(weights, few[i], points[j])) << "seed " << seed;
+        ASSERT_EQ(backwards[j * few.size() + i], dijkstra.time_ms(weights, points[j], few[i])) << "seed " << seed;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::check

@@ -1,0 +1,1 @@
+kestrel_test(sim kestrel_sim kestrel_test_support)
