@@ -9,9 +9,9 @@ namespace {
 constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
     {client::kPushProbes.path, client::kPushProbes.access},
     {client::kCheckReceipt.path, client::kCheckReceipt.access},
-    {"/kestrel.v1.Kestrel/SetOverride", net::Access::kAdmin},
-    {"/kestrel.v1.Kestrel/RemoveOverride", net::Access::kAdmin},
-    {"/kestrel.v1.Kestrel/ListOverrides", net::Access::kAdmin},
+    {client::kSetOverride.path, client::kSetOverride.access},
+    {client::kRemoveOverride.path, client::kRemoveOverride.access},
+    {client::kListOverrides.path, client::kListOverrides.access},
 };
 
 template <typename In, typename Out>

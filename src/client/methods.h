@@ -14,6 +14,12 @@ constexpr net::Method<v1::PushProbesRequest, v1::PushProbesResponse> kPushProbes
     "/kestrel.v1.Kestrel/PushProbes", net::Access::kIngest, net::Lane::kBulk};
 constexpr net::Method<v1::CheckReceiptRequest, v1::CheckReceiptResponse> kCheckReceipt{
     "/kestrel.v1.Kestrel/CheckReceipt", net::Access::kIngest};
+constexpr net::Method<v1::SetOverrideRequest, v1::SetOverrideResponse> kSetOverride{"/kestrel.v1.Kestrel/SetOverride",
+                                                                                    net::Access::kAdmin};
+constexpr net::Method<v1::RemoveOverrideRequest, v1::RemoveOverrideResponse> kRemoveOverride{
+    "/kestrel.v1.Kestrel/RemoveOverride", net::Access::kAdmin};
+constexpr net::Method<v1::ListOverridesRequest, v1::ListOverridesResponse> kListOverrides{
+    "/kestrel.v1.Kestrel/ListOverrides", net::Access::kAdmin};
 constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetRegionGrid{
     "/kestrel.client.pb.Routing/GetRegionGrid", net::Access::kView, net::Lane::kBulk};
 

@@ -29,6 +29,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Map& map, st
       publisher_(loop, store_, bulletin_, peers_, views, {map.id(), map.regions().size(), options.snapshot_period}),
       adopted_(loop, router, map, store_, workers, options.self_url),
       intake_(loop, router, map, replica, peers_, bulletin_),
+      overrides_(loop, router, map, replica, workers, peers_, bulletin_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);

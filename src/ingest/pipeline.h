@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "ingest/intake.h"
+#include "ingest/override_desk.h"
 #include "ingest/owners.h"
 #include "snapshot/publisher.h"
 #include "snapshot/store_origin.h"
@@ -39,6 +40,7 @@ class Pipeline {
   snapshot::Publisher publisher_;
   Owners adopted_;
   Intake intake_;
+  OverrideDesk overrides_;
   net::Scope scope_;
 };
 

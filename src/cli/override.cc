@@ -1,0 +1,216 @@
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <charconv>
+#include <ranges>
+
+#include "base/line_reader.h"
+#include "cli/security_options.h"
+#include "client/methods.h"
+#include "net/json.h"
+#include "net/loop_thread.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Caller {
+  void add_to(CLI::App& app) {
+    app.add_option("--url", url, "Any node")->capture_default_str();
+    app.add_flag("--json", json, "Print JSON");
+    credentials.add_to(app);
+  }
+
+  template <typename In, typename Out, typename Print>
+  int call(const net::Method<In, Out>& method, const In& request, Print print) const {
+    const net::LoopThread thread{"override", credentials.read()};
+    const Out reply = value_or_fail(thread.call(url, method, request, 30s));
+    json ? fmt::print("{}\n", net::to_json(reply)) : print(reply);
+    return kExitOk;
+  }
+
+  std::string url = "http://127.0.0.1:8470";
+  bool json = false;
+  CredentialOptions credentials;
+};
+
+struct SetOptions {
+  std::string name;
+  double duration_s = 0;
+  std::string note;
+  std::vector<int64_t> ways;
+  std::vector<std::string> paths;
+  std::vector<std::string> points;
+  std::vector<std::string> boxes;
+  double kmh = 0;
+  std::string file;
+  Caller caller;
+};
+
+template <typename T>
+std::vector<T> parse_list(std::string_view text, size_t least, size_t most, std::string_view form) {
+  std::vector<T> numbers;
+  bool sound = true;
+  for (const auto part : std::views::split(text, ',')) {
+    const std::string_view cell = trimmed({part.begin(), part.end()});
+    const auto [end, problem] = std::from_chars(cell.begin(), cell.end(), numbers.emplace_back());
+    sound = sound && end == cell.end() && problem == std::errc{};
+  }
+  if (!sound || numbers.size() < least || numbers.size() > most) {
+    fail(Code::kInvalidArgument, "'{}' is not of the form {}", text, form);
+  }
+  return numbers;
+}
+
+v1::Roads roads_of(const SetOptions& options) {
+  v1::Roads roads;
+  roads.mutable_ways()->Add(options.ways.begin(), options.ways.end());
+  for (const std::string& text : options.paths) {
+    const auto nodes = parse_list<int64_t>(text, 2, SIZE_MAX, "NODE,NODE[,NODE...]");
+    roads.add_paths()->mutable_nodes()->Add(nodes.begin(), nodes.end());
+  }
+  for (const std::string& text : options.points) {
+    const auto numbers = parse_list<double>(text, 2, 3, "LON,LAT[,HEADING]");
+    v1::Point& point = *roads.add_points();
+    point.set_lon(numbers[0]);
+    point.set_lat(numbers[1]);
+    if (numbers.size() == 3) point.set_heading(numbers[2]);
+  }
+  for (const std::string& text : options.boxes) {
+    const auto edges = parse_list<double>(text, 4, 4, "WEST,SOUTH,EAST,NORTH");
+    v1::Box& box = *roads.add_boxes();
+    box.set_west(edges[0]);
+    box.set_south(edges[1]);
+    box.set_east(edges[2]);
+    box.set_north(edges[3]);
+  }
+  return roads;
+}
+
+// A request must be UTF-8, and only a comment in the file can need more than ASCII.
+std::string ascii_text_of(const std::string& file) {
+  std::string text;
+  LineReader lines = LineReader::open(file);
+  while (const std::optional<std::string_view> line = lines.next()) text.append(*line).push_back('\n');
+  std::ranges::replace_if(text, [](unsigned char byte) { return byte > 127; }, ' ');
+  return text;
+}
+
+std::string describe(const v1::Override& about) {
+  return fmt::format("{}: {}{} on {} segments until {:%F %T} UTC{}", about.name(), about.action(),
+                     about.speed_kmh() > 0 ? fmt::format(" {} km/h", about.speed_kmh()) : "", about.segments(),
+                     fmt::gmtime(about.expires_unix_ms() / 1000),
+                     about.note().empty() ? "" : " (" + about.note() + ")");
+}
+
+int set(const SetOptions& options, v1::SetOverrideRequest request) {
+  request.set_name(options.name);
+  request.set_duration_s(static_cast<uint32_t>(options.duration_s));
+  request.set_note(options.note);
+  *request.mutable_roads() = roads_of(options);
+  return options.caller.call(client::kSetOverride, request, [](const v1::SetOverrideResponse& reply) {
+    fmt::print("{}\n", describe(reply.override()));
+    if (reply.rows_used() > 0) fmt::print("{} rows used\n", reply.rows_used());
+    for (const v1::SkippedRows& rows : reply.skipped()) {
+      fmt::print("{} rows skipped, the first on line {}: {}\n", rows.count(), rows.first_line(), rows.reason());
+    }
+  });
+}
+
+std::shared_ptr<SetOptions> add_set_options(CLI::App& app) {
+  const std::map<std::string, double> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86400}};
+  auto options = std::make_shared<SetOptions>();
+  app.add_option("NAME", options->name, "Replaces any override of this name")->required();
+  app.add_option("--for", options->duration_s, "How long it lasts, such as 90s, 30m, 2h or 7d")
+      ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
+      ->check(CLI::Range(1.0, 4e9).description(""))
+      ->type_name("TIME")
+      ->required();
+  app.add_option("--note", options->note, "Shown in the list");
+  options->caller.add_to(app);
+  return options;
+}
+
+std::shared_ptr<SetOptions> add_road_options(CLI::App& app) {
+  auto options = add_set_options(app);
+  const auto add = [&app](const char* flag, auto& values, const char* help) {
+    return app.add_option(flag, values, help)->allow_extra_args(false)->group("Roads (repeat and mix at will)");
+  };
+  add("--way", options->ways, "OSM ways, in both directions")->delimiter(',');
+  add("--nodes", options->paths, "NODE,NODE[,NODE...]: OSM nodes in driving order");
+  add("--at", options->points, "LON,LAT[,HEADING]: the road there, between two junctions");
+  add("--box", options->boxes, "WEST,SOUTH,EAST,NORTH: every road that touches it");
+  return options;
+}
+
+Action define_close(CLI::App& app) {
+  return [options = add_road_options(app)] {
+    v1::SetOverrideRequest request;
+    request.set_close(true);
+    return set(*options, request);
+  };
+}
+
+Action define_speed(CLI::App& app) {
+  const auto options = add_road_options(app);
+  app.add_option("--kmh", options->kmh, "The speed")->required();
+  return [options] {
+    v1::SetOverrideRequest request;
+    request.set_speed_kmh(options->kmh);
+    return set(*options, request);
+  };
+}
+
+Action define_ignore(CLI::App& app) {
+  return [options = add_road_options(app)] {
+    v1::SetOverrideRequest request;
+    request.set_ignore_live(true);
+    return set(*options, request);
+  };
+}
+
+Action define_load(CLI::App& app) {
+  const auto options = add_set_options(app);
+  app.add_option("FILE", options->file, "Rows of from_osm_node,to_osm_node,km/h; - is standard input")->required();
+  return [options] {
+    v1::SetOverrideRequest request;
+    request.set_speed_file(ascii_text_of(options->file));
+    return set(*options, std::move(request));
+  };
+}
+
+Action define_remove(CLI::App& app) {
+  const auto caller = std::make_shared<Caller>();
+  const auto request = std::make_shared<v1::RemoveOverrideRequest>();
+  app.add_option("NAME", *request->mutable_name(), "The override to end")->required();
+  caller->add_to(app);
+  return [=] {
+    return caller->call(client::kRemoveOverride, *request, [&](const v1::RemoveOverrideResponse& reply) {
+      fmt::print("{}: {}\n", request->name(),
+                 reply.was_listed() ? "removed" : "not in the list; if it was only just set, it is now removed");
+    });
+  };
+}
+
+Action define_list(CLI::App& app) {
+  const auto caller = std::make_shared<Caller>();
+  caller->add_to(app);
+  return [caller] {
+    return caller->call(client::kListOverrides, {}, [](const v1::ListOverridesResponse& reply) {
+      fmt::print("Overrides in snapshot {}: {}\n", reply.snapshot_id(), reply.overrides_size());
+      for (const v1::Override& about : reply.overrides()) {
+        fmt::print("{}{}\n", describe(about), about.in_effect() ? "" : ", NOT YET IN EFFECT");
+      }
+    });
+  };
+}
+
+const Command kClose{"override close", "Close roads for a stated time", define_close};
+const Command kSpeed{"override speed", "Set the speed of roads for a stated time", define_speed};
+const Command kIgnore{"override ignore", "Ignore live traffic on roads, or in an area, for a stated time",
+                      define_ignore};
+const Command kLoad{"override load", "Use the speeds of an OSRM speed file for a stated time", define_load};
+const Command kRemove{"override remove", "End an override", define_remove};
+const Command kList{"override list", "List the overrides of the newest snapshot", define_list};
+
+}  // namespace
+}  // namespace kestrel::cli

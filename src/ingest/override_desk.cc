@@ -1,0 +1,102 @@
+#include "ingest/override_desk.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "client/methods.h"
+#include "ingest/override_change.h"
+#include "snapshot/format.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::ingest {
+namespace {
+
+constexpr int kMaxPlanning = 64;
+
+}  // namespace
+
+OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, map::Map map, store::Replica& replica,
+                           Workers& workers, const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
+    : map_(std::move(map)), replica_(replica), workers_(workers), peers_(peers), bulletin_(bulletin), scope_(loop) {
+  scope_.serve(router, client::kSetOverride,
+               [this](const auto& call) { scope_.spawn(answer(call, set(call.request()))); });
+  scope_.serve(router, client::kRemoveOverride,
+               [this](const auto& call) { scope_.spawn(answer(call, remove(call.request()))); });
+  scope_.serve(router, client::kListOverrides, [this](const auto& call) {
+    call.reply(newest().map([](const snapshot::SnapshotPtr& known) { return snapshot::list_overrides(*known); }));
+  });
+}
+
+template <typename In, typename Out>
+net::Task<> OverrideDesk::answer(net::Call<In, Out> call, net::Task<Result<Out>> work) {
+  const Result<Out> result = co_await work;
+  call.reply(result);
+}
+
+net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverrideRequest& request) {
+  if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
+  auto plan = [map = map_, request, now = peers_.unix_ms()] { return plan_override(map, request, now); };
+  const auto planning = workers_.run(scope_.loop(), std::move(plan));
+  ++planning_;
+  Result<PlannedOverride> planned = co_await planning;
+  --planning_;
+  if (!planned) co_return error_of(planned);
+
+  const Result<snapshot::SnapshotPtr> known = newest();
+  if (!known) co_return error_of(known);
+  const auto& entries = (*known)->manifest.overrides().overrides();
+  const auto stays = [&](const snapshot::pb::Override& entry) {
+    return snapshot::is_active(entry) && entry.about().name() != request.name();
+  };
+  if (std::count_if(entries.begin(), entries.end(), stays) >= kMaxOverrides) {
+    co_return error(Code::kFailedPrecondition, "there are {} overrides; remove some, or merge them", kMaxOverrides);
+  }
+
+  const Result<store::Receipt> stored = co_await append(std::move(planned->change), **known);
+  if (!stored) co_return error_of(stored);
+  const v1::Override& about = planned->reply.override();
+  spdlog::info("override '{}' set: {} on {} segments for {} s", about.name(), about.action(), about.segments(),
+               request.duration_s());
+  co_return planned->reply;
+}
+
+net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::RemoveOverrideRequest& request) {
+  Result<snapshot::pb::OverrideChange> change = plan_removal(map_, request.name(), peers_.unix_ms());
+  if (!change) co_return error_of(change);
+  const Result<snapshot::SnapshotPtr> known = newest();
+  if (!known) co_return error_of(known);
+
+  const Result<store::Receipt> stored = co_await append(std::move(*change), **known);
+  if (!stored) co_return error_of(stored);
+  spdlog::info("override '{}' removed", request.name());
+  const snapshot::pb::Override* listed = snapshot::find_override((*known)->manifest.overrides(), request.name());
+  v1::RemoveOverrideResponse reply;
+  reply.set_was_listed(listed != nullptr && snapshot::is_active(*listed));
+  co_return reply;
+}
+
+Result<snapshot::SnapshotPtr> OverrideDesk::newest() const {
+  if (snapshot::SnapshotPtr known = bulletin_.newest()) return known;
+  return error(Code::kUnavailable, "this node has no snapshot yet");
+}
+
+net::Future<Result<store::Receipt>> OverrideDesk::append(snapshot::pb::OverrideChange change,
+                                                         const snapshot::Snapshot& known) {
+  // The calendar orders changes made through different nodes. Should it have stepped back, this one still wins.
+  const snapshot::pb::Override* held =
+      snapshot::find_override(known.manifest.overrides(), change.override().about().name());
+  last_version_ = std::max({last_version_ + 1, held != nullptr ? held->version() + 1 : 0,
+                            static_cast<uint64_t>(std::max<int64_t>(0, peers_.unix_ms()))});
+  change.mutable_override()->set_version(last_version_);
+
+  const std::string bytes = change.SerializeAsString();
+  const store::Part part{snapshot::overrides_region(map_.regions().size()), bytes};
+  const net::Future<Result<store::Receipt>> stored;
+  replica_.append(store::Entry{{&part, 1}}, [&loop = scope_.loop(), stored](Result<store::Receipt> receipt) {
+    loop.post([stored, receipt = std::move(receipt)] { stored.set(receipt); });
+  });
+  return stored;
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,141 @@
+#include "ingest/road_choice.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "map/geometry.h"
+#include "map/snap.h"
+
+namespace kestrel::ingest {
+namespace {
+
+// Far tighter than for a query: closing the wrong road is worse than being asked again.
+constexpr float kPointRadiusM = 50;
+constexpr int kMaxBoxes = 100;
+
+using Chosen = std::vector<bool>;
+
+template <typename... Args>
+tl::unexpected<Error> no_match(fmt::format_string<Args...> format, Args&&... args) {
+  return error(Code::kInvalidArgument, format, std::forward<Args>(args)...);
+}
+
+Result<> choose_ways(const map::Map& map, const v1::Roads& roads, Chosen& chosen) {
+  if (roads.ways().empty()) return {};
+  const std::set<int64_t> wanted{roads.ways().begin(), roads.ways().end()};
+  std::set<int64_t> missing = wanted;
+  for (const RoadId road : map.roads()) {
+    if (!wanted.contains(map.road(road).osm_way)) continue;
+    missing.erase(map.road(road).osm_way);
+    for (const bool reversed : {false, true}) chosen[DirectedRoad{road, reversed}.index()] = true;
+  }
+  if (!missing.empty()) return no_match("OSM way {} is no road for cars in this map", *missing.begin());
+  return {};
+}
+
+Result<> choose_paths(const map::Map& map, const v1::Roads& roads, Chosen& chosen) {
+  if (roads.paths().empty()) return {};
+  std::vector<int64_t> nodes;
+  for (const v1::NodePath& path : roads.paths()) nodes.insert(nodes.end(), path.nodes().begin(), path.nodes().end());
+  const NodeFinder finder{map, nodes};
+  for (const v1::NodePath& path : roads.paths()) {
+    if (path.nodes_size() < 2) return no_match("a path needs two OSM nodes or more, in driving order");
+    for (int i = 1; i < path.nodes_size(); ++i) {
+      const auto stretches = finder.between(path.nodes(i - 1), path.nodes(i));
+      if (!stretches) {
+        return no_match("from OSM node {} to {}: {}", path.nodes(i - 1), path.nodes(i), stretches.error().message);
+      }
+      for (const Stretch& stretch : *stretches) chosen[stretch.along.index()] = true;
+    }
+  }
+  return {};
+}
+
+Result<> choose_point(const map::Map& map, const v1::Point& point, Chosen& chosen) {
+  const std::string where = fmt::format("lon {}, lat {}", point.lon(), point.lat());
+  if (!Coordinate::in_range(point.lon(), point.lat()) || !(std::abs(point.heading()) <= 360) ||
+      !(point.radius_m() >= 0)) {
+    return no_match("the point at {} has a coordinate, heading or radius out of range", where);
+  }
+  map::Pin pin{.place = Coordinate::from_degrees(point.lon(), point.lat()), .radius_m = kPointRadiusM};
+  if (point.has_heading()) pin.heading = static_cast<float>(point.heading());
+  if (point.has_radius_m())
+    pin.radius_m = static_cast<float>(std::min<double>(point.radius_m(), map::Pin::kMaxRadiusM));
+  const map::Snap snap = map::snap(map, pin);
+  if (!snap.placed()) return no_match("no road is within {} m of {}", pin.radius_m, where);
+
+  std::set<RoadId> roads;
+  for (const map::Position position : snap.positions()) {
+    if (pin.heading && heading_difference(map::pose_at(map, position).heading, *pin.heading) >= 90) continue;
+    roads.insert(map.segment(position.segment).road);
+    chosen[DirectedRoad::of(map.segment(position.segment)).index()] = true;
+  }
+  if (roads.empty()) return no_match("the road at {} cannot be driven with heading {}", where, point.heading());
+  if (roads.size() > 1) return no_match("{} is at a junction; move the point along the road that is meant", where);
+  return {};
+}
+
+Result<> choose_box(const map::Map& map, const v1::Box& box, Chosen& chosen) {
+  const std::string name = fmt::format("the box {},{},{},{}", box.west(), box.south(), box.east(), box.north());
+  if (!Coordinate::in_range(box.west(), box.south()) || !Coordinate::in_range(box.east(), box.north()) ||
+      box.south() > box.north()) {
+    return no_match("{} is not west,south,east,north in degrees", name);
+  }
+  // Swapped edges would take in the rest of the world.
+  if (box.west() > box.east() && box.west() - box.east() < 180) return no_match("{} has west and east swapped", name);
+  const std::vector<SegmentId> segments = map::segments_in_box(map, Coordinate::from_degrees(box.west(), box.south()),
+                                                               Coordinate::from_degrees(box.east(), box.north()));
+  if (segments.empty()) return no_match("no road touches {}", name);
+  for (const SegmentId segment : segments) chosen[DirectedRoad::of(map.segment(segment)).index()] = true;
+  return {};
+}
+
+}  // namespace
+
+NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes) : drivable_(map.roads().size() * 2) {
+  places_.reserve(nodes.size());
+  for (const int64_t node : nodes) places_.try_emplace(node);
+  for (const RoadId road : map.roads()) {
+    const std::span<const int64_t> road_nodes = map.point_nodes(road);
+    for (uint32_t point = 0; point < road_nodes.size(); ++point) {
+      if (const auto found = places_.find(road_nodes[point]); found != places_.end()) {
+        found->second.push_back({road, point});
+      }
+    }
+  }
+  for (const SegmentId id : map.segments()) drivable_[DirectedRoad::of(map.segment(id)).index()] = true;
+}
+
+Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const {
+  if (places_.at(from).empty() || places_.at(to).empty()) return no_match("a node is on no road for cars in this map");
+  std::vector<Stretch> stretches;
+  for (const Place& start : places_.at(from)) {
+    for (const Place& end : places_.at(to)) {
+      if (start.road != end.road || from == to) continue;
+      const auto [first, last] = std::minmax(start.point, end.point);
+      stretches.push_back({{start.road, end.point < start.point}, first, last});
+    }
+  }
+  if (stretches.empty()) return no_match("no road joins the nodes without a junction between");
+
+  const auto skips_points = [](const Stretch& stretch) { return stretch.last - stretch.first > 1; };
+  if (!std::ranges::all_of(stretches, skips_points)) std::erase_if(stretches, skips_points);
+  std::erase_if(stretches, [this](const Stretch& stretch) { return !drivable_[stretch.along.index()]; });
+  if (stretches.empty()) return no_match("the road is one-way, the other way");
+  return stretches;
+}
+
+Result<std::vector<bool>> choose_roads(const map::Map& map, const v1::Roads& roads) {
+  if (roads.ByteSizeLong() == 0) return no_match("no roads are named; give ways, paths, points or boxes");
+  if (roads.boxes_size() > kMaxBoxes) return no_match("{} boxes exceed {}", roads.boxes_size(), kMaxBoxes);
+  Chosen chosen(map.roads().size() * 2);
+  Result<> matched = choose_ways(map, roads, chosen).and_then([&] { return choose_paths(map, roads, chosen); });
+  for (const v1::Point& point : roads.points())
+    matched = matched.and_then([&] { return choose_point(map, point, chosen); });
+  for (const v1::Box& box : roads.boxes()) matched = matched.and_then([&] { return choose_box(map, box, chosen); });
+  if (!matched) return error_of(matched);
+  return chosen;
+}
+
+}  // namespace kestrel::ingest

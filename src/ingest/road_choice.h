@@ -1,0 +1,65 @@
+// From the ways in which operators name roads to the map's segments. These calls read the whole map, so they take tens
+// of milliseconds on a large one.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/map.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::ingest {
+
+// One direction of a road: an original segment and its copies.
+struct DirectedRoad {
+  static DirectedRoad of(const map::Segment& segment) { return {segment.road, segment.has(map::Segment::kReversed)}; }
+  size_t index() const { return size_t{road.value} * 2 + (reversed ? 1 : 0); }
+
+  RoadId road;
+  bool reversed = false;
+};
+
+// The part of a road between two of its points, `first` being the earlier in the road's own order.
+struct Stretch {
+  DirectedRoad along;
+  uint32_t first = 0;
+  uint32_t last = 0;
+};
+
+// Finds the stretches between OSM nodes. Borrows the map.
+class NodeFinder {
+ public:
+  NodeFinder(const map::Map& map, std::span<const int64_t> nodes);
+
+  // Both nodes must have been given to the constructor. Where one road has them side by side, others that only share
+  // them do not count. An error's message is the bare reason, the same for any nodes.
+  Result<std::vector<Stretch>> between(int64_t from, int64_t to) const;
+
+ private:
+  struct Place {
+    RoadId road;
+    uint32_t point = 0;
+  };
+
+  std::unordered_map<int64_t, std::vector<Place>> places_;
+  // By DirectedRoad::index.
+  std::vector<bool> drivable_;
+};
+
+// The segments, ascending and copies included, for which `speed_of` gives a speed.
+template <typename SpeedOf>
+std::vector<snapshot::SetSpeed> speeds_where(const map::Map& map, SpeedOf speed_of) {
+  std::vector<snapshot::SetSpeed> speeds;
+  for (const SegmentId id : map.segments()) {
+    if (const std::optional<map::Speed> speed = speed_of(map.segment(id))) speeds.push_back({id, *speed});
+  }
+  return speeds;
+}
+
+// Marks the chosen roads, by DirectedRoad::index. Fails, naming it, on any item that matches no road.
+Result<std::vector<bool>> choose_roads(const map::Map& map, const v1::Roads& roads);
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,96 @@
+#include "ingest/speed_file.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "base/text_table.h"
+#include "ingest/road_choice.h"
+
+namespace kestrel::ingest {
+namespace {
+
+struct Row {
+  int64_t from = 0;
+  int64_t to = 0;
+  std::optional<double> kmh;
+  size_t line = 0;
+};
+
+// A speed for each piece between two points of a road, where a row gives one.
+using Pieces = std::vector<std::optional<double>>;
+
+Result<std::vector<Row>> read_rows(std::string text) try {
+  enum { kFrom, kTo, kKmh };
+  TextTable table{LineReader::of_text(std::move(text), "the speed file"),
+                  {{{"from_osm_node", "from_osm_id", "from_node", "from"}},
+                   {{"to_osm_node", "to_osm_id", "to_node", "to"}},
+                   {{"kmh", "speed", "speed_kmh", "edge_speed_in_km_h"}},
+                   {{"rate"}, false},
+                   {{"comment"}, false}}};
+  std::vector<Row> rows;
+  while (table.next()) {
+    rows.push_back({value_or_fail(table.integer(kFrom)), value_or_fail(table.integer(kTo)),
+                    value_or_fail(table.optional_number(kKmh)), table.line_number()});
+    if (rows.back().kmh.value_or(0) < 0) return table.fault(kKmh, "is negative; 0 closes a road");
+  }
+  return rows;
+} catch (const Failure& failure) {
+  return error(Code::kInvalidArgument, "{}", failure.what());
+}
+
+void count_skipped(SpeedFile& file, const std::string& reason, size_t line) {
+  auto found = std::ranges::find(file.skipped, reason, &v1::SkippedRows::reason);
+  if (found == file.skipped.end()) {
+    found = file.skipped.emplace(found);
+    found->set_reason(reason);
+    found->set_first_line(line);
+  }
+  found->set_count(found->count() + 1);
+}
+
+map::Speed speed_over(const map::Map& map, const map::Segment& segment, const Pieces& pieces) {
+  if (std::ranges::count(pieces, 0.0) != 0) return map::Speed::closed();
+  const std::span<const Coordinate> points = map.points(segment.road);
+  double length = 0;
+  double time = 0;
+  for (size_t piece = 0; piece < pieces.size(); ++piece) {
+    const double piece_length = std::max(distance_m(points[piece], points[piece + 1]), 0.01);
+    length += piece_length;
+    time += piece_length / pieces[piece].value_or(segment.free_flow.kmh());
+  }
+  return map::Speed::from_kmh(length / time);
+}
+
+}  // namespace
+
+Result<SpeedFile> read_speed_file(const map::Map& map, std::string text) {
+  const Result<std::vector<Row>> rows = read_rows(std::move(text));
+  if (!rows) return error_of(rows);
+  std::vector<int64_t> nodes;
+  for (const Row& row : *rows) nodes.insert(nodes.end(), {row.from, row.to});
+  const NodeFinder finder{map, nodes};
+
+  SpeedFile file;
+  std::unordered_map<size_t, Pieces> roads;
+  for (const Row& row : *rows) {
+    const Result<std::vector<Stretch>> stretches = finder.between(row.from, row.to);
+    if (!stretches || !row.kmh) {
+      count_skipped(file, stretches ? "the row has no speed" : stretches.error().message, row.line);
+      continue;
+    }
+    ++file.rows_used;
+    for (const Stretch& stretch : *stretches) {
+      Pieces& pieces = roads[stretch.along.index()];
+      pieces.resize(map.points(stretch.along.road).size() - 1);
+      std::fill(pieces.begin() + stretch.first, pieces.begin() + stretch.last, row.kmh);
+    }
+  }
+  file.speeds = speeds_where(map, [&](const map::Segment& segment) -> std::optional<map::Speed> {
+    const auto found = roads.find(DirectedRoad::of(segment).index());
+    if (found == roads.end()) return std::nullopt;
+    return speed_over(map, segment, found->second);
+  });
+  return file;
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "map/map.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::ingest {
+
+struct SpeedFile {
+  // Ascending.
+  std::vector<snapshot::SetSpeed> speeds;
+  uint32_t rows_used = 0;
+  std::vector<v1::SkippedRows> skipped;
+};
+
+// Reads OSRM's rows of from_osm_node,to_osm_node,km/h. A segment's time is the sum over its pieces, those without a row
+// being at free flow, and a piece at 0 closes it. Of two rows for one piece the later wins, as in OSRM.
+//
+// Rows that match nothing are counted. A malformed row fails the file, naming the line.
+Result<SpeedFile> read_speed_file(const map::Map& map, std::string text);
+
+}  // namespace kestrel::ingest
