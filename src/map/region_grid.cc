@@ -35,6 +35,7 @@ RegionGrid::RegionGrid(std::vector<Run> runs, std::vector<RegionId> regions)
 }
 
 Result<RegionGrid> RegionGrid::from_bytes(std::string_view bytes) {
+  if (bytes.size() < sizeof(Header)) return error(Code::kDataLoss, "the region grid is cut short");
   const Header header = take<Header>(bytes, 1).front();
   if (header.version != kVersion) {
     return error(Code::kDataLoss, "the region grid has version {}, not {}", header.version, kVersion);

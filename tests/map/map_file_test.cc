@@ -1,0 +1,81 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "prepare/build_map.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::map {
+namespace {
+
+using testing::HasSubstr;
+
+class MapFile : public testing::Test {
+ protected:
+  MapFile() {
+    prepare::build_map(test::grid_network(3, 3), {}, folder_ / "good.map");
+    std::ifstream in{folder_ / "good.map", std::ios::binary};
+    good_.assign(std::istreambuf_iterator<char>{in}, {});
+  }
+
+  static std::string complaint_about(const std::filesystem::path& file) {
+    try {
+      return "opened " + Map::open(file).id();
+    } catch (const Failure& failure) {
+      return failure.what();
+    }
+  }
+
+  std::string complaint_about_bytes(const std::string& bytes) {
+    std::filesystem::remove(folder_ / "bad.map");
+    std::ofstream{folder_ / "bad.map", std::ios::binary} << bytes;
+    return complaint_about(folder_ / "bad.map");
+  }
+
+  test::TempDir folder_;
+  std::string good_;
+};
+
+TEST_F(MapFile, NoticesAChangeToAnyByte) {
+  ASSERT_THAT(complaint_about_bytes(good_), HasSubstr("opened"));
+  for (size_t index = 0; index < good_.size(); ++index) {
+    std::string bytes = good_;
+    bytes[index] ^= 0x10;
+    const char* cause = index < 8 ? "not a Kestrel map" : index < 12 ? "format version" : "damaged";
+    ASSERT_THAT(complaint_about_bytes(bytes), HasSubstr(cause)) << "byte " << index;
+  }
+}
+
+TEST_F(MapFile, NamesTheCause) {
+  EXPECT_THAT(complaint_about_bytes(good_.substr(0, good_.size() - 1)), HasSubstr("truncated"));
+  EXPECT_THAT(complaint_about_bytes(good_.substr(0, 20)), HasSubstr("truncated"));
+  EXPECT_THAT(complaint_about_bytes(good_ + "x"), HasSubstr("damaged"));
+  EXPECT_THAT(complaint_about_bytes(""), HasSubstr("empty"));
+  EXPECT_THAT(complaint_about_bytes("<osm></osm>"), HasSubstr("kestrel map build"));
+  EXPECT_THAT(complaint_about(folder_ / "missing.map"), HasSubstr("No such file"));
+  EXPECT_THAT(complaint_about(folder_.path()), HasSubstr("not a file"));
+}
+
+TEST_F(MapFile, ARebuildLeavesAnOpenMapAlone) {
+  const Map old_map = Map::open(folder_ / "good.map");
+  prepare::build_map(test::grid_network(2, 2), {}, folder_ / "good.map");
+  EXPECT_NE(Map::open(folder_ / "good.map").id(), old_map.id());
+  EXPECT_EQ(old_map.point_nodes(RoadId{11}).size(), 2);
+}
+
+TEST_F(MapFile, AFailedWriteLeavesNothingBehind) {
+  std::filesystem::create_directory(folder_ / "taken");
+  EXPECT_THROW(prepare::build_map(test::grid_network(2, 2), {}, folder_ / "taken"), Failure);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator{folder_.path()}, {}), 2);
+}
+
+TEST(RegionGrid, RefusesCutBytes) {
+  const std::string bytes = test::random_map(1).region_grid().to_bytes();
+  for (size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_FALSE(RegionGrid::from_bytes(bytes.substr(0, size))) << size;
+  EXPECT_FALSE(RegionGrid::from_bytes(RegionGrid{}.to_bytes()).value().at({}).valid());
+}
+
+}  // namespace
+}  // namespace kestrel::map

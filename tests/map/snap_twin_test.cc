@@ -1,0 +1,197 @@
+// The index against a search of every road, on random maps at awkward places, on every vector width.
+#include <gmock/gmock.h>
+#include <hwy/targets.h>
+
+#include <set>
+
+#include "base/random.h"
+#include "map/geometry.h"
+#include "map/snap.h"
+#include "map/snap_rule.h"
+#include "support/maps.h"
+
+namespace kestrel::map {
+namespace {
+
+// Long lines are indexed in pieces whose ends are rounded to a centimetre.
+constexpr double kToleranceM = 0.05;
+
+struct Foot {
+  double distance_m = 0;
+  double heading = 0;
+};
+
+// The nearest place on each straight step of a segment.
+std::vector<Foot> feet_on(const Map& map, SegmentId id, Coordinate place) {
+  const Plane plane{place};
+  const SegmentPoints points{map, id};
+  std::vector<Foot> feet;
+  for (size_t index = 1; index < points.size(); ++index) {
+    const Metres start = plane.to_metres(points[index - 1]);
+    const Metres end = plane.to_metres(points[index]);
+    const Metres step{end.east - start.east, end.north - start.north};
+    const double ahead = -(start.east * step.east + start.north * step.north);
+    const double share = std::clamp(ahead / (step.east * step.east + step.north * step.north), 0.0, 1.0);
+    feet.push_back({std::hypot(start.east + share * step.east, start.north + share * step.north),
+                    std::atan2(step.east, step.north) / kRadiansPerDegree});
+  }
+  return feet;
+}
+
+double distance_to(const Map& map, SegmentId id, Coordinate place) {
+  return std::ranges::min(feet_on(map, id, place), {}, &Foot::distance_m).distance_m;
+}
+
+double score_of(const Map& map, SegmentId id, const Pin& pin) {
+  const Segment& segment = map.segment(id);
+  const bool no_stopping = segment.road_class == RoadClass::kMotorway || segment.road_class == RoadClass::kFerry;
+  double penalty_m = segment.has(Segment::kIsland) ? kIslandM : 0;
+  if (segment.has(Segment::kTunnel)) penalty_m += pin.heading ? kMovingInTunnelM : kStandingInTunnelM;
+  if (no_stopping && !pin.heading) penalty_m += kNoStoppingM;
+  double best = INFINITY;
+  for (const Foot foot : feet_on(map, id, pin.place)) {
+    const double turned = pin.heading ? 1 - std::cos((*pin.heading - foot.heading) * kRadiansPerDegree) : 0;
+    if (foot.distance_m <= pin.radius_m) best = std::min(best, foot.distance_m + penalty_m + kCrosswiseM * turned);
+  }
+  return best;
+}
+
+std::vector<SegmentId> originals_of(const Map& map) {
+  std::vector<SegmentId> originals;
+  for (const SegmentId id : map.segments()) {
+    if (!map.segment(id).has(Segment::kCopy)) originals.push_back(id);
+  }
+  return originals;
+}
+
+struct Site {
+  const char* name;
+  double lon;
+  double lat;
+};
+
+class SnapTwin : public testing::TestWithParam<Site> {
+ protected:
+  Coordinate random_place() {
+    const double spread_m = random_.chance(0.9) ? 800 : 3000;
+    return Plane{centre_}.to_coordinate({random_.uniform(-spread_m, spread_m), random_.uniform(-spread_m, spread_m)});
+  }
+
+  std::vector<Pin> random_pins() {
+    std::vector<Pin> pins(600);
+    for (Pin& pin : pins) {
+      pin.place =
+          random_.chance(0.1) ? map_.junction(JunctionId{random_.below(map_.junctions().size())}) : random_place();
+      if (random_.chance(0.5)) pin.heading = random_.uniform(0, 360);
+      if (random_.chance(0.3)) pin.radius_m = random_.uniform(1, 100);
+    }
+    return pins;
+  }
+
+  Random random_{7};
+  Coordinate centre_ = Coordinate::from_degrees(GetParam().lon, GetParam().lat);
+  Map map_ = test::make_map(test::random_network(std::lround(GetParam().lat), 300, centre_), {.region_segments = 150});
+  std::vector<SegmentId> originals_ = originals_of(map_);
+};
+
+TEST_P(SnapTwin, APinGoesToTheLeastScore) {
+  for (const Pin& pin : random_pins()) {
+    SCOPED_TRACE(fmt::format("pin at {},{}", pin.place.lon(), pin.place.lat()));
+    double best = INFINITY;
+    for (const SegmentId id : originals_) best = std::min(best, score_of(map_, id, pin));
+    const Snap placed = snap(map_, pin);
+    ASSERT_EQ(placed.placed(), std::isfinite(best));
+    if (!placed.placed()) continue;
+    double chosen = INFINITY;
+    for (const Position position : placed.positions()) {
+      EXPECT_FALSE(map_.segment(position.segment).has(Segment::kCopy));
+      EXPECT_LE(score_of(map_, position.segment, pin), best + kBothWaysM + kToleranceM);
+      chosen = std::min(chosen, score_of(map_, position.segment, pin));
+    }
+    EXPECT_NEAR(chosen, best, kToleranceM);
+    EXPECT_LT(distance_m(pose_at(map_, placed.positions()[0]).place, placed.place), kToleranceM);
+    EXPECT_NEAR(distance_m(pin.place, placed.place), placed.distance_m, kToleranceM + placed.distance_m / 1000);
+  }
+}
+
+TEST_P(SnapTwin, NeitherTheBatchNorTheVectorWidthChangesAPin) {
+  const std::vector<Pin> pins = random_pins();
+  std::vector<Snap> batch(pins.size());
+  snap(map_, pins, batch);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (size_t index = 0; index < pins.size(); ++index) {
+      const Snap alone = snap(map_, pins[index]);
+      EXPECT_TRUE(std::ranges::equal(alone.positions(), batch[index].positions())) << hwy::TargetName(target);
+      EXPECT_EQ(alone.distance_m, batch[index].distance_m) << hwy::TargetName(target);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST_P(SnapTwin, RoadsNearAreTheNearest) {
+  for (int trial = 0; trial < 300; ++trial) {
+    const Coordinate place = random_place();
+    const double radius_m = random_.uniform(5, 300);
+    std::map<RoadId, double> distances;
+    for (const SegmentId id : originals_) distances[map_.segment(id).road] = distance_to(map_, id, place);
+    std::vector<NearRoad> slots(1 + random_.below(12));
+    const std::span<NearRoad> found = roads_near(map_, place, radius_m, slots);
+    EXPECT_TRUE(std::ranges::is_sorted(found, {}, &NearRoad::distance_m));
+    for (const NearRoad& road : found) {
+      const Position position = road.forward.valid() ? road.forward_position() : road.backward_position();
+      EXPECT_NEAR(road.distance_m, distances.at(map_.segment(position.segment).road), kToleranceM);
+      EXPECT_NEAR(road.distance_m, distance_m(place, pose_at(map_, position).place), 2 * kToleranceM);
+      EXPECT_EQ(opposite_of(map_, position.segment), road.forward.valid() ? road.backward : SegmentId{});
+      EXPECT_NEAR(std::hypot(road.east, road.north), 1, 1e-5);
+      distances.erase(map_.segment(position.segment).road);
+    }
+    const double covered_m = found.size() == slots.size() ? found.back().distance_m : radius_m;
+    for (const auto& [road, away_m] : distances) EXPECT_GT(away_m, covered_m - kToleranceM) << "trial " << trial;
+  }
+}
+
+TEST_P(SnapTwin, ABoxHoldsTheRoadsThatReachIntoIt) {
+  for (int trial = 0; trial < 100; ++trial) {
+    const Coordinate middle = random_place();
+    const double half_m = random_.uniform(1, 400);
+    const std::vector<SegmentId> found = segments_in_box(map_, Plane{middle}.to_coordinate({-half_m, -half_m}),
+                                                         Plane{middle}.to_coordinate({half_m, half_m}));
+    for (const SegmentId id : originals_) {
+      const double away_m = distance_to(map_, id, middle);
+      const bool held = std::ranges::binary_search(found, id);
+      EXPECT_TRUE(held ? away_m < half_m * std::numbers::sqrt2 + kToleranceM : away_m > half_m - kToleranceM);
+    }
+  }
+  EXPECT_EQ(segments_in_box(map_, Coordinate::from_degrees(-180, -90), Coordinate::from_degrees(180, 90)), originals_);
+}
+
+TEST_P(SnapTwin, TheRegionGridNamesEveryRegionNearby) {
+  const RegionGrid grid = RegionGrid::from_bytes(map_.region_grid().to_bytes()).value();
+  for (int trial = 0; trial < 300; ++trial) {
+    const Coordinate place = random_place();
+    std::set<RegionId> wanted;
+    for (const SegmentId id : originals_) {
+      if (distance_to(map_, id, place) < RegionGrid::kMarginM) wanted.insert(map_.region_of(id));
+    }
+    EXPECT_THAT((std::vector(grid.near(place).begin(), grid.near(place).end())), testing::IsSupersetOf(wanted));
+  }
+  EXPECT_FALSE(grid.at(Plane{centre_}.to_coordinate({0, 5000})).valid());
+}
+
+TEST_P(SnapTwin, ArrivalsAddEveryCopy) {
+  for (const SegmentId id : map_.segments()) {
+    std::vector<Position> arrivals;
+    append_arrivals(map_, {.count = 1, .slots = {{{map_.original_of(id), 123}}}}, arrivals);
+    EXPECT_THAT(arrivals, testing::Contains(Position{id, 123}));
+    for (const Position arrival : arrivals) EXPECT_EQ(map_.original_of(arrival.segment), map_.original_of(id));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sites, SnapTwin,
+                         testing::Values(Site{"Porto", -8.6, 41.1}, Site{"NullIsland", 0, 0}, Site{"Fiji", 180, -16.8},
+                                         Site{"Svalbard", 15.6, 78.2}, Site{"Ushuaia", -68.3, -54.8}),
+                         [](const auto& site) { return site.param.name; });
+
+}  // namespace
+}  // namespace kestrel::map

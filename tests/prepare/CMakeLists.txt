@@ -1,0 +1,1 @@
+kestrel_test(prepare kestrel_test_support kestrel_import kestrel_generate)
