@@ -1,0 +1,153 @@
+#include "ingest/override_change.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "net/json.h"
+#include "snapshot/overrides.h"
+#include "support/maps.h"
+#include "support/town.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using testing::HasSubstr;
+using testing::Pair;
+using testing::UnorderedElementsAre;
+
+// The junctions' OSM nodes are A = 65, B = 66 and so on.
+class Overrides : public testing::Test {
+ protected:
+  static v1::SetOverrideRequest request_of(const std::string& json) {
+    v1::SetOverrideRequest request;
+    request.set_name("works");
+    request.set_duration_s(60);
+    value_or_fail(net::from_json("{" + json + "}", request));
+    return request;
+  }
+  static v1::SetOverrideRequest speed_file(const std::string& text) {
+    v1::SetOverrideRequest request = request_of("");
+    request.set_speed_file(text);
+    return request;
+  }
+
+  std::map<std::string, double> kmh(const v1::SetOverrideRequest& request) const {
+    const PlannedOverride planned = value_or_fail(plan_override(town_.map(), request, 0));
+    std::map<std::string, double> speeds;
+    for (const auto& set : value_or_fail(snapshot::decode_override(planned.change.speeds()))) {
+      speeds[town_.name(set.segment)] = set.speed.kmh();
+    }
+    return speeds;
+  }
+  std::string refusal(const v1::SetOverrideRequest& request) const {
+    const Result<PlannedOverride> planned = plan_override(town_.map(), request, 0);
+    return planned ? "accepted" : planned.error().message;
+  }
+  std::string close_at(char mark, const std::string& more = "") const {
+    return fmt::format(R"("close":true,"roads":{{"points":[{{"lon":{},"lat":{}{}}}]}})", town_.place(mark).lon(),
+                       town_.place(mark).lat(), more);
+  }
+
+  const test::Town town_{R"(
+    A-1-B-2>C
+        |
+        |   3
+        D)"};
+};
+
+TEST_F(Overrides, AClosureTakesOneStretchInTheDirectionGiven) {
+  EXPECT_THAT(kmh(request_of(R"("close":true,"roads":{"paths":[{"nodes":[65,66]}]})")),
+              UnorderedElementsAre(Pair("AB", 0)));
+  EXPECT_THAT(kmh(request_of(close_at('1', R"(,"heading":265)"))), UnorderedElementsAre(Pair("BA", 0)));
+}
+
+TEST_F(Overrides, AWayOrAPointWithNoHeadingTakesBothDirections) {
+  const int64_t way = town_.map().road(town_.map().segment(town_.segment("BD")).road).osm_way;
+  EXPECT_THAT(kmh(request_of(fmt::format(R"("speedKmh":7.5,"roads":{{"ways":[{}]}})", way))),
+              UnorderedElementsAre(Pair("BD", 7.5), Pair("DB", 7.5)));
+  EXPECT_THAT(kmh(request_of(close_at('1'))), UnorderedElementsAre(Pair("AB", 0), Pair("BA", 0)));
+}
+
+TEST_F(Overrides, IgnoringAnAreaGivesItsRoadsTheirFreeFlow) {
+  const Coordinate at = town_.place('D');
+  EXPECT_THAT(kmh(request_of(fmt::format(
+                  R"("ignoreLive":true,"roads":{{"boxes":[{{"west":{},"south":{},"east":{},"north":{}}}]}})",
+                  at.lon() - 1e-4, at.lat() - 1e-4, at.lon() + 1e-4, at.lat() + 1e-4))),
+              UnorderedElementsAre(Pair("BD", 36), Pair("DB", 36)));
+}
+
+TEST_F(Overrides, WhatMatchesNothingOrTooMuchIsRefusedByName) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {R"("close":true)", "no roads are named"},
+      {R"("close":false,"roads":{"ways":[1]})", "give one of"},
+      {R"("close":true,"durationS":0)", "every override expires"},
+      {R"("close":true,"name":"")", "name must"},
+      {R"("speedKmh":0)", "use close"},
+      {R"("speedKmh":"NaN")", "speedKmh nan"},
+      {R"("close":true,"roads":{"ways":[999]})", "OSM way 999"},
+      {R"("close":true,"roads":{"paths":[{"nodes":[67,66]}]})", "67 to 66: the road is one-way"},
+      {R"("close":true,"roads":{"paths":[{"nodes":[65,67]}]})", "no road joins"},
+      {R"("close":true,"roads":{"boxes":[{"west":11,"south":44,"east":9,"north":46}]})", "swapped"},
+      {close_at('B'), "at a junction"},
+      {close_at('3'), "no road is within 50 m"},
+      {close_at('2', R"(,"heading":270)"), "cannot be driven"},
+  };
+  for (const auto& [json, reason] : cases) EXPECT_THAT(refusal(request_of(json)), HasSubstr(reason)) << json;
+}
+
+TEST_F(Overrides, ASpeedFileMeansTheSameHoweverItWasSaved) {
+  for (const char* text : {"65,66,12.5\n66,68,0\n", "65,66,50\n65,66,12.5,3.1,rain\n66,68,0,,shut",
+                           "\xEF\xBB\xBF"
+                           "From_OSM_Node;To_OSM_Node;KM/H\r\n\r\n65;66;12,5\r\n66;68;0\r\n"}) {
+    EXPECT_THAT(kmh(speed_file(text)), UnorderedElementsAre(Pair("AB", 12.5), Pair("BD", 0))) << text;
+  }
+}
+
+TEST_F(Overrides, RowsThatMatchNothingAreCountedWithTheirReason) {
+  const auto reply = plan_override(town_.map(), speed_file("65,66,9\n1,2,9\n67,66,9\n65,3,9\n65,67,9\n"), 0)->reply;
+  EXPECT_EQ(reply.rows_used(), 1);
+  std::vector<std::string> skipped;
+  for (const auto& rows : reply.skipped()) {
+    skipped.push_back(fmt::format("{} from line {}: {}", rows.count(), rows.first_line(), rows.reason()));
+  }
+  EXPECT_THAT(skipped, testing::ElementsAre(HasSubstr("2 from line 2: a node is on no road"),
+                                            HasSubstr("1 from line 3: the road is one-way"),
+                                            HasSubstr("1 from line 5: no road joins")));
+  EXPECT_THAT(refusal(speed_file("1,2,9\n")), HasSubstr("no row of the speed file matches"));
+  EXPECT_THAT(refusal(speed_file("65,66,9\n65,66,fast\n")), HasSubstr("line 2"));
+  EXPECT_THAT(refusal(speed_file("65,66,-9\n")), HasSubstr("negative"));
+}
+
+TEST(SpeedFile, ARowForOnePieceOfABentRoadAddsThatPiecesTimeToEveryCopy) {
+  int roads_tried = 0;
+  const map::Map map = test::random_map(3, 400);
+  for (const SegmentId id : map.segments()) {
+    const map::Segment& segment = map.segment(id);
+    const auto nodes = map.point_nodes(segment.road);
+    if (nodes.size() < 3 || nodes.front() == nodes.back() || segment.has(map::Segment::kReversed)) continue;
+    if (map.original_of(id) != id) continue;
+    v1::SetOverrideRequest request;
+    request.set_name("works");
+    request.set_duration_s(1);
+    request.set_speed_file(fmt::format("{},{},10", nodes[0], nodes[1]));
+
+    const auto speeds = snapshot::decode_override(plan_override(map, request, 0).value().change.speeds()).value();
+
+    const auto points = map.points(segment.road);
+    const double first_m = distance_m(points[0], points[1]);
+    double rest_m = 0;
+    for (size_t i = 2; i < points.size(); ++i) rest_m += distance_m(points[i - 1], points[i]);
+    const double kmh = (first_m + rest_m) / (first_m / 10 + rest_m / segment.free_flow.kmh());
+    std::vector<snapshot::SetSpeed> expected;
+    for (SegmentId copy = id; map.segments().contains(copy) && map.original_of(copy) == id; copy = copy.next()) {
+      expected.push_back({copy, map::Speed::from_kmh(kmh)});
+    }
+    EXPECT_EQ(speeds, expected) << "segment " << id.value;
+    ++roads_tried;
+  }
+  EXPECT_GT(roads_tried, 5);
+}
+
+}  // namespace
+}  // namespace kestrel::ingest

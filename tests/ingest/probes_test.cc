@@ -1,0 +1,128 @@
+#include "ingest/probes.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "ingest/admission.h"
+#include "ingest/receipt.h"
+#include "support/maps.h"
+#include "support/town.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int64_t kNow = 1'800'000'000'000;
+
+v1::Probe& add_probe(v1::PushProbesRequest& request, Coordinate place) {
+  v1::Probe& probe = *request.add_probes();
+  probe.set_driver("Secret Driver");
+  probe.set_unix_ms(kNow);
+  probe.set_lon(place.lon());
+  probe.set_lat(place.lat());
+  return probe;
+}
+
+size_t fixes_in(const store::Part& part) { return part.bytes.size() / traffic::kPackedFixBytes; }
+
+TEST(PackBatch, RejectsEachBadProbeWithItsReasonAndKeepsTheGood) {
+  const test::Town town{"A-B"};
+  v1::PushProbesRequest request;
+  const auto add = [&]() -> v1::Probe& { return add_probe(request, town.place('A')); };
+  add();
+  add().clear_driver();
+  add().set_driver(std::string(kMaxDriverBytes + 1, 'x'));
+  add().set_lon(NAN);
+  add().set_lat(91);
+  add_probe(request, {0, 0});
+  add().set_unix_ms(INT64_MAX);
+  add().set_unix_ms(kNow / 1000);
+  add().set_unix_ms(INT64_MIN);
+  add().set_heading(NAN);
+  add().set_speed(INFINITY);
+  add().set_accuracy(NAN);
+  add().set_lon(11);
+  add().set_heading(-1);
+  const std::vector<std::string> reasons{"driver",       "driver", "lon nan", "lat 91", "both 0",   "future",
+                                         "milliseconds", "old",    "heading", "speed",  "accuracy", "off the map"};
+
+  const PackedBatch batch = pack_batch(town.map(), request, kNow).value();
+
+  EXPECT_EQ(batch.reply.accepted(), 2);
+  EXPECT_EQ(fixes_in(batch.entry.part(0)), 2);
+  ASSERT_EQ(batch.reply.rejected_size(), reasons.size());
+  for (int i = 0; i < batch.reply.rejected_size(); ++i) {
+    EXPECT_EQ(batch.reply.rejected(i).index(), i + 1);
+    EXPECT_THAT(batch.reply.rejected(i).reason(), testing::AllOf(HasSubstr(reasons[i]), Not(HasSubstr("Secret"))));
+  }
+}
+
+TEST(PackBatch, AcceptsOtherVehiclesButStoresOnlyCars) {
+  const test::Town town{"A-B"};
+  v1::PushProbesRequest request;
+  for (const char* vehicle : {"", "car", "Car", "bicycle"}) add_probe(request, town.place('A')).set_vehicle(vehicle);
+  const PackedBatch batch = pack_batch(town.map(), request, kNow).value();
+  EXPECT_EQ(batch.reply.accepted(), 4);
+  EXPECT_EQ(fixes_in(batch.entry.part(0)), 3);
+}
+
+TEST(PackBatch, GivesAProbeOnABorderToBothRegions) {
+  const map::Map map = test::make_map(test::grid_network(30, 30), {.region_segments = 2'000});
+  const SegmentId crossing = map.exits(RegionId{0}).front();
+  v1::PushProbesRequest request;
+  add_probe(request, map.junction(map.segment(crossing).head));
+  const SegmentId beyond = map.turns(crossing).front().to;
+  EXPECT_THAT(pack_batch(map, request, kNow)->regions, testing::IsSupersetOf({RegionId{0}, map.region_of(beyond)}));
+}
+
+TEST(PackBatch, RefusesAnOversizedBatch) {
+  const test::Town town{"A-B"};
+  v1::PushProbesRequest request;
+  while (request.probes_size() <= kMaxProbesInBatch) request.add_probes();
+  EXPECT_THAT(pack_batch(town.map(), request, kNow).error().message, HasSubstr("split the batch"));
+}
+
+snapshot::Snapshot snapshot_of(size_t regions) {
+  snapshot::Snapshot snapshot;
+  snapshot.freshness.resize(regions);
+  for (size_t i = 0; i < regions; ++i) snapshot.manifest.add_seals();
+  return snapshot;
+}
+
+TEST(BatchReceipt, WaitsForItsOwnRegionsOnly) {
+  const store::Receipt stored{store::member_at("http://a"), {3, 7}};
+  const BatchReceipt receipt = BatchReceipt::parse(BatchReceipt{stored, {RegionId{1}, RegionId{5}}}.text()).value();
+  store::Coverage coverage;
+  coverage.extend(stored);
+  snapshot::Snapshot snapshot = snapshot_of(6);
+
+  coverage.save(*snapshot.manifest.mutable_seals(1)->mutable_coverage());
+  EXPECT_FALSE(receipt.is_covered_by(snapshot));
+  coverage.save(*snapshot.manifest.mutable_seals(5)->mutable_coverage());
+  EXPECT_TRUE(receipt.is_covered_by(snapshot));
+  EXPECT_FALSE(receipt.is_covered_by(snapshot_of(2)));
+  for (const std::string& text : {std::string{}, std::string{"~"}, stored.text(), stored.text() + "~x"}) {
+    EXPECT_FALSE(BatchReceipt::parse(text)) << text;
+  }
+}
+
+TEST(Admission, TellsSendersToWaitOnlyForTheRegionThatIsTooFarBehind) {
+  snapshot::Snapshot snapshot = snapshot_of(3);
+  for (auto& seal : *snapshot.manifest.mutable_seals()) seal.set_fixes_per_s(1'000'000);
+  const auto admits = [&](std::array<uint64_t, 3> million_fixes, size_t region) {
+    IdVector<RegionId, store::Backlog> backlog;
+    for (const uint64_t millions : million_fixes) backlog.push_back({millions * 1'000'000 * traffic::kPackedFixBytes});
+    return Admission{backlog, &snapshot}.admit(std::array{RegionId{region}});
+  };
+  EXPECT_TRUE(admits({5, 1, 1}, 0));
+  EXPECT_GT(admits({50, 1, 1}, 0).error().retry_after, 0s);
+  EXPECT_TRUE(admits({50, 1, 1}, 1));
+  EXPECT_FALSE(admits({20, 20, 1}, 1));
+  snapshot.manifest.mutable_seals(0)->set_owner(7);
+  EXPECT_TRUE(admits({20, 20, 1}, 1));
+}
+
+}  // namespace
+}  // namespace kestrel::ingest

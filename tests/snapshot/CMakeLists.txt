@@ -1,0 +1,1 @@
+kestrel_test(snapshot kestrel_snapshot kestrel_test_support)

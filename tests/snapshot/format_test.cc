@@ -1,0 +1,101 @@
+#include "snapshot/format.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/random.h"
+#include "snapshot/export.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+#include "support/town.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr RegionId kFirst{0};
+
+TEST(Format, EverySpeedComesBack) {
+  const map::Map map = test::random_map(1);
+  Random random{1};
+  for (const RegionId region : map.regions()) {
+    std::vector<map::Speed> speeds(map.region(region).segments.size());
+    for (map::Speed& speed : speeds) speed.code = random.below(256);
+    EXPECT_EQ(decode_speeds(map, region, encode_speeds(map, region, speeds)).value(), speeds);
+  }
+}
+
+TEST(Format, RefusesBlobsOfAnotherKindOrSize) {
+  const test::Town town{"A-B-C"};
+  const std::string evidence = encode_evidence(std::vector<uint8_t>{1, 2, 3, 4});
+  EXPECT_THAT(decode_evidence(town.map(), kFirst, evidence).value(), testing::ElementsAre(1, 2, 3, 4));
+  EXPECT_FALSE(decode_speeds(town.map(), kFirst, evidence));
+  EXPECT_FALSE(decode_evidence(town.map(), kFirst, evidence.substr(0, evidence.size() - 1)));
+  EXPECT_FALSE(decode_evidence(town.map(), kFirst, encode_evidence(std::vector<uint8_t>(3))));
+  EXPECT_FALSE(decode_evidence(town.map(), kFirst, encode_evidence(std::vector<uint8_t>(5))));
+}
+
+TEST(Format, IdsRiseWhateverTheCalendarSays) {
+  SnapshotId id = 0;
+  for (const int64_t unix_ms : {int64_t{1'800'000'000'000}, int64_t{5}, int64_t{-1}, INT64_MAX, int64_t{0}}) {
+    const SnapshotId next = next_id(id, unix_ms, 2);
+    EXPECT_GT(next, id);
+    EXPECT_LT(next, uint64_t{1} << 53);
+    EXPECT_EQ(publisher_of(next), 2);
+    id = next;
+  }
+}
+
+TEST(Ages, TimeOnTheWireOnlyAddsToThem) {
+  const Instant there{5h};
+  const Instant here{70s};
+  const Freshness known{.complete_as_of = there - 2s};
+  // The request took 3 s to arrive, so by the caller's clock the truth is `here + 1s`.
+  const Freshness heard = from_ages(to_ages(known, there), here);
+  EXPECT_EQ(heard.complete_as_of, here - 2s);
+  EXPECT_EQ(heard.fixes_as_of, std::nullopt);
+}
+
+TEST(Ages, EachCauseOfDegradationIsNamed) {
+  const Instant now{1h};
+  const auto reason = [&](Freshness freshness) { return freshness.degraded_reason(kFirst, now, kDegradedAfter); };
+  EXPECT_EQ(reason({now - 10min, now - 10min}), "");
+  EXPECT_THAT(reason({std::nullopt, now}), HasSubstr("unknown"));
+  EXPECT_THAT(reason({now - 601s, now}), HasSubstr("last complete 601 s ago"));
+  EXPECT_THAT(reason({now, std::nullopt}), HasSubstr("no recent probes"));
+  EXPECT_THAT(reason({now, now - 11min}), HasSubstr("silent or late"));
+}
+
+std::string text_of(const std::filesystem::path& file) {
+  std::ostringstream text;
+  text << std::ifstream{file}.rdbuf();
+  return text.str();
+}
+
+TEST(Export, AClosedSegmentKeepsItsWeightAndLosesItsIncomingTurns) {
+  const test::Town town{"A-B-C"};
+  IdVector<SegmentId, map::Speed> speeds(4, map::Speed::from_kmh(18));
+  speeds[town.segment("BC")] = map::Speed::closed();
+  const test::TempDir folder;
+
+  EXPECT_EQ(export_graph(town.map(), speeds, folder / "out").segments, 4);
+
+  const auto row = [&](const char* name, int weight_ms) {
+    const int64_t way = town.map().road(town.map().segment(town.segment(name)).road).osm_way;
+    return fmt::format("\n{},{},{},{},{}\n", town.segment(name), weight_ms, way, int{name[0]}, int{name[1]});
+  };
+  const std::string segments = text_of(folder / "out/segments.csv");
+  EXPECT_THAT(segments, testing::StartsWith("segment,weight_ms,osm_way,from_osm_node,to_osm_node\n"));
+  EXPECT_THAT(segments, testing::AllOf(HasSubstr(row("BA", 20'000)), HasSubstr(row("BC", 10'000))));
+  const std::string turns = text_of(folder / "out/turns.csv");
+  EXPECT_THAT(turns, testing::StartsWith("from_segment,to_segment,cost_ms\n"));
+  EXPECT_THAT(turns, HasSubstr(fmt::format("\n{},{},20000\n", town.segment("BC"), town.segment("CB"))));
+  EXPECT_THAT(turns, Not(HasSubstr(fmt::format(",{},", town.segment("BC")))));
+}
+
+}  // namespace
+}  // namespace kestrel::snapshot

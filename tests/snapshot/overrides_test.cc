@@ -1,0 +1,69 @@
+#include "snapshot/overrides.h"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::snapshot {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr RegionId kRegion{0};
+
+pb::Override change(const char* name, uint64_t version, uint64_t blob, std::string_view action = kSpeedAction) {
+  pb::Override entry;
+  entry.mutable_about()->set_name(name);
+  entry.mutable_about()->set_action(std::string{action});
+  entry.mutable_about()->set_expires_unix_ms(1'000);
+  entry.set_version(version);
+  entry.set_blob(blob);
+  if (blob != 0) entry.add_regions(kRegion.value);
+  return entry;
+}
+
+TEST(OverrideTable, TheLaterChangeWinsInEitherOrder) {
+  pb::OverrideTable table;
+  enter_override(table, change("removed", 2, 0));
+  enter_override(table, change("removed", 1, 11));
+  enter_override(table, change("replaced", 3, 12));
+  enter_override(table, change("replaced", 4, 13));
+  EXPECT_THAT(overrides_for(table, kRegion), ElementsAre(13));
+  EXPECT_THAT(overrides_for(table, kRegion.next()), IsEmpty());
+}
+
+TEST(OverrideTable, IgnoringComesFirstAndTheRestByVersion) {
+  pb::OverrideTable table;
+  enter_override(table, change("ignore", 3, 13, kIgnoreLiveAction));
+  enter_override(table, change("second", 2, 12));
+  enter_override(table, change("first", 1, 11));
+  EXPECT_THAT(overrides_for(table, kRegion), ElementsAre(13, 11, 12));
+}
+
+TEST(OverrideTable, AnExpiredOverrideStaysGoneAndIsThenForgotten) {
+  pb::OverrideTable table;
+  enter_override(table, change("works", 1, 11));
+  expire_overrides(table, 999);
+  EXPECT_THAT(overrides_for(table, kRegion), ElementsAre(11));
+  expire_overrides(table, 1'000);
+  expire_overrides(table, 0);
+  EXPECT_THAT(overrides_for(table, kRegion), IsEmpty());
+  expire_overrides(table, to_ms(1h));
+  EXPECT_THAT(table.overrides(), IsEmpty());
+}
+
+TEST(OverrideSpeeds, ApplyToTheirRegionOnlyAndNeverReopenARoad) {
+  const map::Speed slow = map::Speed::from_kmh(5);
+  const map::Speed live = map::Speed::from_kmh(40);
+  const std::vector<SetSpeed> set{
+      {SegmentId{9}, slow}, {SegmentId{10}, slow}, {SegmentId{12}, slow}, {SegmentId{13}, slow}};
+  std::vector<map::Speed> speeds{map::Speed::closed(), live, live};
+  std::vector<uint8_t> evidence{7, 7, 7};
+
+  apply_override(decode_override(encode_override(set)).value(), {SegmentId{10}, SegmentId{13}}, speeds, evidence);
+
+  EXPECT_THAT(speeds, ElementsAre(map::Speed::closed(), live, slow));
+  EXPECT_THAT(evidence, ElementsAre(0, 7, 0));
+}
+
+}  // namespace
+}  // namespace kestrel::snapshot
