@@ -120,6 +120,7 @@ void BeamSearch::place_on(const Reach& reach, Vec start, bool may_wait_at_start)
     cost += travel_m < 0 ? square(travel_m) / (2 * origin.step_variance) : (travel_m - chord_m) * cost_per_detour_m_;
   }
   cost += fit_cost(piece, along_m);
+  if (cost > limit()) return;
   if (cost < best_cost_) {
     best_cost_ = cost;
     best_travel_m_ = reach.turns.is_broken() ? -1 : std::max(travel_m, 0.F);
@@ -180,7 +181,6 @@ void BeamSearch::look_around(const Forecast& forecast, float extra_cost) {
 
 // Keeps the best candidate of each segment.
 void BeamSearch::offer(const Candidate& candidate) {
-  if (candidate.cost > limit()) return;
   const auto rival = std::ranges::find(candidates_, candidate.segment, &Candidate::segment);
   if (rival == candidates_.end()) {
     candidates_.push_back(candidate);

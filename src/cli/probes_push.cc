@@ -1,0 +1,115 @@
+#include <fmt/ranges.h>
+
+#include <atomic>
+
+#include "cli/command.h"
+#include "cli/tool_options.h"
+#include "client/client.h"
+#include "net/json.h"
+#include "probes/probe_reader.h"
+#include "probes/pusher.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  std::string file = "-";
+  ClusterOptions cluster;
+  size_t batch_probes = 1000;
+  double flush_s = 0.5;
+  double patience_s = 60;
+  bool dry_run = false;
+  bool json = false;
+};
+
+// Tells of the first bad rows, and then of ever fewer, so that a bad stream cannot fill a log. Safe from any thread.
+class BadRows {
+ public:
+  void add(std::string_view message) {
+    constexpr uint64_t kAllUpTo = 20;
+    const uint64_t count = ++count_;
+    if (count <= kAllUpTo) {
+      fmt::print(stderr, "{}\n", message);
+    } else if (std::has_single_bit(count)) {
+      fmt::print(stderr, "{} ({} bad rows so far)\n", message, count);
+    }
+  }
+  uint64_t count() const { return count_; }
+
+ private:
+  std::atomic<uint64_t> count_ = 0;
+};
+
+// Gives each good row to `take`, until that returns false.
+template <typename Take>
+void read_probes(LineReader lines, BadRows& bad_rows, Take take) {
+  probes::ProbeReader reader{std::move(lines)};
+  if (!reader.ignored_columns().empty()) fmt::print(stderr, "Ignoring the columns {}\n", reader.ignored_columns());
+  while (std::optional<Result<v1::Probe>> probe = reader.next()) {
+    if (!*probe) {
+      bad_rows.add(probe->error().message);
+    } else if (!take(std::move(**probe), reader.line_number())) {
+      return;
+    }
+  }
+}
+
+void print_probes(LineReader lines, BadRows& bad_rows) {
+  read_probes(std::move(lines), bad_rows, [](const v1::Probe& probe, size_t) {
+    fmt::print("{}\n", net::to_json(probe));
+    return true;
+  });
+}
+
+void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
+  client::Client client{options.cluster.for_client()};
+  value_or_fail(client.connect(5s));
+  const std::string name = lines.name();
+  probes::Pusher pusher{
+      [&](const v1::PushProbesRequest& request) { return client.push_probes(request); },
+      [&](size_t line, std::string_view reason) { bad_rows.add(fmt::format("{} line {}: {}", name, line, reason)); },
+      {options.batch_probes, from_seconds(options.flush_s), from_seconds(options.patience_s)}};
+  read_probes(std::move(lines), bad_rows, std::bind_front(&probes::Pusher::add, &pusher));
+  const probes::Pusher::Totals totals = value_or_fail(pusher.finish());
+
+  if (!options.json) return fmt::print("{} probes stored, {} rows refused\n", totals.accepted, bad_rows.count());
+  std::string receipt;
+  net::append_json_string(receipt, totals.receipt);
+  fmt::print(R"({{"accepted":{},"rejected":{},"receipt":{}}})"
+             "\n",
+             totals.accepted, bad_rows.count(), receipt);
+}
+
+int run(const Options& options) {
+  if (options.cluster.urls.empty() && !options.dry_run) fail(Code::kInvalidArgument, "give --url, or --dry-run");
+  LineReader lines = LineReader::open(options.file);
+  BadRows bad_rows;
+  options.dry_run ? print_probes(std::move(lines), bad_rows) : push_probes(std::move(lines), options, bad_rows);
+  return bad_rows.count() == 0 ? kExitOk : kExitBadInput;
+}
+
+const Command kPush{
+    "probes push", "Send GPS fixes from CSV or JSON Lines, in a file or an endless stream",
+    [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      app.add_option("FILE", options->file,
+                     "Rows of driver, unix_ms, lon, lat and optionally heading, speed (m/s), accuracy (m), vehicle. By "
+                     "default standard input");
+      options->cluster.add_to(app);
+      app.add_option("--batch", options->batch_probes, "The most probes in one call")
+          ->check(between(1, 1000))
+          ->capture_default_str();
+      app.add_option("--flush", options->flush_s, "Seconds that a probe may wait for its batch to fill")
+          ->check(between(0, 60))
+          ->capture_default_str();
+      app.add_option("--patience", options->patience_s, "Seconds for which a batch is tried again")
+          ->check(between(0, 86400))
+          ->capture_default_str();
+      app.add_flag("--dry-run", options->dry_run, "Send nothing, and print the probes as JSON Lines");
+      app.add_flag("--json", options->json, "Print the totals and the last receipt as JSON");
+      app.footer("Bad rows are reported and skipped, and make the exit code 2.");
+      return [options] { return run(*options); };
+    }};
+
+}  // namespace
+}  // namespace kestrel::cli

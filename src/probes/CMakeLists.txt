@@ -1,0 +1,1 @@
+kestrel_module(probes kestrel_client kestrel_check kestrel_traffic PkgConfig::simdjson)

@@ -1,0 +1,115 @@
+#include "probes/probe_reader.h"
+
+#include <simdjson.h>
+
+#include "net/json.h"
+#include "probes/timestamp.h"
+
+namespace kestrel::probes {
+namespace {
+
+enum Field : uint8_t { kDriver, kTime, kLon, kLat, kHeading, kSpeed, kAccuracy, kVehicle };
+
+std::vector<TextTable::Column> columns() {
+  return {{{"driver", "driver_id", "device", "device_id", "vehicle_id"}},
+          {{"unix_ms", "time", "timestamp"}},
+          {{"lon", "lng", "long", "longitude"}},
+          {{"lat", "latitude"}},
+          {{"heading", "bearing", "course"}, false},
+          {{"speed", "speed_m_s", "speed_mps"}, false},
+          {{"accuracy", "accuracy_m"}, false},
+          {{"vehicle", "vehicle_type"}, false}};
+}
+
+std::optional<std::string_view> next_filled(LineReader& lines) {
+  while (const std::optional<std::string_view> line = lines.next()) {
+    if (!trimmed(*line).empty()) return trimmed(*line);
+  }
+  return std::nullopt;
+}
+
+std::variant<LineReader, TextTable> recognize(LineReader lines) {
+  const std::optional<std::string_view> first = next_filled(lines);
+  if (!first) return lines;
+  if (first->starts_with('[')) {
+    fail(Code::kInvalidArgument, "{} line {}: a JSON array; write one object a line, as `jq -c '.[]'` does",
+         lines.name(), lines.line_number());
+  }
+  lines.put_back();
+  if (first->starts_with('{')) return lines;
+  return TextTable{std::move(lines), columns()};
+}
+
+// Protobuf refuses a whole batch for one string that is not UTF-8.
+Result<std::string> utf8_cell(const TextTable& table, Field field) {
+  const Result<std::string_view> cell = table.text(field);
+  if (!cell) return error_of(cell);
+  if (!simdjson::validate_utf8(*cell)) return table.fault("not UTF-8 text; save it as UTF-8");
+  return std::string{*cell};
+}
+
+// Throws a Failure, as each of eight cells may be bad.
+v1::Probe probe_in_row(const TextTable& table) {
+  v1::Probe probe;
+  probe.set_driver(value_or_fail(utf8_cell(table, kDriver)));
+  const std::optional<int64_t> unix_ms = parse_unix_ms(value_or_fail(table.text(kTime)));
+  if (!unix_ms) throw Failure{table.fault(kTime, kNotATime).value()};
+  probe.set_unix_ms(*unix_ms);
+  probe.set_lon(value_or_fail(table.number(kLon)));
+  probe.set_lat(value_or_fail(table.number(kLat)));
+  if (const auto heading = value_or_fail(table.optional_number(kHeading))) probe.set_heading(*heading);
+  if (const auto speed = value_or_fail(table.optional_number(kSpeed))) probe.set_speed(*speed);
+  if (const auto accuracy = value_or_fail(table.optional_number(kAccuracy))) probe.set_accuracy(*accuracy);
+  probe.set_vehicle(value_or_fail(utf8_cell(table, kVehicle)));
+  return probe;
+}
+
+std::optional<Result<v1::Probe>> next_in(TextTable& table) {
+  if (!table.next()) return std::nullopt;
+  try {
+    return probe_in_row(table);
+  } catch (const Failure& failure) {
+    return error(failure.code(), "{}", failure.what());
+  }
+}
+
+// JSON leaves out what is zero, so a field that is missing or misspelt looks like that.
+Result<> check_complete(const v1::Probe& probe) {
+  const char* missing = probe.driver().empty() ? "driver"
+                        : probe.unix_ms() == 0 ? "unixMs"
+                        : probe.lon() == 0     ? "lon"
+                        : probe.lat() == 0     ? "lat"
+                                               : nullptr;
+  if (missing != nullptr) return error(Code::kInvalidArgument, "{} is missing or empty", missing);
+  return {};
+}
+
+std::optional<Result<v1::Probe>> next_in(LineReader& lines) {
+  const std::optional<std::string_view> line = next_filled(lines);
+  if (!line) return std::nullopt;
+  v1::Probe probe;
+  const Result<> read =
+      net::from_json(*line, probe, net::UnknownFields::kSkip).and_then([&] { return check_complete(probe); });
+  if (!read)
+    return error(Code::kInvalidArgument, "{} line {}: {}", lines.name(), lines.line_number(), read.error().message);
+  return probe;
+}
+
+}  // namespace
+
+ProbeReader::ProbeReader(LineReader lines) : source_(recognize(std::move(lines))) {}
+
+std::optional<Result<v1::Probe>> ProbeReader::next() {
+  return std::visit([](auto& source) { return next_in(source); }, source_);
+}
+
+size_t ProbeReader::line_number() const {
+  return std::visit([](const auto& source) { return source.line_number(); }, source_);
+}
+
+std::span<const std::string> ProbeReader::ignored_columns() const {
+  const auto* table = std::get_if<TextTable>(&source_);
+  return table == nullptr ? std::span<const std::string>{} : table->ignored();
+}
+
+}  // namespace kestrel::probes

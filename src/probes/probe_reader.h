@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <variant>
+
+#include "base/line_reader.h"
+#include "base/text_table.h"
+#include "kestrel/v1/kestrel.pb.h"
+
+namespace kestrel::probes {
+
+// Reads probes from JSON Lines, each line a Probe of the API, or else from CSV with the same fields in the same order.
+// The first line tells which. Never waits for more input than the probe that it returns.
+class ProbeReader {
+ public:
+  // Throws a Failure if the input is neither.
+  explicit ProbeReader(LineReader lines);
+
+  // Nothing at the end. A bad row gives an error that names its line, and reading can go on.
+  std::optional<Result<v1::Probe>> next();
+
+  // Of the row last given.
+  size_t line_number() const;
+  // The header's cells that name no field.
+  std::span<const std::string> ignored_columns() const;
+
+ private:
+  std::variant<LineReader, TextTable> source_;
+};
+
+}  // namespace kestrel::probes

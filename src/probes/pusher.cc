@@ -1,0 +1,103 @@
+#include "probes/pusher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::probes {
+namespace {
+
+constexpr int kBatchesInFlight = 4;
+constexpr Duration kLeastPause = 200ms;
+
+bool may_pass(Code code) {
+  return code == Code::kUnavailable || code == Code::kDeadlineExceeded || code == Code::kResourceExhausted ||
+         code == Code::kAborted;
+}
+
+}  // namespace
+
+Pusher::Pusher(Send send, OnRejected on_rejected, Options options)
+    : send_(std::move(send)), on_rejected_(std::move(on_rejected)), options_(options) {
+  for (int i = 0; i < kBatchesInFlight; ++i) senders_.emplace_back([this] { send_batches(); });
+}
+
+Pusher::~Pusher() { stop(); }
+
+bool Pusher::add(v1::Probe probe, size_t line) {
+  std::unique_lock lock{mutex_};
+  changed_.wait(lock, [&] { return failure_ || open_.lines.size() < options_.batch_probes; });
+  if (failure_) return false;
+  *open_.request.add_probes() = std::move(probe);
+  open_.lines.push_back(line);
+  if (open_.lines.size() == 1) open_.due = std::chrono::steady_clock::now() + options_.flush_after;
+  if (open_.lines.size() == 1 || open_.lines.size() == options_.batch_probes) changed_.notify_all();
+  return true;
+}
+
+void Pusher::stop() {
+  {
+    const std::lock_guard lock{mutex_};
+    is_finishing_ = true;
+  }
+  changed_.notify_all();
+  senders_.clear();
+}
+
+Result<Pusher::Totals> Pusher::finish() {
+  stop();
+  if (!failure_) return totals_;
+  return error(failure_->code, "{}; push again from line {}, as repeats do no harm", failure_->message,
+               first_failed_line_);
+}
+
+void Pusher::send_batches() {
+  while (const std::optional<Batch> batch = take_batch()) record(*batch, send_patiently(*batch));
+}
+
+std::optional<Pusher::Batch> Pusher::take_batch() {
+  std::unique_lock lock{mutex_};
+  while (!failure_ && !(is_finishing_ && open_.lines.empty())) {
+    if (open_.lines.empty()) {
+      changed_.wait(lock);
+    } else if (is_finishing_ || open_.lines.size() == options_.batch_probes ||
+               std::chrono::steady_clock::now() >= open_.due) {
+      changed_.notify_all();
+      return std::exchange(open_, {});
+    } else {
+      changed_.wait_until(lock, std::chrono::steady_clock::time_point{open_.due});
+    }
+  }
+  return std::nullopt;
+}
+
+Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) const {
+  const Instant give_up = BootClock::now() + options_.patience;
+  while (true) {
+    Result<v1::PushProbesResponse> reply = send_(batch.request);
+    if (reply || !may_pass(reply.error().code)) return reply;
+    const Duration pause = std::max<Duration>(reply.error().retry_after, kLeastPause);
+    if (BootClock::now() + pause > give_up) return reply;
+    spdlog::warn("trying again from line {}: {}", batch.lines.front(), reply.error().message);
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+void Pusher::record(const Batch& batch, const Result<v1::PushProbesResponse>& reply) {
+  const std::lock_guard lock{mutex_};
+  if (!reply) {
+    failure_ = reply.error();
+    first_failed_line_ = std::min(first_failed_line_, batch.lines.front());
+    changed_.notify_all();
+    return;
+  }
+  totals_.accepted += reply->accepted();
+  totals_.rejected += reply->rejected_size();
+  if (!reply->receipt().empty()) totals_.receipt = reply->receipt();
+  for (const v1::Rejected& rejected : reply->rejected()) {
+    if (rejected.index() < batch.lines.size()) on_rejected_(batch.lines[rejected.index()], rejected.reason());
+  }
+}
+
+}  // namespace kestrel::probes

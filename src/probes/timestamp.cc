@@ -1,0 +1,55 @@
+#include "probes/timestamp.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <ctime>
+#include <string>
+
+namespace kestrel::probes {
+namespace {
+
+constexpr double kEarliestMs = 1e11;
+constexpr double kLatestMs = 1e14;
+
+// Takes digits with an optional fraction off the front. An exponent is left, as a spreadsheet has rounded such a time.
+std::optional<double> take_decimal(std::string_view& text) {
+  double value = 0;
+  const auto [end, failure] = std::from_chars(text.data(), text.data() + text.size(), value, std::chars_format::fixed);
+  if (failure != std::errc{}) return std::nullopt;
+  text.remove_prefix(end - text.data());
+  return value;
+}
+
+std::optional<int64_t> parse_count(std::string_view text) {
+  const std::optional<double> count = take_decimal(text);
+  if (!count || !text.empty() || !(*count >= kEarliestMs / 1000 && *count < kLatestMs)) return std::nullopt;
+  return std::llround(*count < kEarliestMs ? *count * 1000 : *count);
+}
+
+std::optional<int64_t> parse_calendar(const std::string& text) {
+  std::tm time{};
+  const char* after_date = strptime(text.c_str(), "%Y-%m-%d", &time);
+  if (after_date == nullptr || (*after_date != 'T' && *after_date != ' ')) return std::nullopt;
+  const char* after_time = strptime(after_date + 1, "%H:%M:%S", &time);
+  if (after_time == nullptr) return std::nullopt;
+
+  std::string_view rest{after_time};
+  const double fraction_s = rest.starts_with('.') ? take_decimal(rest).value_or(0) : 0;
+  std::tm zone{};
+  const char* end = rest == " UTC" ? "" : strptime(text.c_str() + text.size() - rest.size(), "%z", &zone);
+  const int day = time.tm_mday;
+  const int64_t unix_s = timegm(&time) - zone.tm_gmtoff;
+  if (end == nullptr || *end != 0 || time.tm_mday != day) return std::nullopt;
+  return unix_s * 1000 + std::llround(fraction_s * 1000);
+}
+
+}  // namespace
+
+std::optional<int64_t> parse_unix_ms(std::string_view text) {
+  std::string pointed{text};
+  std::ranges::replace(pointed, ',', '.');
+  return text.find(':') == std::string_view::npos ? parse_count(pointed) : parse_calendar(pointed);
+}
+
+}  // namespace kestrel::probes

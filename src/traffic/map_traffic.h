@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "traffic/region_traffic.h"
+
+namespace kestrel::traffic {
+
+// The traffic of every region in one process, for tools that replay probes without a cluster. Borrows the map.
+class MapTraffic {
+ public:
+  // Called from several threads, but from one at a time for each region. A fix near a border is decided by each side.
+  using OnMatch = std::function<void(RegionId, const Match&)>;
+
+  MapTraffic(const map::Map& map, const OnMatch& on_match);
+
+  // Rounds the fixes as the store would, gives each to the regions near it, and advances all regions to `now_unix_ms`.
+  // Their times must lie within kPackedTimeRangeMs of that.
+  void advance(std::span<const Fix> fixes, int64_t now_unix_ms);
+
+  IdVector<SegmentId, map::Speed> speeds();
+
+ private:
+  const map::Map& map_;
+  IdVector<RegionId, RegionTraffic> regions_;
+  Mark mark_ = 0;
+};
+
+}  // namespace kestrel::traffic

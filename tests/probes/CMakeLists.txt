@@ -1,0 +1,1 @@
+kestrel_test(probes kestrel_probes kestrel_test_support)

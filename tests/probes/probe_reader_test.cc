@@ -1,0 +1,55 @@
+#include "probes/probe_reader.h"
+
+#include <gtest/gtest.h>
+
+#include "net/json.h"
+#include "probes/timestamp.h"
+
+namespace kestrel::probes {
+namespace {
+
+// Each row as JSON, or as its error.
+std::vector<std::string> read(std::string text) {
+  ProbeReader reader{LineReader::of_text(std::move(text), "p")};
+  std::vector<std::string> rows;
+  while (const auto row = reader.next()) rows.push_back(*row ? net::to_json(**row) : row->error().message);
+  return rows;
+}
+
+TEST(ProbeReader, ReadsOneProbeInEveryForm) {
+  const std::vector<std::string> expected{
+      R"({"driver":"007","unixMs":"1800000000500","lon":-8.5,"lat":41.25,"speed":0})"};
+  for (const char* text : {
+           "007,1800000000500,-8.5,41.25,,0",
+           "\xEF\xBB\xBFLatitude;Longitude;Driver ID;Timestamp;Speed;Colour\r\n41,25;-8,5;007;1800000000,5;0;red\r\n",
+           "driver\ttime\tlon\tlat\theading\tspeed\n007\t2027-01-15T09:00:00.5+01:00\t-8.5\t41.25\tNA\t0\n\n",
+           "\n{\"driver\":\"007\",\"unix_ms\":1800000000500,\"lon\":-8.5,\"lat\":41.25,\"speed\":0,\"trip\":3}\r\n\r\n",
+       }) {
+    EXPECT_EQ(read(text), expected) << text;
+  }
+}
+
+TEST(ProbeReader, ABadRowCostsOnlyItself) {
+  const auto rows = read("a,1800000000,1,2\nb,1800000000,east,2\n\xE9,1800000000,1,2\nc,1800000000,1,2\n");
+  ASSERT_EQ(rows.size(), 4);
+  EXPECT_EQ(rows[1], R"(p line 2: lon "east" is not a number)");
+  EXPECT_EQ(rows[2], "p line 3: not UTF-8 text; save it as UTF-8");
+  EXPECT_TRUE(rows[3].starts_with(R"({"driver":"c")"));
+
+  EXPECT_EQ(read(R"({"driver":"a","unixMs":5,"lng":1,"lat":2})").at(0), "p line 1: lon is missing or empty");
+  EXPECT_THROW(read("[{}]"), Failure);
+}
+
+TEST(Timestamp, ReadsWhatIsUnambiguous) {
+  for (const char* text : {"1800000000", "1800000000000", "1800000000.000", "2027-01-15T08:00:00Z",
+                           "2027-01-15 08:00:00 UTC", "2027-01-15 03:00:00-05", "2027-01-15T13:30:00.000+0530"}) {
+    EXPECT_EQ(parse_unix_ms(text), 1'800'000'000'000) << text;
+  }
+  for (const char* text : {"", "1.8E+12", "46402.33", "1800000000000000", "nan", "2027-01-15T08:00:00",
+                           "01/02/2027 08:00:00Z", "2027-02-30T08:00:00Z"}) {
+    EXPECT_FALSE(parse_unix_ms(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::probes

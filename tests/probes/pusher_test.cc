@@ -1,0 +1,72 @@
+#include "probes/pusher.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <future>
+
+namespace kestrel::probes {
+namespace {
+
+// Refuses the probes that have no driver.
+Result<v1::PushProbesResponse> store(const v1::PushProbesRequest& request) {
+  v1::PushProbesResponse reply;
+  for (int i = 0; i < request.probes_size(); ++i) {
+    if (request.probes(i).driver().empty()) reply.add_rejected()->set_index(i);
+  }
+  reply.set_accepted(request.probes_size() - reply.rejected_size());
+  return reply;
+}
+
+v1::Probe probe_of(const char* driver) {
+  v1::Probe probe;
+  probe.set_driver(driver);
+  return probe;
+}
+
+void expect_none(size_t line, std::string_view) { ADD_FAILURE() << "line " << line; }
+
+TEST(Pusher, SendsEverythingInBatchesAndNamesRefusedLines) {
+  std::vector<size_t> refused;
+  const auto send = [](const v1::PushProbesRequest& request) {
+    EXPECT_LE(request.probes_size(), 7);
+    return store(request);
+  };
+  Pusher pusher{send, [&](size_t line, std::string_view) { refused.push_back(line); }, {.batch_probes = 7}};
+  for (size_t line = 1; line <= 1000; ++line) ASSERT_TRUE(pusher.add(probe_of(line == 123 ? "" : "a"), line));
+  EXPECT_EQ(pusher.finish().value().accepted, 999);
+  EXPECT_EQ(refused, std::vector<size_t>{123});
+}
+
+TEST(Pusher, SendsAShortBatchWhileTheSourceIsSilent) {
+  std::promise<int> sent;
+  const auto send = [&](const v1::PushProbesRequest& request) {
+    sent.set_value(request.probes_size());
+    return store(request);
+  };
+  Pusher pusher{send, expect_none, {.flush_after = 10ms}};
+  pusher.add(probe_of("a"), 1);
+  EXPECT_EQ(sent.get_future().get(), 1);
+}
+
+TEST(Pusher, TriesAgainWhenTheClusterAsksForAPause) {
+  std::atomic<int> calls = 0;
+  const auto send = [&](const v1::PushProbesRequest& request) {
+    return ++calls == 1 ? error(Code::kResourceExhausted, "backlog") : store(request);
+  };
+  Pusher pusher{send, expect_none, {}};
+  pusher.add(probe_of("a"), 1);
+  EXPECT_EQ(pusher.finish().value().accepted, 1);
+}
+
+TEST(Pusher, GivesUpAndSaysWhereToResume) {
+  const auto send = [](const v1::PushProbesRequest& request) {
+    return request.probes(0).driver() == "late" ? error(Code::kUnavailable, "no majority") : store(request);
+  };
+  Pusher pusher{send, expect_none, {.batch_probes = 1, .patience = 0s}};
+  for (size_t line = 1; pusher.add(probe_of(line < 31 ? "early" : "late"), line);) ++line;
+  EXPECT_EQ(pusher.finish().error().message, "no majority; push again from line 31, as repeats do no harm");
+}
+
+}  // namespace
+}  // namespace kestrel::probes
