@@ -12,17 +12,18 @@ namespace kestrel::test {
 
 using Weights = IdVector<SegmentId, map::Weight>;
 
-// The times from some positions to everywhere.
+// The times from some positions to everywhere within a horizon. Times beyond it may be too long.
 class Dijkstra {
  public:
-  Dijkstra(const map::Map& map, const Weights& weights, std::span<const map::Position> sources)
+  Dijkstra(const map::Map& map, const Weights& weights, std::span<const map::Position> sources,
+           uint64_t horizon_ms = overlay::kNoPath)
       : weights_(weights), sources_(sources), to_tail_(map.segments().size(), kNever) {
     using Arrival = std::pair<uint64_t, SegmentId>;
     std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> at_heads;
     for (const map::Position source : sources) {
       at_heads.emplace(weights[source.segment].ms() - part(source), source.segment);
     }
-    while (!at_heads.empty()) {
+    while (!at_heads.empty() && at_heads.top().first <= horizon_ms) {
       const auto [time, segment] = at_heads.top();
       at_heads.pop();
       for (const map::Turn& turn : map.turns(segment)) {

@@ -1,0 +1,152 @@
+// `kestrel_bench overlay`: customization, memory and every kind of search on one map. Each line of output is a name
+// and its figures. Names and options never change, so that any two versions can be compared.
+#include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
+
+#include <random>
+
+#include "base/clock.h"
+#include "bench/trial.h"
+#include "cli/command.h"
+
+namespace kestrel::bench {
+namespace {
+
+struct Options {
+  std::filesystem::path map;
+  uint64_t seed = std::random_device{}();
+  size_t calls = 20'000;
+  int threads = 16;
+  std::vector<std::string> only;
+};
+
+using Layouts = IdVector<RegionId, std::shared_ptr<const overlay::RegionLayout>>;
+
+class OverlayBench {
+ public:
+  explicit OverlayBench(const Options& options)
+      : options_(options), map_(map::Map::open(options.map)), workload_(map_, options.seed) {}
+
+  bool run() {
+    fmt::print("map {} segments {} regions {} seed {}\n", map_.id(), map_.segments().size(), map_.regions().size(),
+               options_.seed);
+    build_layouts();
+    // The first snapshot faults its memory in. Later ones reuse it, as in service.
+    customize("first_customize_ns", options_.threads, 0);
+    if (wanted("customize")) customize("customize_ns", 1, 1);
+    customize("parallel_customize_ns", options_.threads, 2);
+    customize_top();
+    print_memory();
+    return time_searches();
+  }
+
+ private:
+  bool wanted(std::string_view name) const {
+    return options_.only.empty() || std::ranges::find(options_.only, name) != options_.only.end();
+  }
+
+  // Prints the wall time of work on every region, in ns a segment.
+  void time_regions(std::string_view name, int threads, const std::function<void(RegionId)>& work) const {
+    const Instant start = BootClock::now();
+    tbb::task_arena{threads}.execute(
+        [&] { tbb::parallel_for(0U, map_.regions().size(), [&](uint32_t index) { work(RegionId{index}); }); });
+    fmt::print("{} {:.2f} threads {}\n", name, to_seconds(BootClock::now() - start) * 1e9 / map_.segments().size(),
+               threads);
+  }
+
+  void build_layouts() {
+    layouts_.resize(map_.regions().size());
+    time_regions("layout_ns", options_.threads,
+                 [this](RegionId region) { layouts_[region] = std::make_shared<overlay::RegionLayout>(map_, region); });
+  }
+
+  void customize(std::string_view name, int threads, int minute) {
+    speeds_ = workload_.speeds(minute);
+    costs_.regions.assign(map_.regions().size(), nullptr);
+    time_regions(name, threads, [this](RegionId region) {
+      const IdRange<SegmentId> segments = map_.region(region).segments;
+      const std::span<const map::Speed> own{speeds_.data() + segments.first.value, segments.size()};
+      costs_.regions[region] = overlay::customize(layouts_[region], own);
+    });
+  }
+
+  void customize_top() {
+    overlay::Borders borders(map_.regions().size());
+    time_regions("border_ns", 1, [&](RegionId region) {
+      borders[region] = std::make_shared<overlay::BorderCosts>(border_costs(*costs_.regions[region]));
+    });
+    const auto layout = std::make_shared<const overlay::TopLayout>(map_);
+    const Instant start = BootClock::now();
+    tbb::task_arena{1}.execute([&] { costs_.top = overlay::customize(layout, borders); });
+    fmt::print("top_customize_ms {:.2f} threads 1\n", to_seconds(BootClock::now() - start) * 1e3);
+  }
+
+  void print_memory() const {
+    double layout = costs_.top->layout().bytes(), snapshot = costs_.top->bytes();
+    for (const RegionId region : map_.regions()) {
+      layout += layouts_[region]->bytes();
+      snapshot += costs_.regions[region]->bytes();
+    }
+    const double segments = map_.segments().size();
+    fmt::print("bytes_a_segment {:.1f} layout {:.1f} each_of_3_snapshots {:.1f}\n", (layout + 3 * snapshot) / segments,
+               layout / segments, snapshot / segments);
+  }
+
+  bool time_searches() {
+    const test::Weights weights = workload_.weights(speeds_);
+    Trials trials{map_, weights};
+    const auto run = [&](std::string_view name, size_t count, const Engine& engine, const std::function<Call()>& draw) {
+      if (!wanted(name)) return;
+      std::vector<Call> calls(std::max<size_t>(count, 3));
+      std::ranges::generate(calls, draw);
+      trials.run(name, calls, engine);
+    };
+    const Engine times = [this](const Call& call) {
+      return search_.matrix(costs_, call.sources, call.targets, false).times_ms;
+    };
+    const Engine lengths = [this](const Call& call) {
+      return search_.matrix(costs_, call.sources, call.targets, true).times_ms;
+    };
+    const Engine route = [this](const Call& call) {
+      const std::optional<overlay::Route> found = search_.route(costs_, call.sources.front(), call.targets.front());
+      return std::vector{found ? found->time_ms : overlay::kNoPath};
+    };
+    const size_t calls = options_.calls;
+    run("matching", calls, times, [this] { return workload_.matching(); });
+    run("matching_distances", calls / 20, lengths, [this] { return workload_.matching(); });
+    run("scattering", calls / 4, times, [this] { return workload_.scattering(); });
+    run("trip", calls * 2, times, [this] { return workload_.trip(); });
+    run("trip_distances", calls, lengths, [this] { return workload_.trip(); });
+    run("route", calls, route, [this] { return workload_.trip(); });
+    run("10x10", calls / 20, times, [this] { return workload_.dispatch(10, 10); });
+    run("500x200", calls / 500, times, [this] { return workload_.dispatch(500, 200); });
+    run("1000x1000", calls / 2000, times, [this] { return workload_.metro_table(1000, 1000); });
+    run("1000x1000_distances", calls / 10'000, lengths, [this] { return workload_.metro_table(1000, 1000); });
+    return tbb::task_arena{options_.threads}.execute([&] { return trials.check(); });
+  }
+
+  const Options& options_;
+  map::Map map_;
+  Workload workload_;
+  Layouts layouts_;
+  IdVector<SegmentId, map::Speed> speeds_;
+  overlay::Costs costs_;
+  overlay::Search search_;
+};
+
+const cli::Command kOverlay{
+    "overlay", "Time customization and searches on one map", [](CLI::App& app) -> cli::Action {
+      auto options = std::make_shared<Options>();
+      app.add_option("--map", options->map, "A map from `kestrel map build`")->required();
+      app.add_option("--seed", options->seed, "Picks the speeds and the calls; fresh by default");
+      app.add_option("--calls", options->calls, "How many matching calls to time; other kinds scale with it")
+          ->capture_default_str();
+      app.add_option("--threads", options->threads, "For the parallel steps")
+          ->check(CLI::PositiveNumber)
+          ->capture_default_str();
+      app.add_option("--only", options->only, "Time only these, such as customize,matching,trip,route")->delimiter(',');
+      return [options] { return OverlayBench{*options}.run() ? cli::kExitOk : cli::kExitFailed; };
+    }};
+
+}  // namespace
+}  // namespace kestrel::bench
