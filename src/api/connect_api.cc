@@ -16,8 +16,8 @@ constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
 
 template <typename In, typename Out>
 void serve_query(net::Router& router, const net::Method<In, Out>& method, Front& front) {
-  router.handle(method, [&front](const net::Call<In, Out>& call) {
-    front.answer(call.exchange(), call.request(), [call](const Result<Out>& answer) {
+  router.handle(method, [&front, &method](const net::Call<In, Out>& call) {
+    front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
       if (!answer) return call.reply(error_of(answer));
       call.reply(*answer, raise_floor(call.exchange(), answer->snapshot().id()));
     });
@@ -29,6 +29,7 @@ void serve_query(net::Router& router, const net::Method<In, Out>& method, Front&
 void serve_connect_api(net::Router& router, Front& front) {
   serve_query(router, client::kMatrix, front);
   serve_query(router, client::kRoute, front);
+  serve_query(router, client::kNavigate, front);
   for (const auto& [path, access] : kIngestNodeMethods) {
     if (router.handles("POST", path)) continue;
     router.handle("POST", path, access,

@@ -23,17 +23,9 @@ Front::Front(map::Map map, std::span<net::Loop* const> server_loops, const clust
   }
 }
 
-void Front::answer(const net::Exchange& exchange, v1::MatrixRequest& request, query::Done<v1::MatrixResponse> done) {
-  answer(client::kMatrix, exchange, request, std::move(done));
-}
-
-void Front::answer(const net::Exchange& exchange, v1::RouteRequest& request, query::Done<v1::RouteResponse> done) {
-  answer(client::kRoute, exchange, request, std::move(done));
-}
-
 template <typename In, typename Out>
 void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
-                   query::Done<Out> done) {
+                   std::type_identity_t<query::Done<Out>> done) {
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
   const bool bulk = client::is_bulk(request);
   const query::Terms terms{
@@ -50,6 +42,13 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   const client::Effort effort = bulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
   balancers_.at(&exchange.loop()).call(client::Destination::near(terms.home), method, request, effort, std::move(done));
 }
+
+template void Front::answer(decltype(client::kMatrix)&, const net::Exchange&, v1::MatrixRequest&,
+                            query::Done<v1::MatrixResponse>);
+template void Front::answer(decltype(client::kRoute)&, const net::Exchange&, v1::RouteRequest&,
+                            query::Done<v1::RouteResponse>);
+template void Front::answer(decltype(client::kNavigate)&, const net::Exchange&, v1::NavigateRequest&,
+                            query::Done<v1::NavigateResponse>);
 
 void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
   const net::Request& original = exchange->request();

@@ -21,16 +21,14 @@ class Front {
 
   // Checks the request, and answers it under a snapshot no older than the caller's floor. The request must live as
   // long as `done` does, which may be called on another thread and should pass the answer's id to raise_floor.
-  void answer(const net::Exchange& exchange, v1::MatrixRequest& request, query::Done<v1::MatrixResponse> done);
-  void answer(const net::Exchange& exchange, v1::RouteRequest& request, query::Done<v1::RouteResponse> done);
+  template <typename In, typename Out>
+  void answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
+              std::type_identity_t<query::Done<Out>> done);
 
   // Passes a request on to an ingest node as it is, and its response back.
   void forward_to_ingest(const net::ExchangePtr& exchange);
 
  private:
-  template <typename In, typename Out>
-  void answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request, query::Done<Out> done);
-
   const map::Map map_;
   query::QueryRole* const queries_;
   std::map<const net::Loop*, client::Balancer> balancers_;

@@ -174,6 +174,10 @@ void Client::route(v1::RouteRequest request, Done<v1::RouteResponse> done) {
   state_->query(kRoute, std::move(request), std::move(done));
 }
 
+void Client::navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done) {
+  state_->query(kNavigate, std::move(request), std::move(done));
+}
+
 void Client::push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done) {
   state_->to_ingest(state_->encode(kPushProbes.path, request), state_->options.json, std::move(done));
 }
@@ -192,6 +196,10 @@ Result<v1::MatrixResponse> Client::matrix(v1::MatrixRequest request) {
 
 Result<v1::RouteResponse> Client::route(v1::RouteRequest request) {
   return wait_for<v1::RouteResponse>([&](auto done) { route(std::move(request), std::move(done)); });
+}
+
+Result<v1::NavigateResponse> Client::navigate(v1::NavigateRequest request) {
+  return wait_for<v1::NavigateResponse>([&](auto done) { navigate(std::move(request), std::move(done)); });
 }
 
 Result<v1::PushProbesResponse> Client::push_probes(v1::PushProbesRequest request) {

@@ -56,12 +56,14 @@ class Client {
   // These wait for the reply, so they must not be called on the client's own threads.
   Result<v1::MatrixResponse> matrix(v1::MatrixRequest request);
   Result<v1::RouteResponse> route(v1::RouteRequest request);
+  Result<v1::NavigateResponse> navigate(v1::NavigateRequest request);
   Result<v1::PushProbesResponse> push_probes(v1::PushProbesRequest request);
   Result<v1::CheckReceiptResponse> check_receipt(v1::CheckReceiptRequest request);
 
   // These return at once. A call made on one of the client's threads stays on it, which is the cheapest way to call.
   void matrix(v1::MatrixRequest request, Done<v1::MatrixResponse> done);
   void route(v1::RouteRequest request, Done<v1::RouteResponse> done);
+  void navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done);
   void push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done);
   void check_receipt(v1::CheckReceiptRequest request, Done<v1::CheckReceiptResponse> done);
   // The same for a PushProbesRequest that is already serialized as protobuf.

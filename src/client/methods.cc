@@ -5,12 +5,14 @@ namespace {
 
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
+RegionId region_at(const map::RegionGrid& grid, const v1::Point& point) {
+  if (!Coordinate::in_range(point.lon(), point.lat())) return {};
+  return grid.at(Coordinate::from_degrees(point.lon(), point.lat()));
+}
+
 RegionId first_region(const map::RegionGrid& grid, const Points& points) {
   for (const v1::Point& point : points) {
-    if (!Coordinate::in_range(point.lon(), point.lat())) continue;
-    if (const RegionId region = grid.at(Coordinate::from_degrees(point.lon(), point.lat())); region.valid()) {
-      return region;
-    }
+    if (const RegionId region = region_at(grid, point); region.valid()) return region;
   }
   return {};
 }
@@ -23,6 +25,7 @@ bool is_bulk(const v1::MatrixRequest& request) {
 }
 
 bool is_bulk(const v1::RouteRequest& request) { return request.points_size() > 8; }
+bool is_bulk(const v1::NavigateRequest& request) { return request.segments_size() > 10'000; }
 
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request) {
   // The smaller side is the one that the other gathers round: a matching call belongs where its pickup is.
@@ -33,6 +36,10 @@ RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& reque
 
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request) {
   return first_region(grid, request.points());
+}
+
+RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request) {
+  return region_at(grid, request.position());
 }
 
 }  // namespace kestrel::client

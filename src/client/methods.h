@@ -10,6 +10,8 @@ namespace kestrel::client {
 
 constexpr net::Method<v1::MatrixRequest, v1::MatrixResponse> kMatrix{"/kestrel.v1.Kestrel/Matrix", net::Access::kQuery};
 constexpr net::Method<v1::RouteRequest, v1::RouteResponse> kRoute{"/kestrel.v1.Kestrel/Route", net::Access::kQuery};
+constexpr net::Method<v1::NavigateRequest, v1::NavigateResponse> kNavigate{"/kestrel.v1.Kestrel/Navigate",
+                                                                           net::Access::kQuery};
 constexpr net::Method<v1::PushProbesRequest, v1::PushProbesResponse> kPushProbes{
     "/kestrel.v1.Kestrel/PushProbes", net::Access::kIngest, net::Lane::kBulk};
 constexpr net::Method<v1::CheckReceiptRequest, v1::CheckReceiptResponse> kCheckReceipt{
@@ -26,9 +28,11 @@ constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetR
 // Whether a call is too large to share a thread, or a deadline, with matching calls.
 bool is_bulk(const v1::MatrixRequest& request);
 bool is_bulk(const v1::RouteRequest& request);
+bool is_bulk(const v1::NavigateRequest& request);
 
 // The region whose replicas can best answer a call. Only a guess, and not valid if the call is far from any road.
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
+RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
 
 }  // namespace kestrel::client

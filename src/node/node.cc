@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/connect_api.h"
+#include "api/osrm/services.h"
 
 namespace kestrel::node {
 namespace {
@@ -27,6 +28,7 @@ cluster::DirectoryOptions directory_options(const NodeOptions& options, const ma
   directory.self.set_url(value_or_fail(net::Address::parse(options.advertise.empty() ? url : options.advertise)).url());
   directory.self.set_machine(options.machine);
   directory.self.set_threads(options.threads);
+  directory.self.set_max_segments(options.max_segments);
   for (const RegionId region : map.regions()) directory.region_segments.push_back(map.region(region).segments.size());
   return directory;
 }
@@ -47,6 +49,7 @@ Node::Node(NodeOptions options)
   }
   front_.emplace(map_, loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_);
+  api::osrm::serve(router_, *front_);
 
   router_.handle("GET", "/live", net::Access::kOpen, [](const net::ExchangePtr& exchange) {
     exchange->respond(net::make_response(200, net::kTextType, "live\n"));

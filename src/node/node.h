@@ -23,6 +23,8 @@ struct NodeOptions {
   std::vector<std::string> etcd_urls;
   // For the role's work.
   int threads = 2;
+  // The most segments that a query node is given; 0 for no limit.
+  uint64_t max_segments = 0;
   net::ServerOptions server;
   // Only the role's own are used, and their credentials and threads come from above.
   ingest::IngestOptions ingest;

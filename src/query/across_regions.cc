@@ -155,4 +155,25 @@ net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<co
   co_return Result<>{};
 }
 
+net::Task<Result<std::vector<map::Weight>>> AcrossRegions::weights(std::span<const SegmentId> segments) {
+  const map::Map& map = staged_.costs.top->layout().map();
+  std::vector<net::Future<Result<pb::WeighResponse>>> replies;
+  while (!segments.empty()) {  // One piece for each run of segments in one region.
+    const RegionId region = map.region_of(segments.front());
+    pb::WeighRequest request;
+    for (; !segments.empty() && map.region(region).segments.contains(segments.front());
+         segments = segments.subspan(1)) {
+      request.add_segments(segments.front().value);
+    }
+    replies.push_back(ask(site_of(region), kWeigh, std::move(request)));
+  }
+  std::vector<map::Weight> all;
+  for (const auto& reply : replies) {
+    const Result<pb::WeighResponse> run = co_await reply;
+    if (!run) co_return error_of(run);
+    for (const uint32_t bits : run->weights()) all.push_back({bits});
+  }
+  co_return all;
+}
+
 }  // namespace kestrel::query

@@ -19,6 +19,8 @@ class AcrossRegions {
   net::Task<Result<overlay::Matrix>> matrix(const Side& sources, const Side& targets, bool with_lengths);
   // The fastest route from any part of `source` to any of `target`, with no gaps.
   net::Task<Result<std::optional<overlay::Route>>> leg(const Side& source, const Side& target);
+  // One for each segment.
+  net::Task<Result<std::vector<map::Weight>>> weights(std::span<const SegmentId> segments);
 
  private:
   // Where work on a region is done: kHere for every held region, and else the region's replicas.

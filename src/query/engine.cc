@@ -2,6 +2,7 @@
 
 #include "query/citation.h"
 #include "query/matrix_job.h"
+#include "query/navigate_job.h"
 #include "query/route_job.h"
 
 namespace kestrel::query {
@@ -10,6 +11,10 @@ namespace {
 // Between tries at finding a snapshot that every region's replicas have.
 constexpr Duration kRestartPause = 15ms;
 constexpr int kMaxRestarts = 8;
+
+MatrixJob job_for(const map::Map& map, const v1::MatrixRequest& request) { return {map, request}; }
+RouteJob job_for(const map::Map& map, const v1::RouteRequest& request) { return {map, request}; }
+NavigateJob job_for(const map::Map& map, const v1::NavigateRequest& request) { return {map, request}; }
 
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   const StagedPtr newest = shelf.newest();
@@ -24,19 +29,11 @@ Engine::Engine(net::Loop& loop, map::Map map, const Shelf& shelf, const cluster:
                Duration degraded_after)
     : map_(std::move(map)), shelf_(shelf), degraded_after_(degraded_after), replicas_(loop, views, {}), scope_(loop) {}
 
-void Engine::answer(const v1::MatrixRequest& request, const Terms& terms, Done<v1::MatrixResponse> done) {
-  run<MatrixJob>(request, terms, std::move(done));
-}
-
-void Engine::answer(const v1::RouteRequest& request, const Terms& terms, Done<v1::RouteResponse> done) {
-  run<RouteJob>(request, terms, std::move(done));
-}
-
-template <typename Job>
-void Engine::run(const typename Job::Request& request, const Terms& terms, Done<typename Job::Response> done) {
+template <typename In, typename Out>
+void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choices(terms.floor, terms.home, scope_.now())[0];
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  Job job{map_, request};
+  auto job = job_for(map_, request);
   if (job.solve_here(staged->costs, search_)) return done(reply(job, *staged, request.refuse_degraded()));
   scope_.spawn(run_across_regions(std::move(job), request.refuse_degraded(), terms, std::move(done)));
 }
@@ -77,5 +74,9 @@ Result<typename Job::Response> Engine::reply(Job& job, const Staged& staged, boo
   }
   return response;
 }
+
+template void Engine::answer(const v1::MatrixRequest&, const Terms&, Done<v1::MatrixResponse>);
+template void Engine::answer(const v1::RouteRequest&, const Terms&, Done<v1::RouteResponse>);
+template void Engine::answer(const v1::NavigateRequest&, const Terms&, Done<v1::NavigateResponse>);
 
 }  // namespace kestrel::query

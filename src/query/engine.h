@@ -26,16 +26,14 @@ class Engine {
  public:
   Engine(net::Loop& loop, map::Map map, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after);
 
-  // The request has passed check_request, and lives as long as `done` does.
-  void answer(const v1::MatrixRequest& request, const Terms& terms, Done<v1::MatrixResponse> done);
-  void answer(const v1::RouteRequest& request, const Terms& terms, Done<v1::RouteResponse> done);
+  // For Matrix, Route and Navigate. The request has passed check_request, and lives as long as `done` does.
+  template <typename In, typename Out>
+  void answer(const In& request, const Terms& terms, Done<Out> done);
 
   net::Loop& loop() const { return scope_.loop(); }
   overlay::Search& search() { return search_; }
 
  private:
-  template <typename Job>
-  void run(const typename Job::Request& request, const Terms& terms, Done<typename Job::Response> done);
   template <typename Job>
   net::Task<> run_across_regions(Job job, bool refuse_degraded, Terms terms, Done<typename Job::Response> done);
   template <typename Job>

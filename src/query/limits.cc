@@ -5,6 +5,25 @@
 namespace kestrel::query {
 namespace {
 
+// What is wrong with a point, as it follows the point's name. Empty if nothing is.
+std::string problem_with(const v1::Point& point) {
+  if (!Coordinate::in_range(point.lon(), point.lat())) {
+    return fmt::format(": lon {} and lat {} must be numbers within ±180 and ±90", point.lon(), point.lat());
+  }
+  if (point.has_heading() && !(point.heading() >= 0 && point.heading() <= 360)) {
+    return fmt::format(".heading: {} must be from 0 to 360; leave it out if it is unknown", point.heading());
+  }
+  if (point.has_radius_m() && !(point.radius_m() >= 0 && point.radius_m() <= map::Pin::kMaxRadiusM)) {
+    return fmt::format(".radiusM: {} must be from 0 to {}", point.radius_m(), map::Pin::kMaxRadiusM);
+  }
+  return {};
+}
+
+Result<> check_point(std::string_view field, bool given, const v1::Point& point) {
+  const std::string problem = given ? problem_with(point) : ": is missing";
+  return problem.empty() ? Result<>{} : error(Code::kInvalidArgument, "{}{}", field, problem);
+}
+
 Result<> check_points(std::string_view field, const google::protobuf::RepeatedPtrField<v1::Point>& points, int least,
                       int most) {
   if (points.size() < least || points.size() > most) {
@@ -12,18 +31,8 @@ Result<> check_points(std::string_view field, const google::protobuf::RepeatedPt
                  most);
   }
   for (int i = 0; i < points.size(); ++i) {
-    const v1::Point& point = points[i];
-    if (!Coordinate::in_range(point.lon(), point.lat())) {
-      return error(Code::kInvalidArgument, "{}[{}]: lon {} and lat {} must be numbers within ±180 and ±90", field, i,
-                   point.lon(), point.lat());
-    }
-    if (point.has_heading() && !(point.heading() >= 0 && point.heading() <= 360)) {
-      return error(Code::kInvalidArgument, "{}[{}].heading: {} must be from 0 to 360; leave it out if it is unknown",
-                   field, i, point.heading());
-    }
-    if (point.has_radius_m() && !(point.radius_m() >= 0 && point.radius_m() <= map::Pin::kMaxRadiusM)) {
-      return error(Code::kInvalidArgument, "{}[{}].radiusM: {} must be from 0 to {}", field, i, point.radius_m(),
-                   map::Pin::kMaxRadiusM);
+    if (const std::string problem = problem_with(points[i]); !problem.empty()) {
+      return error(Code::kInvalidArgument, "{}[{}]{}", field, i, problem);
     }
   }
   return {};
@@ -43,6 +52,16 @@ Result<> check_request(const v1::MatrixRequest& request) {
 
 Result<> check_request(const v1::RouteRequest& request) {
   return check_points("points", request.points(), 2, kMaxRoutePoints);
+}
+
+Result<> check_request(const v1::NavigateRequest& request) {
+  if (request.segments().empty() || request.segments_size() > kMaxRouteSegments || request.map().empty()) {
+    return error(Code::kInvalidArgument, "give the route's 1 to {} `segments`, and its snapshot's `map`",
+                 kMaxRouteSegments);
+  }
+  return check_point("position", request.has_position(), request.position()).and_then([&] {
+    return check_point("destination", request.has_destination(), request.destination());
+  });
 }
 
 }  // namespace kestrel::query

@@ -9,9 +9,11 @@ namespace kestrel::query {
 constexpr int kMaxMatrixSide = 10'000;
 constexpr int64_t kMaxMatrixPairs = 1'000'000;
 constexpr int kMaxRoutePoints = 500;
+constexpr int kMaxRouteSegments = 200'000;
 
 // Fails with `invalid_argument`, naming the field.
 Result<> check_request(const v1::MatrixRequest& request);
 Result<> check_request(const v1::RouteRequest& request);
+Result<> check_request(const v1::NavigateRequest& request);
 
 }  // namespace kestrel::query

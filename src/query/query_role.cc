@@ -1,6 +1,5 @@
 #include "query/query_role.h"
 
-#include "client/methods.h"
 #include "query/priority.h"
 #include "query/region_work.h"
 
@@ -10,19 +9,6 @@ namespace {
 // Reading and answering a request, which the meter cannot time.
 constexpr Duration kTransportCost = 6us;
 constexpr uint32_t kMaxBulkQueue = 64;
-
-Urgency urgency_of(const v1::MatrixRequest& request) {
-  if (client::is_bulk(request)) return Urgency::kBulk;
-  return request.sources_size() > 1 && request.targets_size() == 1 ? Urgency::kMatching : Urgency::kOrdinary;
-}
-
-template <typename Request, typename Response>
-auto answering(const Request& request, const Terms& terms, Done<Response> done) {
-  return [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
-    if (!engine) return done(error_of(engine));
-    (*engine)->answer(request, terms, std::move(done));
-  };
-}
 
 }  // namespace
 
@@ -54,6 +40,7 @@ QueryRole::QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net
   serve_peers(router, kBlock);
   serve_peers(router, kLeg);
   serve_peers(router, kFill);
+  serve_peers(router, kWeigh);
   feed_.serve(router);
 
   feed_.on_newest([this](const snapshot::SnapshotPtr&) { stager_.notice_snapshot(); });
@@ -76,17 +63,6 @@ QueryRole::~QueryRole() {
 bool QueryRole::is_at_home(const Terms& terms) const {
   const StagedPtr newest = shelf_.newest();
   return newest && newest->id() >= terms.floor && (!terms.home.valid() || newest->holds(terms.home));
-}
-
-void QueryRole::answer(net::Loop& loop, const v1::MatrixRequest& request, const Terms& terms,
-                       Done<v1::MatrixResponse> done) {
-  schedule(loop, urgency_of(request), terms, answering(request, terms, std::move(done)));
-}
-
-void QueryRole::answer(net::Loop& loop, const v1::RouteRequest& request, const Terms& terms,
-                       Done<v1::RouteResponse> done) {
-  const Urgency urgency = client::is_bulk(request) ? Urgency::kBulk : Urgency::kOrdinary;
-  schedule(loop, urgency, terms, answering(request, terms, std::move(done)));
 }
 
 void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, Work work) {

@@ -32,9 +32,15 @@ class QueryRole {
   bool is_at_home(const Terms& terms) const;
   bool has_snapshot() const { return shelf_.newest() != nullptr; }
 
-  // Call these on `loop`, one of the server's. `done` may be called on another thread. See Engine::answer.
-  void answer(net::Loop& loop, const v1::MatrixRequest& request, const Terms& terms, Done<v1::MatrixResponse> done);
-  void answer(net::Loop& loop, const v1::RouteRequest& request, const Terms& terms, Done<v1::RouteResponse> done);
+  // Call it on `loop`, one of the server's. `done` may be called on another thread. See Engine::answer.
+  template <typename In, typename Out>
+  void answer(net::Loop& loop, const In& request, const Terms& terms, Done<Out> done) {
+    schedule(loop, urgency_of(request), terms,
+             [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
+               if (!engine) return done(error_of(engine));
+               (*engine)->answer(request, terms, std::move(done));
+             });
+  }
 
  private:
   struct Worker;

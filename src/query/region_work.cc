@@ -27,9 +27,12 @@ std::vector<I> ids_from_wire(const Wire& wire) {
   return std::vector<I>(wire.begin(), wire.end());
 }
 
+RegionId region_of(const map::Map& map, SegmentId segment) {
+  return map.segments().contains(segment) ? map.region_of(segment) : RegionId{};
+}
+
 RegionId region_of(const map::Map& map, const WirePositions& positions) {
-  if (positions.empty() || !map.segments().contains(SegmentId{positions[0].segment()})) return {};
-  return map.region_of(SegmentId{positions[0].segment()});
+  return positions.empty() ? RegionId{} : region_of(map, SegmentId{positions[0].segment()});
 }
 
 RegionId region_of(const map::Map& map, const WireEnds& ends) {
@@ -154,6 +157,25 @@ Result<pb::FillResponse> work_on(const pb::FillRequest& request, const Staged& s
   });
 }
 
+Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged& staged, overlay::Search& /*search*/) {
+  const auto weights = held_weights(staged.costs, ids_from_wire<SegmentId>(request.segments()));
+  if (!weights) return error(Code::kAborted, "a replica lacks a region under snapshot {}", staged.id());
+  pb::WeighResponse response;
+  for (const map::Weight weight : *weights) response.add_weights(weight.bits);
+  return response;
+}
+
+std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs, std::span<const SegmentId> segments) {
+  std::vector<map::Weight> weights;
+  weights.reserve(segments.size());
+  for (const SegmentId segment : segments) {
+    const RegionId region = region_of(costs.top->layout().map(), segment);
+    if (!region.valid() || !costs.regions[region]) return {};
+    weights.push_back(costs.regions[region]->weight(segment));
+  }
+  return weights;
+}
+
 bool is_bulk(const pb::LabelRequest& request) { return request.ends_size() > 10; }
 bool is_bulk(const pb::BlockRequest& request) { return int64_t{request.sources_size()} * request.targets_size() > 200; }
 
@@ -168,6 +190,9 @@ RegionId region_of(const map::Map& map, const pb::LegRequest& request) {
 RegionId region_of(const map::Map& map, const pb::FillRequest& request) {
   const RegionId region{request.gap().region()};
   return map.regions().contains(region) ? region : RegionId{};
+}
+RegionId region_of(const map::Map& map, const pb::WeighRequest& request) {
+  return request.segments().empty() ? RegionId{} : region_of(map, SegmentId{request.segments(0)});
 }
 
 void to_wire(map::Position position, v1::Position& wire) {

@@ -12,23 +12,31 @@ constexpr net::Method<pb::LabelRequest, pb::LabelResponse> kLabel{"/kestrel.quer
 constexpr net::Method<pb::BlockRequest, pb::BlockResponse> kBlock{"/kestrel.query.pb.Region/Block"};
 constexpr net::Method<pb::LegRequest, pb::LegResponse> kLeg{"/kestrel.query.pb.Region/Leg"};
 constexpr net::Method<pb::FillRequest, pb::FillResponse> kFill{"/kestrel.query.pb.Region/Fill"};
+constexpr net::Method<pb::WeighRequest, pb::WeighResponse> kWeigh{"/kestrel.query.pb.Region/Weigh"};
 
 Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::BlockResponse> work_on(const pb::BlockRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::FillResponse> work_on(const pb::FillRequest& request, const Staged& staged, overlay::Search& search);
+Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged& staged, overlay::Search& search);
+
+// The segments' weights, unless one lies in a region that is not held.
+std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs, std::span<const SegmentId> segments);
 
 // Whether a piece is too large to share a thread with matching calls.
 bool is_bulk(const pb::LabelRequest& request);
 bool is_bulk(const pb::BlockRequest& request);
-inline bool is_bulk(const pb::LegRequest& /*request*/) { return false; }
-inline bool is_bulk(const pb::FillRequest& /*request*/) { return false; }
+template <typename Request>
+bool is_bulk(const Request& /*request*/) {
+  return false;
+}
 
 // The region that a piece works in, or the first if there are several. Not valid for a malformed piece.
 RegionId region_of(const map::Map& map, const pb::LabelRequest& request);
 RegionId region_of(const map::Map& map, const pb::BlockRequest& request);
 RegionId region_of(const map::Map& map, const pb::LegRequest& request);
 RegionId region_of(const map::Map& map, const pb::FillRequest& request);
+RegionId region_of(const map::Map& map, const pb::WeighRequest& request);
 
 using WirePositions = google::protobuf::RepeatedPtrField<v1::Position>;
 

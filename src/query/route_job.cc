@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "map/geometry.h"
+#include "query/path.h"
 
 namespace kestrel::query {
 namespace {
@@ -42,6 +43,7 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
       }
     }
     if (leg.route && !leg.route->gaps.empty()) return false;
+    if (leg.route && request_.with_segment_times()) leg.weights = *held_weights(costs, leg.route->segments);
   }
   return true;
 }
@@ -51,6 +53,10 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
     Result<std::optional<overlay::Route>> route = co_await regions.leg(leg.source, leg.target);
     if (!route) co_return error_of(route);
     leg.route = std::move(*route);
+    if (!leg.route || !request_.with_segment_times()) continue;
+    Result<std::vector<map::Weight>> weights = co_await regions.weights(leg.route->segments);
+    if (!weights) co_return error_of(weights);
+    leg.weights = std::move(*weights);
   }
   co_return Result<>{};
 }
@@ -70,7 +76,11 @@ Result<v1::RouteResponse> RouteJob::reply() {
     length_cm += route->length_cm;
     regions_.insert(regions_.end(), route->regions.begin(), route->regions.end());
     map::append_path_points(map_, route->segments, route->source.offset, route->target.offset, line);
-    add_leg(*route, request_.with_positions(), *response);
+    add_leg(*route, request_.with_positions() || request_.with_segment_times(), *response);
+    const Path path{route->segments, route->source.offset, route->target.offset};
+    for (size_t at = 0; at < legs_[i].weights.size(); ++at) {
+      response->add_segment_times_ms(path.driving_ms(at, legs_[i].weights[at]) + *path.turn_ms(map_, at));
+    }
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
   response->set_duration_ms(time_ms);

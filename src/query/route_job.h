@@ -26,6 +26,8 @@ class RouteJob {
     Side source;
     Side target;
     std::optional<overlay::Route> route;
+    // Of the route's segments, if their times are asked for.
+    std::vector<map::Weight> weights;
   };
 
   const map::Map& map_;

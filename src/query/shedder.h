@@ -4,10 +4,20 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "client/methods.h"
 
 namespace kestrel::query {
 
 enum class Urgency { kBulk, kOrdinary, kMatching };
+
+template <typename Request>
+Urgency urgency_of(const Request& request) {
+  if (client::is_bulk(request)) return Urgency::kBulk;
+  if constexpr (std::is_same_v<Request, v1::MatrixRequest>) {
+    if (request.sources_size() > 1 && request.targets_size() == 1) return Urgency::kMatching;
+  }
+  return Urgency::kOrdinary;
+}
 
 // Decides which calls one thread refuses when it has more than it can do. A queue that empties now and then is only a
 // burst, and costs no call. One that stands is an overload, and the least urgent calls go first.

@@ -1,0 +1,41 @@
+// A route's legs, in the detail that OSRM's steps and annotations need.
+#pragma once
+
+#include <vector>
+
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/map.h"
+
+namespace kestrel::api::osrm {
+
+// The straight line between two successive OSM nodes, or the part of it that is driven.
+struct Piece {
+  int64_t from_node = 0;
+  int64_t to_node = 0;
+  Coordinate from;
+  Coordinate to;
+  double length_m = 0;
+};
+
+// The pieces of a segment between two offsets. There is always at least one.
+std::vector<Piece> pieces_of(const map::Map& map, SegmentId segment, uint16_t from, uint16_t to);
+
+// The driven part of one segment.
+struct Drive {
+  SegmentId segment;
+  std::vector<Piece> pieces;
+  double length_m = 0;
+  uint32_t driving_ms = 0;
+  // Of the turn onto the next.
+  uint32_t turn_ms = 0;
+};
+
+using Leg = std::vector<Drive>;
+
+// Takes a route with its segment times. Parts of no length at either end of a leg are left out, unless it has no other.
+std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route);
+
+// The points of consecutive drives: the start of their first piece, and then each piece's end.
+std::vector<Coordinate> line_of(std::span<const Drive> drives);
+
+}  // namespace kestrel::api::osrm

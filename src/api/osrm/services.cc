@@ -1,0 +1,85 @@
+#include "api/osrm/services.h"
+
+#include "api/floor.h"
+#include "api/osrm/route.h"
+#include "api/osrm/table.h"
+
+namespace kestrel::api::osrm {
+namespace {
+
+net::Response refusal_response(const Refusal& refusal) {
+  Writer json;
+  json.object([&] {
+    json.key("code").text(refusal.code);
+    json.key("message").text(refusal.what());
+  });
+  return net::make_response(400, net::kJsonType, json.take());
+}
+
+// What is wrong with the call is HTTP 400, as in OSRM. What is wrong with the cluster keeps its status, so that callers
+// know to retry.
+net::Response failure_response(const Error& failure) {
+  if (failure.code == Code::kInvalidArgument) return refusal_response({"TooBig", failure.message});
+  if (failure.code != Code::kNotFound) return net::error_response(failure);
+  constexpr std::string_view kAboutPoint = "points[";
+  if (!failure.message.starts_with(kAboutPoint)) return refusal_response({"NoRoute", failure.message});
+  return refusal_response(unplaced(std::stoul(failure.message.substr(kAboutPoint.size()))));
+}
+
+template <typename Service, typename Answer>
+net::Response answer_response(const Service& service, const map::Map& map, const Answer& answer,
+                              net::Exchange& exchange) {
+  const v1::Snapshot& snapshot = answer.snapshot();
+  Writer json;
+  json.object([&] {
+    json.key("code").text("Ok");
+    json.key("data_version").text(std::to_string(snapshot.id()));
+    json.key("snapshot").plain(net::to_json(snapshot));
+    service.write(json, map, answer);
+  });
+  net::Response response{.headers = raise_floor(exchange, snapshot.id()), .body = json.take()};
+  response.headers.add("Content-Type", "application/json; charset=UTF-8");
+  return response;
+}
+
+template <typename Service>
+void start(const net::ExchangePtr& exchange, Front& front) {
+  Url url{exchange->request()};
+  const bool refuse_degraded = url.take_flag("refuse_degraded");
+  const auto service = std::make_shared<Service>(std::move(url));
+  service->request.set_refuse_degraded(refuse_degraded);
+  front.answer(Service::kMethod, *exchange, service->request, [service, exchange, &front](const auto& answer) {
+    try {
+      exchange->respond(answer ? answer_response(*service, front.map(), *answer, *exchange)
+                               : failure_response(answer.error()));
+    } catch (const Refusal& refusal) {
+      exchange->respond(refusal_response(refusal));
+    }
+  });
+}
+
+template <typename Service>
+void serve(net::Router& router, std::string_view prefix, Front& front) {
+  router.handle("GET", prefix, net::Access::kQuery, [&front](const net::ExchangePtr& exchange) {
+    try {
+      start<Service>(exchange, front);
+    } catch (const Refusal& refusal) {
+      exchange->respond(refusal_response(refusal));
+    }
+  });
+}
+
+}  // namespace
+
+void serve(net::Router& router, Front& front) {
+  serve<Table>(router, "/table/*", front);
+  serve<Route>(router, "/route/*", front);
+  serve<Nearest>(router, "/nearest/*", front);
+  for (const std::string name : {"match", "trip", "tile"}) {
+    router.handle("GET", "/" + name + "/*", net::Access::kQuery, [name](const net::ExchangePtr& exchange) {
+      exchange->respond(refusal_response({"InvalidService", "Kestrel does not support the service " + name}));
+    });
+  }
+}
+
+}  // namespace kestrel::api::osrm

@@ -1,0 +1,194 @@
+#include "api/osrm/url.h"
+
+#include <algorithm>
+#include <charconv>
+#include <numeric>
+
+#include "map/geometry.h"
+#include "map/snap.h"
+
+namespace kestrel::api::osrm {
+namespace {
+
+// OSRM ignores the profile, but a caller who names one of these would take a car's times for a walker's.
+constexpr std::string_view kOtherProfiles[] = {"foot", "walk", "walking", "pedestrian", "bike", "bicycle", "cycling"};
+
+std::string unescape(std::string_view text) {
+  std::string plain;
+  plain.reserve(text.size());
+  for (size_t at = 0; at < text.size(); ++at) {
+    uint8_t byte = 0;
+    const bool escaped = text[at] == '%' && at + 2 < text.size() &&
+                         std::from_chars(&text[at + 1], &text[at + 1] + 2, byte, 16).ptr == &text[at + 1] + 2;
+    plain += escaped ? static_cast<char>(byte) : text[at];
+    if (escaped) at += 2;
+  }
+  return plain;
+}
+
+std::optional<double> number_in(std::string_view text) {
+  double number = 0;
+  const auto [end, problem] = std::from_chars(text.begin(), text.end(), number);
+  return problem == std::errc{} && end == text.end() && std::isfinite(number) ? std::optional{number} : std::nullopt;
+}
+
+std::optional<std::pair<double, double>> pair_in(std::string_view text) {
+  const size_t comma = text.find(',');
+  if (comma == std::string_view::npos) return {};
+  const std::optional<double> first = number_in(text.substr(0, comma));
+  const std::optional<double> second = number_in(text.substr(comma + 1));
+  if (!first || !second) return {};
+  return std::pair{*first, *second};
+}
+
+[[noreturn]] void refuse_value(std::string_view name, std::string_view value) {
+  throw Refusal{"InvalidQuery", fmt::format("Kestrel does not support {}={}", name, value)};
+}
+
+std::vector<std::pair<double, double>> read_coordinates(std::string_view text) {
+  std::vector<std::pair<double, double>> places;
+  if (text.starts_with("polyline") && text.ends_with(')')) {
+    const size_t first = text.find('(') + 1;
+    const auto line = map::decode_polyline(text.substr(first, text.size() - 1 - first), text[8] == '6' ? 6 : 5);
+    if (!line) throw Refusal{"InvalidUrl", line.error().message};
+    for (const Coordinate place : *line) places.emplace_back(place.lon(), place.lat());
+    return places;
+  }
+  for (const std::string_view item : split(text, ';')) {
+    const auto place = pair_in(item);
+    if (!place) throw Refusal{"InvalidUrl", fmt::format("Coordinate {} is not lon,lat", places.size())};
+    places.push_back(*place);
+  }
+  return places;
+}
+
+}  // namespace
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> parts;
+  for (size_t end = text.find(separator); end != std::string_view::npos; end = text.find(separator)) {
+    parts.push_back(text.substr(0, end));
+    text.remove_prefix(end + 1);
+  }
+  parts.push_back(text);
+  return parts;
+}
+
+Url::Url(const net::Request& request) {
+  read_path(request.path());
+  read_options(request.query());
+  take_point_options();
+  skip_waypoints_ = take_flag("skip_waypoints");
+  // Hints only save OSRM its snapping, and Kestrel snaps to any road that a car may use.
+  take("hints");
+  take_flag("generate_hints");
+  take_choice("snapping", {"default", "any"});
+  take_choice("exclude", {""});
+}
+
+void Url::read_path(std::string_view path) {
+  const std::vector<std::string_view> parts = split(path, '/');
+  if (parts.size() != 5) throw Refusal{"InvalidUrl", "The path must be /{service}/v1/{profile}/{coordinates}"};
+  if (parts[2] != "v1") throw Refusal{"InvalidVersion", fmt::format("Version {} not found", parts[2])};
+  if (std::ranges::find(kOtherProfiles, parts[3]) != std::end(kOtherProfiles)) {
+    throw Refusal{"InvalidUrl", fmt::format("Kestrel has times for cars only, not for the profile {}", parts[3])};
+  }
+  std::string coordinates = unescape(parts[4]);
+  if (coordinates.ends_with(".flatbuffers")) throw Refusal{"InvalidUrl", "Kestrel does not support flatbuffers"};
+  if (coordinates.ends_with(".json")) coordinates.resize(coordinates.size() - 5);
+  const std::vector<std::pair<double, double>> places = read_coordinates(coordinates);
+  points_.reserve(places.size());
+  for (const auto& [lon, lat] : places) {
+    if (!Coordinate::in_range(lon, lat)) throw Refusal{"InvalidValue", "Invalid coordinate value."};
+    v1::Point& point = points_.emplace_back();
+    point.set_lon(lon);
+    point.set_lat(lat);
+    point.set_radius_m(map::Pin::kMaxRadiusM);  // OSRM's default is unlimited.
+  }
+}
+
+void Url::read_options(std::string_view query) {
+  for (const std::string_view option : split(query, '&')) {
+    if (option.empty()) continue;
+    const size_t equals = option.find('=');
+    if (equals == std::string_view::npos) throw Refusal{"InvalidQuery", fmt::format("Option {} has no value", option)};
+    options_[unescape(option.substr(0, equals))] = unescape(option.substr(equals + 1));
+  }
+}
+
+// `apply(value, point)` says whether it can use a value. An empty one keeps the default.
+template <typename F>
+void Url::take_for_each_point(std::string_view name, F apply) {
+  const std::string list = take(name).value_or("");
+  if (list.empty()) return;
+  const std::vector<std::string_view> values = split(list, ';');
+  if (values.size() != points_.size()) {
+    throw Refusal{"InvalidOptions", fmt::format("Number of elements in {} size {} does not match coordinate size {}",
+                                                name, values.size(), points_.size())};
+  }
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (!values[i].empty() && !apply(values[i], points_[i])) refuse_value(name, values[i]);
+  }
+}
+
+void Url::take_point_options() {
+  take_for_each_point("bearings", [](std::string_view value, v1::Point& point) {
+    const auto [bearing, range] = pair_in(value).value_or(std::pair{-1.0, -1.0});
+    if (range < 180) point.set_heading(bearing);
+    return bearing >= 0 && bearing <= 360 && range >= 0 && range <= 180;
+  });
+  take_for_each_point("radiuses", [](std::string_view value, v1::Point& point) {
+    const double radius = value == "unlimited" ? map::Pin::kMaxRadiusM : number_in(value).value_or(-1);
+    point.set_radius_m(std::min<double>(radius, map::Pin::kMaxRadiusM));
+    return radius >= 0;
+  });
+  take_for_each_point("approaches", [](std::string_view value, v1::Point& point) {
+    point.set_curb(value == "curb");
+    return value == "curb" || value == "unrestricted";
+  });
+}
+
+std::optional<std::string> Url::take(std::string_view name) {
+  const auto found = options_.find(name);
+  if (found == options_.end()) return {};
+  return std::move(options_.extract(found).mapped());
+}
+
+std::string_view Url::take_choice(std::string_view name, std::initializer_list<std::string_view> choices) {
+  const std::optional<std::string> value = take(name);
+  const auto* chosen = value ? std::ranges::find(choices, *value) : choices.begin();
+  if (chosen == choices.end()) refuse_value(name, *value);
+  return *chosen;
+}
+
+std::optional<double> Url::take_positive(std::string_view name) {
+  const std::optional<std::string> value = take(name);
+  if (!value) return {};
+  const double number = number_in(*value).value_or(0);
+  if (number <= 0) throw Refusal{"InvalidOptions", fmt::format("{} must be a number above 0", name)};
+  return number;
+}
+
+std::vector<size_t> Url::take_indexes(std::string_view name) {
+  const std::string list = take(name).value_or("all");
+  std::vector<size_t> indexes;
+  if (list == "all") {
+    indexes.resize(points_.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    return indexes;
+  }
+  for (const std::string_view item : split(list, ';')) {
+    indexes.push_back(net::parse_unsigned(item).value_or(points_.size()));
+    if (indexes.back() >= points_.size()) {
+      throw Refusal{"InvalidOptions", fmt::format("{}: {} is not the index of a coordinate", name, item)};
+    }
+  }
+  return indexes;
+}
+
+void Url::refuse_the_rest() const {
+  if (options_.empty()) return;
+  throw Refusal{"InvalidQuery", fmt::format("Kestrel does not support the option {}", options_.begin()->first)};
+}
+
+}  // namespace kestrel::api::osrm

@@ -1,0 +1,88 @@
+// The JSON that OSRM's replies are made of.
+#pragma once
+
+#include <fmt/compile.h>
+
+#include <span>
+#include <string>
+
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/map.h"
+#include "net/json.h"
+
+namespace kestrel::api::osrm {
+
+// Builds JSON text, and puts in the commas.
+class Writer {
+ public:
+  Writer& key(std::string_view name) {
+    start_value();
+    text_.append("\"").append(name).append("\":");
+    return *this;
+  }
+
+  void text(std::string_view value) {
+    start_value();
+    net::append_json_string(text_, value);
+  }
+  // Anything that fmt prints as JSON does, such as an integer, a bool or "null".
+  template <typename T>
+  void plain(const T& value) {
+    start_value();
+    fmt::format_to(std::back_inserter(text_), FMT_COMPILE("{}"), value);
+  }
+  // Rounded to a multiple of 1 / `per_unit`.
+  void number(double value, double per_unit = 10) { plain(std::round(value * per_unit) / per_unit); }
+  void location(Coordinate place) {
+    array([&] {
+      number(place.lon(), 1e6);
+      number(place.lat(), 1e6);
+    });
+  }
+
+  template <typename F>
+  void object(F write_members) {
+    nest('{', write_members, '}');
+  }
+  template <typename F>
+  void array(F write_items) {
+    nest('[', write_items, ']');
+  }
+  template <typename Range, typename F>
+  void array(const Range& items, F write_item) {
+    array([&] {
+      for (const auto& item : items) write_item(item);
+    });
+  }
+
+  std::string take() { return std::move(text_); }
+
+ private:
+  void start_value() {
+    if (!text_.empty() && text_.back() != '{' && text_.back() != '[' && text_.back() != ':') text_ += ',';
+  }
+  template <typename F>
+  void nest(char open, F& write, char close) {
+    start_value();
+    text_ += open;
+    write();
+    text_ += close;
+  }
+
+  std::string text_;
+};
+
+// The members of a waypoint: where on a segment `asked` was placed.
+void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position);
+
+// "polyline", "polyline6" or "geojson".
+void write_geometry(Writer& json, std::span<const Coordinate> line, std::string_view format);
+
+// The members that a route, a leg and a step share.
+void write_totals(Writer& json, double time_ms, double length_m);
+
+inline map::Position position_of(const v1::Position& wire) {
+  return {SegmentId{wire.segment()}, static_cast<uint16_t>(wire.offset())};
+}
+
+}  // namespace kestrel::api::osrm

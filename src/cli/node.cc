@@ -1,0 +1,87 @@
+#include "node/node.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "base/process.h"
+#include "cli/command.h"
+#include "cli/security_options.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  node::NodeOptions node;
+  SecurityOptions security;
+};
+
+std::string host_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+void add_seconds(CLI::App& app, const std::string& name, Duration& duration, const std::string& help) {
+  app.add_option_function<double>(
+         name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
+      ->check(CLI::Range(0.1, 1e7))
+      ->default_str(fmt::format("{}", to_seconds(duration)));
+}
+
+void define_identity(CLI::App& app, node::NodeOptions& node) {
+  const std::map<std::string, cluster::pb::Role> roles{
+      {"ingest", cluster::pb::INGEST}, {"traffic", cluster::pb::TRAFFIC}, {"query", cluster::pb::QUERY}};
+  app.add_option_function<std::string>(
+         "--role", [&node, roles](const std::string& role) { node.role = roles.at(role); }, "What the node does")
+      ->required()
+      ->check(CLI::IsMember(roles));
+  app.add_option("--name", node.name, "A name that no other node has")->required();
+  app.add_option("--map", node.map, "The map, as `kestrel map build` wrote it")->required();
+  app.add_option("--data", node.ingest.data, "The node's own folder; only an ingest node keeps anything there")
+      ->required();
+  app.add_option("--listen", node.server.listen, "HOST:PORT to listen on")->default_val("127.0.0.1:8470");
+  app.add_option("--advertise", node.advertise, "The URL that others reach it at, if not the one that it listens on");
+  app.add_option("--ingest", node.ingest_urls, "The ingest nodes' URLs")->required()->delimiter(',');
+  app.add_option("--etcd", node.etcd_urls, "The etcd members' URLs")->delimiter(',');
+  app.add_option("--machine", node.machine, "Replicas are kept on different machines")->default_val(host_name());
+  app.add_option("--threads", node.threads, "Threads for the role's work")
+      ->default_val(std::max(1U, std::thread::hardware_concurrency()))
+      ->check(CLI::Range(1, 1024));
+  app.add_option("--max-segments", node.max_segments, "Query: the most segments to hold, which bounds its memory");
+}
+
+void define_timing(CLI::App& app, node::NodeOptions& node) {
+  add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots");
+  add_seconds(app, "--snapshot-history", node.ingest.snapshot_history,
+              "Ingest: seconds that snapshots stay exportable");
+  add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer");
+}
+
+void allow_many_connections() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+int run(Options& options) {
+  options.node.server.security = options.security.security();
+  options.node.server.credentials = options.security.credentials();
+  allow_many_connections();
+  StopSignals stop;
+  const node::Node node{options.node};
+  while (!stop.wait(1h)) {
+  }
+  return kExitOk;
+}
+
+const Command kNode{"node", "Run one node of a cluster", [](CLI::App& app) -> Action {
+                      auto options = std::make_shared<Options>();
+                      define_identity(app, options->node);
+                      options->security.add_to(app);
+                      define_timing(app, options->node);
+                      return [options] { return run(*options); };
+                    }};
+
+}  // namespace
+}  // namespace kestrel::cli

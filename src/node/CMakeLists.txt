@@ -1,0 +1,1 @@
+kestrel_module(node kestrel_api kestrel_ingest)

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <span>
+
+#include "map/map.h"
+
+namespace kestrel::query {
+
+// Segments in driving order, from an offset on the first to an offset on the last. Borrows them.
+struct Path {
+  // The offsets between which the segment at index `at` is driven.
+  uint16_t from(size_t at) const { return at == 0 ? start_offset : 0; }
+  uint16_t to(size_t at) const { return at + 1 == segments.size() ? end_offset : map::Position::kEnd; }
+
+  uint32_t driving_ms(size_t at, map::Weight weight) const { return weight.part_ms(to(at)) - weight.part_ms(from(at)); }
+  uint32_t length_cm(const map::Map& map, size_t at) const {
+    return part_cm(map.segment(segments[at]), to(at)) - part_cm(map.segment(segments[at]), from(at));
+  }
+  // The cost of the turn after a segment: 0 after the last, and nothing if that turn is not allowed.
+  std::optional<uint32_t> turn_ms(const map::Map& map, size_t at) const {
+    if (at + 1 == segments.size()) return 0;
+    const std::span<const map::Turn> turns = map.turns(segments[at]);
+    const auto turn = std::ranges::find(turns, segments[at + 1], &map::Turn::to);
+    return turn == turns.end() ? std::nullopt : std::optional{turn->cost_ms};
+  }
+
+  std::span<const SegmentId> segments;
+  uint16_t start_offset = 0;
+  uint16_t end_offset = 0;
+};
+
+}  // namespace kestrel::query

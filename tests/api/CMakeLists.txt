@@ -1,0 +1,1 @@
+kestrel_test(api kestrel_api kestrel_test_support)

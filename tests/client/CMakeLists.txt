@@ -1,0 +1,1 @@
+kestrel_test(client kestrel_client)

@@ -1,0 +1,133 @@
+#include "client/client.h"
+
+#include <deque>
+
+#include "client/balancer.h"
+#include "client/methods.h"
+#include "net/echo_server.h"
+#include "support/views.h"
+
+namespace kestrel::client {
+namespace {
+
+using net::FailsWith;
+using MatrixCall = net::Call<v1::MatrixRequest, v1::MatrixResponse>;
+
+// A node that answers from one snapshot, fails with one error, or never answers.
+struct FakeNode {
+  explicit FakeNode(std::optional<Result<SnapshotId>> behaviour) {
+    router.handle(kMatrix, [this, behaviour](const MatrixCall& call) {
+      ++calls;
+      if (!behaviour) return held.push_back(call);
+      if (!*behaviour) return call.reply(error_of(*behaviour));
+      if (**behaviour < call.request().min_snapshot()) return call.reply(error(Code::kUnavailable, "behind"));
+      v1::MatrixResponse response;
+      response.mutable_snapshot()->set_id(**behaviour);
+      call.reply(response);
+    });
+    server.start(router);
+  }
+  ~FakeNode() { server.stop(); }
+
+  std::atomic<int> calls{0};
+  net::Router router;
+  net::Server server{{}};
+  std::vector<MatrixCall> held;
+};
+
+Options options_for(const std::deque<FakeNode>& nodes) {
+  Options options{.query_deadline = net::kPatience, .threads = 2};
+  for (const FakeNode& node : nodes) options.urls.push_back(node.server.url());
+  return options;
+}
+
+TEST(Client, NeverGoesBackToAnOlderSnapshot) {
+  std::deque<FakeNode> nodes;
+  for (const SnapshotId id : {1, 2, 3}) nodes.emplace_back(id);
+  Client client{options_for(nodes)};
+  SnapshotId seen = 0;
+  for (int i = 0; i < 200; ++i) {
+    const SnapshotId id = value_or_fail(client.matrix({})).snapshot().id();
+    ASSERT_GE(id, std::exchange(seen, id));
+  }
+  EXPECT_EQ(seen, 3);
+}
+
+TEST(Client, IsAnsweredWhileOneNodeIsSilentAndOneIsDead) {
+  std::deque<FakeNode> nodes;
+  nodes.emplace_back(std::nullopt);
+  nodes.emplace_back(1).server.stop();
+  nodes.emplace_back(2);
+  Client client{options_for(nodes)};
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(value_or_fail(client.matrix({})).snapshot().id(), 2);
+  EXPECT_LT(nodes[0].calls, 50);
+}
+
+TEST(Client, DoesNotRetryBadInput) {
+  std::deque<FakeNode> nodes;
+  nodes.emplace_back(error(Code::kInvalidArgument, "no points"));
+  Client client{options_for(nodes)};
+  EXPECT_THAT(client.matrix({}), FailsWith(Code::kInvalidArgument, "no points"));
+  EXPECT_EQ(nodes[0].calls, 1);
+}
+
+TEST(Client, GivesUpAtItsDeadline) {
+  FakeNode silent{std::nullopt};
+  Client client{{.urls = {silent.server.url()}, .query_deadline = 50ms}};
+  EXPECT_THAT(client.matrix({}), FailsWith(Code::kDeadlineExceeded, ""));
+}
+
+TEST(Client, CancelsCallsWhenItIsClosed) {
+  FakeNode silent{std::nullopt};
+  std::optional<Code> code;
+  Client{{.urls = {silent.server.url()}, .query_deadline = net::kPatience}}.matrix(
+      {}, [&](const auto& answer) { code = answer.error().code; });
+  EXPECT_EQ(code, Code::kCanceled);
+}
+
+class Balancing : public testing::Test {
+ protected:
+  ~Balancing() override { thread.stop(); }
+
+  void place(const std::vector<std::vector<uint32_t>>& replicas) {
+    views.publish(test::query_view(options_for(nodes).urls, replicas));
+  }
+  Result<v1::MatrixResponse> call(const Destination& destination) {
+    const auto answer = std::make_shared<std::promise<Result<v1::MatrixResponse>>>();
+    const Effort effort{BootClock::now() + net::kPatience, net::Lane::kBulk, false};
+    thread.loop().post([&, answer] {
+      balancer.call(destination, kMatrix, {}, effort, [answer](auto got) { answer->set_value(got); });
+    });
+    return answer->get_future().get();
+  }
+
+  std::deque<FakeNode> nodes;
+  cluster::ViewSource views;
+  net::LoopThread thread{"test"};
+  Balancer balancer{thread.loop(), views, {}};
+};
+
+TEST_F(Balancing, GoesToTheRegionsReplicas) {
+  for (const SnapshotId id : {10, 11, 12}) nodes.emplace_back(id);
+  place({{0}, {1, 2}});
+  for (int i = 0; i < 100; ++i) ASSERT_NE(call(Destination::near(RegionId{1}))->snapshot().id(), 10);
+  EXPECT_GT(nodes[1].calls, 10);
+  EXPECT_GT(nodes[2].calls, 10);
+  EXPECT_THAT(call(Destination::holder_of(RegionId{2})), FailsWith(Code::kUnavailable, "no node"));
+}
+
+TEST_F(Balancing, RetriesAddAtMostATenthToAnOverload) {
+  for (int i = 0; i < 3; ++i) nodes.emplace_back(tl::unexpected{Error{Code::kResourceExhausted, "busy", 1s}});
+  place({{0, 1, 2}});
+  const auto attempts_for_1000_calls = [&] {
+    for (FakeNode& node : nodes) node.calls = 0;
+    for (int i = 0; i < 1000; ++i)
+      EXPECT_THAT(call(Destination::near(RegionId{0})), FailsWith(Code::kResourceExhausted, "busy"));
+    return nodes[0].calls + nodes[1].calls + nodes[2].calls;
+  };
+  attempts_for_1000_calls();  // Spends what was saved for bursts.
+  EXPECT_LE(attempts_for_1000_calls(), 1101);
+}
+
+}  // namespace
+}  // namespace kestrel::client

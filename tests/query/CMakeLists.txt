@@ -1,0 +1,1 @@
+kestrel_test(query kestrel_query kestrel_test_support)

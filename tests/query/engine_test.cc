@@ -1,0 +1,308 @@
+#include "query/engine.h"
+
+#include <deque>
+#include <numeric>
+
+#include "base/random.h"
+#include "map/geometry.h"
+#include "net/echo_server.h"
+#include "query/region_work.h"
+#include "support/maps.h"
+#include "support/town.h"
+#include "support/views.h"
+
+namespace kestrel::query {
+namespace {
+
+using net::FailsWith;
+using Holds = std::function<bool(RegionId)>;
+
+// Snapshot `id` with every region held. Its speeds are `speed_of`, and its traffic is `age` old.
+Staged stage(const map::Map& map, SnapshotId id, const std::function<map::Speed(SegmentId)>& speed_of,
+             Duration age = 1s) {
+  auto snapshot = std::make_shared<snapshot::Snapshot>();
+  snapshot->manifest.set_id(id);
+  Staged staged{snapshot};
+  overlay::Borders borders;
+  for (const RegionId region : map.regions()) {
+    std::vector<map::Speed> speeds;
+    for (const SegmentId segment : map.region(region).segments) speeds.push_back(speed_of(segment));
+    const auto costs =
+        customize(std::make_shared<const overlay::RegionLayout>(map, region), std::span<const map::Speed>{speeds});
+    staged.costs.regions.add(costs);
+    borders.add(std::make_shared<const overlay::BorderCosts>(border_costs(*costs)));
+    snapshot->freshness.add({BootClock::now(), BootClock::now() - age});
+  }
+  staged.costs.top = customize(std::make_shared<const overlay::TopLayout>(map), borders);
+  return staged;
+}
+
+// A query node whose snapshots the test puts on its shelf.
+struct TestNode {
+  TestNode(const map::Map& map, const cluster::ViewSource& views) : engine(server.loop(0), map, shelf, views, 10min) {
+    serve(kLabel);
+    serve(kBlock);
+    serve(kLeg);
+    serve(kFill);
+    serve(kWeigh);
+    server.start(router);
+  }
+  ~TestNode() { server.stop(); }
+
+  template <typename In, typename Out>
+  void serve(const net::Method<In, Out>& method) {
+    router.handle(method, [this](const net::Call<In, Out>& call) {
+      const StagedPtr staged = shelf.find(call.request().snapshot());
+      call.reply(staged ? work_on(call.request(), *staged, engine.search())
+                        : error(Code::kAborted, "no such snapshot"));
+    });
+  }
+
+  void put(Staged staged, const Holds& holds) {
+    for (const RegionId region : staged.costs.regions.ids()) {
+      if (!holds(region)) staged.costs.regions[region] = nullptr;
+    }
+    shelf.put(std::make_shared<const Staged>(std::move(staged)), Instant{});
+  }
+
+  template <typename Response, typename Request>
+  Result<Response> ask(const Request& request) {
+    const auto answer = std::make_shared<std::promise<Result<Response>>>();
+    const Terms terms{request.min_snapshot(), {}, BootClock::now(), BootClock::now() + net::kPatience};
+    server.loop(0).post([&] {
+      engine.answer(request, terms,
+                    Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
+    });
+    return answer->get_future().get();
+  }
+  Result<v1::MatrixResponse> matrix(const v1::MatrixRequest& request) { return ask<v1::MatrixResponse>(request); }
+  Result<v1::RouteResponse> route(const v1::RouteRequest& request) { return ask<v1::RouteResponse>(request); }
+
+  Shelf shelf;
+  net::Router router;
+  net::Server server{{}};
+  Engine engine;
+};
+
+// Region r is held by node r % 3 alone. The fourth node holds every region, and is in no view.
+struct TestCluster {
+  static constexpr uint32_t kShards = 3;
+
+  explicit TestCluster(const map::Map& map) {
+    std::vector<std::string> urls;
+    for (uint32_t i = 0; i <= kShards; ++i) urls.push_back(nodes.emplace_back(map, views).server.url());
+    std::vector<std::vector<uint32_t>> replicas;
+    for (const RegionId region : map.regions()) replicas.push_back({region.value % kShards});
+    views.publish(test::query_view(urls, replicas));
+  }
+
+  void put(uint32_t node, const Staged& staged) {
+    nodes[node].put(staged, [node](RegionId region) { return node == kShards || region.value % kShards == node; });
+  }
+  void put(const Staged& staged) {
+    for (uint32_t node = 0; node <= kShards; ++node) put(node, staged);
+  }
+  TestNode& whole() { return nodes[kShards]; }
+
+  cluster::ViewSource views;
+  std::deque<TestNode> nodes;
+};
+
+v1::Point point_at(Coordinate place) {
+  v1::Point point;
+  point.set_lon(place.lon());
+  point.set_lat(place.lat());
+  return point;
+}
+
+v1::Point random_point(const map::Map& map, Random& random) {
+  if (random.chance(0.05)) return point_at(Coordinate::from_degrees(-30, 0));
+  const map::Position position{SegmentId{random.below(map.segments().size())},
+                               static_cast<uint16_t>(random.chance(0.2) ? 0 : random.below(65536))};
+  const map::Pose pose = map::pose_at(map, position);
+  v1::Point point = point_at(pose.place);
+  if (random.chance(0.5)) point.set_heading(pose.heading);
+  return point;
+}
+
+template <typename Response>
+std::string without_snapshot(Result<Response> answer) {
+  if (!answer) return answer.error().message;
+  answer->clear_snapshot();
+  return answer->ShortDebugString();
+}
+
+// The overlay's own tests compare it with Dijkstra. These show that splitting a call over nodes changes nothing.
+TEST(Engine, AnswersTheSameWhicheverRegionsANodeHolds) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    TestCluster cluster{map};
+    cluster.put(stage(map, 7, [&](SegmentId id) {
+      return map::Speed{static_cast<uint8_t>(Random{seed, map.original_of(id).value}.below(seed % 2 == 0 ? 256 : 3))};
+    }));
+    for (int call = 0; call < 25; ++call) {
+      v1::MatrixRequest matrix;
+      matrix.set_with_distances(call % 2 == 0);
+      for (uint64_t i = 0, n = 1 + random.below(call % 3 == 0 ? 1 : 15); i < n; ++i)
+        *matrix.add_sources() = random_point(map, random);
+      for (uint64_t i = 0, n = 1 + random.below(call % 5 < 2 ? 1 : 15); i < n; ++i)
+        *matrix.add_targets() = random_point(map, random);
+      v1::RouteRequest route;
+      route.set_with_segment_times(true);
+      *route.add_points() = matrix.sources(0);
+      *route.add_points() = matrix.targets(0);
+
+      TestNode& shard = cluster.nodes[random.below(TestCluster::kShards)];
+      const auto times = shard.matrix(matrix);
+      const auto way = shard.route(route);
+      ASSERT_EQ(without_snapshot(times), without_snapshot(cluster.whole().matrix(matrix)));
+      ASSERT_EQ(without_snapshot(way), without_snapshot(cluster.whole().route(route)));
+      ASSERT_EQ(times->durations_ms(0), way ? static_cast<int>(way->duration_ms()) : -1);
+      if (!way) continue;
+      ASSERT_EQ(std::reduce(way->segment_times_ms().begin(), way->segment_times_ms().end()), way->duration_ms());
+      ASSERT_EQ(matrix.with_distances() ? times->distances_m(0) : way->distance_m(), way->distance_m());
+    }
+  }
+}
+
+class Street : public testing::Test {
+ protected:
+  Street() {
+    *trip.add_sources() = point_at(town.place('A'));
+    *trip.add_targets() = point_at(town.place('L'));
+  }
+  Staged at_kmh(SnapshotId id, double kmh, Duration age = 1s) {
+    return stage(town.map(), id, [kmh](SegmentId) { return map::Speed::from_kmh(kmh); }, age);
+  }
+
+  test::Town town{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 6, .leaf_junctions = 2}}};
+  TestCluster cluster{town.map()};
+  v1::MatrixRequest trip;
+};
+
+TEST_F(Street, StartsAgainOnASnapshotThatEveryRegionHas) {
+  cluster.put(at_kmh(1, 36));
+  cluster.put(0, at_kmh(2, 18));
+  trip.add_targets()->CopyFrom(point_at(town.place('E')));
+  trip.add_targets()->CopyFrom(point_at(town.place('H')));
+  const auto answer = cluster.nodes[0].matrix(trip);
+  ASSERT_TRUE(answer) << answer.error().message;
+  EXPECT_EQ(answer->snapshot().id(), 1);
+  EXPECT_NEAR(answer->durations_ms(0), 110'000, 200);
+
+  trip.set_min_snapshot(2);
+  EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
+}
+
+TEST_F(Street, FailsWholeWhenARegionIsDown) {
+  cluster.put(at_kmh(1, 36));
+  for (const char mark : std::string{"BCDEFGHIJK"}) *trip.add_sources() = point_at(town.place(mark));
+  cluster.nodes[1].server.stop();
+  EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
+}
+
+TEST_F(Street, RefusesToGoBelowTheFloor) {
+  cluster.put(at_kmh(5, 36));
+  trip.set_min_snapshot(6);
+  EXPECT_THAT(cluster.whole().matrix(trip), FailsWith(Code::kUnavailable, "snapshot 6 or later"));
+}
+
+TEST_F(Street, MarksOrRefusesOldTraffic) {
+  cluster.put(at_kmh(1, 36, 9min));
+  EXPECT_FALSE(cluster.nodes[0].matrix(trip)->snapshot().degraded());
+  cluster.put(at_kmh(2, 36, 11min));
+  const v1::Snapshot cited = cluster.nodes[0].matrix(trip)->snapshot();
+  EXPECT_TRUE(cited.degraded());
+  EXPECT_GE(cited.age_ms(), to_ms(11min));
+  trip.set_refuse_degraded(true);
+  EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "degraded"));
+}
+
+TEST_F(Street, AnswersTheRestWhenAPointIsOffTheMap) {
+  cluster.put(at_kmh(1, 36));
+  *trip.add_sources() = point_at(Coordinate::from_degrees(0, 0));
+  const auto answer = cluster.nodes[0].matrix(trip);
+  EXPECT_THAT(answer->durations_ms(), testing::ElementsAre(testing::Gt(0), -1));
+  ASSERT_EQ(answer->unplaced_size(), 1);
+  EXPECT_EQ(answer->unplaced(0).ShortDebugString(), R"(side: "source" index: 1 reason: "no road within 1000 m")");
+}
+
+TEST_F(Street, SaysWhichPointsAClosureCutsOff) {
+  cluster.put(stage(town.map(), 1, [&](SegmentId id) {
+    return id == town.segment("FG") ? map::Speed::closed() : map::Speed::from_kmh(36);
+  }));
+  *trip.add_sources() = point_at(town.place('K'));
+  const auto answer = cluster.nodes[0].matrix(trip);
+  EXPECT_THAT(answer->durations_ms(), testing::ElementsAre(-1, testing::Gt(0)));
+  ASSERT_EQ(answer->unreachable_size(), 1);
+  EXPECT_EQ(answer->unreachable(0).index(), 0);
+}
+
+TEST_F(Street, LegsAddUp) {
+  cluster.put(at_kmh(1, 36));
+  v1::RouteRequest request;
+  for (const char mark : std::string{"ALC"}) *request.add_points() = point_at(town.place(mark));
+  const auto route = cluster.nodes[2].route(request);
+  ASSERT_EQ(route->legs_size(), 2);
+  EXPECT_EQ(route->duration_ms(), route->legs(0).duration_ms() + route->legs(1).duration_ms());
+  EXPECT_NEAR(route->distance_m(), 2000, 3);
+}
+
+class Navigation : public testing::Test {
+ protected:
+  Navigation() {
+    *trip.mutable_position() = point_at(town.place('1'));
+    *trip.mutable_destination() = point_at(town.place('2'));
+    trip.set_map(town.map().id());
+    for (const char* name : {"XA", "AB", "BC", "CF", "FY"}) trip.add_segments(town.segment(name).value);
+  }
+  v1::NavigateResponse navigate_with(map::Speed on_bc) {
+    cluster.put(stage(town.map(), ++snapshot,
+                      [&](SegmentId id) { return id == town.segment("BC") ? on_bc : map::Speed::from_kmh(36); }));
+    return value_or_fail(cluster.nodes[0].ask<v1::NavigateResponse>(trip));
+  }
+
+  test::Town town{R"(
+    X-A-1-B-C
+          | |
+          E-F-2-Y)",
+                  {.build = {.region_segments = 6, .leaf_junctions = 2}}};
+  TestCluster cluster{town.map()};
+  SnapshotId snapshot = 0;
+  v1::NavigateRequest trip;
+};
+
+TEST_F(Navigation, KeepsANearlyEqualRoute) {
+  const v1::NavigateResponse reply = navigate_with(map::Speed::from_kmh(18));
+  EXPECT_EQ(reply.current().problem(), "");
+  EXPECT_EQ(reply.current().segments_passed(), 1);
+  EXPECT_NEAR(reply.current().duration_ms(), 50'000, 100);
+  EXPECT_NEAR(reply.current().distance_m(), 400, 1);
+  EXPECT_NEAR(reply.best().duration_ms(), 40'000, 100);
+  EXPECT_FALSE(reply.change_route());
+}
+
+TEST_F(Navigation, LeavesAJamOrAClosure) {
+  EXPECT_TRUE(navigate_with(map::Speed::from_kmh(3)).change_route());
+  const v1::NavigateResponse reply = navigate_with(map::Speed::closed());
+  EXPECT_EQ(reply.current().problem(), "closed");
+  EXPECT_TRUE(reply.change_route());
+}
+
+TEST_F(Navigation, SaysWhyARouteDoesNotFit) {
+  const auto problem = [&] { return navigate_with(map::Speed::from_kmh(36)).current().problem(); };
+  *trip.mutable_position() = point_at(town.place('E'));
+  EXPECT_EQ(problem(), "off_route");
+  *trip.mutable_destination() = point_at(town.place('X'));
+  EXPECT_EQ(problem(), "other_destination");
+  trip.set_segments(2, 1'000'000);
+  EXPECT_THAT(cluster.nodes[0].ask<v1::NavigateResponse>(trip), FailsWith(Code::kInvalidArgument, "segments[2]"));
+  trip.set_map("another");
+  EXPECT_EQ(problem(), "other_map");
+}
+
+}  // namespace
+}  // namespace kestrel::query

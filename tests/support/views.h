@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "cluster/view.h"
+
+namespace kestrel::test {
+
+// A view of query nodes at `urls`, in which replicas[r] are the nodes that serve region r.
+inline cluster::ClusterView query_view(const std::vector<std::string>& urls,
+                                       const std::vector<std::vector<uint32_t>>& replicas) {
+  cluster::pb::Layout layout;
+  for (const std::string& url : urls) {
+    cluster::pb::Node& node = *layout.add_nodes();
+    node.set_name(url);
+    node.set_url(url);
+    node.set_role(cluster::pb::QUERY);
+  }
+  for (const std::vector<uint32_t>& nodes : replicas)
+    layout.add_regions()->mutable_replicas()->Add(nodes.begin(), nodes.end());
+  cluster::pb::View view;
+  view.set_term(1);
+  view.set_layout(layout.SerializeAsString());
+  view.set_layout_hash(hash64(view.layout()));
+  return value_or_fail(cluster::ClusterView::from(view, {}));
+}
+
+}  // namespace kestrel::test
