@@ -109,7 +109,7 @@ TEST_F(EtcdTest, PausingTheSupervisorPausesItsMember) {
 }
 
 TEST_F(EtcdTest, IsClosedToThoseWithoutTheSecret) {
-  const net::LoopThread stranger{"stranger", {.ca_file = data(0) / "peer.pem"}};
+  const net::LoopThread stranger{"stranger", {.ca_file = data(0) / "peer-certificate.pem"}};
   EXPECT_EQ(stranger.send(urls[0], {.target = "/v3/kv/put", .body = kPut}, 60s).value().status, 401);
   for (const char* scheme : {"http", "https"}) {
     const auto members =

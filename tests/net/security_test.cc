@@ -67,9 +67,8 @@ TEST(Security, AServerDemandsTheToken) {
 }
 
 struct TlsTest : testing::Test {
-  std::filesystem::path certificate(const std::string& secret, const std::string& host) const {
-    cluster::etcd::write_peer_certificate(folder / secret, secret, {{host}});
-    return folder / secret;
+  cluster::etcd::PeerFiles make_identity(const std::string& secret) const {
+    return cluster::etcd::write_peer_certificate(folder / secret, secret, {{"127.0.0.1"}});
   }
   static Result<Text> call(const std::string& url, const std::filesystem::path& trusted,
                            const std::string& words = "") {
@@ -77,23 +76,24 @@ struct TlsTest : testing::Test {
   }
 
   test::TempDir folder;
-  std::filesystem::path own = certificate("own", "127.0.0.1");
-  EchoServer echo{{.security = {.certificate_file = own, .key_file = own}}};
+  cluster::etcd::PeerFiles own = make_identity("own");
+  EchoServer echo{{.security = {.certificate_file = own.certificate, .key_file = own.key}}};
   std::string url = echo.start();
 };
 
 TEST_F(TlsTest, CarriesCalls) {
   EXPECT_THAT(url, testing::StartsWith("https://"));
   const std::string words(3'000'000, 'x');
-  EXPECT_TRUE(call(url, own, words).value().receipt() == words);
+  EXPECT_TRUE(call(url, own.certificate, words).value().receipt() == words);
 }
 
 TEST_F(TlsTest, RefusesAServerThatItCannotTrust) {
   const uint16_t port = Address::parse(url)->port;
-  EXPECT_THAT(call(url, certificate("other", "127.0.0.1")), FailsWith(Code::kUnavailable, "certificate verify failed"));
-  EXPECT_THAT(call(fmt::format("https://localhost:{}", port), own),
+  EXPECT_THAT(call(url, make_identity("other").certificate),
               FailsWith(Code::kUnavailable, "certificate verify failed"));
-  EXPECT_FALSE(call(fmt::format("http://127.0.0.1:{}", port), own));
+  EXPECT_THAT(call(fmt::format("https://localhost:{}", port), own.certificate),
+              FailsWith(Code::kUnavailable, "certificate verify failed"));
+  EXPECT_FALSE(call(fmt::format("http://127.0.0.1:{}", port), own.certificate));
 }
 
 }  // namespace

@@ -26,11 +26,13 @@ std::optional<uint64_t> generation_of(const fs::path& folder) {
 }
 
 fs::path keep_only(const fs::path& data, uint64_t generation) {
-  fs::create_directories(data);
+  fs::path kept = data / fmt::format("{}{}", kFolderPrefix, generation);
+  fs::create_directories(kept);
+  fs::permissions(kept, fs::perms::owner_all);
   for (const fs::path& folder : std::vector<fs::path>(fs::directory_iterator{data}, {})) {
     if (generation_of(folder).value_or(generation) != generation) fs::remove_all(folder);
   }
-  return data / fmt::format("{}{}", kFolderPrefix, generation);
+  return kept;
 }
 
 net::Address peer_address(const MemberOptions& options, const std::string& supervisor_url) {
@@ -44,10 +46,9 @@ std::vector<std::string> peer_tls_flags(const MemberOptions& options) {
   std::vector<std::string> hosts;
   hosts.reserve(options.member_urls.size());
   for (const std::string& url : options.member_urls) hosts.push_back(peer_address(options, url).host);
-  const std::string file = options.data / "peer.pem";
-  write_peer_certificate(file, options.server.security.secret, hosts);
-  return {"--peer-cert-file=" + file, "--peer-key-file=" + file, "--peer-trusted-ca-file=" + file,
-          "--peer-client-cert-auth",
+  const PeerFiles files = write_peer_certificate(options.data, options.server.security.secret, hosts);
+  return {"--peer-cert-file=" + files.certificate, "--peer-key-file=" + files.key,
+          "--peer-trusted-ca-file=" + files.certificate, "--peer-client-cert-auth",
           // The key is the proof; a member's calls may leave by an address other than the one it is known by.
           "--experimental-peer-skip-client-san-verification"};
 }

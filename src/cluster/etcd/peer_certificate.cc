@@ -55,19 +55,28 @@ Owned<X509> make_certificate(EVP_PKEY* key, std::span<const std::string> hosts) 
   return certificate;
 }
 
-}  // namespace
-
-void write_peer_certificate(const std::filesystem::path& file, std::string_view secret,
-                            std::span<const std::string> hosts) {
-  const Owned<EVP_PKEY> key = derive_key(secret);
+template <typename Write>
+void write_privately(const std::filesystem::path& file, Write write) {
   std::ofstream{file}.close();
   std::filesystem::permissions(file, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   const Owned<BIO> out{BIO_new_file(file.c_str(), "w"), BIO_free_all};
-  if (!out || PEM_write_bio_X509(out.get(), make_certificate(key.get(), hosts).get()) != 1 ||
-      PEM_write_bio_PrivateKey(out.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1 ||
-      BIO_flush(out.get()) != 1) {
+  if (!out || write(out.get()) != 1 || BIO_flush(out.get()) != 1)
     fail(Code::kFailedPrecondition, "cannot write {}", file.string());
-  }
+}
+
+}  // namespace
+
+PeerFiles write_peer_certificate(const std::filesystem::path& folder, std::string_view secret,
+                                 std::span<const std::string> hosts) {
+  PeerFiles files{folder / "peer-certificate.pem", folder / "peer-key.pem"};
+  const Owned<EVP_PKEY> key = derive_key(secret);
+  const Owned<X509> certificate = make_certificate(key.get(), hosts);
+  std::filesystem::create_directories(folder);
+  write_privately(files.certificate, [&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); });
+  write_privately(files.key, [&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+  return files;
 }
 
 }  // namespace kestrel::cluster::etcd
