@@ -1,13 +1,33 @@
 #include "import/copies.h"
 
 #include <algorithm>
-#include <numeric>
+#include <tuple>
 
 namespace kestrel::import {
 
 using map::RoadNetwork;
 using map::Segment;
 using map::Turn;
+
+namespace {
+
+// The originals are in this order already.
+std::vector<SegmentId> order_by_road(const RoadNetwork& network) {
+  std::vector<SegmentId> originals;
+  std::vector<SegmentId> copies;
+  for (const SegmentId id : network.segments.ids()) {
+    (network.segments[id].has(Segment::kCopy) ? copies : originals).push_back(id);
+  }
+  const auto key = [&](SegmentId id) {
+    return std::tuple{network.segments[id].road, network.segments[id].has(Segment::kReversed), id};
+  };
+  std::ranges::sort(copies, {}, key);
+  std::vector<SegmentId> order(network.segments.size());
+  std::ranges::merge(originals, copies, order.begin(), {}, key, key);
+  return order;
+}
+
+}  // namespace
 
 void add_copy(RoadNetwork& network, SegmentId of, std::span<const Turn> turns) {
   Segment copy = network.segments[of];
@@ -46,17 +66,7 @@ void copy_restricted_paths(RoadNetwork& network, const Restrictions& restriction
 }
 
 void move_copies_to_originals(RoadNetwork& network) {
-  std::vector<SegmentId> order;
-  order.reserve(network.segments.size());
-  for (const SegmentId id : network.segments.ids()) order.push_back(id);
-  const auto is_original = [&](SegmentId id) { return !network.segments[id].has(Segment::kCopy); };
-  const auto road_and_direction = [&](SegmentId id) {
-    return std::pair{network.segments[id].road, network.segments[id].has(Segment::kReversed)};
-  };
-  const auto copies = std::ranges::partition_point(order, is_original);
-  std::ranges::stable_sort(copies, order.end(), {}, road_and_direction);
-  std::ranges::inplace_merge(order, copies, {}, road_and_direction);
-
+  const std::vector<SegmentId> order = order_by_road(network);
   IdVector<SegmentId, SegmentId> new_id(order.size());
   for (size_t i = 0; i < order.size(); ++i) new_id[order[i]] = SegmentId{i};
 

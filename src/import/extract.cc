@@ -53,10 +53,10 @@ void for_each_object(const std::filesystem::path& file, osmium::osm_entity_bits:
   }
 }
 
-// Files joined end to end hold some objects twice. The first stands.
+// Files joined end to end hold some objects twice.
 template <typename T>
 void sort_by_unique_id(std::vector<T>& objects) {
-  std::ranges::stable_sort(objects, {}, &T::id);
+  std::ranges::sort(objects, {}, &T::id);
   objects.erase(std::ranges::unique(objects, {}, &T::id).begin(), objects.end());
 }
 

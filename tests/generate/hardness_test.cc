@@ -28,7 +28,7 @@ class MatchingCalls {
       if (components.of[id] == largest) by_latitude_.push_back(id);
       for (const map::Turn& turn : network.turns_of(id)) arriving_[turn.to].push_back({id, turn.cost_ms});
     }
-    std::ranges::stable_sort(by_latitude_, {}, [&](SegmentId id) { return place(id).y; });
+    std::ranges::sort(by_latitude_, {}, [&](SegmentId id) { return std::pair{place(id).y, id}; });
   }
 
   size_t settled_for_a_call(Random& random) const {
