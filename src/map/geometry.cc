@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/prefetch.h"
 #include "map/lines.h"
 
 namespace kestrel::map {
@@ -79,9 +80,9 @@ SegmentId opposite_of(const Map& map, SegmentId id) {
 void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_t start_offset, uint16_t end_offset,
                         std::vector<Coordinate>& line) {
   // A segment's points lie three dependent loads away. Taking each step for the whole path overlaps the misses.
-  for (const SegmentId id : path) __builtin_prefetch(&map.segment(id).road);
-  for (const SegmentId id : path) __builtin_prefetch(&map.road(map.segment(id).road));
-  for (const SegmentId id : path) __builtin_prefetch(map.points(map.segment(id).road).data());
+  for (const SegmentId id : path) prefetch(&map.segment(id).road);
+  for (const SegmentId id : path) prefetch(&map.road(map.segment(id).road));
+  for (const SegmentId id : path) prefetch(map.points(map.segment(id).road).data());
 
   const auto append = [&line](Coordinate point) {
     if (line.empty() || line.back() != point) line.push_back(point);

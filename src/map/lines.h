@@ -31,13 +31,21 @@ void for_each_side(int64_t west, int64_t east, Visit visit) {
   if (east >= kHalfTurnUnits) visit_shifted(-2 * kHalfTurnUnits);
 }
 
-// The cosine of a latitude, within 3e-7. A polynomial is quicker than the library's, and the same on every machine.
-constexpr double squeeze_at(int32_t y) {
-  const double angle = y * (kRadiansPerDegree / kUnitsPerDegree);
-  const double square = angle * angle;
+// Within 3e-7, for angles up to 90 degrees. A polynomial is quicker than the library, and the same on every processor.
+constexpr double cos_of_acute(double degrees) {
+  const double square = degrees * degrees * (kRadiansPerDegree * kRadiansPerDegree);
   return 1 + square * (-0.5 +
                        square * (0.0416666418 + square * (-0.0013888397 + square * (2.47609e-5 - square * 2.605e-7))));
 }
+
+inline double cos_degrees(double degrees) {
+  const double turned = std::abs(std::abs(degrees) < 360 ? degrees : std::fmod(degrees, 360));
+  const double from_opposite = std::abs(turned - 180);
+  return std::copysign(cos_of_acute(std::min(from_opposite, 180 - from_opposite)), from_opposite - 90);
+}
+
+// How much shorter a unit of longitude is than one of latitude.
+constexpr double squeeze_at(int32_t y) { return cos_of_acute(y * (1 / kUnitsPerDegree)); }
 
 // The place `share` of the way from one place to another.
 inline Coordinate between(Coordinate from, Coordinate to, double share) {

@@ -39,9 +39,9 @@ uint64_t measure(const uint32_t* starts, const uint32_t* ends, size_t count, con
     const auto square = east * east + north * north;
     hn::Store(square, floats, &distances.square_m2[first]);
     hn::Store(share, floats, &distances.share[first]);
-    uint64_t bits = 0;
-    hn::StoreMaskBits(floats, square <= hn::Set(floats, limit_m2), reinterpret_cast<uint8_t*>(&bits));
-    within |= bits << first;
+    std::array<uint8_t, 8> bytes{};
+    hn::StoreMaskBits(floats, square <= hn::Set(floats, limit_m2), bytes.data());
+    within |= static_cast<uint64_t>(bytes[0] | bytes[1] << 8) << first;
   }
   return within & ~uint64_t{0} >> (PieceDistances::kMaxPieces - count);
 }

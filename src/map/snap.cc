@@ -14,16 +14,17 @@ namespace {
 // Most pins are settled within the first radius, whose tiles are prefetched.
 constexpr float kFirstRadiusM = 16;
 constexpr float kWidening = 3;
-constexpr size_t kBatchPins = 32;
+constexpr size_t kBatchPins = TilePrefetcher::kMaxPlaces;
+// Enough for memory to answer while earlier pins are placed.
+constexpr size_t kPinsAhead = 3;
 
 // The search for one pin.
 class Snapper {
  public:
   Snapper(const Map& map, const Pin& pin, Snap& snap) : map_(map), pin_(pin), snap_(snap), vicinity_(pin.place) {
     if (!pin.heading) return;
-    const float radians = *pin.heading * static_cast<float>(kRadiansPerDegree);
-    heading_east_ = std::sin(radians);
-    heading_north_ = std::cos(radians);
+    heading_east_ = static_cast<float>(cos_degrees(*pin.heading - 90.0));
+    heading_north_ = static_cast<float>(cos_degrees(*pin.heading));
   }
 
   void run() {
@@ -126,8 +127,11 @@ void snap(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps) {
     const size_t count = std::min(kBatchPins, pins.size() - first);
     std::array<Coordinate, kBatchPins> places;
     std::ranges::transform(pins.subspan(first, count), places.begin(), &Pin::place);
-    prefetch_tiles(map.arrays().tiles, std::span{places}.first(count), kFirstRadiusM);
-    for (size_t index = first; index < first + count; ++index) Snapper{map, pins[index], snaps[index]}.run();
+    TilePrefetcher prefetcher{map.arrays().tiles, std::span{places}.first(count), kFirstRadiusM};
+    for (size_t index = 0; index < count; ++index) {
+      prefetcher.load_through(index + kPinsAhead);
+      Snapper{map, pins[first + index], snaps[first + index]}.run();
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/prefetch.h"
 #include "map/lines.h"
 #include "map/piece_distances.h"
 #include "map/tiles.h"
@@ -148,35 +149,44 @@ class Vicinity {
   float metres_per_x_ = kMetresPerY;
 };
 
-// The three loads of a look-up. Doing each for a whole batch before the next lets the cache misses overlap.
-inline void prefetch_block(const Tiles& tiles, Coordinate place) {
-  const uint32_t key = Block::key_of(place.x >> Block::kBits, place.y >> Block::kBits);
-  __builtin_prefetch(&tiles.blocks[Block::home_slot(key, tiles.blocks.size())]);
-}
+// Loads the tiles around a batch of places ahead of their use. A look-up is three dependent loads, and making each for
+// the whole batch before the next lets the cache misses overlap.
+class TilePrefetcher {
+ public:
+  static constexpr size_t kMaxPlaces = 64;
 
-inline void prefetch_start(const Tiles& tiles, uint32_t tile) { __builtin_prefetch(&tiles.first_piece[tile]); }
-
-inline void prefetch_pieces(const Tiles& tiles, uint32_t tile) {
-  constexpr size_t kWordsPerLine = 16;
-  const TilePieces pieces{tiles, tile};
-  for (const uint32_t* word = pieces.row(kStartRow); word < pieces.row(kPieceRows); word += kWordsPerLine) {
-    __builtin_prefetch(word);
+  // Starts the first two loads.
+  TilePrefetcher(const Tiles& tiles, std::span<const Coordinate> places, float radius_m) : tiles_(tiles) {
+    for (const Coordinate place : places)
+      prefetch(&tiles.blocks[Block::home_slot(Block::key_at(place), tiles.blocks.size())]);
+    uint16_t count = 0;
+    for (const Coordinate place : places) {
+      for_each_tile(tiles, Vicinity{place}.box(radius_m), [&](const Tile& tile) {
+        prefetch(&tiles.first_piece[tile.index]);
+        if (count < wanted_.size()) wanted_[count++] = tile.index;
+      });
+      ends_[place_count_++] = count;
+    }
   }
-  __builtin_prefetch(pieces.row(kPieceRows));
-}
 
-// Starts loading the tiles within `radius_m` of each of a few dozen places.
-inline void prefetch_tiles(const Tiles& tiles, std::span<const Coordinate> places, float radius_m) {
-  std::array<uint32_t, 256> wanted;
-  size_t count = 0;
-  for (const Coordinate place : places) prefetch_block(tiles, place);
-  for (const Coordinate place : places) {
-    for_each_tile(tiles, Vicinity{place}.box(radius_m), [&](const Tile& tile) {
-      prefetch_start(tiles, tile.index);
-      if (count < wanted.size()) wanted[count++] = tile.index;
-    });
+  // Starts the last load for the places up to this one.
+  void load_through(size_t place) {
+    constexpr size_t kWordsPerLine = 16;
+    for (const size_t end = ends_[std::min(place, place_count_ - 1)]; loaded_ < end; ++loaded_) {
+      const TilePieces pieces{tiles_, wanted_[loaded_]};
+      for (size_t word = 0; word < kPieceRows * pieces.size(); word += kWordsPerLine)
+        prefetch(pieces.row(kStartRow) + word);
+      prefetch(pieces.row(kPieceRows));
+    }
   }
-  for (const uint32_t tile : std::span{wanted}.first(count)) prefetch_pieces(tiles, tile);
-}
+
+ private:
+  const Tiles& tiles_;
+  std::array<uint32_t, 4 * kMaxPlaces> wanted_;
+  // Where each place's tiles end.
+  std::array<uint16_t, kMaxPlaces> ends_;
+  size_t place_count_ = 0;
+  size_t loaded_ = 0;
+};
 
 }  // namespace kestrel::map

@@ -21,6 +21,7 @@ struct Block {
   static constexpr uint32_t key_of(int32_t column, int32_t row) {
     return static_cast<uint32_t>(row + 0x8000) << 16 | static_cast<uint32_t>(column + 0x8000);
   }
+  static constexpr uint32_t key_at(Coordinate place) { return key_of(place.x >> kBits, place.y >> kBits); }
   // Where the search for a key starts, in a table whose size is a power of two.
   static constexpr size_t home_slot(uint32_t key, size_t slots) { return uint64_t{key * 0x9e3779b1U} * slots >> 32; }
 

@@ -8,7 +8,7 @@ Flow::Flow(const CutGraph& graph) : graph_(graph), flow_(graph.arcs.size()) {
   for (End& end : ends_) {
     end.distance.assign(graph.size(), kUnreached);
     end.terminals.reserve(graph.size());
-    end.reached.reserve(graph.size());
+    end.queue.resize(graph.size());
   }
 }
 
@@ -46,29 +46,40 @@ void Flow::saturate(Side side) {
 
 void Flow::settle(Side side) {
   End& end = ends_[side];
-  for (const Node node : end.reached) add_terminal(side, node);
-  end.reached.clear();
+  for (const Node node : end.reached()) add_terminal(side, node);
+  end.reached_count = 0;
   end.open.clear();
 }
 
-// A breadth-first search from the side's terminals.
+// A breadth-first search from the side's terminals. Half of a map's build goes here, mostly to mispredicted branches
+// unless they are avoided: so every node tries three arcs, the last more than once if it has fewer.
 void Flow::flood(Side side) {
   End& end = ends_[side];
-  for (const Node node : end.reached) {
-    if (end.distance[node] != kOpposed) end.distance[node] = kUnreached;
-  }
-  end.reached.clear();
+  uint32_t* const distance = end.distance.data();
+  Node* const queue = end.queue.data();
+  for (const Node node : end.reached()) distance[node] = distance[node] == kOpposed ? kOpposed : kUnreached;
+  size_t count = 0;
   const auto expand = [&](Node node) {
-    const uint32_t next = end.distance[node] + 1;
-    for (uint32_t arc = graph_.first_arc[node], last = graph_.first_arc[node + 1]; arc < last; ++arc) {
+    const uint32_t next = distance[node] + 1;
+    const auto follow = [&](uint32_t arc) {
       const Node head = graph_.arcs[arc].head;
-      if (end.distance[head] != kUnreached || room(side, arc) == 0) continue;
-      end.distance[head] = next;
-      end.reached.push_back(head);
-    }
+      const uint32_t fresh =
+          static_cast<uint32_t>(distance[head] == kUnreached) & static_cast<uint32_t>(room(side, arc) > 0);
+      distance[head] &= next | (fresh - 1);
+      queue[count] = head;
+      count += fresh;
+    };
+    const uint32_t first = graph_.first_arc[node];
+    const uint32_t last = graph_.first_arc[node + 1];
+    if (first == last) return;
+    follow(first);
+    follow(std::min(first + 1, last - 1));
+    follow(std::min(first + 2, last - 1));
+    for (uint32_t arc = first + 3; arc < last; ++arc) follow(arc);
   };
   for (const Node node : end.open) expand(node);
-  for (size_t index = 0; index < end.reached.size(); ++index) expand(end.reached[index]);
+  for (size_t index = 0; index < count; ++index) expand(queue[index]);
+  end.reached_count = count;
 }
 
 bool Flow::push_from(Side side, Node terminal) {

@@ -29,7 +29,7 @@ class Flow {
   bool is_free(Node node) const { return !is_terminal(kLeft, node) && !is_terminal(kRight, node); }
   bool is_terminal(Side side, Node node) const { return ends_[side].distance[node] == 0; }
   bool reaches(Side side, Node node) const { return ends_[side].distance[node] < kOpposed; }
-  size_t reach_size(Side side) const { return ends_[side].terminals.size() + ends_[side].reached.size(); }
+  size_t reach_size(Side side) const { return ends_[side].terminals.size() + ends_[side].reached_count; }
   // In the order in which they were added.
   std::span<const Node> terminals(Side side) const { return ends_[side].terminals; }
 
@@ -39,13 +39,16 @@ class Flow {
   static constexpr uint32_t kOpposed = kUnreached - 1;
 
   struct End {
+    // The free nodes with a distance.
+    std::span<const Node> reached() const { return {queue.data(), reached_count}; }
+
     // In arcs from the terminals.
     std::vector<uint32_t> distance;
     std::vector<Node> terminals;
     // The terminals that may have room on an arc to a node outside.
     std::vector<Node> open;
-    // The free nodes with a distance.
-    std::vector<Node> reached;
+    std::vector<Node> queue;
+    size_t reached_count = 0;
   };
 
   // How much more can go along an arc, away from `side`.

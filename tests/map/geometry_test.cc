@@ -39,7 +39,9 @@ TEST(Geometry, PartOfABentRoadIsAsLongAsItsShare) {
   }
 }
 
-TEST(Geometry, SqueezeIsTheCosine) {
+TEST(Geometry, ThePolynomialIsTheCosine) {
+  for (int degrees = -800; degrees <= 800; ++degrees)
+    EXPECT_NEAR(cos_degrees(degrees), std::cos(degrees * kRadiansPerDegree), 3e-7);
   for (int lat = -90; lat <= 90; ++lat)
     EXPECT_NEAR(squeeze_at(lat * 10'000'000), std::cos(lat * kRadiansPerDegree), 3e-7);
 }

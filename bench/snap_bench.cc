@@ -1,0 +1,116 @@
+// `kestrel_bench snap`: the spatial index on one thread. Each point is looked up once, so caches are as cold as in
+// service. Each line of output is a name and nanoseconds a point.
+#include <random>
+
+#include "base/clock.h"
+#include "cli/command.h"
+#include "map/geometry.h"
+#include "map/snap.h"
+#include "sim/places.h"
+
+namespace kestrel::bench {
+namespace {
+
+constexpr size_t kCallPins = 51;
+constexpr size_t kMatcherBatch = 32;
+
+struct Options {
+  std::filesystem::path map;
+  uint64_t seed = std::random_device{}();
+  size_t calls = 10'000;
+};
+
+class SnapBench {
+ public:
+  explicit SnapBench(const Options& options)
+      : options_(options), map_(map::Map::open(options.map)), places_(map_), random_(options.seed) {}
+
+  void run() {
+    fmt::print("map {} segments {} seed {}\n", map_.id(), map_.segments().size(), options_.seed);
+    time("matching_ns", matching_pins(), kCallPins, [this](auto pins) { return snap(pins); });
+    time("single_ns", scattered_pins(10), 1, [this](auto pins) { return snap(pins); });
+    time("pair_ns", scattered_pins(10), 2, [this](auto pins) { return snap(pins); });
+    time("100_m_off_road_ns", scattered_pins(100), kCallPins, [this](auto pins) { return snap(pins); });
+    for (const float radius_m : {25.0F, 50.0F, 100.0F}) {
+      time(fmt::format("roads_within_{}_m_ns", radius_m), scattered_pins(5), kMatcherBatch,
+           [&](auto pins) { return find_roads(pins, radius_m); });
+    }
+    time("regions_ns", scattered_pins(5), 1,
+         [this](auto pins) { return map_.region_grid().near(pins[0].place).size(); });
+  }
+
+ private:
+  map::Pin driver_at(map::Position position, double error_m) {
+    const map::Pose pose = map::pose_at(map_, position);
+    return {sim::scatter(pose.place, error_m * std::abs(random_.normal()), random_),
+            pose.heading + 15 * random_.normal()};
+  }
+
+  std::vector<map::Pin> matching_pins() {
+    std::vector<map::Pin> pins;
+    while (pins.size() < options_.calls * kCallPins) {
+      const map::Position pickup = places_.anywhere(random_);
+      const Coordinate place = driver_at(pickup, 20).place;
+      pins.push_back({place});
+      while (pins.size() % kCallPins != 0)
+        pins.push_back(driver_at(places_.around(place, 0, 3000, random_).value_or(pickup), 6));
+    }
+    return pins;
+  }
+
+  std::vector<map::Pin> scattered_pins(double error_m) {
+    std::vector<map::Pin> pins(options_.calls * kCallPins);
+    std::ranges::generate(pins, [&] { return driver_at(places_.anywhere(random_), error_m); });
+    return pins;
+  }
+
+  size_t snap(std::span<const map::Pin> pins) {
+    map::snap(map_, pins, snaps_);
+    size_t found = 0;
+    for (size_t index = 0; index < pins.size(); ++index) found += snaps_[index].count;
+    return found;
+  }
+
+  size_t find_roads(std::span<const map::Pin> pins, float radius_m) const {
+    std::array<Coordinate, kMatcherBatch> places;
+    std::ranges::transform(pins, places.begin(), &map::Pin::place);
+    map::prefetch_roads_near(map_, places, radius_m);
+    std::array<map::NearRoad, 6> nearest;
+    size_t found = 0;
+    for (const Coordinate place : places) found += map::roads_near(map_, place, radius_m, nearest).size();
+    return found;
+  }
+
+  template <typename LookUp>
+  static void time(std::string_view name, const std::vector<map::Pin>& pins, size_t batch, LookUp look_up) {
+    size_t done = 0;
+    size_t found = 0;
+    const Instant start = BootClock::now();
+    for (; done + batch <= pins.size(); done += batch) found += look_up(std::span{pins}.subspan(done, batch));
+    fmt::print("{} {:.0f} found_a_point {:.2f}\n", name, to_seconds(BootClock::now() - start) * 1e9 / done,
+               static_cast<double>(found) / done);
+  }
+
+  const Options& options_;
+  map::Map map_;
+  sim::Places places_;
+  Random random_;
+  std::array<map::Snap, kCallPins> snaps_;
+};
+
+const cli::Command kSnap{"snap", "Time snapping and the matcher's look-ups on one map",
+                         [](CLI::App& app) -> cli::Action {
+                           auto options = std::make_shared<Options>();
+                           app.add_option("--map", options->map, "A map from `kestrel map build`")->required();
+                           app.add_option("--seed", options->seed, "Picks the points; fresh by default");
+                           app.add_option("--calls", options->calls, "Each line times 51 points for each of these")
+                               ->check(CLI::PositiveNumber)
+                               ->capture_default_str();
+                           return [options] {
+                             SnapBench{*options}.run();
+                             return cli::kExitOk;
+                           };
+                         }};
+
+}  // namespace
+}  // namespace kestrel::bench
