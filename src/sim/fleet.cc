@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/prefetch.h"
+
 namespace kestrel::sim {
 namespace {
 
@@ -163,16 +165,16 @@ void Fleet::prefetch_ahead_of(size_t member) const {
   if (member + 3 * kStep >= drivers_.size()) return;
   const map::Map::Arrays& arrays = world_.map().arrays();
   const SegmentId far = drivers_[member + 3 * kStep].car.segment();
-  __builtin_prefetch(&arrays.segments[far]);
-  __builtin_prefetch(&arrays.first_turn[far.value]);
+  prefetch(&arrays.segments[far]);
+  prefetch(&arrays.first_turn[far.value]);
   const SegmentId middle = drivers_[member + 2 * kStep].car.segment();
-  __builtin_prefetch(&arrays.roads[arrays.segments[middle].road]);
-  __builtin_prefetch(&arrays.junctions[arrays.segments[middle].tail]);
-  __builtin_prefetch(&arrays.junctions[arrays.segments[middle].head]);
-  __builtin_prefetch(arrays.turns.data() + arrays.first_turn[middle.value]);
+  prefetch(&arrays.roads[arrays.segments[middle].road]);
+  prefetch(&arrays.junctions[arrays.segments[middle].tail]);
+  prefetch(&arrays.junctions[arrays.segments[middle].head]);
+  prefetch(arrays.turns.data() + arrays.first_turn[middle.value]);
   const SegmentId near = drivers_[member + kStep].car.segment();
-  __builtin_prefetch(world_.map().points(arrays.segments[near].road).data());
-  for (const map::Turn& turn : world_.map().turns(near)) __builtin_prefetch(&arrays.segments[turn.to]);
+  prefetch(world_.map().points(arrays.segments[near].road).data());
+  for (const map::Turn& turn : world_.map().turns(near)) prefetch(&arrays.segments[turn.to]);
 }
 
 Upload Fleet::take_fix(size_t member, int64_t unix_ms) {

@@ -16,9 +16,11 @@ constexpr uint32_t kRunsWanted = 1'000'000;
 constexpr uint32_t kLongestRun = 16;
 constexpr int kTries = 48;
 
-// A downtown is the densest spot within this distance, and not far sparser than the densest of all.
-constexpr double kMetroSpacingM = 15'000;
-constexpr double kLeastPeakShare = 0.3;
+// A metro is an unbroken area that is not far sparser than the densest spot of all, and its downtown is its own
+// densest.
+constexpr int kSmoothingTiles = 3;
+constexpr double kLeastDensityShare = 0.1;
+constexpr double kLeastMetroShare = 0.01;  // Of the largest.
 constexpr size_t kMostMetros = 64;
 
 uint64_t tile_of(Coordinate place, int east = 0, int north = 0) {
@@ -34,23 +36,62 @@ double flat_distance_m(const Plane& around, Coordinate place) {
   return std::sqrt(away.east * away.east + away.north * away.north);
 }
 
-struct Peak {
+struct Spot {
   Coordinate place;
   double density = 0;
+  size_t runs = 0;
 };
+using Spots = std::unordered_map<uint64_t, Spot>;
 
-// The peaks that no denser one is near, densest first.
-std::vector<Coordinate> summits(std::vector<Peak> peaks) {
-  std::ranges::sort(peaks, std::greater{},
-                    [](const Peak& peak) { return std::tuple{peak.density, peak.place.x, peak.place.y}; });
-  std::vector<Coordinate> found;
-  for (auto peak = peaks.begin(); peak != peaks.end() && found.size() < kMostMetros; ++peak) {
-    if (peak->density < kLeastPeakShare * peaks.front().density) break;
-    const Plane around{peak->place};
-    const auto is_near = [&](const Peak& other) { return flat_distance_m(around, other.place) < kMetroSpacingM; };
-    if (std::none_of(peaks.begin(), peak, is_near)) found.push_back(peak->place);
+template <typename Visit>
+void for_tiles_around(Coordinate place, int reach, Visit visit) {
+  for (int east = -reach; east <= reach; ++east) {
+    for (int north = -reach; north <= reach; ++north) visit(tile_of(place, east, north), east, north);
   }
-  return found;
+}
+
+void smooth(Spots& spots) {
+  for (auto& [tile, spot] : spots) {
+    for_tiles_around(spot.place, kSmoothingTiles, [&spots, &spot = spot](uint64_t other, int east, int north) {
+      const auto found = spots.find(other);
+      const double weight = (kSmoothingTiles + 1 - std::abs(east)) * (kSmoothingTiles + 1 - std::abs(north));
+      if (found != spots.end()) spot.density += weight * found->second.runs;
+    });
+  }
+}
+
+// Removes the spots that hang together with the one at `start`, and returns their runs.
+size_t take_area(Spots& spots, Coordinate start) {
+  size_t runs = 0;
+  for (std::vector<Coordinate> edge{start}; !edge.empty();) {
+    const Coordinate place = edge.back();
+    edge.pop_back();
+    for_tiles_around(place, 1, [&](uint64_t tile, int /*east*/, int /*north*/) {
+      const auto taken = spots.extract(tile);
+      if (!taken) return;
+      runs += taken.mapped().runs;
+      edge.push_back(taken.mapped().place);
+    });
+  }
+  return runs;
+}
+
+// Largest first, with sizes that are not yet shares.
+std::vector<Metro> dense_areas(Spots spots) {
+  std::vector<Spot> densest_first;
+  for (const auto& [tile, spot] : spots) densest_first.push_back(spot);
+  std::ranges::sort(densest_first, std::greater{},
+                    [](const Spot& spot) { return std::pair{spot.density, tile_of(spot.place)}; });
+  const double least = kLeastDensityShare * densest_first.front().density;
+  std::erase_if(spots, [&](const auto& entry) { return entry.second.density < least; });
+
+  std::vector<Metro> areas;
+  for (const Spot& peak : densest_first) {
+    if (spots.contains(tile_of(peak.place)))
+      areas.push_back({peak.place, 0, static_cast<double>(take_area(spots, peak.place))});
+  }
+  std::ranges::stable_sort(areas, std::greater{}, &Metro::share);
+  return areas;
 }
 
 // 1 km for a city like Porto, and twice that for one 16 times its size.
@@ -91,24 +132,18 @@ void Places::index_runs() {
 }
 
 void Places::find_metros() {
-  std::vector<Peak> peaks;
-  for (const auto& [tile, runs] : tiles_) {
-    Peak peak{start_of(map_, runs[runs.size() / 2])};
-    for (int east = -2; east <= 2; ++east) {
-      for (int north = -2; north <= 2; ++north) {
-        const auto neighbour = tiles_.find(tile_of(peak.place, east, north));
-        const double weight = (3 - std::abs(east)) * (3 - std::abs(north));
-        if (neighbour != tiles_.end()) peak.density += weight * neighbour->second.size();
-      }
-    }
-    peaks.push_back(peak);
-  }
-  for (const Coordinate centre : summits(std::move(peaks))) metros_.push_back({centre});
+  Spots spots;
+  for (const auto& [tile, runs] : tiles_) spots[tile] = {start_of(map_, runs[runs.size() / 2]), 0, runs.size()};
+  smooth(spots);
+  metros_ = dense_areas(std::move(spots));
+  std::erase_if(metros_,
+                [least = kLeastMetroShare * metros_.front().share](const Metro& metro) { return metro.share < least; });
+  metros_.resize(std::min(metros_.size(), kMostMetros));
 
-  for (const auto& [tile, runs] : tiles_) metros_[nearest_metro(start_of(map_, runs.front()))].share += runs.size();
-  std::ranges::stable_sort(metros_, std::greater{}, &Metro::share);
+  double total = 0;
+  for (const Metro& metro : metros_) total += metro.share;
   for (Metro& metro : metros_) {
-    metro.share /= runs_.size();
+    metro.share /= total;
     metro.downtown_radius_m = downtown_radius_m(metro.share * map_.segments().size());
     planes_.emplace_back(metro.centre);
   }

@@ -14,7 +14,7 @@ namespace kestrel::sim {
 struct Metro {
   Coordinate centre;
   double downtown_radius_m = 0;
-  // The share of the map's segments that are nearer to this centre than to any other.
+  // Its share of all the metros' segments.
   double share = 0;
 };
 
