@@ -9,6 +9,7 @@ Owners::Owners(net::Loop& loop, net::Router& router, const map::Map& map, store:
                std::string_view self_url)
     : shop_{map, loop, store, workers, static_cast<uint32_t>(hash64(self_url))}, scope_(loop) {
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
+  scope_.serve(router, snapshot::kPingOwner, [](const auto& call) { call.reply(call.request()); });
   scope_.every(1s, [this] { tidy_and_report(); });
 }
 

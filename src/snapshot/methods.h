@@ -15,6 +15,7 @@ constexpr net::Method<pb::GetBlobRequest, pb::GetBlobReply> kGetBlob{"/kestrel.s
                                                                      net::Access::kAdmin, net::Lane::kBulk};
 
 constexpr net::Method<pb::SealRequest, pb::SealReply> kSeal{"/kestrel.snapshot.pb.Snapshots/Seal"};
-constexpr net::Method<pb::GetTimeRequest, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};
+constexpr net::Method<pb::Ping, pb::Ping> kPingOwner{"/kestrel.snapshot.pb.Snapshots/PingOwner"};
+constexpr net::Method<pb::Ping, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};
 
 }  // namespace kestrel::snapshot

@@ -61,12 +61,18 @@ std::optional<size_t> Publisher::own_number() const {
   return found == members.end() ? std::nullopt : std::optional<size_t>{found - members.begin()};
 }
 
+// The line starts at the last publisher, and leaves out nodes that do not answer.
 bool Publisher::is_my_turn() const {
-  const std::vector<std::string> members = peers_.members();
-  const size_t last = publisher_of(last_id_) % std::max<size_t>(1, members.size());
-  const size_t ahead_of_me = (own_number().value_or(0) + members.size() - last) % std::max<size_t>(1, members.size());
-  const Duration usual_gap = last_id_ == 0 ? Duration{0} : options_.period + seal_patience();
-  return ahead_of_me == 0 || scope_.now() > *last_progress_ + usual_gap + kTurn * static_cast<int>(ahead_of_me);
+  std::vector<std::string> line = peers_.members();
+  if (line.empty()) return false;
+  std::ranges::rotate(line, line.begin() + publisher_of(last_id_) % line.size());
+  if (line.front() == peers_.self_url()) return true;
+
+  const std::vector<std::string> lively = peers_.lively();
+  const auto is_lively = [&](const std::string& url) { return std::ranges::count(lively, url) != 0; };
+  const int ahead = std::count_if(line.begin(), std::ranges::find(line, peers_.self_url()), is_lively);
+  const Duration usual_gap = options_.period + (is_lively(line.front()) ? seal_patience() : 0s);
+  return scope_.now() > *last_progress_ + (last_id_ == 0 ? kTurn : usual_gap) + kTurn * ahead;
 }
 
 net::Task<> Publisher::run() {

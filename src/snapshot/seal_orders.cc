@@ -13,9 +13,10 @@ constexpr Duration kSealTimeout = 20s;
 // Well within the time for which the store keeps blobs that no manifest names.
 constexpr Duration kOfferLasts = 40s;
 
-// How long, beyond one period, a region may go without progress before an ingest node adopts it: if its owner refuses
-// calls, if the owner is only slow or silent, and however often the owner changes.
-constexpr Duration kFailedOwnerPatience = 2s;
+// Longer than the controller takes to replace a dead owner, so that this matters only when it cannot.
+constexpr Duration kOwnerSilent = 2500ms;
+// How long, beyond one period, a region may go without progress before an ingest node adopts it: under one owner, and
+// however often the owner changes.
 constexpr Duration kOwnerPatience = 7s;
 constexpr Duration kRegionPatience = 15s;
 // An owner that advances but is this far behind gets help too.
@@ -26,6 +27,11 @@ constexpr Duration kWaitForFirstView = 1500ms;
 constexpr Duration kIdleButComplete = 5s;
 
 }  // namespace
+
+SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period)
+    : views_(views), peers_(peers), period_(period), scope_(loop) {
+  scope_.every(500ms, [this] { ping_owners(); });
+}
 
 net::Task<> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience) {
   regions_.resize(requests.size(), Region{.advanced = scope_.now()});
@@ -48,6 +54,18 @@ std::optional<Offer> SealOrders::best(RegionId region, const store::Coverage& at
   const bool usable =
       offer && scope_.now() - offer->ordered < kOfferLasts && store::Coverage{offer->seal.coverage()}.covers(at_least);
   return usable ? offer : std::nullopt;
+}
+
+// Also while another node publishes, so that a takeover does not have to find out who is dead.
+void SealOrders::ping_owners() {
+  const std::vector<std::string> urls = views_.view()->urls_of(cluster::pb::TRAFFIC);
+  std::erase_if(owners_heard_, [&](const auto& owner) { return std::ranges::count(urls, owner.first) == 0; });
+  for (const std::string& url : urls) {
+    owners_heard_.try_emplace(url, scope_.now());
+    scope_.call(url, kPingOwner, pb::Ping{}, kOwnerSilent, [this, url](const Result<pb::Ping>& reply) {
+      if (reply) owners_heard_[url] = scope_.now();
+    });
+  }
 }
 
 SealOrders::Worker SealOrders::hire(std::string url) {
@@ -79,8 +97,10 @@ bool SealOrders::needs_adopter(const Region& region) const {
   const bool adopted = !region.adopter.url.empty();
   if (owner.url.empty()) return adopted || region.offer || now - region.advanced > kWaitForFirstView;
   if (adopted && !owner.has_advanced) return true;
-  return now - owner.advanced > period_ + (owner.failed ? kFailedOwnerPatience : kOwnerPatience) ||
-         now - region.advanced > period_ + kRegionPatience || now - owner.caught_up > period_ + kFarBehind;
+  const auto heard = owners_heard_.find(owner.url);
+  if (heard != owners_heard_.end() && now - heard->second > kOwnerSilent) return true;
+  return now - owner.advanced > period_ + kOwnerPatience || now - region.advanced > period_ + kRegionPatience ||
+         now - owner.caught_up > period_ + kFarBehind;
 }
 
 void SealOrders::ask(Worker Region::* role, const pb::SealRequest& request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,8 +27,7 @@ struct Offer {
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class SealOrders {
  public:
-  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period)
-      : views_(views), peers_(peers), period_(period), scope_(loop) {}
+  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period);
 
   // Sends one request for each region, and ends when all have been met or have failed, or after `patience`. A seal
   // that comes later is there for the next round.
@@ -60,6 +60,7 @@ class SealOrders {
     int awaited = 0;
   };
 
+  void ping_owners();
   Worker hire(std::string url);
   void choose_workers(RegionId id, const cluster::ClusterView& view);
   bool needs_adopter(const Region& region) const;
@@ -71,6 +72,8 @@ class SealOrders {
   const Peers& peers_;
   const Duration period_;
   IdVector<RegionId, Region> regions_;
+  // When each owner in the view last answered, or first appeared.
+  std::map<std::string, Instant> owners_heard_;
   uint64_t workers_hired_ = 0;
   uint64_t round_ = 0;
   net::Future<std::monostate> round_done_;

@@ -1,0 +1,87 @@
+// Random faults, several at once. History checks every snapshot that any node hears of.
+#include <gtest/gtest.h>
+
+#include "ingest/simulated_cluster.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using simulation::Machine;
+
+Machine& any_of(simulation::World& world, const std::vector<Machine*>& machines) {
+  return *machines[world.random().below(machines.size())];
+}
+
+void strike(SimulatedCluster& cluster) {
+  simulation::World& world = cluster.world;
+  const bool at_ingest = world.random().chance(0.6);
+  Machine& victim = any_of(world, at_ingest ? cluster.ingest : cluster.traffic);
+  const Duration lasting = world.between(100ms, world.random().chance(0.8) ? 15s : 70s);
+  switch (world.random().below(7)) {
+    case 0:
+      world.random().chance(0.5) ? victim.kill() : victim.cut_power();
+      return world.after(lasting, [&victim] { victim.start(); });
+    case 1:
+      victim.pause();
+      return world.after(lasting, [&victim] { victim.resume(); });
+    case 2:
+      cluster.query->pause();
+      return world.after(lasting, [&cluster] { cluster.query->resume(); });
+    case 3: {
+      Machine& other = any_of(world, cluster.ingest);
+      Machine* from = &victim;
+      Machine* to = &other;
+      if (world.random().chance(0.5)) std::swap(from, to);
+      world.network().cut(*from, *to);
+      return world.after(lasting, [&world, from, to] { world.network().mend(*from, *to); });
+    }
+    case 4:
+      return cluster.disks[world.random().below(cluster.disks.size())].stall(lasting / 4);
+    case 5:
+      // One ingest node's calendar may be wrong, and any traffic node's.
+      return (at_ingest ? *cluster.ingest[0] : victim).step_calendar(world.between(-2h, 2h));
+    default:
+      return cluster.assign(world.random().chance(0.3) ? cluster.traffic
+                                                       : std::vector{&any_of(world, cluster.traffic)});
+  }
+}
+
+// Returns the run's trace.
+uint64_t run_chaos(uint64_t seed) {
+  SimulatedCluster cluster{seed, seed % 3 == 0 ? size_t{5} : size_t{3}};
+  simulation::World& world = cluster.world;
+  world.network().set_weather({.most_delay = 5ms, .lost = 0.002, .straggling = 0.002});
+  for (const Instant end = world.now() + 3min; world.now() < end; world.run_for(world.between(0s, 8s))) strike(cluster);
+  world.run_for(70s);
+
+  // All has healed. Now a minority of ingest nodes fails for good, with every traffic node and the controller.
+  world.network().set_weather({});
+  world.run_for(world.between(5s, 10s));
+  const size_t first_victim = world.random().below(cluster.ingest.size());
+  for (size_t i = 0; i < cluster.ingest.size() / 2; ++i) {
+    cluster.ingest[(first_victim + i) % cluster.ingest.size()]->cut_power();
+  }
+  for (Machine* machine : cluster.traffic) machine->pause();
+  const Instant start = world.now();
+  const size_t acknowledged = cluster.history.acknowledged();
+  world.run_for(90s);
+
+  EXPECT_GT(cluster.history.acknowledged(), acknowledged + 30);
+  EXPECT_LT(to_seconds(cluster.longest_wait(start)), 60);
+  EXPECT_EQ(cluster.degraded_reason(), "");
+  EXPECT_GT(cluster.speed(SimulatedCluster::street(3)).kmh(), 25);
+  world.note(cluster.newest()->id());
+  return world.trace();
+}
+
+TEST(Chaos, ThePromisesHoldAndAMajorityAloneMakesProgress) {
+  for (const uint64_t seed : simulation::seeds(12)) {
+    SCOPED_TRACE(fmt::format("KESTREL_SEEDS={}", seed));
+    run_chaos(seed);
+  }
+}
+
+TEST(Chaos, OneSeedGivesOneRun) { EXPECT_EQ(run_chaos(1), run_chaos(1)); }
+
+}  // namespace
+}  // namespace kestrel::ingest

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "ingest/receipt.h"
+#include "simulation/world/world.h"
+#include "store/manifest.h"
+
+namespace kestrel::ingest {
+
+// What senders were told and what nodes heard, in true time. Each snapshot is checked against the promises as it is
+// noted, and a breach fails the test.
+class History {
+ public:
+  void note_acknowledged(const BatchReceipt& receipt, Instant now) { batches_.push_back({receipt, now}); }
+  // Fixes bear the time at which they are sent, unless the feed is late.
+  void note_sent(Instant fixes_taken) { latest_fixes_ = std::max(latest_fixes_, fixes_taken); }
+  void note_snapshot(const snapshot::Snapshot& snapshot, const simulation::Machine& heard_by);
+
+  size_t acknowledged() const { return batches_.size(); }
+  size_t snapshots() const { return manifests_.size(); }
+  // The longest that a batch has waited for a snapshot, counting from `since` at the earliest.
+  Duration longest_wait(Instant since, Instant now) const;
+
+ private:
+  struct Batch {
+    BatchReceipt receipt;
+    Instant acknowledged;
+    std::optional<Instant> covered;
+  };
+
+  void check_order(const snapshot::Snapshot& snapshot);
+  void check_ages(const snapshot::Snapshot& snapshot, const simulation::Machine& heard_by) const;
+
+  std::vector<Batch> batches_;
+  Instant latest_fixes_ = Instant::min();
+  std::map<SnapshotId, store::Manifest> manifests_;
+};
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,215 @@
+// One fault at a time. All times are simulated, so the limits hold on any machine.
+#include <gmock/gmock.h>
+
+#include "client/methods.h"
+#include "ingest/simulated_cluster.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using simulation::Machine;
+using testing::HasSubstr;
+
+class PipelineTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override { run_for(20s + world_.between(0s, 5s)); }
+
+  void run_for(Duration duration) { world_.run_for(duration); }
+  // The longest wait for a snapshot over the next minute, in seconds.
+  double wait_in_next_minute() {
+    const Instant start = world_.now();
+    const size_t acknowledged = cluster_.history.acknowledged();
+    run_for(1min);
+    EXPECT_GT(cluster_.history.acknowledged(), acknowledged + 20);
+    return to_seconds(cluster_.longest_wait(start));
+  }
+  double kmh(size_t block = 3) { return cluster_.speed(SimulatedCluster::street(block)).kmh(); }
+  size_t regions() const { return SimulatedCluster::map().regions().size(); }
+  size_t sealed_by_traffic_nodes() const {
+    return cluster_.regions_sealed_by(*cluster_.traffic[0]) + cluster_.regions_sealed_by(*cluster_.traffic[1]);
+  }
+  void restart_everything(Duration down, Duration calendar_step = 0s) {
+    std::vector<Machine*> machines = cluster_.ingest;
+    machines.insert(machines.end(), {cluster_.traffic[0], cluster_.traffic[1], cluster_.query});
+    for (Machine* machine : machines) machine->cut_power();
+    run_for(down);
+    for (Machine* machine : machines) machine->step_calendar(calendar_step);
+    for (Machine* machine : machines) machine->start();
+  }
+  void set_override(const std::string& name, size_t block, double speed_kmh, Duration duration, size_t node = 0) {
+    const map::Map& map = SimulatedCluster::map();
+    const map::Segment& segment = map.segment(SimulatedCluster::street(block));
+    v1::SetOverrideRequest request;
+    request.set_name(name);
+    request.set_duration_s(to_ms(duration) / 1000);
+    speed_kmh == 0 ? request.set_close(true) : request.set_speed_kmh(speed_kmh);
+    request.mutable_roads()->add_ways(map.road(segment.road).osm_way);
+    value_or_fail(cluster_.call(*cluster_.ingest[node], client::kSetOverride, request));
+  }
+  v1::ListOverridesResponse listed() {
+    return value_or_fail(cluster_.call(*cluster_.ingest[2], client::kListOverrides, {}));
+  }
+
+  SimulatedCluster cluster_{GetParam()};
+  simulation::World& world_ = cluster_.world;
+};
+
+TEST(PipelineStart, TheFirstSnapshotComesAtOnceWithFreeFlowSpeeds) {
+  SimulatedCluster cluster{1};
+  cluster.drivers.sending = false;
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.newest() != nullptr; }, 2s));
+  EXPECT_GT(SimulatedCluster::map().regions().size(), 2);
+  EXPECT_EQ(cluster.speed(SimulatedCluster::street(3)).kmh(), SimulatedCluster::kFreeFlowKmh);
+  EXPECT_THAT(cluster.degraded_reason(), HasSubstr("no recent probes"));
+}
+
+TEST_P(PipelineTest, BatchesReachSnapshotsEveryPeriodAndAJamShows) {
+  const size_t snapshots = cluster_.history.snapshots();
+  cluster_.drivers.kmh = 8;
+  EXPECT_LT(wait_in_next_minute(), 9);
+  EXPECT_NEAR(cluster_.history.snapshots() - snapshots, 12, 1);
+  EXPECT_LT(kmh(), 18);
+  EXPECT_EQ(cluster_.degraded_reason(), "");
+  EXPECT_EQ(sealed_by_traffic_nodes(), regions());
+}
+
+TEST_P(PipelineTest, ANewOwnerKeepsTheJamAndMissesNoBeat) {
+  cluster_.drivers.kmh = 8;
+  run_for(1min);
+  cluster_.drivers.sending = false;
+  cluster_.traffic[0]->kill();
+  cluster_.assign({cluster_.traffic[1]});
+  run_for(10s);
+  EXPECT_EQ(cluster_.regions_sealed_by(*cluster_.traffic[1]), regions());
+  for (const size_t block : {2, 7, 12}) EXPECT_LT(kmh(block), 18);
+  cluster_.drivers.sending = true;
+  EXPECT_LT(wait_in_next_minute(), 9);
+}
+
+TEST_P(PipelineTest, IngestNodesAdoptWhatNoTrafficNodeAdvancesAndGiveItBack) {
+  cluster_.traffic[0]->kill();
+  cluster_.traffic[1]->pause();
+  EXPECT_LT(wait_in_next_minute(), 15);
+  EXPECT_EQ(sealed_by_traffic_nodes(), 0);
+  cluster_.traffic[0]->start();
+  cluster_.traffic[1]->resume();
+  EXPECT_LT(wait_in_next_minute(), 14);
+  EXPECT_EQ(sealed_by_traffic_nodes(), regions());
+}
+
+TEST_P(PipelineTest, AnotherNodePublishesWhileThePublisherIsPaused) {
+  Machine& paused = cluster_.publisher();
+  paused.pause();
+  EXPECT_LT(wait_in_next_minute(), 15);
+  paused.resume();
+  EXPECT_LT(wait_in_next_minute(), 9);
+  EXPECT_NE(&cluster_.publisher(), &paused);
+}
+
+TEST_P(PipelineTest, AMajorityOfIngestNodesIsAllThatSnapshotsNeed) {
+  cluster_.publisher().cut_power();
+  for (Machine* machine : cluster_.traffic) machine->cut_power();
+  cluster_.drivers.kmh = 8;
+  EXPECT_LT(wait_in_next_minute(), 15);
+  EXPECT_LT(wait_in_next_minute(), 9);
+  EXPECT_LT(kmh(), 18);
+}
+
+TEST_P(PipelineTest, AfterAPowerLossIdsRiseAndAgesBecomeKnownAgain) {
+  const SnapshotId before = cluster_.newest()->id();
+  restart_everything(30s);
+  EXPECT_LT(wait_in_next_minute(), 20);
+  EXPECT_GT(cluster_.newest()->id(), before);
+  EXPECT_EQ(cluster_.degraded_reason(), "");
+}
+
+TEST_P(PipelineTest, ASilentFeedIsDegradedAfterTenMinutesEvenIfEveryClockStepsBack) {
+  cluster_.drivers.sending = false;
+  run_for(9min);
+  EXPECT_EQ(cluster_.degraded_reason(), "");
+  for (Machine* machine : cluster_.ingest) machine->step_calendar(-5min);
+  run_for(61s);
+  EXPECT_THAT(cluster_.degraded_reason(), HasSubstr("silent or late"));
+}
+
+TEST_P(PipelineTest, ARestartWithClocksSetBackLeavesAgesUnknown) {
+  cluster_.drivers.sending = false;
+  const SnapshotId before = cluster_.newest()->id();
+  restart_everything(11min, -12min);
+  run_for(90s);
+  EXPECT_GT(cluster_.newest()->id(), before);
+  EXPECT_NE(cluster_.degraded_reason(), "");
+}
+
+TEST_P(PipelineTest, ALateFeedIsDegraded) {
+  cluster_.drivers.lateness = 11min;
+  run_for(1min);
+  EXPECT_THAT(cluster_.degraded_reason(), HasSubstr("silent or late"));
+}
+
+TEST_P(PipelineTest, OneNodesClockMayStepByADay) {
+  cluster_.publisher().step_calendar(GetParam() % 2 == 0 ? 24h : -24h);
+  const size_t acknowledged = cluster_.history.acknowledged();
+  EXPECT_LT(wait_in_next_minute(), 9);
+  EXPECT_GE(cluster_.history.acknowledged(), acknowledged + 59);
+  EXPECT_EQ(cluster_.degraded_reason(), "");
+}
+
+TEST_P(PipelineTest, TheFeedGoesOnThroughAnyOneIngestNodeAndAgesWhenCutOff) {
+  Machine& publisher = cluster_.publisher();
+  Machine* reachable = cluster_.ingest[&publisher == cluster_.ingest[0] ? 1 : 0];
+  for (Machine* machine : cluster_.ingest) {
+    if (machine != reachable) world_.network().cut(*machine, *cluster_.query);
+  }
+  cluster_.drivers.kmh = 8;
+  run_for(1min);
+  EXPECT_LT(kmh(), 18);
+  EXPECT_LT(cluster_.query->now() - cluster_.newest()->as_of().value(), 15s);
+  world_.network().cut(*reachable, *cluster_.query);
+  run_for(10min);
+  EXPECT_THAT(cluster_.degraded_reason(), HasSubstr("cut off"));
+}
+
+TEST_P(PipelineTest, OldSnapshotsStayExportableForTheirTime) {
+  snapshot::pb::GetSnapshotRequest request;
+  request.set_id(cluster_.newest()->id());
+  run_for(14min);
+  snapshot::pb::GetBlobRequest blob;
+  blob.set_hash(cluster_.call(*cluster_.query, snapshot::kGetSnapshot, request).value().manifest().seals(0).speeds());
+  EXPECT_TRUE(cluster_.call(*cluster_.query, snapshot::kGetBlob, blob));
+  run_for(3min);
+  EXPECT_EQ(cluster_.call(*cluster_.query, snapshot::kGetSnapshot, request).error().code, Code::kNotFound);
+}
+
+TEST_P(PipelineTest, AnOverrideShowsWithinTenSecondsAndExpires) {
+  set_override("works", 3, 0, 1min);
+  run_for(7s);
+  EXPECT_EQ(kmh(), 0);
+  EXPECT_GT(kmh(4), 25);
+  EXPECT_TRUE(listed().overrides().at(0).in_effect());
+  run_for(1min);
+  EXPECT_GT(kmh(), 25);
+  EXPECT_EQ(listed().overrides_size(), 0);
+}
+
+TEST_P(PipelineTest, AnAcknowledgedOverrideOutlivesAPowerLossAndItsRemovalToo) {
+  set_override("works", 3, 0, 1h, 0);
+  set_override("works", 3, 5, 1h, 1);
+  restart_everything(5min);
+  run_for(5min);
+  EXPECT_EQ(kmh(), 5);
+
+  v1::RemoveOverrideRequest removal;
+  removal.set_name("works");
+  EXPECT_TRUE(cluster_.call(*cluster_.ingest[2], client::kRemoveOverride, removal).value().was_listed());
+  restart_everything(5s);
+  run_for(30s);
+  EXPECT_GT(kmh(), 25);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PipelineTest, testing::ValuesIn(simulation::seeds(2)),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace kestrel::ingest

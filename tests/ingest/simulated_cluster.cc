@@ -1,0 +1,202 @@
+#include "ingest/simulated_cluster.h"
+
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+#include "client/methods.h"
+#include "ingest/pipeline.h"
+#include "map/snap.h"
+#include "snapshot/methods.h"
+#include "snapshot/remote_origin.h"
+#include "store/admin.h"
+#include "support/maps.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using simulation::Machine;
+
+constexpr uint32_t kBlocks = 15;
+constexpr double kBlockM = 200;
+constexpr int kDrivers = 60;
+constexpr int kBatchesPerFix = 4;
+constexpr Duration kBatchEvery = 1s;
+
+Coordinate along_street(double metres) { return Plane{Coordinate::from_degrees(10, 45)}.to_coordinate({metres, 0}); }
+
+class SimulatedWorkers final : public Workers {
+ public:
+  explicit SimulatedWorkers(Machine& machine) : machine_(machine) {}
+  int threads() const override { return 1; }
+  void start(Callback<void()> job) override { machine_.after(machine_.world().between(1ms, 50ms), std::move(job)); }
+
+ private:
+  Machine& machine_;
+};
+
+template <typename Program, typename... Args>
+Machine& add(simulation::World& world, const std::string& url, Args&... args) {
+  return world.add_machine(url, [&](Machine& machine) { return std::make_shared<Program>(machine, args...); });
+}
+
+net::Task<> initialize(net::Scope& scope, std::vector<std::string> urls, bool& done) {
+  const Result<bool> made = co_await store::init(scope, std::move(urls), 30s);
+  done = made.has_value();
+}
+
+}  // namespace
+
+struct SimulatedCluster::IngestNode {
+  IngestNode(Machine& machine, SimulatedCluster& cluster, simulation::FaultyDisk& disk)
+      : replica(machine, machine.router(), (disk.attach(machine), disk),
+                {.url = machine.url(), .seeds = cluster.ingest_urls_, .random_seed = cluster.world.random()()}),
+        workers(machine),
+        pipeline(machine, machine.router(), map(), replica, workers, cluster.views_,
+                 {machine.url(), cluster.ingest_urls_}) {
+    pipeline.on_newest([&](const snapshot::SnapshotPtr& newest) { cluster.history.note_snapshot(*newest, machine); });
+  }
+
+  store::Replica replica;
+  SimulatedWorkers workers;
+  Pipeline pipeline;
+};
+
+struct SimulatedCluster::TrafficNode {
+  TrafficNode(Machine& machine, SimulatedCluster& cluster)
+      : store(machine, cluster.ingest_urls_),
+        workers(machine),
+        owners(machine, machine.router(), map(), store, workers, machine.url()) {}
+
+  store::Client store;
+  SimulatedWorkers workers;
+  Owners owners;
+};
+
+struct SimulatedCluster::QueryNode {
+  QueryNode(Machine& machine, SimulatedCluster& cluster)
+      : bulletin(machine, map().id(), [&] { return cluster.ingest_urls_; }),
+        origin(machine, bulletin, nullptr, ""),
+        relay(machine, bulletin, origin) {
+    relay.serve(machine.router());
+    bulletin.on_newest([&](const snapshot::SnapshotPtr& newest) { cluster.history.note_snapshot(*newest, machine); });
+  }
+
+  snapshot::Bulletin bulletin;
+  snapshot::RemoteOrigin origin;
+  snapshot::Relay relay;
+};
+
+class SimulatedCluster::Sender {
+ public:
+  Sender(Machine& machine, SimulatedCluster& cluster) : cluster_(cluster), scope_(machine) {
+    scope_.every(kBatchEvery, [this] { drive(); });
+  }
+
+  net::Scope& scope() { return scope_; }
+
+ private:
+  void drive() {
+    driven_m_ += cluster_.drivers.kmh / 3.6 * to_seconds(kBatchEvery);
+    if (!cluster_.drivers.sending) return;
+    constexpr double kStreetM = kBlocks * kBlockM;
+    v1::PushProbesRequest request;
+    for (int driver = ++batches_ % kBatchesPerFix; driver < kDrivers; driver += kBatchesPerFix) {
+      const double metres = driven_m_ + kStreetM * driver / kDrivers;
+      v1::Probe& probe = *request.add_probes();
+      probe.set_driver(fmt::format("{} on lap {}", driver, static_cast<int>(metres / kStreetM)));
+      probe.set_unix_ms(scope_.loop().unix_ms() - to_ms(cluster_.drivers.lateness));
+      const Coordinate place = along_street(std::fmod(metres, kStreetM));
+      probe.set_lon(place.lon());
+      probe.set_lat(place.lat());
+      probe.set_heading(90);
+      probe.set_speed(cluster_.drivers.kmh / 3.6);
+    }
+    cluster_.history.note_sent(cluster_.world.now() - cluster_.drivers.lateness);
+    const std::string& url = cluster_.ingest_urls_[cluster_.world.random().below(cluster_.ingest_urls_.size())];
+    scope_.call(url, client::kPushProbes, request, 5s, [this](const Result<v1::PushProbesResponse>& reply) {
+      if (!reply || reply->accepted() == 0) return;
+      cluster_.history.note_acknowledged(BatchReceipt::parse(reply->receipt()).value(), cluster_.world.now());
+    });
+  }
+
+  SimulatedCluster& cluster_;
+  double driven_m_ = 0;
+  int batches_ = 0;
+  net::Scope scope_;
+};
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count) : world(seed) {
+  for (size_t i = 0; i < ingest_count; ++i) ingest_urls_.push_back(fmt::format("http://ingest-{}:1", i));
+  for (const std::string& url : ingest_urls_) {
+    ingest.push_back(&add<IngestNode>(world, url, *this, disks.emplace_back(world)));
+  }
+  for (const char* url : {"http://traffic-0:1", "http://traffic-1:1"}) {
+    traffic.push_back(&add<TrafficNode>(world, url, *this));
+  }
+  query = &add<QueryNode>(world, "http://query:1", *this);
+  sender_ = &add<Sender>(world, "http://sender:1", *this);
+  assign(traffic);
+
+  bool initialized = false;
+  net::Scope& scope = sender_->program<Sender>()->scope();
+  scope.spawn(initialize(scope, ingest_urls_, initialized));
+  KESTREL_CHECK(world.run_until([&] { return initialized; }, 31s));
+}
+
+const map::Map& SimulatedCluster::map() {
+  static const map::Map map = test::make_map(test::grid_network(kBlocks + 1, 2, kBlockM), {.region_segments = 40});
+  return map;
+}
+
+SegmentId SimulatedCluster::street(size_t block) {
+  const Coordinate middle = along_street((static_cast<double>(block) + 0.5) * kBlockM);
+  return map::snap(map(), {.place = middle, .heading = 90}).positions().front().segment;
+}
+
+void SimulatedCluster::assign(const std::vector<Machine*>& owners) {
+  cluster::pb::Layout layout;
+  for (const Machine* owner : owners) {
+    cluster::pb::Node& node = *layout.add_nodes();
+    node.set_url(owner->url());
+    node.set_role(cluster::pb::TRAFFIC);
+  }
+  for (const RegionId region : map().regions()) {
+    cluster::pb::RegionPlacement& placement = *layout.add_regions();
+    if (!owners.empty()) placement.set_owner(region.value % owners.size());
+  }
+  cluster::pb::View wire;
+  wire.set_term(views_.view()->term() + 1);
+  wire.set_layout(layout.SerializeAsString());
+  wire.set_layout_hash(hash64(wire.layout()));
+  views_.publish(cluster::ClusterView::from(wire, {}).value());
+}
+
+snapshot::SnapshotPtr SimulatedCluster::newest() const { return query->program<QueryNode>()->bulletin.newest(); }
+
+map::Speed SimulatedCluster::speed(SegmentId segment) {
+  const RegionId region = map().region_of(segment);
+  snapshot::pb::GetBlobRequest request;
+  request.set_hash(newest()->seal(region).speeds());
+  const std::string blob = value_or_fail(call(*query, snapshot::kGetBlob, request)).blob();
+  return value_or_fail(snapshot::decode_speeds(map(), region, blob))[map().region(region).segments.index_of(segment)];
+}
+
+std::string SimulatedCluster::degraded_reason() const {
+  const snapshot::SnapshotPtr snapshot = newest();
+  if (!snapshot) return "no snapshot";
+  for (const RegionId region : map().regions()) {
+    std::string reason = snapshot->freshness[region].degraded_reason(region, query->now(), snapshot::kDegradedAfter);
+    if (!reason.empty()) return reason;
+  }
+  return "";
+}
+
+Machine& SimulatedCluster::publisher() const { return *ingest[snapshot::publisher_of(newest()->id())]; }
+
+size_t SimulatedCluster::regions_sealed_by(const Machine& machine) const {
+  const snapshot::SnapshotPtr snapshot = newest();
+  return std::count_if(snapshot->manifest.seals().begin(), snapshot->manifest.seals().end(),
+                       [&](const auto& seal) { return seal.owner() == static_cast<uint32_t>(hash64(machine.url())); });
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "cluster/view_source.h"
+#include "ingest/history.h"
+#include "map/map.h"
+#include "simulation/world/faulty_disk.h"
+
+namespace kestrel::ingest {
+
+// The production pipeline in a simulated world: ingest nodes, two traffic nodes, a query node's feed, and a sender
+// whose drivers go east along one street through every region. The test plays the controller.
+class SimulatedCluster {
+ public:
+  static constexpr double kFreeFlowKmh = 36;
+
+  struct Traffic {
+    bool sending = true;
+    double kmh = kFreeFlowKmh;
+    Duration lateness{0};
+  };
+
+  // Returns once the cluster is initialized.
+  explicit SimulatedCluster(uint64_t seed, size_t ingest_count = 3);
+  ~SimulatedCluster() { world.shut_down(); }
+
+  static const map::Map& map();
+  // An eastbound segment of the street.
+  static SegmentId street(size_t block);
+
+  // Spreads the regions over these traffic nodes. With none, there are no owners.
+  void assign(const std::vector<simulation::Machine*>& owners);
+
+  // What the query node has.
+  snapshot::SnapshotPtr newest() const;
+  map::Speed speed(SegmentId segment);
+  std::string degraded_reason() const;
+  simulation::Machine& publisher() const;
+  size_t regions_sealed_by(const simulation::Machine& machine) const;
+  Duration longest_wait(Instant since) const { return history.longest_wait(since, world.now()); }
+
+  template <typename In, typename Out>
+  Result<Out> call(const simulation::Machine& node, const net::Method<In, Out>& method, const In& request) {
+    std::optional<Result<Out>> outcome;
+    net::call(*sender_, node.url(), method, request, 10s, [&](Result<Out> reply) { outcome = std::move(reply); });
+    KESTREL_CHECK(world.run_until([&] { return outcome.has_value(); }, 11s));
+    return *outcome;
+  }
+
+  simulation::World world;
+  std::vector<simulation::Machine*> ingest;
+  std::deque<simulation::FaultyDisk> disks;
+  std::vector<simulation::Machine*> traffic;
+  simulation::Machine* query = nullptr;
+  Traffic drivers;
+  History history;
+
+ private:
+  struct IngestNode;
+  struct TrafficNode;
+  struct QueryNode;
+  class Sender;
+
+  simulation::SimulatedLog log_{world};
+  std::vector<std::string> ingest_urls_;
+  cluster::ViewSource views_;
+  simulation::Machine* sender_ = nullptr;
+};
+
+}  // namespace kestrel::ingest
