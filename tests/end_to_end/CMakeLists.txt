@@ -1,0 +1,8 @@
+# Each file starts a cluster of its own, as a user would.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+file(GLOB tests CONFIGURE_DEPENDS *_test.py)
+foreach(file IN LISTS tests)
+  cmake_path(GET file STEM name)
+  add_test(NAME end_to_end.${name} COMMAND Python3::Interpreter -B ${file})
+  set_tests_properties(end_to_end.${name} PROPERTIES ENVIRONMENT KESTREL=$<TARGET_FILE:kestrel> TIMEOUT 900 PROCESSORS 2)
+endforeach()

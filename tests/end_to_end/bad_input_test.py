@@ -1,0 +1,104 @@
+"""Bad input gets an error that names the cause, and takes no node down."""
+
+import socket
+import time
+import unittest
+
+from harness import ClusterTest, free_ports, post, run, succeed, wait_for
+
+
+class BadInput(ClusterTest):
+    def tearDown(self):
+        for url in self.urls:
+            self.call("Matrix", {"sources": self.middles[:1], "targets": self.middles[:1]}, url)
+
+    def assert_refused(self, method, body, cause, codes=("invalid_argument",)):
+        for url in self.urls:
+            with self.subTest(url=url, cause=cause):
+                status, reply = post(url, method, body)
+                self.assertGreaterEqual(status, 400, reply)
+                self.assertIn(reply["code"], codes)
+                self.assertRegex(reply["message"], cause)
+
+    def assert_fails(self, words, cause):
+        with self.subTest(words=words):
+            done = run(*words)
+            self.assertGreater(done.returncode, 0, "a negative code is a crash")
+            self.assertRegex(done.stderr, cause)
+
+    def test_malformed_json(self):
+        self.assert_refused("Matrix", b'{"sources": [', "JSON")
+        self.assert_refused("Matrix", b"\xff\x00", "JSON")
+        self.assert_refused("Matrix", {"sources": [{"lon": "east"}]}, r"sources\[0\].lon")
+        self.assert_refused("Route", {"points": 7}, "points")
+
+    def test_coordinates_that_are_no_place(self):
+        good = self.middles[0]
+        for bad in ({"lon": "NaN", "lat": 1}, {"lon": 1, "lat": 91}, {"lon": "-Infinity", "lat": 1}):
+            self.assert_refused("Matrix", {"sources": [good, bad], "targets": [good]}, r"source\D*1")
+            self.assert_refused("Route", {"points": [good, bad]}, r"point\D*1")
+        self.assert_refused("Matrix", {"sources": [{**good, "heading": "NaN"}], "targets": [good]}, "heading")
+
+    def test_a_point_off_the_map_is_an_answer(self):
+        reply = self.call("Matrix", {"sources": [self.middles[0], {"lon": 100, "lat": 5}], "targets": self.middles[:1]})
+        self.assertEqual(reply["durationsMs"], [0, -1])
+        self.assertEqual([(each["side"], each["index"]) for each in reply["unplaced"]], [("source", 1)])
+
+    def test_oversized_calls(self):
+        codes = ("invalid_argument", "resource_exhausted")
+        many = self.middles[:1] * 9000
+        self.assert_refused("Matrix", {"sources": many, "targets": many}, "9000|81000000", codes)
+        self.assert_refused("Matrix", b" " * 100_000_000, "bytes|MiB", codes)
+
+    def test_one_bad_probe_does_not_cost_the_batch(self):
+        good = {"driver": "a", "unixMs": int(time.time() * 1000), **self.middles[0]}
+        probes = [good, {**good, "lat": "NaN"}, {**good, "driver": "b"}, {**good, "lon": 181}, {**good, "driver": ""}]
+        reply = self.call("PushProbes", {"probes": probes})
+        self.assertEqual(reply["accepted"], 2)
+        self.assertEqual([each["index"] for each in reply["rejected"]], [1, 3, 4])
+        wait_for("a snapshot", lambda: "snapshotId" in self.call("CheckReceipt", {"receipt": reply["receipt"]}))
+
+    def test_a_made_up_receipt(self):
+        self.assert_refused("CheckReceipt", {"receipt": "?"}, "receipt")
+
+    def test_damaged_and_foreign_files(self):
+        whole = self.map.read_bytes()
+        middle = len(whole) // 2
+        cases = {
+            "cut.map": (whole[:middle], "truncated|cut short"),
+            "flipped.map": (whole[:middle] + bytes([whole[middle] ^ 1]) + whole[middle + 1 :], "checksum|damaged"),
+            "foreign.map": (self.osm.read_bytes(), "not a Kestrel map"),
+        }
+        for name, (content, cause) in cases.items():
+            file = self.folder / name
+            file.write_bytes(content)
+            self.assert_fails(("up", "--map", file, "--data", f"{file}.data", "--port", free_ports()), cause)
+            self.assert_fails(("load", "--map", file, "--url", self.url), cause)
+        cut = self.folder / "cut.osm.pbf"
+        cut.write_bytes(self.osm.read_bytes()[:20000])
+        self.assert_fails(("map", "build", cut, "--out", self.folder / "never.map"), "cut.osm.pbf")
+
+    def test_another_map(self):
+        osm, other = self.folder / "other.osm.pbf", self.folder / "other.map"
+        succeed("map", "generate", "--segments", 10000, "--out", osm)
+        succeed("map", "build", osm, "--out", other)
+        self.assert_fails(("verify", "--map", other, "--url", self.url, "--record", osm), "map")
+
+    def test_a_port_in_use(self):
+        port = free_ports()
+        with socket.create_server(("127.0.0.1", port)):
+            words = ("up", "--map", self.map, "--data", self.folder / "second", "--port", port)
+            self.assert_fails(words, f"{port}.*in use")
+
+    def test_bad_options_of_the_tools(self):
+        tool = ("--map", self.map, "--url", self.url)
+        self.assert_fails(("load", *tool, "--scale", "nan"), "--scale")
+        self.assert_fails(("load", *tool, "--scale", 0), "calls a second")
+        self.assert_fails(("load", *tool, "--hot-place", "100,5"), "no roads near")
+        self.assert_fails(("simulate", *tool, "--at", "5 jump"), "no order 'jump'")
+        self.assert_fails(("simulate", *tool, "--shards", 2, "--shard", 2), "--shard")
+        self.assert_fails(("verify", *tool, "--record", self.osm), "not a record")
+
+
+if __name__ == "__main__":
+    unittest.main()

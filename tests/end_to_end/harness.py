@@ -1,0 +1,95 @@
+"""Runs the program named by $KESTREL as a user would: a small map, `kestrel up`, and calls over HTTP."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import socket
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from urllib.parse import urlsplit
+
+KESTREL = os.environ["KESTREL"]
+PORTS = 200
+# Only ends a test that hangs. Nothing here measures speed.
+PATIENCE_S = 180
+
+
+def command(*words):
+    return [KESTREL, *map(str, words)]
+
+
+def run(*words):
+    return subprocess.run(command(*words), stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def succeed(*words):
+    done = run(*words)
+    assert done.returncode == 0, f"{words} exited with {done.returncode}:\n{done.stdout}\n{done.stderr}"
+    return done.stdout
+
+
+def wait_for(what, condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.1)
+    return result
+
+
+def free_ports():
+    """The first of 200 free ports, below those that the kernel hands out."""
+    for first in random.sample(range(20000, 32000, PORTS), 50):
+        with contextlib.suppress(OSError):
+            for port in range(first, first + PORTS):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+    raise AssertionError("no free ports")
+
+
+def post(url, method, body):
+    """The status and the reply of one JSON call. The body is a dict, or bytes to send as they are."""
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
+        data = body if isinstance(body, bytes) else json.dumps(body).encode()
+        # A node may refuse a body before it has all been sent.
+        with contextlib.suppress(ConnectionError):
+            connection.request("POST", f"/kestrel.v1.Kestrel/{method}", data, {"Content-Type": "application/json"})
+        reply = connection.getresponse()
+        return reply.status, json.loads(reply.read())
+
+
+def stop(process):
+    process.terminate()
+    process.communicate(timeout=PATIENCE_S)
+
+
+class ClusterTest(unittest.TestCase):
+    """Shares one cluster, on a map of three metros in several regions, between the tests of a class."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        cls.osm = cls.folder / "small.osm.pbf"
+        cls.map = cls.folder / "small.map"
+        succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 5, "--out", cls.osm)
+        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", 8000)
+        regions = json.loads(succeed("map", "info", cls.map, "--json"))["regions"]
+        cls.middles = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
+
+        data = cls.folder / "cluster"
+        cls.port = free_ports()
+        up = subprocess.Popen(command("up", "--map", cls.map, "--data", data, "--query", 4, "--port", cls.port))
+        cls.addClassCleanup(stop, up)
+        wait_for("the cluster", lambda: (data / "cluster.json").exists() or up.poll() is not None)
+        cls.nodes = json.loads((data / "cluster.json").read_text())["nodes"]
+        cls.urls = [node["url"] for node in cls.nodes if node["role"] != "etcd"]
+        cls.url = cls.urls[0]
+
+    def call(self, method, body, url=None):
+        status, reply = post(url or self.url, method, body)
+        self.assertEqual(status, 200, reply)
+        return reply
