@@ -15,6 +15,8 @@ constexpr Duration kStalledAfter = 15s;
 // A new owner replays half a minute of probes, so moves for the sake of balance are few and far apart.
 constexpr Duration kMovePeriod = 2s;
 constexpr Duration kLeastTenure = 20s;
+// A node that lost regions by stalling gets none back for the sake of balance until this has passed, or it restarts.
+constexpr Duration kBenchedFor = 3min;
 constexpr double kMoveMargin = 0.85;
 // The thread-seconds a second that sealing the whole map is taken to cost. It decides until load has been measured.
 constexpr double kLoadOfSize = 0.5;
@@ -38,28 +40,38 @@ void observe(Ownership& one, double blend, Instant now) {
 // The decisions of one step.
 class Round {
  public:
-  Round(IdVector<RegionId, Ownership>& regions, Members nodes, Instant now) : regions_(regions), now_(now) {
+  Round(IdVector<RegionId, Ownership>& regions, OwnerPlanner::Bench& bench, Members nodes, Instant now)
+      : regions_(regions), bench_(bench), now_(now) {
+    std::erase_if(bench_, [&](const auto& entry) { return now > entry.second; });
     for (const Member* member : nodes) {
-      if (!member->node.draining()) takers_[member->index].member = member;
+      if (!member->node.draining())
+        takers_[member->index] = {.member = member, .benched = bench_.contains(member->start)};
     }
     for (const Ownership& one : regions_) {
       if (Taker* taker = taker_of(one)) {
         taker->weight += weight(one);
-        taker->stalled |= is_stalled(one);
+        taker->stalling |= now_ - one.advanced > kStalledAfter / 2;
       }
     }
   }
 
   void place_the_needy() {
+    // If every owner has stalled, and there are several, the cause is not theirs.
+    const auto owns = [](const auto& entry) { return entry.second.weight > 0; };
+    const auto is_fine = [&](const auto& entry) { return owns(entry) && !entry.second.stalling; };
+    const bool is_outage = std::ranges::count_if(takers_, owns) > 1 && std::ranges::none_of(takers_, is_fine);
+
     std::vector<Ownership*> needy;
     for (Ownership& one : regions_) {
-      if (taker_of(one) == nullptr || is_stalled(one)) needy.push_back(&one);
+      if (taker_of(one) == nullptr || (is_stalled(one) && !is_outage)) needy.push_back(&one);
     }
     std::ranges::stable_sort(needy, std::greater{}, [](const Ownership* one) { return weight(*one); });
     for (Ownership* one : needy) {
       Taker* taker = lightest_for(*one);
-      // If every node has stalled, the cause is not theirs.
-      if (taker != nullptr && (!taker->stalled || taker_of(*one) == nullptr)) give(*one, *taker);
+      const Taker* stalled = taker_of(*one);
+      if (taker == nullptr || (stalled != nullptr && taker->stalling)) continue;
+      if (stalled != nullptr) bench_[stalled->member->start] = now_ + kBenchedFor;
+      give(*one, *taker);
     }
   }
 
@@ -72,7 +84,8 @@ class Round {
     for (Ownership& one : regions_) {
       if (one.owner != busiest.member || now_ - one.since < kLeastTenure) continue;
       const Taker* taker = lightest_for(one);
-      if (taker->stalled || taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0)) continue;
+      if (taker->stalling || taker->benched || taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0))
+        continue;
       if (best == nullptr || weight(one) > weight(*best)) best = &one;
     }
     if (best != nullptr) give(*best, *lightest_for(*best));
@@ -84,7 +97,8 @@ class Round {
 
     const Member* member = nullptr;
     double weight = 0;
-    bool stalled = false;
+    bool stalling = false;
+    bool benched = false;
   };
 
   bool is_stalled(const Ownership& one) const { return now_ - one.advanced > kStalledAfter; }
@@ -97,7 +111,7 @@ class Round {
 
   Taker* lightest_for(const Ownership& one) {
     const auto found = std::ranges::min_element(takers_, {}, [&](const auto& entry) {
-      return std::pair{entry.second.stalled, entry.second.busyness(weight(one))};
+      return std::tuple{entry.second.stalling, entry.second.benched, entry.second.busyness(weight(one))};
     });
     return found == takers_.end() ? nullptr : &found->second;
   }
@@ -110,6 +124,7 @@ class Round {
   }
 
   IdVector<RegionId, Ownership>& regions_;
+  OwnerPlanner::Bench& bench_;
   Instant now_;
   std::map<NodeIndex, Taker> takers_;
 };
@@ -137,7 +152,7 @@ void OwnerPlanner::plan(Members nodes, Instant now) {
     observe(one, blend, now);
   }
 
-  Round round{regions_, nodes, now};
+  Round round{regions_, bench_, nodes, now};
   round.place_the_needy();
   if (now >= next_move_) {
     round.rebalance();

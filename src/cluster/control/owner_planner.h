@@ -24,6 +24,9 @@ class OwnerPlanner {
     uint64_t backlog = 0;
   };
 
+  // Until when each start of a node is given no regions that others can keep.
+  using Bench = std::map<uint64_t, Instant>;
+
   OwnerPlanner(std::span<const uint32_t> region_segments, Instant now);
 
   // One step. `nodes` are the live traffic nodes that have the map.
@@ -33,6 +36,7 @@ class OwnerPlanner {
 
  private:
   IdVector<RegionId, Ownership> regions_;
+  Bench bench_;
   Instant last_planned_;
   Instant next_move_;
 };

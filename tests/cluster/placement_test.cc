@@ -1,0 +1,209 @@
+// Where regions go as load and nodes change. All times are simulated.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cluster/methods.h"
+#include "cluster/simulated_cluster.h"
+
+namespace kestrel::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+// A cluster that has been running under a steady load for a minute.
+struct Settled : SimulatedCluster {
+  explicit Settled(const Shape& shape = {}, uint64_t seed = 1) : SimulatedCluster(seed, shape) {
+    offer_load(0.6);
+    world.run_for(60s);
+    EXPECT_TRUE(is_whole());
+    moves = 0;
+  }
+
+  // The worst over five seconds.
+  double lasting_imbalance() {
+    double worst = 0;
+    world.run_until([&] { return worst = std::max(worst, imbalance()), false; }, 5s);
+    return worst;
+  }
+
+  Result<pb::DrainResponse> drain(const std::string& name, bool undo = false) {
+    pb::DrainRequest request;
+    request.set_node(name);
+    request.set_undo(undo);
+    return call("query-0", kDrain, request);
+  }
+};
+
+TEST(Placement, ANewClusterIsWholeWithinFourSecondsAndLoadsNothingInVain) {
+  SimulatedCluster cluster{1, {}};
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.is_whole(); }, 4s));
+  cluster.world.run_for(60s);
+  EXPECT_LE(cluster.moves, 40 * (3 + 1) + 4);
+}
+
+TEST(Placement, WorksWithOneNodeOfEachRole) {
+  const Settled cluster{{.ingest = 1, .traffic = 1, .query = 1, .regions = 1}};
+  EXPECT_GE(cluster.view().servable_snapshot() + 1, cluster.newest_snapshot());
+}
+
+TEST(Placement, KeepsEachRegionOnThreeMachines) {
+  Settled cluster{{.query = 9, .machines = 3}};
+  cluster.offer_load(0.6, 0.6, RegionId{7});
+  cluster.world.run_for(20s);
+  cluster.offer_load(0.1);
+  cluster.world.run_for(90s);
+  for (const pb::RegionPlacement& region : cluster.view().layout().regions()) {
+    std::set<std::string> machines;
+    for (const NodeIndex index : region.replicas()) machines.insert(cluster.view().node(index).machine());
+    EXPECT_EQ(machines.size(), 3);
+  }
+}
+
+TEST(Placement, GivesNoNodeMoreSegmentsThanItsLimit) {
+  Settled cluster{{.query = 12, .max_segments = 7'000'000}};
+  cluster.offer_load(0.6, 0.6);
+  cluster.world.run_for(30s);
+  const pb::Status status = cluster.call("query-0", kStatus, {}).value();
+  for (const pb::NodeStatus& node : status.nodes()) {
+    EXPECT_TRUE(node.node().role() != pb::QUERY || node.segments() <= 7'000'000) << node.DebugString();
+  }
+}
+
+class AtSize : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Placement, AtSize, testing::Values(4, 16, 64));
+
+TEST_P(AtSize, FollowsAHotRegionWithinTenSecondsAndThenRests) {
+  for (const uint64_t seed : simulation::seeds(2)) {
+    Settled cluster{{.query = GetParam()}, seed};
+    for (const auto& [share, hot] : {std::pair{0.3, RegionId{5}}, {0.6, RegionId{5}}, {0.6, RegionId{20}}}) {
+      cluster.offer_load(0.6, share, hot);
+      cluster.world.run_for(10s);
+      EXPECT_LE(cluster.lasting_imbalance(), 1.3) << "seed " << seed << ", share " << share << " in " << hot.value;
+      cluster.world.run_for(75s);
+      const uint64_t before = cluster.moves;
+      cluster.world.run_for(60s);
+      EXPECT_LE(cluster.moves - before, 1 + GetParam() / 16) << "seed " << seed;
+      EXPECT_LE(cluster.lasting_imbalance(), 1.3) << "seed " << seed;
+    }
+    EXPECT_LE(cluster.view().replicas(RegionId{5}).size(), 3 + GetParam() / 8);
+    EXPECT_EQ(cluster.misrouted, 0);
+  }
+}
+
+TEST(Placement, ReplacesADeadAndAFrozenNodeWithinFourSeconds) {
+  Settled cluster;
+  cluster.machine("query-0").cut_power();  // The client's only seed.
+  cluster.machine("query-3").pause();
+  cluster.machine("traffic-0").kill();
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.is_whole(); }, 4s));
+  EXPECT_THAT(cluster.call("query-1", kStatus, {}).value().problems(),
+              testing::Contains(HasSubstr("query-3 has been silent")));
+
+  const uint64_t moves = cluster.moves;
+  cluster.machine("query-3").resume();
+  cluster.world.run_for(1s);
+  EXPECT_GT(cluster.replicas_on("query-3"), 0);
+  EXPECT_LE(cluster.moves, moves + 2);  // It still has what it held.
+}
+
+TEST(Placement, ANewNodeGetsItsShare) {
+  Settled cluster{{.query = 4}};
+  cluster.add_node(pb::QUERY, 4);
+  cluster.add_node(pb::TRAFFIC, 2);
+  cluster.world.run_for(30s);
+  EXPECT_LE(cluster.lasting_imbalance(), 1.2);
+  EXPECT_FALSE(cluster.view().regions_of("traffic-2").empty());
+  EXPECT_EQ(cluster.misrouted, 0);
+}
+
+TEST(Placement, ASlowNodeLeavesTheRotationAndHoldsNoSnapshotUp) {
+  Settled cluster;
+  cluster.conditions["query-2"].staging = 4s;
+  cluster.world.run_for(4s);
+  const auto is_in_rotation = [&] { return cluster.replicas_on("query-2") > 0; };
+  EXPECT_FALSE(cluster.world.run_until(is_in_rotation, 57s));
+  EXPECT_EQ(cluster.view().servable_snapshot(), cluster.newest_snapshot());
+  EXPECT_TRUE(cluster.is_whole());
+
+  cluster.conditions["query-2"].staging = 300ms;
+  EXPECT_TRUE(cluster.world.run_until(is_in_rotation, 15s));
+}
+
+TEST(Placement, ASnapshotIsServableSoonAfterMostReplicasHaveIt) {
+  Settled cluster;
+  cluster.world.run_for(250ms);  // It is staged at 300 ms.
+  EXPECT_EQ(cluster.view_of("query-1")->servable_snapshot(), cluster.newest_snapshot() - 1);
+  cluster.world.run_for(550ms);
+  EXPECT_EQ(cluster.view_of("query-1")->servable_snapshot(), cluster.newest_snapshot());
+}
+
+TEST(Placement, RegionsLeaveATrafficNodeThatStopsAdvancing) {
+  Settled cluster;
+  cluster.conditions["traffic-1"].matcher_stuck = true;
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.view().regions_of("traffic-1").empty(); }, 17s));
+  cluster.moves = 0;
+  cluster.world.run_for(120s);
+  EXPECT_LE(cluster.moves, 4);  // It is tried again only rarely.
+}
+
+TEST(Placement, NoRegionMovesWhenAllTrafficNodesStall) {
+  Settled cluster;
+  cluster.conditions["traffic-0"].matcher_stuck = cluster.conditions["traffic-1"].matcher_stuck = true;
+  const std::vector<RegionId> before = cluster.view().regions_of("traffic-0");
+  EXPECT_FALSE(cluster.world.run_until([&] { return cluster.view().regions_of("traffic-0") != before; }, 60s));
+}
+
+TEST(Placement, DrainsANodeWithNoRegionEverShort) {
+  Settled cluster;
+  ASSERT_GT(cluster.drain("query-1").value().regions_left(), 0);
+  const auto is_done = [&] {
+    EXPECT_TRUE(cluster.is_whole());
+    return cluster.view().regions_of("query-1").empty();
+  };
+  EXPECT_TRUE(cluster.world.run_until(is_done, 30s));
+  EXPECT_EQ(cluster.drain("query-1").value().regions_left(), 0);
+
+  // Only etcd remembers it through a restart of every node.
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.misrouted, 0);
+  for (simulation::Machine* machine : std::span{cluster.machines()}.subspan(1)) machine->kill();
+  for (simulation::Machine* machine : cluster.machines()) machine->start();
+  cluster.world.run_for(30s);
+  EXPECT_TRUE(is_done());
+
+  ASSERT_TRUE(cluster.drain("query-1", true));
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.replicas_on("query-1") > 0; }, 15s));
+}
+
+TEST(Placement, RefusesADrainThatCannotBeDone) {
+  Settled cluster{{.traffic = 1}};
+  EXPECT_THAT(cluster.drain("query-99").error().message, HasSubstr("no live node is named 'query-99'"));
+  EXPECT_THAT(cluster.drain("ingest-1").error().message, HasSubstr("is an ingest node"));
+  EXPECT_THAT(cluster.drain("traffic-0").error().message, HasSubstr("no other node can take"));
+}
+
+TEST(Placement, WorksWithAThousandNodes) {
+  SimulatedCluster cluster{1, {.traffic = 20, .query = 1'000, .regions = 200}};
+  cluster.offer_load(0.6);
+  cluster.world.run_for(15s);
+  ASSERT_TRUE(cluster.is_whole());
+
+  const auto traffic = [&] { return std::pair{cluster.world.network().messages(), cluster.world.network().bytes()}; };
+  const auto [messages, bytes] = traffic();
+  cluster.offer_load(0.6, 0.3, RegionId{50});
+  for (int i = 1; i <= 50; ++i) cluster.machine(fmt::format("query-{}", i)).cut_power();
+  cluster.world.run_for(11s);
+  EXPECT_TRUE(cluster.is_whole());
+  EXPECT_LE(cluster.imbalance(), 1.3);
+  for (int i = 51; i < 1'000; ++i) {
+    ASSERT_EQ(cluster.view_of(fmt::format("query-{}", i))->servable_snapshot(), cluster.newest_snapshot());
+  }
+  const double node_seconds = 11.0 * 1'000;
+  const double messages_each = static_cast<double>(traffic().first - messages) / node_seconds;
+  EXPECT_LE(messages_each, 11);
+  fmt::print("imbalance {:.2f}; each node and second: {:.1f} messages, {:.0f} bytes\n", cluster.imbalance(),
+             messages_each, static_cast<double>(traffic().second - bytes) / node_seconds);
+}
+
+}  // namespace
+}  // namespace kestrel::cluster

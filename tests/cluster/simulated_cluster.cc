@@ -1,0 +1,190 @@
+#include "cluster/simulated_cluster.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "cluster/fake_etcd.h"
+
+namespace kestrel::cluster {
+namespace {
+
+using simulation::Machine;
+
+constexpr Duration kLoadingTime = 1s;
+constexpr Duration kCallPeriod = 250ms;
+constexpr int kThreads = 4;
+
+std::string name_of(pb::Role role, int index) {
+  return fmt::format("{}-{}", role == pb::INGEST ? "ingest" : role == pb::TRAFFIC ? "traffic" : "query", index);
+}
+
+}  // namespace
+
+// A node that does as its view says, taking a second over each region.
+class SimulatedCluster::Program {
+ public:
+  Program(SimulatedCluster& cluster, Machine& machine, const DirectoryOptions& options)
+      : directory(machine, machine.router(), options),
+        cluster_(cluster),
+        conditions_(cluster.conditions[options.self.name()]) {
+    directory.on_change([this](const ViewPtr& view) { follow(*view); });
+    directory.add_reporter([this](pb::Report& report) { fill(report); });
+  }
+
+  bool holds(RegionId region) const {
+    return ready_at_.contains(region) && ready_at_.at(region) <= cluster_.world.now();
+  }
+
+  Directory directory;
+
+ private:
+  void follow(const ClusterView& view) {
+    if (std::exchange(followed_, view.layout_hash()) == view.layout_hash()) return;
+    const std::vector<RegionId> mine = directory.my_regions();
+    std::erase_if(ready_at_, [&](const auto& entry) { return !std::ranges::binary_search(mine, entry.first); });
+    for (const RegionId region : mine)
+      cluster_.moves += ready_at_.emplace(region, cluster_.world.now() + kLoadingTime).second;
+  }
+
+  void fill(pb::Report& report) {
+    const Instant now = cluster_.world.now();
+    if (!conditions_.matcher_stuck) matched_at_ = now;
+    report.set_snapshot(std::max(Duration{0}, (now - conditions_.staging).time_since_epoch()) / kSnapshotPeriod);
+    for (const auto& [region, ready_at] : ready_at_) {
+      if (!holds(region)) continue;
+      pb::RegionReport& one = *report.add_regions();
+      one.set_region(region.value);
+      one.set_load(static_cast<float>(conditions_.load[region]));
+      one.set_age_ms(to_ms(now - matched_at_));
+    }
+  }
+
+  SimulatedCluster& cluster_;
+  Conditions& conditions_;
+  uint64_t followed_ = 0;
+  std::map<RegionId, Instant> ready_at_;
+  Instant matched_at_;
+};
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, const Shape& shape)
+    : world(seed), shape_(shape), demand_(shape.regions) {
+  options_.map_id = "map";
+  options_.etcd_urls = {url_of("etcd")};
+  for (int i = 0; i < shape.ingest; ++i) options_.ingest_urls.push_back(url_of(name_of(pb::INGEST, i)));
+  for (int i = 1; i <= shape.regions; ++i) options_.region_segments.push_back(4'000'000 / i);  // Zipf, as metros are.
+
+  machines_.push_back(
+      &world.add_machine(url_of("etcd"), [](Machine& own) { return std::make_shared<FakeEtcd>(own, own.router()); }));
+  for (int i = 0; i < shape.ingest; ++i) add_node(pb::INGEST, i);
+  for (int i = 0; i < shape.traffic; ++i) add_node(pb::TRAFFIC, i);
+  for (int i = 0; i < shape.query; ++i) add_node(pb::QUERY, i);
+  client_ = &world.add_machine(url_of("client"), [](Machine& own) {
+    return std::make_shared<ViewFollower>(own, std::vector{url_of("query-0")});
+  });
+  send_calls();
+}
+
+void SimulatedCluster::add_node(pb::Role role, int index) {
+  DirectoryOptions options = options_;
+  pb::Node& self = options.self;
+  self.set_name(name_of(role, index));
+  self.set_role(role);
+  self.set_url(url_of(self.name()));
+  self.set_machine(shape_.machines == 0 ? self.name() : std::to_string(index % shape_.machines));
+  self.set_threads(kThreads);
+  self.set_max_segments(shape_.max_segments);
+  machines_.push_back(&world.add_machine(
+      self.url(), [this, options](Machine& own) { return std::make_shared<Program>(*this, own, options); }));
+}
+
+void SimulatedCluster::cut_off(const std::vector<Machine*>& side) {
+  for (const Machine* outside : machines_) {
+    if (std::ranges::find(side, outside) != side.end()) continue;
+    for (const Machine* inside : side) {
+      world.network().cut(*inside, *outside);
+      world.network().cut(*outside, *inside);
+    }
+  }
+}
+
+void SimulatedCluster::offer_load(double busyness, double hot_share, RegionId hot) {
+  const double total = busyness * kThreads * shape_.query;
+  const auto& sizes = options_.region_segments;
+  const double all_segments = std::accumulate(sizes.begin(), sizes.end(), 0.0);
+  for (size_t i = 0; i < sizes.size(); ++i) demand_[i] = total * (1 - hot_share) * sizes[i] / all_segments;
+  demand_[hot.value] += total * hot_share;
+}
+
+// The demand comes in small lots, in random order, and each goes to the less loaded of two replicas.
+void SimulatedCluster::send_calls() {
+  world.after(kCallPeriod, [this] { send_calls(); });
+  client_view_ = client_->program<ViewFollower>()->view();
+  Random& random = world.random();
+  const double lot = 0.01 * kThreads;
+  std::vector<RegionId> lots;
+  for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{demand_.size()}}) {
+    for (const NodeIndex index : view().replicas(region)) {
+      misrouted += world.machine_at(view().node(index).url())->is_up() && !is_held_by(region, view().node(index));
+    }
+    const double count = demand_[region.value] / lot * random.uniform(0.85, 1.15) + random.uniform();
+    if (!view().replicas(region).empty()) lots.insert(lots.end(), static_cast<size_t>(count), region);
+  }
+  for (size_t i = 1; i < lots.size(); ++i) std::swap(lots[i], lots[random.below(i + 1)]);
+
+  for (auto& [name, own] : conditions) own.load.clear();
+  std::vector<double> loads(view().nodes().size());
+  for (const RegionId region : lots) {
+    const auto replicas = view().replicas(region);
+    const NodeIndex one = replicas[random.below(replicas.size())];
+    const NodeIndex other = replicas[random.below(replicas.size())];
+    const NodeIndex chosen = loads[one] <= loads[other] ? one : other;
+    loads[chosen] += lot;
+    conditions[view().node(chosen).name()].load[region] += lot;
+  }
+}
+
+ViewPtr SimulatedCluster::view_of(const std::string& name) const {
+  return machine(name).program<Program>()->directory.view();
+}
+
+bool SimulatedCluster::is_held_by(RegionId region, const pb::Node& node) const {
+  const Machine& host = machine(node.name());
+  return host.is_up() && host.program<Program>()->holds(region);
+}
+
+bool SimulatedCluster::is_whole() const {
+  const auto works_on = [&](RegionId region, const pb::Node& node) {
+    return is_held_by(region, node) && !machine(node.name()).is_paused();
+  };
+  for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{demand_.size()}}) {
+    const auto replicas = view().replicas(region);
+    if (std::ssize(replicas) < std::min(3, shape_.query)) return false;
+    if (!std::ranges::all_of(replicas, [&](NodeIndex index) { return works_on(region, view().node(index)); }))
+      return false;
+    if (view().owner(region) == nullptr || !works_on(region, *view().owner(region))) return false;
+  }
+  return true;
+}
+
+double SimulatedCluster::imbalance() const {
+  double most = 0;
+  double total = 0;
+  for (const auto& [name, own] : conditions) {
+    double load = 0;
+    for (const auto& [region, part] : own.load) load += part;
+    most = std::max(most, load);
+    total += load;
+  }
+  return most / total * static_cast<double>(view().urls_of(pb::QUERY).size());
+}
+
+size_t SimulatedCluster::replicas_on(const std::string& name) const {
+  size_t count = 0;
+  for (const pb::RegionPlacement& region : view().layout().regions()) {
+    count +=
+        std::ranges::count_if(region.replicas(), [&](NodeIndex index) { return view().node(index).name() == name; });
+  }
+  return count;
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,88 @@
+// Real directories and controllers on simulated machines, with make-believe roles and callers.
+#pragma once
+
+#include <deque>
+
+#include "cluster/directory.h"
+#include "cluster/view_follower.h"
+#include "simulation/world/world.h"
+
+namespace kestrel::cluster {
+
+struct Shape {
+  int ingest = 3;
+  int traffic = 2;
+  int query = 8;
+  int regions = 40;
+  // Query nodes are dealt round this many machines; 0 gives each its own.
+  int machines = 0;
+  uint64_t max_segments = 0;
+};
+
+// What a test can set on a node, and what callers have put on it.
+struct Conditions {
+  // How long after a snapshot is committed the node has staged it.
+  Duration staging = 300ms;
+  bool matcher_stuck = false;
+  std::map<RegionId, double> load;
+};
+
+class SimulatedCluster {
+ public:
+  static constexpr Duration kSnapshotPeriod = 5s;
+
+  SimulatedCluster(uint64_t seed, const Shape& shape);
+  ~SimulatedCluster() { world.shut_down(); }
+
+  void add_node(pb::Role role, int index);
+  simulation::Machine& machine(const std::string& name) const { return *world.machine_at(url_of(name)); }
+  simulation::Machine& controller() const { return *world.machine_at(view().controller()); }
+  // Every machine but the client's.
+  const std::vector<simulation::Machine*>& machines() const { return machines_; }
+  void cut_off(const std::vector<simulation::Machine*>& side);
+
+  // Query nodes are on average `busyness` busy, with `hot_share` of that in one region and the rest by size.
+  void offer_load(double busyness, double hot_share = 0, RegionId hot = RegionId{0});
+
+  // The client's.
+  const ClusterView& view() const { return *client_view_; }
+  ViewPtr view_of(const std::string& name) const;
+  SnapshotId newest_snapshot() const { return world.now().time_since_epoch() / kSnapshotPeriod; }
+  // Every region has an owner and three replicas, or as many as there can be, on running nodes that hold it.
+  bool is_whole() const;
+  // The busiest query node's load over the mean.
+  double imbalance() const;
+  size_t replicas_on(const std::string& name) const;
+
+  template <typename In, typename Out>
+  Result<Out> call(const std::string& name, const net::Method<In, Out>& method, const In& request) {
+    std::optional<Result<Out>> result;
+    net::call(*client_, url_of(name), method, request, 5s, [&](Result<Out> got) { result = std::move(got); });
+    world.run_until([&] { return result.has_value(); }, 6s);
+    return *result;
+  }
+
+  simulation::World world;
+  std::map<std::string, Conditions> conditions;
+  // Regions that nodes have begun to load or to own.
+  uint64_t moves = 0;
+  // Times that the client would have sent a call to a running node that does not hold the region.
+  uint64_t misrouted = 0;
+
+ private:
+  class Program;
+
+  static std::string url_of(const std::string& name) { return "http://" + name + ":1"; }
+  bool is_held_by(RegionId region, const pb::Node& node) const;
+  void send_calls();
+
+  simulation::SimulatedLog log_{world};
+  Shape shape_;
+  DirectoryOptions options_;
+  std::vector<double> demand_;
+  std::vector<simulation::Machine*> machines_;
+  simulation::Machine* client_;
+  ViewPtr client_view_ = std::make_shared<ClusterView>();
+};
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,142 @@
+// The controller's own faults. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "cluster/methods.h"
+#include "cluster/simulated_cluster.h"
+
+namespace kestrel::cluster {
+namespace {
+
+using simulation::Machine;
+
+enum class Etcd { kUp, kDown, kSilent };
+
+class Takeover : public testing::TestWithParam<Etcd> {
+ protected:
+  Takeover() {
+    cluster_.world.run_for(60s);
+    if (GetParam() == Etcd::kDown) cluster_.machine("etcd").kill();
+    if (GetParam() == Etcd::kSilent) cluster_.machine("etcd").pause();
+    cluster_.moves = 0;
+  }
+
+  bool is_replaced(const Machine& old) {
+    return cluster_.world.run_until([&] { return &cluster_.controller() != &old; }, 5s);
+  }
+  bool stays_whole(Duration duration) {
+    return !cluster_.world.run_until([&] { return !cluster_.is_whole(); }, duration);
+  }
+
+  SimulatedCluster cluster_{1, {}};
+};
+INSTANTIATE_TEST_SUITE_P(Controller, Takeover, testing::Values(Etcd::kUp, Etcd::kDown, Etcd::kSilent));
+
+TEST_P(Takeover, MovesNothing) {
+  Machine& old = cluster_.controller();
+  old.cut_power();
+  EXPECT_TRUE(is_replaced(old));
+  EXPECT_TRUE(stays_whole(30s));
+  EXPECT_EQ(cluster_.moves, 0);
+  EXPECT_EQ(cluster_.call("query-0", kStatus, {}).value().etcd() == "ok", GetParam() == Etcd::kUp);
+}
+
+TEST_P(Takeover, ReplacesAQueryNodeThatDiedWithTheController) {
+  cluster_.controller().cut_power();
+  cluster_.machine("query-4").cut_power();
+  EXPECT_TRUE(cluster_.world.run_until([&] { return cluster_.is_whole(); }, 7s));
+}
+
+TEST_P(Takeover, APausedControllerGivesWayWhenItWakes) {
+  Machine& old = cluster_.controller();
+  old.pause();
+  EXPECT_TRUE(is_replaced(old));
+  old.resume();
+  EXPECT_TRUE(stays_whole(30s));
+  EXPECT_NE(&cluster_.controller(), &old);
+  EXPECT_EQ(cluster_.moves, 0);
+}
+
+TEST_P(Takeover, IngestNodesThatAreCutOffInTurnUpsetNothing) {
+  for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) {
+    cluster_.cut_off({&cluster_.machine(name)});
+    EXPECT_TRUE(stays_whole(20s)) << name;
+    cluster_.world.network().mend_all();
+    EXPECT_TRUE(stays_whole(5s)) << name;
+  }
+  EXPECT_EQ(cluster_.moves, 0);
+}
+
+TEST_P(Takeover, ANodeThatCannotReachTheControllerIsHeardThroughOthers) {
+  cluster_.world.network().cut(cluster_.machine("query-2"), cluster_.controller());
+  EXPECT_TRUE(stays_whole(31s));
+  EXPECT_EQ(cluster_.moves, 0);
+  EXPECT_EQ(cluster_.view_of("query-2")->servable_snapshot(), cluster_.newest_snapshot());
+}
+
+TEST_P(Takeover, TheLastViewStandsWithNoIngestNodeAtAll) {
+  for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) cluster_.machine(name).kill();
+  EXPECT_TRUE(stays_whole(60s));
+  EXPECT_TRUE(cluster_.call("query-5", kGetView, {}).value().has_layout());
+  cluster_.machine("ingest-2").start();
+  EXPECT_TRUE(stays_whole(11s));
+  EXPECT_EQ(cluster_.view().servable_snapshot(), cluster_.newest_snapshot());
+}
+
+void inject_fault(SimulatedCluster& cluster) {
+  Random& random = cluster.world.random();
+  const auto any = [&] { return cluster.machines()[random.below(random.chance(0.5) ? 4 : cluster.machines().size())]; };
+  const std::vector<std::function<void()>> faults = {
+      [&] { any()->kill(); },
+      [&] { any()->cut_power(); },
+      [&] { any()->pause(); },
+      [&] { any()->start(); },
+      [&] { any()->start(); },
+      [&] { any()->resume(); },
+      [&] { any()->step_calendar(cluster.world.between(0s, 48h) - 24h); },
+      [&] { cluster.cut_off({any(), any(), any()}); },
+      [&] {
+        Machine* from = any();
+        cluster.world.network().cut(*from, *any());
+      },
+      [&] { cluster.world.network().mend_all(); },
+      [&] { cluster.world.network().set_weather({.lost = random.uniform(0, 0.2), .straggling = 0.05}); },
+      [&] { cluster.offer_load(random.uniform(), 0.5, RegionId{random.below(10)}); },
+  };
+  faults[random.below(faults.size())]();
+}
+
+// Heals all but one ingest node and, in half of the runs, etcd. Returns the run's trace.
+uint64_t run_with_random_faults(uint64_t seed) {
+  SimulatedCluster cluster{seed, {.regions = 10}};
+  simulation::World& world = cluster.world;
+  for (int i = 0; i < 40; ++i) {
+    world.run_for(world.between(0s, 4s));
+    inject_fault(cluster);
+  }
+  world.network().mend_all();
+  world.network().set_weather({});
+  for (Machine* machine : cluster.machines()) {
+    machine->start();
+    machine->resume();
+  }
+  cluster.machine(fmt::format("ingest-{}", seed % 3)).cut_power();
+  if (seed % 2 == 0) cluster.machine("etcd").pause();
+
+  world.run_for(21s - world.now().time_since_epoch() % SimulatedCluster::kSnapshotPeriod);
+  EXPECT_TRUE(cluster.is_whole()) << "seed " << seed;
+  for (const pb::Node& node : cluster.view().nodes()) {
+    EXPECT_EQ(cluster.view_of(node.name())->term(), cluster.view().term()) << "seed " << seed;
+    EXPECT_EQ(cluster.view_of(node.name())->servable_snapshot(), cluster.newest_snapshot()) << "seed " << seed;
+  }
+  EXPECT_EQ(cluster.view().nodes().size(), 2 + 2 + 8) << "seed " << seed;
+  return world.trace();
+}
+
+TEST(Controller, AllAgreeAgainAfterRandomFaults) {
+  for (const uint64_t seed : simulation::seeds(30)) run_with_random_faults(seed);
+}
+
+TEST(Controller, OneSeedGivesOneRun) { EXPECT_EQ(run_with_random_faults(7), run_with_random_faults(7)); }
+
+}  // namespace
+}  // namespace kestrel::cluster
