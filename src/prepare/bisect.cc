@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cmath>
 #include <limits>
 
 #include "prepare/flow.h"
@@ -17,10 +16,10 @@ namespace kestrel::prepare {
 namespace {
 
 // The share of the nodes that each side starts with, and so the least that it ends with.
-const double kFirstShare = knob("SHARE", 0.2);
+constexpr double kFirstShare = 0.15;
 // A side that must raise the flow to grow takes one in this many of the nodes beyond its cut at once.
-const size_t kPierceOneIn = knob("PIERCE", 16);
-const size_t kManyDirections = knob("MANY", 1e9);
+constexpr size_t kPierceOneIn = 16;
+constexpr size_t kDirectionCount = 4;
 constexpr uint32_t kMinParallelNodes = 20'000;
 
 struct Cut {
@@ -65,7 +64,7 @@ class Cutter {
     // Those that the other side reached when they were tried. Taking one raises the flow.
     std::vector<Node> contested;
     size_t terminals_seen = 0;
-    // No node before this one is both free and out of the other side's reach, unless the flow has risen since.
+    // Where take_stray goes on.
     Node next_stray = 0;
   };
 
@@ -143,7 +142,7 @@ class Cutter {
 }  // namespace
 
 std::vector<Side> bisect(const CutGraph& graph) {
-  std::vector<Cut> cuts(graph.size() >= kManyDirections ? 8 : 4);
+  std::array<Cut, kDirectionCount> cuts;
   std::atomic<double> best_cost = std::numeric_limits<double>::infinity();
   const auto cut_along = [&](size_t index) { cuts[index] = Cutter{graph, kDirections[index]}.best_cut(best_cost); };
   if (graph.size() >= kMinParallelNodes) {

@@ -15,7 +15,7 @@ using map::Segment;
 using map::WayWord;
 
 // Tiles shrink until the tile of the average piece holds no more than this. Smaller ones mostly add copies.
-const double kCrowdedPieces = getenv("CROWD") ? atof(getenv("CROWD")) : 48;
+constexpr double kCrowdedPieces = 48;
 
 // Whether a piece's line passes through a square, edges included, given that its bounding box does.
 bool line_touches(const Piece& piece, int32_t column, int32_t row, int bits) {

@@ -32,14 +32,12 @@ inline std::vector<Rank> ranks_along(std::span<const Coordinate> places, Metres 
   return ranks;
 }
 
-inline double knob(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
-// What one more level of cells costs, in segments of cut.
-inline const double kLevelCost = knob("LEVEL", 2);
-inline const double kPower = knob("POWER", 1);
-
 // Lower is better: few segments cut, and sides of similar size.
 inline double cut_cost(int64_t segments, double one_side, double both_sides) {
-  return (static_cast<double>(segments) + kLevelCost) / std::pow(one_side * (both_sides - one_side), kPower);
+  // What one more level of cells costs a search, in segments of cut.
+  constexpr double kLevelCost = 4;
+  const double evenness = one_side * (both_sides - one_side);
+  return (static_cast<double>(segments) + kLevelCost) / (evenness * evenness);
 }
 
 }  // namespace kestrel::prepare

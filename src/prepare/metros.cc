@@ -16,10 +16,10 @@ using map::Block;
 using SquareId = Id<struct SquareTag>;
 
 // Two towns are one if their built-up border is this long, as a share of the smaller's width.
-const double kJoiningContact = getenv("CONTACT") ? atof(getenv("CONTACT")) : 0.3;
+constexpr double kJoiningContact = 0.3;
 // Or if the segments between them, beyond those of a few main roads, number this many times the square root of the
 // smaller's junctions. Such a border would make the top overlay, which every node customizes, expensive.
-const double kJoiningCrossings = getenv("CROSS") ? atof(getenv("CROSS")) : 0.5;
+constexpr double kJoiningCrossings = 0.5;
 constexpr double kMainRoadCrossings = 24;
 // A metro has this many junctions, this share of the map's, and a square with this many.
 constexpr double kMinMetroJunctions = 150;

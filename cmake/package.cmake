@@ -1,0 +1,27 @@
+# What `scripts/package` ships. The program, etcd and every library but the C library lie together in lib/kestrel, so
+# the tree can be moved anywhere and clashes with nothing on the system.
+set(home lib/kestrel)
+
+# Unlike RUNPATH, RPATH also serves the libraries' own libraries.
+set_target_properties(kestrel PROPERTIES INSTALL_RPATH "$ORIGIN")
+target_link_options(kestrel PRIVATE LINKER:--disable-new-dtags)
+
+install(TARGETS kestrel RUNTIME DESTINATION ${home})
+install(PROGRAMS ${PROJECT_BINARY_DIR}/etcd DESTINATION ${home})
+install(FILES ${PROJECT_BINARY_DIR}/etcd.copyright DESTINATION share/doc/kestrel/licenses RENAME etcd)
+install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)
+install(DIRECTORY docs DESTINATION share/doc/kestrel)
+install(FILES README.md DESTINATION share/doc/kestrel OPTIONAL)
+install(CODE "set(program $<TARGET_FILE:kestrel>)\nset(home ${home})")
+install(SCRIPT cmake/bundle_libraries.cmake)
+
+set(CPACK_GENERATOR TGZ DEB)
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Exact travel times under live traffic")
+set(CPACK_PACKAGE_DESCRIPTION "A cluster that takes GPS probes and answers matrix and route calls over HTTP.")
+set(CPACK_PACKAGE_CONTACT "The Kestrel authors")
+set(CPACK_PACKAGE_FILE_NAME kestrel-${PROJECT_VERSION}-linux-${CMAKE_SYSTEM_PROCESSOR})
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36)")
+include(CPack)
