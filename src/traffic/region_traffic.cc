@@ -4,7 +4,6 @@
 #include <tbb/task_arena.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/jams.h"
@@ -18,8 +17,6 @@ constexpr size_t kShards = 16;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
-// Bounds the wait for a decision when the clock stands still, and keeps a round's number within 16 bits of the present.
-constexpr size_t kMaxRoundsUndecided = 256;
 // The evidence byte of a jammed segment. Ordinary evidence stays below it.
 constexpr uint8_t kJamEvidence = 255;
 
@@ -102,17 +99,17 @@ class RegionTraffic::Parts {
   }
 
   void advance(int64_t now_unix_ms, Mark mark) {
-    pass_time(now_unix_ms);
-    const Shard::Orders orders = plan_round(now_unix_ms, mark);
-    arena_.execute([&] { tbb::parallel_for_each(shards_, [&](Shard& shard) { shard.advance(orders); }); });
-    Round waiting_since = Shard::kNever;
-    for (Shard& shard : shards_) {
-      collect(shard.output());
-      waiting_since = std::min(waiting_since, shard.waiting_since());
-    }
-    for (; !open_rounds_.empty() && open_rounds_.front().round < waiting_since; open_rounds_.pop_front()) {
-      decided_ = open_rounds_.front().mark;
-    }
+    const int64_t elapsed_ms = pass_time(now_unix_ms);
+    const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= kTrackLastsMs;
+    if (drops_tracks) since_drop_ms_ = 0;
+    arena_.execute([&] {
+      tbb::parallel_for_each(shards_, [&](Shard& shard) {
+        shard.advance(now_unix_ms);
+        if (drops_tracks) shard.drop_silent_tracks();
+      });
+    });
+    for (Shard& shard : shards_) collect(shard.output());
+    decided_ = mark;
   }
 
   Mark decided() const { return decided_; }
@@ -145,34 +142,14 @@ class RegionTraffic::Parts {
   }
 
  private:
-  struct OpenRound {
-    Round round = 0;
-    int64_t clock_ms = 0;
-    Mark mark = 0;
-  };
-
-  // The calendar may step; `clock_ms_` only ever goes forward.
-  void pass_time(int64_t now_unix_ms) {
+  // The calendar may step, but evidence only ever gets older.
+  int64_t pass_time(int64_t now_unix_ms) {
     const int64_t elapsed_ms =
         std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
     now_unix_ms_ = now_unix_ms;
-    clock_ms_ += elapsed_ms;
     flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
     jams_.pass_time(static_cast<float>(elapsed_ms) / 1000);
-  }
-
-  Shard::Orders plan_round(int64_t now_unix_ms, Mark mark) {
-    Shard::Orders orders{.round = ++round_, .now_unix_ms = now_unix_ms};
-    open_rounds_.push_back({round_, clock_ms_, mark});
-    orders.decide_before =
-        std::ranges::find_if(open_rounds_, [&](const OpenRound& open) {
-          return clock_ms_ - open.clock_ms < kDecideWithinMs && round_ - open.round < kMaxRoundsUndecided;
-        })->round;
-    if (clock_ms_ - last_expiry_.clock_ms >= kTrackLastsMs) {
-      orders.expire_before = last_expiry_.round;
-      last_expiry_ = open_rounds_.back();
-    }
-    return orders;
+    return elapsed_ms;
   }
 
   void collect(Matcher::Output& output) {
@@ -202,10 +179,7 @@ class RegionTraffic::Parts {
   Counts counts_;
 
   std::optional<int64_t> now_unix_ms_;
-  int64_t clock_ms_ = 0;
-  Round round_ = 0;
-  std::deque<OpenRound> open_rounds_;
-  OpenRound last_expiry_;
+  int64_t since_drop_ms_ = 0;
   Mark decided_ = 0;
 };
 

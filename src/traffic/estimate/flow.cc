@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "traffic/arithmetic.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -26,9 +28,6 @@ constexpr float kLongestRedS = 100;
 constexpr float kLongestGiveWayS = 10;
 
 float free_flow_m_s(map::Speed speed) { return static_cast<float>(speed.half_kmh()) * (1 / 7.2F); }
-
-// A falling curve close to exp(-ratio), and cheaper.
-float faded(float ratio) { return 1 / (1 + ratio * (1 + ratio * (0.5F + ratio * 0.25F))); }
 
 }  // namespace
 
@@ -62,9 +61,9 @@ void Flow::add(const Passage& passage, Road& road) {
   const float pace = std::clamp(passage.moving_s / free_flow_s, std::min(kFastestPace, slowest), slowest);
   road.pace.add(pace, allowed * share * passage.trust * faded(passage.age_s / kPaceMemoryS));
 
-  const float wait_s = passage.stood_s + std::max(0.F, passage.moving_s - pace * free_flow_s);
+  const float wait_s = passage.stood_s + passage.moving_s - pace * free_flow_s;
   if (wait_s > (road.signal ? kLongestRedS : kLongestGiveWayS)) return;
-  const float weight = allowed * faded(passage.age_s / kWaitMemoryS);
+  const float weight = allowed * passage.trust * faded(passage.age_s / kWaitMemoryS);
   for (Tally* tally : {&road.wait_s, &usual_wait_s_[road.group][road.signal]}) {
     tally->sum += (wait_s - passage.turn_s) * weight;
     tally->weight += passage.left ? weight : 0;

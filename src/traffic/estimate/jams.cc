@@ -12,7 +12,10 @@ constexpr float kWitnessLastsS = 75;
 constexpr float kOvertakenWithinS = 40;
 // A car that was about to leave when the jam began proves nothing.
 constexpr float kOnsetS = 4;
-constexpr float kCrawlersNeeded = 2;
+constexpr float kWeightNeeded = 1.7F;
+constexpr float kUnhinderedPace = 2.8F;
+constexpr float kPassedShare = 0.3F;
+constexpr float kPassedStoodS = 100;
 constexpr float kWitnessesNeeded = 3;
 // Witnesses this far apart along a road are in one jam, and it is taken to reach this far beyond them.
 constexpr float kTogetherM = 500;
@@ -22,11 +25,15 @@ constexpr int kMaxSegmentsWalked = 40;
 }  // namespace
 
 Jams::Jams(const map::Map& map, RegionId region)
-    : map_(map),
+    : 
       segments_(map.region(region).segments),
       corridors_(map, region),
       passers_(segments_.size()),
-      now_s_(kClockStartS) {}
+      now_s_(kClockStartS) {
+  for (const SegmentId id : segments_) {
+    passers_[segments_.index_of(id)] = {static_cast<float>(map.segment(id).free_flow.kmh() / 3.6), static_cast<float>(map.segment(id).length_cm) / 100};
+  }
+}
 
 Jams::Second Jams::seconds_ago(float age_s) const {
   return static_cast<Second>(now_s_ - std::min<double>(age_s, kClockStartS / 2));
@@ -38,13 +45,12 @@ void Jams::add(const Observations& observations) {
   for (size_t i = 0; i < passages.size(); ++i) {
     const SegmentId later = passages[std::min(i + kAhead, passages.size() - 1)].segment;
     if (segments_.contains(later)) __builtin_prefetch(&passers_[segments_.index_of(later)]);
-    if (passages[i].unhindered && segments_.contains(passages[i].segment)) note_passer(passages[i]);
+    if (passages[i].left && segments_.contains(passages[i].segment)) note_passer(passages[i]);
   }
   for (const Complaint& complaint : observations.complaints) {
     if (!segments_.contains(complaint.segment) || complaint.age_s > kWitnessLastsS) continue;
-    const bool is_standing = complaint.kind == Complaint::Kind::kStanding;
-    const float lasted_s = is_standing ? complaint.lasted_s : std::min(complaint.lasted_s, kOvertakenWithinS);
-    witnesses_.push_back({segments_.index_of(complaint.segment), complaint.driver, complaint.kind,
+    const float lasted_s = std::min(complaint.lasted_s, kOvertakenWithinS);
+    witnesses_.push_back({segments_.index_of(complaint.segment), complaint.driver, complaint.weight,
                           seconds_ago(complaint.age_s), seconds_ago(complaint.age_s + lasted_s - kOnsetS),
                           complaint.pace});
   }
@@ -52,6 +58,9 @@ void Jams::add(const Observations& observations) {
 
 void Jams::note_passer(const Passage& passage) {
   Passers& passers = passers_[segments_.index_of(passage.segment)];
+  const bool is_unhindered = passage.moving_s * passers.free_flow_m_s < kUnhinderedPace * passage.driven_m &&
+ passage.driven_m > kPassedShare * passers.length_m && passage.stood_s < kPassedStoodS;
+  if (!is_unhindered) return;
   const size_t slot = passers.drivers[0] == passage.driver ? 0 : 1;
   const Second when = seconds_ago(passage.age_s);
   if (when <= passers.when[slot]) return;
@@ -66,7 +75,7 @@ void Jams::note_passer(const Passage& passage) {
 void Jams::restore(Jammed jammed, float age_s) {
   for (DriverTag driver = 0; driver < kWitnessesNeeded; ++driver) {
     const Second heard = seconds_ago(age_s);
-    witnesses_.push_back({jammed.index, driver, Complaint::Kind::kCrawling, heard, heard, jammed.pace});
+    witnesses_.push_back({jammed.index, driver, 1, heard, heard, jammed.pace});
   }
 }
 
@@ -80,7 +89,7 @@ void Jams::drop_void_witnesses() {
     const bool is_replaced = i + 1 < witnesses_.size() && witnesses_[i + 1].index == witness.index &&
                              witnesses_[i + 1].driver == witness.driver;
     const bool is_overtaken = passers_[witness.index].when[1] > witness.since;
-    if (is_replaced || is_overtaken || witness.heard < oldest || witness.kind == Complaint::Kind::kWithdrawn) continue;
+    if (is_replaced || is_overtaken || witness.heard < oldest || witness.weight == 0) continue;
     witnesses_[kept++] = witness;
   }
   witnesses_.resize(kept);
@@ -99,7 +108,7 @@ void Jams::walk(uint32_t from, float reach_m, Second since, size_t passers, Visi
     uint32_t index = corridors_.next(from, way);
     for (int count = 0; count < kMaxSegmentsWalked && index != Corridors::kEnd && walked_m < reach_m; ++count) {
       if (passers_[index].when[passers - 1] > since) break;
-      const float length_m = static_cast<float>(map_.segment(segments_[index]).length_cm) / 100;
+      const float length_m = passers_[index].length_m;
       visit(index, std::min(1.F, (reach_m - walked_m) / std::max(length_m, 1.F)));
       walked_m += length_m;
       index = corridors_.next(index, way);
@@ -118,8 +127,9 @@ float Jams::confirmed_pace(uint32_t index, Second since) {
 
   std::ranges::sort(nearby_, {}, [](const Witness& w) { return std::tuple{w.driver, ~w.heard, w.index}; });
   nearby_.erase(std::ranges::unique(nearby_, {}, &Witness::driver).begin(), nearby_.end());
-  const auto crawlers = std::ranges::count(nearby_, Complaint::Kind::kCrawling, &Witness::kind);
-  if (crawlers < kCrawlersNeeded && nearby_.size() < kWitnessesNeeded) return 0;
+  float weight = 0;
+  for (const Witness& witness : nearby_) weight += witness.weight;
+  if (weight < kWeightNeeded) return 0;
   const auto median = nearby_.begin() + static_cast<ptrdiff_t>((nearby_.size() - 1) / 2);
   std::ranges::nth_element(nearby_, median, {}, &Witness::pace);
   return median->pace;

@@ -11,7 +11,7 @@ namespace kestrel::traffic {
 
 // Finds jams by weighing witnesses. Several drivers must be held up on one stretch of road, and their word falls when
 // two others get through: so parked cars and taxi ranks jam nothing, and one device can neither make nor end a jam.
-// Segments are counted from the region's first. Borrows the map.
+// Segments are counted from the region's first.
 class Jams {
  public:
   struct Jammed {
@@ -38,7 +38,7 @@ class Jams {
   struct Witness {
     uint32_t index = 0;
     DriverTag driver = 0;
-    Complaint::Kind kind = Complaint::Kind::kCrawling;
+    float weight = 0;
     Second heard = 0;
     // Anyone who gets through after this has overtaken the witness.
     Second since = 0;
@@ -46,6 +46,8 @@ class Jams {
   };
   // The latest two drivers who got through a segment unhindered, the later one first.
   struct Passers {
+    float free_flow_m_s = 0;
+    float length_m = 0;
     std::array<Second, 2> when{};
     std::array<DriverTag, 2> drivers{};
   };
@@ -59,7 +61,6 @@ class Jams {
   // The pace of the jam around a segment with witnesses, or 0 if they are too few.
   float confirmed_pace(uint32_t index, Second since);
 
-  const map::Map& map_;
   IdRange<SegmentId> segments_;
   Corridors corridors_;
   std::vector<Passers> passers_;

@@ -27,22 +27,20 @@ struct Passage {
   // From 0 to 1, lower where GPS is poor.
   float trust = 1;
   DriverTag driver = 0;
-  // Whether it ends at the segment's head, and if so whether the driver got through at an ordinary speed.
+  // Whether it ends at the segment's head.
   bool left = false;
-  bool unhindered = false;
 };
 
 // A driver's word that it is held up on a segment. It replaces that driver's earlier word on the segment.
 struct Complaint {
-  enum class Kind : uint8_t { kCrawling, kStanding, kWithdrawn };
-
   SegmentId segment;
+  // Up to 1, for a driver who is surely crawling. 0 takes the word back.
+  float weight = 0;
   float pace = 0;
   float age_s = 0;
   // How long the driver had been held up by then.
   float lasted_s = 0;
   DriverTag driver = 0;
-  Kind kind = Kind::kCrawling;
 };
 
 struct Observations {

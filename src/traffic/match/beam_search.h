@@ -15,11 +15,13 @@ struct Sighting {
   Vec heading;
   // 0 where there is no usable heading.
   float heading_weight = 0;
-  // Negative if unknown.
-  float speed_m_s = -1;
+  // As reported, or else as of late.
+  float speed_m_s = 0;
+  // The car has come to a halt since the previous fix.
+  bool has_halted = false;
   // The standard deviation of the whole GPS error, on each axis.
   float error_m = 0;
-  // Since the driver's previous fix.
+  // Since the previous fix.
   float elapsed_s = 0;
 };
 
@@ -29,38 +31,33 @@ struct Sighting {
 // to them, and most fixes never touch a spatial index. Borrows the graph. Holds scratch space: use one per thread.
 class BeamSearch {
  public:
-  static constexpr size_t kMaxHypotheses = 12;
-
   explicit BeamSearch(const PieceGraph& graph) : graph_(graph) {}
 
-  // `parents` are best first, and are borrowed until `finish`.
-  void start(const Sighting& sighting, std::span<const Hypothesis> parents);
+  void start(const Sighting& sighting);
 
-  // Adds the places that the parents can drive to. Every one costs `extra_cost` more.
-  void follow_roads(const Forecast& forecast, float extra_cost);
+  // Adds the places that the parents, which are best first, can drive to. Every one costs `extra_cost` more.
+  void follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost);
   // Adds the roads near the fix, whether or not a path leads there.
-  void look_around(const Forecast& forecast, float extra_cost);
+  void look_around(float noise_variance, float extra_cost);
 
-  // Infinite while nothing is found.
+  bool has_found() const { return candidate_count_ > 0; }
   float best_cost() const { return best_cost_; }
-  // How far the car drove to the best place. Negative if no path leads there.
-  float best_travel_m() const { return best_travel_m_; }
+  // These two need something found. The second is the part of the cost that is due to the fix's place alone.
+  const Path& best_path() const { return best_path_; }
+  float best_miss_cost() const { return best_miss_cost_; }
 
-  // The hypotheses that are worth keeping, best first. Valid until the next `start`.
-  std::span<const Hypothesis> finish();
+  // Replaces `survivors` with the hypotheses that are worth keeping, best first.
+  void finish(std::vector<Hypothesis>& survivors);
 
  private:
+  static constexpr size_t kMaxCandidates = 64;
+
   // A parent, carried forward in time.
   struct Origin {
-    const Hypothesis* parent = nullptr;
+    Spot spot;
     Belief belief;
     Vec place;
-    float cost = 0;
-    float travel_m = 0;
-    float noise_variance = 0;
-    // How far the fix may be from where it seems to be.
-    float slack_m = 0;
-    float step_variance = 0;
+    // The straight line to the fix, less the bias.
     float chord_m = 0;
   };
   // A way to the start of a piece.
@@ -74,41 +71,45 @@ class BeamSearch {
     Turns turns;
     uint32_t origin = 0;
   };
-  struct Candidate {
-    float cost = 0;
-    SegmentId segment;
-    Step step;
-    uint32_t origin = 0;
-    Vec miss;
-    float clamped_m = 0;
-  };
   struct Visit {
     PieceId piece;
     uint32_t search = 0;
   };
 
-  void visit(const Reach& reach, bool may_wait_at_start);
-  void place_on(const Reach& reach, Vec start, bool may_wait_at_start);
+  void expect(const Forecast& forecast);
+  void visit(const Reach& reach);
+  void place_on(const Reach& reach, Vec start);
   void branch(const Reach& reach, Vec end);
   bool first_visit(PieceId piece);
-  float fit_cost(const Piece& piece, float along_m) const;
-  void offer(const Candidate& candidate);
-  float limit() const;
+  float fit_cost(const Piece& piece) const;
+  float halt_cost(const Piece& piece, float along_m, float variance) const;
+  // Where to write a candidate, or null if its segment has a better one.
+  Hypothesis* claim(SegmentId segment, float cost);
 
   const PieceGraph& graph_;
   Sighting sighting_;
-  std::span<const Hypothesis> parents_;
+  float beam_ = 0;
   float cost_per_detour_m_ = 0;
-  float best_cost_ = 0;
-  float best_travel_m_ = 0;
 
+  Forecast forecast_;
+  // How far GPS error may seem to move the car in this step.
+  float step_variance_ = 0;
+  float slack_m_ = 0;
   std::vector<Origin> origins_;
   std::vector<Reach> frontier_;
-  std::vector<Candidate> candidates_;
-  std::array<Hypothesis, kMaxHypotheses> survivors_;
   // Forgets a piece when another takes its slot, which only costs time.
   std::array<Visit, 512> visits_{};
   uint32_t search_ = 0;
+
+  // One for each segment.
+  std::array<Hypothesis, kMaxCandidates> candidates_;
+  std::array<SegmentId, kMaxCandidates> candidate_segments_;
+  size_t candidate_count_ = 0;
+  Path best_path_;
+  float best_cost_ = 0;
+  float best_miss_cost_ = 0;
+  // Nothing that costs more is kept.
+  float limit_ = 0;
 };
 
 }  // namespace kestrel::traffic

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <bit>
 #include <cstdint>
 
@@ -9,21 +8,26 @@
 
 namespace kestrel::traffic {
 
-// A path as the choice made at the end of each piece, behind a leading 1 bit. A bend in a road takes no bits.
+// One account of where a driver is: a state of the hidden Markov model.
+struct Hypothesis {
+  Spot spot;
+  Belief belief;
+  // Negative log likelihood, relative to the driver's best hypothesis.
+  float cost = 0;
+};
+
+// The choice made at the end of each piece of a path, behind a leading 1 bit. A bend in a road takes no bits.
 class Turns {
  public:
-  // No path is known: the car was found anew.
-  static Turns broken() { return Turns{0}; }
   Turns() = default;
 
-  bool is_broken() const { return bits_ == 0; }
   bool is_full() const { return bits_ >> 60 != 0; }
   Turns then(const Piece& from, uint32_t choice) const { return Turns{bits_ << from.choice_bits() | choice}; }
 
   // Gives the choices back in order.
   class Reader {
    public:
-    explicit Reader(Turns turns) : bits_(turns.bits_), left_(std::bit_width(turns.bits_) - 1) {}
+    explicit Reader(Turns turns) : bits_(turns.bits_), left_(static_cast<int>(std::bit_width(turns.bits_)) - 1) {}
     bool done() const { return left_ == 0; }
     uint32_t take(const Piece& from) {
       left_ -= from.choice_bits();
@@ -40,24 +44,16 @@ class Turns {
   uint64_t bits_ = 1;
 };
 
-// Where a car was at one fix, and how it came there from the fix before.
-struct Step {
-  Spot spot;
-  Turns turns = Turns::broken();
-};
+// The way from one fix to the next.
+struct Path {
+  // False where the car was found anew, and only `to` holds.
+  bool is_known() const { return from.piece.valid(); }
 
-// The most fixes of one driver that wait for a decision.
-constexpr size_t kMaxUndecided = 3;
-
-// One account of a driver's latest fixes: a state of the hidden Markov model, with the best path to it.
-struct Hypothesis {
-  Spot spot() const { return steps[0].spot; }
-
-  // Newest first.
-  std::array<Step, kMaxUndecided + 1> steps;
-  Belief belief;
-  // Negative log likelihood, relative to the driver's best hypothesis.
-  float cost = 0;
+  Spot from;
+  Spot to;
+  Turns turns;
+  // Negative where GPS error seems to move the car back.
+  float length_m = 0;
 };
 
 }  // namespace kestrel::traffic

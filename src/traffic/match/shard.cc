@@ -17,6 +17,7 @@ constexpr size_t kFixesToRebuild = 2;
 
 void prefetch(const void* start, size_t bytes) {
   for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch(static_cast<const char*>(start) + at);
+  if (bytes > 0) __builtin_prefetch(static_cast<const char*>(start) + bytes - 1);
 }
 
 }  // namespace
@@ -24,13 +25,20 @@ void prefetch(const void* start, size_t bytes) {
 Shard::Shard(const PieceGraph& graph, bool lists_matches)
     : graph_(graph), matcher_(graph, lists_matches), index_(kSmallestIndex) {}
 
-void Shard::advance(const Orders& orders) {
-  matcher_.set_time(orders.now_unix_ms, static_cast<uint16_t>(orders.round));
+void Shard::advance(int64_t now_unix_ms) {
+  if (queue_.empty()) return;
   plan_jobs();
-  run_jobs(orders.round);
+  for (size_t i = 0; i < jobs_.size(); ++i) {
+    prefetch_for(i);
+    const auto& [fix, use] = queue_[jobs_[i].queued];
+    const uint32_t track = jobs_[i].track;
+    // Rebuilding a track takes only its last few fixes.
+    const bool is_superseded =
+        use == Use::kTracksOnly && i + kFixesToRebuild < jobs_.size() && jobs_[i + kFixesToRebuild].track == track;
+    if (!is_superseded) matcher_.follow(tracks_[track], fix, use, now_unix_ms);
+    was_heard_[track] = true;
+  }
   queue_.clear();
-  decide_overdue(orders);
-  if (orders.expire_before != 0) expire(orders.expire_before);
 }
 
 size_t Shard::home_of(DriverHash driver) const { return mix64(driver) & (index_.size() - 1); }
@@ -41,8 +49,7 @@ uint32_t Shard::find_or_add(DriverHash driver) {
     if ((index_[slot] & ~kTrackMask) == driver << kTrackBits) return (index_[slot] & kTrackMask) - 1;
   }
   tracks_.emplace_back().driver = driver;
-  waiting_since_.push_back(kNever);
-  heard_in_.push_back(0);
+  was_heard_.push_back(true);
   KESTREL_CHECK(tracks_.size() <= kTrackMask);
   index_[slot] = driver << kTrackBits | tracks_.size();
   if (2 * tracks_.size() > index_.size()) rebuild_index(2 * index_.size());
@@ -85,63 +92,27 @@ void Shard::plan_jobs() {
 
 // A fix needs its track, the track's hypotheses, their pieces and the pieces after those. Each address is known only
 // once the one before has loaded, so four later fixes are each brought one step nearer.
-void Shard::run_jobs(Round round) {
-  const auto job_at = [&](size_t index) { return jobs_[std::min(index, jobs_.size() - 1)]; };
-  for (size_t i = 0; i < jobs_.size(); ++i) {
-    prefetch(&tracks_[job_at(i + 4 * kStride).track], sizeof(Track));
-    prefetch(&queue_[job_at(i + 4 * kStride).queued], 2 * sizeof(Queued));
-    const std::span<const Hypothesis> hypotheses = tracks_[job_at(i + 3 * kStride).track].hypotheses;
-    prefetch(hypotheses.data(), hypotheses.size_bytes() + 63);
-    for (const Hypothesis& hypothesis : tracks_[job_at(i + 2 * kStride).track].hypotheses) {
-      __builtin_prefetch(&graph_[hypothesis.spot().piece]);
-    }
-    for (const Hypothesis& hypothesis : tracks_[job_at(i + kStride).track].hypotheses) {
-      const Piece& piece = graph_[hypothesis.spot().piece];
-      prefetch(&graph_[piece.first_next], (piece.next_count + 1) * sizeof(Piece));
-    }
-
-    const Job job = jobs_[i];
-    const Queued& queued = queue_[job.queued];
-    // Rebuilding a track takes only its last few fixes.
-    const bool is_superseded = queued.use == Use::kTracksOnly && i + kFixesToRebuild < jobs_.size() &&
-                               jobs_[i + kFixesToRebuild].track == job.track;
-    if (!is_superseded) matcher_.follow(tracks_[job.track], queued.fix, queued.use);
-    heard_in_[job.track] = round;
-    note_waiting(job.track, round);
+void Shard::prefetch_for(size_t job) const {
+  const auto later = [&](size_t strides) { return jobs_[std::min(job + strides * kStride, jobs_.size() - 1)]; };
+  prefetch(&tracks_[later(4).track], sizeof(Track));
+  prefetch(&queue_[later(4).queued], sizeof(Queued));
+  const std::span<const Hypothesis> hypotheses = tracks_[later(3).track].hypotheses;
+  prefetch(hypotheses.data(), hypotheses.size_bytes());
+  for (const Hypothesis& hypothesis : tracks_[later(2).track].hypotheses) __builtin_prefetch(&graph_[hypothesis.spot.piece]);
+  for (const Hypothesis& hypothesis : tracks_[later(1).track].hypotheses) {
+    const Piece& piece = graph_[hypothesis.spot.piece];
+    prefetch(&graph_[piece.first_next], piece.next_count * sizeof(Piece));
   }
 }
 
-void Shard::note_waiting(uint32_t track, Round round) {
-  const Track& waiting = tracks_[track];
-  waiting_since_[track] = waiting.undecided == 0
-                              ? kNever
-                              : round - static_cast<uint16_t>(round - waiting.moments[waiting.undecided - 1].round);
-}
-
-void Shard::decide_overdue(const Orders& orders) {
-  oldest_waiting_ = kNever;
-  for (uint32_t track = 0; track < tracks_.size(); ++track) {
-    while (waiting_since_[track] < orders.decide_before) {
-      matcher_.decide_oldest(tracks_[track]);
-      note_waiting(track, orders.round);
-    }
-    oldest_waiting_ = std::min(oldest_waiting_, waiting_since_[track]);
+void Shard::drop_silent_tracks() {
+  size_t kept = 0;
+  for (size_t track = 0; track < tracks_.size(); ++track) {
+    if (was_heard_[track]) std::swap(tracks_[kept++], tracks_[track]);
   }
-}
-
-void Shard::expire(Round before) {
-  const size_t count = tracks_.size();
-  for (size_t track = count; track-- > 0;) {
-    if (heard_in_[track] >= before || waiting_since_[track] != kNever) continue;
-    const auto remove = [track](auto& items) {
-      std::swap(items[track], items.back());
-      items.pop_back();
-    };
-    remove(tracks_);
-    remove(waiting_since_);
-    remove(heard_in_);
-  }
-  if (tracks_.size() < count) rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * tracks_.size() + 1)));
+  tracks_.resize(kept);
+  was_heard_.assign(kept, false);
+  rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
 }
 
 }  // namespace kestrel::traffic

@@ -1,165 +1,121 @@
 #include "traffic/match/trip_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::traffic {
 namespace {
 
-constexpr float kStandingM_S = 0.4F;
 // A passage is reported in parts of this length, so that a long segment does not wait for its end.
-constexpr float kReportEveryS = 15;
-constexpr float kUnhinderedPace = 2.4F;
-constexpr float kCrawlS = 8;
-constexpr float kCrawlLegs = 2;
-constexpr float kCrawlJitters = 3;
-constexpr float kCrawlShare = 0.4F;
-constexpr float kSpeedsUpToS = 6;
-constexpr float kTrustM = 15;
-// Longer than a red light, and shorter than a rest.
-constexpr float kStandstillS = 120;
-constexpr float kParkedS = 900;
-constexpr float kComplainEveryS = 4;
-constexpr float kPaceMemoryS = 30;
-constexpr float kSlowestPace = 30;
+constexpr float kReportEveryS = 20;
+// The doubt in a speed, in m/s, at which a passage counts half.
+constexpr float kTrustedDoubt = 1.5F;
+constexpr float kClearErrors = 1;
+constexpr float kStandingJitters = 1;
+constexpr float kStays = -1;
 
-// Calls visit(piece, metres driven on it, seconds charged for the turn that leaves it or -1 if the car stays).
+// Calls visit(piece, metres driven on it, seconds charged for the turn that leaves its segment or kStays).
 template <typename Visit>
-void walk(const PieceGraph& graph, const Leg& leg, Visit visit) {
-  Turns::Reader turns{leg.to.turns};
-  Spot at = leg.from;
-  while (at.piece != leg.to.spot.piece || !turns.done()) {
+void walk(const PieceGraph& graph, const Path& path, Visit visit) {
+  Turns::Reader turns{path.turns};
+  Spot at = path.from;
+  while (at.piece != path.to.piece || !turns.done()) {
     const Piece& piece = graph[at.piece];
     const uint32_t choice = turns.take(piece);
-    visit(piece, piece.length_m - at.along_m, piece.ends_segment ? Piece::kTurnSeconds[piece.turn_code(choice)] : -1);
+    visit(piece, piece.length_m - at.along_m, piece.ends_segment ? Piece::kTurnSeconds[piece.turn_code(choice)] : kStays);
     at = {piece.next(choice), 0};
   }
-  visit(graph[at.piece], leg.to.spot.along_m - at.along_m, -1);
+  visit(graph[at.piece], path.to.along_m - at.along_m, kStays);
+}
+
+// How a leg's time divides. A piece's moving time is `s_per_m` for each metre plus `pace` times its free-flow time.
+// Distances and times are signed: GPS error takes back on one leg what it added on another.
+struct Split {
+  float s_per_m = 0;
+  float pace = 0;
+  float stood_s = 0;
+  SegmentId stood_on;
+};
+
+Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
+  Split split;
+  float free_flow_s = 0;
+  walk(graph, leg.path, [&](const Piece& piece, float part_m, float) {
+    free_flow_s += part_m / piece.free_flow_m_s();
+    if (piece.signal && !split.stood_on.valid()) split.stood_on = piece.segment;
+  });
+  if (!split.stood_on.valid()) split.stood_on = graph[(leg.is_standstill(leg.to_m_s) ? leg.path.to : leg.path.from).piece].segment;
+
+  const bool saw_a_stop = leg.is_standstill(leg.from_m_s) || leg.is_standstill(leg.to_m_s);
+  if ((leg.has_speedometer() || saw_a_stop) && cruise_m_s > 0) {
+    split.s_per_m = 1 / cruise_m_s;
+    split.stood_s = leg.elapsed_s - leg.path.length_m * split.s_per_m;
+  } else if (leg.path.length_m < kStandingJitters * leg.jitter_m + 0.4F * leg.elapsed_s || free_flow_s <= 0) {
+    split.pace = 1;
+    split.stood_s = leg.elapsed_s - free_flow_s;
+  } else {
+    split.pace = leg.elapsed_s / free_flow_s;
+  }
+  return split;
 }
 
 }  // namespace
 
-// A leg's totals. Distances are signed: GPS error takes back on one leg what it added on another.
-struct TripMeter::Extent {
-  Extent(const PieceGraph& graph, const Leg& leg) {
-    walk(graph, leg, [&](const Piece& piece, float part_m, float) {
-      driven_m += part_m;
-      free_flow_s += part_m / piece.free_flow_m_s();
-      if (piece.signal && !signal.valid()) signal = piece.segment;
-    });
-    const bool has_speeds = leg.from_speed_m_s >= 0 && leg.to_speed_m_s >= 0;
-    const float reported_m_s = (leg.from_speed_m_s + leg.to_speed_m_s) / 2;
-    // Over a short leg the speedometer beats the positions, unless they prove it wrong.
-    by_speedometer = has_speeds && leg.elapsed_s <= kSpeedsUpToS &&
-                     std::abs(reported_m_s * leg.elapsed_s - driven_m) < 4 * leg.jitter_m + 2 * leg.elapsed_s;
-    speed_m_s = by_speedometer ? reported_m_s : driven_m / leg.elapsed_s;
-    if (speed_m_s < kStandingM_S) {
-      stood_s = leg.elapsed_s;
-    } else if (has_speeds && std::min(leg.from_speed_m_s, leg.to_speed_m_s) < kStandingM_S) {
-      const float cruise_m_s = std::max({leg.from_speed_m_s, leg.to_speed_m_s, kStandingM_S});
-      stood_s = std::clamp(leg.elapsed_s - driven_m / cruise_m_s, 0.F, leg.elapsed_s);
-    }
-  }
-
-  float driven_m = 0;
-  float free_flow_s = 0;
-  float speed_m_s = 0;
-  float stood_s = 0;
-  bool by_speedometer = false;
-  // The first segment with traffic lights.
-  SegmentId signal;
-};
-
-void TripMeter::add(const PieceGraph& graph, const Leg& leg, Observations& out) {
-  const Piece& piece = graph[leg.to.spot.piece];
-  if (leg.to.turns.is_broken()) {
-    flush(leg, out);
-    passage_ = {.segment = piece.segment};
+void TripMeter::add(const PieceGraph& graph, const Leg& leg, bool has_driven, std::vector<Passage>& out) {
+  if (!leg.path.is_known() || !has_driven) {
+    *this = {};
     return;
   }
-  const Extent extent{graph, leg};
-  share_out(graph, leg, extent, out);
-  watch_for_jam(piece, leg, extent, out);
+  if (leg.to_m_s > 0 && !leg.is_standstill(leg.to_m_s)) {
+    const bool moved_before = leg.from_m_s > 0 && !leg.is_standstill(leg.from_m_s);
+    cruise_m_s_ = moved_before ? (leg.from_m_s + leg.to_m_s) / 2 : leg.to_m_s;
+  }
+  // The matcher has changed its mind about the latest junction, or about the road.
+  if (const SegmentId start = graph[leg.path.from.piece].segment; start != current_.segment) {
+    if (start == previous_.segment) {
+      previous_.stood_s += current_.moving_s + current_.stood_s;
+      previous_.left = false;
+      current_ = std::exchange(previous_, {});
+    } else {
+      current_ = {.segment = start};
+    }
+  }
+  share_out(graph, leg, out);
+  if (current_.driven_m > kClearErrors * leg.error_m + 5) flush(previous_, leg, out);
+  if (current_.moving_s > kReportEveryS && current_.stood_s < 5 && current_.driven_m > 10 * leg.jitter_m) {
+    const SegmentId segment = current_.segment;
+    flush(current_, leg, out);
+    current_.segment = segment;
+  }
 }
 
-void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, const Extent& extent, Observations& out) {
-  const float moving_s = leg.elapsed_s - extent.stood_s;
-  const bool has_moved = extent.free_flow_s > 0.01F;
-  const float pace = has_moved ? moving_s / extent.free_flow_s : 0;
-  const SegmentId first = graph[leg.from.piece].segment;
-  const SegmentId last = graph[leg.to.spot.piece].segment;
-  const bool stood_first = leg.from_speed_m_s >= 0 && leg.from_speed_m_s < kStandingM_S;
-  SegmentId stood_on = extent.signal.valid() ? extent.signal : stood_first ? first : last;
-
-  walk(graph, leg, [&](const Piece& piece, float part_m, float turn_s) {
-    if (piece.segment != passage_.segment) {
-      flush(leg, out);
-      passage_ = {.segment = piece.segment};
+void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<Passage>& out) {
+  Split split = split_time(graph, leg, cruise_m_s_);
+  walk(graph, leg.path, [&](const Piece& piece, float part_m, float turn_s) {
+    current_.segment = piece.segment;
+    current_.driven_m += part_m;
+    current_.moving_s += part_m * (split.s_per_m + split.pace / piece.free_flow_m_s());
+    if (piece.segment == split.stood_on) {
+      const bool is_at_junction = previous_.segment.valid() && current_.driven_m < kClearErrors * leg.error_m + 5;
+      (is_at_junction && !piece.signal ? previous_ : current_).stood_s += std::exchange(split.stood_s, 0);
     }
-    if (piece.segment == stood_on) {
-      passage_.stood_s += extent.stood_s + (has_moved ? 0 : moving_s);
-      stood_on = {};
-    }
-    passage_.driven_m += part_m;
-    passage_.moving_s += part_m / piece.free_flow_m_s() * pace;
-    if (turn_s < 0) return;
-    passage_.left = true;
-    passage_.turn_s = turn_s;
-    passage_.unhindered =
-        extent.speed_m_s * kUnhinderedPace > piece.free_flow_m_s() &&
-        (passage_.moving_s + passage_.stood_s) * piece.free_flow_m_s() < kUnhinderedPace * passage_.driven_m;
-    flush(leg, out);
+    if (turn_s == kStays) return;
+    flush(previous_, leg, out);
+    previous_ = std::exchange(current_, {});
+    previous_.left = true;
+    previous_.turn_s = turn_s;
   });
-  const bool is_under_way = extent.stood_s == 0 && passage_.driven_m > 10 * leg.jitter_m;
-  if (passage_.moving_s >= kReportEveryS && is_under_way) flush(leg, out);
 }
 
-void TripMeter::flush(const Leg& leg, Observations& out) {
-  if (passage_.left || passage_.driven_m > 3 * leg.jitter_m) {
-    passage_.age_s = leg.age_s;
-    passage_.driver = leg.driver;
-    passage_.trust = 1 / (1 + square(leg.jitter_m / kTrustM));
-    out.passages.push_back(passage_);
+void TripMeter::flush(Passage& passage, const Leg& leg, std::vector<Passage>& out) {
+  if (passage.segment.valid() && passage.driven_m > 0) {
+    const float doubt_m_s = leg.has_speedometer() ? leg.speed_error_m_s : leg.jitter_m / leg.elapsed_s;
+    passage.age_s = leg.age_s;
+    passage.driver = leg.driver;
+    passage.trust = 1 / (1 + square(doubt_m_s * (1 / kTrustedDoubt)));
+    out.push_back(passage);
   }
-  passage_ = {.segment = passage_.segment};
-}
-
-void TripMeter::watch_for_jam(const Piece& piece, const Leg& leg, const Extent& extent, Observations& out) {
-  const auto complain = [&](Complaint::Kind kind, float pace, float lasted_s) {
-    out.complaints.push_back({piece.segment, std::min(pace, kSlowestPace), leg.age_s, lasted_s, leg.driver, kind});
-    spell_.complained_at_s = spell_.lasted_s;
-  };
-  const float doubt_m_s = extent.by_speedometer ? 0 : leg.jitter_m / leg.elapsed_s;
-  const float crawl_m_s = piece.free_flow_m_s() / kCrawlPace;
-  if (extent.speed_m_s > crawl_m_s + doubt_m_s) {
-    if (spell_.complained_at_s > 0) complain(Complaint::Kind::kWithdrawn, 0, 0);
-    spell_ = {};
-    has_driven_ |= extent.speed_m_s > crawl_m_s + 4 * doubt_m_s;
-    return;
-  }
-
-  const float kept = kPaceMemoryS / (kPaceMemoryS + leg.elapsed_s);
-  spell_.lasted_s += leg.elapsed_s;
-  spell_.driven_m += extent.speed_m_s * leg.elapsed_s;
-  spell_.recent_s = spell_.recent_s * kept + leg.elapsed_s;
-  spell_.recent_free_flow_s =
-      spell_.recent_free_flow_s * kept + extent.speed_m_s * leg.elapsed_s / piece.free_flow_m_s();
-  const bool rolls = extent.stood_s == 0;
-  spell_.crawled_s = spell_.crawled_s * kept + (rolls ? leg.elapsed_s : 0);
-  spell_.crawled_legs += rolls && spell_.crawled_legs < 100;
-  spell_.standing_s = rolls && extent.speed_m_s > 2 * doubt_m_s ? 0 : spell_.standing_s + leg.elapsed_s;
-  if (spell_.lasted_s - spell_.complained_at_s < kComplainEveryS) return;
-
-  const float pace = spell_.recent_s / std::max(spell_.recent_free_flow_s, 1e-3F);
-  const bool is_crawling = rolls && spell_.lasted_s >= kCrawlS && spell_.crawled_legs >= kCrawlLegs &&
-                           spell_.crawled_s >= kCrawlShare * spell_.recent_s && pace > kCrawlPace &&
-                           pace < kSlowestPace &&
-                           (extent.by_speedometer || spell_.driven_m > kCrawlJitters * leg.jitter_m);
-  if (is_crawling) {
-    complain(Complaint::Kind::kCrawling, pace, spell_.lasted_s);
-  } else if (has_driven_ && spell_.standing_s > kStandstillS && spell_.standing_s < kParkedS &&
-             piece.road_class <= map::RoadClass::kSecondary) {
-    complain(Complaint::Kind::kStanding, kSlowestPace, spell_.standing_s);
-  }
+  passage = {};
 }
 
 }  // namespace kestrel::traffic

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/geo.h"
+#include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {
 
@@ -18,8 +19,6 @@ struct Vec {
   float x = 0;
   float y = 0;
 };
-
-constexpr float square(float value) { return value * value; }
 
 // Like Plane, but in single precision and with the scale given, as one is made for every fix.
 class Frame {
