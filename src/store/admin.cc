@@ -69,7 +69,9 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
   bool founded = false;
   for (const Instant deadline = scope.now() + timeout;;) {
     const Hellos hellos = co_await say_hello(scope, urls);
-    const auto holds_data = [](const Result<pb::HelloReply>& hello) { return hello && !hello->empty(); };
+    const auto holds_data = [](const Result<pb::HelloReply>& hello) {
+      return hello && !hello->empty() && hello->roster().cluster() != 0;
+    };
     if (!founded && std::ranges::any_of(hellos, holds_data)) co_return false;
 
     Result<> ready = check_all_answered(urls, hellos);
@@ -79,6 +81,11 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
       ready = error(Code::kUnavailable, "{} is {}", (*late)->roster().url(), (*late)->state());
     } else if (ready) {
       if (std::ranges::any_of(hellos, holds_data)) co_return founded;
+      if (const auto moved = std::ranges::find_if(hellos, [](const auto& hello) { return !hello->empty(); });
+          moved != hellos.end()) {
+        co_return error(Code::kFailedPrecondition, "{} is {}; start it at that address, or empty its data folder",
+                        (*moved)->roster().url(), (*moved)->state());
+      }
       co_await found_cluster(scope, urls, hellos);
       founded = true;
       ready = error(Code::kUnavailable, "the ingest nodes did not take up the new cluster");

@@ -26,6 +26,7 @@ Result<RegionRead> unpack(const pb::RegionRead& read, RegionId region, const Byt
   RegionRead result{.region = region,
                     .coverage = Coverage{read.coverage()},
                     .more = read.more(),
+                    .unread_bytes = read.unread_bytes(),
                     .skipped = read.skipped(),
                     .storage = data};
   for (const pb::Run& run : read.runs()) {
@@ -65,6 +66,7 @@ class Client::Nodes {
   template <typename In, typename Out>
   net::Task<Result<Out>> call(const net::Method<In, Out>& method, const In& request, Duration timeout,
                               const Preference<Out>& preferred = {}) {
+    refresh_if_due();
     const Instant deadline = now() + timeout;
     const std::vector<std::string> urls = urls_;
     std::optional<Out> fallback;
@@ -73,7 +75,7 @@ class Client::Nodes {
       if (now() >= deadline) break;
       const Duration allowed = urls.size() == 1 ? timeout : std::min(deadline - now(), timeout / kAttemptsInTime);
       Result<Out> reply = co_await scope_.call(url, method, request, allowed);
-      if (reply || reply.error().code == Code::kNotFound) refresh_from(url);
+
       if (reply ? !preferred || preferred(*reply) : is_final(reply.error().code)) co_return reply;
       if (reply && !fallback) fallback = std::move(*reply);
       if (!reply) failures.push_back(reply.error());
@@ -99,15 +101,21 @@ class Client::Nodes {
     std::ranges::stable_partition(urls_, [&](const std::string& other) { return other != url; });
   }
 
-  void refresh_from(const std::string& url) {
+  void refresh_if_due() {
     if (now() < next_refresh_) return;
     next_refresh_ = now() + kRefreshPeriod;
-    scope_.call(url, wire::kHello, pb::Nothing{}, kRefreshPeriod, [this](const Result<pb::HelloReply>& reply) {
-      if (!reply || !reply->counts()) return;
-      const std::vector<std::string> members = urls_of(newest_membership_in({reply}).everyone());
-      std::erase_if(urls_, [&](const std::string& known) { return std::ranges::count(members, known) == 0; });
-      add(members);
-    });
+    scope_.spawn(refresh());
+  }
+
+  // A node that does not count can still point the way, as one that was removed does, but it rules no other out.
+  net::Task<> refresh() {
+    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, urls_);
+    const auto counts = [](const Result<pb::HelloReply>& hello) { return hello && hello->counts(); };
+    const bool is_certain = std::ranges::any_of(hellos, counts);
+    if (is_certain) std::erase_if(hellos, std::not_fn(counts));
+    const std::vector<std::string> members = urls_of(newest_membership_in(hellos).everyone());
+    if (is_certain) std::erase_if(urls_, [&](const std::string& url) { return std::ranges::count(members, url) == 0; });
+    add(members);
   }
 
   std::vector<std::string> urls_;
@@ -193,6 +201,13 @@ net::Task<Result<ManifestPtr>> Client::committed(SnapshotId id, Duration timeout
   name.set_id(id);
   const Result<pb::Manifest> reply = co_await nodes_->call(wire::kCommitted, name, timeout);
   co_return reply.map(share);
+}
+
+net::Task<Result<std::vector<SnapshotId>>> Client::committed_ids(Duration timeout) {
+  const pb::Nothing nothing;
+  const Result<pb::ManifestNames> reply = co_await nodes_->call(wire::kCommittedIds, nothing, timeout);
+  if (!reply) co_return error_of(reply);
+  co_return std::vector<SnapshotId>(reply->ids().begin(), reply->ids().end());
 }
 
 }  // namespace kestrel::store

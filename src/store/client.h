@@ -31,6 +31,8 @@ struct RegionRead {
   std::optional<Instant> complete_as_of;
   // The read stopped at its size limit, so read again at once.
   bool more = false;
+  // With `more`: about how many of the region's bytes lie beyond `coverage`.
+  uint64_t unread_bytes = 0;
   // Some batches after the cursor have been trimmed. A committed snapshot covers them.
   bool skipped = false;
   // Keeps the items' bytes alive.
@@ -77,6 +79,8 @@ class Client {
   // A committed manifest, from any one node; for id 0, the newest that the first node to have any knows.
   // `not_found` if no node has it.
   net::Task<Result<ManifestPtr>> committed(SnapshotId id, Duration timeout = 5s);
+  // The ids of the committed manifests that one node keeps, ascending. It may have missed some while it was away.
+  net::Task<Result<std::vector<SnapshotId>>> committed_ids(Duration timeout = 5s);
 
  private:
   class Nodes;

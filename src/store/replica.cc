@@ -79,7 +79,8 @@ class Replica::Host final : public Node::Listener {
     route(router, wire::kInit, Phase::kSurveying, &Node::on_init);
     route(router, wire::kSalvage, Phase::kSurveying, &Node::on_salvage);
     route(router, wire::kGetBlob, Phase::kSurveying, &Snapshots::on_get_blob);
-    route(router, wire::kCommitted, Phase::kSurveying, &Snapshots::on_committed);
+    route(router, wire::kCommitted, Phase::kJoining, &Snapshots::on_committed);
+    route(router, wire::kCommittedIds, Phase::kJoining, &Snapshots::on_committed_ids);
 
     route(router, wire::kPush, Phase::kJoining, &Copier::on_push);
     route(router, wire::kPull, Phase::kJoining, &Copier::on_pull);

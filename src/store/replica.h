@@ -48,8 +48,8 @@ class Replica {
   // another) and `resource_exhausted` (disk or backlog) say when to retry.
   void append(Entry batch, Callback<void(Result<Receipt>)> done);
 
-  // The newest manifest that this node knows to be committed, or null. Needs no majority, and never goes back while
-  // the process lives.
+  // The newest manifest that this node knows to be committed, or null. Once a majority has confirmed the disk
+  // after a start it needs none, and it never goes back while the process lives.
   ManifestPtr newest_committed() const;
   // Calls `listener` whenever that changes.
   void on_committed(std::function<void(const ManifestPtr&)> listener);

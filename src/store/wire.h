@@ -26,6 +26,7 @@ constexpr Method<pb::BlobName, pb::Blob> kGetBlob{"/kestrel.store.pb.Store/GetBl
 constexpr Method<pb::Nothing, pb::AcceptedReply> kAccepted{"/kestrel.store.pb.Store/Accepted"};
 constexpr Method<pb::Manifest, pb::Nothing> kCommit{"/kestrel.store.pb.Store/Commit"};
 constexpr Method<pb::ManifestName, pb::Manifest> kCommitted{"/kestrel.store.pb.Store/Committed", Access::kAdmin};
+constexpr Method<pb::Nothing, pb::ManifestNames> kCommittedIds{"/kestrel.store.pb.Store/CommittedIds", Access::kAdmin};
 
 // From operators.
 constexpr Method<pb::Nothing, pb::HelloReply> kHello{"/kestrel.store.pb.Store/Hello", Access::kAdmin};

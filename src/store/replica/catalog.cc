@@ -21,7 +21,6 @@ net::Task<> Catalog::load() {
     const auto manifest = std::make_shared<const Manifest>(Manifest::from(stored.manifest()));
     manifests_[key_of(*manifest)] = {manifest, stored.stage(), scope_.now()};
   }
-  if (const ManifestPtr published = newest(pb::STAGE_PUBLISHED)) on_published(published);
 }
 
 Result<> Catalog::may_accept(const Manifest& manifest) const {
@@ -72,6 +71,14 @@ ManifestPtr Catalog::committed(SnapshotId id) const {
   return nullptr;
 }
 
+std::vector<SnapshotId> Catalog::committed_ids() const {
+  std::vector<SnapshotId> ids;
+  for (const auto& [key, held] : manifests_) {
+    if (held.stage >= pb::STAGE_DECIDED) ids.push_back(key.id);
+  }
+  return ids;
+}
+
 pb::Summary Catalog::summary() const {
   pb::Summary summary;
   summary.set_oldest_wanted(oldest_wanted_);
@@ -120,7 +127,8 @@ std::vector<BlobHash> Catalog::named_blobs() const {
   return blobs;
 }
 
-void Catalog::trim(const BlobSizes& size_of, uint64_t max_bytes) {
+void Catalog::trim(const BlobSizes& size_of, bool short_of_space) {
+  const uint64_t max_bytes = short_of_space ? history_bytes_ - history_bytes_ / 8 : budgets_.snapshot_bytes;
   const Instant now = scope_.now();
   const SnapshotId oldest_live = oldest_live_id();
   std::unordered_set<BlobHash> counted;
@@ -131,6 +139,7 @@ void Catalog::trim(const BlobSizes& size_of, uint64_t max_bytes) {
       oldest_wanted_ = std::max(oldest_wanted_, held->first.id + 1);
       break;
     }
+    history_bytes_ = bytes;
   }
   std::erase_if(manifests_, [&](const auto& entry) {
     const auto& [key, held] = entry;

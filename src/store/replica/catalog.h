@@ -20,7 +20,7 @@ class Catalog {
   Catalog(net::Scope& scope, Storage& storage, const Budgets& budgets)
       : scope_(scope), storage_(storage), budgets_(budgets) {}
 
-  // Runs when a newer published manifest has been synced or loaded.
+  // Runs when a newer published manifest has been synced.
   std::function<void(const ManifestPtr&)> on_published;
 
   net::Task<> load();
@@ -35,6 +35,7 @@ class Catalog {
   // These give null if there is none.
   ManifestPtr newest(pb::Stage at_least) const;
   ManifestPtr committed(SnapshotId id) const;
+  std::vector<SnapshotId> committed_ids() const;
   SnapshotId oldest_id() const { return manifests_.empty() ? 0 : manifests_.begin()->first.id; }
 
   pb::Summary summary() const;
@@ -45,8 +46,9 @@ class Catalog {
   std::vector<BlobHash> live_blobs() const;
   std::vector<BlobHash> named_blobs() const;
 
-  // Forgets manifests that are out of time or whose blobs are out of room, oldest first.
-  void trim(const BlobSizes& size_of, uint64_t max_bytes);
+  // Forgets manifests that are out of time or whose blobs are out of room, oldest first. While the disk is short of
+  // space, each call gives up an eighth of the history.
+  void trim(const BlobSizes& size_of, bool short_of_space);
 
  private:
   // Two manifests with one id can both be accepted, by different nodes. At most one of them is ever decided.
@@ -74,6 +76,8 @@ class Catalog {
   std::map<Key, Held> manifests_;
   // Keeps peers from handing back what was trimmed.
   SnapshotId oldest_wanted_ = 0;
+  // Of the blobs that the last trim kept.
+  uint64_t history_bytes_ = UINT64_MAX;
 };
 
 }  // namespace kestrel::store

@@ -13,16 +13,13 @@ constexpr size_t kDiskPageBytes = size_t{4} << 20;
 
 Position position_of(const EntryPtr& entry) { return entry->position(); }
 
-bool comes_next(Position position, Position before) {
-  return position.index == 0 || position == Position{before.epoch, before.index + 1};
-}
-
 }  // namespace
 
 net::Task<> Log::load(std::string bounds) {
   pb::LogBounds stored;
   bool whole = stored.ParseFromString(bounds);
   floor_ = wire::position_in(stored.floor());
+  unchained_ = wire::position_in(stored.unchained());
   end_ = synced_end_ = uncached_ = wire::position_in(stored.end());
 
   Position last = floor_;
@@ -30,7 +27,8 @@ net::Task<> Log::load(std::string bounds) {
     const std::vector<EntryPtr> entries = co_await read_disk(last, end_, kDiskPageBytes);
     whole = !entries.empty();
     for (const EntryPtr& entry : entries) {
-      whole &= comes_next(entry->position(), std::exchange(last, entry->position()));
+      whole &= entry->previous() <= last || entry->position() <= unchained_;
+      last = entry->position();
       tally(*entry);
     }
   }
@@ -41,7 +39,9 @@ void Log::append(std::span<const EntryPtr> entries) {
   if (entries.empty()) return;
   for (const EntryPtr& entry : entries) {
     KESTREL_CHECK(entry->position() > end_);
-    if (entry->previous() < end_) drop_orphans(entry->previous());
+    const Position previous = entry->previous();
+    if (previous < end_) drop_orphans(previous);
+    if (previous > end_ || previous.epoch != end_.epoch) unchained_ = entry->position();
     end_ = entry->position();
     storage_.put(key_of(end_), Bytes{entry, &entry->bytes()});
     cache_.push_back(entry);
@@ -145,6 +145,7 @@ void Log::save_bounds() {
   pb::LogBounds bounds;
   wire::save(floor_, *bounds.mutable_floor());
   wire::save(end_, *bounds.mutable_end());
+  wire::save(unchained_, *bounds.mutable_unchained());
   storage_.put(keys::make(keys::kLogBounds, {writer_.value}), bounds.SerializeAsString());
   storage_.after_sync([this, end = end_] { synced_end_ = end; });
 }

@@ -62,6 +62,8 @@ class Log {
   Position floor_;
   Position end_;
   Position synced_end_;
+  // The last entry whose predecessor this copy may never have had. Any gap after it is damage.
+  Position unchained_;
   std::deque<Stretch> stretches_;
   // Every entry after `uncached_`.
   std::deque<EntryPtr> cache_;

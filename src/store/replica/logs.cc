@@ -119,6 +119,17 @@ IdVector<RegionId, Backlog> Logs::backlog() const {
   return backlog;
 }
 
+uint64_t Logs::bytes_beyond(const Coverage& coverage, RegionId region) const {
+  uint64_t bytes = 0;
+  for (const auto& [writer, log] : logs_) {
+    for (const Log::Stretch& stretch : log.stretches()) {
+      if (stretch.last > coverage.of(writer) && stretch.region_bytes.ids().contains(region))
+        bytes += stretch.region_bytes[region];
+    }
+  }
+  return bytes;
+}
+
 uint64_t Logs::uncovered_bytes() const {
   uint64_t bytes = 0;
   for (const auto& [writer, log] : logs_) {

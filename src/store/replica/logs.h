@@ -34,6 +34,8 @@ class Logs {
   void shrink_caches();
 
   IdVector<RegionId, Backlog> backlog() const;
+  // Rounded up to whole stretches.
+  uint64_t bytes_beyond(const Coverage& coverage, RegionId region) const;
   // What trimming cannot free.
   uint64_t uncovered_bytes() const;
 

@@ -164,6 +164,8 @@ net::Task<> Node::join(uint64_t epoch) {
   roster_.begin_epoch(epoch);
   co_await storage_.synced();
   phase_ = Phase::kJoining;
+  // Not before now, because the disk might have been another cluster's.
+  if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) catalog_.on_published(newest);
   scope_.every(kTickPeriod, [this] { tick(); });
   scope_.every(kTrimPeriod, [this] { trim(); });
 
@@ -202,14 +204,10 @@ void Node::tick() {
   logs_.shrink_caches();
 }
 
-// Short of space, it first drops the probes that are only kept for replay, and then a part of the history each time.
 void Node::trim() {
-  const Budgets& budgets = options_.budgets;
-  const bool short_of_space = free_bytes_ < 2 * budgets.reserve_bytes;
-  const uint64_t history_bytes = short_of_space ? blobs_.bytes() - blobs_.bytes() / 8 : budgets.snapshot_bytes;
+  const bool short_of_space = free_bytes_ < 2 * options_.budgets.reserve_bytes;
   logs_.trim(short_of_space);
-  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); },
-                std::min(history_bytes, budgets.snapshot_bytes));
+  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); }, short_of_space);
   blobs_.trim(catalog_.named_blobs());
 }
 

@@ -16,7 +16,7 @@ class Node {
  public:
   enum class Phase {
     kOpening,    // Says nothing.
-    kSurveying,  // Says hello, and gives out committed snapshots. Writes nothing.
+    kSurveying,  // Says hello. Writes nothing.
     kJoining,    // Has a new epoch and talks to its peers, but is part of no quorum.
     kCounting,
   };

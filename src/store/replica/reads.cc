@@ -53,8 +53,11 @@ net::Task<Result<pb::ReadReply>> Reads::on_read(pb::ReadRequest& request) {
   }
   for (const Receipt& limit : limits.ends()) co_await read_log(limit, request, cursors, reply);
   for (int index = 0; index < reply.regions_size(); ++index) {
-    cursors[index].save(*reply.mutable_regions(index)->mutable_coverage());
-    reply.mutable_regions(index)->set_more(!cursors[index].covers(limits));
+    pb::RegionRead& read = *reply.mutable_regions(index);
+    cursors[index].save(*read.mutable_coverage());
+    read.set_more(!cursors[index].covers(limits));
+    if (read.more())
+      read.set_unread_bytes(logs_.bytes_beyond(cursors[index], RegionId{request.cursors(index).region()}));
   }
   if (complete_as_of)
     reply.set_complete_age_us(std::chrono::ceil<std::chrono::microseconds>(scope_.now() - *complete_as_of).count());

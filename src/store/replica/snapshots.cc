@@ -112,6 +112,12 @@ net::Task<Result<pb::Manifest>> Snapshots::on_committed(pb::ManifestName& name) 
   co_return found;
 }
 
+net::Task<Result<pb::ManifestNames>> Snapshots::on_committed_ids(pb::Nothing&) {
+  pb::ManifestNames names;
+  for (const SnapshotId id : catalog_.committed_ids()) names.add_ids(id);
+  co_return names;
+}
+
 net::Task<Result<pb::Nothing>> Snapshots::spread(const pb::Manifest& manifest, pb::Stage stage) {
   pb::ShareRequest request;
   pb::StagedManifest& offered = *request.mutable_offered()->add_manifests();

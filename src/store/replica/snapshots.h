@@ -23,6 +23,7 @@ class Snapshots {
   net::Task<Result<pb::AcceptedReply>> on_accepted(pb::Nothing&);
   net::Task<Result<pb::Nothing>> on_commit(pb::Manifest& manifest);
   net::Task<Result<pb::Manifest>> on_committed(pb::ManifestName& name);
+  net::Task<Result<pb::ManifestNames>> on_committed_ids(pb::Nothing&);
 
  private:
   // Has a quorum sync the manifest at this stage.

@@ -23,6 +23,14 @@ store::Progress progress_on(const FaultyDisk::Contents& disk, store::MemberId ow
           row == disk.table.end() ? 0 : keys::number_in(*row->second, 0)};
 }
 
+// It would outrank every true one, and covers nothing.
+store::Bytes foreign_manifest() {
+  store::pb::StagedManifest foreign;
+  foreign.mutable_manifest()->set_id(1'000'000);
+  foreign.set_stage(store::pb::STAGE_PUBLISHED);
+  return std::make_shared<const std::string>(foreign.SerializeAsString());
+}
+
 }  // namespace
 
 Faults::Faults(StoreCluster& cluster, std::vector<Machine*> others)
@@ -180,7 +188,7 @@ bool Faults::damage_disk() {
   if (entry == contents.table.end() || entry->first[0] != keys::kEntry) return false;
   // Either a checksum fails, or an entry is gone without a trace.
   contents.damaged = random_.chance(0.5);
-  if (!contents.damaged && keys::number_in(entry->first, 2) == 0) return false;
+
   if (!contents.damaged) contents.table.erase(entry);
   return harm_disk(node, std::move(contents));
 }
@@ -200,6 +208,7 @@ bool Faults::swap_in_foreign_disk() {
   store::pb::Roster roster = roster_on(contents);
   if (donor == node && roster.cluster() != 0) {
     roster.set_cluster(random_() | 1);
+    contents.table[keys::make(keys::kManifest)] = foreign_manifest();
     contents.table[keys::make(keys::kRoster)] = std::make_shared<const std::string>(roster.SerializeAsString());
   }
   // A disk that was the node's own before it was passed on is an old copy, not a foreign one.

@@ -1,0 +1,277 @@
+// The stories that the protocol was designed against, each told once.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/store/cluster.h"
+#include "store/admin.h"
+
+namespace kestrel::simulation {
+namespace {
+
+using store::Coverage;
+using store::Manifest;
+using store::Receipt;
+using store::RegionRead;
+using testing::HasSubstr;
+
+constexpr size_t kA = 0;
+constexpr size_t kB = 1;
+constexpr size_t kC = 2;
+constexpr RegionId kNorth{0};
+constexpr RegionId kSouth{1};
+
+class StoreStory : public testing::Test {
+ protected:
+  void SetUp() override { begin(3); }
+  void TearDown() override { EXPECT_THAT(cluster_->history().violations(), testing::IsEmpty()); }
+
+  void begin(size_t members, size_t spares = 0, const store::Budgets& budgets = {}) {
+    client_.reset();
+    cluster_.emplace(1, members, spares, budgets);
+    client_.emplace(cluster_->operator_machine(), cluster_->all_urls());
+  }
+
+  void wait(Duration duration) { cluster_->world().run_for(duration); }
+  Machine& machine(size_t node) { return cluster_->machine(node); }
+  bool counts(size_t node) { return cluster_->node(node).counts(); }
+  Receipt append(size_t node, RegionId region = kNorth, size_t bytes = 16) {
+    return value_or_fail(cluster_->append(node, {region}, bytes));
+  }
+  std::vector<RegionRead> read(const std::vector<store::Cursor>& cursors) {
+    return value_or_fail(cluster_->run(client_->read(cursors)));
+  }
+  RegionRead read(RegionId region = kNorth) { return read({{region, {}}}).front(); }
+  Result<> commit(const Manifest& manifest) { return cluster_->run(client_->commit(manifest)); }
+
+  // A manifest of all that can be read, with one blob of each kind.
+  Manifest seal(SnapshotId id) {
+    wait(200ms);
+    const auto put = [&](std::string_view kind) {
+      return value_or_fail(cluster_->run(client_->put_blob(fmt::format("{:1000} {}", kind, id))));
+    };
+    return {.id = id,
+            .coverage = {read(kNorth).coverage, read(kSouth).coverage},
+            .blobs = {put("speeds")},
+            .recent_blobs = {put("evidence")}};
+  }
+
+  // B comes back without a batch that only A and B had, while A is away.
+  void expect_b_waits_for_a(FaultyDisk::Contents disk) {
+    cluster_->isolate(kC);
+    const Receipt receipt = append(kA);
+    machine(kA).kill();
+    cluster_->replace_disk(kB, std::move(disk));
+    cluster_->world().network().mend_all();
+    machine(kB).start();
+    wait(30s);
+    EXPECT_FALSE(counts(kB));
+    EXPECT_EQ(cluster_->append(kC).error().code, Code::kUnavailable);
+
+    machine(kA).start();
+    wait(3s);
+    machine(kA).kill();
+    append(kB);
+    EXPECT_TRUE(cluster_->disk_holds(kB, receipt));
+  }
+
+  std::optional<StoreCluster> cluster_;
+  std::optional<store::Client> client_;
+};
+
+TEST_F(StoreStory, AFrozenPeerHoldsUpNothing) {
+  machine(kB).pause();
+  const Instant started = cluster_->world().now();
+  for (int batch = 0; batch < 200; ++batch) append(kA);
+  EXPECT_LE(cluster_->world().now() - started, 200 * 20ms);
+}
+
+TEST_F(StoreStory, AWriterWhoseOwnDiskStallsIsCarriedByTheOthers) {
+  cluster_->node(kA).disk.stall(1min);
+  EXPECT_FALSE(cluster_->disk_holds(kA, append(kA)));
+}
+
+TEST_F(StoreStory, ThreeOfFiveSufficeAndTwoRefuse) {
+  begin(5);
+  machine(3).cut_power();
+  machine(4).cut_power();
+  append(kA);
+  const Manifest manifest = seal(1);
+  ASSERT_TRUE(commit(manifest));
+
+  machine(kC).cut_power();
+  wait(2s);
+  EXPECT_THAT(cluster_->append(kA).error().message, HasSubstr("cannot reach a majority of the 5"));
+  EXPECT_EQ(*value_or_fail(cluster_->run(client_->committed(0))), manifest);
+  EXPECT_TRUE(cluster_->run(client_->get_blob(manifest.blobs[0])));
+  EXPECT_LT(read().complete_as_of, cluster_->operator_machine().now() - 2s);
+}
+
+TEST_F(StoreStory, AReaderFindsABatchThatItsNodeMissed) {
+  cluster_->isolate(kC);
+  const Receipt receipt = append(kA);
+  machine(kA).cut_power();
+  cluster_->world().network().mend_all();
+  wait(3s);
+  client_.emplace(cluster_->operator_machine(), cluster_->urls({kC}));
+  EXPECT_THAT(read().items, testing::ElementsAre(testing::Field(&RegionRead::Item::receipt, receipt)));
+}
+
+TEST_F(StoreStory, ABatchThatNoMajorityHoldsIsNotRead) {
+  cluster_->isolate(kA);
+  EXPECT_EQ(cluster_->append(kA).error().code, Code::kDeadlineExceeded);
+  client_.emplace(cluster_->operator_machine(), cluster_->urls({kA}));
+  EXPECT_THAT(read().items, testing::IsEmpty());
+}
+
+TEST_F(StoreStory, AWipedNodeWaitsForEveryMajorityItWasIn) { expect_b_waits_for_a({}); }
+
+TEST_F(StoreStory, SoDoesOneWithAnOldDisk) {
+  const FaultyDisk::Contents old = cluster_->node(kB).disk.contents();
+  append(kA);
+  wait(1s);
+  expect_b_waits_for_a(old);
+}
+
+// B vouches to A, forgets, and rebuilds itself from three nodes that lack the batch. C then vouches too.
+TEST_F(StoreStory, AVoteIsVoidOnceItsDiskIsLost) {
+  begin(5);
+  Network& network = cluster_->world().network();
+  for (const size_t other : {2, 3, 4}) {
+    machine(other).pause();
+    network.cut(machine(other), machine(kA));
+    network.cut(machine(kA), machine(other));
+  }
+  const size_t batch = cluster_->send_batch(kA, {kNorth});
+  wait(20ms);
+  cluster_->isolate(kA);
+  cluster_->replace_disk(kB, {});
+  wait(20ms);
+  for (const size_t other : {2, 3, 4}) machine(other).resume();
+  machine(kB).start();
+  ASSERT_TRUE(cluster_->world().run_until([&] { return !cluster_->node(kB).lost; }, 2700ms));
+  for (const size_t other : {1, 3, 4}) cluster_->isolate(other);
+  network.mend(machine(kA), machine(kC));
+  network.mend(machine(kC), machine(kA));
+  wait(5s);
+  EXPECT_EQ(cluster_->history().batches()[batch].outcome, History::Outcome::kUnknown);
+}
+
+TEST_F(StoreStory, OneIdHasOneMeaningAndCoverageNeverFalls) {
+  const Manifest before = seal(5);
+  append(kA);
+  Manifest manifest = seal(10);
+  ASSERT_TRUE(commit(manifest));
+  EXPECT_TRUE(commit(manifest));
+  manifest.payload = "other speeds";
+  EXPECT_EQ(commit(manifest).error().code, Code::kAborted);
+  EXPECT_EQ(commit(before).error().code, Code::kAborted);
+  EXPECT_THAT(commit({.id = 11, .coverage = before.coverage}).error().message, HasSubstr("coverage"));
+}
+
+TEST_F(StoreStory, APublisherThatSleptPastItsBlobsCannotCommit) {
+  const Manifest manifest = seal(1);
+  wait(70s);
+  EXPECT_EQ(commit(manifest).error().code, Code::kNotFound);
+  EXPECT_EQ(cluster_->run(client_->committed(1)).error().code, Code::kNotFound);
+}
+
+TEST_F(StoreStory, ProbesOutliveTheirTimeUntilASnapshotCoversThem) {
+  append(kA, kNorth);
+  wait(10min);
+  EXPECT_EQ(read().items.size(), 1);
+  const Error refusal = cluster_->append(kA, {kNorth}).error();
+  EXPECT_EQ(refusal.code, Code::kResourceExhausted);
+  EXPECT_THAT(refusal.message, HasSubstr("region 0"));
+  append(kA, kSouth);
+
+  ASSERT_TRUE(commit(seal(1)));
+  wait(3s);
+  EXPECT_TRUE(read().skipped);
+  EXPECT_THAT(read().items, testing::IsEmpty());
+  append(kA, kNorth);
+}
+
+TEST_F(StoreStory, UncoveredProbesFillTheirBudgetAndNoMore) {
+  begin(3, 0, {.probe_bytes = 100'000});
+  append(kA, kNorth, 150'000);
+  wait(1s);
+  EXPECT_EQ(cluster_->append(kB).error().code, Code::kResourceExhausted);
+  ASSERT_TRUE(commit(seal(1)));
+  wait(3s);
+  EXPECT_LE(cluster_->node(kB).replica().status()->probe_bytes, 100'000);
+  append(kB);
+}
+
+TEST_F(StoreStory, ARegionIsNotDelayedByAnothersBacklog) {
+  for (int batch = 0; batch < 6; ++batch) append(kA, kNorth, 1'000'000);
+  const Receipt receipt = append(kA, kSouth);
+  wait(200ms);
+  const std::vector<RegionRead> reads = read({{kNorth, {}}, {kSouth, {}}});
+  EXPECT_TRUE(reads[0].more && !reads[0].complete_as_of);
+  EXPECT_GE(reads[0].unread_bytes, 4'000'000);
+  EXPECT_TRUE(reads[1].coverage.covers(receipt) && reads[1].complete_as_of);
+}
+
+TEST_F(StoreStory, SnapshotsAreKeptForTheirTimeAndEvidenceOnlyBriefly) {
+  const Manifest first = seal(1);
+  ASSERT_TRUE(commit(first));
+  for (SnapshotId id = 2; id <= 4; ++id) ASSERT_TRUE(commit(seal(id)));
+  wait(14min);
+  EXPECT_TRUE(cluster_->run(client_->committed(1)) && cluster_->run(client_->get_blob(first.blobs[0])));
+  EXPECT_FALSE(cluster_->run(client_->get_blob(first.recent_blobs[0])));
+  wait(2min);
+  EXPECT_FALSE(cluster_->run(client_->committed(1)) || cluster_->run(client_->get_blob(first.blobs[0])));
+  EXPECT_TRUE(cluster_->run(client_->committed(4)));
+}
+
+TEST_F(StoreStory, SnapshotsKeepToTheirDiskBudget) {
+  begin(3, 0, {.snapshot_bytes = 5500});
+  for (SnapshotId id = 1; id <= 8; ++id) ASSERT_TRUE(commit(seal(id)));
+  wait(3s);
+  EXPECT_EQ(cluster_->node(kA).replica().status()->oldest_snapshot, 4);
+  EXPECT_THAT(value_or_fail(cluster_->run(client_->committed_ids())), testing::ElementsAre(4, 5, 6, 7, 8));
+}
+
+TEST_F(StoreStory, AWipedNodeFetchesTheHistoryAgain) {
+  const Manifest first = seal(1);
+  ASSERT_TRUE(commit(first));
+  for (SnapshotId id = 2; id <= 6; ++id) ASSERT_TRUE(commit(seal(id)));
+  for (const size_t node : {kA, kB, kC}) {
+    cluster_->replace_disk(node, {});
+    machine(node).start();
+    wait(10s);
+  }
+  EXPECT_TRUE(cluster_->run(client_->committed(1)) && cluster_->run(client_->get_blob(first.blobs[0])));
+}
+
+TEST_F(StoreStory, AFullDiskRefusesAndRecoversByItself) {
+  cluster_->node(kA).disk.set_full(true);
+  wait(1s);
+  EXPECT_GT(cluster_->append(kA).error().retry_after, 0ms);
+  const Receipt receipt = append(kB);
+  cluster_->node(kA).disk.set_full(false);
+  wait(3s);
+  append(kA);
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+}
+
+TEST_F(StoreStory, ADeadNodeIsReplacedWithNoBatchRefused) {
+  begin(3, 1);
+  machine(kC).cut_power();
+  cluster_->begin_change({kA, kB, 3}, 1min);
+  while (cluster_->is_changing()) append(kA);
+  ASSERT_EQ(cluster_->memberships().size(), 1);
+  machine(kA).cut_power();
+  append(3);
+}
+
+TEST_F(StoreStory, AChangeToANodeThatIsNotThereChangesNothing) {
+  const std::vector<std::string> wanted{machine(kA).url(), machine(kB).url(), "http://misspelt:1"};
+  const Result<> changed = cluster_->run(store::change_members(cluster_->scope(), cluster_->all_urls(), wanted, 10s));
+  EXPECT_THAT(changed.error().message, HasSubstr("misspelt"));
+  machine(kA).cut_power();
+  append(kC);
+}
+
+}  // namespace
+}  // namespace kestrel::simulation
