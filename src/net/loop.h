@@ -13,7 +13,8 @@ namespace kestrel::net {
 
 // Calls to one peer share connections and are answered in any order, so a call that waits holds up no other. Bytes
 // do queue, so calls that may return much take connections of their own. A large request always does.
-enum class Lane { kQuick, kBulk };
+// kAlone is for foreign servers that cannot take a second call on a connection before they have answered the first.
+enum class Lane { kQuick, kBulk, kAlone };
 
 struct TimerId {
   auto operator<=>(const TimerId&) const = default;

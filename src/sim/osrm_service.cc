@@ -69,7 +69,7 @@ class OsrmService final : public Service {
   template <typename Response>
   void get(unsigned thread, std::string target, Duration deadline, Done<Response> done) {
     const std::string& url = options_.urls[turn_++ % options_.urls.size()];
-    loop(thread).send(url, {.verb = "GET", .target = std::move(target)}, deadline, net::Lane::kBulk,
+    loop(thread).send(url, {.verb = "GET", .target = std::move(target)}, deadline, net::Lane::kAlone,
                       [done = std::move(done)](const Result<net::Response>& response) {
                         done(outcome(response).map([] { return Response{}; }));
                       });

@@ -16,6 +16,8 @@ struct LaneLimits {
 };
 constexpr LaneLimits kQuickLimits{16, 8, 32'768, size_t{32} << 20};
 constexpr LaneLimits kBulkLimits{1, 4, 4'096, size_t{256} << 20};
+constexpr LaneLimits kAloneLimits{1, 512, 512, size_t{256} << 20};
+constexpr std::array kLaneLimits{kQuickLimits, kBulkLimits, kAloneLimits};
 
 constexpr size_t kLargeRequestBytes = size_t{128} << 10;
 // Well within a server's idle time-out, so that no call goes out on a connection just as the server closes it.
@@ -46,7 +48,7 @@ Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, La
   Connections& connections = peer->second.lanes[static_cast<size_t>(lane)];
   std::erase_if(connections, [](const auto& connection) { return connection->is_closed(); });
 
-  const LaneLimits& limits = lane == Lane::kQuick ? kQuickLimits : kBulkLimits;
+  const LaneLimits& limits = kLaneLimits[static_cast<size_t>(lane)];
   const auto has_room = [&](const ClientConnection* connection) {
     return connection != nullptr && connection->unanswered() < limits.calls_before_spilling;
   };

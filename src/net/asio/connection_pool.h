@@ -20,7 +20,7 @@ class ConnectionPool {
   using Connections = std::vector<std::shared_ptr<ClientConnection>>;
   struct Peer {
     Address address;
-    std::array<Connections, 2> lanes;
+    std::array<Connections, 3> lanes;
   };
 
   Result<ClientConnection*> connection_to(std::string_view url, Lane lane);
