@@ -17,8 +17,8 @@ enum Link : uint8_t { kLeadsToLarge = 1, kComesFromLarge = 2, kBoth = 3 };
 // For each component. Turns lead only within one or to a lower one, so a sweep in each direction spreads the links.
 std::vector<uint8_t> links_to_large(const RoadNetwork& network, const map::StrongComponents& components) {
   const uint32_t large = std::min(kLargeComponent, (std::ranges::max(components.sizes) + 1) / 2);
-  std::vector<uint8_t> links;
-  for (const uint32_t size : components.sizes) links.push_back(size >= large ? kBoth : 0);
+  std::vector<uint8_t> links(components.sizes.size());
+  std::ranges::transform(components.sizes, links.begin(), [large](uint32_t size) { return size >= large ? kBoth : 0; });
   std::vector<std::pair<uint32_t, uint32_t>> turns;
   for (const SegmentId id : network.segments.ids()) {
     for (const map::Turn turn : network.turns_of(id)) {

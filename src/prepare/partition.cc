@@ -10,6 +10,7 @@
 #include "prepare/bisect.h"
 #include "prepare/cut_graph.h"
 #include "prepare/part_metros.h"
+#include "prepare/strays.h"
 
 namespace kestrel::prepare {
 namespace {
@@ -54,8 +55,8 @@ class Partitioner {
       std::ranges::copy(graph.junctions, &partition_.order[first]);
       return tree;
     }
-    const Parting parting =
-        stage == Stage::kPartingMetros ? part_metros(graph, metros_, metros) : Parting{.sides = bisect(graph)};
+    Parting parting = stage == Stage::kPartingMetros ? part_metros(graph, metros_, metros) : Parting{bisect(graph)};
+    if (stage == Stage::kSizingRegions) settle_strays(graph, parting.sides);
     std::array<CutGraph, 2> halves = graph.split(parting.sides);
     graph = {};
     const std::array firsts{first, JunctionId{first.value + halves[kLeft].size()}};

@@ -34,7 +34,7 @@ void for_each_piece(const map::RoadNetwork& network, RoadId road, Emit emit) {
   if (length_m == 0) return emit(Piece{points.front(), points.front(), road, 0, map::Position::kEnd});
 
   const auto offset_at = [&](double metres) {
-    return static_cast<uint16_t>(metres / length_m * map::Position::kEnd + 0.5);
+    return static_cast<uint16_t>(std::lround(metres / length_m * map::Position::kEnd));
   };
   double done_m = 0;
   for (size_t index = 1; index < points.size(); ++index) {

@@ -126,6 +126,15 @@ TEST(Regions, TheCapSplitsAMetroEvenly) {
               ElementsAre(900, 900));
 }
 
+TEST(Regions, AnIsletInASplitMetroGoesWithTheRoadsAroundIt) {
+  Country country;
+  const JunctionId west_bank = country.add_town(30, 0)[1][15];
+  country.join(west_bank, country.add_town(30, 3100)[0][15]);
+  country.add_town(2, 2050);
+  country.add_town(2, 4050);
+  EXPECT_THAT(region_junctions(country.build({.region_segments = 4000})), ElementsAre(904, 904));
+}
+
 TEST(Regions, GeneratedMetrosAreRegions) {
   const test::TempDir folder;
   generate::generate_map({.segments = 60'000, .metros = 2}, folder / "map.osm.pbf");
