@@ -60,13 +60,10 @@ size_t Sealer::take(const store::RegionRead& read, int64_t unix_ms) {
 }
 
 void Sealer::advance(const store::RegionRead& read, int64_t unix_ms) {
-  undecided_.push_back({++mark_, read.coverage, read.complete_as_of});
-  traffic_.advance(unix_ms, mark_);
+  traffic_.advance(unix_ms);
   fixes_queued_ = 0;
-  for (; !undecided_.empty() && undecided_.front().mark <= traffic_.decided(); undecided_.pop_front()) {
-    covered_.extend(undecided_.front().coverage);
-    complete_as_of_ = std::max(complete_as_of_, undecided_.front().complete_as_of);
-  }
+  covered_.extend(read.coverage);
+  complete_as_of_ = std::max(complete_as_of_, read.complete_as_of);
 }
 
 Sealed Sealer::seal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous, int64_t unix_ms) {

@@ -35,7 +35,7 @@ class Sealer {
   // Matches a read, and returns how many fixes it held.
   size_t take(const store::RegionRead& read, int64_t unix_ms);
 
-  // What a seal made now would cover: it stops before the oldest fix that the matcher has not decided.
+  // What a seal made now would cover.
   const store::Coverage& covered() const { return covered_; }
   // Everything acknowledged before this is covered.
   std::optional<Instant> complete_as_of() const { return complete_as_of_; }
@@ -44,11 +44,6 @@ class Sealer {
   Sealed seal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous, int64_t unix_ms);
 
  private:
-  struct Undecided {
-    traffic::Mark mark = 0;
-    store::Coverage coverage;
-    std::optional<Instant> complete_as_of;
-  };
   // A place that a later owner could replay from.
   struct Checkpoint {
     store::Coverage coverage;
@@ -66,8 +61,6 @@ class Sealer {
   traffic::RegionTraffic traffic_;
   std::shared_ptr<const overlay::RegionLayout> layout_;
 
-  traffic::Mark mark_ = 0;
-  std::deque<Undecided> undecided_;
   store::Coverage covered_;
   std::optional<Instant> complete_as_of_;
   std::deque<Checkpoint> checkpoints_;

@@ -87,7 +87,6 @@ class Replay {
 
   void finish(pb::Evaluation& evaluation) {
     if (!fixes_.empty()) speeds_at(fixes_.back().unix_ms + kStepMs);
-    speeds_at(now_ms_ + traffic::kDecideWithinMs);
     std::erase(match_distances_m_, -1);
     evaluation.set_fixes_replayed(fixes_.size());
     evaluation.set_fixes_matched(match_distances_m_.size());

@@ -18,13 +18,12 @@ void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms) {
   for (const Fix& fix : fixes) {
     for (const RegionId region : map_.region_grid().near(fix.place)) pack_fix(fix, now_unix_ms, parts[region]);
   }
-  ++mark_;
   tbb::parallel_for(size_t{0}, regions_.size(), [&](size_t index) {
     const RegionId region{index};
     std::vector<Fix> stored;
     if (!parts[region].empty()) value_or_fail(unpack_fixes(parts[region], stored));
     regions_[region].add(stored, now_unix_ms);
-    regions_[region].advance(now_unix_ms, mark_);
+    regions_[region].advance(now_unix_ms);
   });
 }
 

@@ -25,7 +25,6 @@ class MapTraffic {
  private:
   const map::Map& map_;
   IdVector<RegionId, RegionTraffic> regions_;
-  Mark mark_ = 0;
 };
 
 }  // namespace kestrel::traffic

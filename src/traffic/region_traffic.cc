@@ -12,8 +12,10 @@
 namespace kestrel::traffic {
 namespace {
 
-// Fixed, so that the order in which evidence is summed does not depend on the number of threads.
-constexpr size_t kShards = 16;
+// The number of shards follows from the region alone, so that the order in which evidence is summed does not depend on
+// the number of threads.
+constexpr size_t kSegmentsPerShard = 40'000;
+constexpr size_t kMaxShards = 16;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
@@ -67,8 +69,9 @@ class RegionTraffic::Parts {
         graph_(map_, region),
         flow_(map_, region),
         jams_(map_, region) {
-    shards_.reserve(kShards);
-    for (size_t i = 0; i < kShards; ++i) shards_.emplace_back(graph_, options_.on_match != nullptr);
+    const size_t shards = std::min(segments_.size() / kSegmentsPerShard + 2, kMaxShards);
+    shards_.reserve(shards);
+    for (size_t i = 0; i < shards; ++i) shards_.emplace_back(graph_, options_.on_match != nullptr);
     for (const SegmentId id : segments_) {
       if (map.segment(id).has(map::Segment::kCopy)) copies_.push_back(segments_.index_of(id));
     }
@@ -95,10 +98,10 @@ class RegionTraffic::Parts {
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
     recent_.add(fixes, received_unix_ms);
-    for (const Fix& fix : fixes) shards_[(fix.driver >> 16 ^ fix.driver) % kShards].add(fix, use);
+    for (const Fix& fix : fixes) shards_[(mix64(fix.driver) >> 32) * shards_.size() >> 32].add(fix, use);
   }
 
-  void advance(int64_t now_unix_ms, Mark mark) {
+  void advance(int64_t now_unix_ms) {
     const int64_t elapsed_ms = pass_time(now_unix_ms);
     const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= kTrackLastsMs;
     if (drops_tracks) since_drop_ms_ = 0;
@@ -109,10 +112,7 @@ class RegionTraffic::Parts {
       });
     });
     for (Shard& shard : shards_) collect(shard.output());
-    decided_ = mark;
   }
-
-  Mark decided() const { return decided_; }
 
   Estimate estimate() {
     const std::vector<Jams::Jammed> jammed = jams_.find();
@@ -180,7 +180,6 @@ class RegionTraffic::Parts {
 
   std::optional<int64_t> now_unix_ms_;
   int64_t since_drop_ms_ = 0;
-  Mark decided_ = 0;
 };
 
 RegionTraffic::RegionTraffic(const map::Map& map, RegionId region, Options options)
@@ -195,8 +194,7 @@ Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) 
 void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
   parts_->add(fixes, received_unix_ms, use);
 }
-void RegionTraffic::advance(int64_t now_unix_ms, Mark mark) { parts_->advance(now_unix_ms, mark); }
-Mark RegionTraffic::decided() const { return parts_->decided(); }
+void RegionTraffic::advance(int64_t now_unix_ms) { parts_->advance(now_unix_ms); }
 Estimate RegionTraffic::estimate() { return parts_->estimate(); }
 std::optional<int64_t> RegionTraffic::recent_fixes_unix_ms() const { return parts_->recent_fixes_unix_ms(); }
 Counts RegionTraffic::counts() const { return parts_->counts(); }

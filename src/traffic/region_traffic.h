@@ -3,8 +3,8 @@
 //
 //   RegionTraffic traffic{map, region, {.threads = 4}};
 //   traffic.add(fixes, received_unix_ms);   // Any number of times.
-//   traffic.advance(now_unix_ms, mark);     // Once or twice a second, with or without new fixes.
-//   const Estimate estimate = traffic.estimate();  // Every 5 s. It covers the input up to traffic.decided().
+//   traffic.advance(now_unix_ms);           // Once or twice a second, with or without new fixes.
+//   const Estimate estimate = traffic.estimate();  // Every 5 s.
 #pragma once
 
 #include <cstdint>
@@ -19,15 +19,6 @@
 #include "traffic/fix.h"
 
 namespace kestrel::traffic {
-
-// The caller's name for a point in its input. Marks never fall, and 0 is the start.
-using Mark = uint64_t;
-
-// The matcher waits this long at most for later fixes to settle where a fix was.
-constexpr int64_t kDecideWithinMs = 2'000;
-
-// A region needs the fixes this close to its roads too.
-constexpr double kBorderMarginM = 200;
 
 // What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.
 enum class Use : uint8_t { kEvidence, kTracksOnly };
@@ -66,7 +57,7 @@ class RegionTraffic {
   struct Options {
     // The most that one call uses, the caller's included.
     int threads = 1;
-    // If set, hears of each fix once it is decided, from inside `advance` and on its thread. Repeats are left out.
+    // If set, hears of each fix that is not stale, from inside `advance` and on its thread.
     std::function<void(const Match&)> on_match;
   };
 
@@ -83,13 +74,10 @@ class RegionTraffic {
   // cluster got them. The caller bounds the queue: a few hundred thousand fixes for one `advance` work best.
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use = Use::kEvidence);
 
-  // Matches the queued fixes, and decides those that have waited for kDecideWithinMs. `mark` names the input so far.
+  // Matches and decides every queued fix, so that the next `estimate` covers all that was added.
   // `now_unix_ms` is the time up to which the input is complete: the present, or when working off a backlog the time at
   // which its latest part was received. The clock may step either way.
-  void advance(int64_t now_unix_ms, Mark mark);
-
-  // The latest mark given to `advance` such that all fixes added before it are decided, and so count in `estimate`.
-  Mark decided() const;
+  void advance(int64_t now_unix_ms);
 
   // The speeds as of the last `advance`.
   Estimate estimate();

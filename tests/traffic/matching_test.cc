@@ -97,15 +97,13 @@ TEST(Matching, RecoversWhenAClockIsPutBack) {
   EXPECT_GT(scene.share_right(), 0.95);
 }
 
-TEST(Matching, DecidesInTimeAndForgetsSilentDrivers) {
+TEST(Matching, DecidesAtOnceAndForgetsSilentDrivers) {
   Scene scene{kBlocks};
   scene.add_stream({.route = "ABFGKL", .error_m = 30, .has_sensors = false}, 30, 1);
-  for (int second = 1; second <= 120; ++second) {
-    scene.run_until(second);
-    EXPECT_GE(static_cast<int64_t>(scene.traffic().decided()), second - kDecideWithinMs / 1000);
-  }
+  const size_t sent = scene.uploads().size();
+  scene.run_until(60);
   const Counts counts = scene.traffic().counts();
-  EXPECT_EQ(counts.fixes, counts.matched + counts.unmatched + counts.stale);
+  EXPECT_EQ(sent - scene.uploads().size(), counts.matched + counts.unmatched + counts.stale);
   EXPECT_EQ(counts.tracks, 30);
   scene.run_until(400);
   EXPECT_EQ(scene.traffic().counts().tracks, 0);
@@ -141,7 +139,7 @@ TEST(Matching, SurvivesNonsenseOnNastyMaps) {
     const IdRange<SegmentId> segments = map.region(region).segments;
     RegionTraffic traffic{map, region, {}};
     int64_t now_unix_ms = Scene::kStartUnixMs;
-    for (Mark mark = 1; mark <= 60; ++mark) {
+    for (int round = 0; round < 60; ++round) {
       now_unix_ms += std::llround(random.uniform(-2'000, 20'000));
       std::vector<Fix> fixes(30);
       for (Fix& fix : fixes) {
@@ -155,7 +153,7 @@ TEST(Matching, SurvivesNonsenseOnNastyMaps) {
                any(500)};
       }
       traffic.add(fixes, now_unix_ms);
-      traffic.advance(now_unix_ms, mark);
+      traffic.advance(now_unix_ms);
       const Estimate estimate = traffic.estimate();
       ASSERT_EQ(estimate.speeds.size(), segments.size());
       for (const SegmentId id : segments) {

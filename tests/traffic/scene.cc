@@ -81,7 +81,7 @@ void Scene::run_until(int second) {
       fixes.push_back(uploads_.begin()->second);
     }
     traffic_.add(fixes, now_unix_ms);
-    traffic_.advance(now_unix_ms, second_);
+    traffic_.advance(now_unix_ms);
     if (second_ % 5 != 0) continue;
     estimate_ = traffic_.estimate();
     for (size_t i = 0; i < lowest_kmh_.size(); ++i)

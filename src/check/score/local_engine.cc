@@ -2,8 +2,6 @@
 
 #include <tbb/parallel_for.h>
 
-#include "map/region_grid.h"
-
 namespace kestrel::check {
 namespace {
 
@@ -31,44 +29,22 @@ std::optional<traffic::Fix> stored_fix(const sim::Upload& upload, int64_t receiv
   return unpacked.front();
 }
 
-LocalEngine::LocalEngine(const map::Map& map, Solver& solver, const OnMatch& on_match) : map_(map), solver_(solver) {
-  const int threads = std::max<int>(1, 4 * tbb::this_task_arena::max_concurrency() / map.regions().size());
-  for (const RegionId region : map.regions()) {
-    regions_.emplace_back(
-        map, region,
-        traffic::RegionTraffic::Options{.threads = std::min(threads, tbb::this_task_arena::max_concurrency()),
-                                        .on_match = std::bind_front(on_match, region)});
-  }
-  for (const SegmentId id : map.segments()) published_.push_back(map.segment(id).free_flow);
-}
+LocalEngine::LocalEngine(const map::Map& map, Solver& solver, const traffic::MapTraffic::OnMatch& on_match)
+    : map_(map), solver_(solver), traffic_(map, on_match), published_(traffic_.speeds()) {}
 
 int64_t LocalEngine::start() { return kStartMs; }
 
-LocalEngine::FixesByRegion LocalEngine::sort_by_region(std::span<const sim::Upload> uploads, int64_t now_ms) const {
-  FixesByRegion sorted(regions_.size());
-  for (const sim::Upload& upload : uploads) {
-    const std::optional<traffic::Fix> fix = stored_fix(upload, now_ms);
-    if (!fix) continue;
-    for (const RegionId region : map_.region_grid().near(fix->place)) sorted[region].push_back(*fix);
-  }
-  return sorted;
-}
-
 void LocalEngine::push(std::span<const std::vector<sim::Upload>> uploads, int64_t now_ms) {
-  std::vector<FixesByRegion> groups(uploads.size());
-  tbb::parallel_for(size_t{0}, groups.size(),
-                    [&](size_t group) { groups[group] = sort_by_region(uploads[group], now_ms); });
-  const bool publishes = now_ms >= next_snapshot_ms_;
-  if (publishes) next_snapshot_ms_ = now_ms + kSnapshotPeriodMs;
-  ++mark_;
-  tbb::parallel_for(size_t{0}, regions_.size(), [&](size_t index) {
-    const RegionId region{index};
-    traffic::RegionTraffic& traffic = regions_[index];
-    for (const FixesByRegion& group : groups) traffic.add(group[region], now_ms);
-    traffic.advance(now_ms, mark_);
-    if (publishes)
-      std::ranges::copy(traffic.estimate().speeds, published_.data() + map_.region(region).segments.first.value);
-  });
+  std::vector<traffic::Fix> fixes;
+  for (const std::vector<sim::Upload>& of_group : uploads) {
+    for (const sim::Upload& upload : of_group) {
+      if (const std::optional<traffic::Fix> fix = stored_fix(upload, now_ms)) fixes.push_back(*fix);
+    }
+  }
+  traffic_.advance(fixes, now_ms);
+  if (now_ms < next_snapshot_ms_) return;
+  next_snapshot_ms_ = now_ms + kSnapshotPeriodMs;
+  published_ = traffic_.speeds();
 }
 
 std::vector<Answer> LocalEngine::answer(std::span<const Question> questions) {

@@ -1,11 +1,10 @@
 // The product's matcher and estimator in this process, with plain searches in place of the rest of the cluster.
 #pragma once
 
-#include <functional>
 #include <optional>
 
 #include "check/score/engine.h"
-#include "traffic/region_traffic.h"
+#include "traffic/map_traffic.h"
 
 namespace kestrel::check {
 
@@ -15,11 +14,8 @@ std::optional<traffic::Fix> stored_fix(const sim::Upload& upload, int64_t receiv
 // Never waits, starts at a fixed time and publishes every 5 s, so the same input gives the same answers.
 class LocalEngine final : public Engine {
  public:
-  // Called from several threads, but from one at a time for each region.
-  using OnMatch = std::function<void(RegionId, const traffic::Match&)>;
-
   // Borrows the map and the solver.
-  LocalEngine(const map::Map& map, Solver& solver, const OnMatch& on_match);
+  LocalEngine(const map::Map& map, Solver& solver, const traffic::MapTraffic::OnMatch& on_match);
 
   int64_t start() override;
   void push(std::span<const std::vector<sim::Upload>> uploads, int64_t now_ms) override;
@@ -27,15 +23,11 @@ class LocalEngine final : public Engine {
   uint32_t batches_failed() const override { return 0; }
 
  private:
-  using FixesByRegion = IdVector<RegionId, std::vector<traffic::Fix>>;
-  FixesByRegion sort_by_region(std::span<const sim::Upload> uploads, int64_t now_ms) const;
-
   const map::Map& map_;
   Solver& solver_;
-  std::vector<traffic::RegionTraffic> regions_;
+  traffic::MapTraffic traffic_;
   IdVector<SegmentId, map::Speed> published_;
   int64_t next_snapshot_ms_ = 0;
-  traffic::Mark mark_ = 0;
 };
 
 }  // namespace kestrel::check

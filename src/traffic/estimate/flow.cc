@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/prefetch.h"
 #include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {
@@ -46,7 +47,7 @@ void Flow::add(std::span<const Passage> passages) {
   constexpr size_t kAhead = 16;
   for (size_t i = 0; i < passages.size(); ++i) {
     const SegmentId later = passages[std::min(i + kAhead, passages.size() - 1)].segment;
-    if (segments_.contains(later)) __builtin_prefetch(&roads_[segments_.index_of(later)]);
+    if (segments_.contains(later)) prefetch(&roads_[segments_.index_of(later)]);
     if (segments_.contains(passages[i].segment)) add(passages[i], roads_[segments_.index_of(passages[i].segment)]);
   }
 }

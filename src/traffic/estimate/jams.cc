@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/prefetch.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -25,13 +27,13 @@ constexpr int kMaxSegmentsWalked = 40;
 }  // namespace
 
 Jams::Jams(const map::Map& map, RegionId region)
-    : 
-      segments_(map.region(region).segments),
+    : segments_(map.region(region).segments),
       corridors_(map, region),
       passers_(segments_.size()),
       now_s_(kClockStartS) {
   for (const SegmentId id : segments_) {
-    passers_[segments_.index_of(id)] = {static_cast<float>(map.segment(id).free_flow.kmh() / 3.6), static_cast<float>(map.segment(id).length_cm) / 100};
+    passers_[segments_.index_of(id)] = {static_cast<float>(map.segment(id).free_flow.kmh() / 3.6),
+                                        static_cast<float>(map.segment(id).length_cm) / 100};
   }
 }
 
@@ -44,7 +46,7 @@ void Jams::add(const Observations& observations) {
   const std::span<const Passage> passages = observations.passages;
   for (size_t i = 0; i < passages.size(); ++i) {
     const SegmentId later = passages[std::min(i + kAhead, passages.size() - 1)].segment;
-    if (segments_.contains(later)) __builtin_prefetch(&passers_[segments_.index_of(later)]);
+    if (segments_.contains(later)) prefetch(&passers_[segments_.index_of(later)]);
     if (passages[i].left && segments_.contains(passages[i].segment)) note_passer(passages[i]);
   }
   for (const Complaint& complaint : observations.complaints) {
@@ -59,7 +61,7 @@ void Jams::add(const Observations& observations) {
 void Jams::note_passer(const Passage& passage) {
   Passers& passers = passers_[segments_.index_of(passage.segment)];
   const bool is_unhindered = passage.moving_s * passers.free_flow_m_s < kUnhinderedPace * passage.driven_m &&
- passage.driven_m > kPassedShare * passers.length_m && passage.stood_s < kPassedStoodS;
+                             passage.driven_m > kPassedShare * passers.length_m && passage.stood_s < kPassedStoodS;
   if (!is_unhindered) return;
   const size_t slot = passers.drivers[0] == passage.driver ? 0 : 1;
   const Second when = seconds_ago(passage.age_s);

@@ -34,11 +34,13 @@ constexpr float kSlack = 1.5F;
 
 constexpr float kTopSpeed = 70;
 constexpr float kUnknownAlongVariance = 1e5;
+constexpr float kFarthestRoadM = 100;
 constexpr size_t kRoadsLookedAt = 12;
 
 // 0 for primary roads and above.
 float class_rank(const Piece& piece) {
-  return static_cast<float>(std::max(0, static_cast<int>(piece.road_class) - static_cast<int>(map::RoadClass::kPrimary)));
+  return static_cast<float>(
+      std::max(0, static_cast<int>(piece.road_class) - static_cast<int>(map::RoadClass::kPrimary)));
 }
 
 // Cars mostly go straight on, keep to the bigger road and obey the signs.
@@ -127,7 +129,8 @@ void BeamSearch::place_on(const Reach& reach, Vec start) {
 
   const float travel_m = reach.driven_m + along_m;
   if (origin.spot.piece.valid() && travel_m < 0) cost += square(travel_m) / (2 * step_variance_);
-  if (reach.driven_m > 0) cost += (travel_m - (start + direction * along_m - origin.place).length()) * cost_per_detour_m_;
+  if (reach.driven_m > 0)
+    cost += (travel_m - (start + direction * along_m - origin.place).length()) * cost_per_detour_m_;
   if (sighting_.has_halted) cost += halt_cost(piece, along_m, correction.along_variance());
   Hypothesis* const candidate = cost <= limit_ ? claim(piece.segment, cost) : nullptr;
   if (candidate == nullptr) return;
@@ -145,7 +148,8 @@ void BeamSearch::place_on(const Reach& reach, Vec start) {
 float BeamSearch::fit_cost(const Piece& piece) const {
   const float turned = 1 - sighting_.heading.dot(piece.direction());
   const float speeding_m_s = sighting_.speed_m_s - kSpeedingFrom * piece.free_flow_m_s();
-  return std::min(turned * sighting_.heading_weight, kMaxHeadingCost) + std::clamp(speeding_m_s * kSpeedingCost, 0.F, 2.F) +
+  return std::min(turned * sighting_.heading_weight, kMaxHeadingCost) +
+         std::clamp(speeding_m_s * kSpeedingCost, 0.F, 2.F) +
          class_rank(piece) * kClassCostPerS * std::min(sighting_.elapsed_s, 30.F);
 }
 
@@ -179,12 +183,14 @@ void BeamSearch::branch(const Reach& reach, Vec end) {
 }
 
 void BeamSearch::look_around(float noise_variance, float extra_cost) {
+  if (extra_cost > limit_) return;
   expect({.noise_variance = noise_variance});
   const float bias_variance = square(sighting_.error_m) - noise_variance;
   origins_.push_back({.belief = {.along_variance = kUnknownAlongVariance, .xx = bias_variance, .yy = bias_variance}});
-  const float radius_m = std::clamp(3.5F * sighting_.error_m, 35.F, 130.F);
+  const float radius_m = std::min(sighting_.error_m * std::sqrt(2 * (limit_ - extra_cost)), kFarthestRoadM);
   std::array<map::NearRoad, kRoadsLookedAt> nearest;
   for (const map::NearRoad& road : map::roads_near(graph_.map(), sighting_.frame.origin(), radius_m, nearest)) {
+    if (extra_cost + square(road.distance_m / sighting_.error_m) / 2 > limit_) return;
     for (const map::Position position : {road.forward_position(), road.backward_position()}) {
       if (!position.segment.valid()) continue;
       const Spot spot = graph_.spot_at(position);

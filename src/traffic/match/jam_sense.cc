@@ -10,7 +10,9 @@ constexpr float kMostGain = 2.5F;
 constexpr float kMostLoss = 1;
 constexpr float kSureOdds = 4;
 constexpr float kMostOdds = 7;
-constexpr float kLeastOdds = 1;
+constexpr float kLeastOdds = 2.6F;
+constexpr float kSlowestCrawl = 0.45F;
+constexpr float kOddsFloor = 1;
 constexpr float kFullWeightS = 4;
 constexpr float kMovedErrors = 3;
 constexpr float kBlindScale = 1;
@@ -44,13 +46,12 @@ void JamSense::add(const Piece& piece, const Leg& leg, std::vector<Complaint>& o
   }
 
   weigh(leg);
-  has_driven_ |= spell_.moved_m > 2 * kMovedErrors * leg.error_m;
-  if (!has_driven_ || spell_.lasted_s - spell_.complained_at_s < kComplainEveryS) return;
+  if (spell_.lasted_s - spell_.complained_at_s < kComplainEveryS) return;
   const float pace = piece.free_flow_m_s() * spell_.recent_s / std::max(spell_.recent_m, 0.01F);
   const bool is_main_road = piece.road_class <= map::RoadClass::kSecondary;
-  if (spell_.odds > kLeastOdds && pace > kCrawlPace) {
-    complain(std::min(spell_.odds * (1 / kSureOdds), 1.F), pace, spell_.lasted_s);
-  } else if (is_main_road && spell_.standing_s > kStandstillS && spell_.standing_s < kParkedS) {
+  if (spell_.odds > kLeastOdds && pace > kCrawlPace && spell_.recent_m > kSlowestCrawl * spell_.recent_s) {
+    complain(std::min((spell_.odds - kOddsFloor) / (kSureOdds - kOddsFloor), 1.F), pace, spell_.lasted_s);
+  } else if (has_driven_ && is_main_road && spell_.standing_s > kStandstillS && spell_.standing_s < kParkedS) {
     complain(kStandingWeight, kSlowestPace, spell_.standing_s);
   } else if (spell_.complained_at_s > 0) {
     complain(0, 0, 0);
@@ -71,7 +72,8 @@ void JamSense::weigh(const Leg& leg) {
   }
 
   // How many standard errors from a standstill.
-  const float motion = has_speed ? leg.to_m_s / leg.speed_error_m_s : kBlindScale * std::max(0.F, driven_m) / leg.jitter_m;
+  const float motion =
+      has_speed ? leg.to_m_s / leg.speed_error_m_s : kBlindScale * std::max(0.F, driven_m) / leg.jitter_m;
   const float gain = std::min(square(motion) / 2 - kMostLoss, has_speed ? kMostGain : kMostGain / 2);
   if (has_speed || !is_first) {
     spell_.odds = std::clamp(spell_.odds + gain * std::min(leg.elapsed_s * (1 / kFullWeightS), 1.F), 0.F, kMostOdds);

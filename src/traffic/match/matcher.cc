@@ -49,11 +49,12 @@ Vec heading_vector(float degrees) {
 
 Sighting sight(const Track& track, const Fix& fix) {
   const float standing_m_s = kStandingErrors * track.receiver.speed_error_m_s();
-  Sighting sighting{.frame = {fix.place, track.metres_per_x},
-                    .speed_m_s = fix.speed_m_s >= 0 ? fix.speed_m_s : track.speed_m_s / 2,
-                    .has_halted = fix.speed_m_s >= 0 && fix.speed_m_s < standing_m_s && track.reported_m_s > 1.5F * standing_m_s,
-                    .error_m = track.receiver.error_m(),
-                    .elapsed_s = static_cast<float>(fix.unix_ms - track.matched_unix_ms) * 1e-3F};
+  Sighting sighting{
+      .frame = {fix.place, track.metres_per_x},
+      .speed_m_s = fix.speed_m_s >= 0 ? fix.speed_m_s : track.speed_m_s / 2,
+      .has_halted = fix.speed_m_s >= 0 && fix.speed_m_s < standing_m_s && track.reported_m_s > 1.5F * standing_m_s,
+      .error_m = track.receiver.error_m(),
+      .elapsed_s = static_cast<float>(fix.unix_ms - track.matched_unix_ms) * 1e-3F};
   if (fix.heading >= 0) {
     // A receiver takes its heading from its motion, so a slow car's means little.
     const float motion = std::clamp((sighting.speed_m_s - kHeadingFrom) * 0.4F, 0.F, 1.F);
@@ -71,7 +72,8 @@ Forecast travelling(Forecast forecast, float speed_m_s, float doubt_m_s, float e
 
 // Adds the travel that the recent speed alone suggests.
 Forecast with_blind_travel(const Forecast& gps, const Track& track, float elapsed_s) {
-  const float doubt_m_s = std::min(kBlindDoubt + kBlindDoubtPerS * elapsed_s, kMostBlindDoubt) + 0.15F * track.speed_m_s;
+  const float doubt_m_s =
+      std::min(kBlindDoubt + kBlindDoubtPerS * elapsed_s, kMostBlindDoubt) + 0.15F * track.speed_m_s;
   return travelling(gps, track.speed_m_s, doubt_m_s, elapsed_s);
 }
 
@@ -79,23 +81,27 @@ Forecast with_travel(const Forecast& gps, const Track& track, const Fix& fix, fl
   if (track.reported_m_s < 0 || fix.speed_m_s < 0) return with_blind_travel(gps, track, elapsed_s);
   const float error_m_s = track.receiver.speed_error_m_s();
   const float mean_m_s = (track.reported_m_s + fix.speed_m_s) / 2;
-  const float doubt_m_s = error_m_s + kDoubtPerS * elapsed_s + kDoubtPerChange * std::abs(track.reported_m_s - fix.speed_m_s);
+  const float doubt_m_s =
+      error_m_s + kDoubtPerS * elapsed_s + kDoubtPerChange * std::abs(track.reported_m_s - fix.speed_m_s);
   // A reported speed is never negative, so its error alone would walk a standing car forward.
   const bool may_stand = mean_m_s < error_m_s && elapsed_s < 10;
-  return travelling(gps, may_stand ? mean_m_s / 3 : mean_m_s, may_stand ? kStandingDoubt * doubt_m_s : doubt_m_s, elapsed_s);
+  return travelling(gps, may_stand ? mean_m_s / 3 : mean_m_s, may_stand ? kStandingDoubt * doubt_m_s : doubt_m_s,
+                    elapsed_s);
 }
 
 bool clock_was_put_back(const Track& track, const Fix& fix, int64_t now_unix_ms) {
   return track.seen_unix_ms > now_unix_ms + kClockAheadMs && fix.unix_ms < track.seen_unix_ms - kLongestLegMs;
 }
 
-void note_speed(Track& track, const Fix& fix, const Leg& leg) {
+// `stride` is the fixes' own movement along the road. Unlike the matched one, it does not echo the speed expected.
+void note_speed(Track& track, const Fix& fix, const Leg& leg, float stride_m) {
   track.reported_m_s = fix.speed_m_s;
   if (fix.speed_m_s >= 0) {
     track.speed_m_s = fix.speed_m_s;
   } else if (leg.path.is_known()) {
+    const float driven_m = leg.path.from.piece == leg.path.to.piece ? stride_m : leg.path.length_m;
     const float memory_s = kSpeedMemoryS + kSpeedMemoryPerM * track.receiver.error_m();
-    track.speed_m_s = std::max(0.F, (track.speed_m_s * memory_s + leg.path.length_m) / (memory_s + leg.elapsed_s));
+    track.speed_m_s = std::max(0.F, (track.speed_m_s * memory_s + driven_m) / (memory_s + leg.elapsed_s));
   }
 }
 
@@ -132,7 +138,8 @@ void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms)
                 .age_s = static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms)) * 1e-3F,
                 .driver = static_cast<DriverTag>(track.driver)};
   report(track, leg, use);
-  note_speed(track, fix, leg);
+  note_speed(track, fix, leg, -sighting.frame.to_metres(track.place).dot(graph_[leg.path.to.piece].direction()));
+  track.place = fix.place;
   track.matched_unix_ms = fix.unix_ms;
   list(fix, leg.path.to);
 }
@@ -150,22 +157,20 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
   const float miss_cost = search_.has_found() ? search_.best_miss_cost() : search_.best_cost();
   track.receiver.learn(miss_cost);
   // A new reflection has replaced the error.
-  if (miss_cost > kNewBiasCost) search_.follow_roads(track.hypotheses, with_travel(fresh, track, fix, elapsed_s), kNewBiasCost);
+  if (miss_cost > kNewBiasCost)
+    search_.follow_roads(track.hypotheses, with_travel(fresh, track, fix, elapsed_s), kNewBiasCost);
   // The error has grown, or the reported speed is wrong.
   if (search_.best_cost() > kLooseCost) {
     const Forecast loose = Receiver::fresh(std::max(sighting.error_m, kLooseErrorM));
     search_.follow_roads(track.hypotheses, with_blind_travel(loose, track, elapsed_s), kLooseCost);
   }
-  // The car is not where we thought, or has turned round in the road.
+  // One wild fix is a stray. When the next is wild too, the car is not where we thought, or has turned in the road.
+  const bool is_wild = search_.best_cost() > kWildCost;
+  if (!std::exchange(track.was_wild, is_wild) && is_wild) return false;
   const Vec bias = track.hypotheses[0].belief.bias;
-  if (search_.best_cost() > kLooseCost || bias.dot(bias) > square(kSuspectBias * sighting.error_m)) {
-    search_.look_around(fresh.noise_variance, kRestartCost);
-  }
-
-  // One wild fix is a stray. When the next is wild too, it was the track that was wrong.
-  const bool is_wild = search_.best_cost() > kWildCost || (search_.has_found() && !search_.best_path().is_known());
-  const bool was_wild = std::exchange(track.was_wild, is_wild);
-  return search_.has_found() && (!is_wild || was_wild);
+  const bool is_far_off = bias.dot(bias) > square(kSuspectBias * sighting.error_m) && sighting.speed_m_s > kHeadingFrom;
+  if (search_.best_cost() > kLooseCost || is_far_off) search_.look_around(fresh.noise_variance, kRestartCost);
+  return search_.has_found();
 }
 
 // Complaints count even in a replay, as a driver's word counts once however often it is given.

@@ -21,6 +21,7 @@ struct alignas(64) Track {
   // At the latest matched fix: as reported, if at all, and as best known.
   float reported_m_s = Fix::kUnknown;
   float speed_m_s = 0;
+  Coordinate place;
   float metres_per_x = 0;
   // Whether the latest fix fitted nothing that was known.
   bool was_wild = false;

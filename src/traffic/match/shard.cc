@@ -5,6 +5,8 @@
 #include <bit>
 #include <numeric>
 
+#include "base/prefetch.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -15,9 +17,9 @@ constexpr size_t kSmallestIndex = 64;
 constexpr size_t kStride = 4;
 constexpr size_t kFixesToRebuild = 2;
 
-void prefetch(const void* start, size_t bytes) {
-  for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch(static_cast<const char*>(start) + at);
-  if (bytes > 0) __builtin_prefetch(static_cast<const char*>(start) + bytes - 1);
+void prefetch_all(const void* start, size_t bytes) {
+  for (size_t at = 0; at < bytes; at += 64) prefetch(static_cast<const char*>(start) + at);
+  if (bytes > 0) prefetch(static_cast<const char*>(start) + bytes - 1);
 }
 
 }  // namespace
@@ -69,7 +71,7 @@ void Shard::rebuild_index(size_t capacity) {
 void Shard::plan_jobs() {
   jobs_.resize(queue_.size());
   for (uint32_t i = 0; i < queue_.size(); ++i) {
-    if (i + 4 * kStride < queue_.size()) __builtin_prefetch(&index_[home_of(queue_[i + 4 * kStride].fix.driver)]);
+    if (i + 4 * kStride < queue_.size()) prefetch(&index_[home_of(queue_[i + 4 * kStride].fix.driver)]);
     jobs_[i] = {find_or_add(queue_[i].fix.driver), i};
   }
 
@@ -94,14 +96,14 @@ void Shard::plan_jobs() {
 // once the one before has loaded, so four later fixes are each brought one step nearer.
 void Shard::prefetch_for(size_t job) const {
   const auto later = [&](size_t strides) { return jobs_[std::min(job + strides * kStride, jobs_.size() - 1)]; };
-  prefetch(&tracks_[later(4).track], sizeof(Track));
-  prefetch(&queue_[later(4).queued], sizeof(Queued));
+  prefetch_all(&tracks_[later(4).track], sizeof(Track));
+  prefetch_all(&queue_[later(4).queued], sizeof(Queued));
   const std::span<const Hypothesis> hypotheses = tracks_[later(3).track].hypotheses;
-  prefetch(hypotheses.data(), hypotheses.size_bytes());
-  for (const Hypothesis& hypothesis : tracks_[later(2).track].hypotheses) __builtin_prefetch(&graph_[hypothesis.spot.piece]);
+  prefetch_all(hypotheses.data(), hypotheses.size_bytes());
+  for (const Hypothesis& hypothesis : tracks_[later(2).track].hypotheses) prefetch(&graph_[hypothesis.spot.piece]);
   for (const Hypothesis& hypothesis : tracks_[later(1).track].hypotheses) {
     const Piece& piece = graph_[hypothesis.spot.piece];
-    prefetch(&graph_[piece.first_next], piece.next_count * sizeof(Piece));
+    prefetch_all(&graph_[piece.first_next], piece.next_count * sizeof(Piece));
   }
 }
 
