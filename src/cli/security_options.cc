@@ -1,5 +1,6 @@
 #include "cli/security_options.h"
 
+#include <algorithm>
 #include <array>
 
 namespace kestrel::cli {
@@ -23,6 +24,13 @@ constexpr std::array<FileOption, 7> kFileOptions{{
     {"--ca-file", &SecurityOptions::ca_file, "PEM certificates to check other nodes against; the system's by default"},
 }};
 
+// Browsers compare origins letter by letter, so any other spelling would silently match nothing.
+std::string check_origin(const std::string& origin) {
+  const bool is_site =
+      origin.starts_with("http") && std::ranges::count(origin, '/') == 2 && net::Address::parse(origin);
+  return is_site || origin == "*" ? "" : "write it as https://maps.example or http://localhost:3000, with no path";
+}
+
 std::string token_in(const std::string& file) { return file.empty() ? "" : net::read_token(file); }
 
 }  // namespace
@@ -44,6 +52,10 @@ void SecurityOptions::add_to(CLI::App& app) {
   for (const FileOption& option : kFileOptions) {
     app.add_option(option.flag, this->*option.file, option.help)->check(CLI::ExistingFile)->group(kGroup);
   }
+  app.add_option("--allow-origin", allowed_origins, "A web site whose pages may query, or * for all; may be repeated")
+      ->allow_extra_args(false)
+      ->check(check_origin, "ORIGIN")
+      ->group(kGroup);
   app.get_option("--tls-cert")->needs("--tls-key");
   app.get_option("--tls-key")->needs("--tls-cert");
 }
@@ -53,6 +65,7 @@ net::Security SecurityOptions::security() const {
           .admin_token = token_in(admin_token_file),
           .query_token = token_in(query_token_file),
           .ingest_token = token_in(ingest_token_file),
+          .allowed_origins = allowed_origins,
           .certificate_file = certificate_file,
           .key_file = key_file};
 }
@@ -65,6 +78,7 @@ std::vector<std::string> SecurityOptions::flags() const {
     const std::string& file = this->*option.file;
     if (!file.empty()) words.insert(words.end(), {option.flag, std::filesystem::absolute(file)});
   }
+  for (const std::string& origin : allowed_origins) words.insert(words.end(), {"--allow-origin", origin});
   return words;
 }
 

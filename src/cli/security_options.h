@@ -37,6 +37,7 @@ struct SecurityOptions {
   std::string certificate_file;
   std::string key_file;
   std::string ca_file;
+  std::vector<std::string> allowed_origins;
 };
 
 }  // namespace kestrel::cli

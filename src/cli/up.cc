@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
 #include "store/admin.h"
@@ -14,6 +16,7 @@ int up(const Options& options) {
   StopSignals signals;
   cluster::LaunchOptions launch = options.launch;
   launch.program = this_program();
+  launch.cores = static_cast<int>(std::thread::hardware_concurrency());
   launch.tls = options.security.uses_tls();
   launch.security_flags = options.security.flags();
   launch.credentials = options.security.credentials();

@@ -16,6 +16,11 @@ void Router::handle(std::string_view verb, std::string_view path, Access access,
 
 bool Router::handles(std::string_view verb, std::string_view path) const { return find(verb, path).has_value(); }
 
+std::optional<Access> Router::access_of(std::string_view verb, std::string_view path) const {
+  const Result<const Route*> route = find(verb, path);
+  return route ? std::optional{(*route)->access} : std::nullopt;
+}
+
 Result<Access> Router::admit(const Request& request, const Security& security) const {
   const Result<const Route*> route = find(request.verb, request.path());
   if (!route) return error_of(route);

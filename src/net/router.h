@@ -34,6 +34,7 @@ class Router {
   }
 
   bool handles(std::string_view verb, std::string_view path) const;
+  std::optional<Access> access_of(std::string_view verb, std::string_view path) const;
 
   // Gives a request's class before its body is read, or an error: no such path, or no right to it.
   Result<Access> admit(const Request& request, const Security& security) const;

@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 
+#include <algorithm>
 #include <fstream>
 
 namespace kestrel::net {
@@ -22,18 +23,25 @@ bool is(std::string_view presented, const std::string& token) {
 }
 
 // A browser lends its place on the network to any page that it shows, but it does say which page is calling.
-Result<> check_not_from_another_site(const Request& request, bool check_host) {
+Result<> check_not_from_another_site(const Request& request, Access access, const Security& security) {
   const std::string_view host = request.headers.find("Host").value_or("localhost");
-  if (check_host) {
+  if (security.check_host) {
     const Result<Address> address = Address::parse(host);
     if (!address || !(address->is_numeric() || address->is_loopback())) {
       return error(Code::kPermissionDenied,
                    "this node listens on loopback; call it as localhost or by number, not as '{}'", host);
     }
   }
+  if (security.allowed_origin(request, access) != nullptr) return {};
   const auto origin = request.headers.find("Origin");
   if (origin && *origin != fmt::format("http://{}", host) && *origin != fmt::format("https://{}", host)) {
-    return error(Code::kPermissionDenied, "a page from {} may not call this node", *origin);
+    return error(Code::kPermissionDenied, "a page from {} may not make this call; --allow-origin lets it query",
+                 *origin);
+  }
+  // Images, scripts and links carry no Origin. A link from elsewhere may lead to a static page.
+  const std::string_view site = request.headers.find("Sec-Fetch-Site").value_or("none");
+  if (access != Access::kOpen && site != "none" && site != "same-origin") {
+    return error(Code::kPermissionDenied, "a page of another site may not make this call");
   }
   return {};
 }
@@ -45,7 +53,7 @@ Result<> Security::check(const Request& request, Access access) const {
   if (is(token, secret) || (access != Access::kNode && is(token, admin_token))) return {};
 
   const auto demand = [&](bool demanded, const std::string& own_token, std::string_view what) -> Result<> {
-    if (!demanded) return check_not_from_another_site(request, check_host);
+    if (!demanded) return check_not_from_another_site(request, access, *this);
     if (is(token, own_token)) return {};
     const bool known = is(token, query_token) || is(token, ingest_token) || is(token, admin_token);
     return error(known ? Code::kPermissionDenied : Code::kUnauthenticated,
@@ -66,7 +74,15 @@ Result<> Security::check(const Request& request, Access access) const {
     case Access::kNode:
       return demand(!secret.empty(), secret, "the cluster's secret");
   }
-  return check_not_from_another_site(request, check_host);
+  return check_not_from_another_site(request, access, *this);
+}
+
+const std::string* Security::allowed_origin(const Request& request, Access access) const {
+  if (allowed_origins.empty() || access > Access::kQuery) return nullptr;
+  const auto origin = request.headers.find("Origin");
+  const auto found =
+      std::ranges::find_if(allowed_origins, [&](const std::string& one) { return one == "*" || one == origin; });
+  return origin && found != allowed_origins.end() ? &*found : nullptr;
 }
 
 std::string read_token(const std::filesystem::path& file) {

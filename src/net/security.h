@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "net/http.h"
 
@@ -29,6 +30,8 @@ struct Credentials {
 struct Security {
   // Fails with `unauthenticated` or `permission_denied`.
   Result<> check(const Request& request, Access access) const;
+  // The entry of `allowed_origins` that lets the calling page make a call of this class, or null.
+  const std::string* allowed_origin(const Request& request, Access access) const;
 
   // Opens everything, and alone opens kNode.
   std::string secret;
@@ -40,6 +43,8 @@ struct Security {
   // Callers without a token must address the server by number or as "localhost", so that no web site can point a
   // name of its own at it. A Server that listens beyond loopback turns this off.
   bool check_host = true;
+  // Web sites whose pages may make query calls, such as "https://maps.example", or "*" for all.
+  std::vector<std::string> allowed_origins;
   // PEM files. If set, the server speaks only TLS.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;

@@ -44,9 +44,34 @@ TEST(Security, AnotherWebSiteCannotDriveALocalNode) {
   for (const char* origin : {"https://site.example", "http://127.0.0.1:3000", "null"}) {
     EXPECT_THAT(check({{"Host", "127.0.0.1:8470"}, {"Origin", origin}}), FailsWith(Code::kPermissionDenied, origin));
   }
+  EXPECT_THAT(check({{"Sec-Fetch-Site", "cross-site"}}), FailsWith(Code::kPermissionDenied, "another site"));
   // A site that has pointed its own name at loopback is its own origin.
   EXPECT_THAT(check({{"Host", "127.site.example:8470"}, {"Origin", "http://127.site.example:8470"}}),
               FailsWith(Code::kPermissionDenied, "listens on loopback"));
+}
+
+TEST(Security, AnAllowedSiteMayQueryAndNoMore) {
+  EchoServer echo{{.security = {.allowed_origins = {"https://maps.example"}}}};
+  constexpr Method<Text, Text> kPush{"/test/Push", Access::kIngest};
+  echo.router.handle(kPush, [](const TextCall& call) { call.reply(call.request()); });
+  const std::string url = echo.start();
+  const LoopThread browser{"browser"};
+  const auto is_shared = [&](const std::string& verb, std::string_view path, const std::string& origin) {
+    Request request = request_with({{"Origin", origin},
+                                    {"Sec-Fetch-Site", "cross-site"},
+                                    {"Access-Control-Request-Method", "POST"},
+                                    {"Content-Type", "application/proto"}});
+    request.verb = verb;
+    request.target = path;
+    const Response response = browser.send(url, request, kPatience).value();
+    EXPECT_EQ(response.status == 200, response.headers.find("Access-Control-Allow-Origin") == origin);
+    return response.status == 200;
+  };
+  for (const char* verb : {"OPTIONS", "POST"}) {
+    EXPECT_TRUE(is_shared(verb, kEcho.path, "https://maps.example"));
+    EXPECT_FALSE(is_shared(verb, kEcho.path, "https://other.example"));
+    EXPECT_FALSE(is_shared(verb, kPush.path, "https://maps.example"));
+  }
 }
 
 TEST(Security, AServerRefusesToStartUnprotected) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cluster/etcd/member.h"
 
 namespace kestrel::cluster {
@@ -27,6 +29,13 @@ void add_process(pb::LocalCluster& cluster, const LaunchOptions& options, std::s
   process.set_log(data / "logs" / (process.name() + ".log"));
 }
 
+// Every query node would otherwise take the whole machine for its own, and seem idle while the machine is full.
+std::vector<std::string> share_of_cores(const LaunchOptions& options) {
+  const auto sets_threads = [](const std::string& flag) { return flag.starts_with("--threads"); };
+  if (std::ranges::any_of(options.node_flags, sets_threads)) return {};
+  return {"--threads", std::to_string(std::max(2, options.cores / options.query))};
+}
+
 std::vector<std::string> command_line(const Process& process, const pb::LocalCluster& cluster,
                                       const LaunchOptions& options) {
   const auto list_of = [&](std::string_view role) { return fmt::to_string(fmt::join(urls_of(cluster, role), ",")); };
@@ -38,6 +47,7 @@ std::vector<std::string> command_line(const Process& process, const pb::LocalClu
     add({"node", "--role", process.role(), "--name", process.name(), "--map", std::filesystem::absolute(options.map)});
     add({"--ingest", list_of("ingest"), "--etcd", list_of("etcd")});
     add(options.node_flags);
+    if (process.role() == "query") add(share_of_cores(options));
   }
   add({"--data", process.data(), "--listen", value_or_fail(net::Address::parse(process.url())).authority()});
   add(options.security_flags);

@@ -17,6 +17,7 @@ struct LaunchOptions {
   int ingest = 3;
   int traffic = 1;
   int query = 3;
+  int cores = 1;
   // The address that the nodes listen on and are known by.
   std::string host = "127.0.0.1";
   int port = 8470;

@@ -4,6 +4,8 @@
 
 #include <boost/beast/http/status.hpp>
 
+#include "net/cors.h"
+
 namespace kestrel::net {
 namespace {
 
@@ -63,14 +65,21 @@ bool ServerConnection::wants_bytes() const {
 
 void ServerConnection::advance() {
   if (!parser_->is_header_done()) return;
+  if (!skipping_ && !body_limit_) take_header();
   if (!skipping_) {
-    const Result<> checked = body_limit_ ? check_body(parser_->message.body.size()) : check_header();
-    if (!checked) refuse(checked.error());
+    if (const Result<> checked = check_body(parser_->message.body.size()); !checked)
+      answer_unread(error_response(checked.error()));
   }
   if (skipping_) parser_->message.body.clear();
   if (!parser_->is_done()) return;
   if (!skipping_) dispatch();
   next_request();
+}
+
+void ServerConnection::take_header() {
+  origin_ = origin_to_share_with(parser_->message, *service_.router, service_.options.security);
+  if (origin_ != nullptr && is_preflight(parser_->message)) return answer_unread(preflight_response());
+  if (const Result<> checked = check_header(); !checked) answer_unread(error_response(checked.error()));
 }
 
 Result<> ServerConnection::check_header() {
@@ -99,14 +108,14 @@ Result<> ServerConnection::check_body(size_t size) {
   return tl::unexpected{Error{Code::kResourceExhausted, "the node is receiving too many large requests at once", 1s}};
 }
 
-void ServerConnection::refuse(const Error& refusal) {
+void ServerConnection::answer_unread(const Response& response) {
   // Reading past the body saves the connection, which is worth it if the body is small or other calls are under way.
   const bool is_small = !parser_->chunked() && parser_->content_length().value_or(0) <= kSmallBodyBytes;
   const bool stays_open = (is_small || parser_->call != 0) && !parser_->expects_continue && !refusal_;
   skipping_ = true;
   service_.receiving_bytes -= std::exchange(charged_bytes_, 0);
   std::string{}.swap(parser_->message.body);
-  respond(issue_ticket(stays_open && parser_->keep_alive()), error_response(refusal));
+  respond(issue_ticket(stays_open && parser_->keep_alive()), response);
 }
 
 void ServerConnection::dispatch() {
@@ -127,6 +136,7 @@ void ServerConnection::next_request() {
   if (charged_bytes_ > 0) service_.receiving_bytes -= std::exchange(charged_bytes_, 0);
   parser_.emplace(service_.options.max_header_bytes);
   body_limit_.reset();
+  origin_ = nullptr;
   skipping_ = false;
   last_progress_ = last_read();
 }
@@ -135,7 +145,7 @@ ServerConnection::Ticket ServerConnection::issue_ticket(bool keep_alive) {
   ++unanswered_;
   in_turn_ = parser_->call == 0;
   if (!keep_alive) closing_ = true;
-  return {parser_->call, keep_alive, parser_->message.verb == "HEAD"};
+  return {parser_->call, keep_alive, parser_->message.verb == "HEAD", origin_};
 }
 
 void ServerConnection::respond(Ticket ticket, const Response& response) {
@@ -146,6 +156,7 @@ void ServerConnection::respond(Ticket ticket, const Response& response) {
   if (ticket.call == 0 || !ticket.keep_alive) {  // HTTP/1.0 callers need to be told either way.
     out += ticket.keep_alive ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
   }
+  if (ticket.origin != nullptr) append_sharing_fields(out, *ticket.origin);
   finish_message(ticket.call, response.headers, ticket.head_only ? "" : std::string_view{response.body});
 }
 

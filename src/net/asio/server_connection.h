@@ -34,12 +34,14 @@ class ServerConnection final : public Wire {
     uint64_t call = 0;
     bool keep_alive = false;
     bool head_only = false;
+    const std::string* origin = nullptr;
   };
 
   void advance();
+  void take_header();
   Result<> check_header();
   Result<> check_body(size_t size);
-  void refuse(const Error& refusal);
+  void answer_unread(const Response& response);
   void dispatch();
   void next_request();
   Ticket issue_ticket(bool keep_alive);
@@ -59,9 +61,10 @@ class ServerConnection final : public Wire {
 
   // The request being read.
   std::optional<Parser<Request>> parser_;
-  std::optional<size_t> body_limit_;  // Set once its header has been checked.
-  size_t charged_bytes_ = 0;          // Its part of Service::receiving_bytes.
-  bool skipping_ = false;             // It has been refused, and its body is thrown away.
+  std::optional<size_t> body_limit_;     // Set once its header has been checked.
+  const std::string* origin_ = nullptr;  // The web site that may read its response.
+  size_t charged_bytes_ = 0;             // Its part of Service::receiving_bytes.
+  bool skipping_ = false;                // It has been answered, and its body is thrown away.
 
   size_t unanswered_ = 0;
   bool in_turn_ = false;  // No more is read until the last request is answered.
