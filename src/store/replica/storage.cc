@@ -6,6 +6,8 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::string_view kFormatName = "kestrel store 1";
+// A sync costs about the same whatever it holds, so under load they are spaced out. Pushes then slow down with them.
+constexpr Duration kSyncInterval = 4ms;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{64} << 20;
 
 Bytes share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }
@@ -90,12 +92,17 @@ net::Future<std::monostate> Storage::synced() {
 bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->bytes : 0) > kMaxUnsyncedBytes; }
 
 void Storage::add(Disk::Change change) {
-  if (next_.changes.empty() && !writing_) scope_.post([this] { write_next(); });
+  if (next_.changes.empty() && !writing_) schedule_write();
   next_.changes.push_back(std::move(change));
 }
 
+void Storage::schedule_write() {
+  scope_.after(next_write_ - scope_.now(), [this] { write_next(); });
+}
+
 void Storage::write_next() {
-  if (failed_ || writing_ || next_.changes.empty()) return;
+  if (failed_) return;
+  next_write_ = scope_.now() + kSyncInterval;
   writing_ = std::exchange(next_, {});
   std::vector<Disk::Change>& changes = writing_->changes;
   if (sequence_ == 0) changes.push_back({keys::make(keys::kFormat), share(std::string{kFormatName})});
@@ -115,7 +122,7 @@ void Storage::on_written(const Result<>& result) {
     waiter();
   }
   writing_.reset();
-  write_next();
+  if (!next_.changes.empty()) schedule_write();
 }
 
 }  // namespace kestrel::store

@@ -26,7 +26,7 @@ std::string after_all(const std::string& prefix);
 inline std::string after(const std::string& key) { return key + '\0'; }
 }  // namespace keys
 
-// The table, as the rest of a replica uses it. Changes made while a write is under way go together into the next one,
+// The table, as the rest of a replica uses it. Changes made soon after a write began go together into the next one,
 // so one sync serves many. After the first failure nothing here finishes any more: no caller has to handle it, and
 // none can act on a write that may be lost.
 class Storage {
@@ -66,6 +66,7 @@ class Storage {
   };
 
   void add(Disk::Change change);
+  void schedule_write();
   void write_next();
   void on_written(const Result<>& result);
 
@@ -85,6 +86,7 @@ class Storage {
   uint64_t sequence_ = 0;
   std::optional<Group> writing_;
   Group next_;
+  Instant next_write_;
 };
 
 }  // namespace kestrel::store
