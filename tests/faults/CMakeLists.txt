@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS recorder/*.cc)
+add_executable(fault_recorder ${sources})
+target_include_directories(fault_recorder PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fault_recorder PRIVATE kestrel_check kestrel_snapshot CLI11::CLI11)
+kestrel_add_protos(fault_recorder ${PROJECT_SOURCE_DIR}/tests ${CMAKE_CURRENT_SOURCE_DIR}/recorder/history.proto)

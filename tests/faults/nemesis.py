@@ -1,0 +1,245 @@
+"""The faults of a run on one machine. Each is a context: in force while it is entered, and mended on leaving."""
+
+import dataclasses
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+from random import Random
+from typing import Callable, Iterator
+
+from history import Fault, role_of
+from links import OUTSIDE
+from local_cluster import LocalCluster, wait_until
+
+Span = Iterator[None]
+
+
+class Nemesis:
+    def __init__(self, cluster: LocalCluster, log: Path, foreign_disk: Path, random: Random) -> None:
+        self.cluster = cluster
+        self.random = random
+        self._log = log.open("w", buffering=1)
+        self._foreign_disk = foreign_disk
+        # Nodes in the hands of a fault, which another must leave alone.
+        self._busy: set[str] = set()
+
+    def plain_faults(self) -> dict[str, Callable[[], AbstractContextManager[None]]]:
+        """Those that may be in force together."""
+        return {
+            "kill-query": lambda: self.kill(self.some("query")),
+            "kill-traffic": lambda: self.kill(self.some("traffic")),
+            "kill-minority": lambda: self.kill(self.minority()),
+            "kill-majority": lambda: self.kill(self.majority()),
+            "kill-helpers": lambda: self.kill(self.all("traffic", "etcd")),
+            "kill-all": lambda: self.kill(self.all("ingest", "etcd", "traffic", "query")),
+            "restart": lambda: self.kill(
+                self.some("ingest") + self.some("traffic") + self.some("query"), signal.SIGTERM
+            ),
+            "pause-query": lambda: self.pause(self.some("query")),
+            "pause-traffic": lambda: self.pause(self.some("traffic")),
+            "pause-minority": lambda: self.pause(self.minority() + self.some("etcd")),
+            "pause-majority": lambda: self.pause(self.majority()),
+            "cut-query": lambda: self.cut(self.some("query"), from_clients=True),
+            "cut-query-from-nodes": lambda: self.cut(self.some("query")),
+            "cut-minority": lambda: self.cut(self.minority()),
+            "cut-zone": lambda: self.cut(self.zone()),
+            "mute-zone": lambda: self.cut(self.zone(), inward=False),
+            "deafen-zone": lambda: self.cut(self.zone(), outward=False),
+            "cut-one-link": self.cut_one_link,
+            "lose-etcd": lambda: self.spoil("wipe", self.all("etcd"), shutil.rmtree),
+            "wipe-etcd": lambda: self.spoil("wipe", self.some("etcd"), shutil.rmtree),
+            "damage-etcd": lambda: self.spoil("damage", self.some("etcd"), self._damage),
+            "overload": self.overload,
+        }
+
+    def disk_faults(self) -> dict[str, Callable[[], AbstractContextManager[None]]]:
+        """Each costs an ingest node its data, and ends when the cluster has made up for that."""
+        return {
+            "wipe": lambda: self.spoil("wipe", self.minority(), shutil.rmtree),
+            "damage": lambda: self.spoil("damage", self.minority(), self._damage),
+            "foreign-disk": lambda: self.spoil("foreign-disk", self.some("ingest"), self._swap_disk),
+            "rollback": lambda: self.roll_back(self.minority()),
+            "wipe-last-holder": self.wipe_beside_laggard,
+            "replace": lambda: self.change_members(add=1, remove=self.some("ingest")),
+            "grow": lambda: self.change_members(add=5 - len(self.cluster.members), remove=[]),
+        }
+
+    def all(self, *roles: str) -> list[str]:
+        return [name for role in roles for name in self.cluster.named(role) if name not in self._busy]
+
+    def some(self, role: str, count: int = 1) -> list[str]:
+        return sorted(self.random.sample(self.all(role), min(count, len(self.all(role)))))
+
+    def minority(self) -> list[str]:
+        return self.some("ingest", len(self.cluster.members) // 2)
+
+    def majority(self) -> list[str]:
+        return self.some("ingest", len(self.cluster.members) // 2 + 1)
+
+    def zone(self) -> list[str]:
+        return self.minority() + self.some("etcd") + self.some("traffic") + self.some("query")
+
+    @contextmanager
+    def logged(self, kind: str, impaired: list[str]) -> Iterator[Fault]:
+        fault = Fault(kind, time.time(), 0, impaired)
+        if not impaired:
+            fault.evidence = "no node was free for it"
+        self._busy |= set(impaired)
+        try:
+            yield fault
+        finally:
+            self._busy -= set(impaired)
+            fault.end = time.time()
+            self._log.write(json.dumps(dataclasses.asdict(fault)) + "\n")
+
+    @contextmanager
+    def kill(self, names: list[str], number: int = signal.SIGKILL) -> Span:
+        with self.logged("kill", names) as fault:
+            self.cluster.stop(names, number)
+            fault.evidence = "the processes were seen to end"
+            yield
+            self.cluster.start(names)
+
+    @contextmanager
+    def pause(self, names: list[str]) -> Span:
+        with self.logged("pause", names) as fault:
+            self.cluster.send(names, signal.SIGSTOP)
+            processes = [process for name in names if (process := self.cluster.nodes[name].process)]
+            for process in processes:
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            fault.evidence = "the processes were seen to stop"
+            yield
+            self.cluster.send(names, signal.SIGCONT)
+
+    def cut(
+        self, side: list[str], inward: bool = True, outward: bool = True, from_clients: bool = False
+    ) -> AbstractContextManager[None]:
+        rest = [name for name in self.cluster.nodes if name not in side] + [OUTSIDE] * from_clients
+        pairs = [(a, b) for a in side for b in rest] * outward + [(b, a) for a in side for b in rest] * inward
+        return self._hold("cut" if inward and outward else "one-way cut", side, frozenset(pairs))
+
+    def cut_one_link(self) -> AbstractContextManager[None]:
+        """Two ingest nodes lose each other, and both still reach the rest."""
+        ends = self.some("ingest", 2)
+        return self._hold("cut link", ends[:1], frozenset(zip(ends, reversed(ends))))
+
+    @contextmanager
+    def _hold(self, kind: str, impaired: list[str], pairs: frozenset[tuple[str, str]]) -> Span:
+        with self.logged(kind, impaired) as fault:
+            self.cluster.links.cut(pairs)
+            yield
+            if held := self.cluster.links.mend(pairs):
+                fault.evidence = f"{held} bytes were held back"
+
+    @contextmanager
+    def overload(self) -> Span:
+        cluster = self.cluster
+        with self.logged("overload", []) as fault:
+            argv = [cluster.kestrel, "load", "--json", "--map", cluster.map_file, "--secret-file", cluster.secret_file]
+            argv += ["--url", cluster.urls(cluster.named("query")), "--scale", "0.2", "--dispatch"]
+            with subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True) as load:
+                try:
+                    yield
+                finally:
+                    load.terminate()
+                reports = load.communicate()[0].splitlines()
+            timings = json.loads(reports[-1])["timings"] if reports else []
+            fault.evidence = f"{sum(timing['failed'] for timing in timings)} of its calls failed"
+
+    @contextmanager
+    def spoil(self, kind: str, names: list[str], change: Callable[[Path], object]) -> Span:
+        with self.logged(kind, names) as fault:
+            self.cluster.stop(names)
+            for name in names:
+                change(self.cluster.nodes[name].data)
+            fault.evidence = "the folders were changed"
+            yield
+            self._start_and_catch_up(names)
+
+    @contextmanager
+    def roll_back(self, names: list[str]) -> Span:
+        """The nodes work on for the fault's time, and then return to the disks that they had at its start."""
+        with self.pause(names):
+            for name in names:
+                shutil.copytree(self.cluster.nodes[name].data, self.cluster.nodes[name].data.with_suffix(".old"))
+        self._busy |= set(names)
+        yield
+
+        def restore(data: Path) -> None:
+            shutil.rmtree(data)
+            data.with_suffix(".old").rename(data)
+
+        with self.spoil("rollback", names, restore):
+            pass
+
+    @contextmanager
+    def wipe_beside_laggard(self) -> Span:
+        """A bare majority acknowledges batches. Then one of it is wiped, and the rest sleep as the laggards return."""
+        with self.kill(self.minority()):
+            time.sleep(4)
+            wiped, *holders = self.some("ingest", len(self.cluster.members))
+            asleep = self.pause(holders)
+            asleep.__enter__()
+        with self.logged("wipe", [wiped]) as fault:
+            self.cluster.stop([wiped])
+            shutil.rmtree(self.cluster.nodes[wiped].data)
+            self.cluster.start([wiped])
+            fault.evidence = "the folder was removed"
+            time.sleep(8)
+            asleep.__exit__(None, None, None)
+            self.cluster.wait_until_counts(wiped)
+        yield
+
+    @contextmanager
+    def change_members(self, add: int, remove: list[str]) -> Span:
+        """Those removed are lost for good beforehand."""
+        cluster = self.cluster
+        with self.logged("members", remove) as fault:
+            cluster.stop(remove)
+            yield
+            kept = [name for name in cluster.members if name not in remove]
+            new = [cluster.add("ingest") for _ in range(add)]
+            cluster.start(new)
+            argv = [
+                "members",
+                "set",
+                "--url",
+                cluster.urls(kept),
+                "--ingest",
+                cluster.urls(kept + new),
+                "--timeout",
+                30,
+            ]
+            wait_until("the change of members", lambda: cluster.command(*argv).returncode == 0)
+            cluster.members = fault.members = kept + new
+            fault.evidence = "`members set` succeeded"
+
+    def _start_and_catch_up(self, names: list[str]) -> None:
+        self.cluster.start(names)
+        for name in names:
+            if role_of(name) == "ingest":
+                self.cluster.wait_until_counts(name)
+
+    def _swap_disk(self, data: Path) -> None:
+        shutil.rmtree(data)
+        shutil.copytree(self._foreign_disk, data)
+
+    def _damage(self, data: Path) -> None:
+        """Garbles, shortens or removes some of the files."""
+        random = Random(self.random.random())
+        files = sorted(file for file in data.rglob("*") if file.is_file() and file.stat().st_size > 0)
+        for file in random.sample(files, (len(files) + 2) // 3):
+            place, harm = random.randrange(min(file.stat().st_size, 1 << 20)), random.random()
+            if harm < 0.6:
+                with file.open("r+b") as stream:
+                    stream.seek(place)
+                    stream.write(random.randbytes(16))
+            elif harm < 0.8:
+                os.truncate(file, place)
+            else:
+                file.unlink()
