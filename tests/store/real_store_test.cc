@@ -1,7 +1,9 @@
 // The store on RocksDB and real sockets. tests/simulation covers the protocol under faults.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "store/local_store.h"
@@ -150,6 +152,52 @@ TEST_F(RealStore, RebuildsADiskWhoseProbesAreGarbled) {
   store_.stop(1);
   garble(newest_file(1, ".blob"));
   expect_node_1_rebuilds();
+}
+
+TEST_F(RealStore, GetsOverHarmToAnyOneFile) {
+  append(0, {{kNorth, "flushed"}});
+  store_.stop(1);
+  store_.start(1);
+  append(1, {{kNorth, "logged"}});
+  ASSERT_THAT(read_all(kNorth), UnorderedElementsAre("flushed", "logged"));
+  store_.stop(1);
+  const fs::path sound = folder_ / "sound";
+  fs::copy(store_.folder(1), sound, fs::copy_options::recursive);
+
+  const std::map<std::string, std::function<void(const fs::path&)>> harms{
+      {"garbled", garble},
+      {"halved", [](const fs::path& file) { fs::resize_file(file, fs::file_size(file) / 2); }},
+      {"removed", [](const fs::path& file) { fs::remove(file); }}};
+  for (const fs::directory_entry& file : fs::directory_iterator{sound / "table"}) {
+    for (const auto& [name, harm] : harms) {
+      SCOPED_TRACE(file.path().filename().string() + " " + name);
+      fs::remove_all(store_.folder(1));
+      fs::copy(sound, store_.folder(1), fs::copy_options::recursive);
+      harm(store_.folder(1) / "table" / file.path().filename());
+      store_.start(1);
+      ASSERT_TRUE(comes_to_say(1, "serving"));
+      store_.stop(1);
+    }
+  }
+  store_.start(1);
+  ASSERT_TRUE(comes_to_say(1, "serving"));
+  store_.stop(0);
+  EXPECT_THAT(read_all(kNorth), UnorderedElementsAre("flushed", "logged"));
+}
+
+TEST_F(RealStore, LosesNothingWhenEveryNodesWriteFailsHalfway) {
+  append(0, {{kNorth, "before"}});
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit small{1 << 20, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  const Result<Receipt> torn = store_.append(0, {{kSouth, std::string(2 << 20, 'x')}});
+  setrlimit(RLIMIT_FSIZE, &usual);
+
+  EXPECT_FALSE(torn);
+  append(0, {{kNorth, "after"}});
+  EXPECT_THAT(read_all(kNorth), ElementsAre("before", "after"));
 }
 
 TEST_F(RealStore, RebuildsAnotherNodesDisk) {

@@ -4,7 +4,6 @@
 
 #include "store/admin.h"
 #include "store/replica/storage.h"
-#include "store/wire.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -18,6 +17,13 @@ std::set<size_t> first_nodes(size_t count) {
 }
 
 }  // namespace
+
+store::pb::Roster roster_on(const FaultyDisk::Contents& disk) {
+  store::pb::Roster roster;
+  const auto row = disk.table.find(store::keys::make(store::keys::kRoster));
+  KESTREL_CHECK(row == disk.table.end() || roster.ParseFromString(*row->second));
+  return roster;
+}
 
 StoreCluster::StoreCluster(uint64_t seed, size_t members, size_t spares, const store::Budgets& budgets)
     : world_(seed),
@@ -111,7 +117,13 @@ void StoreCluster::add_node(size_t seed_count) {
 }
 
 void StoreCluster::watch() {
-  for (Node& node : nodes_) node.lost &= !node.counts() || node.disk.contents().damaged;
+  for (Node& node : nodes_) {
+    node.has_counted |= node.counts();
+    node.lost &= !node.counts() || node.disk.contents().damaged;
+    // Too many false alarms at once would stop the cluster for good.
+    history_.expect(node.lost || !node.has_counted || roster_on(node.disk.contents()).trusted(),
+                    "a sound disk was distrusted");
+  }
   for (const store::Receipt& newest : history_.acknowledged().ends()) check_on_majority(newest);
   world_.after(50ms, [this] { watch(); });
 }

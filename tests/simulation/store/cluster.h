@@ -5,8 +5,12 @@
 #include "simulation/store/history.h"
 #include "simulation/world/faulty_disk.h"
 #include "store/replica.h"
+#include "store/wire.h"
 
 namespace kestrel::simulation {
+
+// Blank if the disk holds none.
+store::pb::Roster roster_on(const FaultyDisk::Contents& disk);
 
 // Production replicas on simulated machines, with an operator's machine to call them from.
 class StoreCluster {
@@ -19,6 +23,7 @@ class StoreCluster {
     Machine* machine = nullptr;
     // Its disk has been harmed, and it has not counted since.
     bool lost = false;
+    bool has_counted = false;
   };
 
   // Makes a cluster of the first `members` nodes. The spares stay blank.

@@ -9,13 +9,6 @@ namespace {
 
 namespace keys = store::keys;
 
-store::pb::Roster roster_on(const FaultyDisk::Contents& disk) {
-  store::pb::Roster roster;
-  const auto row = disk.table.find(keys::make(keys::kRoster));
-  KESTREL_CHECK(row == disk.table.end() || roster.ParseFromString(*row->second));
-  return roster;
-}
-
 // How far the disk's own node had got.
 store::Progress progress_on(const FaultyDisk::Contents& disk, store::MemberId owner) {
   const auto row = disk.table.find(keys::make(keys::kSequence));

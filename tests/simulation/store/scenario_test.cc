@@ -106,6 +106,16 @@ TEST_F(StoreStory, ThreeOfFiveSufficeAndTwoRefuse) {
   EXPECT_LT(read().complete_as_of, cluster_->operator_machine().now() - 2s);
 }
 
+TEST_F(StoreStory, ALoneNodeWorksAndGrowsToThree) {
+  begin(1, 2);
+  const Receipt receipt = append(kA);
+  cluster_->begin_change({kA, kB, kC}, 1min);
+  while (cluster_->is_changing()) append(kA);
+  machine(kA).kill();
+  wait(2s);
+  EXPECT_TRUE(read().coverage.covers(receipt));
+}
+
 TEST_F(StoreStory, AReaderFindsABatchThatItsNodeMissed) {
   cluster_->isolate(kC);
   const Receipt receipt = append(kA);
