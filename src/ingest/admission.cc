@@ -7,7 +7,7 @@
 namespace kestrel::ingest {
 namespace {
 
-// For an owner that has not yet had a backlog to measure itself on.
+// Until there is a seal to go by.
 constexpr double kAssumedFixesPerS = 400'000;
 
 constexpr Duration kOwnerTakeover = 25s;

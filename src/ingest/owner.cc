@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ingest/in_step.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
@@ -9,10 +10,9 @@ namespace {
 
 namespace pb = snapshot::pb;
 
-// A new owner's first seal waits this long for the replay, so that it has progress to show.
-constexpr Duration kWarmUp = 1500ms;
-// Smaller reads say more about fixed costs than about speed.
-constexpr size_t kFixesToMeasure = 50'000;
+// How long a seal waits for the owner to catch up. The first waits longer, for the replay.
+constexpr Duration kCatchUp = 300ms;
+constexpr Duration kFirstCatchUp = 1500ms;
 
 net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
   Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
@@ -39,6 +39,7 @@ cluster::pb::RegionReport Owner::report() {
   cluster::pb::RegionReport report;
   report.set_region(region_.value);
   report.set_load(static_cast<float>(to_seconds(std::exchange(busy_, {})) / std::max(to_seconds(elapsed), 0.1)));
+  report.set_backlog(unread_bytes_ / traffic::kPackedFixBytes);
   if (complete_as_of_) report.set_age_ms(to_ms(scope_.now() - *complete_as_of_));
   return report;
 }
@@ -61,10 +62,10 @@ net::Task<> Owner::run(pb::Seal start) {
   store::Cursor cursor{region_, store::Coverage{start.replay_from()}};
   while (going) {
     const auto next = shop_.reads.read(cursor);
-    if (has_backlog_ || (waiting_ && can_seal())) shop_.reads.hurry();
+    if (backlog_since_ || (waiting_ && can_seal())) shop_.reads.hurry();
     Result<store::RegionRead> read = co_await next;
     if (!read) {
-      has_backlog_ = false;
+      backlog_since_.reset();
       co_await scope_.sleep(100ms);
       continue;
     }
@@ -72,6 +73,7 @@ net::Task<> Owner::run(pb::Seal start) {
       going = error(Code::kAborted, "another owner has got further, and the probes in between are trimmed");
       break;
     }
+    keep_logs_in_step(*read, cursor.from);
     cursor.from = read->coverage;
     co_await match(std::move(*read));
     if (!waiting_ || !can_seal()) continue;
@@ -107,21 +109,18 @@ net::Task<Result<>> Owner::restore(pb::Seal start) {
 }
 
 net::Task<> Owner::match(store::RegionRead read) {
-  has_backlog_ = read.more;
-  auto job = [&loop = shop_.loop, sealer = sealer_, read = std::move(read), now = unix_ms()] {
-    const Instant started = loop.now();
-    const size_t fixes = sealer->take(read, now);
-    return fixes < kFixesToMeasure ? 0 : static_cast<double>(fixes) / std::max(to_seconds(loop.now() - started), 1e-3);
-  };
-  const double fixes_per_s = co_await work(std::move(job));
-  if (fixes_per_s > 0 && has_sealed_)
-    shop_.fixes_per_s += (fixes_per_s - shop_.fixes_per_s) / (shop_.fixes_per_s > 0 ? 8 : 1);
+  backlog_since_ = read.more ? std::optional{backlog_since_.value_or(scope_.now())} : std::nullopt;
+  unread_bytes_ = read.unread_bytes;
+  auto job = [sealer = sealer_, read = std::move(read), now = unix_ms()] { return sealer->take(read, now); };
+  const size_t fixes = co_await work(std::move(job));
+  shop_.throughput.count(fixes);
   complete_as_of_ = sealer_->complete_as_of();
 }
 
 bool Owner::can_seal() const {
-  const bool warm = has_sealed_ || !has_backlog_ || scope_.now() - waiting_->exchange().arrived() > kWarmUp;
-  return warm && sealer_->covered().covers(store::Coverage{waiting_->request().at_least()});
+  const Duration waited = scope_.now() - waiting_->exchange().arrived();
+  if (backlog_since_ && waited < (has_sealed_ ? kCatchUp : kFirstCatchUp)) return false;
+  return sealer_->covered().covers(store::Coverage{waiting_->request().at_least()});
 }
 
 net::Task<Result<pb::SealReply>> Owner::seal(SealCall call) {
@@ -137,7 +136,7 @@ net::Task<Result<pb::SealReply>> Owner::seal(SealCall call) {
 
   *sealed.seal.mutable_overrides() = request.overrides();
   sealed.seal.set_owner(shop_.node_hash);
-  sealed.seal.set_fixes_per_s(static_cast<uint32_t>(shop_.fixes_per_s));
+  sealed.seal.set_fixes_per_s(shop_.throughput.fixes_per_s());
   pb::SealReply reply;
   *reply.mutable_seal() = std::move(sealed.seal);
   *reply.mutable_ages() = snapshot::to_ages({.complete_as_of = complete_as_of_}, call.exchange().arrived());

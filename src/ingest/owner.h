@@ -7,6 +7,7 @@
 #include "cluster/cluster.pb.h"
 #include "ingest/sealer.h"
 #include "ingest/shared_reads.h"
+#include "ingest/throughput.h"
 #include "ingest/workers.h"
 
 namespace kestrel::ingest {
@@ -20,8 +21,7 @@ struct Workshop {
   // For Seal::owner.
   uint32_t node_hash = 0;
   SharedReads reads{loop, store};
-  // How fast the node has lately worked off backlogs, or 0.
-  double fixes_per_s = 0;
+  Throughput throughput{workers.threads()};
   // The overrides that some owner is using.
   std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
 };
@@ -40,6 +40,8 @@ class Owner {
   void ask(const SealCall& call);
   // True once nobody has asked for a while, or once it has fallen so far behind that it must start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
+  // Whether every read for so long has left more to read.
+  bool is_behind_for(Duration time) const { return backlog_since_ && scope_.now() - *backlog_since_ >= time; }
   // Its load is since the last report.
   cluster::pb::RegionReport report();
 
@@ -65,10 +67,11 @@ class Owner {
   Instant wanted_until_;
   int64_t calendar_offset_ms_ = 0;
   bool gave_up_ = false;
-  bool has_backlog_ = false;
+  std::optional<Instant> backlog_since_;
   bool has_sealed_ = false;
 
   std::optional<Instant> complete_as_of_;
+  uint64_t unread_bytes_ = 0;
   Duration busy_{0};
   Instant last_report_;
   net::Scope scope_;

@@ -38,7 +38,7 @@ Result<> Sealer::restore(std::string_view speeds_blob, std::string_view evidence
 
 size_t Sealer::take(const store::RegionRead& read, int64_t unix_ms) {
   const store::Coverage counted{start_.coverage()};
-  const uint64_t taken_before = fixes_taken_;
+  size_t new_fixes = 0;
   std::optional<int64_t> last_received_ms;
   std::vector<traffic::Fix> fixes;
   for (const auto& [receipt, bytes] : read.items) {
@@ -49,21 +49,20 @@ size_t Sealer::take(const store::RegionRead& read, int64_t unix_ms) {
     }
     const bool replayed = counted.covers(receipt);
     traffic_.add(fixes, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);
-    has_new_fixes_ = has_new_fixes_ || !replayed;
+    new_fixes += replayed ? 0 : fixes.size();
     fixes_taken_ += fixes.size();
     fixes_queued_ += fixes.size();
     last_received_ms = std::max(last_received_ms, std::optional{*received_ms});
   }
+  has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
   const bool replay_goes_on = read.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
-  if (!replay_goes_on) advance(read, read.more ? last_received_ms.value_or(unix_ms) : unix_ms);
-  return fixes_taken_ - taken_before;
-}
-
-void Sealer::advance(const store::RegionRead& read, int64_t unix_ms) {
-  traffic_.advance(unix_ms);
-  fixes_queued_ = 0;
-  covered_.extend(read.coverage);
-  complete_as_of_ = std::max(complete_as_of_, read.complete_as_of);
+  if (!replay_goes_on) {
+    traffic_.advance(read.more ? last_received_ms.value_or(unix_ms) : unix_ms);
+    fixes_queued_ = 0;
+    covered_.extend(read.coverage);
+    complete_as_of_ = std::max(complete_as_of_, read.complete_as_of);
+  }
+  return new_fixes;
 }
 
 Sealed Sealer::seal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous, int64_t unix_ms) {

@@ -32,7 +32,7 @@ class Sealer {
   // Takes the speeds and evidence of `start`. Call it first, or not at all.
   Result<> restore(std::string_view speeds_blob, std::string_view evidence_blob);
 
-  // Matches a read, and returns how many fixes it held.
+  // Matches a read, and returns how many of its fixes were not replayed.
   size_t take(const store::RegionRead& read, int64_t unix_ms);
 
   // What a seal made now would cover.
@@ -51,7 +51,6 @@ class Sealer {
     uint64_t fixes_taken = 0;
   };
 
-  void advance(const store::RegionRead& read, int64_t unix_ms);
   const store::Coverage& replay_from(int64_t unix_ms);
   std::string border_of(const std::vector<map::Speed>& speeds);
 

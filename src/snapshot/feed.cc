@@ -31,6 +31,9 @@ net::Task<Result<std::vector<store::Bytes>>> fetch_all(Relay& relay, std::vector
   co_return blobs;
 }
 
+// Puts the call off until the task runs on the loop.
+net::Task<Result<pb::SnapshotIds>> list(Origin& origin) { co_return co_await origin.ids(); }
+
 template <typename T>
 net::Task<> fulfil(net::Task<T> task, std::promise<T> promise) {
   T result = co_await task;
@@ -92,6 +95,12 @@ Result<SnapshotPtr> Feed::find(SnapshotId id) const {
   if (!found || (*found)->manifest.map() == parts_->map.id()) return found;
   return error(Code::kFailedPrecondition, "snapshot {} is of map {}, but the map given is {}", (*found)->id(),
                (*found)->manifest.map(), parts_->map.id());
+}
+
+Result<std::vector<SnapshotId>> Feed::kept_ids() const {
+  const Result<pb::SnapshotIds> kept = parts_->wait_for(list(parts_->origin));
+  if (!kept) return error_of(kept);
+  return std::vector<SnapshotId>{kept->ids().begin(), kept->ids().end()};
 }
 
 Result<std::vector<map::Speed>> Feed::speeds(const Snapshot& snapshot, RegionId region) const {

@@ -44,6 +44,8 @@ class Feed {
 
   // A snapshot more than a few minutes old comes with unknown ages.
   Result<SnapshotPtr> find(SnapshotId id) const;
+  // Every snapshot that the cluster still keeps, ascending.
+  Result<std::vector<SnapshotId>> kept_ids() const;
   // One for each of the region's segments, overrides included.
   Result<std::vector<map::Speed>> speeds(const Snapshot& snapshot, RegionId region) const;
   // For overlay::BorderCosts::from_bytes: one for each of `regions`, all fetched at once.

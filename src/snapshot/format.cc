@@ -1,35 +1,14 @@
 #include "snapshot/format.h"
 
-#include <zstd.h>
-
 #include <algorithm>
+
+#include "snapshot/packed_bytes.h"
 
 namespace kestrel::snapshot {
 namespace {
 
 constexpr std::string_view kSpeedsMagic = "KSP1";
 constexpr std::string_view kEvidenceMagic = "KEV1";
-constexpr int kZstdLevel = 1;
-
-std::string compress(std::string_view magic, std::span<const uint8_t> bytes) {
-  std::string blob{magic};
-  blob.resize(magic.size() + ZSTD_compressBound(bytes.size()));
-  const size_t size =
-      ZSTD_compress(blob.data() + magic.size(), blob.size() - magic.size(), bytes.data(), bytes.size(), kZstdLevel);
-  KESTREL_CHECK(!ZSTD_isError(size));
-  blob.resize(magic.size() + size);
-  return blob;
-}
-
-Result<std::vector<uint8_t>> decompress(std::string_view magic, std::string_view blob, size_t size) {
-  if (!blob.starts_with(magic)) return error(Code::kDataLoss, "a seal's blob is not of the format {}", magic);
-  blob.remove_prefix(magic.size());
-  std::vector<uint8_t> bytes(size);
-  if (ZSTD_decompress(bytes.data(), size, blob.data(), blob.size()) != size) {
-    return error(Code::kDataLoss, "a seal's {} blob does not hold its region's {} segments", magic, size);
-  }
-  return bytes;
-}
 
 }  // namespace
 
@@ -91,22 +70,22 @@ std::string encode_speeds(const map::Map& map, RegionId region, std::span<const 
   KESTREL_CHECK(speeds.size() == segments.size());
   std::vector<uint8_t> drops(speeds.size());
   for (size_t i = 0; i < drops.size(); ++i) drops[i] = map.segment(segments[i]).free_flow.code - speeds[i].code;
-  return compress(kSpeedsMagic, drops);
+  return pack_bytes(kSpeedsMagic, drops);
 }
 
 Result<std::vector<map::Speed>> decode_speeds(const map::Map& map, RegionId region, std::string_view blob) {
   const IdRange<SegmentId> segments = map.region(region).segments;
-  return decompress(kSpeedsMagic, blob, segments.size()).map([&](const std::vector<uint8_t>& drops) {
+  return unpack_bytes(kSpeedsMagic, blob, segments.size()).map([&](const std::vector<uint8_t>& drops) {
     std::vector<map::Speed> speeds(drops.size());
     for (size_t i = 0; i < drops.size(); ++i) speeds[i].code = map.segment(segments[i]).free_flow.code - drops[i];
     return speeds;
   });
 }
 
-std::string encode_evidence(std::span<const uint8_t> evidence) { return compress(kEvidenceMagic, evidence); }
+std::string encode_evidence(std::span<const uint8_t> evidence) { return pack_bytes(kEvidenceMagic, evidence); }
 
 Result<std::vector<uint8_t>> decode_evidence(const map::Map& map, RegionId region, std::string_view blob) {
-  return decompress(kEvidenceMagic, blob, map.region(region).segments.size());
+  return unpack_bytes(kEvidenceMagic, blob, map.region(region).segments.size());
 }
 
 }  // namespace kestrel::snapshot

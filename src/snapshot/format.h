@@ -20,6 +20,8 @@ constexpr RegionId overrides_region(size_t region_count) { return RegionId{regio
 // An id's low bits are its publisher's place among the ingest nodes.
 constexpr int kPublisherBits = 8;
 constexpr size_t publisher_of(SnapshotId id) { return id % (1U << kPublisherBits); }
+// The publisher's calendar, or later if that had stepped back. Good for filing, and never for an age.
+constexpr int64_t rough_unix_ms_of(SnapshotId id) { return static_cast<int64_t>(id >> kPublisherBits); }
 // Above `last`, and above the ids of an earlier cluster too if the calendar is right.
 SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher);
 

@@ -6,16 +6,18 @@
 
 namespace kestrel::snapshot {
 
-// Every node serves these three, and admins' tools may call them.
+// Every node serves these four, and admins' tools may call them.
 constexpr net::Method<pb::WatchRequest, pb::SnapshotReply> kWatch{"/kestrel.snapshot.pb.Snapshots/Watch",
                                                                   net::Access::kAdmin};
 constexpr net::Method<pb::GetSnapshotRequest, pb::SnapshotReply> kGetSnapshot{
     "/kestrel.snapshot.pb.Snapshots/GetSnapshot", net::Access::kAdmin};
+constexpr net::Method<pb::Empty, pb::SnapshotIds> kListSnapshots{"/kestrel.snapshot.pb.Snapshots/ListSnapshots",
+                                                                 net::Access::kAdmin};
 constexpr net::Method<pb::GetBlobRequest, pb::GetBlobReply> kGetBlob{"/kestrel.snapshot.pb.Snapshots/GetBlob",
                                                                      net::Access::kAdmin, net::Lane::kBulk};
 
 constexpr net::Method<pb::SealRequest, pb::SealReply> kSeal{"/kestrel.snapshot.pb.Snapshots/Seal"};
-constexpr net::Method<pb::Ping, pb::Ping> kPingOwner{"/kestrel.snapshot.pb.Snapshots/PingOwner"};
-constexpr net::Method<pb::Ping, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};
+constexpr net::Method<pb::Empty, pb::Empty> kPingOwner{"/kestrel.snapshot.pb.Snapshots/PingOwner"};
+constexpr net::Method<pb::Empty, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};
 
 }  // namespace kestrel::snapshot

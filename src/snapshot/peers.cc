@@ -47,7 +47,7 @@ void Peers::ask_all() {
       if (round_trip < kLivelyFor) peer.offset_ms = reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2);
       take_median();
     };
-    scope_.call(url, kGetTime, pb::Ping{}, kLivelyFor, note);
+    scope_.call(url, kGetTime, pb::Empty{}, kLivelyFor, note);
   }
 }
 

@@ -19,6 +19,7 @@ Relay::Relay(net::Loop& loop, const Bulletin& bulletin, Origin& origin)
 void Relay::serve(net::Router& router) {
   const auto start_answer = [this](auto call) { scope_.spawn(answer(std::move(call))); };
   scope_.serve(router, kGetSnapshot, start_answer);
+  scope_.serve(router, kListSnapshots, start_answer);
   scope_.serve(router, kGetBlob, start_answer);
 }
 
@@ -65,6 +66,11 @@ void Relay::evict() {
 net::Task<> Relay::answer(net::Call<pb::GetSnapshotRequest, pb::SnapshotReply> call) {
   const Result<SnapshotPtr> found = co_await snapshot(call.request().id());
   call.reply(found.map([&](const SnapshotPtr& known) { return to_reply(*known, call.exchange().arrived()); }));
+}
+
+net::Task<> Relay::answer(net::Call<pb::Empty, pb::SnapshotIds> call) {
+  const Result<pb::SnapshotIds> ids = co_await origin_.ids();
+  call.reply(ids);
 }
 
 net::Task<> Relay::answer(net::Call<pb::GetBlobRequest, pb::GetBlobReply> call) {

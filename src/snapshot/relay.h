@@ -16,6 +16,7 @@ class Origin {
   virtual ~Origin() = default;
   // Id 0 asks for the newest.
   virtual net::Task<Result<Snapshot>> snapshot(SnapshotId id) = 0;
+  virtual net::Task<Result<pb::SnapshotIds>> ids() = 0;
   // Checked against its hash.
   virtual net::Task<Result<std::string>> blob(pb::GetBlobRequest request) = 0;
 };
@@ -28,7 +29,7 @@ class Relay {
  public:
   Relay(net::Loop& loop, const Bulletin& bulletin, Origin& origin);
 
-  // Answers GetSnapshot and GetBlob.
+  // Answers GetSnapshot, ListSnapshots and GetBlob.
   void serve(net::Router& router);
 
   net::Task<Result<SnapshotPtr>> snapshot(SnapshotId id);
@@ -43,6 +44,7 @@ class Relay {
   net::Task<> fetch(pb::GetBlobRequest request);
   void evict();
   net::Task<> answer(net::Call<pb::GetSnapshotRequest, pb::SnapshotReply> call);
+  net::Task<> answer(net::Call<pb::Empty, pb::SnapshotIds> call);
   net::Task<> answer(net::Call<pb::GetBlobRequest, pb::GetBlobReply> call);
 
   const Bulletin& bulletin_;

@@ -14,13 +14,11 @@ constexpr Duration kParentTimeout = 1s;
 constexpr Duration kShunParent = 10s;
 constexpr Duration kSourceTimeout = 6s;
 
-// An answer from a node that works says more than the silence of another.
-void keep_most_telling(Error& kept, const Error& next) {
-  const bool kept_is_silence = kept.code == Code::kUnavailable || kept.code == Code::kDeadlineExceeded;
-  if (kept_is_silence) kept = next;
+Result<std::string> checked_blob(Result<pb::GetBlobReply> reply, store::BlobHash hash) {
+  if (!reply) return error_of(reply);
+  if (hash64(reply->blob()) != hash) return error(Code::kDataLoss, "the blob {:016x} was damaged on its way", hash);
+  return std::move(*reply->mutable_blob());
 }
-
-Error no_source() { return {Code::kUnavailable, "no ingest node is known"}; }
 
 }  // namespace
 
@@ -40,32 +38,37 @@ const cluster::pb::Node* parent_in_tree(const cluster::ClusterView& view, const 
   return rank < kTreeRoots || rank == tree.size() ? nullptr : tree[(rank - kTreeRoots) / kTreeFanOut];
 }
 
-net::Task<Result<Snapshot>> RemoteOrigin::snapshot(SnapshotId id) {
-  pb::GetSnapshotRequest request;
-  request.set_id(id);
-  Error failure = no_source();
-  for (const std::string& url : bulletin_.sources(id >> kPublisherBits)) {
-    const Instant sent = scope_.now();
-    Result<pb::SnapshotReply> reply = co_await scope_.call(url, kGetSnapshot, request, kSourceTimeout);
-    if (reply) co_return from_reply(std::move(*reply), sent);
-    keep_most_telling(failure, reply.error());
+template <typename In, typename Out>
+net::Task<Result<Out>> RemoteOrigin::ask_sources(net::Method<In, Out> method, In request, size_t turn) {
+  Error failure{Code::kUnavailable, "no ingest node is known"};
+  for (const std::string& url : bulletin_.sources(turn)) {
+    Result<Out> reply = co_await scope_.call(url, method, request, kSourceTimeout);
+    if (reply) co_return reply;
+    // An answer from a node that works says more than the silence of another.
+    if (failure.code == Code::kUnavailable || failure.code == Code::kDeadlineExceeded) failure = reply.error();
   }
   co_return tl::unexpected{failure};
 }
 
+net::Task<Result<Snapshot>> RemoteOrigin::snapshot(SnapshotId id) {
+  pb::GetSnapshotRequest request;
+  request.set_id(id);
+  const Instant sent = scope_.now();
+  Result<pb::SnapshotReply> reply = co_await ask_sources(kGetSnapshot, request, id >> kPublisherBits);
+  if (!reply) co_return error_of(reply);
+  co_return from_reply(std::move(*reply), sent);
+}
+
+net::Task<Result<pb::SnapshotIds>> RemoteOrigin::ids() { return ask_sources(kListSnapshots, {}, lists_asked_++); }
+
 net::Task<Result<std::string>> RemoteOrigin::blob(pb::GetBlobRequest request) {
   if (const std::string parent = usable_parent(request); !parent.empty()) {
-    Result<std::string> blob = co_await blob_from(parent, request, kParentTimeout);
-    if (blob) co_return blob;
+    Result<pb::GetBlobReply> reply = co_await scope_.call(parent, kGetBlob, request, kParentTimeout);
+    if (Result<std::string> blob = checked_blob(std::move(reply), request.hash())) co_return blob;
     shunned_[parent] = scope_.now() + kShunParent;
   }
-  Error failure = no_source();
-  for (const std::string& url : bulletin_.sources(request.hash())) {
-    Result<std::string> blob = co_await blob_from(url, request, kSourceTimeout);
-    if (blob) co_return blob;
-    keep_most_telling(failure, blob.error());
-  }
-  co_return tl::unexpected{failure};
+  Result<pb::GetBlobReply> reply = co_await ask_sources(kGetBlob, request, request.hash());
+  co_return checked_blob(std::move(reply), request.hash());
 }
 
 std::string RemoteOrigin::usable_parent(const pb::GetBlobRequest& request) {
@@ -74,13 +77,6 @@ std::string RemoteOrigin::usable_parent(const pb::GetBlobRequest& request) {
   const cluster::ViewPtr view = views_->view();
   const cluster::pb::Node* parent = parent_in_tree(*view, self_name_, request);
   return parent == nullptr || shunned_.contains(parent->url()) ? std::string{} : parent->url();
-}
-
-net::Task<Result<std::string>> RemoteOrigin::blob_from(std::string url, pb::GetBlobRequest request, Duration timeout) {
-  Result<pb::GetBlobReply> reply = co_await scope_.call(url, kGetBlob, request, timeout);
-  if (!reply) co_return error_of(reply);
-  if (hash64(reply->blob()) != request.hash()) co_return error(Code::kDataLoss, "{} sent a damaged blob", url);
-  co_return std::move(*reply->mutable_blob());
 }
 
 }  // namespace kestrel::snapshot

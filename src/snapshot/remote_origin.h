@@ -26,17 +26,20 @@ class RemoteOrigin : public Origin {
       : bulletin_(bulletin), views_(views), self_name_(std::move(self_name)), scope_(loop) {}
 
   net::Task<Result<Snapshot>> snapshot(SnapshotId id) override;
+  net::Task<Result<pb::SnapshotIds>> ids() override;
   net::Task<Result<std::string>> blob(pb::GetBlobRequest request) override;
 
  private:
+  template <typename In, typename Out>
+  net::Task<Result<Out>> ask_sources(net::Method<In, Out> method, In request, size_t turn);
   std::string usable_parent(const pb::GetBlobRequest& request);
-  net::Task<Result<std::string>> blob_from(std::string url, pb::GetBlobRequest request, Duration timeout);
 
   const Bulletin& bulletin_;
   const cluster::ViewSource* views_;
   const std::string self_name_;
   // Parents that have failed, and until when they are passed over.
   std::map<std::string, Instant> shunned_;
+  size_t lists_asked_ = 0;
   net::Scope scope_;
 };
 

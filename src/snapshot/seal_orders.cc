@@ -62,7 +62,7 @@ void SealOrders::ping_owners() {
   std::erase_if(owners_heard_, [&](const auto& owner) { return std::ranges::count(urls, owner.first) == 0; });
   for (const std::string& url : urls) {
     owners_heard_.try_emplace(url, scope_.now());
-    scope_.call(url, kPingOwner, pb::Ping{}, kOwnerSilent, [this, url](const Result<pb::Ping>& reply) {
+    scope_.call(url, kPingOwner, pb::Empty{}, kOwnerSilent, [this, url](const Result<pb::Empty>& reply) {
       if (reply) owners_heard_[url] = scope_.now();
     });
   }

@@ -20,6 +20,14 @@ class StoreOrigin : public Origin {
     });
   }
 
+  net::Task<Result<pb::SnapshotIds>> ids() override {
+    const Result<std::vector<SnapshotId>> kept = co_await store_.committed_ids();
+    if (!kept) co_return error_of(kept);
+    pb::SnapshotIds reply;
+    reply.mutable_ids()->Add(kept->begin(), kept->end());
+    co_return reply;
+  }
+
   net::Task<Result<std::string>> blob(pb::GetBlobRequest request) override { return store_.get_blob(request.hash()); }
 
  private:

@@ -1,0 +1,72 @@
+#include <spdlog/spdlog.h>
+
+#include "base/process.h"
+#include "cli/security_options.h"
+#include "snapshot/archive.h"
+#include "snapshot/reader.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  std::vector<std::string> urls{"http://127.0.0.1:8470"};
+  std::filesystem::path map;
+  std::filesystem::path out;
+  int keep_days = 0;
+  bool once = false;
+  CredentialOptions credentials;
+};
+
+struct Totals {
+  size_t snapshots = 0;
+  size_t bytes = 0;
+};
+
+Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapshot::ArchiveWriter& archive,
+                  StopSignals& stop, Totals& totals) {
+  const Result<std::vector<SnapshotId>> ids = reader.kept_ids();
+  if (!ids) return error_of(ids);
+  for (const SnapshotId id : *ids) {
+    if (archive.holds(id) || stop.wait(0s)) continue;
+    const Result<> copied = reader.find(id).and_then([&](const snapshot::SnapshotPtr& found) {
+      return reader.all_speeds(id).map([&](auto speeds) { totals.bytes += archive.add(*found, std::move(speeds)); });
+    });
+    if (!copied && copied.error().code != Code::kNotFound) return copied;
+    copied ? void(++totals.snapshots) : spdlog::warn("snapshot {} is missed: {}", id, copied.error().message);
+  }
+  if (options.keep_days > 0 && !ids->empty()) archive.remove_old_days(ids->back(), options.keep_days);
+  return {};
+}
+
+int follow(const Options& options) {
+  StopSignals stop;
+  const map::Map map = map::Map::open(options.map);
+  const snapshot::Reader reader{map, options.urls, options.credentials.read()};
+  value_or_fail(reader.find(0));  // A wrong address, token or map ends the command now. Later faults are waited out.
+  snapshot::ArchiveWriter archive{options.out, map, options.map};
+  Totals totals;
+  do {
+    const Result<> copied = copy_new(options, reader, archive, stop, totals);
+    if (options.once) value_or_fail(copied);
+    if (!copied) spdlog::warn("trying again: {}", copied.error().message);
+  } while (!options.once && !stop.wait(5s));
+  fmt::print("Archived {} snapshots in {:.1f} MB\n", totals.snapshots, static_cast<double>(totals.bytes) / 1e6);
+  return kExitOk;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("--url", options->urls, "Any nodes")->delimiter(',')->capture_default_str();
+  app.add_option("--map", options->map, "The cluster's map")->required();
+  app.add_option("--out", options->out, "The archive's folder")->required();
+  app.add_option("--keep-days", options->keep_days, "Remove older snapshots; by default all stay")
+      ->check(CLI::Range(1, 10'000));
+  app.add_flag("--once", options->once, "Copy what the cluster holds now, and end; by default go on until Ctrl-C");
+  options->credentials.add_to(app);
+  return [options] { return follow(*options); };
+}
+
+const Command kArchive{"snapshot archive", "Keep every snapshot in a folder, for `kestrel explain`", define};
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,53 @@
+#include "ingest/in_step.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "traffic/fix.h"
+
+namespace kestrel::ingest {
+namespace {
+
+// Less than the time between two fixes of one driver.
+constexpr int64_t kHarmlessLeadMs = 500;
+// A lead this long comes from a step of the calendar, and waiting would not end it.
+constexpr int64_t kImpossibleLeadMs = 30'000;
+
+int64_t received_ms(const store::RegionRead::Item& item) {
+  std::vector<traffic::Fix> none;
+  return traffic::unpack_fixes(item.bytes.substr(0, traffic::kPartHeaderBytes), none).value_or(0);
+}
+
+}  // namespace
+
+void keep_logs_in_step(store::RegionRead& read, const store::Coverage& from) {
+  if (!read.more || read.items.empty()) return;
+  std::map<store::MemberId, int64_t> reached_ms;
+  for (const auto& item : read.items) {
+    reached_ms[item.receipt.writer] = std::max(reached_ms[item.receipt.writer], received_ms(item));
+  }
+  const int64_t slowest_ms = std::ranges::min(reached_ms | std::views::values);
+
+  std::vector<store::RegionRead::Item> kept;
+  store::Coverage kept_coverage = from;
+  std::set<store::MemberId> cut;
+  for (const auto& item : read.items) {
+    const int64_t lead_ms = received_ms(item) - slowest_ms;
+    if (cut.contains(item.receipt.writer) || (lead_ms > kHarmlessLeadMs && lead_ms < kImpossibleLeadMs)) {
+      cut.insert(item.receipt.writer);
+      read.unread_bytes += item.bytes.size();
+    } else {
+      kept.push_back(item);
+      kept_coverage.extend(item.receipt);
+    }
+  }
+  for (const store::Receipt& end : read.coverage.ends()) {
+    if (!cut.contains(end.writer)) kept_coverage.extend(end);
+  }
+  read.items = std::move(kept);
+  read.coverage = std::move(kept_coverage);
+}
+
+}  // namespace kestrel::ingest

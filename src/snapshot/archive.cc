@@ -1,0 +1,140 @@
+#include "snapshot/archive.h"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+#include <regex>
+
+#include "base/hash.h"
+#include "base/scope_exit.h"
+#include "snapshot/format.h"
+#include "snapshot/overrides.h"
+#include "snapshot/packed_bytes.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kChangesMagic = "KAR1";
+// Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
+constexpr int kMaxChainLength = 60;
+
+std::string day_of(int64_t unix_ms) { return fmt::format("{:%F}", fmt::gmtime(unix_ms / 1000)); }
+
+fs::path snapshot_file(const fs::path& folder, SnapshotId id) {
+  return folder / day_of(rough_unix_ms_of(id)) / fmt::format("{}.speeds", id);
+}
+
+fs::path map_file_of(const fs::path& folder, const std::string& map_id) { return folder / "maps" / (map_id + ".map"); }
+
+AllSpeeds free_flow(const map::Map& map) {
+  AllSpeeds speeds;
+  speeds.reserve(map.segments().size());
+  for (const SegmentId id : map.segments()) speeds.push_back(map.segment(id).free_flow);
+  return speeds;
+}
+
+uint64_t hash_of(const AllSpeeds& speeds) {
+  return hash64({reinterpret_cast<const char*>(speeds.data()), speeds.size()});
+}
+
+// The file appears whole and synced, or not at all.
+template <typename Write>
+void put_in_place(const fs::path& file, Write write) {
+  fs::create_directories(file.parent_path());
+  const fs::path aside = fmt::format("{}.{}.partial", file.string(), ::getpid());
+  const ScopeExit tidy{[&] { ::unlink(aside.c_str()); }};
+  const int descriptor = write(aside) ? ::open(aside.c_str(), O_RDONLY) : -1;
+  const ScopeExit close{[&] { ::close(descriptor); }};
+  if (descriptor < 0 || ::fsync(descriptor) != 0) {
+    fail(Code::kFailedPrecondition, "cannot write {}: {}", file.string(), std::strerror(errno));
+  }
+  fs::rename(aside, file);
+}
+
+pb::ArchivedSnapshot read_file(const fs::path& folder, SnapshotId id) {
+  const fs::path file = snapshot_file(folder, id);
+  std::ifstream in{file, std::ios::binary};
+  if (!in) fail(Code::kNotFound, "cannot read snapshot {} from {}: {}", id, file.string(), std::strerror(errno));
+  pb::ArchivedSnapshot stored;
+  if (!stored.ParseFromIstream(&in) || stored.id() != id) fail(Code::kDataLoss, "{} is damaged", file.string());
+  return stored;
+}
+
+}  // namespace
+
+ArchiveWriter::ArchiveWriter(fs::path folder, map::Map map, const fs::path& map_file)
+    : folder_(std::move(folder)), map_(std::move(map)) {
+  if (const fs::path copy = map_file_of(folder_, map_.id()); !fs::exists(copy)) {
+    put_in_place(copy, [&](const fs::path& aside) { return fs::copy_file(map_file, aside); });
+  }
+}
+
+bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file(folder_, id)); }
+
+size_t ArchiveWriter::add(const Snapshot& snapshot, AllSpeeds speeds) {
+  const fs::path file = snapshot_file(folder_, snapshot.id());
+  if (chain_length_ == kMaxChainLength || !holds(last_id_) ||
+      snapshot_file(folder_, last_id_).parent_path() != file.parent_path()) {
+    last_id_ = 0;
+    last_speeds_ = free_flow(map_);
+    chain_length_ = 0;
+  }
+  std::vector<uint8_t> changes(speeds.size());
+  for (const SegmentId id : speeds.ids()) changes[id.value] = speeds[id].code - last_speeds_[id].code;
+
+  pb::ArchivedSnapshot stored;
+  stored.set_id(snapshot.id());
+  stored.set_map(map_.id());
+  stored.set_base(last_id_);
+  stored.set_changes(pack_bytes(kChangesMagic, changes));
+  stored.set_hash(hash_of(speeds));
+  *stored.mutable_overrides() = list_overrides(snapshot);
+  put_in_place(file, [&](const fs::path& aside) {
+    std::ofstream out{aside, std::ios::binary};
+    return stored.SerializeToOstream(&out) && out.flush().good();
+  });
+
+  last_id_ = snapshot.id();
+  last_speeds_ = std::move(speeds);
+  ++chain_length_;
+  return stored.ByteSizeLong();
+}
+
+void ArchiveWriter::remove_old_days(SnapshotId newest, int days) const {
+  const std::string first_kept = day_of(rough_unix_ms_of(newest) - days * to_ms(24h));
+  const std::regex day{R"(\d{4}-\d\d-\d\d)"};
+  for (const fs::path& folder : std::vector<fs::path>{fs::directory_iterator{folder_}, {}}) {
+    const std::string name = folder.filename();
+    if (!std::regex_match(name, day) || name >= first_kept) continue;
+    // Whatever else a user has put there stays.
+    for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{folder}, {}}) {
+      if (file.extension() == ".speeds") fs::remove(file);
+    }
+    if (fs::is_empty(folder)) fs::remove(folder);
+  }
+}
+
+Archived read_archived(const fs::path& folder, SnapshotId id) {
+  std::vector<pb::ArchivedSnapshot> chain{read_file(folder, id)};
+  while (chain.back().base() != 0 && chain.size() < kMaxChainLength)
+    chain.push_back(read_file(folder, chain.back().base()));
+
+  Archived archived{.map = map::Map::open(map_file_of(folder, chain.front().map())),
+                    .overrides = chain.front().overrides()};
+  AllSpeeds& speeds = archived.speeds = free_flow(archived.map);
+  for (; !chain.empty(); chain.pop_back()) {
+    const Result<std::vector<uint8_t>> changes = unpack_bytes(kChangesMagic, chain.back().changes(), speeds.size());
+    for (size_t i = 0; changes && i < changes->size(); ++i) speeds[SegmentId{i}].code += (*changes)[i];
+    if (!changes || hash_of(speeds) != chain.back().hash()) {
+      fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());
+    }
+  }
+  return archived;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,29 @@
+#include "snapshot/packed_bytes.h"
+
+#include <zstd.h>
+
+namespace kestrel::snapshot {
+
+std::string pack_bytes(std::string_view magic, std::span<const uint8_t> bytes) {
+  // Nearly all of the gain is from entropy coding, which higher levels do not improve.
+  constexpr int kZstdLevel = 1;
+  std::string blob{magic};
+  blob.resize(magic.size() + ZSTD_compressBound(bytes.size()));
+  const size_t size =
+      ZSTD_compress(blob.data() + magic.size(), blob.size() - magic.size(), bytes.data(), bytes.size(), kZstdLevel);
+  KESTREL_CHECK(!ZSTD_isError(size));
+  blob.resize(magic.size() + size);
+  return blob;
+}
+
+Result<std::vector<uint8_t>> unpack_bytes(std::string_view magic, std::string_view blob, size_t size) {
+  if (!blob.starts_with(magic)) return error(Code::kDataLoss, "a blob is not of the format {}", magic);
+  blob.remove_prefix(magic.size());
+  std::vector<uint8_t> bytes(size);
+  if (ZSTD_decompress(bytes.data(), size, blob.data(), blob.size()) != size) {
+    return error(Code::kDataLoss, "a {} blob does not hold {} segments", magic, size);
+  }
+  return bytes;
+}
+
+}  // namespace kestrel::snapshot

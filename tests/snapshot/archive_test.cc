@@ -1,0 +1,74 @@
+#include "snapshot/archive.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/random.h"
+#include "snapshot/format.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+namespace fs = std::filesystem;
+
+// 2027-01-15, 08:00 UTC.
+constexpr int64_t kMorningMs = 1'800'000'000'000;
+
+class Archive : public testing::Test {
+ protected:
+  static map::Map build(const fs::path& file) {
+    prepare::build_map(test::grid_network(6, 6), {}, file);
+    return map::Map::open(file);
+  }
+
+  SnapshotId add(Duration after_morning) {
+    Snapshot snapshot;
+    snapshot.manifest.set_id(next_id(0, kMorningMs + to_ms(after_morning), 1));
+    AllSpeeds& speeds = added_[snapshot.id()] = AllSpeeds(map_.segments().size());
+    for (map::Speed& speed : speeds) speed.code = random_.below(256);
+    writer_.add(snapshot, speeds);
+    return snapshot.id();
+  }
+  void expect_failure(SnapshotId id, const std::string& cause) const {
+    EXPECT_THAT([&] { read_archived(folder_, id); }, testing::ThrowsMessage<Failure>(testing::HasSubstr(cause)));
+  }
+
+  test::TempDir temp_;
+  fs::path folder_ = temp_ / "archive";
+  map::Map map_ = build(temp_ / "town.map");
+  ArchiveWriter writer_{folder_, map_, temp_ / "town.map"};
+  Random random_{1};
+  std::map<SnapshotId, AllSpeeds> added_;
+};
+
+TEST_F(Archive, GivesBackEverySnapshotWithNothingButItsFolder) {
+  for (int i = 0; i < 130; ++i) add(5s * i);
+  add(-5s);
+  fs::remove(temp_ / "town.map");
+  for (const auto& [id, speeds] : added_) EXPECT_EQ(read_archived(folder_, id).speeds, speeds);
+  expect_failure(added_.begin()->first + 1, "cannot read snapshot");
+}
+
+TEST_F(Archive, EachDayStandsAlone) {
+  const SnapshotId first = add(0h);
+  const SnapshotId second = add(24h);
+  const SnapshotId third = add(48h);
+  std::ofstream{folder_ / "2027-01-15/notes.txt"} << "mine";
+  writer_.remove_old_days(third, 1);
+  EXPECT_FALSE(writer_.holds(first));
+  EXPECT_TRUE(fs::exists(folder_ / "2027-01-15/notes.txt"));
+  EXPECT_EQ(read_archived(folder_, second).speeds, added_[second]);
+}
+
+TEST_F(Archive, NamesADamagedFileInPlaceOfGivingWrongSpeeds) {
+  const SnapshotId first = add(0s);
+  const SnapshotId second = add(5s);
+  std::fstream{folder_ / fmt::format("2027-01-15/{}.speeds", first)}.seekp(80).write("rot", 3);
+  expect_failure(second, fmt::format("{}.speeds is damaged", first));
+}
+
+}  // namespace
+}  // namespace kestrel::snapshot
