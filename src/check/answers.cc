@@ -134,7 +134,7 @@ class Checker {
       return difference("answered {} ms, but Dijkstra finds {}", stated.duration_ms(), least_ms);
     }
     const Result<Drive> drive = follow(path, to_position(stated.start()), to_position(stated.end()));
-    if (!drive) return drive;
+    if (!drive) return error_of(drive);
     return has_totals(*drive, stated.duration_ms(), stated.distance_m()).map([&] { return *drive; });
   }
 

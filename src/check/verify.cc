@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "base/clock.h"
 #include "check/answers.h"
@@ -76,8 +77,16 @@ class Verifier {
   const pb::Verdict& verdict() const { return verdict_; }
 
  private:
+  // A Failure goes to one worker, and the others find the record at its end.
   std::optional<NumberedCall> next_call() {
     const std::lock_guard lock{record_mutex_};
+    if (std::exchange(finished_, true)) return std::nullopt;
+    std::optional<NumberedCall> call = await_call();
+    finished_ = !call;
+    return call;
+  }
+
+  std::optional<NumberedCall> await_call() {
     for (;; std::this_thread::sleep_for(kPollPeriod)) {
       if (std::optional<sim::pb::RecordLine> call = record_.next()) {
         require_same_map(*call);
@@ -128,6 +137,7 @@ class Verifier {
   bool follow_;
   std::mutex record_mutex_;
   sim::RecordReader record_;
+  bool finished_ = false;
   Arrivals arrivals_;
   SpeedCache speeds_;
   Instant last_line_ = BootClock::now();

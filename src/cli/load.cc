@@ -10,7 +10,7 @@ constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard in
   rate [times=1]                        Multiply the rates that the run started with
 Exits with 1 if any call failed.)";
 
-constexpr double kCallsPerThread = 40'000;
+constexpr double kCallsPerThread = 30'000;
 constexpr double kMostCallsPerSecond = 1e8;
 
 struct Options {
@@ -125,7 +125,7 @@ const Command kLoad{
       app.add_option("--deadline-ms", options->deadline_ms, "After which a call has failed")
           ->check(between(1, 600'000))
           ->capture_default_str();
-      app.add_option("--threads", options->threads, "By default one for 40,000 calls a second")->check(between(1, 256));
+      app.add_option("--threads", options->threads, "By default one for 30,000 calls a second")->check(between(1, 256));
       app.footer(kOrderHelp);
       return [options] { return run_load(*options); };
     }};

@@ -14,7 +14,6 @@ constexpr double kLyingShare = 0.001;
 constexpr double kDowntownShare = 0.1;
 constexpr uint64_t kLeastPerRegion = 16;
 constexpr float kRangeM = 5000;
-constexpr float kCrowdRadiusM = 2000;
 constexpr double kMeanShiftS = 3600;
 constexpr float kKerbM = 4;
 

@@ -31,13 +31,15 @@ struct Upload {
 
 void write_probe(const Upload& upload, v1::Probe& probe);
 
+constexpr float kCrowdRadiusM = 2000;
+
 struct FleetOptions {
   // The whole population. This fleet drives numbers `share`, `share + shares`, and so on.
   uint64_t drivers = 0;
   uint32_t share = 0;
   uint32_t shares = 1;
   int64_t fix_interval_ms = 4000;
-  // If set, a crowd of further drivers who all start within 2 km of this place. Crowds differ by their number.
+  // If set, a crowd of further drivers who all start within kCrowdRadiusM of this place. Crowds differ by their number.
   std::optional<Coordinate> crowd_at;
   uint64_t crowd_number = 0;
   bool keep_trails = false;

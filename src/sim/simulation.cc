@@ -104,7 +104,7 @@ Result<Jam> Simulation::jam(const JamOptions& options) {
     return error(Code::kNotFound, "no main road of {:.0f} m within 3 km of {:.5f},{:.5f}", options.length_m,
                  place.lon(), place.lat());
   }
-  const Jam jam{std::move(*stretch), now_ms, now_ms + to_ms(options.lasts), options.speed_share};
+  Jam jam{std::move(*stretch), now_ms, now_ms + to_ms(options.lasts), options.speed_share};
   world_.add_jam(jam);
   jam_watches_.emplace_back(world_, jam, client_);
   return jam;
@@ -121,6 +121,10 @@ Result<> Simulation::burst(const BurstOptions& options) {
   // A few uploads are lost or still delayed when the burst ends.
   constexpr double kArrivingShare = 0.98;
   crowd.drivers = std::ceil(options.probes / kArrivingShare * crowd.fix_interval_ms / kCrowdHistoryMs);
+  if (Random random{0}; !world_.places().around(*crowd.crowd_at, 0, kCrowdRadiusM, random)) {
+    return error(Code::kInvalidArgument, "the map has no roads near {},{}", crowd.crowd_at->lon(),
+                 crowd.crowd_at->lat());
+  }
   crowd_threads_.clear();
   crowd_threads_busy_ = threads;
   for (unsigned thread = 0; thread < threads; ++thread) {

@@ -57,8 +57,9 @@ class Simulation {
   ~Simulation();
 
   // Jams the main road nearest to a place, and times its way into answers. Other shards need the same call.
+  // Waits for one or two calls to the cluster.
   Result<Jam> jam(const JamOptions& options);
-  // Returns at once. Fails while the last burst is still being sent.
+  // Returns at once. Fails while the last burst is still being sent, and far from any road.
   Result<> burst(const BurstOptions& options);
 
   // Stops the drivers, and then waits for replies and sampled receipts until `give_up` says so.

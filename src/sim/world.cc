@@ -41,8 +41,8 @@ double drifting_noise(uint64_t key, int64_t minute, int64_t period) {
 
 double field_at(const Field& field, uint64_t seed, Coordinate place, int64_t minute) {
   const auto corner = [&](int east, int north) {
-    const auto column = static_cast<uint64_t>((place.x >> field.cell_bits) + east);
-    const auto row = static_cast<uint64_t>((place.y >> field.cell_bits) + north);
+    const auto column = static_cast<uint64_t>(place.x >> field.cell_bits) + east;
+    const auto row = static_cast<uint64_t>(place.y >> field.cell_bits) + north;
     return drifting_noise(seed + field.cell_bits + (column << 44) + (row << 26), minute, field.period_minutes);
   };
   const int32_t size = 1 << field.cell_bits;

@@ -161,8 +161,10 @@ TEST_F(VerifyTest, FailsIfNothingCouldBeChecked) {
 }
 
 TEST_F(VerifyTest, RefusesAForeignFile) {
-  std::ofstream{file_} << "segment,weight\n";
-  EXPECT_THROW(verify_file(), Failure);
+  std::ofstream{file_} << "segment,weight\n1,2\n3,4\n";
+  for (int run = 0; run < 50; ++run) {
+    EXPECT_THAT([&] { verify_file(); }, testing::ThrowsMessage<Failure>(HasSubstr("not a record")));
+  }
 }
 
 TEST_F(VerifyTest, ARecordCanBeReadWhileALineIsHalfWritten) {

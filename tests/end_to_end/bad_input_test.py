@@ -96,6 +96,7 @@ class BadInput(ClusterTest):
         self.assert_fails(("load", *tool, "--scale", 0), "calls a second")
         self.assert_fails(("load", *tool, "--hot-place", "100,5"), "no roads near")
         self.assert_fails(("simulate", *tool, "--at", "5 jump"), "no order 'jump'")
+        self.assert_fails(("simulate", *tool, "--at", "0 burst 100,5"), "no roads near")
         self.assert_fails(("simulate", *tool, "--shards", 2, "--shard", 2), "--shard")
         self.assert_fails(("verify", *tool, "--record", self.osm), "not a record")
 
