@@ -19,4 +19,5 @@ foreach(list_file IN LISTS folders)
   add_subdirectory(${folder})
 endforeach()
 
+include(cmake/client_package.cmake)
 include(cmake/package.cmake)

@@ -1,8 +1,7 @@
-# Each file starts a cluster of its own, as a user would.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
+# Each file starts a cluster of its own, as a user would. Debian's own Python is the one that has NumPy.
 file(GLOB tests CONFIGURE_DEPENDS *_test.py)
 foreach(file IN LISTS tests)
   cmake_path(GET file STEM name)
-  add_test(NAME end_to_end.${name} COMMAND Python3::Interpreter -B ${file})
+  add_test(NAME end_to_end.${name} COMMAND /usr/bin/python3 -B ${file})
   set_tests_properties(end_to_end.${name} PROPERTIES ENVIRONMENT KESTREL=$<TARGET_FILE:kestrel> TIMEOUT 900 PROCESSORS 2)
 endforeach()

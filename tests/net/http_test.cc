@@ -176,7 +176,7 @@ TEST(Headers, FindFieldsAndCookies) {
 }
 
 TEST(Address, IsReadInItsUsualForms) {
-  EXPECT_EQ(Address::parse("node0:8470")->url(), "http://node0:8470");
+  EXPECT_EQ(Address::parse("ingest-a:8470")->url(), "http://ingest-a:8470");
   EXPECT_EQ(Address::parse("https://[::1]/")->url(), "https://[::1]:443");
   for (const char* bad : {"", "http://", "host:99999", "host:port", "ftp://host:1", "http://host:1/path"}) {
     EXPECT_FALSE(Address::parse(bad)) << bad;

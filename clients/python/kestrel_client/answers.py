@@ -1,0 +1,110 @@
+"""What the calls take and give. Times are in seconds and distances in metres."""
+
+from dataclasses import dataclass
+from typing import TypedDict
+
+import numpy as np
+import numpy.typing as npt
+
+from .transport import Json
+
+Floats = npt.NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    id: int
+    age: float
+    degraded: bool
+    degraded_reason: str
+    map: str
+
+    @staticmethod
+    def read(reply: Json) -> "Snapshot":
+        cited = reply["snapshot"]
+        age = int(cited.get("ageMs", 0)) / 1000
+        return Snapshot(
+            int(cited["id"]), age, cited.get("degraded", False), cited.get("degradedReason", ""), cited["map"]
+        )
+
+
+@dataclass(frozen=True)
+class Matrix:
+    """A row a source and a column a target. A pair with no answer is infinite, so it sorts last."""
+
+    snapshot: Snapshot
+    durations: Floats
+    distances: Floats | None
+    # Why a point has no answers, by ("source" or "target", index).
+    problems: dict[tuple[str, int], str]
+
+    @staticmethod
+    def read(reply: Json, rows: int) -> "Matrix":
+        def table(values: list[float], unit: float) -> Floats:
+            numbers = np.array(values, dtype=np.float64).reshape(rows, -1)
+            return np.where(numbers < 0, np.inf, numbers / unit)
+
+        distances = table(reply["distancesM"], 1) if "distancesM" in reply else None
+        listed = reply.get("unplaced", []) + reply.get("unreachable", [])
+        problems = {(point["side"], point.get("index", 0)): point["reason"] for point in listed}
+        return Matrix(Snapshot.read(reply), table(reply["durationsMs"], 1000), distances, problems)
+
+
+@dataclass(frozen=True)
+class Route:
+    snapshot: Snapshot
+    duration: float
+    distance: float
+    # Encoded, with precision 6.
+    polyline: str
+    segments: list[int]
+
+    @staticmethod
+    def read(reply: Json, snapshot: Snapshot) -> "Route":
+        duration = reply.get("durationMs", 0) / 1000
+        return Route(snapshot, duration, reply.get("distanceM", 0.0), reply["polyline"], reply.get("segments", []))
+
+
+@dataclass(frozen=True)
+class Navigation:
+    snapshot: Snapshot
+    # The time left on the route being driven, or None and the reason.
+    remaining: float | None
+    problem: str
+    best: Route
+    change_route: bool
+
+    @staticmethod
+    def read(reply: Json) -> "Navigation":
+        snapshot = Snapshot.read(reply)
+        problem = reply["current"].get("problem", "")
+        remaining = None if problem else reply["current"].get("durationMs", 0) / 1000
+        best = Route.read(reply["best"], snapshot)
+        return Navigation(snapshot, remaining, problem, best, reply.get("changeRoute", False))
+
+
+class _Fix(TypedDict):
+    driver: str
+    unix_ms: int
+    lon: float
+    lat: float
+
+
+class Probe(_Fix, total=False):
+    heading: float
+    speed: float
+    accuracy: float
+    vehicle: str
+
+
+@dataclass(frozen=True)
+class Receipt:
+    receipt: str
+    accepted: int
+    # The reason for each index that was left out.
+    rejected: dict[int, str]
+
+    @staticmethod
+    def read(reply: Json) -> "Receipt":
+        rejected = {probe.get("index", 0): probe["reason"] for probe in reply.get("rejected", [])}
+        return Receipt(reply.get("receipt", ""), reply.get("accepted", 0), rejected)

@@ -1,0 +1,112 @@
+"""The calls."""
+
+import math
+import threading
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from .answers import Matrix, Navigation, Probe, Receipt, Route, Snapshot
+from .transport import Json, Transport
+
+MAX_QUICK_PAIRS = 100
+
+
+def _points(name: str, points: npt.ArrayLike) -> list[Json]:
+    rows = np.atleast_2d(np.asarray(points, dtype=np.float64))
+    if rows.ndim != 2 or rows.shape[1] not in (2, 3):
+        raise ValueError(f"{name} must be rows of (lon, lat) or (lon, lat, heading), not of shape {rows.shape}")
+    if not np.isfinite(rows[:, :2]).all():
+        raise ValueError(f"{name}[{np.argmin(np.isfinite(rows[:, :2]).all(axis=1))}] has no finite lon and lat")
+    fields = ("lon", "lat", "heading")
+    return [{field: value for field, value in zip(fields, row) if not math.isnan(value)} for row in rows.tolist()]
+
+
+def _probe(probe: Probe) -> Json:
+    """Leaves out what is unknown, and leaves what is wrong for the cluster to reject, so that the rest is kept."""
+    fields: Json = {}
+    for name, given in probe.items():
+        value: Any = given.item() if isinstance(given, np.generic) else given
+        if isinstance(value, float) and not math.isfinite(value):
+            value = "NaN" if name in ("lon", "lat") else None
+        if value is not None:
+            fields[name] = value
+    return fields
+
+
+class Client:
+    """Calls a cluster through any of `urls`. Safe to share between threads, which then share one snapshot floor.
+
+    A point is (lon, lat) or (lon, lat, heading), where a heading of NaN is unknown. Points are a list or an array of
+    them, or one alone. Every call is retried on the other URLs until its timeout, and then raises KestrelError.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        timeout: float = 0.3,
+        bulk_timeout: float = 10.0,
+        refuse_degraded: bool = False,
+    ) -> None:
+        """`bulk_timeout` is for probes and for matrices of over 100 pairs."""
+        self._transport = Transport([urls] if isinstance(urls, str) else urls, token, ca_file)
+        self._timeout = timeout
+        self._bulk_timeout = bulk_timeout
+        self._refuse_degraded = refuse_degraded
+        self._floor = 0
+        self._floor_lock = threading.Lock()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    @property
+    def floor(self) -> int:
+        """The newest snapshot seen. No call is answered from an older one."""
+        return self._floor
+
+    def raise_floor(self, snapshot_id: int) -> None:
+        with self._floor_lock:
+            self._floor = max(self._floor, snapshot_id)
+
+    def matrix(self, sources: npt.ArrayLike, targets: npt.ArrayLike, *, distances: bool = False) -> Matrix:
+        rows, columns = _points("sources", sources), _points("targets", targets)
+        request = {"sources": rows, "targets": columns, "withDistances": distances}
+        return Matrix.read(self._query("Matrix", request, len(rows) * len(columns)), len(rows))
+
+    def route(self, points: npt.ArrayLike) -> Route:
+        stops = _points("points", points)
+        reply = self._query("Route", {"points": stops, "withPositions": True}, len(stops))
+        return Route.read(reply, Snapshot.read(reply))
+
+    def navigate(self, position: npt.ArrayLike, destination: npt.ArrayLike, route: Route) -> Navigation:
+        (start,), (end,) = _points("position", position), _points("destination", destination)
+        request = {"position": start, "destination": end, "segments": route.segments, "map": route.snapshot.map}
+        return Navigation.read(self._query("Navigate", request, 1))
+
+    def push_probes(self, probes: Iterable[Probe]) -> Receipt:
+        """Returns once a majority of ingest nodes has synced the accepted probes."""
+        request = {"probes": [_probe(probe) for probe in probes]}
+        return Receipt.read(self._transport.call("PushProbes", request, self._bulk_timeout))
+
+    def check_receipt(self, receipt: Receipt) -> int | None:
+        """The id of a published snapshot that covers the batch, if one does yet."""
+        reply = self._transport.call("CheckReceipt", {"receipt": receipt.receipt}, self._bulk_timeout)
+        return int(reply["snapshotId"]) if "snapshotId" in reply else None
+
+    def _query(self, method: str, request: Json, pairs: int) -> Json:
+        terms = {"minSnapshot": str(self._floor), "refuseDegraded": self._refuse_degraded}
+        timeout = self._timeout if pairs <= MAX_QUICK_PAIRS else self._bulk_timeout
+        reply = self._transport.call(method, request | terms, timeout)
+        self.raise_floor(int(reply["snapshot"]["id"]))
+        return reply

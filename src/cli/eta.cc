@@ -1,0 +1,73 @@
+#include <charconv>
+
+#include "cli/command.h"
+#include "cli/tool_options.h"
+#include "net/json.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  std::vector<std::string> sources;
+  std::string target;
+  bool json = false;
+};
+
+// Reads "LON,LAT" or "LON,LAT,HEADING".
+v1::Point read_point(const std::string& text) {
+  const size_t second_comma = text.find(',', text.find(',') + 1);
+  const Coordinate place = value_or_fail(sim::parse_place(text.substr(0, second_comma)));
+  v1::Point point;
+  point.set_lon(place.lon());
+  point.set_lat(place.lat());
+  if (second_comma == std::string::npos) return point;
+  double heading = 0;
+  const auto [end, problem] = std::from_chars(&text[second_comma + 1], &text[text.size()], heading);
+  if (problem != std::errc{} || *end != '\0') fail(Code::kInvalidArgument, "'{}' is not LON,LAT,HEADING", text);
+  point.set_heading(heading);
+  return point;
+}
+
+void print(const Options& options, const v1::MatrixResponse& answer) {
+  for (int row = 0; row < answer.durations_ms_size(); ++row) {
+    const int seconds = (answer.durations_ms(row) + 500) / 1000;
+    const std::string time =
+        fmt::format("{} min {:02} s, {:.1f} km", seconds / 60, seconds % 60, answer.distances_m(row) / 1000);
+    fmt::print("{}  {}\n", options.sources[row], answer.durations_ms(row) < 0 ? "no answer" : time);
+  }
+  for (const auto* points : {&answer.unplaced(), &answer.unreachable()}) {
+    for (const v1::Unplaced& point : *points) {
+      fmt::print("{}: {}\n", point.side() == "source" ? options.sources[point.index()] : options.target,
+                 point.reason());
+    }
+  }
+  const v1::Snapshot& snapshot = answer.snapshot();
+  fmt::print("Snapshot {}, {:.1f} s old{}{}\n", snapshot.id(), static_cast<double>(snapshot.age_ms()) / 1000,
+             snapshot.degraded() ? ". DEGRADED: " : "", snapshot.degraded_reason());
+}
+
+int run(const Options& options) {
+  v1::MatrixRequest request;
+  for (const std::string& source : options.sources) *request.add_sources() = read_point(source);
+  *request.add_targets() = read_point(options.target);
+  request.set_with_distances(true);
+  client::Options patient = options.cluster.for_client();
+  patient.query_deadline = 5s;
+  const v1::MatrixResponse answer = value_or_fail(client::Client{patient}.matrix(request));
+  options.json ? fmt::print("{}\n", net::to_json(answer)) : print(options, answer);
+  return std::ranges::max(answer.durations_ms()) >= 0 ? kExitOk : kExitFailed;
+}
+
+const Command kEta{"eta", "Ask how long it takes to drive to a place", [](CLI::App& app) -> Action {
+                     auto options = std::make_shared<Options>();
+                     options->cluster.add_to(app)->default_val("http://127.0.0.1:8470");
+                     app.add_option("--from", options->sources, "LON,LAT or LON,LAT,HEADING; one or more")->required();
+                     app.add_option("--to", options->target, "LON,LAT")->required();
+                     app.add_flag("--json", options->json, "Print the Matrix call's reply");
+                     app.footer("Exits with 1 if no --from has a way there.");
+                     return [options] { return run(*options); };
+                   }};
+
+}  // namespace
+}  // namespace kestrel::cli

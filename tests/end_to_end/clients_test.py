@@ -1,0 +1,142 @@
+"""Kestrel's clients and others', on a cluster with no probes, whose times therefore do not change."""
+
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from harness import KESTREL, PATIENCE_S, ClusterTest, run, succeed, wait_for
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def output_of(*words, **options):
+    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, **options).stdout
+
+
+def examples_in(page, languages):
+    return re.findall(rf"^```({languages})\n(.*?)^```", (ROOT / "docs" / page).read_text(), re.M | re.S)
+
+
+class Clients(ClusterTest):
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.trip = [cls.middles[0], cls.middles[-1]]
+        cls.places = [(point["lon"], point["lat"]) for point in cls.trip]
+        source = shutil.copytree(ROOT / "clients/python", cls.folder / "python")
+        offline = ["--quiet", "--no-index", "--no-deps", "--no-build-isolation"]
+        output_of(sys.executable, "-m", "pip", "install", *offline, "--target", cls.folder / "site", source)
+        sys.path.insert(0, str(cls.folder / "site"))
+
+    def setUp(self):
+        self.seconds = self.call("Route", {"points": self.trip})["durationMs"] / 1000
+
+    def python_client(self, urls=None, **options):
+        from kestrel_client import Client
+
+        return self.enterContext(Client(urls or self.urls, **{"timeout": PATIENCE_S, **options}))
+
+    def test_python_matrix_and_route(self):
+        client = self.python_client()
+        matrix = client.matrix([(*self.places[0], float("nan")), (0, 0, 90)], self.places[1], distances=True)
+        self.assertEqual(matrix.durations.tolist(), [[self.seconds], [float("inf")]])
+        self.assertEqual(list(matrix.problems), [("source", 1)])
+        self.assertEqual(client.floor, matrix.snapshot.id)
+        route = client.route(self.places)
+        self.assertEqual((route.duration, route.distance), (self.seconds, matrix.distances[0, 0]))
+        navigation = client.navigate(*self.places, route)
+        self.assertEqual((navigation.remaining, navigation.change_route), (self.seconds, False))
+
+    def test_python_errors(self):
+        from kestrel_client import KestrelError
+
+        with self.assertRaisesRegex(KestrelError, "not_found: points.1.: no road"):
+            self.python_client().route([self.places[0], (0, 0)])
+        with self.assertRaisesRegex(ValueError, r"sources\[1\]"):
+            self.python_client().matrix([self.places[0], (float("nan"), 0)], self.places[1])
+        ahead = self.python_client(timeout=0.5)
+        ahead.raise_floor(2**52)
+        with self.assertRaises(KestrelError):
+            ahead.route(self.places)
+
+    def test_python_outlasts_a_silent_and_a_dead_node(self):
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        dead = self.enterContext(socket.socket())
+        dead.bind(("127.0.0.1", 0))
+        urls = [f"127.0.0.1:{node.getsockname()[1]}" for node in (dead, silent)]
+        client = self.python_client([*urls, self.url], timeout=9)
+        self.assertEqual([client.route(self.places).duration for _ in range(3)], [self.seconds] * 3)
+
+    def test_python_probes(self):
+        client = self.python_client(bulk_timeout=PATIENCE_S)
+        fix = {"driver": "a", "unix_ms": int(time.time() * 1000), **self.trip[0], "heading": float("nan")}
+        receipt = client.push_probes([fix, {**fix, "lat": float("nan")}])
+        self.assertEqual((receipt.accepted, list(receipt.rejected)), (1, [1]))
+        wait_for("a snapshot", lambda: client.check_receipt(receipt))
+
+    def test_eta(self):
+        places = [f"{lon},{lat}" for lon, lat in self.places]
+        reply = json.loads(succeed("eta", "--url", self.url, "--json", "--from", places[0], "--to", places[1]))
+        self.assertEqual(reply["durationsMs"], [self.seconds * 1000])
+        self.assertIn(" km", succeed("eta", "--url", self.url, "--from", places[0], "--to", places[1]))
+        self.assertEqual(run("eta", "--url", self.url, "--from", "0,0", "--to", places[1]).returncode, 1)
+        self.assertEqual(run("eta", "--url", self.url, "--from", "north", "--to", places[1]).returncode, 2)
+
+    def test_clients_from_npm(self):
+        # Beside the program, so that the generated code finds node_modules.
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory(dir=Path(KESTREL).parent)))
+        plugin = f"--plugin={ROOT}/node_modules/.bin/protoc-gen-es"
+        output_of("protoc", plugin, f"--es_out=target=js:{folder}", f"-I{ROOT}/proto", "kestrel/v1/kestrel.proto")
+        script = Path(__file__).with_name("npm_clients.js")
+        got = json.loads(
+            output_of("node", script, self.url, folder / "kestrel/v1/kestrel_pb.js", json.dumps(self.trip))
+        )
+        for encoding in ("binary", "json"):
+            self.assertEqual(got[encoding], {"seconds": self.seconds, "idType": "bigint", "errorCode": 5})
+        self.assertAlmostEqual(got["routingjs"]["seconds"], self.seconds, delta=0.55)  # It rounds to whole seconds.
+        for seconds in (got["routingjs"]["tableSeconds"], got["leaflet"]["seconds"]):
+            self.assertAlmostEqual(seconds, self.seconds, delta=0.051)
+        self.assertRegex(got["leaflet"]["instructions"][0], "^Head ")
+        self.assertRegex(got["leaflet"]["instructions"][-1], "^You have arrived")
+
+    @unittest.skipUnless(Path(KESTREL).parent.name == "release", "a sanitizer's libraries need its flags")
+    def test_the_cpp_package(self):
+        project, prefix = self.folder / "dispatch", self.folder / "prefix"
+        project.mkdir()
+        examples = dict(examples_in("clients.md", "cpp|cmake"))
+        (project / "main.cc").write_text(examples["cpp"])
+        (project / "CMakeLists.txt").write_text(examples["cmake"])
+        output_of("cmake", "--install", Path(KESTREL).parent, "--component", "client", "--prefix", prefix)
+        output_of("cmake", "-GNinja", "-S", project, "-B", project / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
+        output_of("cmake", "--build", project / "build")
+        trip = [{"lon": -41.992, "lat": 22.007}, {"lon": -41.996, "lat": 22.004}]
+        expected = self.call("Route", {"points": trip})["durationMs"]
+        self.assertEqual(int(output_of(project / "build/dispatch", self.url)), expected)
+
+    def test_examples_in_the_docs(self):
+        environment = {
+            **os.environ,
+            "KESTREL_URL": self.url,
+            "PATH": f"{Path(KESTREL).parent}:{os.environ['PATH']}",
+            "PYTHONPATH": str(self.folder / "site"),
+        }
+        runners = {"sh": ["bash", "-ec"], "python": [sys.executable, "-c"]}
+        for page in ("api.md", "osrm.md", "clients.md"):
+            examples = examples_in(page, "sh|python")
+            self.assertTrue(examples, page)
+            for language, example in examples:
+                with self.subTest(example):
+                    printed = output_of(*runners[language], example, env=environment)
+                    self.assertNotRegex(printed, "^$|unplaced|unreachable|rejected|null|inf\\b")
+
+
+if __name__ == "__main__":
+    unittest.main()

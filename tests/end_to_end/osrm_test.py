@@ -1,0 +1,95 @@
+"""OSRM's API, on a cluster with no probes, whose times therefore do not change."""
+
+import json
+import socket
+import unittest
+from urllib.parse import urlsplit
+
+from harness import PATIENCE_S, ClusterTest
+
+
+class Osrm(ClusterTest):
+    def setUp(self):
+        self.points = [self.middles[0], self.middles[1], self.middles[-1]]
+        self.places = ";".join(f"{point['lon']},{point['lat']}" for point in self.points)
+
+    def get(self, target, url=None):
+        """Reads to the end of the stream, as VROOM does."""
+        address = urlsplit(url or self.url)
+        with socket.create_connection((address.hostname, address.port), PATIENCE_S) as connection:
+            connection.sendall(f"GET {target} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".encode())
+            head, body = connection.makefile("rb").read().split(b"\r\n\r\n", 1)
+        reply = json.loads(body)
+        self.assertEqual(int(head.split()[1]), 200 if reply["code"] == "Ok" else 400, reply)
+        return reply
+
+    def test_table_is_the_matrix_on_every_node(self):
+        matrix = self.call("Matrix", {"sources": self.points[:2], "targets": self.points[2:], "withDistances": True})
+        for url in self.urls:
+            table = self.get(
+                f"/table/v1/car/{self.places}?sources=0;1&destinations=2&annotations=duration,distance", url
+            )
+            self.assertEqual(table["data_version"], table["snapshot"]["id"])
+            self.assertTrue(table["snapshot"]["degraded"])
+            self.assertEqual((len(table["sources"]), len(table["destinations"])), (2, 1))
+            for row in range(2):
+                self.assertAlmostEqual(table["durations"][row][0], matrix["durationsMs"][row] / 1000, delta=0.051)
+                self.assertAlmostEqual(table["distances"][row][0], matrix["distancesM"][row], delta=0.051)
+
+    def test_a_routes_parts_add_up(self):
+        reply = self.get(f"/route/v1/car/{self.places}?steps=true&annotations=true&overview=full&geometries=geojson")
+        (route,) = reply["routes"]
+        self.assertEqual((len(route["legs"]), len(reply["waypoints"])), (2, 3))
+        pieces = sum(len(leg["annotation"]["duration"]) for leg in route["legs"])
+        self.assertEqual(len(route["geometry"]["coordinates"]), pieces + 1)
+        for leg in route["legs"]:
+            steps, annotation = leg["steps"], leg["annotation"]
+            self.assertEqual([steps[0]["maneuver"]["type"], steps[-1]["maneuver"]["type"]], ["depart", "arrive"])
+            for field in ("duration", "distance"):
+                self.assertAlmostEqual(sum(step[field] for step in steps), leg[field], delta=0.06 * len(steps))
+            self.assertAlmostEqual(sum(annotation["distance"]), leg["distance"], delta=leg["distance"] / 1000)
+            self.assertEqual(len(annotation["nodes"]), len(annotation["distance"]) + 1)
+            for step, following in zip(steps, steps[1:]):
+                self.assertEqual(step["geometry"]["coordinates"][-1], following["maneuver"]["location"])
+
+    def test_waypoints_and_overviews(self):
+        def route(options):
+            return self.get(f"/route/v1/car/{self.places}.json?{options}")["routes"][0]
+
+        full, joined = route("overview=full"), route("waypoints=0%3B2")
+        self.assertEqual([leg["duration"] for leg in joined["legs"]], [full["duration"]])
+        self.assertLess(len(joined["geometry"]), len(full["geometry"]))
+        self.assertNotIn("geometry", route("overview=false&hints=;;&alternatives=true"))
+        precise = self.call("Route", {"points": self.points})["polyline"]
+        self.assertEqual(route("overview=full&geometries=polyline6")["geometry"], precise)
+
+    def test_nearest(self):
+        waypoints = self.get(f"/nearest/v1/car/{self.places.split(';')[0]}?number=5")["waypoints"]
+        self.assertEqual(len({frozenset(waypoint["nodes"]) for waypoint in waypoints}), 5)
+        distances = [waypoint["distance"] for waypoint in waypoints[1:]]
+        self.assertEqual(distances, sorted(distances))
+
+    def test_what_is_refused_is_named(self):
+        for target, code, ending in [
+            (f"/table/v1/car/{self.places};1,1?sources=3;0", "NoSegment", "coordinate 3"),
+            (f"/route/v1/car/{self.places};1,1", "NoSegment", "coordinate 3"),
+            ("/route/v1/car/polyline(_p~iF~ps%7CU_ulLnnqC)", "NoSegment", "coordinate 0"),
+            (f"/table/v1/car/{self.places}?exclude=toll", "InvalidQuery", "exclude=toll"),
+            (f"/table/v1/car/{self.places}?depart=9", "InvalidQuery", "option depart"),
+            (f"/table/v1/car/{self.places}?sources=3", "InvalidOptions", "index of a coordinate"),
+            (f"/table/v1/car/{self.places}?radiuses=1;2", "InvalidOptions", "size 3"),
+            (f"/route/v1/foot/{self.places}", "InvalidUrl", "profile foot"),
+            (f"/route/v2/car/{self.places}", "InvalidVersion", "v2 not found"),
+            (f"/trip/v1/car/{self.places}", "InvalidService", "service trip"),
+            ("/route/v1/car/1,nan;2,2", "InvalidUrl", "0 is not lon,lat"),
+            ("/route/v1/car/1,91;2,2", "InvalidValue", "coordinate value."),
+            ("/route/v1/car/1,1", "InvalidOptions", "at least two."),
+            ("/table/v1/car/" + ";".join(["1,1"] * 1001), "TooBig", "split it"),
+        ]:
+            with self.subTest(target[:100]):
+                reply = self.get(target)
+                self.assertEqual((reply["code"], reply["message"][-len(ending) :]), (code, ending))
+
+
+if __name__ == "__main__":
+    unittest.main()
