@@ -3,3 +3,10 @@ add_executable(fault_recorder ${sources})
 target_include_directories(fault_recorder PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fault_recorder PRIVATE kestrel_check kestrel_snapshot CLI11::CLI11)
 kestrel_add_protos(fault_recorder ${PROJECT_SOURCE_DIR}/tests ${CMAKE_CURRENT_SOURCE_DIR}/recorder/history.proto)
+
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+add_test(NAME faults.checker COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/checks_test.py)
+add_test(NAME faults.short_run
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --programs ${PROJECT_BINARY_DIR} --rate 20
+                 --hold 6 --faults kill-query+cut-minority,wipe+pause-traffic,mute-zone,rollback+lose-etcd,kill-all)
+set_tests_properties(faults.short_run PROPERTIES RUN_SERIAL TRUE)

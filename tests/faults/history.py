@@ -7,6 +7,7 @@ load.log      the reports of `kestrel load --json`
 """
 
 import json
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -76,8 +77,11 @@ class History:
         self.faults = sorted(faults, key=lambda fault: fault.start)
         self.load = load
         self._by_kind: dict[str, list[Event]] = defaultdict(list)
+        # Nothing is promised of a node that has been replaced.
+        retired = {name: fault.end for fault in faults if fault.members for name in fault.impaired}
         for event in sorted(events, key=lambda event: event.sent):
-            self._by_kind[event.kind].append(event)
+            if event.sent < retired.get(event.node, math.inf):
+                self._by_kind[event.kind].append(event)
         matching = self.of("matching")
         self.start, self.end = matching[0].sent, matching[-1].sent
 

@@ -217,7 +217,7 @@ std::vector<Parser> text_parsers() {
        {"driver;time;lon;lat\r\n\"a\"\"b\";2027-01-04T12:00:00.5+01:00;10,5;45\r\n", "a,1800000000,10,45,90,NA\n",
         R"({"driver":"d","unixMs":1800000000000,"lon":10,"lat":45})"}},
       {"speed_file", parse_speed_file, {fmt::format("from,to,kmh\n{},{},12.5\n", nodes[0], nodes[1])}},
-      {"receipt", parse_receipt, {"1-2a-7~24"}},
+      {"receipt", parse_receipt, {"00000001-2a-7~24"}},
   };
 }
 
