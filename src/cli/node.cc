@@ -52,9 +52,21 @@ void define_identity(CLI::App& app, node::NodeOptions& node) {
 
 void define_timing(CLI::App& app, node::NodeOptions& node) {
   add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots");
-  add_seconds(app, "--snapshot-history", node.ingest.snapshot_history,
-              "Ingest: seconds that snapshots stay exportable");
+
   add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer");
+}
+
+void define_budgets(CLI::App& app, store::Budgets& budgets) {
+  const auto add_size = [&app](const std::string& name, uint64_t& bytes, const std::string& help) {
+    app.add_option(name, bytes, help)
+        ->transform(CLI::AsSizeValue{/*kb_is_1000=*/true})
+        ->check(CLI::Validator{CLI::Range(1e6, 1e15)}.description("at least 1MB"))
+        ->default_str(fmt::format("{}GiB", bytes >> 30));
+  };
+  add_seconds(app, "--snapshot-history", budgets.snapshot_time, "Ingest: seconds that snapshots stay exportable");
+  add_size("--snapshot-disk", budgets.snapshot_bytes, "Ingest: the most that those snapshots may take");
+  add_seconds(app, "--probe-history", budgets.probe_time, "Ingest: seconds that probes are kept for replay");
+  add_size("--probe-disk", budgets.probe_bytes, "Ingest: the most that probes may take");
 }
 
 void allow_many_connections() {
@@ -80,6 +92,7 @@ const Command kNode{"node", "Run one node of a cluster", [](CLI::App& app) -> Ac
                       define_identity(app, options->node);
                       options->security.add_to(app);
                       define_timing(app, options->node);
+                      define_budgets(app, options->node.ingest.budgets);
                       return [options] { return run(*options); };
                     }};
 

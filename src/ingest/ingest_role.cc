@@ -8,8 +8,8 @@ namespace kestrel::ingest {
 namespace {
 
 store::ReplicaOptions replica_options(const cluster::Directory& directory, const IngestOptions& options) {
-  store::ReplicaOptions replica{.url = directory.self().url(), .seeds = directory.ingest_urls()};
-  replica.budgets.snapshot_time = options.snapshot_history;
+  store::ReplicaOptions replica{
+      .url = directory.self().url(), .seeds = directory.ingest_urls(), .budgets = options.budgets};
   replica.budgets.backlog_time += options.snapshot_period;
   return replica;
 }

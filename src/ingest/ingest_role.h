@@ -6,6 +6,7 @@
 #include "cluster/directory.h"
 #include "map/map.h"
 #include "net/router.h"
+#include "store/options.h"
 
 namespace kestrel::ingest {
 
@@ -15,8 +16,7 @@ struct IngestOptions {
   // For calls to other nodes.
   net::Credentials credentials;
   Duration snapshot_period = 5s;
-  // How long snapshots stay exportable.
-  Duration snapshot_history = 15min;
+  store::Budgets budgets;
   // For the regions that this node adopts.
   int threads = 2;
 };

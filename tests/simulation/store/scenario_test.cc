@@ -8,7 +8,6 @@
 namespace kestrel::simulation {
 namespace {
 
-using store::Coverage;
 using store::Manifest;
 using store::Receipt;
 using store::RegionRead;
