@@ -2,7 +2,7 @@
 
 #include <arpa/inet.h>
 #include <simdjson.h>
-#include <strings.h>
+
 
 #include <algorithm>
 #include <array>
@@ -39,7 +39,8 @@ std::string_view take_until(std::string_view& text, char separator) {
 }  // namespace
 
 bool equal_ignoring_case(std::string_view a, std::string_view b) {
-  return a.size() == b.size() && strncasecmp(a.data(), b.data(), a.size()) == 0;
+  const auto lower = [](char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; };
+  return std::ranges::equal(a, b, {}, lower, lower);
 }
 
 void Headers::add(std::string_view name, std::string_view value) {

@@ -81,8 +81,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
     AsioLoop& loop = worker.thread.asio();
     Socket socket{loop.io()};
     ErrorCode problem;
-    socket.assign(acceptor_.local_endpoint().protocol(), accepted.release(), problem);
-    if (problem) return;
+    if (socket.assign(acceptor_.local_endpoint().protocol(), accepted.release(), problem)) return;
     ++worker.connections;
     loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.connections,
                                                                refusal)] { connection->start(); });

@@ -41,7 +41,10 @@ struct EtcdTest : testing::Test {
   void kill(int member) {
     members[member].reset();
     const std::string own_port = fmt::format("127.0.0.1:{}", port + member * etcd::kPortsOfMember + 1);
-    ASSERT_TRUE(eventually([&] { return !caller.send(own_port, {.verb = "GET", .target = "/version"}, 10s); }));
+    ASSERT_TRUE(eventually([&] {
+      const auto response = caller.send(own_port, {.verb = "GET", .target = "/version"}, 10s);
+      return !response && response.error().message.ends_with("refused");
+    }));
   }
 
   bool takes_a_write(int member) const {
@@ -112,6 +115,8 @@ TEST_F(EtcdTest, IsClosedToThoseWithoutTheSecret) {
   const net::LoopThread stranger{"stranger", {.ca_file = data(0) / "peer-certificate.pem"}};
   EXPECT_EQ(stranger.send(urls[0], {.target = "/v3/kv/put", .body = kPut}, 60s).value().status, 401);
   for (const char* scheme : {"http", "https"}) {
+    const auto put = caller.send(fmt::format("{}://127.0.0.1:{}", scheme, port + 1), {.target = "/v3/kv/put", .body = kPut}, 60s);
+    EXPECT_TRUE(!put || put->status != 200) << "a browser, which trusts only the usual authorities, over " << scheme;
     const auto members =
         stranger.send(fmt::format("{}://127.0.0.1:{}", scheme, port + 2), {.verb = "GET", .target = "/members"}, 60s);
     EXPECT_TRUE(!members || members->status != 200) << scheme;

@@ -152,7 +152,7 @@ bool SimulatedCluster::is_held_by(RegionId region, const pb::Node& node) const {
   return host.is_up() && host.program<Program>()->holds(region);
 }
 
-bool SimulatedCluster::is_whole() const {
+bool SimulatedCluster::is_whole(Owners owners) const {
   const auto works_on = [&](RegionId region, const pb::Node& node) {
     return is_held_by(region, node) && !machine(node.name()).is_paused();
   };
@@ -161,7 +161,8 @@ bool SimulatedCluster::is_whole() const {
     if (std::ssize(replicas) < std::min(3, shape_.query)) return false;
     if (!std::ranges::all_of(replicas, [&](NodeIndex index) { return works_on(region, view().node(index)); }))
       return false;
-    if (view().owner(region) == nullptr || !works_on(region, *view().owner(region))) return false;
+    const pb::Node* owner = view().owner(region);
+    if (owner == nullptr || (owners == Owners::kWorking && !works_on(region, *owner))) return false;
   }
   return true;
 }

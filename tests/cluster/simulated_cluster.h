@@ -48,8 +48,9 @@ class SimulatedCluster {
   const ClusterView& view() const { return *client_view_; }
   ViewPtr view_of(const std::string& name) const;
   SnapshotId newest_snapshot() const { return world.now().time_since_epoch() / kSnapshotPeriod; }
+  enum class Owners { kWorking, kMayBeStarting };
   // Every region has an owner and three replicas, or as many as there can be, on running nodes that hold it.
-  bool is_whole() const;
+  bool is_whole(Owners owners = Owners::kWorking) const;
   // The busiest query node's load over the mean.
   double imbalance() const;
   size_t replicas_on(const std::string& name) const;

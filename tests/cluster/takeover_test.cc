@@ -3,6 +3,7 @@
 
 #include "cluster/methods.h"
 #include "cluster/simulated_cluster.h"
+#include "cluster/status_text.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -123,12 +124,14 @@ uint64_t run_with_random_faults(uint64_t seed) {
   if (seed % 2 == 0) cluster.machine("etcd").pause();
 
   world.run_for(21s - world.now().time_since_epoch() % SimulatedCluster::kSnapshotPeriod);
-  EXPECT_TRUE(cluster.is_whole()) << "seed " << seed;
+  EXPECT_TRUE(cluster.is_whole(SimulatedCluster::Owners::kMayBeStarting)) << "seed " << seed << "\n" << status_text(cluster.call("query-0", kStatus, {}).value(), 10);
   for (const pb::Node& node : cluster.view().nodes()) {
     EXPECT_EQ(cluster.view_of(node.name())->term(), cluster.view().term()) << "seed " << seed;
     EXPECT_EQ(cluster.view_of(node.name())->servable_snapshot(), cluster.newest_snapshot()) << "seed " << seed;
   }
   EXPECT_EQ(cluster.view().nodes().size(), 2 + 2 + 8) << "seed " << seed;
+  // Balancing may be handing a region over just now, which must take no longer than its new owner needs to start.
+  EXPECT_TRUE(world.run_until([&] { return cluster.is_whole(); }, 1250ms)) << "seed " << seed;
   return world.trace();
 }
 

@@ -9,7 +9,7 @@
 #include <csignal>
 #include <thread>
 
-#include "cluster/etcd/peer_certificate.h"
+
 
 namespace kestrel::cluster::etcd {
 namespace {
@@ -42,11 +42,7 @@ net::Address peer_address(const MemberOptions& options, const std::string& super
   return address;
 }
 
-std::vector<std::string> peer_tls_flags(const MemberOptions& options) {
-  std::vector<std::string> hosts;
-  hosts.reserve(options.member_urls.size());
-  for (const std::string& url : options.member_urls) hosts.push_back(peer_address(options, url).host);
-  const PeerFiles files = write_peer_certificate(options.data, options.server.security.secret, hosts);
+std::vector<std::string> peer_tls_flags(const PeerFiles& files) {
   return {"--peer-cert-file=" + files.certificate, "--peer-key-file=" + files.key,
           "--peer-trusted-ca-file=" + files.certificate, "--peer-client-cert-auth",
           // The key is the proof; a member's calls may leave by an address other than the one it is known by.
@@ -62,6 +58,7 @@ std::vector<std::string> command_line(const MemberOptions& options, uint64_t gen
   net::Address listen = peer_address(options, options.server.listen);
   if (!listen.is_numeric()) listen.host = listen.is_loopback() ? "127.0.0.1" : "0.0.0.0";  // etcd binds no names.
 
+  const PeerFiles files = write_identity(options);
   std::vector<std::string> argv{options.program,
                                 "--name=" + name_of(options.own_url),
                                 "--data-dir=" + keep_only(options.data, generation).string(),
@@ -71,8 +68,8 @@ std::vector<std::string> command_line(const MemberOptions& options, uint64_t gen
                                 "--initial-advertise-peer-urls=" + peer_address(options, options.own_url).url(),
                                 "--listen-client-urls=" + client_url(options),
                                 "--advertise-client-urls=" + client_url(options),
-                                "--cors=" + client_url(options),
-                                "--host-whitelist=127.0.0.1",
+                                "--cert-file=" + files.certificate,
+"--key-file=" + files.key,
                                 "--auto-compaction-mode=periodic",
                                 "--auto-compaction-retention=1m",
                                 "--snapshot-count=5000",
@@ -80,7 +77,7 @@ std::vector<std::string> command_line(const MemberOptions& options, uint64_t gen
                                 "--pre-vote",
                                 "--logger=zap",
                                 "--log-level=error"};
-  if (listen.tls) std::ranges::move(peer_tls_flags(options), std::back_inserter(argv));
+  if (listen.tls) std::ranges::move(peer_tls_flags(files), std::back_inserter(argv));
   return argv;
 }
 
@@ -111,8 +108,14 @@ pid_t start_shadow(pid_t follower) {
 }  // namespace
 
 std::string client_url(const MemberOptions& options) {
-  return fmt::format("http://127.0.0.1:{}",
+  return fmt::format("https://127.0.0.1:{}",
                      value_or_fail(net::Address::parse(options.server.listen)).port + kClientPortOffset);
+}
+
+PeerFiles write_identity(const MemberOptions& options) {
+  std::vector<std::string> hosts{"127.0.0.1"};
+  for (const std::string& url : options.member_urls) hosts.push_back(peer_address(options, url).host);
+  return write_peer_certificate(options.data, options.server.security.secret, hosts);
 }
 
 MemberProcess::MemberProcess(const MemberOptions& options, uint64_t generation)

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/process.h"
+#include "cluster/etcd/peer_certificate.h"
 #include "net/server.h"
 
 namespace kestrel::cluster::etcd {
@@ -22,8 +23,11 @@ struct MemberOptions {
   std::string own_url;
 };
 
-// Where etcd takes calls: always on loopback, so that other machines reach it only through its supervisor.
+// Where etcd takes calls. It is on loopback, so other machines reach it only through its supervisor, and under a
+// certificate that no browser trusts, so web pages do not reach it at all.
 std::string client_url(const MemberOptions& options);
+// Writes that certificate and its key into the data folder.
+PeerFiles write_identity(const MemberOptions& options);
 
 // The etcd program, running as one member of one generation of the cluster. It is paused while this process is, and
 // killed with it.

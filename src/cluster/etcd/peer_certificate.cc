@@ -15,13 +15,13 @@ namespace {
 template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
 
-Owned<EVP_PKEY> derive_key(std::string_view secret) {
+Owned<EVP_PKEY> derive_key(const std::string& secret) {
   // Slow on purpose: anyone who connects sees the public key, and could try guesses of the secret against it.
   constexpr int kRounds = 100'000;
-  constexpr std::string_view kPurpose = "kestrel etcd peer key 1";
+  const std::string purpose = "kestrel etcd peer key 1";
   std::array<uint8_t, 32> seed{};
-  KESTREL_CHECK(PKCS5_PBKDF2_HMAC(secret.data(), std::ssize(secret), reinterpret_cast<const uint8_t*>(kPurpose.data()),
-                                  kPurpose.size(), kRounds, EVP_sha256(), seed.size(), seed.data()) == 1);
+  KESTREL_CHECK(PKCS5_PBKDF2_HMAC(secret.data(), std::ssize(secret), reinterpret_cast<const uint8_t*>(purpose.data()),
+                                  std::ssize(purpose), kRounds, EVP_sha256(), seed.size(), seed.data()) == 1);
   return {EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free};
 }
 
@@ -69,7 +69,7 @@ void write_privately(const std::filesystem::path& file, Write write) {
 PeerFiles write_peer_certificate(const std::filesystem::path& folder, std::string_view secret,
                                  std::span<const std::string> hosts) {
   PeerFiles files{folder / "peer-certificate.pem", folder / "peer-key.pem"};
-  const Owned<EVP_PKEY> key = derive_key(secret);
+  const Owned<EVP_PKEY> key = derive_key(std::string{secret});
   const Owned<X509> certificate = make_certificate(key.get(), hosts);
   std::filesystem::create_directories(folder);
   write_privately(files.certificate, [&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); });

@@ -160,7 +160,7 @@ void supervise(const MemberOptions& options, StopSignals& signals) {
   }
   net::Router router;
   net::Server server{options.server};
-  net::LoopThread etcd_thread{"etcd"};  // It has no credentials: etcd is never shown the secret.
+  net::LoopThread etcd_thread{"etcd", {.ca_file = write_identity(options).certificate}};  // etcd is shown no token.
   Lookout lookout{options, server.loop(0), etcd_thread.loop(), router};
   const ScopeExit stop_loops{[&] {
     server.stop();

@@ -63,7 +63,7 @@ void ClientConnection::give_up(uint64_t call) {
     retired_ = true;
     // Or the kernel would go on trying to deliver these calls long after the connection is closed.
     ErrorCode ignored;
-    socket().set_option(Socket::linger{true, 0}, ignored);
+    ignored = socket().set_option(Socket::linger{true, 0}, ignored);
   }
   finish(calls_.at(call), error(Code::kDeadlineExceeded, "{} did not answer in time", address_.url()));
 }

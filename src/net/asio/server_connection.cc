@@ -104,7 +104,7 @@ Result<> ServerConnection::check_body(size_t size) {
   }
   if (size <= std::max(kSmallBodyBytes, charged_bytes_)) return {};
   const size_t more = size - std::exchange(charged_bytes_, size);
-  if ((service_.receiving_bytes += more) <= service_.options.max_receiving_bytes) return {};
+  if (service_.receiving_bytes.fetch_add(more) + more <= service_.options.max_receiving_bytes) return {};
   return tl::unexpected{Error{Code::kResourceExhausted, "the node is receiving too many large requests at once", 1s}};
 }
 
@@ -166,7 +166,7 @@ void ServerConnection::on_sent() {
   if (!closing_ || unanswered_ > 0 || unsent_bytes() > 0) return;
   if (input_ended_) return close("done");
   ErrorCode ignored;
-  socket().shutdown(Socket::shutdown_send, ignored);
+  ignored = socket().shutdown(Socket::shutdown_send, ignored);
   loop().cancel(idle_timer_);
   idle_timer_ = loop().after(kLinger, [self = shared_from_this()] { self->close("done"); });
 }

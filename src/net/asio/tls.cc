@@ -20,10 +20,8 @@ void check_loaded(const ErrorCode& problem, std::string_view what, const std::fi
 std::unique_ptr<asio::ssl::context> make_server_tls(const Security& security) {
   auto context = make_context(asio::ssl::context::tls_server);
   ErrorCode problem;
-  context->use_certificate_chain_file(security.certificate_file, problem);
-  check_loaded(problem, "the TLS certificate", security.certificate_file);
-  context->use_private_key_file(security.key_file, asio::ssl::context::pem, problem);
-  check_loaded(problem, "the TLS certificate's key", security.key_file);
+  check_loaded(context->use_certificate_chain_file(security.certificate_file, problem), "the TLS certificate", security.certificate_file);
+  check_loaded(context->use_private_key_file(security.key_file, asio::ssl::context::pem, problem), "the TLS certificate's key", security.key_file);
   return context;
 }
 
@@ -32,10 +30,9 @@ std::unique_ptr<asio::ssl::context> make_client_tls(const Credentials& credentia
   context->set_verify_mode(asio::ssl::verify_peer);
   ErrorCode problem;
   if (credentials.ca_file.empty()) {
-    context->set_default_verify_paths(problem);
+    context->set_default_verify_paths();
   } else {
-    context->load_verify_file(credentials.ca_file, problem);
-    check_loaded(problem, "trusted certificates", credentials.ca_file);
+    check_loaded(context->load_verify_file(credentials.ca_file, problem), "trusted certificates", credentials.ca_file);
   }
   return context;
 }

@@ -29,7 +29,7 @@ void Wire::close(std::string_view reason) {
   if (std::exchange(closed_, true)) return;
   const auto keep_alive = shared_from_this();
   ErrorCode ignored;
-  socket_.close(ignored);
+  ignored = socket_.close(ignored);
   on_closed(reason);
 }
 
@@ -45,7 +45,7 @@ void Wire::open_as_client(const std::string& host) {
 
 void Wire::open(asio::ssl::stream_base::handshake_type side) {
   ErrorCode ignored;
-  socket_.set_option(Tcp::no_delay{true}, ignored);
+  ignored = socket_.set_option(Tcp::no_delay{true}, ignored);
   const auto begin = [this, self = shared_from_this()](ErrorCode problem) {
     if (problem) return close("TLS: " + problem.message());
     open_ = true;
