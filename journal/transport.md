@@ -1,0 +1,62 @@
+# The transport
+
+## The problem
+
+The mission is 145,000 calls a second on about ten cores, so each 7 µs that a call costs the servers is another core.
+The same transport carries long polls, seals of many megabytes and heartbeats, and none may hold up a matching call.
+
+## Options
+
+A prototype's server CPU for a call at saturation:
+
+| Transport | µs |
+|---|---|
+| gRPC | 29 to 55 |
+| Beast, HTTP/1.1 | 8 |
+| Bare framed TCP | 7 |
+| Bare framed TCP, pipelined | 2.7 |
+
+So the framing hardly matters, and sharing system calls does. Plain HTTP pipelining shares them, but answers in turn:
+one long poll would stop every call behind it. A second, binary protocol between nodes would have meant two servers.
+
+We kept one HTTP/1.1 server and added a header, `Kestrel-Call`, which lets responses overtake each other. Beast only
+parses; it fills our own message directly, and all that is written in one turn of the loop leaves in one `send`. A
+single travel time then costs the server 2.4 µs with 16 in flight, which is what bare pipelined TCP cost. A server that
+does not know the header, such as etcd, answers in turn, and the same client copes. Bytes still queue, so large calls
+have connections of their own.
+
+## A wrong guess: that the rest was Asio's
+
+With one call in flight the same call cost 17 to 35 µs. `strace` showed six system calls where three would do (Asio
+polls twice more, and reads once in vain), and the plan was a reactor of our own. A bare epoll ping-pong came first: it
+cost 9.0 to 9.2 µs with three calls and 8.9 to 10.4 µs with six, and 16 to 31 µs either way in a busier minute. In
+`perf`, half of all time was the scheduler waking and switching threads. So Asio stayed.
+
+## Napping: tried, and lost
+
+If wake-ups are the cost, a busy loop can sleep between polls so that each serves several calls
+(`experiments/napping_loop.patch`). Four query nodes of one thread, 2 M segments, a quarter of the mission's calls, two
+runs each on a machine that was busy with other work:
+
+| Nap | Query nodes' cores | Load tool's cores | Matching p50 in the second run |
+|---|---|---|---|
+| None | 2.52, 2.63 | 1.11, 1.26 | 1.1 ms |
+| 250 µs | 2.41, 2.53 | 1.03, 1.12 | 1.0 ms |
+| 1 ms | 2.35, 2.23 | 0.90, 0.88 | 3.2 ms |
+
+A short nap saved 4% and would add itself to every call of a client that calls in sequence. A long one saved 7 to 15%
+and spent most of the 5 ms target. A thread that is busy enough to matter batches by itself: on saturated nodes the
+kernel took 4% of the CPU. What remains is to run few threads, so `up` shares the cores among its query nodes.
+
+## JSON
+
+Protobuf 3.21's converter took 92 to 150 µs to read a matching call and write its answer. One codec over simdjson and
+protobuf's reflection took 10 to 16 µs in the same runs. That was near enough to the aim of 15 µs that code for each
+message was not written. Protobuf's converter remains as the slow twin in the tests.
+
+## A frozen peer
+
+A call whose deadline has passed stays on its connection as a marker, because a server that answers in turn would
+otherwise have its late answer taken for the next call's. Markers count against the peer's limits, which bounds memory.
+Closing at every missed deadline would open a connection for each call. So a connection is retired only after a second
+of total silence, since after a partition TCP may back off for minutes where a new connection gets through at once.
