@@ -20,6 +20,9 @@ SETTLE_S = 20
 WINDOW_S = 15
 # A jam that nobody has reported for longer is rightly taken to be over.
 JAM_REMEMBERED_S = 60
+# In each of a batch's regions. About one street in 50 is slow already, from a jam that was planted nearby.
+STREETS_PLANTED = 3
+STREETS_NEEDED = 2
 # Recorders' clocks start a little apart, and different machines' tick a little apart.
 CLOCK_SLACK_S = 0.1
 # The matcher may hold a fix back this long, to see where the car goes next.
@@ -47,7 +50,7 @@ class Batch:
 
     @property
     def shown(self) -> Event | None:
-        return next((look for look in self.looks if look.slow and min(look.slow) > 0), None)
+        return next((look for look in self.looks if look.slow and min(look.slow) >= STREETS_NEEDED), None)
 
     @property
     def verdict(self) -> Event | None:
@@ -87,8 +90,7 @@ class Checker:
         covered = grouped((event for event in self.history.of("receipt") if event.snapshot), lambda e: e.batch)
         looks = grouped((event for event in self.history.of("look") if event.ok), lambda e: e.batch)
         return [
-            Batch(push, min(covered[push.batch], key=lambda e: e.received, default=None), looks[push.batch])
-            for push in self.history.of("push")
+            Batch(push, next(iter(covered[push.batch]), None), looks[push.batch]) for push in self.history.of("push")
         ]
 
     @cached_property
@@ -187,7 +189,7 @@ class Checker:
         for batch in self.batches:
             if batch.push.ok and not batch.acknowledged:
                 yield f"good probes were rejected {self.when(batch.push.sent)}: {batch.push.message}"
-            halves = [look.received for look in batch.looks if max(look.slow, default=0) > 1]
+            halves = [look.received for look in batch.looks if STREETS_PLANTED in look.slow]
             is_lasting = halves and halves[-1] - halves[0] > SETTLE_S and self.is_calm(halves[-1], halves[-1])
             if is_lasting and not batch.shown:
                 yield f"batch {batch.push.batch}, sent {self.when(batch.push.sent)}, showed in only one of its regions"

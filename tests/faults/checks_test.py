@@ -2,6 +2,7 @@
 """The checker passes a sound history, and names the promise that each flaw breaks."""
 
 import unittest
+from typing import Any
 
 from checks import Checker, Conditions
 from history import Event, Fault, History
@@ -14,7 +15,7 @@ def snapshot_at(time: float) -> int:
     return 1 + int(time // 5)
 
 
-def answer(kind: str, time: float, **fields: object) -> Event:
+def answer(kind: str, time: float, **fields: Any) -> Event:
     fields = {"snapshot": snapshot_at(time), "ageS": 5, "asked": 50, "answered": 50} | fields
     return Event(kind, "library", time, time + 0.01, **fields)
 
@@ -80,6 +81,14 @@ class CheckerTest(unittest.TestCase):
 
     def test_half_a_matrix(self) -> None:
         self.events["across"][7].answered = 25
+        self.assertEqual(self.broken(), ["whole"])
+
+    def test_half_a_batch(self) -> None:
+        self.faults = [Fault("kill", 5, 8, MEMBERS, "seen")]
+        self.events["push"][7].error = "unknown"
+        del self.events["receipt"][7]
+        self.events["look"][7].slow = [3, 0]
+        self.events["look"][-1] = answer("look", 40, batch=7, slow=[3, 0])
         self.assertEqual(self.broken(), ["whole"])
 
     def test_no_pushes_with_a_minority_down(self) -> None:

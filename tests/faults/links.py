@@ -1,7 +1,7 @@
 """A network that can be cut, for processes on one machine and without privileges.
 
-Nodes are known by the ports of TCP proxies. A proxy finds out which process is at the far end of a connection, and holds
-back the bytes that would cross a cut. They arrive late when it is mended, as retransmissions would.
+Nodes are known by the ports of TCP proxies. A proxy finds out which process is at the far end of a connection, and
+holds back the bytes that would cross a cut. They arrive late when it is mended, as retransmissions would.
 """
 
 import asyncio

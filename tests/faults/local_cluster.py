@@ -10,14 +10,14 @@ import time
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 from history import role_of
 from links import HOST, Links
 
 # A node's own port and its proxy's, each followed by the two more that etcd takes.
 PORTS_OF_NODE = 6
-PORTS_OF_CLUSTER = 200
+PORTS_OF_RUN = 200
 ETCD_PEER_OFFSET = 2
 PATIENCE_S = 120
 
@@ -46,16 +46,17 @@ def wait_until(what: str, is_met: Callable[[], object]) -> None:
         time.sleep(0.25)
 
 
-def reserve_ports(first: int) -> socket.socket:
-    """Holds the first port of a block, which marks the whole block as taken."""
-    for port in range(first, first + 5 * PORTS_OF_CLUSTER, PORTS_OF_CLUSTER):
-        with contextlib.suppress(OSError):
-            return socket.create_server((HOST, port))
+def free_ports(first: int) -> Iterator[int]:
+    """One for each node, from a block whose first port is held to mark the whole block as taken."""
+    for block in range(first, first + 5 * PORTS_OF_RUN, PORTS_OF_RUN):
+        with contextlib.suppress(OSError), socket.create_server((HOST, block)):
+            yield from range(block + 1, block + PORTS_OF_RUN - PORTS_OF_NODE, PORTS_OF_NODE)
+            return
     raise OSError(f"no block of ports from {first} on is free")
 
 
 class LocalCluster:
-    def __init__(self, programs: Path, map_file: Path, folder: Path, first_port: int, node_flags: list[str]) -> None:
+    def __init__(self, programs: Path, map_file: Path, folder: Path, ports: Iterator[int], flags: list[str]) -> None:
         self.kestrel = programs / "kestrel"
         self.map_file = map_file
         self.folder = folder
@@ -64,8 +65,8 @@ class LocalCluster:
         self.members: list[str] = []
         self.crashes: list[str] = []
         self.links = Links(lambda: {name: node.process.pid for name, node in list(self.nodes.items()) if node.process})
-        self._node_flags = node_flags
-        self._reserved = reserve_ports(first_port)
+        self._node_flags = flags
+        self._ports = ports
         (folder / "logs").mkdir(parents=True)
         self.secret_file.write_text(secrets.token_hex(16))
 
@@ -80,7 +81,7 @@ class LocalCluster:
 
     def add(self, role: str) -> str:
         name = f"{role}-{sum(role_of(name) == role for name in self.nodes)}"
-        port = self._reserved.getsockname()[1] + 1 + PORTS_OF_NODE * len(self.nodes)
+        port = next(self._ports)
         node = self.nodes[name] = Node(name, port, self.folder / name)
         for offset in (0, ETCD_PEER_OFFSET):
             self.links.forward(name, node.public_port + offset, port + offset)
@@ -120,13 +121,16 @@ class LocalCluster:
             node.process.kill()
             node.process = None
 
+    def command_line(self, *words: object) -> list[str]:
+        return list(map(str, [self.kestrel, *words, "--secret-file", self.secret_file]))
+
     def command(self, *words: object) -> subprocess.CompletedProcess[str]:
-        argv = [self.kestrel, *map(str, words), "--secret-file", self.secret_file]
+        argv = self.command_line(*words)
         return subprocess.run(argv, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
     def member_states(self) -> list[Any]:
         listed = self.command("members", "list", "--json", "--url", self.urls(self.members))
-        return json.loads(listed.stdout)["members"] if listed.returncode == 0 else []
+        return list(json.loads(listed.stdout)["members"]) if listed.returncode == 0 else []
 
     def wait_until_counts(self, name: str) -> None:
         url = self.nodes[name].url
@@ -145,4 +149,4 @@ class LocalCluster:
             argv += ["--ingest", self.urls(self.members), "--threads", 2, *self._node_flags]
             argv += ["--etcd", etcd] if etcd else []
         argv += ["--data", node.data, "--listen", f"{HOST}:{node.port}", "--advertise", node.url]
-        return list(map(str, [self.kestrel, *argv, "--secret-file", self.secret_file]))
+        return self.command_line(*argv)

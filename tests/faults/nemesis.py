@@ -140,8 +140,8 @@ class Nemesis:
     def overload(self) -> Span:
         cluster = self.cluster
         with self.logged("overload", []) as fault:
-            argv = [cluster.kestrel, "load", "--json", "--map", cluster.map_file, "--secret-file", cluster.secret_file]
-            argv += ["--url", cluster.urls(cluster.named("query")), "--scale", "0.2", "--dispatch"]
+            argv = cluster.command_line("load", "--json", "--map", cluster.map_file, "--scale", 0.2, "--dispatch")
+            argv += ["--url", cluster.urls(cluster.named("query"))]
             with subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True) as load:
                 try:
                     yield

@@ -17,7 +17,7 @@ from typing import Iterator
 
 from check import report
 from checks import SETTLE_S, WINDOW_S, Conditions
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, free_ports, wait_until
 from nemesis import Nemesis
 
 # A driver's id, or the report of a sanitizer or of a failed check.
@@ -50,9 +50,9 @@ def generate_map(kestrel: Path, folder: Path) -> Path:
     return map_file
 
 
-def make_foreign_disk(options: argparse.Namespace, folder: Path) -> Path:
+def make_foreign_disk(options: argparse.Namespace, folder: Path, ports: Iterator[int]) -> Path:
     """The disk of an ingest node that has served another cluster."""
-    other = LocalCluster(options.programs, options.map, folder / "other", options.port, [])
+    other = LocalCluster(options.programs, options.map, folder / "other", ports, [])
     other.members = [other.add("ingest")]
     try:
         other.start(other.members)
@@ -104,9 +104,10 @@ def run(options: argparse.Namespace, folder: Path) -> list[str]:
     options.map = options.map or generate_map(options.programs / "kestrel", folder)
     history = folder / "history"
     history.mkdir()
-    foreign_disk = make_foreign_disk(options, folder)
+    ports = free_ports(options.port)
+    foreign_disk = make_foreign_disk(options, folder, ports)
     flags = ["--degraded-after", str(options.degraded_after)]
-    cluster = LocalCluster(options.programs, options.map, folder / "cluster", options.port, flags)
+    cluster = LocalCluster(options.programs, options.map, folder / "cluster", ports, flags)
     nemesis = Nemesis(cluster, history / "faults.log", foreign_disk, Random(options.seed))
     try:
         cluster.bring_up({"ingest": options.ingest, "etcd": 3, "traffic": 2, "query": 3})

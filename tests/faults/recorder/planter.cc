@@ -8,7 +8,7 @@ namespace kestrel::faults {
 namespace {
 
 constexpr int kRegions = 2;
-// Passing cars disprove a jam now and then, but hardly on three streets at once.
+// Passing cars may disprove one jam, and one street may be slow already, so most of a region's streets decide.
 constexpr int kStreetsInRegion = 3;
 constexpr int kPlanted = kRegions * kStreetsInRegion;
 constexpr size_t kLeastStreets = 500;
@@ -181,7 +181,7 @@ void Planter::look(client::Client& client, const std::shared_ptr<Batch>& batch) 
       for (int i = 0; i < kPlanted; ++i) counts[i / kStreetsInRegion] += slow(i);
       event.mutable_slow()->Assign(counts.begin(), counts.end());
       event.set_slow_controls(slow(kPlanted));
-      if (std::ranges::min(counts) > 0) batch->shown = true;
+      if (std::ranges::min(counts) > kStreetsInRegion / 2) batch->shown = true;
     }
     history_.write(event);
   });
