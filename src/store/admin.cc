@@ -19,7 +19,7 @@ constexpr Duration kChangeTimeout = 30s;
 Result<> check_all_answered(const std::vector<std::string>& urls, const Hellos& hellos) {
   for (size_t index = 0; index < urls.size(); ++index) {
     const Result<pb::HelloReply>& hello = hellos[index];
-    if (!hello) return error(hello.error().code, "{}: {}", urls[index], hello.error().message);
+    if (!hello) return error_of(hello);
     if (hello->roster().url() != urls[index]) {
       return error(Code::kInvalidArgument, "the node at {} calls itself {}; name it so", urls[index],
                    hello->roster().url());

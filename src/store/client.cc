@@ -149,11 +149,14 @@ net::Task<Result<std::vector<RegionRead>>> Client::read(std::vector<Cursor> curs
     co_return error(Code::kInternal, "an ingest node left regions out of a read");
 
   const Bytes data = std::make_shared<const std::string>(std::move(*reply->mutable_data()));
+  std::optional<Horizon> horizon;
+  if (const std::optional<Duration> age = age_of(*reply)) horizon = Horizon{Coverage{reply->limits()}, asked - *age};
   std::vector<RegionRead> reads;
   for (const Cursor& cursor : cursors) {
     Result<RegionRead> read = unpack(reply->regions(reads.size()), cursor.region, data);
     if (!read) co_return error_of(read);
-    if (const std::optional<Duration> age = age_of(*reply); age && !read->more) read->complete_as_of = asked - *age;
+    read->horizon = horizon;
+    if (horizon && read->coverage.covers(horizon->ends)) read->complete_as_of = horizon->as_of;
     reads.push_back(std::move(*read));
   }
   co_return reads;

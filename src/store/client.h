@@ -16,6 +16,12 @@ struct Cursor {
   Coverage from;
 };
 
+// Whoever has read up to `ends` has every batch that was acknowledged before `as_of`, on the reader's clock.
+struct Horizon {
+  Coverage ends;
+  Instant as_of;
+};
+
 // The next stretch of one region's probes. Each log's parts come in order; the logs come one after another.
 struct RegionRead {
   struct Item {
@@ -27,7 +33,9 @@ struct RegionRead {
   std::vector<Item> items;
   // Where to go on from. It covers the cursor, and moves past batches that have nothing for the region too.
   Coverage coverage;
-  // If set, `coverage` includes every batch that was acknowledged before this instant of the reader's clock.
+  // Absent if the node has not yet heard from a majority.
+  std::optional<Horizon> horizon;
+  // The horizon's instant, if `coverage` has reached it.
   std::optional<Instant> complete_as_of;
   // The read stopped at its size limit, so read again at once.
   bool more = false;

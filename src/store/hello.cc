@@ -8,7 +8,12 @@ net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope
   calls.reserve(urls.size());
   for (const std::string& url : urls) calls.push_back(scope.call(url, wire::kHello, pb::Nothing{}, kTimeout));
   std::vector<Result<pb::HelloReply>> replies(calls.size());
-  for (size_t index = 0; index < calls.size(); ++index) replies[index] = co_await calls[index];
+  for (size_t index = 0; index < calls.size(); ++index) {
+    replies[index] = co_await calls[index];
+    if (!replies[index] && replies[index].error().code == Code::kUnimplemented) {
+      replies[index] = error(Code::kInvalidArgument, "{} is not an ingest node", urls[index]);
+    }
+  }
   co_return replies;
 }
 

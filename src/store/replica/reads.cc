@@ -46,6 +46,7 @@ net::Task<Result<pb::ReadReply>> Reads::on_read(pb::ReadRequest& request) {
   const std::optional<Instant> complete_as_of = complete_as_of_;
 
   pb::ReadReply reply;
+  limits.save(*reply.mutable_limits());
   std::vector<Coverage> cursors;
   for (const pb::Cursor& cursor : request.cursors()) {
     cursors.emplace_back(cursor.from());
