@@ -62,6 +62,7 @@ Call Workload::snap(const google::protobuf::RepeatedPtrField<v1::Point>& sources
                     const google::protobuf::RepeatedPtrField<v1::Point>& targets) const {
   Call call;
   std::vector<size_t> starts{0};
+  std::vector<Coordinate> places;
   for (const auto* side : {&sources, &targets}) {
     for (const v1::Point& point : *side) {
       map::Pin pin{Coordinate::from_degrees(point.lon(), point.lat())};
@@ -74,12 +75,13 @@ Call Workload::snap(const google::protobuf::RepeatedPtrField<v1::Point>& sources
       std::ranges::copy_if(positions, std::back_inserter(call.positions), [&](map::Position position) {
         return map_.region_of(position.segment) == map_.region_of(positions.front().segment);
       });
+      places.push_back(pin.place);
       starts.push_back(call.positions.size());
     }
   }
   for (size_t i = 0; i + 1 < starts.size(); ++i) {
     (std::cmp_less(i, sources.size()) ? call.sources : call.targets)
-        .push_back({std::span{call.positions}.subspan(starts[i], starts[i + 1] - starts[i])});
+        .push_back({std::span{call.positions}.subspan(starts[i], starts[i + 1] - starts[i]), nullptr, places[i]});
   }
   return call;
 }

@@ -9,10 +9,13 @@
 #include <vector>
 
 #include "base/error.h"
-#include "overlay/leaf_arcs.h"
+#include "overlay/leaf_forks.h"
 
 namespace kestrel::overlay {
 namespace {
+
+// A smaller matrix is read whole sooner than its margins and then a part of it.
+constexpr size_t kWordsWorthMargins = 1024;
 
 // A segment on a boundary.
 struct Link {
@@ -34,17 +37,18 @@ std::vector<Link> links_of(const map::Map& map, std::span<const SegmentId> ids) 
   return links;
 }
 
-uint16_t checked_size(size_t size) {
-  if (size > std::numeric_limits<uint16_t>::max()) {
-    fail(Code::kOutOfRange, "a cell of this map has {} segments in or around it; the limit is 65535", size);
-  }
-  return static_cast<uint16_t>(size);
+template <typename T>
+T checked(size_t count, std::string_view what) {
+  constexpr size_t kMost = std::numeric_limits<T>::max();
+  if (count > kMost) fail(Code::kOutOfRange, "this map needs {} {}; the limit is {}", count, what, kMost);
+  return static_cast<T>(count);
 }
 
 // Builds a tree bottom-up: each cell's boundaries follow from its children's.
 class TreeBuilder {
  public:
-  TreeBuilder(const map::Map& map, RegionId region) : map_(map), region_(region) {}
+  TreeBuilder(const map::Map& map, RegionId region, uint32_t leaf_segments)
+      : map_(map), region_(region), leaf_segments_(leaf_segments) {}
 
   std::shared_ptr<const CellTree> build() {
     const CellId root = region_.valid() ? map_.region(region_).cell : CellId{0};
@@ -63,9 +67,13 @@ class TreeBuilder {
     Cell cell;
     IdRange<JunctionId> junctions;
     size_t first_place = 0;
-    size_t first_arc = 0;
+    size_t first_fork = 0;
     Run entries;
   };
+
+  bool is_leaf(const map::Cell& cell) const {
+    return region_.valid() && (cell.is_leaf() || map_.leaving(cell.junctions).size() <= leaf_segments_);
+  }
 
   void list_leaf_entries(CellId root) {
     leaf_entries_ = links_of(map_, map_.entries(region_));
@@ -76,7 +84,7 @@ class TreeBuilder {
 
   void list_exits_into_region(CellId id) {
     const map::Cell& cell = map_.cell(id);
-    if (!cell.is_leaf()) {
+    if (!is_leaf(cell)) {
       list_exits_into_region(cell.left);
       list_exits_into_region(cell.right);
       return;
@@ -103,12 +111,14 @@ class TreeBuilder {
 
     const auto region = region_at_.find(id);
     Boundaries boundaries = region != region_at_.end() ? add_region(drafts_[index].cell, region->second)
-                            : source.is_leaf()         ? add_leaf(drafts_[index])
+                            : is_leaf(source)          ? add_leaf(drafts_[index])
                                                        : add_inner(index, source);
     Cell& cell = drafts_[index].cell;
-    for (const Boundary by : {kExits, kEntries}) cell.boundary[by] = checked_size(boundaries[by].size());
-    cell.first_line = words_ / kLineWords;
-    words_ += whole_lines(matrix_words(cell));
+    for (const Boundary by : {kExits, kEntries})
+      cell.boundary[by] = checked<uint16_t>(boundaries[by].size(), "roads around one cell");
+    cell.has_margins = size_t{cell.cut_size()} * cell.boundary[kExits] >= kWordsWorthMargins;
+    cell.first_word = checked<uint32_t>(words_, "times in one region");
+    words_ += matrix_words(cell);
     return boundaries;
   }
 
@@ -126,14 +136,16 @@ class TreeBuilder {
       boundaries[kEntries].push_back(leaf_entries_[next_entry_++]);
     }
     draft.entries.size = boundaries[kEntries].size();
-    checked_size(cell.segments.size() + draft.entries.size);
 
     cell.kind = Cell::kLeaf;
     cell.first_weight = map_.region(region_).segments.index_of(cell.segments.first);
-    cell.arc_count = count_arcs(map_, draft.junctions, entry_ids(draft));
-    draft.first_arc = std::exchange(arc_count_, arc_count_ + cell.arc_count);
+    const LeafForks::Counts counts = forks_of(draft).count();
+    cell.fork_count = checked<uint16_t>(counts.forks, "groups of turns at a few junctions");
+    cell.swept_forks = counts.swept;
+    draft.first_fork = std::exchange(fork_count_, fork_count_ + counts.forks);
     draft.first_place = places_.size();
     for (const Link& exit : boundaries[kExits]) places_.push_back(cell.segments.index_of(exit.id));
+    places_.resize(places_.size() + counts.swept);
     return boundaries;
   }
 
@@ -174,8 +186,8 @@ class TreeBuilder {
     return cut;
   }
 
-  std::span<const SegmentId> entry_ids(const Draft& leaf) const {
-    return std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size);
+  LeafForks forks_of(const Draft& leaf) const {
+    return {map_, leaf.junctions, std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size)};
   }
 
   std::shared_ptr<const CellTree> finish() const {
@@ -185,8 +197,8 @@ class TreeBuilder {
         .cells = allocate_pages<Cell>(drafts_.size()),
         .cell_count = drafts_.size(),
         .places = allocate_pages<uint16_t>(places_.size() + kLineWords),
-        .arcs = allocate_pages<Arc>(arc_count_),
-        .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + arc_count_ * sizeof(Arc),
+        .forks = allocate_pages<Fork>(fork_count_),
+        .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + fork_count_ * sizeof(Fork),
         .first_through = words_,
         .pool =
             std::make_shared<PagePool>(words_ + size_t{root.boundary[kEntries]} * root.boundary[kExits] + kLineWords),
@@ -195,16 +207,18 @@ class TreeBuilder {
     tbb::parallel_for(size_t{0}, drafts_.size(), [&](size_t index) {
       const Draft& draft = drafts_[index];
       Cell& cell = tree->cells[index] = draft.cell;
-      Arc* const arcs = tree->arcs.get() + draft.first_arc;
-      cell.places = tree->places.get() + draft.first_place;
-      cell.arcs = arcs;
-      if (cell.kind == Cell::kLeaf) write_arcs(map_, draft.junctions, entry_ids(draft), arcs);
+      Fork* const forks = tree->forks.get() + draft.first_fork;
+      uint16_t* const places = tree->places.get() + draft.first_place;
+      cell.forks = forks;
+      cell.places = places;
+      if (cell.kind == Cell::kLeaf) forks_of(draft).write(forks, places + cell.boundary[kExits]);
     });
     return tree;
   }
 
   const map::Map& map_;
   RegionId region_;
+  uint32_t leaf_segments_;
   std::unordered_map<CellId, RegionId> region_at_;
   // The entries of all leaves, leaf by leaf.
   std::vector<Link> leaf_entries_;
@@ -212,18 +226,18 @@ class TreeBuilder {
   uint32_t next_entry_ = 0;
   std::vector<Draft> drafts_;
   std::vector<uint16_t> places_;
-  size_t arc_count_ = 0;
+  size_t fork_count_ = 0;
   size_t words_ = 0;
 };
 
 }  // namespace
 
-std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region) {
-  return TreeBuilder{map, region}.build();
+std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region, uint32_t leaf_segments) {
+  return TreeBuilder{map, region, leaf_segments}.build();
 }
 
 std::shared_ptr<const CellTree> CellTree::above_regions(const map::Map& map) {
-  return TreeBuilder{map, RegionId{}}.build();
+  return TreeBuilder{map, RegionId{}, 0}.build();
 }
 
 std::vector<SegmentId> ordered_entries(const map::Map& map, RegionId region) {

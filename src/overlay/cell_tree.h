@@ -33,15 +33,25 @@ struct Run {
   uint32_t size = 0;
 };
 
-// A turn within a leaf, whose vertices are its segments and then its entries.
-struct Arc {
-  uint16_t from = 0;
-  uint16_t to = 0;
-  uint32_t turn_ms = 0;
-};
+// Up to four turns from one vertex of a leaf onto consecutive segments. Most vertices need just one fork, and its fixed
+// size spares the sweeps over a leaf a mispredicted branch at every vertex.
+struct Fork {
+  static constexpr uint32_t kWays = 4;
+  static constexpr uint16_t kBanned = 0xffff;
+  static constexpr uint32_t kBaseMs = 256;
 
-// The time of a turn and of the whole segment that it leads onto. The closed bit alone is more than kNoPath.
-inline uint32_t time_of(Arc arc, map::Weight onto) { return std::min(arc.turn_ms + onto.bits, kNoPath); }
+  // The time of a turn and of `onto_ms` more, or kNoPath. A closed weight's bits alone are more than that.
+  uint32_t time_of(uint32_t way, uint32_t onto_ms) const {
+    return extra_ms[way] == kBanned ? kNoPath : std::min(base * kBaseMs + extra_ms[way] + onto_ms, kNoPath);
+  }
+
+  std::array<uint16_t, kWays> extra_ms{kBanned, kBanned, kBanned, kBanned};
+  uint16_t base = 0;
+  uint16_t from = 0;
+  uint16_t first_to = 0;
+  // The vertex's next fork, or 0.
+  uint16_t more = 0;
+};
 
 struct alignas(kCacheLine) Cell {
   // The top overlay's tree ends in regions, and a region's in leaves.
@@ -66,33 +76,40 @@ struct alignas(kCacheLine) Cell {
            (side == kLeft ? 0 : cut(by, kLeft).size + passed_by_left[by]);
   }
 
-  // Of a leaf. Its arcs are grouped by `from`, in an order that settles in few sweeps, with the entries' last.
+  // Of a leaf, whose vertices are its segments and then its entries. Each vertex's first fork has its number.
   uint32_t vertices() const { return segments.size() + boundary[kEntries]; }
-  std::span<const Arc> all_arcs() const { return {arcs, arc_count}; }
-  // The vertex of each exit.
   std::span<const uint16_t> exit_vertices() const { return {places, boundary[kExits]}; }
+  // The segments' forks, in an order that settles in few sweeps.
+  std::span<const uint16_t> sweep_order() const { return {places + boundary[kExits], swept_forks}; }
 
   const uint16_t* places = nullptr;
-  const Arc* arcs = nullptr;
-  // Where in a snapshot's words the matrices start, in cache lines.
-  uint32_t first_line = 0;
+  const Fork* forks = nullptr;
+  // Where in a snapshot's words the matrices start.
+  uint32_t first_word = 0;
   uint32_t right_child = 0;
   SegmentId child_split;
   IdRange<SegmentId> segments;
   // Of a leaf: where in a snapshot's words its weights start.
   uint32_t first_weight = 0;
-  uint32_t arc_count = 0;
   // None for a cell above the regions.
   RegionId region;
   std::array<uint16_t, 2> boundary{};
   std::array<uint16_t, 2> passed_by_left{};
   std::array<uint16_t, 2> leaving{};
+  uint16_t fork_count = 0;
+  uint16_t swept_forks = 0;
   Kind kind = kInner;
+  bool has_margins = false;
 };
 static_assert(sizeof(Cell) == kCacheLine);
 
 constexpr size_t kLineWords = kCacheLine / sizeof(uint32_t);
 constexpr size_t whole_lines(size_t words) { return (words + kLineWords - 1) / kLineWords * kLineWords; }
+
+// A time in units of 2^kMarginShift ms, rounded up.
+using Margin = uint8_t;
+constexpr int kMarginShift = 12;
+constexpr Margin kNoMargin = 255;
 
 // Costs, row by row.
 template <typename Word>
@@ -109,17 +126,29 @@ struct Rows {
 template <typename Word>
 struct BasicCellCosts {
   const Cell* operator->() const { return cell; }
-  Word* matrices() const { return words + cell->first_line * kLineWords; }
+  Word* matrices() const { return words + cell->first_word; }
 
-  // Of an inner cell, with a row for each cut segment: from it to the exits, or to it from the entries.
-  Rows<Word> with_boundary(Boundary by) const {
-    return {matrices() + (by == kExits ? 0 : size_t{cell->cut_size()} * cell->boundary[kExits]), cell->boundary[by]};
+  // Of an inner cell. A row for each exit or entry, with the times from or to the part cut(by, side) of the cut.
+  Rows<Word> with_boundary(Boundary by, Side side) const {
+    const Run cut = cell->cut(by, side);
+    const size_t before = by == kExits ? 0 : size_t{cell->cut_size()} * cell->boundary[kExits];
+    return {matrices() + before + size_t{cut.first} * cell->boundary[by], cut.size};
   }
-  Rows<Word> cut_to_cut() const { return {with_boundary(kEntries)[cell->cut_size()], cell->cut_size()}; }
+  Rows<Word> cut_to_cut() const {
+    return {matrices() + size_t{cell->cut_size()} * (cell->boundary[kExits] + cell->boundary[kEntries]),
+            cell->cut_size()};
+  }
+  // If the cell has them: a row and a column for each exit. From anywhere on the cut, exit i takes at most
+  // margins[i][j] longer to reach than exit j. So j is of no use if the rest of the way from it is that much longer.
+  auto margins() const {
+    using Byte = std::conditional_t<std::is_const_v<Word>, const Margin, Margin>;
+    return Rows<Byte>{reinterpret_cast<Byte*>(cut_to_cut()[cell->cut_size()]), cell->boundary[kExits]};
+  }
 
   // Of a leaf, with a row or a weight for each segment.
   Rows<Word> to_exits() const { return {matrices(), cell->boundary[kExits]}; }
-  map::Weight weight(uint32_t vertex) const { return {words[cell->first_weight + vertex]}; }
+  map::Weight weight(uint32_t vertex) const { return {weights()[vertex]}; }
+  Word* weights() const { return words + cell->first_weight; }
 
   const Cell* cell = nullptr;
   // A region's weights and then its matrices, or the top overlay's matrices.
@@ -130,12 +159,14 @@ using CellCosts = BasicCellCosts<const uint32_t>;
 // The number of words in a cell's matrices.
 inline size_t matrix_words(const Cell& cell) {
   if (cell.kind == Cell::kLeaf) return size_t{cell.segments.size()} * cell.boundary[kExits];
-  return size_t{cell.cut_size()} * (cell.cut_size() + cell.boundary[kExits] + cell.boundary[kEntries]);
+  const size_t exits = cell.boundary[kExits];
+  const size_t margins = cell.has_margins ? (exits * exits + sizeof(uint32_t) - 1) / sizeof(uint32_t) : 0;
+  return cell.cut_size() * (cell.cut_size() + exits + cell.boundary[kEntries]) + margins;
 }
 
 struct CellTree {
   // Both throw a Failure if a cell has more than 65,535 rows or columns.
-  static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region);
+  static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region, uint32_t leaf_segments);
   static std::shared_ptr<const CellTree> above_regions(const map::Map& map);
 
   const Cell& root() const { return cells[0]; }
@@ -143,7 +174,7 @@ struct CellTree {
   Pages<Cell> cells;
   size_t cell_count = 0;
   Pages<uint16_t> places;
-  Pages<Arc> arcs;
+  Pages<Fork> forks;
   size_t bytes = 0;
   // Where a snapshot's words keep the root's entry-to-exit times.
   size_t first_through = 0;

@@ -8,118 +8,100 @@ namespace kestrel::overlay {
 namespace {
 
 // Larger matrices are read only in part, and stream well enough once a search reaches them.
-constexpr size_t kPrefetchBytes = 2048;
+constexpr size_t kPrefetchBytes = 4096;
 
-Step* plan_positions(const Costs& costs, CellCosts cell, std::span<const map::Position> positions, Boundary by,
-                     Arena& arena) {
-  if (cell->kind == Cell::kRegion) {
-    KESTREL_CHECK(costs.regions[cell->region] != nullptr);
-    cell = root_of(*costs.regions[cell->region]);
-  }
-  Step* const step = arena.make(Step{.cell = cell, .by = by});
-  if (cell->kind == Cell::kLeaf) {
-    step->positions = positions;
-    prefetch_start(cell, by, positions.front());
-    return step;
-  }
-  const size_t left =
-      std::ranges::count_if(positions, [&](map::Position at) { return at.segment < cell->child_split; });
-  for (const Side side : kSides) {
-    const auto own = side == kLeft ? positions.first(left) : positions.subspan(left);
-    if (own.empty()) continue;
-    step->children[side] = plan_positions(costs, child_of(cell, side), own, by, arena);
-    prefetch_step(cell, by, side);
-  }
-  return step;
-}
-
-Step* plan_label(CellCosts cell, const Label& label, SegmentId inside, Boundary by, Arena& arena) {
-  Step* const step = arena.make(Step{.cell = cell, .by = by});
-  if (cell->kind == Cell::kRegion) {
-    step->label = &label;
-  } else {
-    const Side side = cell->side_of(inside);
-    step->children[side] = plan_label(child_of(cell, side), label, inside, by, arena);
-  }
-  return step;
+// Positions go on into their region's own tree, where labels end.
+void enter_region(const Costs& costs, Step& step) {
+  if (step.cell->kind != Cell::kRegion || step.label != nullptr) return;
+  KESTREL_CHECK(costs.regions[step.cell->region] != nullptr);
+  step.cell = root_of(*costs.regions[step.cell->region]);
 }
 
 void start_from_sources(const Step& step) {
   const CellCosts leaf = step.cell;
-  std::fill_n(step.boundary, leaf->boundary[kExits], kNoPath);
   for (const map::Position source : step.positions) {
     const uint32_t time = time_to_head(leaf, source);
     kernels::relax_rows(step.boundary, &time, leaf.to_exits().from(leaf->segments.index_of(source.segment)),
-                        {1, leaf->boundary[kExits]}, kNoLimit);
+                        {1, leaf->boundary[kExits]});
   }
 }
 
 // A leaf stores no times from its entries, which would double most of the memory. Bellman-Ford finds them.
 void start_from_targets(Step& step, Arena& arena) {
   const CellCosts leaf = step.cell;
-  uint32_t* const times = step.inner = arena.take<uint32_t>(leaf->vertices());
-  std::fill_n(times, leaf->vertices(), kNoPath);
+  const Fork* const forks = leaf->forks;
+  uint32_t* const times = step.inner = take_times(leaf->vertices() + Fork::kWays, arena);
   for (const map::Position target : step.positions) {
     const uint32_t vertex = leaf->segments.index_of(target.segment);
-    for (const Arc arc : leaf->all_arcs()) {
-      if (arc.to == vertex) times[arc.from] = std::min(times[arc.from], time_onto(leaf, arc, target));
+    for (const Fork& fork : std::span{forks, leaf->fork_count}) {
+      if (vertex - fork.first_to < Fork::kWays)
+        times[fork.from] = std::min(times[fork.from], time_onto(leaf, fork, target));
     }
   }
+
+  auto* const fork_ms = arena.take<kernels::ForkTimes>(leaf->fork_count);
+  kernels::time_forks(fork_ms, *leaf.cell, leaf.weights());
+  const auto relax = [=](uint32_t i) {
+    const uint32_t* const to = times + forks[i].first_to;
+    const kernels::ForkTimes& ms = fork_ms[i];
+    const uint32_t before = times[forks[i].from];
+    const uint32_t after =
+        std::min(std::min(std::min(before, to[0] + ms[0]), to[1] + ms[1]), std::min(to[2] + ms[2], to[3] + ms[3]));
+    times[forks[i].from] = after;
+    return before ^ after;
+  };
   for (uint32_t changed = 1; changed != 0;) {
     changed = 0;
-    for (const Arc arc : leaf->all_arcs()) {
-      const uint32_t time = std::min(times[arc.from], time_of(arc, leaf.weight(arc.to)) + times[arc.to]);
-      changed |= time ^ std::exchange(times[arc.from], time);
-    }
+    for (const uint16_t i : leaf->sweep_order()) changed |= relax(i);
   }
+  for (uint32_t i = leaf->segments.size(); i < leaf->fork_count; ++i) relax(i);
   std::copy_n(times + leaf->segments.size(), leaf->boundary[kEntries], step.boundary);
 }
 
 void gather_child(Step& step, Side side) {
   const Run cut = step.cell->cut(step.by, side), passed = step.cell->passed(step.by, side);
-  if (step.children[side] == nullptr) {
-    std::fill_n(step.boundary + passed.first, passed.size, kNoPath);
-    return;
-  }
-  const Step& child = *step.children[side];
-  const uint16_t* places = step.cell->child_places(step.by, side);
-  uint32_t least = step.least;
-  for (uint32_t i = cut.first; i < cut.end(); ++i) least = std::min(least, step.inner[i] = child.boundary[*places++]);
-  for (uint32_t i = passed.first; i < passed.end(); ++i) {
-    least = std::min(least, step.boundary[i] = child.boundary[*places++]);
-  }
-  step.least = least;
+  const uint32_t* const below = step.children[side]->boundary;
+  const uint16_t* const places = step.cell->child_places(step.by, side);
+  step.least = std::min({step.least, kernels::gather(step.inner + cut.first, below, places, cut.size),
+                         kernels::gather(step.boundary + passed.first, below, places + cut.size, passed.size)});
 }
 
 }  // namespace
 
+void prefetch_places(const Cell& cell, Boundary by, Side side) {
+  prefetch(cell.child_places(by, side), (cell.cut(by, side).size + cell.passed(by, side).size) * sizeof(uint16_t));
+}
+
 void prefetch_step(CellCosts cell, Boundary by, Side side) {
+  prefetch_places(*cell.cell, by, side);
   const Run cut = cell->cut(by, side);
   const size_t bytes = size_t{cut.size} * cell->boundary[by] * sizeof(uint32_t);
-  prefetch(cell.with_boundary(by)[cut.first], std::min(bytes, kPrefetchBytes));
-  __builtin_prefetch(cell->child_places(by, side));
+  prefetch(cell.with_boundary(by, side).first, std::min(bytes, kPrefetchBytes));
 }
 
 void prefetch_start(CellCosts leaf, Boundary by, map::Position position) {
   const uint32_t vertex = leaf->segments.index_of(position.segment);
   if (by == kExits) {
-    __builtin_prefetch(leaf.words + leaf->first_weight + vertex);
+    prefetch(leaf.weights() + vertex);
     prefetch(leaf.to_exits()[vertex], leaf->boundary[kExits] * sizeof(uint32_t));
   } else {
-    prefetch(leaf.words + leaf->first_weight, leaf->segments.size() * sizeof(uint32_t));
-    prefetch(leaf->arcs, leaf->all_arcs().size_bytes());
+    prefetch(leaf.weights(), leaf->segments.size() * sizeof(uint32_t));
+    prefetch(leaf->forks, leaf->fork_count * sizeof(Fork));
+    prefetch(leaf->sweep_order().data(), leaf->sweep_order().size_bytes());
   }
 }
 
 void Step::gather(Arena& arena) {
-  boundary = arena.take<uint32_t>(cell->boundary[by]);
+  boundary = take_times(cell->boundary[by], arena);
   if (cell->kind == Cell::kInner) {
     inner = arena.take<uint32_t>(cell->cut_size());
-    for (const Side side : kSides) gather_child(*this, side);
+    for (const Side side : kSides) {
+      if (children[side] != nullptr) gather_child(*this, side);
+    }
     return;
   }
   least = 0;
-  if (label != nullptr) {
+  if (cell->kind == Cell::kRegion) {
     KESTREL_CHECK(label->direction == (by == kExits ? Direction::kFromSource : Direction::kToTarget));
     KESTREL_CHECK(label->times_ms.size() == cell->boundary[by]);
     std::ranges::copy(label->times_ms, boundary);
@@ -131,10 +113,13 @@ void Step::gather(Arena& arena) {
 }
 
 void Step::extend(uint32_t limit) const {
-  if (cell->kind != Cell::kInner) return;
-  const Run cut = cut_part();
-  kernels::relax_rows(boundary, inner + cut.first, cell.with_boundary(by).from(cut.first),
-                      {cut.size, cell->boundary[by]}, limit);
+  if (cell->kind != Cell::kInner || least > limit) return;
+  for (const Side side : kSides) {
+    if (children[side] == nullptr) continue;
+    const Run cut = cell->cut(by, side);
+    kernels::relax_columns(boundary, inner + cut.first, cell.with_boundary(by, side), {cell->boundary[by], cut.size},
+                           limit);
+  }
 }
 
 void Step::run(Arena& arena, uint32_t limit) {
@@ -145,16 +130,54 @@ void Step::run(Arena& arena, uint32_t limit) {
   extend(limit);
 }
 
-Step* plan_climb(const Costs& costs, CellCosts root, const End& end, Boundary by, Arena& arena) {
+Step* last_step(const Costs& costs, CellCosts root, const End& end, Boundary by, Arena& arena) {
+  const size_t count = end.label != nullptr ? 1 : end.positions.size();
+  if (count == 0) return nullptr;
+  const std::span sorted{arena.take<map::Position>(count), count};
   if (end.label != nullptr) {
-    const SegmentId inside = costs.top->layout().map().region(end.label->region).segments.first;
-    return plan_label(root, *end.label, inside, by, arena);
+    sorted.front() = stand_in(costs, *end.label);
+  } else {
+    std::ranges::partial_sort_copy(end.positions, sorted, [](map::Position a, map::Position b) {
+      return std::pair{a.segment, a.offset} < std::pair{b.segment, b.offset};
+    });
   }
-  if (end.positions.empty()) return nullptr;
-  const std::span sorted{arena.take<map::Position>(end.positions.size()), end.positions.size()};
-  std::ranges::copy(end.positions, sorted.begin());
-  std::ranges::sort(sorted, {}, [](map::Position at) { return std::pair{at.segment, at.offset}; });
-  return plan_positions(costs, root, sorted, by, arena);
+  return arena.make(Step{.cell = root, .by = by, .positions = sorted, .label = end.label});
+}
+
+void plan_children(const Costs& costs, Step& step, Arena& arena) {
+  enter_region(costs, step);
+  if (step.cell->kind != Cell::kInner) return;
+  const auto add_child = [&](Side side, std::span<const map::Position> positions) {
+    const CellCosts child = child_of(step.cell, side);
+    prefetch(child.cell);
+    step.children[side] = arena.make(Step{.cell = child, .by = step.by, .positions = positions, .label = step.label});
+  };
+  const Side first = step.cell->side_of(step.positions.front().segment);
+  if (first == step.cell->side_of(step.positions.back().segment)) return add_child(first, step.positions);
+  const auto right = std::ranges::lower_bound(step.positions, step.cell->child_split, {}, &map::Position::segment);
+  add_child(kLeft, {step.positions.begin(), right});
+  add_child(kRight, {right, step.positions.end()});
+}
+
+void plan_climbs(const Costs& costs, std::span<Step* const> steps, uint32_t prefetch_segments, Arena& arena) {
+  Step* first = nullptr;
+  Step** last = &first;
+  const auto enqueue = [&last](Step* step) { *std::exchange(last, &step->next_to_plan) = step; };
+  for (Step* step : steps) enqueue(step);
+  for (Step* step = first; step != nullptr; step = step->next_to_plan) {
+    plan_children(costs, *step, arena);
+    const bool load = step->cell->segments.size() <= prefetch_segments;
+    if (load && step->cell->kind == Cell::kLeaf) prefetch_start(step->cell, step->by, step->positions.front());
+    for (const Side side : kSides) {
+      if (step->children[side] == nullptr) continue;
+      enqueue(step->children[side]);
+      load ? prefetch_step(step->cell, step->by, side) : prefetch_places(*step->cell.cell, step->by, side);
+    }
+  }
+}
+
+map::Position stand_in(const Costs& costs, const Label& label) {
+  return {costs.top->layout().map().region(label.region).segments.first};
 }
 
 RegionId region_of(const Costs& costs, const End& end) {
@@ -180,11 +203,23 @@ LeafPath path_in_leaf(std::span<const map::Position> sources, const Step& target
   return best;
 }
 
-void close_cut(uint32_t* out, const Step& source, Run to, uint32_t limit) {
-  const Run from = source.cut_part();
-  std::fill_n(out, to.size, kNoPath);
-  kernels::relax_rows(out, source.inner + from.first, source.cell.cut_to_cut().from(from.first, to.first),
-                      {from.size, to.size}, limit);
+uint32_t* take_times(uint32_t count, Arena& arena) {
+  auto* const times = arena.take<uint32_t>(count);
+  kernels::fill_no_path(times, count);
+  return times;
+}
+
+void close_cut(uint32_t* out, const Step& step, Run part, uint32_t limit, Arena& arena) {
+  const Run own = step.cut_part();
+  const uint32_t* const times = step.inner + own.first;
+  const kernels::Costs cut_to_cut = step.cell.cut_to_cut();
+  if (step.by == kEntries) {
+    return kernels::relax_columns(out, times, cut_to_cut.from(part.first, own.first), {part.size, own.size}, limit);
+  }
+  const Arena::Mark mark = arena.mark();
+  const auto near = kernels::pick_rows(arena.take<uint32_t>(own.size + kLineWords), {times, own.size}, limit);
+  kernels::relax_rows(out, times, cut_to_cut.from(own.first, part.first), near, part.size);
+  arena.rewind(mark);
 }
 
 }  // namespace kestrel::overlay

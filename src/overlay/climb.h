@@ -39,9 +39,8 @@ struct Step {
   CellCosts cell;
   Boundary by = kExits;
   std::array<Step*, 2> children{};
-  // In a leaf, sorted.
+  // Those in the cell, sorted. A label counts as a position on its region's first segment.
   std::span<const map::Position> positions;
-  // In a kRegion cell.
   const Label* label = nullptr;
 
   // Indexed like the cut, for paths within a child. In a target's leaf, for every vertex instead.
@@ -49,12 +48,25 @@ struct Step {
   uint32_t* boundary = nullptr;
   // No time on the cut or the boundary is less.
   uint32_t least = kNoPath;
+
+  // For planning.
+  Step* next_to_plan = nullptr;
 };
 
-// Lays out the climb from an end up to `root`, and starts loading what it will read. Null for an end off the map.
-Step* plan_climb(const Costs& costs, CellCosts root, const End& end, Boundary by, Arena& arena);
+// The last step of the climb from an end up to `root`, with none below it yet. Null for an end off the map.
+Step* last_step(const Costs& costs, CellCosts root, const End& end, Boundary by, Arena& arena);
+
+// Lays out the steps just below one.
+void plan_children(const Costs& costs, Step& step, Arena& arena);
+
+// Lays out all the steps below some, level by level so that their cache misses overlap. Starts loading what they will
+// read in cells of up to `prefetch_segments`.
+void plan_climbs(const Costs& costs, std::span<Step* const> steps, uint32_t prefetch_segments, Arena& arena);
+
+map::Position stand_in(const Costs& costs, const Label& label);
 
 // Start loading what a step reads: of an inner cell for one child, and of a leaf for one position.
+void prefetch_places(const Cell& cell, Boundary by, Side side);
 void prefetch_step(CellCosts cell, Boundary by, Side side);
 void prefetch_start(CellCosts leaf, Boundary by, map::Position position);
 
@@ -66,10 +78,12 @@ inline uint32_t time_to_head(CellCosts leaf, map::Position source) {
   return weight.ms() - weight.part_ms(source.offset);
 }
 
-// The time from the head of an arc's first segment to a position on its second.
-inline uint32_t time_onto(CellCosts leaf, Arc arc, map::Position target) {
-  const map::Weight weight = leaf.weight(arc.to);
-  return weight.closed() ? kNoPath : arc.turn_ms + weight.part_ms(target.offset);
+// The time from the head of a fork's vertex to a position, if the fork leads onto its segment; else kNoPath.
+inline uint32_t time_onto(CellCosts leaf, const Fork& fork, map::Position target) {
+  const uint32_t vertex = leaf->segments.index_of(target.segment);
+  const map::Weight weight = leaf.weight(vertex);
+  if (vertex - fork.first_to >= Fork::kWays || weight.closed()) return kNoPath;
+  return fork.time_of(vertex - fork.first_to, weight.part_ms(target.offset));
 }
 
 // The fastest way between two ends that stays in a leaf that holds both.
@@ -81,7 +95,10 @@ struct LeafPath {
 };
 LeafPath path_in_leaf(std::span<const map::Position> sources, const Step& target);
 
-// Writes the times from a source to the part `to` of a cell's cut, by any path within the cell.
-void close_cut(uint32_t* out, const Step& source, Run to, uint32_t limit);
+// Lowers `out` to the times between a step's end and a part of its cell's cut, by any path within the cell.
+void close_cut(uint32_t* out, const Step& step, Run part, uint32_t limit, Arena& arena);
+
+// Scratch times that start as kNoPath.
+uint32_t* take_times(uint32_t count, Arena& arena);
 
 }  // namespace kestrel::overlay

@@ -1,59 +1,93 @@
 #include "overlay/crossing.h"
 
+#include <bit>
 #include <boost/container/small_vector.hpp>
+
+#include "overlay/kernels.h"
 
 namespace kestrel::overlay {
 namespace {
 
 struct ChildPlace {
   Side side = kLeft;
-  uint32_t place = 0;
+  const uint16_t* place = nullptr;
 };
 
 // Where a cut segment or, counting on after the cut, an element of the boundary is on a child's boundary.
-ChildPlace in_child(const Cell& cell, Boundary by, uint32_t vertex) {
-  if (vertex < cell.cut_size()) {
-    const Side side = (vertex < cell.leaving[kLeft]) == (by == kExits) ? kLeft : kRight;
-    return {side, cell.child_places(by, side)[vertex - cell.cut(by, side).first]};
-  }
-  const uint32_t place = vertex - cell.cut_size();
-  const Side side = place < cell.passed_by_left[by] ? kLeft : kRight;
-  return {side, cell.child_places(by, side)[cell.cut(by, side).size + place - cell.passed(by, side).first]};
+// Written without branches, since no predictor can guess the sides.
+inline ChildPlace in_child(const Cell& cell, Boundary by, uint32_t vertex) {
+  const uint32_t cut = cell.cut_size(), rightwards = cell.leaving[kLeft];
+  const uint32_t left_cut = cell.cut(by, kLeft).size, left_passed = cell.passed_by_left[by];
+  const bool on_cut = vertex < cut;
+  const bool right = on_cut ? (vertex < rightwards) == (by == kEntries) : vertex - cut >= left_passed;
+  const uint32_t cut_index =
+      (vertex < rightwards ? vertex : vertex - rightwards) + (right ? left_cut + left_passed : 0);
+  const uint32_t passed_index = right ? vertex : vertex - cut + left_cut;
+  return {right ? kRight : kLeft, cell.child_places(by, kLeft) + (on_cut ? cut_index : passed_index)};
 }
 
-// One time for each cut segment.
+// Times that lie evenly spaced.
 struct Strided {
-  uint32_t operator[](uint32_t cut_place) const { return first[cut_place * stride]; }
+  uint32_t operator[](uint32_t index) const { return first[index * stride]; }
 
   const uint32_t* first = nullptr;
   size_t stride = 0;
 };
 
-Strided times_to_cut(CellCosts cell, uint32_t from) {
-  if (from < cell->cut_size()) return {cell.cut_to_cut()[from], 1};
-  return {cell.with_boundary(kEntries).first + (from - cell->cut_size()), cell->boundary[kEntries]};
+// The times from a vertex to, and to a vertex from, the cut segments that leave one child.
+const uint32_t* times_to_cut(CellCosts cell, uint32_t from, Side leaving) {
+  if (from < cell->cut_size()) return cell.cut_to_cut()[from] + cell->cut(kExits, leaving).first;
+  return cell.with_boundary(kEntries, opposite(leaving))[from - cell->cut_size()];
 }
 
-Strided times_from_cut(CellCosts cell, uint32_t to) {
-  if (to < cell->cut_size()) return {cell.cut_to_cut().first + to, cell->cut_size()};
-  return {cell.with_boundary(kExits).first + (to - cell->cut_size()), cell->boundary[kExits]};
-}
-
-// The first of a vertex's arcs that `attains` accepts, or null.
-const Arc* find_arc(const Cell& leaf, uint32_t from, const auto& attains) {
-  const std::span<const Arc> arcs = leaf.all_arcs();
-  for (auto arc = std::ranges::find(arcs, from, &Arc::from); arc != arcs.end() && arc->from == from; ++arc) {
-    if (attains(*arc)) return &*arc;
-  }
-  return nullptr;
+Strided times_from_cut(CellCosts cell, Side leaving, uint32_t to) {
+  if (to < cell->cut_size()) return {cell.cut_to_cut()[cell->cut(kExits, leaving).first] + to, cell->cut_size()};
+  return {cell.with_boundary(kExits, leaving)[to - cell->cut_size()], 1};
 }
 
 // The vertex after `from` on the way to somewhere, given each vertex's time to there.
 uint32_t next_vertex(CellCosts leaf, uint32_t from, uint32_t time, Strided times) {
-  const Arc* const next =
-      find_arc(*leaf.cell, from, [&](Arc arc) { return time_of(arc, leaf.weight(arc.to)) + times[arc.to] == time; });
-  KESTREL_CHECK(next != nullptr);
-  return next->to;
+  const uint32_t last = leaf->segments.size() - 1;
+  for (const Fork* fork = &leaf->forks[from];; fork = &leaf->forks[fork->more]) {
+    uint32_t attaining = 0;
+    for (uint32_t way = 0; way < Fork::kWays; ++way) {
+      const uint32_t to = std::min(fork->first_to + way, last);
+      attaining |= (fork->time_of(way, leaf.weight(to).bits) + times[to] == time ? 1U : 0U) << way;
+    }
+    if (attaining != 0) return fork->first_to + std::countr_zero(attaining);
+    KESTREL_CHECK(fork->more != 0);
+  }
+}
+
+// Whether a turn from `from` reaches a position in exactly `time`.
+bool ends_at(CellCosts leaf, uint32_t from, uint32_t time, map::Position target) {
+  for (const Fork* fork = &leaf->forks[from];; fork = &leaf->forks[fork->more]) {
+    if (time_onto(leaf, *fork, target) == time) return true;
+    if (fork->more == 0) return false;
+  }
+}
+
+// A cut segment on a fastest path, and the time to it.
+struct Stop {
+  auto operator<=>(const Stop&) const = default;
+
+  uint32_t time = 0;
+  uint32_t vertex = 0;
+};
+using Stops = boost::container::small_vector<Stop, 16>;
+
+void find_stops(const Crossing& crossing, Side leaving, Stops& stops) {
+  const Run cut = crossing.cell->cut(kExits, leaving);
+  const uint32_t* const before = times_to_cut(crossing.cell, crossing.from, leaving);
+  const Strided after = times_from_cut(crossing.cell, leaving, crossing.to);
+  const auto next_from = [&](uint32_t i) {
+    if (after.stride == 1) return i + kernels::find_sum(before + i, after.first + i, cut.size - i, crossing.time);
+    while (i < cut.size && (before[i] > crossing.time || before[i] + after[i] != crossing.time)) ++i;
+    return i;
+  };
+  for (uint32_t i = next_from(0); i < cut.size; i = next_from(i + 1)) {
+    if (cut.first + i != crossing.from && cut.first + i != crossing.to) stops.push_back({before[i], cut.first + i});
+  }
 }
 
 }  // namespace
@@ -61,75 +95,80 @@ uint32_t next_vertex(CellCosts leaf, uint32_t from, uint32_t time, Strided times
 void split(const Crossing& crossing, std::vector<Crossing>& out) {
   const CellCosts cell = crossing.cell;
   if (crossing.time == 0) return;
-  struct Stop {
-    auto operator<=>(const Stop&) const = default;
-    uint32_t time;
-    uint32_t vertex;
-  };
-  boost::container::small_vector<Stop, 16> stops;
-  const Strided before = times_to_cut(cell, crossing.from), after = times_from_cut(cell, crossing.to);
-  for (uint32_t i = 0, end = cell->cut_size(); i < end; ++i) {
-    if (before[i] + after[i] == crossing.time && i != crossing.from && i != crossing.to)
-      stops.push_back({before[i], i});
-  }
-  std::ranges::sort(stops);
-
-  // The stops may lie on different paths that tie. The nearest that follows from the last is reached within a child.
+  ChildPlace entry = in_child(*cell.cell, kEntries, crossing.from);
+  const ChildPlace exit = in_child(*cell.cell, kExits, crossing.to);
   Stop last{0, crossing.from};
-  const auto go_to = [&](Stop stop) {
-    const ChildPlace entry = in_child(*cell.cell, kEntries, last.vertex),
-                     exit = in_child(*cell.cell, kExits, stop.vertex);
-    KESTREL_CHECK(entry.side == exit.side);
-    out.push_back(Crossing::through(child_of(cell, entry.side), entry.place, exit.place, stop.time - last.time));
-    last = stop;
+  const auto go_to = [&](ChildPlace end, uint32_t time) {
+    KESTREL_CHECK(entry.side == end.side);
+    out.push_back(Crossing::through(child_of(cell, end.side), *entry.place, *end.place, time - last.time));
   };
-  for (const Stop stop : stops) {
-    if (last.time + times_to_cut(cell, last.vertex)[stop.vertex] == stop.time) go_to(stop);
+
+  // Most paths cross the cut as seldom as their ends allow, and then the way back over it need not be read.
+  Stops stops;
+  find_stops(crossing, entry.side, stops);
+  if (stops.size() > (entry.side == exit.side ? 0 : 1)) {
+    find_stops(crossing, opposite(entry.side), stops);
+    std::ranges::sort(stops);
   }
-  go_to({crossing.time, crossing.to});
+  // The stops may lie on different paths that tie. The nearest that follows from the last is reached within a child.
+  for (const Stop stop : stops) {
+    if (last.time != 0 && last.time + cell.cut_to_cut()[last.vertex][stop.vertex] != stop.time) continue;
+    go_to(in_child(*cell.cell, kExits, stop.vertex), stop.time);
+    entry = in_child(*cell.cell, kEntries, stop.vertex);
+    last = stop;
+  }
+  go_to(exit, crossing.time);
 }
 
-void walk(const Crossing& crossing, std::vector<SegmentId>& out) {
+SegmentId advance(Crossing& crossing) {
   const CellCosts leaf = crossing.cell;
   const Strided times{leaf.matrices() + crossing.to, leaf->boundary[kExits]};
-  for (uint32_t vertex = crossing.from, time = crossing.time; time != 0; time = times[vertex]) {
-    vertex = next_vertex(leaf, vertex, time, times);
-    out.push_back(leaf->segments[vertex]);
-  }
+  crossing.from = next_vertex(leaf, crossing.from, crossing.time, times);
+  crossing.time = times[crossing.from];
+  return leaf->segments[crossing.from];
 }
 
-void prefetch(const Crossing& crossing) {
+void prefetch_split(const Crossing& crossing) {
   const CellCosts cell = crossing.cell;
-  if (cell->kind == Cell::kLeaf) {
-    prefetch(cell->arcs, cell->all_arcs().size_bytes());
-    prefetch(cell.words + cell->first_weight, cell->segments.size() * sizeof(uint32_t));
-    prefetch(cell.matrices(), matrix_words(*cell.cell) * sizeof(uint32_t));
-  } else if (cell->kind == Cell::kInner) {
-    const Strided before = times_to_cut(cell, crossing.from), after = times_from_cut(cell, crossing.to);
-    for (uint32_t i = 0; i < std::min(cell->cut_size(), 32U); ++i) {
-      __builtin_prefetch(before.first + i * before.stride);
-      __builtin_prefetch(after.first + i * after.stride);
-    }
-    for (const Side side : kSides) __builtin_prefetch(&cell->child(side));
-    for (const Boundary by : {kExits, kEntries}) __builtin_prefetch(cell->child_places(by, kRight));
+  const ChildPlace entry = in_child(*cell.cell, kEntries, crossing.from),
+                   exit = in_child(*cell.cell, kExits, crossing.to);
+  for (const ChildPlace end : {entry, exit}) {
+    prefetch(end.place);
+    prefetch(&cell->child(end.side));
   }
+  prefetch(cell->child_places(kExits, entry.side));
+  prefetch(cell->child_places(kEntries, exit.side));
+  const size_t bytes = cell->leaving[entry.side] * sizeof(uint32_t);
+  prefetch(times_to_cut(cell, crossing.from, entry.side), bytes);
+  prefetch(times_from_cut(cell, entry.side, crossing.to).first, bytes);
+}
+
+void prefetch_advance(const Crossing& crossing) {
+  const CellCosts leaf = crossing.cell;
+  const uint32_t first = leaf->forks[crossing.from].first_to;
+  prefetch(leaf.weights() + first);
+  for (uint32_t way = 0; way < Fork::kWays; ++way) prefetch(leaf.to_exits()[first + way] + crossing.to);
+  prefetch(&leaf->forks[first]);
+  prefetch(&leaf->forks[first + Fork::kWays - 1]);
 }
 
 Reach reach_of_child(const Step& step, uint32_t vertex) {
   const ChildPlace below = in_child(*step.cell.cell, step.by, vertex);
-  return {step.children[below.side], below.place};
+  return {step.children[below.side], *below.place};
 }
 
 ReachParts split(Reach reach) {
   const Step& step = *reach.step;
   const uint32_t vertex = step.cell->cut_size() + reach.place;
-  const Strided across = step.by == kExits ? times_from_cut(step.cell, vertex) : times_to_cut(step.cell, vertex);
-  const uint32_t time = reach.time();
-  const Run cut = step.cut_part();
-  for (uint32_t i = cut.first; i < cut.end(); ++i) {
-    if (step.inner[i] >= time || step.inner[i] + across[i] != time) continue;
-    return {reach_of_child(step, i),
-            step.by == kExits ? Crossing{step.cell, i, vertex, across[i]} : Crossing{step.cell, vertex, i, across[i]}};
+  for (const Side side : kSides) {
+    if (step.children[side] == nullptr) continue;
+    const Run cut = step.cell->cut(step.by, side);
+    const uint32_t* const across = step.cell.with_boundary(step.by, side)[reach.place];
+    const uint32_t found = kernels::find_sum(step.inner + cut.first, across, cut.size, reach.time());
+    if (found == cut.size) continue;
+    const uint32_t i = cut.first + found;
+    return {reach_of_child(step, i), step.by == kExits ? Crossing{step.cell, i, vertex, across[found]}
+                                                       : Crossing{step.cell, vertex, i, across[found]}};
   }
   return {reach_of_child(step, vertex)};
 }
@@ -152,10 +191,7 @@ map::Position arrive(const Step& target, uint32_t vertex, std::vector<SegmentId>
   while (true) {
     const uint32_t time = target.inner[vertex];
     for (const map::Position position : target.positions) {
-      const auto ends_there = [&](Arc arc) {
-        return leaf->segments[arc.to] == position.segment && time_onto(leaf, arc, position) == time;
-      };
-      if (find_arc(*leaf.cell, vertex, ends_there) == nullptr) continue;
+      if (!ends_at(leaf, vertex, time, position)) continue;
       out.push_back(position.segment);
       return position;
     }
@@ -165,7 +201,7 @@ map::Position arrive(const Step& target, uint32_t vertex, std::vector<SegmentId>
 }
 
 Summit summit_at(const Step& source, const Step& target, uint32_t cut_place, uint32_t time_to_there) {
-  const Strided across = times_from_cut(source.cell, cut_place);
+  const Strided across{source.cell.cut_to_cut().first + cut_place, source.cell->cut_size()};
   const Run cut = source.cut_part();
   uint32_t first = cut.first;
   while (source.inner[first] > time_to_there || source.inner[first] + across[first] != time_to_there) {

@@ -27,11 +27,12 @@ struct Crossing {
 // Appends the crossings of an inner cell's children that make up a crossing of it, in driving order.
 void split(const Crossing& crossing, std::vector<Crossing>& out);
 
-// Appends the segments of a leaf's crossing.
-void walk(const Crossing& crossing, std::vector<SegmentId>& out);
+// Takes the first segment off a crossing of a leaf. The crossing is used up when its time is 0.
+SegmentId advance(Crossing& crossing);
 
-// Starts loading what split() or walk() will read.
-void prefetch(const Crossing& crossing);
+// Start loading what those two will read.
+void prefetch_split(const Crossing& crossing);
+void prefetch_advance(const Crossing& crossing);
 
 // The path between a climb's end and one place on the boundary of one of its steps.
 struct Reach {

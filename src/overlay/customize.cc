@@ -54,28 +54,45 @@ class Table {
     extend({cell_.cut_size() + right_entries.first, right_entries.size}, leftwards);
   }
 
-  void store(BasicCellCosts<uint32_t> out) const {
+  void store(BasicCellCosts<uint32_t> out, Arena& arena) const {
     const uint32_t cut = cell_.cut_size();
-    kernels::copy(out.with_boundary(kExits), times_.from(0, cut), {cut, cell_.boundary[kExits]});
-    kernels::copy_transposed(out.with_boundary(kEntries), times_.from(cut), {cut, cell_.boundary[kEntries]});
+    for (const Side side : kSides) {
+      const Run from = cell_.cut(kExits, side), to = cell_.cut(kEntries, side);
+      kernels::copy_transposed(out.with_boundary(kExits, side), times_.from(from.first, cut),
+                               {cell_.boundary[kExits], from.size});
+      kernels::copy(out.with_boundary(kEntries, side), times_.from(cut, to.first), {cell_.boundary[kEntries], to.size});
+    }
     const Scratch cut_to_cut = out.cut_to_cut();
     kernels::copy(cut_to_cut, times_, {cut, cut});
     for (uint32_t i = 0; i < cut; ++i) cut_to_cut[i][i] = 0;
+    if (cell_.has_margins) store_margins(out, arena);
   }
 
   kernels::Costs entries_to_exits() const { return times_.from(cell_.cut_size(), cell_.cut_size()); }
 
  private:
-  // Lets the paths of `rows` go on by way of the cut segments `via`.
-  void extend(Run rows, Run via) const {
-    const auto multiply = [&](uint32_t first, uint32_t end) {
-      kernels::multiply(times_.from(first), times_.from(first, via.first), times_.from(via.first),
-                        {end - first, columns_}, via.size);
-    };
-    if (size_t{rows.size} * columns_ * via.size < kTaskSums) return multiply(rows.first, rows.end());
+  // Calls `work` on bands of `rows`, in parallel if they take many sums each.
+  static void for_each_band(Run rows, size_t sums_a_row, const auto& work) {
+    if (rows.size * sums_a_row < kTaskSums) return work(rows);
     constexpr uint32_t kBand = 16;
     tbb::parallel_for(rows.first, rows.end(), kBand,
-                      [&](uint32_t first) { multiply(first, std::min(first + kBand, rows.end())); });
+                      [&](uint32_t first) { work(Run{first, std::min(kBand, rows.end() - first)}); });
+  }
+
+  // Lets the paths of `rows` go on by way of the cut segments `via`.
+  void extend(Run rows, Run via) const {
+    for_each_band(rows, size_t{columns_} * via.size, [&](Run band) {
+      kernels::multiply(times_.from(band.first), times_.from(band.first, via.first), times_.from(via.first),
+                        {band.size, columns_}, via.size);
+    });
+  }
+
+  void store_margins(BasicCellCosts<uint32_t> out, Arena& arena) const {
+    const uint32_t cut = cell_.cut_size(), exits = cell_.boundary[kExits];
+    const Scratch scratch{arena.take<uint32_t>(exits * whole_lines(exits)), whole_lines(exits)};
+    for_each_band({0, exits}, size_t{cut} * exits, [&](Run band) {
+      kernels::find_margins(out.margins(), scratch, times_.from(0, cut), {cut, exits}, band);
+    });
   }
 
   void close(Run pivots) const {
@@ -132,19 +149,22 @@ class Customizer {
       for (const Side side : kSides) add_child(side, arena);
     }
     table.close();
-    table.store({&cell, words_});
+    table.store({&cell, words_}, arena);
     return table.entries_to_exits();
   }
 
   kernels::Costs fill_leaf(const Cell& cell, Arena& arena) const {
     const BasicCellCosts<uint32_t> leaf{&cell, words_};
-    write_weights_(cell, words_ + cell.first_weight);
-    auto* const arc_ms = arena.take<uint32_t>(cell.arc_count);
-    std::ranges::transform(cell.all_arcs(), arc_ms, [leaf](Arc arc) { return time_of(arc, leaf.weight(arc.to)); });
+    // The kernel reads past the weights, where another thread may be writing the next leaf's.
+    auto* const weights = arena.take<uint32_t>(cell.segments.size());
+    write_weights_(cell, weights);
+    std::copy_n(weights, cell.segments.size(), leaf.weights());
+    auto* const fork_ms = arena.take<kernels::ForkTimes>(cell.fork_count);
+    kernels::time_forks(fork_ms, cell, weights);
 
     const size_t stride = whole_lines(cell.boundary[kExits]);
-    const Scratch times{arena.take<uint32_t>(stride * cell.vertices()), stride};
-    kernels::settle_leaf(times, cell, arc_ms);
+    const Scratch times{arena.take<uint32_t>(stride * (cell.vertices() + Fork::kWays)), stride};
+    kernels::settle_leaf(times, cell, fork_ms);
     kernels::copy(leaf.to_exits(), times, {cell.segments.size(), cell.boundary[kExits]});
     return times.from(cell.segments.size());
   }

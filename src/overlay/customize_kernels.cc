@@ -16,36 +16,75 @@ using Tag = hn::CappedTag<uint32_t, kLineWords>;
 using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
 
+// The two products: the least sum a[i][k] + b[k][j], and the most by which a[k][i] exceeds b[k][j].
+struct LeastSum {
+  static Costs from_row(Costs a, size_t i) { return a.from(i); }
+  static HWY_INLINE Vector start(const uint32_t* out) { return hn::Load(kTag, out); }
+  static HWY_INLINE Vector fold(Vector best, Costs a, size_t i, size_t k, Vector b) {
+    return hn::Min(best, hn::Set(kTag, a[i][k]) + b);
+  }
+};
+
+struct MostExcess {
+  static Costs from_row(Costs a, size_t i) { return a.from(0, i); }
+  static HWY_INLINE Vector start(const uint32_t*) { return hn::Zero(kTag); }
+  static HWY_INLINE Vector fold(Vector most, Costs a, size_t i, size_t k, Vector b) {
+    constexpr hn::RebindToSigned<Tag> kSigned;
+    return hn::BitCast(kTag, hn::Max(hn::BitCast(kSigned, most), hn::BitCast(kSigned, hn::Set(kTag, a[k][i]) - b)));
+  }
+};
+
 // Keeps kRows x kVectors of `out` in registers for the whole depth.
-template <size_t kRows, size_t kVectors>
+template <typename Product, size_t kRows, size_t kVectors>
 HWY_INLINE void multiply_tile(Scratch out, Costs a, Costs b, uint32_t depth) {
   const size_t lanes = hn::Lanes(kTag);
   Vector best[kRows * kVectors];
 #pragma GCC unroll 16
-  for (size_t t = 0; t < kRows * kVectors; ++t) best[t] = hn::Load(kTag, out[t / kVectors] + t % kVectors * lanes);
+  for (size_t t = 0; t < kRows * kVectors; ++t) best[t] = Product::start(out[t / kVectors] + t % kVectors * lanes);
   for (uint32_t k = 0; k < depth; ++k) {
 #pragma GCC unroll 16
     for (size_t t = 0; t < kRows * kVectors; ++t) {
-      best[t] = hn::Min(best[t], hn::Set(kTag, a[t / kVectors][k]) + hn::LoadU(kTag, b[k] + t % kVectors * lanes));
+      best[t] = Product::fold(best[t], a, t / kVectors, k, hn::LoadU(kTag, b[k] + t % kVectors * lanes));
     }
   }
 #pragma GCC unroll 16
   for (size_t t = 0; t < kRows * kVectors; ++t) hn::Store(best[t], kTag, out[t / kVectors] + t % kVectors * lanes);
 }
 
-template <size_t kVectors>
+template <typename Product, size_t kVectors>
 HWY_INLINE void multiply_panel(Scratch out, Costs a, Costs b, uint32_t rows, uint32_t depth) {
   uint32_t i = 0;
-  for (; i + 4 <= rows; i += 4) multiply_tile<4, kVectors>(out.from(i), a.from(i), b, depth);
-  for (; i < rows; ++i) multiply_tile<1, kVectors>(out.from(i), a.from(i), b, depth);
+  for (; i + 4 <= rows; i += 4) multiply_tile<Product, 4, kVectors>(out.from(i), Product::from_row(a, i), b, depth);
+  for (; i < rows; ++i) multiply_tile<Product, 1, kVectors>(out.from(i), Product::from_row(a, i), b, depth);
 }
 
-void multiply(Scratch out, Costs a, Costs b, Shape shape, uint32_t depth) {
+template <typename Product>
+HWY_INLINE void multiply_by(Scratch out, Costs a, Costs b, Shape shape, uint32_t depth) {
   const uint32_t lanes = hn::Lanes(kTag);
   uint32_t j = 0;
   for (; j + lanes < shape.columns; j += 2 * lanes)
-    multiply_panel<2>(out.from(0, j), a, b.from(0, j), shape.rows, depth);
-  if (j < shape.columns) multiply_panel<1>(out.from(0, j), a, b.from(0, j), shape.rows, depth);
+    multiply_panel<Product, 2>(out.from(0, j), a, b.from(0, j), shape.rows, depth);
+  if (j < shape.columns) multiply_panel<Product, 1>(out.from(0, j), a, b.from(0, j), shape.rows, depth);
+}
+
+void multiply(Scratch out, Costs a, Costs b, Shape shape, uint32_t depth) {
+  multiply_by<LeastSum>(out, a, b, shape, depth);
+}
+
+void find_margins(Rows<Margin> out, Scratch scratch, Costs to_exits, Shape shape, Run rows) {
+  constexpr hn::Rebind<Margin, Tag> kBytes;
+  const Costs band = to_exits.from(0, rows.first);
+  multiply_by<MostExcess>(scratch.from(rows.first), band, to_exits, {rows.size, shape.columns}, shape.rows);
+  for (uint32_t i = rows.first; i < rows.end(); ++i) {
+    // Narrowed in place first, since whole vectors would run into the next row.
+    auto* const bytes = reinterpret_cast<Margin*>(scratch[i]);
+    for (uint32_t j = 0; j < shape.columns; j += hn::Lanes(kTag)) {
+      const Vector units =
+          hn::ShiftRight<kMarginShift>(hn::Load(kTag, scratch[i] + j) + hn::Set(kTag, (1 << kMarginShift) - 1));
+      hn::StoreU(hn::U8FromU32(hn::Min(units, hn::Set(kTag, kNoMargin))), kBytes, bytes + j);
+    }
+    std::copy_n(bytes, shape.columns, out[i]);
+  }
 }
 
 void close_rows(Scratch rows, Shape shape, uint32_t first_pivot) {
@@ -59,33 +98,56 @@ void close_rows(Scratch rows, Shape shape, uint32_t first_pivot) {
   }
 }
 
-// One Bellman-Ford sweep for a vector of exits. Returns whether any time fell.
-HWY_INLINE bool sweep(Scratch times, std::span<const Arc> arcs, const uint32_t* arc_ms) {
-  Vector changed = hn::Zero(kTag);
-  for (const Arc arc : arcs) {
-    const Vector before = hn::Load(kTag, times[arc.from]);
-    const Vector after = hn::Min(before, hn::Load(kTag, times[arc.to]) + hn::Set(kTag, *arc_ms++));
-    hn::Store(after, kTag, times[arc.from]);
-    changed = hn::Or(changed, hn::Xor(before, after));
+void time_forks(ForkTimes* out, const Cell& leaf, const uint32_t* weights) {
+  constexpr hn::CappedTag<uint32_t, Fork::kWays> kWays;
+  constexpr hn::Rebind<uint16_t, decltype(kWays)> kExtras;
+  const auto no_path = hn::Set(kWays, kNoPath);
+  for (const Fork& fork : std::span{leaf.forks, leaf.fork_count}) {
+    for (size_t way = 0; way < Fork::kWays; way += hn::Lanes(kWays)) {
+      const auto extra = hn::PromoteTo(kWays, hn::LoadU(kExtras, &fork.extra_ms[way]));
+      const auto time =
+          extra + hn::Set(kWays, fork.base * Fork::kBaseMs) + hn::LoadU(kWays, weights + fork.first_to + way);
+      const auto banned = hn::Eq(extra, hn::Set(kWays, Fork::kBanned));
+      hn::StoreU(hn::IfThenElse(banned, no_path, hn::Min(time, no_path)), kWays, &(*out)[way]);
+    }
+    ++out;
   }
-  return !hn::AllTrue(kTag, hn::Eq(changed, hn::Zero(kTag)));
 }
 
-void settle_leaf(Scratch out, const Cell& leaf, const uint32_t* arc_ms) {
-  const std::span<const Arc> arcs = leaf.all_arcs();
+// One step of Bellman-Ford, for a vector of exits. Returns the bits that changed.
+HWY_INLINE Vector relax_fork(Scratch times, const Fork& fork, const ForkTimes& ms) {
+  uint32_t* const from = times[fork.from];
+  const Scratch to = times.from(fork.first_to);
+  const auto by_way = [&](size_t way) HWY_ATTR { return hn::Load(kTag, to[way]) + hn::Set(kTag, ms[way]); };
+  const Vector before = hn::Load(kTag, from);
+  const Vector after = hn::Min(hn::Min(hn::Min(before, by_way(0)), by_way(1)), hn::Min(by_way(2), by_way(3)));
+  hn::Store(after, kTag, from);
+  return hn::Xor(before, after);
+}
+
+HWY_INLINE void settle_exits(Scratch times, const Cell& leaf, const ForkTimes* fork_ms,
+                             std::span<const uint16_t> exits) {
+  const Fork* const forks = leaf.forks;
+  for (uint32_t v = 0, end = leaf.vertices() + Fork::kWays; v < end; ++v)
+    hn::Store(hn::Set(kTag, kNoPath), kTag, times[v]);
+  for (size_t lane = 0; lane < exits.size(); ++lane) {
+    const auto is_other = hn::Ne(hn::Iota(kTag, 0), hn::Set(kTag, lane));
+    hn::Store(hn::IfThenElseZero(is_other, hn::Set(kTag, kNoPath)), kTag, times[exits[lane]]);
+  }
+  for (bool again = true; again;) {
+    Vector changed = hn::Zero(kTag);
+    for (const uint16_t i : leaf.sweep_order()) changed = hn::Or(changed, relax_fork(times, forks[i], fork_ms[i]));
+    again = !hn::AllTrue(kTag, hn::Eq(changed, hn::Zero(kTag)));
+  }
+  for (uint32_t i = leaf.segments.size(), end = leaf.fork_count; i < end; ++i) relax_fork(times, forks[i], fork_ms[i]);
+}
+
+void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
   const std::span<const uint16_t> exits = leaf.exit_vertices();
-  const size_t inner =
-      std::ranges::partition_point(arcs, [&](Arc arc) { return arc.from < leaf.segments.size(); }) - arcs.begin();
+  // Nearly always so, and a constant stride saves a third of the instructions.
+  if (out.stride == hn::Lanes(kTag)) return settle_exits({out.first, hn::Lanes(kTag)}, leaf, fork_ms, exits);
   for (size_t j = 0; j < exits.size(); j += hn::Lanes(kTag)) {
-    const Scratch times = out.from(0, j);
-    for (uint32_t v = 0, end = leaf.vertices(); v < end; ++v) hn::Store(hn::Set(kTag, kNoPath), kTag, times[v]);
-    for (size_t exit = j; exit < std::min(j + hn::Lanes(kTag), exits.size()); ++exit) {
-      const auto is_other = hn::Ne(hn::Iota(kTag, 0), hn::Set(kTag, exit - j));
-      hn::Store(hn::IfThenElseZero(is_other, hn::Set(kTag, kNoPath)), kTag, times[exits[exit]]);
-    }
-    while (sweep(times, arcs.first(inner), arc_ms)) {
-    }
-    sweep(times, arcs.subspan(inner), arc_ms + inner);
+    settle_exits(out.from(0, j), leaf, fork_ms, exits.subspan(j, std::min(hn::Lanes(kTag), exits.size() - j)));
   }
 }
 
@@ -139,14 +201,24 @@ void multiply(Scratch out, Costs a, Costs b, Shape shape, uint32_t depth) {
   HWY_DYNAMIC_DISPATCH(multiply)(out, a, b, shape, depth);
 }
 
+HWY_EXPORT(find_margins);
+void find_margins(Rows<Margin> out, Scratch scratch, Costs to_exits, Shape shape, Run rows) {
+  HWY_DYNAMIC_DISPATCH(find_margins)(out, scratch, to_exits, shape, rows);
+}
+
 HWY_EXPORT(close_rows);
 void close_rows(Scratch rows, Shape shape, uint32_t first_pivot) {
   HWY_DYNAMIC_DISPATCH(close_rows)(rows, shape, first_pivot);
 }
 
+HWY_EXPORT(time_forks);
+void time_forks(ForkTimes* out, const Cell& leaf, const uint32_t* weights) {
+  HWY_DYNAMIC_DISPATCH(time_forks)(out, leaf, weights);
+}
+
 HWY_EXPORT(settle_leaf);
-void settle_leaf(Scratch out, const Cell& leaf, const uint32_t* arc_ms) {
-  HWY_DYNAMIC_DISPATCH(settle_leaf)(out, leaf, arc_ms);
+void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
+  HWY_DYNAMIC_DISPATCH(settle_leaf)(out, leaf, fork_ms);
 }
 
 HWY_EXPORT(place_child);

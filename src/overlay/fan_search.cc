@@ -8,6 +8,9 @@
 namespace kestrel::overlay {
 namespace {
 
+// Calls to nearby points read only parts of larger cells' matrices.
+constexpr uint32_t kPrefetchSegments = 1 << 16;
+
 const Step* child_step(const Step* step, Side side) { return step == nullptr ? nullptr : step->children[side]; }
 
 }  // namespace
@@ -16,17 +19,26 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
                     std::span<uint32_t> times) {
   by_ = opposite(by);
   many_ = many;
-  Step* const climb = plan_climb(costs, root_of(*costs.top), one, by, arena_);
+  Step* const climb = last_step(costs, root_of(*costs.top), one, by, arena_);
   root_ = {.cell = root_of(*costs.top), .step = climb, .times = arena_.take<uint32_t>(0)};
   if (climb == nullptr) return;
-  plan_descent(costs, list_feet(costs));
+  plan_climbs(costs, {&climb, 1}, kPrefetchSegments, arena_);
+  root_.feet = list_feet(costs);
   climb->run(arena_, limit);
-  for (Visit* visit : visits_) {
-    if (visit->parent != nullptr) {
-      const bool same_boundary = visit->parent->cell->kind == Cell::kRegion;
-      visit->times = same_boundary ? visit->parent->times : hand_down(*visit->parent, visit->side, limit);
+
+  // Each step is taken for a whole level of cells, and asks for what the next one reads, so that cache misses overlap.
+  for (level_.assign(1, &root_); !level_.empty(); level_.swap(next_level_)) {
+    next_level_.clear();
+    for (Visit* visit : level_) plan(costs, *visit);
+    for (Visit* visit : level_) pick_places(*visit, limit);
+    for (const Visit* visit : level_) {
+      if (visit->cell->kind != Cell::kInner) finish(*visit, times);
+      for (const Side side : kSides) {
+        if (visit->children[side] == nullptr) continue;
+        visit->children[side]->times =
+            visit->cell->kind == Cell::kRegion ? visit->times : hand_down(*visit, side, limit);
+      }
     }
-    if (visit->cell->kind != Cell::kInner) finish(*visit, times);
   }
 }
 
@@ -37,7 +49,7 @@ std::span<FanSearch::Foot> FanSearch::list_feet(const Costs& costs) {
   size_t count = 0;
   for (uint32_t i = 0; i < many_.size(); ++i) {
     if (const Label* label = many_[i].label) {
-      feet[count++] = {{costs.top->layout().map().region(label->region).segments.first}, i};
+      feet[count++] = {stand_in(costs, *label), i};
       continue;
     }
     for (const map::Position position : many_[i].positions) feet[count++] = {position, i};
@@ -45,20 +57,10 @@ std::span<FanSearch::Foot> FanSearch::list_feet(const Costs& costs) {
   return {feet, count};
 }
 
-// Lists the cells level by level before any sums are done, so that their cache misses overlap.
-void FanSearch::plan_descent(const Costs& costs, std::span<Foot> feet) {
-  root_.feet = feet;
-  visits_.assign(1, &root_);
-  for (size_t next = 0; next < visits_.size(); ++next) {
-    Visit& visit = *visits_[next];
-    if (visit.cell->kind == Cell::kInner) {
-      plan_children(visit);
-    } else if (visit.cell->kind == Cell::kRegion) {
-      plan_region(costs, visit);
-    } else {
-      for (const Foot& foot : visit.feet) prefetch_start(visit.cell, by_, foot.position);
-    }
-  }
+void FanSearch::plan(const Costs& costs, Visit& visit) {
+  if (visit.cell->kind == Cell::kInner) return plan_children(visit);
+  if (visit.cell->kind == Cell::kRegion) return plan_region(costs, visit);
+  for (const Foot& foot : visit.feet) prefetch_start(visit.cell, by_, foot.position);
 }
 
 void FanSearch::plan_region(const Costs& costs, Visit& visit) {
@@ -68,10 +70,16 @@ void FanSearch::plan_region(const Costs& costs, Visit& visit) {
   if (positions.empty()) return;
   KESTREL_CHECK(costs.regions[visit.cell->region] != nullptr);
   const Step* const step = visit.step != nullptr && visit.step->label == nullptr ? visit.step : nullptr;
-  visits_.push_back(arena_.make(Visit{root_of(*costs.regions[visit.cell->region]), positions, step, &visit}));
+  next_level_.push_back(visit.children[kLeft] =
+                            arena_.make(Visit{root_of(*costs.regions[visit.cell->region]), positions, step}));
 }
 
-void FanSearch::plan_children(const Visit& visit) {
+void FanSearch::plan_children(Visit& visit) {
+  visit.is_large = visit.cell->has_margins;
+  if (has_margins(visit)) {
+    visit.nearest = kernels::find_least(visit.times, visit.cell->boundary[kExits]);
+    prefetch(visit.cell.margins()[visit.nearest], visit.cell->boundary[kExits]);
+  }
   // A partition without branches, since no predictor can guess the sides.
   size_t left = 0;
   for (Foot& foot : visit.feet) {
@@ -83,33 +91,50 @@ void FanSearch::plan_children(const Visit& visit) {
     const std::span<Foot> feet = side == kLeft ? visit.feet.first(left) : visit.feet.subspan(left);
     if (feet.empty()) continue;
     const CellCosts child = child_of(visit.cell, side);
-    __builtin_prefetch(child.cell);
-    prefetch_step(visit.cell, by_, side);
-    visits_.push_back(arena_.make(Visit{child, feet, child_step(visit.step, side), &visit, side}));
+    prefetch(child.cell);
+    visit.is_large ? prefetch_places(*visit.cell.cell, by_, side) : prefetch_step(visit.cell, by_, side);
+    next_level_.push_back(visit.children[side] = arena_.make(Visit{child, feet, child_step(visit.step, side)}));
+  }
+}
+
+bool FanSearch::has_margins(const Visit& visit) const { return by_ == kExits && visit.cell->has_margins; }
+
+// Seen from a cell's cut, the exit nearest to the target beats four in five of the others, whose rows need not be read.
+void FanSearch::pick_places(Visit& visit, uint32_t limit) {
+  if (!visit.is_large) return;
+  const CellCosts cell = visit.cell;
+  const std::span times{visit.times, cell->boundary[by_]};
+  auto* const picked = arena_.take<uint32_t>(times.size() + 1 + kLineWords);
+  if (has_margins(visit) && times[visit.nearest] <= limit) {
+    picked[0] = visit.nearest;
+    const Margin* const margins = cell.margins()[visit.nearest];
+    visit.picked = {picked, 1 + kernels::pick_rows(picked + 1, times, limit, margins, times[visit.nearest]).size()};
+  } else {
+    visit.picked = kernels::pick_rows(picked, times, limit);
+  }
+  for (const Side side : kSides) {
+    if (visit.children[side] == nullptr) continue;
+    const kernels::Costs rows = cell.with_boundary(by_, side);
+    for (const uint32_t place : visit.picked) prefetch(rows[place], rows.stride * sizeof(uint32_t));
   }
 }
 
 const uint32_t* FanSearch::hand_down(const Visit& visit, Side side, uint32_t limit) {
   const CellCosts cell = visit.cell;
   const Run cut = cell->cut(by_, side), passed = cell->passed(by_, side);
-  auto* const on_cut = arena_.take<uint32_t>(cut.size);
-  if (visit.step != nullptr && by_ == kEntries) {
-    close_cut(on_cut, *visit.step, cut, limit);
+  uint32_t* const on_cut = take_times(cut.size, arena_);
+  if (visit.is_large) {
+    kernels::relax_rows(on_cut, visit.times, cell.with_boundary(by_, side), visit.picked, cut.size);
   } else {
-    std::fill_n(on_cut, cut.size, kNoPath);
+    kernels::relax_rows(on_cut, visit.times, cell.with_boundary(by_, side), {cell->boundary[by_], cut.size});
   }
-  if (visit.step != nullptr && by_ == kExits) {
-    const Run near = visit.step->cut_part();
-    kernels::relax_columns(on_cut, visit.step->inner + near.first, cell.cut_to_cut().from(cut.first, near.first),
-                           {cut.size, near.size}, limit);
-  }
-  kernels::relax_columns(on_cut, visit.times, cell.with_boundary(by_).from(cut.first), {cut.size, cell->boundary[by_]},
-                         limit);
+  if (visit.step != nullptr && visit.step->least <= limit) close_cut(on_cut, *visit.step, cut, limit, arena_);
 
   auto* const out = arena_.take<uint32_t>(cut.size + passed.size);
-  const uint16_t* places = cell->child_places(by_, side);
-  for (uint32_t i = 0; i < cut.size; ++i) out[*places++] = on_cut[i];
-  for (uint32_t i = passed.first; i < passed.end(); ++i) out[*places++] = visit.times[i];
+  const uint16_t* const places = cell->child_places(by_, side);
+  const uint32_t* const on_passed = visit.times + passed.first;
+  for (uint32_t i = 0; i < passed.size; ++i) out[places[cut.size + i]] = on_passed[i];
+  for (uint32_t i = 0; i < cut.size; ++i) out[places[i]] = on_cut[i];
   return out;
 }
 

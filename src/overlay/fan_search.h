@@ -33,16 +33,22 @@ class FanSearch {
     std::span<Foot> feet;
     // The one end's step in this cell, if it has one.
     const Step* step = nullptr;
-    const Visit* parent = nullptr;
-    Side side = kLeft;
+    // Of a kRegion cell, the left one is the root of its own tree.
+    std::array<Visit*, 2> children{};
     // Between the one end and the boundary that the many climb by.
     const uint32_t* times = nullptr;
+    // In a large cell, only some places on that boundary are tried.
+    bool is_large = false;
+    uint32_t nearest = 0;
+    std::span<const uint32_t> picked;
   };
 
   std::span<Foot> list_feet(const Costs& costs);
-  void plan_descent(const Costs& costs, std::span<Foot> feet);
+  void plan(const Costs& costs, Visit& visit);
   void plan_region(const Costs& costs, Visit& visit);
-  void plan_children(const Visit& visit);
+  void plan_children(Visit& visit);
+  bool has_margins(const Visit& visit) const;
+  void pick_places(Visit& visit, uint32_t limit);
   const uint32_t* hand_down(const Visit& visit, Side side, uint32_t limit);
   void finish(const Visit& visit, std::span<uint32_t> times);
   uint32_t time_in_leaf(const Visit& leaf, const map::Position& position);
@@ -53,7 +59,8 @@ class FanSearch {
   Boundary by_ = kExits;
   std::span<const End> many_;
   Visit root_;
-  std::vector<Visit*> visits_;
+  std::vector<Visit*> level_;
+  std::vector<Visit*> next_level_;
 };
 
 }  // namespace kestrel::overlay

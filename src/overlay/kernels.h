@@ -18,14 +18,37 @@ struct Shape {
   uint32_t columns = 0;
 };
 
+// Each way's turn plus the whole segment that it leads onto.
+using ForkTimes = std::array<uint32_t, Fork::kWays>;
+
+// Does Fork::time_of() for all of a leaf's forks. Reads up to Fork::kWays weights past the leaf's.
+void time_forks(ForkTimes* out, const Cell& leaf, const uint32_t* weights);
+
 // Searching.
 
-// out[j] = min(out[j], times[i] + costs[i][j]) over the rows i with times[i] <= limit.
-void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit);
+// Lists the i with times[i] <= limit. Given the margins of a row whose time is `best`, it leaves out those that this
+// row beats, and so that row too. `out` needs a spare cache line.
+std::span<const uint32_t> pick_rows(uint32_t* out, std::span<const uint32_t> times, uint32_t limit);
+std::span<const uint32_t> pick_rows(uint32_t* out, std::span<const uint32_t> times, uint32_t limit,
+                                    const Margin* margins, uint32_t best);
+
+// out[j] = min(out[j], times[i] + costs[i][j]) over all rows i, or over those picked.
+void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape);
+void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, std::span<const uint32_t> picked, uint32_t columns);
 
 // out[i] = min(out[i], costs[i][j] + times[j]) over all columns j with times[j] <= limit, and maybe others.
-// Writes exactly shape.rows words.
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit);
+
+// out[i] = in[places[i]], and returns the least. Writes exactly `size` words.
+uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size);
+
+void fill_no_path(uint32_t* out, uint32_t size);
+
+// The least of some times, or kNoPath.
+uint32_t least(const uint32_t* times, uint32_t size);
+
+// Where the least of one or more times is.
+uint32_t find_least(const uint32_t* times, uint32_t size);
 
 // The least of a[i] + b[i], or kNoPath.
 uint32_t least_sum(const uint32_t* a, const uint32_t* b, uint32_t size);
@@ -38,11 +61,14 @@ uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t 
 // out[i][j] = min(out[i][j], a[i][k] + b[k][j]) over k < depth. `a` may be some columns of `out`.
 void multiply(Scratch out, Costs a, Costs b, Shape shape, uint32_t depth);
 
+// Writes some rows of a cell's margins, given its cut-to-exit times. `scratch` is as large as the margins.
+void find_margins(Rows<Margin> out, Scratch scratch, Costs to_exits, Shape shape, Run rows);
+
 // Floyd-Warshall on a few rows, where row i's vertex is also column `first_pivot + i`.
 void close_rows(Scratch rows, Shape shape, uint32_t first_pivot);
 
-// Finds the times from every vertex of a leaf to its exits. `arc_ms` is each arc's turn plus the segment turned onto.
-void settle_leaf(Scratch out, const Cell& leaf, const uint32_t* arc_ms);
+// Finds the times from every vertex of a leaf to its exits. `out` needs Fork::kWays spare rows.
+void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms);
 
 // Copies a child's entry-to-exit times into its parent's rows and columns, which are the cut and then the boundary.
 // `is_cut` has a word for each of the child's exits: 1 if it is in the parent's cut, else 0.

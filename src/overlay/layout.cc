@@ -4,8 +4,8 @@
 
 namespace kestrel::overlay {
 
-RegionLayout::RegionLayout(map::Map map, RegionId region)
-    : map_(std::move(map)), region_(region), tree_(CellTree::of_region(map_, region)) {}
+RegionLayout::RegionLayout(map::Map map, RegionId region, uint32_t leaf_segments)
+    : map_(std::move(map)), region_(region), tree_(CellTree::of_region(map_, region, leaf_segments)) {}
 
 size_t RegionLayout::bytes() const { return tree_->bytes; }
 

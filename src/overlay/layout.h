@@ -13,8 +13,12 @@ struct CellTree;
 // One region's cells. Immutable, and safe to share between threads. Keeps the map open.
 class RegionLayout {
  public:
-  // Runs in parallel, in the caller's TBB arena.
-  RegionLayout(map::Map map, RegionId region);
+  // Below about this size, one matrix for a whole cell is smaller and faster than its subtree's.
+  static constexpr uint32_t kLeafSegments = 64;
+
+  // Runs in parallel, in the caller's TBB arena. All nodes must agree on `leaf_segments`, or they break ties
+  // differently.
+  RegionLayout(map::Map map, RegionId region, uint32_t leaf_segments = kLeafSegments);
 
   const map::Map& map() const { return map_; }
   RegionId region() const { return region_; }

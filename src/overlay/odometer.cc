@@ -6,7 +6,7 @@
 namespace kestrel::overlay {
 namespace {
 
-constexpr size_t kMemories = size_t{1} << 15;
+constexpr size_t kMemories = size_t{1} << 17;
 
 }  // namespace
 
@@ -52,7 +52,7 @@ uint64_t Odometer::measure(const Crossing& crossing) {
   }
   if (crossing.cell->kind == Cell::kLeaf) {
     walked_.clear();
-    walk(crossing, walked_);
+    for (Crossing rest = crossing; rest.time != 0;) walked_.push_back(advance(rest));
     return walked_length();
   }
   const size_t first = pending_.size();
@@ -68,7 +68,7 @@ uint64_t Odometer::measure(const Crossing& crossing) {
 
 uint64_t Odometer::measure(Reach reach) {
   const Step& step = *reach.step;
-  if (step.label != nullptr) return label_length(reach);
+  if (step.cell->kind == Cell::kRegion) return label_length(reach);
   if (step.cell->kind == Cell::kInner) {
     const ReachParts parts = split(reach);
     return length_of(parts.below) + (parts.crossing ? length_of(*parts.crossing) : 0);

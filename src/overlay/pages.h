@@ -7,6 +7,8 @@
 #include <memory>
 #include <mutex>
 
+#include "base/prefetch.h"
+
 namespace kestrel::overlay {
 
 constexpr size_t kCacheLine = 64;
@@ -43,10 +45,12 @@ class PagePool : public std::enable_shared_from_this<PagePool> {
   Pages<uint32_t> spare_;
 };
 
+using kestrel::prefetch;
+
 inline void prefetch(const void* start, size_t bytes) {
   const auto* const first = static_cast<const char*>(start);
-  for (size_t at = 0; at < bytes; at += kCacheLine) __builtin_prefetch(first + at);
-  __builtin_prefetch(first + bytes);
+  for (size_t at = 0; at < bytes; at += kCacheLine) prefetch(first + at);
+  prefetch(first + bytes);
 }
 
 }  // namespace kestrel::overlay

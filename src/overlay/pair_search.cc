@@ -1,39 +1,85 @@
 #include "overlay/pair_search.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "overlay/kernels.h"
 
 namespace kestrel::overlay {
 namespace {
 
+// Searches for trips that short rarely read all of a larger cell's matrix.
+constexpr uint32_t kPrefetchSegments = 1 << 20;
+
 class PairSearch {
  public:
-  PairSearch(uint32_t limit, Arena& arena) : limit_(limit), arena_(arena) {}
+  PairSearch(const Costs& costs, uint32_t limit, Arena& arena) : costs_(costs), limit_(limit), arena_(arena) {}
 
-  // Runs two climbs up to a cell that holds both ends.
-  void run(Step& source, Step& target) {
-    for (const Side side : kSides) run_children(source.children[side], target.children[side]);
-    source.gather(arena_);
-    target.gather(arena_);
-    if (source.cell->kind == Cell::kLeaf) offer({path_in_leaf(source.positions, target).time, &source, &target});
-    if (source.cell->kind != Cell::kInner) return;
-    if (source.least + target.least <= limit_) meet_on_cut(source, target);
-    source.extend(limit_);
-    target.extend(limit_);
+  // Takes two steps in a cell that holds all of both ends. Returns whether a path that leaves it may still be the best.
+  bool search(Step& source, Step& target) {
+    plan_children(costs_, source, arena_);
+    plan_children(costs_, target, arena_);
+    if (source.cell.cell != target.cell.cell) return search_apart(source, target);
+    const Side side = source.children[kLeft] != nullptr ? kLeft : kRight;
+    if (source.cell->kind == Cell::kInner && source.children[opposite(side)] == nullptr &&
+        target.children[opposite(side)] == nullptr) {
+      if (!search(*source.children[side], *target.children[side])) return false;
+    } else {
+      plan_below(source, target);
+      for (const Side each : kSides) run_children(source.children[each], target.children[each]);
+    }
+    meet(source, target);
+    if (source.least + target.least > limit_) return false;
+    source.extend(limit_ - target.least);
+    const uint32_t to_exit = kernels::least(source.boundary, source.cell->boundary[kExits]);
+    if (to_exit + target.least > limit_) return false;
+    target.extend(limit_ - to_exit);
+    return to_exit + kernels::least(target.boundary, target.cell->boundary[kEntries]) <= limit_;
   }
 
   const Meeting& best() const { return best_; }
 
  private:
+  // One end is a label of the region that the other is in.
+  bool search_apart(Step& source, Step& target) {
+    plan_below(source, target);
+    run_children(&source, &target);
+    return true;
+  }
+
+  void plan_below(Step& source, Step& target) {
+    boost::container::static_vector<Step*, 4> steps;
+    for (Step* step : {&source, &target}) {
+      if (step->cell->kind == Cell::kLeaf) prefetch_start(step->cell, step->by, step->positions.front());
+      std::ranges::copy_if(step->children, std::back_inserter(steps), std::identity{});
+    }
+    plan_climbs(costs_, {steps.data(), steps.size()}, kPrefetchSegments, arena_);
+  }
+
   void run_children(Step* source, Step* target) {
-    if (source != nullptr && target != nullptr && source->cell.cell == target->cell.cell) return run(*source, *target);
+    if (source != nullptr && target != nullptr && source->cell.cell == target->cell.cell) {
+      for (const Side side : kSides) run_children(source->children[side], target->children[side]);
+      meet(*source, *target);
+      source->extend(limit_);
+      target->extend(limit_);
+      return;
+    }
     if (source != nullptr) source->run(arena_, limit_);
     if (target != nullptr) target->run(arena_, limit_);
   }
 
+  void meet(Step& source, Step& target) {
+    source.gather(arena_);
+    target.gather(arena_);
+    if (source.cell->kind == Cell::kLeaf) offer({path_in_leaf(source.positions, target).time, &source, &target});
+    if (source.cell->kind == Cell::kInner && source.least + target.least <= limit_) meet_on_cut(source, target);
+  }
+
   void meet_on_cut(const Step& source, const Step& target) {
     const Run near_target = target.cut_part();
-    auto* const to_cut = arena_.take<uint32_t>(near_target.size);
-    close_cut(to_cut, source, near_target, limit_ - target.least);
+    const uint32_t from_cut = kernels::least(target.inner + near_target.first, near_target.size);
+    if (from_cut > limit_) return;
+    auto* const to_cut = take_times(near_target.size, arena_);
+    close_cut(to_cut, source, near_target, limit_ - from_cut, arena_);
     const uint32_t time = kernels::least_sum(to_cut, target.inner + near_target.first, near_target.size);
     offer({time, &source, &target, to_cut, near_target});
   }
@@ -43,6 +89,7 @@ class PairSearch {
     limit_ = std::min(limit_, meeting.time);
   }
 
+  const Costs& costs_;
   uint32_t limit_;
   Arena& arena_;
   Meeting best_;
@@ -56,11 +103,11 @@ Summit Meeting::summit() const {
 }
 
 Meeting search_pair(const Costs& costs, const End& source, const End& target, uint32_t limit, Arena& arena) {
-  Step* const from = plan_climb(costs, root_of(*costs.top), source, kExits, arena);
-  Step* const to = plan_climb(costs, root_of(*costs.top), target, kEntries, arena);
-  if (from == nullptr || to == nullptr || from->cell.cell != to->cell.cell) return {};
-  PairSearch search{limit, arena};
-  search.run(*from, *to);
+  Step* const from = last_step(costs, root_of(*costs.top), source, kExits, arena);
+  Step* const to = last_step(costs, root_of(*costs.top), target, kEntries, arena);
+  if (from == nullptr || to == nullptr) return {};
+  PairSearch search{costs, limit, arena};
+  search.search(*from, *to);
   return search.best();
 }
 

@@ -4,11 +4,6 @@
 #include "overlay/region_set.h"
 
 namespace kestrel::overlay {
-namespace {
-
-const map::Map& map_of(const Costs& costs) { return costs.top->layout().map(); }
-
-}  // namespace
 
 Route RouteBuilder::build(const Costs& costs, const Meeting& meeting) {
   start(costs);
@@ -18,7 +13,7 @@ Route RouteBuilder::build(const Costs& costs, const Meeting& meeting) {
   } else {
     const Summit summit = meeting.summit();
     add_source(summit.source);
-    if (summit.crossing.time != 0) crossings_.push_back(summit.crossing);
+    crossings_.push_back(summit.crossing);
     add_target(summit.target);
   }
   return finish();
@@ -39,6 +34,7 @@ Route RouteBuilder::build(const Costs& costs, const Crossing& crossing) {
 void RouteBuilder::start(const Costs& costs) {
   constexpr size_t kUsualSegments = 256;
   costs_ = &costs;
+  map_ = &costs.top->layout().map();
   route_ = {};
   route_.segments.reserve(kUsualSegments);
   crossings_.clear();
@@ -52,7 +48,7 @@ void RouteBuilder::add_source(Reach reach) {
     add_source(parts.below);
     if (parts.crossing) crossings_.push_back(*parts.crossing);
   } else if (cell.kind == Cell::kRegion) {
-    add_gap(cell, {}, map_of(*costs_).exits(cell.region)[reach.place], label_length(reach));
+    add_gap(cell, {}, map_->exits(cell.region)[reach.place], label_length(reach));
   } else {
     const auto [source, crossing] = leave_source(reach);
     add_region(route_.regions, cell.region);
@@ -82,29 +78,56 @@ void RouteBuilder::add_leaf_path(const Meeting& meeting) {
                       : arrive(*meeting.target, leaf.segments.index_of(path.source.segment), route_.segments);
 }
 
-// Splits the whole path one level at a time, so that the cache misses of its parts overlap.
+// Unpacks all parts of the path in turn, a little of each, so that their cache misses overlap.
 void RouteBuilder::unpack_crossings() {
-  for (bool again = true; again; crossings_.swap(next_crossings_)) {
-    again = false;
-    next_crossings_.clear();
-    for (const Crossing& crossing : crossings_) {
-      if (crossing.cell->kind == Cell::kInner) prefetch(crossing);
-    }
-    for (const Crossing& crossing : crossings_) {
-      const Cell& cell = *crossing.cell.cell;
-      if (cell.kind == Cell::kInner) {
-        split(crossing, next_crossings_);
-        again = true;
-      } else if (cell.kind == Cell::kRegion && costs_->regions[cell.region] != nullptr) {
-        add_region(route_.regions, cell.region);
-        const CellCosts root = root_of(*costs_->regions[cell.region]);
-        next_crossings_.push_back(Crossing::through(root, crossing.from, crossing.to, crossing.time));
-        again = true;
-      } else {
-        next_crossings_.push_back(crossing);
-      }
+  pieces_.assign(1, {});
+  replace(0);
+  for (uint32_t i = 1; i < pieces_.size(); ++i) {
+    Piece& piece = pieces_[i];
+    const Cell& cell = *piece.crossing.cell.cell;
+    if (cell.kind == Cell::kLeaf) {
+      walk(i);
+    } else if (cell.kind == Cell::kInner) {
+      split(piece.crossing, crossings_);
+      replace(i);
+    } else if (const auto& region = costs_->regions[cell.region]) {
+      add_region(route_.regions, cell.region);
+      crossings_.push_back(
+          Crossing::through(root_of(*region), piece.crossing.from, piece.crossing.to, piece.crossing.time));
+      replace(i);
+    } else {
+      piece.is_gap = true;
     }
   }
+}
+
+// Links crossings_ in after a piece, and starts loading what they need.
+void RouteBuilder::replace(uint32_t index) {
+  for (const Crossing& crossing : crossings_) {
+    if (crossing.time == 0) continue;
+    if (crossing.cell->kind == Cell::kInner) prefetch_split(crossing);
+    if (crossing.cell->kind == Cell::kLeaf) prefetch(&crossing.cell->forks[crossing.from]);
+    index = insert_after(index, {crossing});
+  }
+  crossings_.clear();
+}
+
+void RouteBuilder::walk(uint32_t index) {
+  Piece& piece = pieces_[index];
+  Crossing rest = piece.crossing;
+  if (piece.is_loaded) {
+    piece.segment = advance(rest);
+    prefetch(&map_->segment(piece.segment).length_cm);
+    if (rest.time == 0) return;
+  }
+  prefetch_advance(rest);
+  insert_after(index, {.crossing = rest, .is_loaded = true});
+}
+
+uint32_t RouteBuilder::insert_after(uint32_t index, Piece piece) {
+  piece.next = std::exchange(pieces_[index].next, pieces_.size());
+  pieces_.push_back(piece);
+  return pieces_.size() - 1;
 }
 
 void RouteBuilder::add_gap(const Cell& region, SegmentId entry, SegmentId exit, uint64_t length_cm) {
@@ -119,18 +142,14 @@ SegmentId RouteBuilder::last_segment() const {
 }
 
 Route RouteBuilder::finish() {
-  constexpr size_t kLeavesAhead = 3;
-  const map::Map& map = map_of(*costs_);
+  const map::Map& map = *map_;
   unpack_crossings();
-  for (size_t i = 0; i < crossings_.size(); ++i) {
-    if (i + kLeavesAhead < crossings_.size()) prefetch(crossings_[i + kLeavesAhead]);
-    const Crossing& crossing = crossings_[i];
-    const Cell& cell = *crossing.cell.cell;
-    if (cell.kind == Cell::kLeaf) {
-      walk(crossing, route_.segments);
-    } else {
-      add_gap(cell, last_segment(), map.exits(cell.region)[crossing.to], border_length(*costs_, crossing));
-    }
+  for (uint32_t i = pieces_.front().next; i != 0; i = pieces_[i].next) {
+    const Piece& piece = pieces_[i];
+    if (piece.segment.valid()) route_.segments.push_back(piece.segment);
+    if (!piece.is_gap) continue;
+    const Cell& cell = *piece.crossing.cell.cell;
+    add_gap(cell, last_segment(), map.exits(cell.region)[piece.crossing.to], border_length(*costs_, piece.crossing));
   }
   if (const Step* target = arrival_.step; target != nullptr && target->label != nullptr) {
     add_gap(*target->cell.cell, last_segment(), {}, label_length(arrival_));

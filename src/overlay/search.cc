@@ -1,6 +1,7 @@
 #include "overlay/search.h"
 
 #include "overlay/fan_search.h"
+#include "overlay/horizon.h"
 #include "overlay/odometer.h"
 #include "overlay/pair_search.h"
 #include "overlay/region_set.h"
@@ -12,8 +13,8 @@ namespace {
 
 // With no more ends than this on one side, a fan from each of them is faster than a table.
 constexpr size_t kFewEnds = 8;
-// A fan knows only which regions are near. If it finds more than this besides the ends', the paths are traced.
-constexpr size_t kCloseNeighbours = 2;
+// A fan knows only which regions are near. For times longer than this that is too many, and the paths are traced.
+constexpr uint32_t kNearMs = 3'600'000;
 
 const map::Map& map_of(const Costs& costs) { return costs.top->layout().map(); }
 
@@ -31,10 +32,45 @@ struct Search::Scratch {
     std::span<const End> many;
   };
 
+  Meeting meet(const Costs& costs, const End& source, const End& target, uint32_t limit) {
+    arena.clear();
+    return search_pair(costs, source, target, limit, arena);
+  }
+
+  Meeting meet(const Costs& costs, const End& source, const End& target) {
+    const uint32_t guess = trip_horizon.guess(source, {&target, 1});
+    const Meeting meeting = meet(costs, source, target, guess);
+    if (guess == kNoLimit) return meeting;
+    trip_horizon.learn(meeting.time > guess);
+    return meeting.time <= guess ? meeting : meet(costs, source, target, std::min(meeting.time, kNoLimit));
+  }
+
+  // Fills fan_times.
+  void search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many) {
+    const uint32_t guess = fan_horizon.guess(one, many);
+    fan_times.assign(many.size(), kNoPath);
+    arena.clear();
+    fan.run(costs, one, by, many, guess, fan_times);
+    if (guess == kNoLimit) return;
+
+    // What was found beyond the guess bounds the second search.
+    uint32_t limit = 0;
+    beyond.assign(many.size(), {});
+    for (size_t i = 0; i < many.size(); ++i) {
+      if (fan_times[i] <= guess || !many[i].place) continue;
+      beyond[i] = many[i];
+      limit = std::max(limit, std::min(fan_times[i], kNoLimit));
+    }
+    fan_horizon.learn(limit != 0);
+    if (limit == 0) return;
+    arena.clear();
+    fan.run(costs, one, by, beyond, limit, fan_times);
+  }
+
   // Fills in one pair. Its time may be known already.
   void search_one(const Costs& costs, const End& source, const End& target, size_t pair, Matrix& matrix) {
-    arena.clear();
-    const Meeting meeting = search_pair(costs, source, target, std::min(matrix.times_ms[pair], kNoLimit), arena);
+    const Meeting meeting = matrix.times_ms[pair] == kNoPath ? meet(costs, source, target)
+                                                             : meet(costs, source, target, matrix.times_ms[pair]);
     matrix.times_ms[pair] = meeting.time;
     const bool with_lengths = !matrix.lengths_cm.empty();
     if (!meeting.found() || (!with_lengths && meeting.source->cell->region.valid())) return;
@@ -56,9 +92,7 @@ struct Search::Scratch {
   std::vector<RegionId> search_fans(const Costs& costs, const Fans& fans, Matrix& matrix) {
     std::vector<RegionId> near = matrix.regions;
     for (size_t one = 0; one < fans.few.size(); ++one) {
-      arena.clear();
-      fan_times.assign(fans.many.size(), kNoPath);
-      fan.run(costs, fans.few[one], fans.by, fans.many, kNoLimit, fan_times);
+      search_fan(costs, fans.few[one], fans.by, fans.many);
       uint32_t longest = 0;
       for (size_t other = 0; other < fans.many.size(); ++other) {
         matrix.times_ms[fans.pair(one, other)] = fan_times[other];
@@ -73,7 +107,9 @@ struct Search::Scratch {
     const Fans fans =
         targets.size() <= sources.size() ? Fans{kEntries, targets, sources} : Fans{kExits, sources, targets};
     std::vector<RegionId> near = search_fans(costs, fans, matrix);
-    if (matrix.lengths_cm.empty() && near.size() <= matrix.regions.size() + kCloseNeighbours) {
+    const bool is_far =
+        std::ranges::any_of(matrix.times_ms, [](uint32_t time) { return time > kNearMs && time != kNoPath; });
+    if (matrix.lengths_cm.empty() && (!is_far || near == matrix.regions)) {
       matrix.regions = std::move(near);
       return;
     }
@@ -89,14 +125,18 @@ struct Search::Scratch {
     const End end{positions};
     const std::shared_ptr<const RegionCosts>& region = costs.regions[region_of(costs, end)];
     KESTREL_CHECK(region != nullptr);
-    Step& step = *plan_climb(costs, root_of(*region), end, by, arena);
-    step.run(arena, kNoLimit);
-    return step;
+    Step* const step = last_step(costs, root_of(*region), end, by, arena);
+    plan_climbs(costs, {&step, 1}, std::numeric_limits<uint32_t>::max(), arena);
+    step->run(arena, kNoLimit);
+    return *step;
   }
 
   Arena arena;
   FanSearch fan{arena};
   std::vector<uint32_t> fan_times;
+  std::vector<End> beyond;
+  Horizon fan_horizon;
+  Horizon trip_horizon;
   Odometer odometer;
   RouteBuilder routes;
 };
@@ -123,8 +163,7 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
 }
 
 std::optional<Route> Search::route(const Costs& costs, const End& source, const End& target) {
-  scratch_->arena.clear();
-  const Meeting meeting = search_pair(costs, source, target, kNoLimit, scratch_->arena);
+  const Meeting meeting = scratch_->meet(costs, source, target);
   if (!meeting.found()) return std::nullopt;
   return scratch_->routes.build(costs, meeting);
 }

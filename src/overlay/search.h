@@ -41,6 +41,8 @@ struct End {
   // Must have the end's direction, and lengths if the call gives lengths. A label knows nothing of paths that stay
   // inside its region, so a pair within one region is exact only if both its ends are positions.
   const Label* label = nullptr;
+  // Roughly where the end is. It lets a search guess how far to look, which saves time and never changes an answer.
+  std::optional<Coordinate> place;
 };
 
 struct Matrix {
@@ -48,7 +50,8 @@ struct Matrix {
   std::vector<uint32_t> times_ms;
   // Likewise, if asked for; 0 where there is no path.
   std::vector<uint64_t> lengths_cm;
-  // Ascending: the ends' regions and all that the paths pass through, with at most a few close neighbours besides.
+  // Ascending: the ends' regions and all that the paths pass through, maybe with others that are
+  // no farther from an end than the longest time, if that is within an hour.
   std::vector<RegionId> regions;
 };
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
 
 #include "overlay/costs.h"
 #include "overlay/kernels.h"
@@ -16,83 +17,154 @@ namespace hn = hwy::HWY_NAMESPACE;
 using Tag = hn::CappedTag<uint32_t, kLineWords>;
 using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
-
-// Rows or columns are picked in batches of this many, so that the lists fit on the stack.
-constexpr uint32_t kBatch = 256;
+constexpr uint32_t kLanes = hn::MaxLanes(kTag);
 
 // All ones in the lanes from `size` on.
 HWY_INLINE Vector beyond(uint32_t size) {
-  return hn::VecFromMask(kTag, hn::Not(hn::FirstN(kTag, std::min<size_t>(size, hn::Lanes(kTag)))));
+  return hn::VecFromMask(kTag, hn::Not(hn::FirstN(kTag, std::min(size, kLanes))));
 }
 
 HWY_INLINE uint32_t least_lane(Vector times) { return hn::GetLane(hn::MinOfLanes(kTag, times)); }
 
-void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
-  const uint32_t lanes = hn::Lanes(kTag);
-  if (shape.columns == 0) return;
-  if (shape.columns <= lanes) {
-    Vector best = hn::LoadU(kTag, out);
-    for (uint32_t i = 0; i < shape.rows; ++i) best = hn::Min(best, hn::Set(kTag, times[i]) + hn::LoadU(kTag, costs[i]));
-    hn::StoreU(best, kTag, out);
-    return;
+// `keep` takes a vector of times and where it starts.
+HWY_INLINE std::span<const uint32_t> pick(uint32_t* out, std::span<const uint32_t> times, uint32_t limit,
+                                          const auto& keep) {
+  size_t count = 0;
+  for (uint32_t i = 0; i < times.size(); i += kLanes) {
+    const Vector some = hn::Or(hn::LoadU(kTag, times.data() + i), beyond(times.size() - i));
+    const auto picked = hn::And(hn::Lt(some, hn::Set(kTag, limit + 1)), keep(some, i));
+    hn::StoreU(hn::Compress(hn::Iota(kTag, i), picked), kTag, out + count);
+    count += hn::CountTrue(kTag, picked);
   }
-  for (uint32_t first = 0; first < shape.rows; first += kBatch) {
-    std::array<uint32_t, kBatch + 4> picked;
-    uint32_t count = 0;
-    for (uint32_t i = first; i < std::min(first + kBatch, shape.rows); ++i) {
-      picked[count] = i;
-      count += times[i] <= limit ? 1 : 0;
-    }
-    if (count == 0) continue;
-    std::fill_n(&picked[count], 3, picked[count - 1]);
-    for (const uint32_t* i = picked.data(); i < &picked[count]; i += 4) {
-      const Vector t0 = hn::Set(kTag, times[i[0]]), t1 = hn::Set(kTag, times[i[1]]);
-      const Vector t2 = hn::Set(kTag, times[i[2]]), t3 = hn::Set(kTag, times[i[3]]);
-      const uint32_t *r0 = costs[i[0]], *r1 = costs[i[1]], *r2 = costs[i[2]], *r3 = costs[i[3]];
-      for (uint32_t j = 0; j < shape.columns; j += lanes) {
-        const Vector a = hn::Min(t0 + hn::LoadU(kTag, r0 + j), t1 + hn::LoadU(kTag, r1 + j));
-        const Vector b = hn::Min(t2 + hn::LoadU(kTag, r2 + j), t3 + hn::LoadU(kTag, r3 + j));
-        hn::StoreU(hn::Min(hn::Min(a, b), hn::LoadU(kTag, out + j)), kTag, out + j);
-      }
-    }
+  return {out, count};
+}
+
+std::span<const uint32_t> pick_near(uint32_t* out, std::span<const uint32_t> times, uint32_t limit) {
+  return pick(out, times, limit, [](Vector some, uint32_t) HWY_ATTR { return hn::Eq(some, some); });
+}
+
+std::span<const uint32_t> pick_unbeaten(uint32_t* out, std::span<const uint32_t> times, uint32_t limit,
+                                        const Margin* margins, uint32_t best) {
+  return pick(out, times, limit, [=](Vector some, uint32_t i) HWY_ATTR {
+    const Vector margin = hn::PromoteTo(kTag, hn::LoadU(hn::Rebind<Margin, Tag>{}, margins + i));
+    return hn::Or(hn::Eq(margin, hn::Set(kTag, kNoMargin)),
+                  hn::Lt(some, hn::Set(kTag, best) + hn::ShiftLeft<kMarginShift>(margin)));
+  });
+}
+
+// Keeps kVectors of `out` in registers. `row` maps a count to a row.
+template <size_t kVectors>
+HWY_INLINE void relax_panel(uint32_t* out, const uint32_t* times, Costs costs, uint32_t rows, const auto& row) {
+  Vector best[kVectors];
+#pragma GCC unroll 4
+  for (size_t v = 0; v < kVectors; ++v) best[v] = hn::Load(kTag, out + v * kLanes);
+  for (uint32_t k = 0; k < rows; ++k) {
+    const uint32_t i = row(k);
+#pragma GCC unroll 4
+    for (size_t v = 0; v < kVectors; ++v)
+      best[v] = hn::Min(best[v], hn::Set(kTag, times[i]) + hn::LoadU(kTag, costs[i] + v * kLanes));
+  }
+#pragma GCC unroll 4
+  for (size_t v = 0; v < kVectors; ++v) hn::Store(best[v], kTag, out + v * kLanes);
+}
+
+HWY_INLINE void relax(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, const auto& row) {
+  uint32_t j = 0;
+  for (; j + 3 * kLanes < shape.columns; j += 4 * kLanes)
+    relax_panel<4>(out + j, times, costs.from(0, j), shape.rows, row);
+  for (; j + kLanes < shape.columns; j += 2 * kLanes) relax_panel<2>(out + j, times, costs.from(0, j), shape.rows, row);
+  if (j < shape.columns) relax_panel<1>(out + j, times, costs.from(0, j), shape.rows, row);
+}
+
+void relax_all_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape) {
+  relax(out, times, costs, shape, [](uint32_t k) { return k; });
+}
+
+void relax_picked_rows(uint32_t* out, const uint32_t* times, Costs costs, std::span<const uint32_t> picked,
+                       uint32_t columns) {
+  relax(out, times, costs, Shape(picked.size(), columns), [picked](uint32_t k) { return picked[k]; });
+}
+
+// Folds kCount vectors into one whose lanes are, in order, the least of every kCount of their lanes. For a whole
+// square that is three instructions a row, where reducing each alone takes nine.
+template <size_t kCount, typename V>
+HWY_INLINE V fold_rows(const V* rows) {
+  if constexpr (kCount == 1) {
+    return *rows;
+  } else {
+    const V low = fold_rows<kCount / 2>(rows), high = fold_rows<kCount / 2>(rows + kCount / 2);
+    return hn::Min(ConcatEven(kTag, high, low), ConcatOdd(kTag, high, low));
   }
 }
 
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
-  const uint32_t lanes = hn::Lanes(kTag);
-  for (uint32_t first = 0; first < shape.columns; first += kBatch * lanes) {
-    std::array<uint32_t, kBatch + 1> picked;
-    uint32_t count = 0;
-    for (uint32_t j = first; j < std::min(first + kBatch * lanes, shape.columns); j += lanes) {
-      const Vector block = hn::Or(hn::LoadU(kTag, times + j), beyond(shape.columns - j));
-      picked[count] = j;
-      count += hn::AllFalse(kTag, hn::Lt(block, hn::Set(kTag, limit + 1))) ? 0 : 1;
-    }
-    if (count == 0) continue;
-    const uint32_t last = picked[count - 1];
-    const Vector last_times = hn::LoadU(kTag, times + last);
-    const Vector past_end = beyond(shape.columns - last);
-    for (uint32_t i = 0; i < shape.rows; ++i) {
-      const uint32_t* row = costs[i];
-      Vector best = hn::Or(hn::LoadU(kTag, row + last) + last_times, past_end);
-      for (uint32_t k = 0; k + 1 < count; ++k) {
-        best = hn::Min(best, hn::LoadU(kTag, row + picked[k]) + hn::LoadU(kTag, times + picked[k]));
-      }
-      out[i] = std::min(out[i], least_lane(best));
-    }
+  // The last vector of a long row ends with the row, and overlaps the one before.
+  boost::container::small_vector<uint32_t, 64> picked(shape.columns / kLanes + 1, boost::container::default_init);
+  const Vector past_end = beyond(shape.columns);
+  uint32_t count = 0;
+  for (uint32_t j = 0; j < shape.columns; j += kLanes) {
+    picked[count] = std::min(j, std::max(shape.columns, kLanes) - kLanes);
+    const Vector some = hn::Or(hn::LoadU(kTag, times + picked[count]), past_end);
+    count += hn::AllFalse(kTag, hn::Lt(some, hn::Set(kTag, limit + 1))) ? 0 : 1;
   }
+  if (count == 0) return;
+  for (uint32_t first = 0; first < shape.rows; first += kLanes) {
+    // Likewise the last square of a tall matrix. Rows past the end of a low one repeat its last.
+    const uint32_t i = std::min(first, std::max(shape.rows, kLanes) - kLanes);
+    constexpr uint32_t kRowsAhead = 32;
+    const size_t ahead = first + kRowsAhead < shape.rows ? kRowsAhead * costs.stride : 0;
+    Vector best[kLanes];
+#pragma GCC unroll 16
+    for (Vector& row : best) row = hn::Set(kTag, kNoPath);
+    for (const uint32_t j : std::span{picked.data(), count}) {
+      const Vector some = hn::LoadU(kTag, times + j);
+      const uint32_t* row = costs[i] + j;
+#pragma GCC unroll 16
+      for (uint32_t r = 0; r < kLanes; ++r) {
+        best[r] = hn::Min(best[r], hn::Or(hn::LoadU(kTag, row) + some, past_end));
+        prefetch(row + ahead);
+        row += r + 1 < shape.rows ? costs.stride : 0;
+      }
+    }
+    hn::StoreU(hn::Min(fold_rows<kLanes>(best), hn::LoadU(kTag, out + i)), kTag, out + i);
+  }
+}
+
+uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size) {
+  uint32_t best = kNoPath;
+  for (uint32_t i = 0; i < size; ++i) best = std::min(best, out[i] = in[places[i]]);
+  return best;
+}
+
+uint32_t least(const uint32_t* times, uint32_t size) {
+  Vector best = hn::Set(kTag, kNoPath);
+  for (uint32_t i = 0; i < size; i += kLanes)
+    best = hn::Min(best, hn::Or(hn::LoadU(kTag, times + i), beyond(size - i)));
+  return least_lane(best);
+}
+
+uint32_t find_least(const uint32_t* times, uint32_t size) {
+  const Vector best = hn::Set(kTag, least(times, size));
+  for (uint32_t i = 0;; i += kLanes) {
+    const auto equal = hn::Eq(hn::LoadU(kTag, times + i), best);
+    if (!hn::AllFalse(kTag, equal)) return i + hn::FindFirstTrue(kTag, equal);
+  }
+}
+
+void fill_no_path(uint32_t* out, uint32_t size) {
+  for (uint32_t i = 0; i < size; i += kLanes) hn::Store(hn::Set(kTag, kNoPath), kTag, out + i);
 }
 
 uint32_t least_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
   Vector best = hn::Set(kTag, kNoPath);
-  for (uint32_t i = 0; i < size; i += hn::Lanes(kTag)) {
+  for (uint32_t i = 0; i < size; i += kLanes) {
     best = hn::Min(best, hn::Or(hn::LoadU(kTag, a + i) + hn::LoadU(kTag, b + i), beyond(size - i)));
   }
   return least_lane(best);
 }
 
 uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum) {
-  for (uint32_t i = 0; i < size; i += hn::Lanes(kTag)) {
+  for (uint32_t i = 0; i < size; i += kLanes) {
     const auto equal = hn::Eq(hn::LoadU(kTag, a + i) + hn::LoadU(kTag, b + i), hn::Set(kTag, sum));
     if (!hn::AllFalse(kTag, equal)) return std::min<uint32_t>(size, i + hn::FindFirstTrue(kTag, equal));
   }
@@ -105,15 +177,45 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace kestrel::overlay::kernels {
 
-HWY_EXPORT(relax_rows);
-void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
-  HWY_DYNAMIC_DISPATCH(relax_rows)(out, times, costs, shape, limit);
+HWY_EXPORT(pick_near);
+std::span<const uint32_t> pick_rows(uint32_t* out, std::span<const uint32_t> times, uint32_t limit) {
+  return HWY_DYNAMIC_DISPATCH(pick_near)(out, times, limit);
+}
+
+HWY_EXPORT(pick_unbeaten);
+std::span<const uint32_t> pick_rows(uint32_t* out, std::span<const uint32_t> times, uint32_t limit,
+                                    const Margin* margins, uint32_t best) {
+  return HWY_DYNAMIC_DISPATCH(pick_unbeaten)(out, times, limit, margins, best);
+}
+
+HWY_EXPORT(relax_all_rows);
+void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape) {
+  HWY_DYNAMIC_DISPATCH(relax_all_rows)(out, times, costs, shape);
+}
+
+HWY_EXPORT(relax_picked_rows);
+void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, std::span<const uint32_t> picked, uint32_t columns) {
+  HWY_DYNAMIC_DISPATCH(relax_picked_rows)(out, times, costs, picked, columns);
 }
 
 HWY_EXPORT(relax_columns);
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
   HWY_DYNAMIC_DISPATCH(relax_columns)(out, times, costs, shape, limit);
 }
+
+HWY_EXPORT(find_least);
+uint32_t find_least(const uint32_t* times, uint32_t size) { return HWY_DYNAMIC_DISPATCH(find_least)(times, size); }
+
+HWY_EXPORT(gather);
+uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size) {
+  return HWY_DYNAMIC_DISPATCH(gather)(out, in, places, size);
+}
+
+HWY_EXPORT(fill_no_path);
+void fill_no_path(uint32_t* out, uint32_t size) { HWY_DYNAMIC_DISPATCH(fill_no_path)(out, size); }
+
+HWY_EXPORT(least);
+uint32_t least(const uint32_t* times, uint32_t size) { return HWY_DYNAMIC_DISPATCH(least)(times, size); }
 
 HWY_EXPORT(least_sum);
 uint32_t least_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {

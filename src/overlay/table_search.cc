@@ -6,6 +6,8 @@
 namespace kestrel::overlay {
 namespace {
 
+constexpr uint64_t kUnknown = ~uint64_t{0};
+
 // One end's step in one cell.
 struct Member {
   Step* step = nullptr;
@@ -18,6 +20,10 @@ struct Block {
   Members sources;
   Members targets;
   Run cut;
+  // The targets' columns in the matrix.
+  std::span<uint32_t> columns;
+  // If paths are traced: a row for each target, with the lengths from the cut that are known so far.
+  Rows<uint64_t> lengths_from_cut;
   // A row for each source: to the cut, and to the targets.
   kernels::Scratch to_cut;
   kernels::Scratch to_targets;
@@ -31,6 +37,7 @@ class TableSearch {
   void run(std::span<const End> sources, std::span<const End> targets) {
     const Members from = plan(sources, kExits), to = plan(targets, kEntries);
     climb(from, to);
+    tracing_ = true;
     odometer_.reset(costs_.top->layout().map(), &costs_, with_lengths());
     // Later cells overwrite earlier ones, so a tie goes to the last in postorder, as in a search for one pair.
     for (const auto& [in, out] : shared_cells_) trace_paths(in, out);
@@ -44,14 +51,17 @@ class TableSearch {
   bool with_lengths() const { return !matrix_.lengths_cm.empty(); }
 
   Members plan(std::span<const End> ends, Boundary by) {
+    std::vector<Step*> steps;
     Member* const members = arena_.take<Member>(ends.size());
-    size_t count = 0;
     for (uint32_t i = 0; i < ends.size(); ++i) {
-      Step* const step = plan_climb(costs_, root_of(*costs_.top), ends[i], by, arena_);
+      Step* const step = last_step(costs_, root_of(*costs_.top), ends[i], by, arena_);
       // A label at the root is of the only region, and no path leaves that.
-      if (step != nullptr && step->label == nullptr) members[count++] = {step, i};
+      if (step == nullptr || (step->label != nullptr && step->cell->kind == Cell::kRegion)) continue;
+      members[steps.size()] = {step, i};
+      steps.push_back(step);
     }
-    return {members, count};
+    plan_climbs(costs_, steps, 0, arena_);
+    return {members, steps.size()};
   }
 
   // The members whose step `pick` maps to a step, with that step.
@@ -72,7 +82,7 @@ class TableSearch {
       for (const Side side : kSides) {
         const auto child = [this, side](Step& step) -> Step* {
           Step* const below = step.children[side];
-          if (below == nullptr || below->label == nullptr) return below;
+          if (below == nullptr || below->cell->kind != Cell::kRegion) return below;
           below->gather(arena_);
           return nullptr;
         };
@@ -99,10 +109,8 @@ class TableSearch {
     for_each_block(sources, targets, [this](const Block& block) {
       for (size_t i = 0; i < block.sources.size(); ++i) {
         uint32_t* const row = &matrix_.times_ms[block.sources[i].end * columns_];
-        for (size_t j = 0; j < block.targets.size(); ++j) {
-          uint32_t& time = row[block.targets[j].end];
-          time = std::min(time, block.to_targets[i][j]);
-        }
+        const uint32_t* times = block.to_targets[i];
+        for (const uint32_t column : block.columns) row[column] = std::min(row[column], *times++);
       }
     });
   }
@@ -123,7 +131,6 @@ class TableSearch {
   }
 
   void trace_row(const Block& block, size_t row) {
-    constexpr uint64_t kUnknown = ~uint64_t{0};
     const Member source = block.sources[row];
     lengths_to_cut_.assign(block.cut.size, kUnknown);
     for (size_t j = 0; j < block.targets.size(); ++j) {
@@ -136,9 +143,9 @@ class TableSearch {
         const Summit summit = summit_at(*source.step, target, block.cut.first + place, block.to_cut[row][place]);
         lengths_to_cut_[place] = odometer_.length_to_summit(summit);
       }
-      const uint64_t length =
-          lengths_to_cut_[place] + odometer_.length_of(reach_of_child(target, block.cut.first + place));
-      if (with_lengths()) matrix_.lengths_cm[pair] = length;
+      uint64_t& from_cut = block.lengths_from_cut[j][place];
+      if (from_cut == kUnknown) from_cut = odometer_.length_of(reach_of_child(target, block.cut.first + place));
+      if (with_lengths()) matrix_.lengths_cm[pair] = lengths_to_cut_[place] + from_cut;
     }
   }
 
@@ -172,14 +179,23 @@ class TableSearch {
     block.to_cut = take_rows(kBlockSources, block.cut.size);
     block.to_targets = take_rows(kBlockSources, targets.size());
     const kernels::Scratch from_cut = take_rows(block.cut.size, targets.size());
+    block.columns = {arena_.take<uint32_t>(targets.size()), targets.size()};
+    if (tracing_) {
+      block.lengths_from_cut = {arena_.take<uint64_t>(targets.size() * block.cut.size), block.cut.size};
+      std::fill_n(block.lengths_from_cut.first, targets.size() * block.cut.size, kUnknown);
+    }
     for (size_t j = 0; j < targets.size(); ++j) {
-      for (uint32_t k = 0; k < block.cut.size; ++k) from_cut[k][j] = targets[j].step->inner[block.cut.first + k];
+      const uint32_t* const times = targets[j].step->inner + block.cut.first;
+      for (uint32_t k = 0, end = block.cut.size; k < end; ++k) from_cut[k][j] = times[k];
+      block.columns[j] = targets[j].end;
     }
     for (size_t first = 0; first < sources.size(); first += kBlockSources) {
       block.sources = sources.subspan(first, std::min(kBlockSources, sources.size() - first));
       const kernels::Shape shape(block.sources.size(), targets.size());
-      for (size_t i = 0; i < shape.rows; ++i) close_cut(block.to_cut[i], *block.sources[i].step, block.cut, kNoLimit);
-      std::fill_n(block.to_targets.first, shape.rows * block.to_targets.stride, kNoPath);
+      for (const kernels::Scratch rows : {block.to_cut, block.to_targets})
+        kernels::fill_no_path(rows.first, shape.rows * rows.stride);
+      for (size_t i = 0; i < shape.rows; ++i)
+        close_cut(block.to_cut[i], *block.sources[i].step, block.cut, kNoLimit, arena_);
       kernels::multiply(block.to_targets, block.to_cut, from_cut, shape, block.cut.size);
       use(block);
     }
@@ -194,6 +210,7 @@ class TableSearch {
   Arena& arena_;
   Odometer& odometer_;
   Matrix& matrix_;
+  bool tracing_ = false;
   // In postorder, the cells that hold both sources and targets.
   std::vector<std::pair<Members, Members>> shared_cells_;
   std::vector<uint64_t> lengths_to_cut_;

@@ -39,7 +39,7 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
     for (auto at = static_cast<uint32_t>(first); at < positions_.size(); ++at) {
       const bool moved = !map.region(region).segments.contains(positions_[at].segment);
       if (moved) region = map.region_of(positions_[at].segment);
-      if (moved || at == first) parts_.push_back({point, region, at, 0});
+      if (moved || at == first) parts_.push_back({point, region, at, 0, snaps[point].place});
       ++parts_.back().position_count;
     }
     one_part_a_point_ &= parts_.size() == point + 1;
@@ -48,7 +48,9 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
 
 std::vector<overlay::End> Side::ends() const {
   std::vector<overlay::End> ends(parts_.size());
-  std::ranges::transform(parts_, ends.begin(), [&](const Part& part) { return overlay::End{positions(part)}; });
+  std::ranges::transform(parts_, ends.begin(), [&](const Part& part) {
+    return overlay::End{.positions = positions(part), .place = part.place};
+  });
   return ends;
 }
 

@@ -24,6 +24,7 @@ struct Part {
   RegionId region;
   uint32_t first_position = 0;
   uint32_t position_count = 0;
+  Coordinate place;
 };
 
 // The sources or the targets of a search.

@@ -49,7 +49,7 @@ class Trial {
       : map_(std::move(map)),
         random_(seed),
         weights_(random_weights(map_, random_)),
-        all_(test::all_costs(map_, weights_)) {
+        all_(test::all_costs(map_, weights_, random_.chance(0.7) ? 0 : RegionLayout::kLeafSegments)) {
     const bool close_together = random_.chance(0.5);
     const SegmentId near{close_together ? random_.below(map_.segments().size()) : 0};
     const uint32_t spread = close_together ? 1 + random_.below(60) : map_.segments().size();
@@ -75,7 +75,7 @@ class Trial {
     for (const Positions& source : sources_) {
       const test::Dijkstra dijkstra{map_, weights_, source};
       for (const Positions& target : targets_) {
-        const std::optional<Route>& found = routes_.emplace_back(search_.route(all_, {source}, {target}));
+        const std::optional<Route>& found = routes_.emplace_back(search_.route(all_, end_at(source), end_at(target)));
         ASSERT_EQ(found ? found->time_ms : kNoPath, dijkstra.time_to(target));
         if (!found) continue;
         ASSERT_THAT(source, testing::Contains(found->source));
@@ -116,8 +116,14 @@ class Trial {
     return some;
   }
 
+  // Places that are far off make the searches' guesses too short as well as too long.
+  End end_at(const Positions& point) {
+    if (point.empty() || !with_places_) return {point};
+    return {point, nullptr, Coordinate{static_cast<int32_t>(random_.below(1U << random_.below(24))), 0}};
+  }
+
   End end_of(const Costs& costs, const Positions& point, Direction direction, bool with_lengths) {
-    if (point.empty() || costs.regions[map_.region_of(point.front().segment)] != nullptr) return {point};
+    if (point.empty() || costs.regions[map_.region_of(point.front().segment)] != nullptr) return end_at(point);
     const std::string bytes = search_.label(all_, point, direction, with_lengths).to_bytes();
     return {.label = &labels_.emplace_back(value_or_fail(Label::from_bytes(map_, bytes)))};
   }
@@ -179,6 +185,7 @@ class Trial {
 
   map::Map map_;
   Random random_;
+  bool with_places_ = random_.chance(0.8);
   Weights weights_;
   Costs all_;
   Search search_;

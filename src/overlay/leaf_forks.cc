@@ -1,0 +1,90 @@
+#include "overlay/leaf_forks.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <optional>
+
+namespace kestrel::overlay {
+namespace {
+
+template <typename T>
+using LeafVector = boost::container::small_vector<T, 128>;
+
+// Numbers a leaf's junctions in the order of a breadth-first search from the middle one.
+LeafVector<int> flood_order(const map::Map& map, IdRange<JunctionId> junctions) {
+  constexpr int kDry = -1;
+  LeafVector<int> order(junctions.size(), kDry);
+  LeafVector<JunctionId> wet;
+  const auto reach = [&](JunctionId id) {
+    if (!junctions.contains(id) || order[junctions.index_of(id)] != kDry) return;
+    order[junctions.index_of(id)] = static_cast<int>(wet.size());
+    wet.push_back(id);
+  };
+  size_t next = 0;
+  for (size_t start = 0; start < junctions.size(); ++start) {
+    reach(junctions[(start + junctions.size() / 2) % junctions.size()]);
+    for (; next < wet.size(); ++next) {
+      for (const SegmentId id : map.leaving(wet[next])) reach(map.segment(id).head);
+    }
+  }
+  return order;
+}
+
+// Adds a turn to a fork, if it fits.
+bool add_turn(Fork& fork, uint32_t to, uint32_t cost_ms) {
+  const uint32_t way = to - fork.first_to, extra_ms = cost_ms - fork.base * Fork::kBaseMs;
+  if (way >= Fork::kWays || extra_ms >= Fork::kBanned || fork.extra_ms[way] != Fork::kBanned) return false;
+  fork.extra_ms[way] = extra_ms;
+  return true;
+}
+
+}  // namespace
+
+void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
+  const SegmentId id = vertex < segments_.size() ? segments_[vertex] : entries_[vertex - segments_.size()];
+  if (!junctions_.contains(map_.segment(id).head)) return;
+  std::optional<Fork> fork;
+  for (const map::Turn& turn : map_.turns(id)) {
+    const uint32_t to = segments_.index_of(turn.to);
+    if (fork && add_turn(*fork, to, turn.cost_ms)) continue;
+    if (fork) use(*fork);
+    fork = {.base = static_cast<uint16_t>(turn.cost_ms < Fork::kBanned ? 0 : turn.cost_ms / Fork::kBaseMs),
+            .from = static_cast<uint16_t>(vertex),
+            .first_to = static_cast<uint16_t>(to)};
+    add_turn(*fork, to, turn.cost_ms);
+  }
+  if (fork) use(*fork);
+}
+
+LeafForks::Counts LeafForks::count() const {
+  Counts counts;
+  for (size_t vertex = 0; vertex < vertices(); ++vertex) {
+    size_t own = 0;
+    for_each_fork(vertex, [&own](const Fork&) { ++own; });
+    counts.forks += std::max<size_t>(own, 1);
+    if (vertex < segments_.size()) counts.swept += own;
+  }
+  return counts;
+}
+
+void LeafForks::write(Fork* forks, uint16_t* sweep_order) const {
+  const LeafVector<int> order = flood_order(map_, junctions_);
+  LeafVector<int32_t> sweep;  // A key for the order in the high half, and a fork in the low.
+  size_t next_spare = vertices();
+  for (size_t vertex = 0; vertex < vertices(); ++vertex) {
+    forks[vertex] = {.from = static_cast<uint16_t>(vertex)};
+    Fork* last = nullptr;
+    for_each_fork(vertex, [&](const Fork& fork) {
+      const size_t index = last == nullptr ? vertex : last->more = next_spare++;
+      *(last = &forks[index]) = fork;
+      if (vertex >= segments_.size()) return;
+      const map::Segment& segment = map_.segment(segments_[vertex]);
+      const int tail = order[junctions_.index_of(segment.tail)], head = order[junctions_.index_of(segment.head)];
+      sweep.push_back(static_cast<int32_t>(static_cast<uint32_t>(tail < head ? -head : head) << 16 | index));
+    });
+  }
+  std::ranges::sort(sweep);
+  std::ranges::copy(sweep, sweep_order);
+}
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+
+#include "overlay/cell_tree.h"
+
+namespace kestrel::overlay {
+
+// The turns at a leaf's junctions: those of its entries, and of its segments that end inside it.
+class LeafForks {
+ public:
+  LeafForks(const map::Map& map, IdRange<JunctionId> junctions, std::span<const SegmentId> entries)
+      : map_(map), junctions_(junctions), segments_(map.leaving(junctions)), entries_(entries) {}
+
+  struct Counts {
+    size_t forks = 0;
+    // Of those, the ones that lead on from a segment.
+    size_t swept = 0;
+  };
+  Counts count() const;
+
+  // Writes Cell::forks and Cell::sweep_order.
+  //
+  // Sweeps carry times backwards along the turns. So first come the segments that lead away from a root junction,
+  // farthest first, and then those that lead towards it, nearest first: one sweep then settles every path that goes in
+  // and out once, and so nearly all paths in a tree of streets.
+  void write(Fork* forks, uint16_t* sweep_order) const;
+
+ private:
+  size_t vertices() const { return segments_.size() + entries_.size(); }
+  void for_each_fork(size_t vertex, const auto& use) const;
+
+  const map::Map& map_;
+  IdRange<JunctionId> junctions_;
+  IdRange<SegmentId> segments_;
+  std::span<const SegmentId> entries_;
+};
+
+}  // namespace kestrel::overlay
