@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/error.h"
+#include "base/scope_exit.h"
+
 namespace kestrel::check {
 namespace {
 
@@ -89,6 +92,61 @@ std::vector<int64_t> Dijkstra::search(const Weights& weights, Direction directio
                                       std::span<const Positions> ends) {
   std::vector<Goal> goals;
   for (const Positions& end : ends) goals.emplace_back(weights, direction, start, end);
+  label(weights, direction, start, goals);
+
+  std::vector<int64_t> times;
+  for (const Goal& goal : goals) {
+    const uint64_t best_ms = goal.best_ms(time_ms_);
+    times.push_back(best_ms < kNever ? static_cast<int64_t>(best_ms) : kNoAnswer);
+  }
+  clear();
+  return times;
+}
+
+std::optional<Path> Dijkstra::path(const Weights& weights, const Positions& source, const Positions& target) {
+  const Goal goal{weights, Direction::kForward, source, target};
+  label(weights, Direction::kForward, source, {&goal, 1});
+  const ScopeExit tidy{[this] { clear(); }};
+  const uint64_t best_ms = goal.best_ms(time_ms_);
+  if (best_ms >= kNever) return std::nullopt;
+
+  for (const map::Position end : target) {
+    for (const map::Position start : source) {
+      if (direct_ms(weights, {start}, {end}) == best_ms) return Path{start, end, {end.segment}};
+    }
+    if (weights(end.segment).closed() || uint64_t{time_ms_[end.segment]} + before_ms(weights, end) != best_ms) continue;
+    Path path{.end = end, .segments = {end.segment}};
+    walk_back(weights, source, path);
+    std::ranges::reverse(path.segments);
+    return path;
+  }
+  return std::nullopt;
+}
+
+// Each step finds a turn that gave a segment its label. Weights are at least 1, so labels fall and the walk ends.
+void Dijkstra::walk_back(const Weights& weights, const Positions& source, Path& path) const {
+  while (true) {
+    const SegmentId at = path.segments.back();
+    const auto leads_here = [&](SegmentId from, uint64_t at_its_head_ms) {
+      return std::ranges::any_of(map_.turns(from), [&](const map::Turn& turn) {
+        return turn.to == at && at_its_head_ms + turn.cost_ms == time_ms_[at];
+      });
+    };
+    for (const map::Position start : source) {
+      if (!leads_here(start.segment, after_ms(weights, start))) continue;
+      path.start = start;
+      return path.segments.push_back(start.segment);
+    }
+    const std::span<const SegmentId> candidates = arrivals_.at(map_.segment(at).tail);
+    const auto before = std::ranges::find_if(candidates, [&](SegmentId id) {
+      return !weights(id).closed() && leads_here(id, uint64_t{time_ms_[id]} + weights(id).ms());
+    });
+    KESTREL_CHECK(before != candidates.end());
+    path.segments.push_back(*before);
+  }
+}
+
+void Dijkstra::label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals) {
   for (const map::Position place : start) {
     if (direction == Direction::kForward) {
       go_on_from(place.segment, after_ms(weights, place), direction);
@@ -107,14 +165,6 @@ std::vector<int64_t> Dijkstra::search(const Weights& weights, Direction directio
     if (!weight.closed()) go_on_from(id, uint64_t{time_ms} + weight.ms(), direction);
     while (unsettled != goals.end() && unsettled->is_settled(time_ms_, time_ms)) ++unsettled;
   }
-
-  std::vector<int64_t> times;
-  for (const Goal& goal : goals) {
-    const uint64_t best_ms = goal.best_ms(time_ms_);
-    times.push_back(best_ms < kNever ? static_cast<int64_t>(best_ms) : kNoAnswer);
-  }
-  clear();
-  return times;
 }
 
 void Dijkstra::go_on_from(SegmentId id, uint64_t time_ms, Direction direction) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -33,6 +34,14 @@ class Arrivals {
   std::vector<SegmentId> segments_;
 };
 
+// One fastest way between two points.
+struct Path {
+  map::Position start;
+  map::Position end;
+  // From the start's segment to the end's. One alone if the trip stays on it.
+  std::vector<SegmentId> segments;
+};
+
 // Holds 4 bytes of scratch space a segment, so use one per thread. Borrows the arrivals.
 class Dijkstra {
  public:
@@ -45,6 +54,9 @@ class Dijkstra {
     return matrix(weights, {&source, 1}, {&target, 1}).front();
   }
 
+  // Nothing if there is no answer.
+  std::optional<Path> path(const Weights& weights, const Positions& source, const Positions& target);
+
  private:
   // A forward search labels each segment with the time to its tail, and a backward one with the time from its head.
   enum class Direction { kForward, kBackward };
@@ -52,6 +64,9 @@ class Dijkstra {
 
   std::vector<int64_t> search(const Weights& weights, Direction direction, const Positions& start,
                               std::span<const Positions> ends);
+  // Leaves the labels in place.
+  void label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals);
+  void walk_back(const Weights& weights, const Positions& source, Path& path) const;
   void go_on_from(SegmentId id, uint64_t time_ms, Direction direction);
   void offer(SegmentId id, uint64_t time_ms);
   void clear();

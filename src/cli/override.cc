@@ -1,10 +1,9 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
-#include <charconv>
-#include <ranges>
 
 #include "base/line_reader.h"
+#include "cli/arguments.h"
 #include "cli/security_options.h"
 #include "client/methods.h"
 #include "net/json.h"
@@ -46,21 +45,6 @@ struct SetOptions {
   Caller caller;
 };
 
-template <typename T>
-std::vector<T> parse_list(std::string_view text, size_t least, size_t most, std::string_view form) {
-  std::vector<T> numbers;
-  bool sound = true;
-  for (const auto part : std::views::split(text, ',')) {
-    const std::string_view cell = trimmed({part.begin(), part.end()});
-    const auto [end, problem] = std::from_chars(cell.begin(), cell.end(), numbers.emplace_back());
-    sound = sound && end == cell.end() && problem == std::errc{};
-  }
-  if (!sound || numbers.size() < least || numbers.size() > most) {
-    fail(Code::kInvalidArgument, "'{}' is not of the form {}", text, form);
-  }
-  return numbers;
-}
-
 v1::Roads roads_of(const SetOptions& options) {
   v1::Roads roads;
   roads.mutable_ways()->Add(options.ways.begin(), options.ways.end());
@@ -68,13 +52,7 @@ v1::Roads roads_of(const SetOptions& options) {
     const auto nodes = parse_list<int64_t>(text, 2, SIZE_MAX, "NODE,NODE[,NODE...]");
     roads.add_paths()->mutable_nodes()->Add(nodes.begin(), nodes.end());
   }
-  for (const std::string& text : options.points) {
-    const auto numbers = parse_list<double>(text, 2, 3, "LON,LAT[,HEADING]");
-    v1::Point& point = *roads.add_points();
-    point.set_lon(numbers[0]);
-    point.set_lat(numbers[1]);
-    if (numbers.size() == 3) point.set_heading(numbers[2]);
-  }
+  for (const std::string& text : options.points) *roads.add_points() = parse_point(text);
   for (const std::string& text : options.boxes) {
     const auto edges = parse_list<double>(text, 4, 4, "WEST,SOUTH,EAST,NORTH");
     v1::Box& box = *roads.add_boxes();

@@ -1,5 +1,4 @@
-#include <charconv>
-
+#include "cli/arguments.h"
 #include "cli/security_options.h"
 #include "snapshot/export.h"
 #include "snapshot/reader.h"
@@ -16,18 +15,8 @@ struct Options {
   CredentialOptions credentials;
 };
 
-SnapshotId parse_id(const std::string& text) {
-  if (text == "newest") return 0;
-  SnapshotId id = 0;
-  const char* end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, id).ptr != end || id == 0) {
-    fail(Code::kInvalidArgument, "'{}' is no snapshot id; give the number that an answer names, or 'newest'", text);
-  }
-  return id;
-}
-
 int export_snapshot(const Options& options) {
-  const SnapshotId wanted = parse_id(options.id);
+  const SnapshotId wanted = options.id == "newest" ? 0 : parse_snapshot_id(options.id);
   const map::Map map = map::Map::open(options.map);
   const snapshot::Reader reader{map, options.urls, options.credentials.read()};
   const SnapshotId id = value_or_fail(reader.find(wanted))->id();

@@ -1,7 +1,7 @@
 #include "ingest/intake.h"
 
 #include "client/methods.h"
-#include "ingest/probes.h"
+
 #include "ingest/receipt.h"
 #include "snapshot/format.h"
 
@@ -10,7 +10,8 @@ namespace kestrel::ingest {
 Intake::Intake(net::Loop& loop, net::Router& router, map::Map map, store::Replica& replica,
                const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
     : map_(std::move(map)), replica_(replica), peers_(peers), bulletin_(bulletin), scope_(loop) {
-  router.handle(client::kPushProbes, [this](const auto& call) { push(call); });
+  router.handle("POST", client::kPushProbes.path, client::kPushProbes.access,
+                [this](const auto& exchange) { push(exchange); });
   router.handle(client::kCheckReceipt, [this](const auto& call) { call.reply(check(call.request())); });
   scope_.every(250ms, [this] { refresh(); });
 }
@@ -20,19 +21,29 @@ Result<> Intake::check_map() const {
   return same_map_;
 }
 
-void Intake::push(const net::Call<v1::PushProbesRequest, v1::PushProbesResponse>& call) {
-  Result<PackedBatch> batch = pack_batch(map_, call.request(), peers_.unix_ms());
-  if (!batch) return call.reply(error_of(batch));
-  if (const Result<> admitted = admit(batch->regions); !admitted) return call.reply(error_of(admitted));
+void Intake::push(const net::ExchangePtr& exchange) {
+  Result<PackedBatch> batch = decode_and_pack(*exchange);
+  if (!batch) return exchange->fail(batch.error());
+  if (const Result<> admitted = admit(batch->regions); !admitted) return exchange->fail(admitted.error());
 
-  auto acknowledge = [call, regions = std::move(batch->regions),
+  auto acknowledge = [exchange, regions = std::move(batch->regions),
                       reply = std::move(batch->reply)](const Result<store::Receipt>& stored) mutable {
-    if (!stored) return call.reply(error_of(stored));
+    if (!stored) return exchange->fail(stored.error());
     reply.set_receipt(BatchReceipt{*stored, std::move(regions)}.text());
     // Encoding the reply and freeing the request are no work for the replica's loop.
-    call.loop().post([call, reply = std::move(reply)] { call.reply(reply); });
+    exchange->loop().post([exchange, reply = std::move(reply)] { exchange->respond(reply, {}); });
   };
   replica_.append(std::move(batch->entry), std::move(acknowledge));
+}
+
+Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
+  // A message that is used again keeps its probes and their strings, so decoding an ordinary batch allocates nothing.
+  constexpr size_t kMaxReusedBytes = 1 << 20;
+  thread_local v1::PushProbesRequest reused;
+  v1::PushProbesRequest large;
+  v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
+  request.Clear();
+  return exchange.decode(request).and_then([&] { return pack_batch(map_, request, peers_.unix_ms()); });
 }
 
 Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "ingest/admission.h"
-#include "map/map.h"
+#include "ingest/probes.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/peers.h"
 #include "store/replica.h"
@@ -21,7 +21,8 @@ class Intake {
   Result<> check_map() const;
 
  private:
-  void push(const net::Call<v1::PushProbesRequest, v1::PushProbesResponse>& call);
+  void push(const net::ExchangePtr& exchange);
+  Result<PackedBatch> decode_and_pack(net::Exchange& exchange) const;
   Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
   Result<> admit(std::span<const RegionId> regions) const;
   void refresh();

@@ -22,12 +22,17 @@ net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<
 }  // namespace
 
 Owner::Owner(Workshop& shop, const SealCall& first)
-    : shop_(shop), region_(first.request().region()), last_report_(shop.loop.now()), scope_(shop.loop) {
+    : shop_(shop),
+      region_(first.request().region()),
+      sealer_(std::make_shared<Sealer>(shop.map, region_)),
+      last_report_(shop.loop.now()),
+      scope_(shop.loop) {
   ask(first);
   scope_.spawn(run(first.request().previous()));
 }
 
 void Owner::ask(const SealCall& call) {
+  if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
   wanted_until_ = scope_.now() + std::chrono::milliseconds{call.request().hold_ms()};
   calendar_offset_ms_ = call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
@@ -59,27 +64,24 @@ net::Task<std::invoke_result_t<Job&>> Owner::work(Job job) {
 
 net::Task<> Owner::run(pb::Seal start) {
   Result<> going = co_await restore(start);
-  store::Cursor cursor{region_, store::Coverage{start.replay_from()}};
+  store::Coverage cursor{start.replay_from()};
+  std::optional<net::Future<Result<store::RegionRead>>> ahead;
   while (going) {
-    const auto next = shop_.reads.read(cursor);
-    if (backlog_since_ || (waiting_ && can_seal())) shop_.reads.hurry();
+    const auto next = ahead ? *std::exchange(ahead, std::nullopt) : read_from(cursor);
     Result<store::RegionRead> read = co_await next;
+    const bool more = read && read->more;
+    backlog_since_ = more ? std::optional{backlog_since_.value_or(scope_.now())} : std::nullopt;
     if (!read) {
-      backlog_since_.reset();
       co_await scope_.sleep(100ms);
-      continue;
-    }
-    if (read->skipped && cursor.from.covers(store::Coverage{start.coverage()})) {
+    } else if (read->skipped && cursor.covers(store::Coverage{start.coverage()})) {
       going = error(Code::kAborted, "another owner has got further, and the probes in between are trimmed");
-      break;
+    } else {
+      keep_logs_in_step(*read, cursor);
+      cursor = read->coverage;
+      if (more) ahead = read_from(cursor);
+      co_await match(std::move(*read));
+      if (can_seal()) co_await start_seal();
     }
-    keep_logs_in_step(*read, cursor.from);
-    cursor.from = read->coverage;
-    co_await match(std::move(*read));
-    if (!waiting_ || !can_seal()) continue;
-    const SealCall call = *std::exchange(waiting_, std::nullopt);
-    const Result<pb::SealReply> reply = co_await seal(call);
-    call.reply(reply);
   }
   spdlog::info("region {} starts again at the next request: {}", region_, going.error().message);
   if (waiting_) waiting_->reply(error_of(going));
@@ -88,16 +90,16 @@ net::Task<> Owner::run(pb::Seal start) {
 
 net::Task<Result<>> Owner::restore(pb::Seal start) {
   auto make = [map = shop_.map, region = region_, threads = shop_.workers.threads(), start] {
-    return std::make_shared<Sealer>(map, region, threads, start);
+    return std::make_shared<Tracker>(map, region, threads, start);
   };
-  sealer_ = co_await work(std::move(make));
+  tracker_ = co_await work(std::move(make));
   if (snapshot::is_blank(start)) co_return Result<>{};
 
   const Result<std::string> speeds = co_await shop_.store.get_blob(start.speeds());
   const Result<std::string> evidence = co_await shop_.store.get_blob(start.evidence());
-  auto job = [sealer = sealer_, speeds, evidence]() -> Result<> {
+  auto job = [tracker = tracker_, speeds, evidence]() -> Result<> {
     if (!speeds || !evidence) return error_of(speeds ? evidence : speeds);
-    return sealer->restore(*speeds, *evidence);
+    return tracker->restore(*speeds, *evidence);
   };
   const Result<> restored = co_await work(std::move(job));
   if (restored || restored.error().code == Code::kUnavailable || restored.error().code == Code::kDeadlineExceeded) {
@@ -108,39 +110,61 @@ net::Task<Result<>> Owner::restore(pb::Seal start) {
   co_return Result<>{};
 }
 
+net::Future<Result<store::RegionRead>> Owner::read_from(const store::Coverage& cursor) {
+  const auto read = shop_.reads.read({region_, cursor});
+  if (backlog_since_ || can_seal()) shop_.reads.hurry();
+  return read;
+}
+
 net::Task<> Owner::match(store::RegionRead read) {
-  backlog_since_ = read.more ? std::optional{backlog_since_.value_or(scope_.now())} : std::nullopt;
   unread_bytes_ = read.unread_bytes;
-  auto job = [sealer = sealer_, read = std::move(read), now = unix_ms()] { return sealer->take(read, now); };
+  auto job = [tracker = tracker_, read = std::move(read), now = unix_ms()] { return tracker->take(read, now); };
   const size_t fixes = co_await work(std::move(job));
   shop_.throughput.count(fixes);
-  complete_as_of_ = sealer_->complete_as_of();
+  complete_as_of_ = tracker_->complete_as_of();
 }
 
 bool Owner::can_seal() const {
+  if (!waiting_ || sealing_) return false;
   const Duration waited = scope_.now() - waiting_->exchange().arrived();
   if (backlog_since_ && waited < (has_sealed_ ? kCatchUp : kFirstCatchUp)) return false;
-  return sealer_->covered().covers(store::Coverage{waiting_->request().at_least()});
+  return tracker_->covered().covers(store::Coverage{waiting_->request().at_least()});
 }
 
-net::Task<Result<pb::SealReply>> Owner::seal(SealCall call) {
-  const pb::SealRequest& request = call.request();
+// Matching stops only for the draft. The rest, which takes several times as long, goes on beside it.
+net::Task<> Owner::start_seal() {
+  SealCall call = *std::exchange(waiting_, std::nullopt);
+  sealing_ = true;
+  auto job = [tracker = tracker_, now = unix_ms()] { return tracker->draft(now); };
+  Draft draft = co_await work(std::move(job));
+  scope_.spawn(finish_seal(std::move(call), std::move(draft)));
+}
+
+net::Task<> Owner::finish_seal(SealCall call, Draft draft) {
+  pb::SealReply reply;
+  *reply.mutable_ages() = snapshot::to_ages({.complete_as_of = draft.complete_as_of}, call.exchange().arrived());
+  Result<pb::Seal> seal = co_await store_seal(call.request(), std::move(draft));
+  sealing_ = false;
+  if (!seal) co_return call.reply(error_of(seal));
+  has_sealed_ = true;
+  *seal->mutable_overrides() = call.request().overrides();
+  seal->set_owner(shop_.node_hash);
+  seal->set_fixes_per_s(shop_.throughput.fixes_per_s());
+  *reply.mutable_seal() = std::move(*seal);
+  call.reply(reply);
+}
+
+net::Task<Result<pb::Seal>> Owner::store_seal(const pb::SealRequest& request, Draft draft) {
   const Result<> loaded = co_await load_overrides(request);
   if (!loaded) co_return error_of(loaded);
-  auto job = [sealer = sealer_, overrides = overrides_, previous = request.rewrite() ? pb::Seal{} : request.previous(),
-              now = unix_ms()] { return sealer->seal(overrides, previous, now); };
+  auto job = [sealer = sealer_, draft = std::move(draft), overrides = overrides_,
+              previous = request.rewrite() ? pb::Seal{} : request.previous()]() mutable {
+    return sealer->seal(std::move(draft), overrides, previous);
+  };
   Sealed sealed = co_await work(std::move(job));
   const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);
-  has_sealed_ = true;
-
-  *sealed.seal.mutable_overrides() = request.overrides();
-  sealed.seal.set_owner(shop_.node_hash);
-  sealed.seal.set_fixes_per_s(shop_.throughput.fixes_per_s());
-  pb::SealReply reply;
-  *reply.mutable_seal() = std::move(sealed.seal);
-  *reply.mutable_ages() = snapshot::to_ages({.complete_as_of = complete_as_of_}, call.exchange().arrived());
-  co_return reply;
+  co_return std::move(sealed.seal);
 }
 
 net::Task<Result<>> Owner::load_overrides(const pb::SealRequest& request) {

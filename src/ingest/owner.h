@@ -8,6 +8,7 @@
 #include "ingest/sealer.h"
 #include "ingest/shared_reads.h"
 #include "ingest/throughput.h"
+#include "ingest/tracker.h"
 #include "ingest/workers.h"
 
 namespace kestrel::ingest {
@@ -36,7 +37,7 @@ class Owner {
  public:
   Owner(Workshop& shop, const SealCall& first);
 
-  // Answers once the seal's blobs are stored. A request that is still waiting is dropped.
+  // Answers once the seal's blobs are stored. A request that is still waiting is aborted.
   void ask(const SealCall& call);
   // True once nobody has asked for a while, or once it has fallen so far behind that it must start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
@@ -48,9 +49,12 @@ class Owner {
  private:
   net::Task<> run(snapshot::pb::Seal start);
   net::Task<Result<>> restore(snapshot::pb::Seal start);
+  net::Future<Result<store::RegionRead>> read_from(const store::Coverage& cursor);
   net::Task<> match(store::RegionRead read);
   bool can_seal() const;
-  net::Task<Result<snapshot::pb::SealReply>> seal(SealCall call);
+  net::Task<> start_seal();
+  net::Task<> finish_seal(SealCall call, Draft draft);
+  net::Task<Result<snapshot::pb::Seal>> store_seal(const snapshot::pb::SealRequest& request, Draft draft);
   net::Task<Result<>> load_overrides(const snapshot::pb::SealRequest& request);
   net::Task<Result<>> store_blobs(std::vector<std::string> blobs);
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + calendar_offset_ms_; }
@@ -59,7 +63,8 @@ class Owner {
 
   Workshop& shop_;
   const RegionId region_;
-  // Workers use it while run() waits for them.
+  // Workers use these while a coroutine waits for them.
+  std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
   std::vector<OverrideSpeeds> overrides_;
 
@@ -69,6 +74,7 @@ class Owner {
   bool gave_up_ = false;
   std::optional<Instant> backlog_since_;
   bool has_sealed_ = false;
+  bool sealing_ = false;
 
   std::optional<Instant> complete_as_of_;
   uint64_t unread_bytes_ = 0;

@@ -1,106 +1,33 @@
 #include "ingest/sealer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/hash.h"
 #include "overlay/costs.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
-namespace {
 
-// A new owner replays half a minute to find every driver again. Where that is many fixes, it settles for the time in
-// which nearly all drivers send two.
-constexpr int64_t kReplayMs = 30'000;
-constexpr int64_t kShortReplayMs = 8'000;
-constexpr uint64_t kManyFixes = 500'000;
-// A replay is cheapest in one piece, since only each driver's last fixes are matched.
-constexpr size_t kMaxQueuedFixes = 1'000'000;
+Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
+  auto& [speeds, evidence] = draft.estimate;
+  for (const OverrideSpeeds& set : overrides)
+    snapshot::apply_override(*set, map_.region(region_).segments, speeds, evidence);
 
-}  // namespace
-
-Sealer::Sealer(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start)
-    : map_(map),
-      region_(region),
-      start_(start),
-      traffic_(map, region, {.threads = threads}),
-      covered_(start.coverage()) {
-  checkpoints_.push_back({store::Coverage{start.replay_from()}});
-}
-
-Result<> Sealer::restore(std::string_view speeds_blob, std::string_view evidence_blob) {
-  Result<std::vector<map::Speed>> speeds = snapshot::decode_speeds(map_, region_, speeds_blob);
-  if (!speeds) return error_of(speeds);
-  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map_, region_, evidence_blob);
-  if (!evidence) return error_of(evidence);
-  return traffic_.restore({std::move(*speeds), std::move(*evidence)}, start_.made_unix_ms());
-}
-
-size_t Sealer::take(const store::RegionRead& read, int64_t unix_ms) {
-  const store::Coverage counted{start_.coverage()};
-  size_t new_fixes = 0;
-  std::optional<int64_t> last_received_ms;
-  std::vector<traffic::Fix> fixes;
-  for (const auto& [receipt, bytes] : read.items) {
-    const Result<int64_t> received_ms = traffic::unpack_fixes(bytes, fixes);
-    if (!received_ms) {
-      spdlog::error("region {} passes over batch {}: {}", region_, receipt.text(), received_ms.error().message);
-      continue;
-    }
-    const bool replayed = counted.covers(receipt);
-    traffic_.add(fixes, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);
-    new_fixes += replayed ? 0 : fixes.size();
-    fixes_taken_ += fixes.size();
-    fixes_queued_ += fixes.size();
-    last_received_ms = std::max(last_received_ms, std::optional{*received_ms});
-  }
-  has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
-  const bool replay_goes_on = read.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
-  if (!replay_goes_on) {
-    traffic_.advance(read.more ? last_received_ms.value_or(unix_ms) : unix_ms);
-    fixes_queued_ = 0;
-    covered_.extend(read.coverage);
-    complete_as_of_ = std::max(complete_as_of_, read.complete_as_of);
-  }
-  return new_fixes;
-}
-
-Sealed Sealer::seal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous, int64_t unix_ms) {
-  traffic::Estimate estimate = traffic_.estimate();
-  for (const OverrideSpeeds& speeds : overrides) {
-    snapshot::apply_override(*speeds, map_.region(region_).segments, estimate.speeds, estimate.evidence);
-  }
-
-  Sealed sealed;
+  Sealed sealed{.seal = std::move(draft.seal)};
   const auto add_blob = [&sealed](std::string blob, store::BlobHash previous_hash) {
     const store::BlobHash hash = hash64(blob);
     if (hash != previous_hash) sealed.new_blobs.push_back(std::move(blob));
     return hash;
   };
   snapshot::pb::Seal& seal = sealed.seal;
-  seal.set_speeds(add_blob(snapshot::encode_speeds(map_, region_, estimate.speeds), previous.speeds()));
-  seal.set_evidence(add_blob(snapshot::encode_evidence(estimate.evidence), previous.evidence()));
+  seal.set_speeds(add_blob(snapshot::encode_speeds(map_, region_, speeds), previous.speeds()));
+  seal.set_evidence(add_blob(snapshot::encode_evidence(evidence), previous.evidence()));
   const bool same_speeds = seal.speeds() == previous.speeds();
-  seal.set_border(same_speeds ? previous.border() : add_blob(border_of(estimate.speeds), previous.border()));
-
-  covered_.save(*seal.mutable_coverage());
-  replay_from(unix_ms).save(*seal.mutable_replay_from());
-  seal.set_made_unix_ms(unix_ms);
-  seal.set_fixes_unix_ms(has_new_fixes_ ? traffic_.recent_fixes_unix_ms().value_or(0) : start_.fixes_unix_ms());
+  seal.set_border(same_speeds ? previous.border() : add_blob(border_of(speeds), previous.border()));
   return sealed;
 }
 
-const store::Coverage& Sealer::replay_from(int64_t unix_ms) {
-  checkpoints_.push_back({covered_, unix_ms, fixes_taken_});
-  const auto is_early_enough = [&](const Checkpoint& point) {
-    const int64_t age_ms = std::abs(unix_ms - point.unix_ms);
-    return age_ms >= (fixes_taken_ - point.fixes_taken < kManyFixes ? kReplayMs : kShortReplayMs);
-  };
-  while (checkpoints_.size() > 1 && is_early_enough(checkpoints_[1])) checkpoints_.pop_front();
-  return checkpoints_.front().coverage;
-}
-
 std::string Sealer::border_of(const std::vector<map::Speed>& speeds) {
+  // With no way in or no way out, nothing passes through.
+  if (map_.entries(region_).empty() || map_.exits(region_).empty()) return overlay::BorderCosts{}.to_bytes();
   if (!layout_) layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_);
   return overlay::border_costs(*overlay::customize(layout_, speeds)).to_bytes();
 }

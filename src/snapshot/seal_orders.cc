@@ -116,7 +116,7 @@ void SealOrders::ask(Worker Region::* role, const pb::SealRequest& request) {
     Region& region = regions_[id];
     Worker& worker = region.*role;
     worker.asking = false;
-    if (!reply && !worker.failed)
+    if (!reply && !worker.failed && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failed = !reply;
     const bool advanced =

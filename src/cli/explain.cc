@@ -1,0 +1,52 @@
+#include "check/explain.h"
+
+#include <cmath>
+
+#include "cli/arguments.h"
+#include "cli/command.h"
+#include "net/json.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Options {
+  std::string id;
+  std::filesystem::path archive;
+  std::string from;
+  std::string to;
+  bool json = false;
+};
+
+// Callers have their points as JSON, which can also hold a radius and the kerb side.
+v1::Point point_of(const std::string& text) {
+  v1::Point point;
+  text.starts_with('{') ? value_or_fail(net::from_json(text, point)) : void(point = parse_point(text));
+  if (!Coordinate::in_range(point.lon(), point.lat()) || !std::isfinite(point.heading() + point.radius_m())) {
+    fail(Code::kInvalidArgument, "'{}' has a number out of range", text);
+  }
+  return point;
+}
+
+int explain(const Options& options) {
+  const v1::Point from = point_of(options.from);
+  const v1::Point to = point_of(options.to);
+  const snapshot::Archived archived = snapshot::read_archived(options.archive, parse_snapshot_id(options.id));
+  const check::pb::Explanation explanation = value_or_fail(check::explain(archived, from, to));
+  fmt::print("{}", options.json ? net::to_json(explanation) + '\n' : check::explanation_text(explanation));
+  return kExitOk;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("ID", options->id, "The snapshot that the answer named")->required();
+  app.add_option("--archive", options->archive, "The folder of `kestrel snapshot archive`")->required();
+  app.add_option("--from", options->from, "LON,LAT[,HEADING], or the call's point as JSON")->required();
+  app.add_option("--to", options->to, "Likewise")->required();
+  app.add_flag("--json", options->json, "Print JSON");
+  return [options] { return explain(*options); };
+}
+
+const Command kExplain{"explain", "Recompute an old answer from an archive, and show each road and its speed", define};
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,98 @@
+#include "ingest/tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "snapshot/format.h"
+
+namespace kestrel::ingest {
+namespace {
+
+// A new owner replays half a minute to find every driver again. Where that is many fixes, it settles for the time in
+// which nearly all drivers send two.
+constexpr int64_t kReplayMs = 30'000;
+constexpr int64_t kShortReplayMs = 8'000;
+constexpr uint64_t kManyFixes = 500'000;
+// A replay is cheapest in one piece, since only each driver's last fixes are matched.
+constexpr size_t kMaxQueuedFixes = 1'000'000;
+
+constexpr size_t kMaxHorizons = 512;
+
+}  // namespace
+
+Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start)
+    : map_(map),
+      region_(region),
+      start_(start),
+      traffic_(map, region, {.threads = threads}),
+      covered_(start.coverage()) {
+  checkpoints_.push_back({store::Coverage{start.replay_from()}});
+}
+
+Result<> Tracker::restore(std::string_view speeds_blob, std::string_view evidence_blob) {
+  Result<std::vector<map::Speed>> speeds = snapshot::decode_speeds(map_, region_, speeds_blob);
+  if (!speeds) return error_of(speeds);
+  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map_, region_, evidence_blob);
+  if (!evidence) return error_of(evidence);
+  return traffic_.restore({std::move(*speeds), std::move(*evidence)}, start_.made_unix_ms());
+}
+
+size_t Tracker::take(const store::RegionRead& read, int64_t unix_ms) {
+  const store::Coverage counted{start_.coverage()};
+  size_t new_fixes = 0;
+  std::optional<int64_t> last_received_ms;
+  std::vector<traffic::Fix> fixes;
+  for (const auto& [receipt, bytes] : read.items) {
+    const Result<int64_t> received_ms = traffic::unpack_fixes(bytes, fixes);
+    if (!received_ms) {
+      spdlog::error("region {} passes over batch {}: {}", region_, receipt.text(), received_ms.error().message);
+      continue;
+    }
+    const bool replayed = counted.covers(receipt);
+    traffic_.add(fixes, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);
+    new_fixes += replayed ? 0 : fixes.size();
+    fixes_taken_ += fixes.size();
+    fixes_queued_ += fixes.size();
+    last_received_ms = std::max(last_received_ms, std::optional{*received_ms});
+  }
+  has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
+  const bool replay_goes_on = read.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
+  if (!replay_goes_on) {
+    traffic_.advance(read.more ? last_received_ms.value_or(unix_ms) : unix_ms);
+    fixes_queued_ = 0;
+    covered_.extend(read.coverage);
+  }
+  note_horizon(read.horizon);
+  return new_fixes;
+}
+
+// So a region that stays a few seconds behind is only that old, though it never catches up.
+void Tracker::note_horizon(const std::optional<store::Horizon>& horizon) {
+  if (horizons_.size() == kMaxHorizons) horizons_.pop_back();
+  if (horizon) horizons_.push_back(*horizon);
+  std::erase_if(horizons_, [this](const store::Horizon& earlier) {
+    const bool reached = covered_.covers(earlier.ends);
+    if (reached) complete_as_of_ = std::max(complete_as_of_, std::optional{earlier.as_of});
+    return reached;
+  });
+}
+
+Draft Tracker::draft(int64_t unix_ms) {
+  Draft draft{.estimate = traffic_.estimate(), .complete_as_of = complete_as_of_};
+  covered_.save(*draft.seal.mutable_coverage());
+  replay_from(unix_ms).save(*draft.seal.mutable_replay_from());
+  draft.seal.set_made_unix_ms(unix_ms);
+  draft.seal.set_fixes_unix_ms(has_new_fixes_ ? traffic_.recent_fixes_unix_ms().value_or(0) : start_.fixes_unix_ms());
+  return draft;
+}
+
+const store::Coverage& Tracker::replay_from(int64_t unix_ms) {
+  checkpoints_.push_back({covered_, unix_ms, fixes_taken_});
+  const auto is_early_enough = [&](const Checkpoint& point) {
+    const int64_t age_ms = std::abs(unix_ms - point.unix_ms);
+    return age_ms >= (fixes_taken_ - point.fixes_taken < kManyFixes ? kReplayMs : kShortReplayMs);
+  };
+  while (checkpoints_.size() > 1 && is_early_enough(checkpoints_[1])) checkpoints_.pop_front();
+  return checkpoints_.front().coverage;
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string_view>
+
+#include "snapshot/snapshot.h"
+#include "store/client.h"
+#include "traffic/region_traffic.h"
+
+namespace kestrel::ingest {
+
+// A region's live traffic at one moment.
+struct Draft {
+  traffic::Estimate estimate;
+  // Its coverage and times, with no blobs yet.
+  snapshot::pb::Seal seal;
+  std::optional<Instant> complete_as_of;
+};
+
+// Feeds one region's reads to the matcher, and keeps track of what its speeds cover. It does no I/O and reads no
+// clock. Use it from one thread at a time.
+class Tracker {
+ public:
+  // Goes on from `start`, which may be blank. Reading begins at its `replay_from`.
+  Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start);
+
+  // Takes the speeds and evidence of `start`. Call it first, or not at all.
+  Result<> restore(std::string_view speeds_blob, std::string_view evidence_blob);
+
+  // Matches a read, and returns how many of its fixes were not replayed.
+  size_t take(const store::RegionRead& read, int64_t unix_ms);
+
+  // What a seal made now would cover.
+  const store::Coverage& covered() const { return covered_; }
+  // Everything acknowledged before this is covered.
+  std::optional<Instant> complete_as_of() const { return complete_as_of_; }
+
+  Draft draft(int64_t unix_ms);
+
+ private:
+  // A place that a later owner could replay from.
+  struct Checkpoint {
+    store::Coverage coverage;
+    int64_t unix_ms = 0;
+    uint64_t fixes_taken = 0;
+  };
+
+  void note_horizon(const std::optional<store::Horizon>& horizon);
+  const store::Coverage& replay_from(int64_t unix_ms);
+
+  const map::Map map_;
+  const RegionId region_;
+  const snapshot::pb::Seal start_;
+  traffic::RegionTraffic traffic_;
+
+  store::Coverage covered_;
+  std::optional<Instant> complete_as_of_;
+  // Where the logs ended at earlier reads, oldest first, as far as that is not yet covered.
+  std::deque<store::Horizon> horizons_;
+  std::deque<Checkpoint> checkpoints_;
+  uint64_t fixes_taken_ = 0;
+  size_t fixes_queued_ = 0;
+  bool has_new_fixes_ = false;
+};
+
+}  // namespace kestrel::ingest

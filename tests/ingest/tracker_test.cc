@@ -1,0 +1,56 @@
+#include "ingest/tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "support/town.h"
+
+namespace kestrel::ingest {
+namespace {
+
+constexpr int64_t kStartMs = 1'800'000'000'000;
+
+// One batch is acknowledged each second.
+store::Coverage up_to(uint64_t second) {
+  store::Coverage coverage;
+  coverage.extend(store::Receipt{store::MemberId{1}, {1, second}});
+  return coverage;
+}
+
+class TrackerTest : public testing::Test {
+ protected:
+  void take(Tracker& tracker, uint64_t second, uint64_t behind_s = 0) const {
+    const int64_t received_ms = kStartMs + static_cast<int64_t>(second) * 1000;
+    std::string part;
+    traffic::pack_fix({.unix_ms = received_ms, .place = town_.place('A')}, received_ms, part);
+    const uint64_t now_s = second + behind_s;
+    store::RegionRead read{.items = {{up_to(second).ends().front(), part}}, .coverage = up_to(second)};
+    read.horizon = {up_to(now_s), Instant{1s * now_s}};
+    read.more = behind_s > 0;
+    tracker.take(read, kStartMs + static_cast<int64_t>(now_s) * 1000);
+  }
+
+  const test::Town town_{"A-B"};
+  Tracker tracker_{town_.map(), RegionId{0}, 1, {}};
+};
+
+TEST_F(TrackerTest, ARegionThatStaysBehindIsOnlyThatOld) {
+  for (uint64_t second = 1; second <= 1000; ++second) take(tracker_, second, 5);
+  EXPECT_EQ(tracker_.complete_as_of(), Instant{1000s});
+}
+
+TEST_F(TrackerTest, ANewOwnerReplaysHalfAMinuteAndItsCoverageNeverFalls) {
+  snapshot::pb::Seal seal;
+  for (uint64_t second = 1; second <= 100; ++second) {
+    take(tracker_, second);
+    if (second % 5 == 0) seal = tracker_.draft(kStartMs + static_cast<int64_t>(second) * 1000).seal;
+  }
+  EXPECT_EQ(store::Coverage{seal.replay_from()}, up_to(70));
+
+  Tracker next{town_.map(), RegionId{0}, 1, seal};
+  take(next, 71);
+  EXPECT_EQ(next.covered(), up_to(100));
+  EXPECT_EQ(next.draft(kStartMs + 200'000).seal.fixes_unix_ms(), seal.fixes_unix_ms());
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
