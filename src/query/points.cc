@@ -48,9 +48,7 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
 
 std::vector<overlay::End> Side::ends() const {
   std::vector<overlay::End> ends(parts_.size());
-  std::ranges::transform(parts_, ends.begin(), [&](const Part& part) {
-    return overlay::End{.positions = positions(part), .place = part.place};
-  });
+  std::ranges::transform(parts_, ends.begin(), [&](const Part& part) { return end(part); });
   return ends;
 }
 

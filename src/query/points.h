@@ -41,6 +41,7 @@ class Side {
     return std::span{positions_}.subspan(part.first_position, part.position_count);
   }
 
+  overlay::End end(const Part& part) const { return {.positions = positions(part), .place = part.place}; }
   // One for each part.
   std::vector<overlay::End> ends() const;
   bool is_held(const overlay::Costs& costs) const;

@@ -38,7 +38,7 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
     leg.route.reset();
     for (const Part& from : leg.source.parts()) {
       for (const Part& to : leg.target.parts()) {
-        auto route = search.route(costs, {leg.source.positions(from)}, {leg.target.positions(to)});
+        auto route = search.route(costs, leg.source.end(from), leg.target.end(to));
         if (is_faster(route, leg.route)) leg.route = std::move(route);
       }
     }
