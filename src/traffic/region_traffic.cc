@@ -163,6 +163,7 @@ class RegionTraffic::Parts {
     output.counts = {};
     output.observations.passages.clear();
     output.observations.complaints.clear();
+    output.observations.waits.clear();
     output.matches.clear();
   }
 

@@ -2,26 +2,32 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/prefetch.h"
+#include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {
 namespace {
 
 constexpr double kClockStartS = 100'000;
 constexpr float kWitnessLastsS = 75;
-// A crawling witness is overtaken only by those who passed this recently.
-constexpr float kOvertakenWithinS = 40;
 // A car that was about to leave when the jam began proves nothing.
 constexpr float kOnsetS = 4;
-constexpr float kWeightNeeded = 1.7F;
-constexpr float kUnhinderedPace = 2.8F;
+constexpr float kWeightNeeded = 1.5F;
+constexpr float kDoubtMemoryS = 30;
+constexpr float kWaiterWeight = 0.3F;
+constexpr float kFreeDoubt = 0.3F;
+constexpr float kUncertainPasserWeight = 0.7F;
+constexpr float kBarringDoubt = 1.5F;
+constexpr float kPasserWeight = 0.4F;
+constexpr float kUnhinderedPace = 2.4F;
 constexpr float kPassedShare = 0.3F;
 constexpr float kPassedStoodS = 100;
 constexpr float kWitnessesNeeded = 3;
 // Witnesses this far apart along a road are in one jam, and it is taken to reach this far beyond them.
 constexpr float kTogetherM = 500;
-constexpr float kBeyondM = 250;
+constexpr float kBeyondM = 350;
 constexpr int kMaxSegmentsWalked = 40;
 
 }  // namespace
@@ -49,13 +55,25 @@ void Jams::add(const Observations& observations) {
     if (segments_.contains(later)) prefetch(&passers_[segments_.index_of(later)]);
     if (passages[i].left && segments_.contains(passages[i].segment)) note_passer(passages[i]);
   }
+  for (const Wait& wait : observations.waits) {
+    if (segments_.contains(wait.segment))
+      add_doubt(segments_.index_of(wait.segment), kWaiterWeight * wait.seconds / kDoubtMemoryS);
+  }
   for (const Complaint& complaint : observations.complaints) {
     if (!segments_.contains(complaint.segment) || complaint.age_s > kWitnessLastsS) continue;
-    const float lasted_s = std::min(complaint.lasted_s, kOvertakenWithinS);
     witnesses_.push_back({segments_.index_of(complaint.segment), complaint.driver, complaint.weight,
-                          seconds_ago(complaint.age_s), seconds_ago(complaint.age_s + lasted_s - kOnsetS),
+                          seconds_ago(complaint.age_s), seconds_ago(complaint.age_s + complaint.lasted_s - kOnsetS),
                           complaint.pace});
   }
+}
+
+float Jams::doubt_on(uint32_t index) const {
+  return passers_[index].doubt * faded(static_cast<float>(seconds_ago(0) - passers_[index].counted) / kDoubtMemoryS);
+}
+
+void Jams::add_doubt(uint32_t index, float doubt) {
+  passers_[index].doubt = doubt_on(index) + doubt;
+  passers_[index].counted = seconds_ago(0);
 }
 
 void Jams::note_passer(const Passage& passage) {
@@ -63,6 +81,12 @@ void Jams::note_passer(const Passage& passage) {
   const bool is_unhindered = passage.moving_s * passers.free_flow_m_s < kUnhinderedPace * passage.driven_m &&
                              passage.driven_m > kPassedShare * passers.length_m && passage.stood_s < kPassedStoodS;
   if (!is_unhindered) return;
+  if (!passage.is_certain) {
+    const bool is_new = std::exchange(passers.latest_uncertain, passage.driver) != passage.driver;
+    if (is_new)
+      add_doubt(segments_.index_of(passage.segment), kUncertainPasserWeight * faded(passage.age_s / kDoubtMemoryS));
+    return;
+  }
   const size_t slot = passers.drivers[0] == passage.driver ? 0 : 1;
   const Second when = seconds_ago(passage.age_s);
   if (when <= passers.when[slot]) return;
@@ -120,16 +144,17 @@ void Jams::walk(uint32_t from, float reach_m, Second since, size_t passers, Visi
 
 float Jams::confirmed_pace(uint32_t index, Second since) {
   nearby_.clear();
+  float weight = passers_[index].when[0] > since ? -kPasserWeight : 0;
   const auto gather = [&](uint32_t other, float) {
+    weight -= std::max(0.F, doubt_on(other) - kFreeDoubt);
     std::ranges::copy(witnesses_on(other), std::back_inserter(nearby_));
   };
   gather(index, 1);
   // A crowd on the segment itself needs no support.
-  if (nearby_.size() < 2 * kWitnessesNeeded) walk(index, kTogetherM, since, 2, gather);
+  if (nearby_.size() < 4 * kWitnessesNeeded) walk(index, kTogetherM, since, 2, gather);
 
   std::ranges::sort(nearby_, {}, [](const Witness& w) { return std::tuple{w.driver, ~w.heard, w.index}; });
   nearby_.erase(std::ranges::unique(nearby_, {}, &Witness::driver).begin(), nearby_.end());
-  float weight = 0;
   for (const Witness& witness : nearby_) weight += witness.weight;
   if (weight < kWeightNeeded) return 0;
   const auto median = nearby_.begin() + static_cast<ptrdiff_t>((nearby_.size() - 1) / 2);
@@ -140,6 +165,7 @@ float Jams::confirmed_pace(uint32_t index, Second since) {
 std::vector<Jams::Jammed> Jams::find() {
   drop_void_witnesses();
   std::vector<Jammed> jammed;
+  std::vector<Jammed> beyond;
   for (size_t first = 0; first < witnesses_.size();) {
     const uint32_t index = witnesses_[first].index;
     const std::span<const Witness> here = witnesses_on(index);
@@ -149,10 +175,13 @@ std::vector<Jams::Jammed> Jams::find() {
     if (pace == 0) continue;
     jammed.push_back({index, pace});
     walk(index, kBeyondM, since, 1, [&](uint32_t other, float share) {
-      if (witnesses_on(other).empty()) jammed.push_back({other, 1 + (pace - 1) * share});
+      if (doubt_on(other) < kBarringDoubt) beyond.push_back({other, 1 + (pace - 1) * share});
     });
   }
-  std::ranges::sort(jammed, {}, [](const Jammed& one) { return std::pair{one.index, -one.pace}; });
+  // A segment's own witnesses come first, and then the slowest jam that reaches it.
+  std::ranges::sort(beyond, std::greater{}, &Jammed::pace);
+  jammed.insert(jammed.end(), beyond.begin(), beyond.end());
+  std::ranges::stable_sort(jammed, {}, &Jammed::index);
   jammed.erase(std::ranges::unique(jammed, {}, &Jammed::index).begin(), jammed.end());
   return jammed;
 }

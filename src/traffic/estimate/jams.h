@@ -48,11 +48,17 @@ class Jams {
   struct Passers {
     float free_flow_m_s = 0;
     float length_m = 0;
+    // What speaks against a jam here, in witnesses, as of `counted`.
+    float doubt = 0;
+    Second counted = 0;
     std::array<Second, 2> when{};
     std::array<DriverTag, 2> drivers{};
+    DriverTag latest_uncertain = 0;
   };
 
   Second seconds_ago(float age_s) const;
+  float doubt_on(uint32_t index) const;
+  void add_doubt(uint32_t index, float doubt);
   void note_passer(const Passage& passage);
   void drop_void_witnesses();
   std::span<const Witness> witnesses_on(uint32_t index) const;

@@ -27,6 +27,8 @@ struct Passage {
   // From 0 to 1, lower where GPS is poor.
   float trust = 1;
   DriverTag driver = 0;
+  // False where GPS is so poor that the driver may have been in the next street.
+  bool is_certain = true;
   // Whether it ends at the segment's head.
   bool left = false;
 };
@@ -38,14 +40,21 @@ struct Complaint {
   float weight = 0;
   float pace = 0;
   float age_s = 0;
-  // How long the driver had been held up by then.
+  // Anyone who got through within this time before it has overtaken the driver.
   float lasted_s = 0;
   DriverTag driver = 0;
+};
+
+// A car has stood on a segment for a while, for whatever reason.
+struct Wait {
+  SegmentId segment;
+  float seconds = 0;
 };
 
 struct Observations {
   std::vector<Passage> passages;
   std::vector<Complaint> complaints;
+  std::vector<Wait> waits;
 };
 
 }  // namespace kestrel::traffic

@@ -13,7 +13,7 @@ constexpr float kBeamPerErrorM = 0.1F;
 constexpr float kMaxHypotheses = 16;
 // Nothing that costs more explains a fix.
 constexpr float kHopeless = 30;
-constexpr int kMaxPiecesVisited = 400;
+constexpr int kMaxPiecesVisited = 250;
 
 constexpr float kRightAngleCost = 1.2F;
 constexpr float kUTurnCost = 2;
@@ -32,7 +32,7 @@ constexpr float kDetourM = 8;
 constexpr float kDetourMPerS = 1.5F;
 constexpr float kSlack = 1.5F;
 
-constexpr float kTopSpeed = 70;
+constexpr float kFarthestDoubts = 5;
 constexpr float kUnknownAlongVariance = 1e5;
 constexpr float kFarthestRoadM = 100;
 constexpr size_t kRoadsLookedAt = 12;
@@ -74,7 +74,8 @@ void BeamSearch::expect(const Forecast& forecast) {
 
 void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost) {
   expect(forecast);
-  const float farthest_m = kTopSpeed * sighting_.elapsed_s + 4 * sighting_.error_m;
+  const float farthest_m =
+      forecast.travel_m + kFarthestDoubts * std::sqrt(forecast.travel_variance + step_variance_) + sighting_.error_m;
   for (const Hypothesis& parent : parents) {
     const float cost = parent.cost + extra_cost;
     if (cost > limit_) break;

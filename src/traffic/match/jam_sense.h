@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "traffic/match/leg.h"
 
 namespace kestrel::traffic {
@@ -14,7 +12,7 @@ namespace kestrel::traffic {
 class JamSense {
  public:
   // `piece` is where the leg ends.
-  void add(const Piece& piece, const Leg& leg, std::vector<Complaint>& out);
+  void add(const Piece& piece, const Leg& leg, Observations& out);
 
   // False for a car that has been parked ever since it was first heard.
   bool has_driven() const { return has_driven_; }
@@ -22,16 +20,20 @@ class JamSense {
  private:
   // A run of slow legs.
   struct Spell {
+    // From 0 to 1: how sure it is that the car is creeping.
+    float conviction(float error_m) const;
+
     float lasted_s = 0;
     float standing_s = 0;
-    // Sums that fade, and whose ratio is the recent speed.
+    float complained_at_s = 0;
+    float counted_s = 0;
+    // Sums that fade: of time, of distance by the best means at hand, and of distance by the positions alone.
     float recent_s = 0;
     float recent_m = 0;
-    // By the positions alone.
-    float moved_m = 0;
-    // The log of how much likelier creeping is than standing.
+    float recent_moved_m = 0;
+    // The log of how much likelier the reported speeds are under creeping than under standing.
     float odds = 0;
-    float complained_at_s = 0;
+    uint8_t legs = 0;
   };
 
   void weigh(const Leg& leg);

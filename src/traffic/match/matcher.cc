@@ -29,6 +29,7 @@ constexpr float kSpeedMemoryPerM = 0.2F;
 
 // Other explanations than the usual are tried only when that one costs more than they do.
 constexpr float kNewBiasCost = 2.5F;
+constexpr float kBiasMattersS = 12;
 constexpr float kLooseCost = 7;
 constexpr float kLooseErrorM = 25;
 constexpr float kRestartCost = 10;
@@ -157,10 +158,11 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
   const float miss_cost = search_.has_found() ? search_.best_miss_cost() : search_.best_cost();
   track.receiver.learn(miss_cost);
   // A new reflection has replaced the error.
-  if (miss_cost > kNewBiasCost)
+  const bool bias_matters = elapsed_s < kBiasMattersS;
+  if (bias_matters && miss_cost > kNewBiasCost)
     search_.follow_roads(track.hypotheses, with_travel(fresh, track, fix, elapsed_s), kNewBiasCost);
   // The error has grown, or the reported speed is wrong.
-  if (search_.best_cost() > kLooseCost) {
+  if (bias_matters && search_.best_cost() > kLooseCost) {
     const Forecast loose = Receiver::fresh(std::max(sighting.error_m, kLooseErrorM));
     search_.follow_roads(track.hypotheses, with_blind_travel(loose, track, elapsed_s), kLooseCost);
   }
@@ -177,7 +179,7 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
 void Matcher::report(Track& track, const Leg& leg, Use use) {
   std::vector<Passage>& passages = output_.observations.passages;
   const size_t before = passages.size();
-  track.jam_sense.add(graph_[leg.path.to.piece], leg, output_.observations.complaints);
+  track.jam_sense.add(graph_[leg.path.to.piece], leg, output_.observations);
   track.meter.add(graph_, leg, track.jam_sense.has_driven(), passages);
   if (use == Use::kTracksOnly) passages.resize(before);
 }

@@ -12,6 +12,7 @@ constexpr float kReportEveryS = 20;
 constexpr float kTrustedDoubt = 1.5F;
 constexpr float kClearErrors = 1;
 constexpr float kStandingJitters = 1;
+constexpr float kCertainErrorM = 16;
 constexpr float kStays = -1;
 
 // Calls visit(piece, metres driven on it, seconds charged for the turn that leaves its segment or kStays).
@@ -22,7 +23,8 @@ void walk(const PieceGraph& graph, const Path& path, Visit visit) {
   while (at.piece != path.to.piece || !turns.done()) {
     const Piece& piece = graph[at.piece];
     const uint32_t choice = turns.take(piece);
-    visit(piece, piece.length_m - at.along_m, piece.ends_segment ? Piece::kTurnSeconds[piece.turn_code(choice)] : kStays);
+    visit(piece, piece.length_m - at.along_m,
+          piece.ends_segment ? Piece::kTurnSeconds[piece.turn_code(choice)] : kStays);
     at = {piece.next(choice), 0};
   }
   visit(graph[at.piece], path.to.along_m - at.along_m, kStays);
@@ -44,7 +46,8 @@ Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
     free_flow_s += part_m / piece.free_flow_m_s();
     if (piece.signal && !split.stood_on.valid()) split.stood_on = piece.segment;
   });
-  if (!split.stood_on.valid()) split.stood_on = graph[(leg.is_standstill(leg.to_m_s) ? leg.path.to : leg.path.from).piece].segment;
+  if (!split.stood_on.valid())
+    split.stood_on = graph[(leg.is_standstill(leg.to_m_s) ? leg.path.to : leg.path.from).piece].segment;
 
   const bool saw_a_stop = leg.is_standstill(leg.from_m_s) || leg.is_standstill(leg.to_m_s);
   if ((leg.has_speedometer() || saw_a_stop) && cruise_m_s > 0) {
@@ -111,6 +114,7 @@ void TripMeter::flush(Passage& passage, const Leg& leg, std::vector<Passage>& ou
   if (passage.segment.valid() && passage.driven_m > 0) {
     const float doubt_m_s = leg.has_speedometer() ? leg.speed_error_m_s : leg.jitter_m / leg.elapsed_s;
     passage.age_s = leg.age_s;
+    passage.is_certain = leg.error_m < kCertainErrorM;
     passage.driver = leg.driver;
     passage.trust = 1 / (1 + square(doubt_m_s * (1 / kTrustedDoubt)));
     out.push_back(passage);
