@@ -1,0 +1,1 @@
+kestrel_test(experiments kestrel_experiments kestrel_test_support)
