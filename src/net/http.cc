@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 #include <simdjson.h>
 
-
 #include <algorithm>
 #include <array>
 #include <charconv>

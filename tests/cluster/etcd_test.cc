@@ -115,7 +115,8 @@ TEST_F(EtcdTest, IsClosedToThoseWithoutTheSecret) {
   const net::LoopThread stranger{"stranger", {.ca_file = data(0) / "peer-certificate.pem"}};
   EXPECT_EQ(stranger.send(urls[0], {.target = "/v3/kv/put", .body = kPut}, 60s).value().status, 401);
   for (const char* scheme : {"http", "https"}) {
-    const auto put = caller.send(fmt::format("{}://127.0.0.1:{}", scheme, port + 1), {.target = "/v3/kv/put", .body = kPut}, 60s);
+    const auto put =
+        caller.send(fmt::format("{}://127.0.0.1:{}", scheme, port + 1), {.target = "/v3/kv/put", .body = kPut}, 60s);
     EXPECT_TRUE(!put || put->status != 200) << "a browser, which trusts only the usual authorities, over " << scheme;
     const auto members =
         stranger.send(fmt::format("{}://127.0.0.1:{}", scheme, port + 2), {.verb = "GET", .target = "/members"}, 60s);

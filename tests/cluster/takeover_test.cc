@@ -124,7 +124,9 @@ uint64_t run_with_random_faults(uint64_t seed) {
   if (seed % 2 == 0) cluster.machine("etcd").pause();
 
   world.run_for(21s - world.now().time_since_epoch() % SimulatedCluster::kSnapshotPeriod);
-  EXPECT_TRUE(cluster.is_whole(SimulatedCluster::Owners::kMayBeStarting)) << "seed " << seed << "\n" << status_text(cluster.call("query-0", kStatus, {}).value(), 10);
+  EXPECT_TRUE(cluster.is_whole(SimulatedCluster::Owners::kMayBeStarting))
+      << "seed " << seed << "\n"
+      << status_text(cluster.call("query-0", kStatus, {}).value(), 10);
   for (const pb::Node& node : cluster.view().nodes()) {
     EXPECT_EQ(cluster.view_of(node.name())->term(), cluster.view().term()) << "seed " << seed;
     EXPECT_EQ(cluster.view_of(node.name())->servable_snapshot(), cluster.newest_snapshot()) << "seed " << seed;

@@ -9,8 +9,6 @@
 #include <csignal>
 #include <thread>
 
-
-
 namespace kestrel::cluster::etcd {
 namespace {
 
@@ -69,7 +67,7 @@ std::vector<std::string> command_line(const MemberOptions& options, uint64_t gen
                                 "--listen-client-urls=" + client_url(options),
                                 "--advertise-client-urls=" + client_url(options),
                                 "--cert-file=" + files.certificate,
-"--key-file=" + files.key,
+                                "--key-file=" + files.key,
                                 "--auto-compaction-mode=periodic",
                                 "--auto-compaction-retention=1m",
                                 "--snapshot-count=5000",

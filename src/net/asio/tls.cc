@@ -20,8 +20,10 @@ void check_loaded(const ErrorCode& problem, std::string_view what, const std::fi
 std::unique_ptr<asio::ssl::context> make_server_tls(const Security& security) {
   auto context = make_context(asio::ssl::context::tls_server);
   ErrorCode problem;
-  check_loaded(context->use_certificate_chain_file(security.certificate_file, problem), "the TLS certificate", security.certificate_file);
-  check_loaded(context->use_private_key_file(security.key_file, asio::ssl::context::pem, problem), "the TLS certificate's key", security.key_file);
+  check_loaded(context->use_certificate_chain_file(security.certificate_file, problem), "the TLS certificate",
+               security.certificate_file);
+  check_loaded(context->use_private_key_file(security.key_file, asio::ssl::context::pem, problem),
+               "the TLS certificate's key", security.key_file);
   return context;
 }
 
