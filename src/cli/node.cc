@@ -36,7 +36,7 @@ void define_identity(CLI::App& app, node::NodeOptions& node) {
       ->required()
       ->check(CLI::IsMember(roles));
   app.add_option("--name", node.name, "A name that no other node has")->required();
-  app.add_option("--map", node.map, "The map, as `kestrel map build` wrote it")->required();
+  app.add_option("--map", node.map, "The map; if there is no such file, it is fetched from the cluster")->required();
   app.add_option("--data", node.ingest.data, "The node's own folder; only an ingest node keeps anything there")
       ->required();
   app.add_option("--listen", node.server.listen, "HOST:PORT to listen on")->default_val("127.0.0.1:8470");

@@ -13,6 +13,13 @@ std::vector<std::string> normal_urls(std::vector<std::string> urls) {
   return urls;
 }
 
+map::Map open_map(const NodeOptions& options) {
+  if (!std::filesystem::exists(options.map)) {
+    fetch_map(options.map, normal_urls(options.ingest_urls), options.server.credentials);
+  }
+  return map::Map::open(options.map);
+}
+
 net::ServerOptions server_options(const NodeOptions& options) {
   net::ServerOptions server = options.server;
   // A traffic node's work is not on the server's threads.
@@ -37,7 +44,8 @@ cluster::DirectoryOptions directory_options(const NodeOptions& options, const ma
 
 Node::Node(NodeOptions options)
     : server_(server_options(options)),
-      map_(map::Map::open(options.map)),
+      map_(open_map(options)),
+      map_server_(options.map, map_.id(), router_),
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_, directory_options(options, map_, server_.url())) {
   for (size_t i = 0; i < server_.loop_count(); ++i) loops_.push_back(&server_.loop(i));

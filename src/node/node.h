@@ -9,6 +9,7 @@
 #include "ingest/ingest_role.h"
 #include "ingest/traffic_role.h"
 #include "net/server.h"
+#include "node/map_copies.h"
 
 namespace kestrel::node {
 
@@ -16,6 +17,7 @@ struct NodeOptions {
   cluster::pb::Role role = cluster::pb::QUERY;
   std::string name;
   std::string machine;
+  // If there is no such file, it is fetched from the cluster.
   std::filesystem::path map;
   // The URL that others reach this node at. If empty, the one that it listens on.
   std::string advertise;
@@ -47,6 +49,7 @@ class Node {
   net::Server server_;
   std::vector<net::Loop*> loops_;
   const map::Map map_;
+  MapServer map_server_;
   net::LoopThread directory_thread_;
   cluster::Directory directory_;
   std::optional<ingest::IngestRole> ingest_;
