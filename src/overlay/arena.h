@@ -30,8 +30,8 @@ class Arena {
   }
 
   template <typename T>
-  T* make(const T& value) {
-    return new (take<T>(1)) T{value};
+  T* make(const auto&... members) {
+    return new (take<T>(1)) T{members...};
   }
 
   Mark mark() const { return used_; }

@@ -15,7 +15,7 @@ namespace kestrel::overlay {
 namespace {
 
 // A smaller matrix is read whole sooner than its margins and then a part of it.
-constexpr size_t kWordsWorthMargins = 1024;
+constexpr size_t kLargeWords = 1024;
 
 // A segment on a boundary.
 struct Link {
@@ -116,7 +116,7 @@ class TreeBuilder {
     Cell& cell = drafts_[index].cell;
     for (const Boundary by : {kExits, kEntries})
       cell.boundary[by] = checked<uint16_t>(boundaries[by].size(), "roads around one cell");
-    cell.has_margins = size_t{cell.cut_size()} * cell.boundary[kExits] >= kWordsWorthMargins;
+    cell.is_large = size_t{cell.cut_size()} * cell.boundary[kExits] >= kLargeWords;
     cell.first_word = checked<uint32_t>(words_, "times in one region");
     words_ += matrix_words(cell);
     return boundaries;

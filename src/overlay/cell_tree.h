@@ -99,7 +99,8 @@ struct alignas(kCacheLine) Cell {
   uint16_t fork_count = 0;
   uint16_t swept_forks = 0;
   Kind kind = kInner;
-  bool has_margins = false;
+  // Whether the matrices are large enough to be worth reading only in part. Such a cell has margins.
+  bool is_large = false;
 };
 static_assert(sizeof(Cell) == kCacheLine);
 
@@ -160,7 +161,7 @@ using CellCosts = BasicCellCosts<const uint32_t>;
 inline size_t matrix_words(const Cell& cell) {
   if (cell.kind == Cell::kLeaf) return size_t{cell.segments.size()} * cell.boundary[kExits];
   const size_t exits = cell.boundary[kExits];
-  const size_t margins = cell.has_margins ? (exits * exits + sizeof(uint32_t) - 1) / sizeof(uint32_t) : 0;
+  const size_t margins = cell.is_large ? (exits * exits + sizeof(uint32_t) - 1) / sizeof(uint32_t) : 0;
   return cell.cut_size() * (cell.cut_size() + exits + cell.boundary[kEntries]) + margins;
 }
 

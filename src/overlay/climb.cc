@@ -141,7 +141,7 @@ Step* last_step(const Costs& costs, CellCosts root, const End& end, Boundary by,
       return std::pair{a.segment, a.offset} < std::pair{b.segment, b.offset};
     });
   }
-  return arena.make(Step{.cell = root, .by = by, .positions = sorted, .label = end.label});
+  return arena.make<Step>(root, by, sorted, end.label);
 }
 
 void plan_children(const Costs& costs, Step& step, Arena& arena) {
@@ -150,7 +150,7 @@ void plan_children(const Costs& costs, Step& step, Arena& arena) {
   const auto add_child = [&](Side side, std::span<const map::Position> positions) {
     const CellCosts child = child_of(step.cell, side);
     prefetch(child.cell);
-    step.children[side] = arena.make(Step{.cell = child, .by = step.by, .positions = positions, .label = step.label});
+    step.children[side] = arena.make<Step>(child, step.by, positions, step.label);
   };
   const Side first = step.cell->side_of(step.positions.front().segment);
   if (first == step.cell->side_of(step.positions.back().segment)) return add_child(first, step.positions);
@@ -207,6 +207,10 @@ uint32_t* take_times(uint32_t count, Arena& arena) {
   auto* const times = arena.take<uint32_t>(count);
   kernels::fill_no_path(times, count);
   return times;
+}
+
+Rows<uint32_t> take_rows(size_t rows, size_t columns, Arena& arena) {
+  return {take_times(rows * whole_lines(columns), arena), whole_lines(columns)};
 }
 
 void close_cut(uint32_t* out, const Step& step, Run part, uint32_t limit, Arena& arena) {

@@ -38,10 +38,10 @@ struct Step {
 
   CellCosts cell;
   Boundary by = kExits;
-  std::array<Step*, 2> children{};
   // Those in the cell, sorted. A label counts as a position on its region's first segment.
   std::span<const map::Position> positions;
   const Label* label = nullptr;
+  std::array<Step*, 2> children{};
 
   // Indexed like the cut, for paths within a child. In a target's leaf, for every vertex instead.
   uint32_t* inner = nullptr;
@@ -100,5 +100,6 @@ void close_cut(uint32_t* out, const Step& step, Run part, uint32_t limit, Arena&
 
 // Scratch times that start as kNoPath.
 uint32_t* take_times(uint32_t count, Arena& arena);
+Rows<uint32_t> take_rows(size_t rows, size_t columns, Arena& arena);
 
 }  // namespace kestrel::overlay

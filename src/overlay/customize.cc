@@ -65,7 +65,7 @@ class Table {
     const Scratch cut_to_cut = out.cut_to_cut();
     kernels::copy(cut_to_cut, times_, {cut, cut});
     for (uint32_t i = 0; i < cut; ++i) cut_to_cut[i][i] = 0;
-    if (cell_.has_margins) store_margins(out, arena);
+    if (cell_.is_large) store_margins(out, arena);
   }
 
   kernels::Costs entries_to_exits() const { return times_.from(cell_.cut_size(), cell_.cut_size()); }

@@ -54,6 +54,7 @@ std::span<FanSearch::Foot> FanSearch::list_feet(const Costs& costs) {
     }
     for (const map::Position position : many_[i].positions) feet[count++] = {position, i};
   }
+  std::ranges::sort(feet, feet + count, {}, [](const Foot& foot) { return foot.position.segment.value; });
   return {feet, count};
 }
 
@@ -64,44 +65,42 @@ void FanSearch::plan(const Costs& costs, Visit& visit) {
 }
 
 void FanSearch::plan_region(const Costs& costs, Visit& visit) {
-  const auto labels = std::ranges::partition(visit.feet, [&](Foot foot) { return many_[foot.end].label == nullptr; });
+  const auto labels =
+      std::ranges::stable_partition(visit.feet, [&](Foot foot) { return many_[foot.end].label == nullptr; });
   const std::span<Foot> positions{visit.feet.begin(), labels.begin()};
   visit.feet = labels;
   if (positions.empty()) return;
   KESTREL_CHECK(costs.regions[visit.cell->region] != nullptr);
   const Step* const step = visit.step != nullptr && visit.step->label == nullptr ? visit.step : nullptr;
   next_level_.push_back(visit.children[kLeft] =
-                            arena_.make(Visit{root_of(*costs.regions[visit.cell->region]), positions, step}));
+                            arena_.make<Visit>(root_of(*costs.regions[visit.cell->region]), positions, step));
 }
 
 void FanSearch::plan_children(Visit& visit) {
-  visit.is_large = visit.cell->has_margins;
-  if (has_margins(visit)) {
-    visit.nearest = kernels::find_least(visit.times, visit.cell->boundary[kExits]);
-    prefetch(visit.cell.margins()[visit.nearest], visit.cell->boundary[kExits]);
-  }
-  // A partition without branches, since no predictor can guess the sides.
-  size_t left = 0;
-  for (Foot& foot : visit.feet) {
-    const bool is_left = foot.position.segment < visit.cell->child_split;
-    std::swap(foot, visit.feet[left]);
-    left += is_left ? 1 : 0;
-  }
+  find_nearest(visit);
+  const size_t left = std::ranges::count_if(
+      visit.feet, [split = visit.cell->child_split](const Foot& foot) { return foot.position.segment < split; });
   for (const Side side : kSides) {
     const std::span<Foot> feet = side == kLeft ? visit.feet.first(left) : visit.feet.subspan(left);
     if (feet.empty()) continue;
     const CellCosts child = child_of(visit.cell, side);
     prefetch(child.cell);
-    visit.is_large ? prefetch_places(*visit.cell.cell, by_, side) : prefetch_step(visit.cell, by_, side);
-    next_level_.push_back(visit.children[side] = arena_.make(Visit{child, feet, child_step(visit.step, side)}));
+    visit.cell->is_large ? prefetch_places(*visit.cell.cell, by_, side) : prefetch_step(visit.cell, by_, side);
+    next_level_.push_back(visit.children[side] = arena_.make<Visit>(child, feet, child_step(visit.step, side)));
   }
 }
 
-bool FanSearch::has_margins(const Visit& visit) const { return by_ == kExits && visit.cell->has_margins; }
+bool FanSearch::has_margins(const Visit& visit) const { return by_ == kExits && visit.cell->is_large; }
+
+void FanSearch::find_nearest(Visit& visit) const {
+  if (!has_margins(visit)) return;
+  visit.nearest = kernels::find_least(visit.times, visit.cell->boundary[kExits]);
+  prefetch(visit.cell.margins()[visit.nearest], visit.cell->boundary[kExits]);
+}
 
 // Seen from a cell's cut, the exit nearest to the target beats four in five of the others, whose rows need not be read.
 void FanSearch::pick_places(Visit& visit, uint32_t limit) {
-  if (!visit.is_large) return;
+  if (!visit.cell->is_large) return;
   const CellCosts cell = visit.cell;
   const std::span times{visit.times, cell->boundary[by_]};
   auto* const picked = arena_.take<uint32_t>(times.size() + 1 + kLineWords);
@@ -123,7 +122,7 @@ const uint32_t* FanSearch::hand_down(const Visit& visit, Side side, uint32_t lim
   const CellCosts cell = visit.cell;
   const Run cut = cell->cut(by_, side), passed = cell->passed(by_, side);
   uint32_t* const on_cut = take_times(cut.size, arena_);
-  if (visit.is_large) {
+  if (visit.cell->is_large) {
     kernels::relax_rows(on_cut, visit.times, cell.with_boundary(by_, side), visit.picked, cut.size);
   } else {
     kernels::relax_rows(on_cut, visit.times, cell.with_boundary(by_, side), {cell->boundary[by_], cut.size});
@@ -170,10 +169,12 @@ void FanSearch::add_regions_within(uint32_t time, std::vector<RegionId>& regions
   add_regions_within(root_, time, regions);
 }
 
-void FanSearch::add_regions_within(const Visit& visit, uint32_t time, std::vector<RegionId>& regions) {
+void FanSearch::add_regions_within(Visit visit, uint32_t time, std::vector<RegionId>& regions) {
   const auto is_near = [time](uint32_t at) { return at <= time; };
   if (visit.step == nullptr && std::none_of(visit.times, visit.times + visit.cell->boundary[by_], is_near)) return;
   if (visit.cell->kind == Cell::kRegion) return add_region(regions, visit.cell->region);
+  find_nearest(visit);
+  pick_places(visit, time);
   for (const Side side : kSides) {
     add_regions_within({.cell = child_of(visit.cell, side),
                         .step = child_step(visit.step, side),

@@ -38,7 +38,6 @@ class FanSearch {
     // Between the one end and the boundary that the many climb by.
     const uint32_t* times = nullptr;
     // In a large cell, only some places on that boundary are tried.
-    bool is_large = false;
     uint32_t nearest = 0;
     std::span<const uint32_t> picked;
   };
@@ -48,11 +47,12 @@ class FanSearch {
   void plan_region(const Costs& costs, Visit& visit);
   void plan_children(Visit& visit);
   bool has_margins(const Visit& visit) const;
+  void find_nearest(Visit& visit) const;
   void pick_places(Visit& visit, uint32_t limit);
   const uint32_t* hand_down(const Visit& visit, Side side, uint32_t limit);
   void finish(const Visit& visit, std::span<uint32_t> times);
   uint32_t time_in_leaf(const Visit& leaf, const map::Position& position);
-  void add_regions_within(const Visit& visit, uint32_t time, std::vector<RegionId>& regions);
+  void add_regions_within(Visit visit, uint32_t time, std::vector<RegionId>& regions);
 
   Arena& arena_;
   // What the many climb by.

@@ -39,6 +39,10 @@ void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, std::span<con
 // out[i] = min(out[i], costs[i][j] + times[j]) over all columns j with times[j] <= limit, and maybe others.
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit);
 
+// best[i] = min(best[i], times[i]). Returns whether any of `times` is now the best and is a path. Touches exactly
+// `size` words of each.
+bool lower(uint32_t* best, const uint32_t* times, uint32_t size);
+
 // out[i] = in[places[i]], and returns the least. Writes exactly `size` words.
 uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size);
 

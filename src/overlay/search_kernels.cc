@@ -130,6 +130,22 @@ void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shap
   }
 }
 
+bool lower(uint32_t* best, const uint32_t* times, uint32_t size) {
+  Vector least_best = hn::Set(kTag, kNoPath);
+  uint32_t i = 0;
+  for (; i + kLanes <= size; i += kLanes) {
+    const Vector some = hn::LoadU(kTag, times + i), lowered = hn::Min(some, hn::LoadU(kTag, best + i));
+    hn::StoreU(lowered, kTag, best + i);
+    least_best = hn::IfThenElse(hn::Eq(some, lowered), hn::Min(least_best, some), least_best);
+  }
+  bool is_best = least_lane(least_best) != kNoPath;
+  for (; i < size; ++i) {
+    is_best |= times[i] <= std::min(best[i], kNoPath - 1);
+    best[i] = std::min(best[i], times[i]);
+  }
+  return is_best;
+}
+
 uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size) {
   uint32_t best = kNoPath;
   for (uint32_t i = 0; i < size; ++i) best = std::min(best, out[i] = in[places[i]]);
@@ -205,6 +221,11 @@ void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shap
 
 HWY_EXPORT(find_least);
 uint32_t find_least(const uint32_t* times, uint32_t size) { return HWY_DYNAMIC_DISPATCH(find_least)(times, size); }
+
+HWY_EXPORT(lower);
+bool lower(uint32_t* best, const uint32_t* times, uint32_t size) {
+  return HWY_DYNAMIC_DISPATCH(lower)(best, times, size);
+}
 
 HWY_EXPORT(gather);
 uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size) {

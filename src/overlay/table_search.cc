@@ -1,6 +1,8 @@
 #include "overlay/table_search.h"
 
-#include "overlay/kernels.h"
+#include <numeric>
+
+#include "overlay/joint_climb.h"
 #include "overlay/region_set.h"
 
 namespace kestrel::overlay {
@@ -8,56 +10,71 @@ namespace {
 
 constexpr uint64_t kUnknown = ~uint64_t{0};
 
-// One end's step in one cell.
-struct Member {
-  Step* step = nullptr;
-  uint32_t end = 0;
-};
-using Members = std::span<const Member>;
-
 // Some sources and targets in one inner cell, whose targets all have times for the same part of the cut.
 struct Block {
   Members sources;
   Members targets;
   Run cut;
-  // The targets' columns in the matrix.
-  std::span<uint32_t> columns;
-  // If paths are traced: a row for each target, with the lengths from the cut that are known so far.
-  Rows<uint64_t> lengths_from_cut;
+  // The runs of targets whose columns are consecutive. Cell order makes them few.
+  std::vector<Run> runs;
   // A row for each source: to the cut, and to the targets.
   kernels::Scratch to_cut;
   kernels::Scratch to_targets;
+  // If paths are traced: a row for each target, with the lengths from the cut that are known so far.
+  Rows<uint64_t> lengths_from_cut;
 };
 
+// Until the search ends, the matrix's columns are in cell order.
 class TableSearch {
  public:
   TableSearch(const Costs& costs, size_t columns, Arena& arena, Odometer& odometer, Matrix& matrix)
       : costs_(costs), columns_(columns), arena_(arena), odometer_(odometer), matrix_(matrix) {}
 
   void run(std::span<const End> sources, std::span<const End> targets) {
-    const Members from = plan(sources, kExits), to = plan(targets, kEntries);
-    climb(from, to);
+    const std::vector<uint32_t> rows = in_cell_order(sources), columns = in_cell_order(targets);
+    climb(plan(sources, rows, kExits), plan(targets, columns, kEntries));
+
     tracing_ = true;
     odometer_.reset(costs_.top->layout().map(), &costs_, with_lengths());
     // Later cells overwrite earlier ones, so a tie goes to the last in postorder, as in a search for one pair.
-    for (const auto& [in, out] : shared_cells_) trace_paths(in, out);
+    for (const auto& [from, to] : useful_cells_) trace_paths(from, to);
     for (const RegionId region : odometer_.regions()) add_region(matrix_.regions, region);
+
+    restore_columns(matrix_.times_ms, columns);
+    restore_columns(matrix_.lengths_cm, columns);
   }
 
  private:
-  // A block's rows stay in the cache between the product and its use.
-  static constexpr size_t kBlockSources = 64;
-
   bool with_lengths() const { return !matrix_.lengths_cm.empty(); }
+  size_t pair_of(Member source, Member target) const { return source.line * columns_ + target.line; }
 
-  Members plan(std::span<const End> ends, Boundary by) {
+  std::vector<uint32_t> in_cell_order(std::span<const End> ends) const {
+    std::vector<uint32_t> order(ends.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(order, {}, [&](uint32_t i) {
+      if (ends[i].label != nullptr) return stand_in(costs_, *ends[i].label).segment;
+      return ends[i].positions.empty() ? SegmentId{} : ends[i].positions.front().segment;
+    });
+    return order;
+  }
+
+  template <typename T>
+  void restore_columns(std::vector<T>& all, std::span<const uint32_t> order) const {
+    std::vector<T> sorted(columns_);
+    for (T* row = all.data(); row != all.data() + all.size(); row += columns_) {
+      std::copy_n(row, columns_, sorted.begin());
+      for (size_t j = 0; j < order.size(); ++j) row[order[j]] = sorted[j];
+    }
+  }
+
+  Members plan(std::span<const End> ends, std::span<const uint32_t> order, Boundary by) {
     std::vector<Step*> steps;
     Member* const members = arena_.take<Member>(ends.size());
     for (uint32_t i = 0; i < ends.size(); ++i) {
-      Step* const step = last_step(costs_, root_of(*costs_.top), ends[i], by, arena_);
+      Step* const step = last_step(costs_, root_of(*costs_.top), ends[order[i]], by, arena_);
       // A label at the root is of the only region, and no path leaves that.
       if (step == nullptr || (step->label != nullptr && step->cell->kind == Cell::kRegion)) continue;
-      members[steps.size()] = {step, i};
+      members[steps.size()] = {step, by == kExits ? order[i] : i};
       steps.push_back(step);
     }
     plan_climbs(costs_, steps, 0, arena_);
@@ -69,7 +86,7 @@ class TableSearch {
     Member* const members = arena_.take<Member>(all.size());
     size_t count = 0;
     for (const Member member : all) {
-      if (Step* step = pick(*member.step)) members[count++] = {step, member.end};
+      if (Step* step = pick(*member.step)) members[count++] = {step, member.line};
     }
     return {members, count};
   }
@@ -77,8 +94,7 @@ class TableSearch {
   // Takes the members of one cell. Labels are left out of the cells below it, since they meet nothing there.
   void climb(Members sources, Members targets) {
     if (sources.empty() && targets.empty()) return;
-    const Cell& cell = *(sources.empty() ? targets : sources).front().step->cell.cell;
-    if (cell.kind == Cell::kInner) {
+    if ((sources.empty() ? targets : sources).front().step->cell->kind == Cell::kInner) {
       for (const Side side : kSides) {
         const auto child = [this, side](Step& step) -> Step* {
           Step* const below = step.children[side];
@@ -89,30 +105,28 @@ class TableSearch {
         climb(select(sources, child), select(targets, child));
       }
     }
-    find_times(sources, targets);
+    take_steps(sources, arena_);
+    take_steps(targets, arena_);
+    if (!sources.empty() && !targets.empty() && meet(sources, targets)) useful_cells_.emplace_back(sources, targets);
   }
 
-  void find_times(Members sources, Members targets) {
-    for (const Members members : {sources, targets}) {
-      for (const Member member : members) {
-        member.step->gather(arena_);
-        member.step->extend(kNoLimit);
-      }
-    }
-    if (sources.empty() || targets.empty()) return;
-    shared_cells_.emplace_back(sources, targets);
+  // Returns whether any pair may have its path here.
+  bool meet(Members sources, Members targets) {
     if (sources.front().step->cell->kind == Cell::kLeaf) {
-      return for_each_leaf_path(sources, targets, [this](size_t pair, const LeafPath& path, const Step&) {
+      for_each_leaf_path(sources, targets, [this](size_t pair, const LeafPath& path, const Step&) {
         matrix_.times_ms[pair] = std::min(matrix_.times_ms[pair], path.time);
       });
+      return true;
     }
-    for_each_block(sources, targets, [this](const Block& block) {
-      for (size_t i = 0; i < block.sources.size(); ++i) {
-        uint32_t* const row = &matrix_.times_ms[block.sources[i].end * columns_];
-        const uint32_t* times = block.to_targets[i];
-        for (const uint32_t column : block.columns) row[column] = std::min(row[column], *times++);
-      }
-    });
+    bool is_useful = false;
+    for_each_run(sources, targets,
+                 [&](const Block& block, size_t row, Run run) { is_useful |= lower(block, row, run); });
+    return is_useful;
+  }
+
+  bool lower(const Block& block, size_t row, Run run) {
+    uint32_t* const best = &matrix_.times_ms[pair_of(block.sources[row], block.targets[run.first])];
+    return kernels::lower(best, block.to_targets[row] + run.first, run.size);
   }
 
   void trace_paths(Members sources, Members targets) {
@@ -120,33 +134,30 @@ class TableSearch {
     if (!with_lengths() && !holds_unlisted_region(cell)) return;
     if (cell.kind == Cell::kLeaf) {
       return for_each_leaf_path(sources, targets, [this](size_t pair, const LeafPath& path, const Step& target) {
-        if (path.time == matrix_.times_ms[pair] && path.time != kNoPath) {
-          matrix_.lengths_cm[pair] = odometer_.length_of(path, target);
-        }
+        if (path.time != matrix_.times_ms[pair] || path.time == kNoPath) return;
+        matrix_.lengths_cm[pair] = odometer_.length_of(path, target);
       });
     }
-    for_each_block(sources, targets, [this](const Block& block) {
-      for (size_t i = 0; i < block.sources.size(); ++i) trace_row(block, i);
+    for_each_run(sources, targets, [this](const Block& block, size_t row, Run run) {
+      if (run.first == 0) lengths_to_cut_.assign(block.cut.size, kUnknown);
+      if (!lower(block, row, run)) return;
+      for (uint32_t column = run.first; column < run.end(); ++column) trace_path(block, row, column);
     });
   }
 
-  void trace_row(const Block& block, size_t row) {
-    const Member source = block.sources[row];
-    lengths_to_cut_.assign(block.cut.size, kUnknown);
-    for (size_t j = 0; j < block.targets.size(); ++j) {
-      const Step& target = *block.targets[j].step;
-      const size_t pair = source.end * columns_ + block.targets[j].end;
-      const uint32_t time = block.to_targets[row][j];
-      if (time != matrix_.times_ms[pair] || time == kNoPath) continue;
-      const uint32_t place = kernels::find_sum(block.to_cut[row], target.inner + block.cut.first, block.cut.size, time);
-      if (lengths_to_cut_[place] == kUnknown) {
-        const Summit summit = summit_at(*source.step, target, block.cut.first + place, block.to_cut[row][place]);
-        lengths_to_cut_[place] = odometer_.length_to_summit(summit);
-      }
-      uint64_t& from_cut = block.lengths_from_cut[j][place];
-      if (from_cut == kUnknown) from_cut = odometer_.length_of(reach_of_child(target, block.cut.first + place));
-      if (with_lengths()) matrix_.lengths_cm[pair] = lengths_to_cut_[place] + from_cut;
+  void trace_path(const Block& block, size_t row, size_t column) {
+    const size_t pair = pair_of(block.sources[row], block.targets[column]);
+    const uint32_t time = block.to_targets[row][column];
+    if (time != matrix_.times_ms[pair] || time == kNoPath) return;
+
+    const Step &source = *block.sources[row].step, &target = *block.targets[column].step;
+    const uint32_t place = kernels::find_sum(block.to_cut[row], target.inner + block.cut.first, block.cut.size, time);
+    uint64_t &to_cut = lengths_to_cut_[place], &from_cut = block.lengths_from_cut[column][place];
+    if (to_cut == kUnknown) {
+      to_cut = odometer_.length_to_summit(summit_at(source, target, block.cut.first + place, block.to_cut[row][place]));
     }
+    if (from_cut == kUnknown) from_cut = odometer_.length_of(reach_of_child(target, block.cut.first + place));
+    if (with_lengths()) matrix_.lengths_cm[pair] = to_cut + from_cut;
   }
 
   bool holds_unlisted_region(const Cell& cell) const {
@@ -157,17 +168,17 @@ class TableSearch {
   void for_each_leaf_path(Members sources, Members targets, const auto& use) const {
     for (const Member source : sources) {
       for (const Member target : targets) {
-        use(source.end * columns_ + target.end, path_in_leaf(source.step->positions, *target.step), *target.step);
+        use(pair_of(source, target), path_in_leaf(source.step->positions, *target.step), *target.step);
       }
     }
   }
 
-  void for_each_block(Members sources, Members targets, const auto& use) {
+  // Finds every pair's time by way of the cut, and calls `use` with each block, row and run.
+  void for_each_run(Members sources, Members targets, const auto& use) {
     const Arena::Mark mark = arena_.mark();
-    for (const auto& [left, right] : {std::pair{true, false}, {false, true}, {true, true}}) {
-      const Members alike = select(targets, [=](Step& step) {
-        return (step.children[kLeft] != nullptr) == left && (step.children[kRight] != nullptr) == right ? &step
-                                                                                                        : nullptr;
+    for (const std::pair<bool, bool>& sides : {std::pair{true, false}, {false, true}, {true, true}}) {
+      const Members alike = select(targets, [&](Step& step) {
+        return std::pair{step.children[kLeft] != nullptr, step.children[kRight] != nullptr} == sides ? &step : nullptr;
       });
       if (!alike.empty()) multiply_blocks(sources, alike, use);
       arena_.rewind(mark);
@@ -175,34 +186,39 @@ class TableSearch {
   }
 
   void multiply_blocks(Members sources, Members targets, const auto& use) {
+    Block block = block_for(batch_from(sources, 0).size(), targets);
+    const kernels::Scratch from_cut = take_rows(block.cut.size, targets.size(), arena_);
+    for (size_t j = 0; j < targets.size(); ++j) {
+      const uint32_t* const times = targets[j].step->inner + block.cut.first;
+      for (uint32_t k = 0, end = block.cut.size; k < end; ++k) from_cut[k][j] = times[k];
+    }
+    for (size_t first = 0; first < sources.size(); first += kBatchMembers) {
+      block.sources = batch_from(sources, first);
+      const kernels::Shape shape(block.sources.size(), targets.size());
+      for (const kernels::Scratch rows : {block.to_cut, block.to_targets}) {
+        kernels::fill_no_path(rows.first, shape.rows * rows.stride);
+      }
+      close_cuts(block.to_cut, block.sources, block.cut, arena_);
+      kernels::multiply(block.to_targets, block.to_cut, from_cut, shape, block.cut.size);
+      for (size_t i = 0; i < shape.rows; ++i) {
+        for (const Run run : block.runs) use(block, i, run);
+      }
+    }
+  }
+
+  Block block_for(size_t rows, Members targets) {
     Block block{.targets = targets, .cut = targets.front().step->cut_part()};
-    block.to_cut = take_rows(kBlockSources, block.cut.size);
-    block.to_targets = take_rows(kBlockSources, targets.size());
-    const kernels::Scratch from_cut = take_rows(block.cut.size, targets.size());
-    block.columns = {arena_.take<uint32_t>(targets.size()), targets.size()};
+    block.to_cut = take_rows(rows, block.cut.size, arena_);
+    block.to_targets = take_rows(rows, targets.size(), arena_);
+    for (uint32_t j = 0; j < targets.size(); ++j) {
+      if (j == 0 || targets[j].line != targets[j - 1].line + 1) block.runs.push_back({j, 0});
+      ++block.runs.back().size;
+    }
     if (tracing_) {
       block.lengths_from_cut = {arena_.take<uint64_t>(targets.size() * block.cut.size), block.cut.size};
       std::fill_n(block.lengths_from_cut.first, targets.size() * block.cut.size, kUnknown);
     }
-    for (size_t j = 0; j < targets.size(); ++j) {
-      const uint32_t* const times = targets[j].step->inner + block.cut.first;
-      for (uint32_t k = 0, end = block.cut.size; k < end; ++k) from_cut[k][j] = times[k];
-      block.columns[j] = targets[j].end;
-    }
-    for (size_t first = 0; first < sources.size(); first += kBlockSources) {
-      block.sources = sources.subspan(first, std::min(kBlockSources, sources.size() - first));
-      const kernels::Shape shape(block.sources.size(), targets.size());
-      for (const kernels::Scratch rows : {block.to_cut, block.to_targets})
-        kernels::fill_no_path(rows.first, shape.rows * rows.stride);
-      for (size_t i = 0; i < shape.rows; ++i)
-        close_cut(block.to_cut[i], *block.sources[i].step, block.cut, kNoLimit, arena_);
-      kernels::multiply(block.to_targets, block.to_cut, from_cut, shape, block.cut.size);
-      use(block);
-    }
-  }
-
-  kernels::Scratch take_rows(size_t rows, size_t columns) {
-    return {arena_.take<uint32_t>(rows * whole_lines(columns)), whole_lines(columns)};
+    return block;
   }
 
   const Costs& costs_;
@@ -211,8 +227,8 @@ class TableSearch {
   Odometer& odometer_;
   Matrix& matrix_;
   bool tracing_ = false;
-  // In postorder, the cells that hold both sources and targets.
-  std::vector<std::pair<Members, Members>> shared_cells_;
+  // In postorder, the sources and targets of each cell that may hold a pair's path.
+  std::vector<std::pair<Members, Members>> useful_cells_;
   std::vector<uint64_t> lengths_to_cut_;
 };
 
