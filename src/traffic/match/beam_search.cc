@@ -10,26 +10,31 @@ namespace {
 // Costs are negative log likelihoods. The worse the GPS, the longer a poor hypothesis takes to prove wrong.
 constexpr float kBeam = 6;
 constexpr float kBeamPerErrorM = 0.1F;
-constexpr float kMaxHypotheses = 16;
+constexpr float kMaxHypotheses = 12;
 // Nothing that costs more explains a fix.
 constexpr float kHopeless = 30;
-constexpr int kMaxPiecesVisited = 250;
+constexpr size_t kMaxPiecesVisited = 300;
+constexpr float kLongGapS = 6;
+constexpr float kSettledMiss = 4;
+constexpr float kSettledErrors = 1.2F;
+constexpr float kSettledFit = 1;
 
-constexpr float kRightAngleCost = 1.2F;
+constexpr float kRightAngleCost = 1.5F;
 constexpr float kUTurnCost = 2;
 constexpr float kBannedTurnCost = 6;
 constexpr float kCostPerClassDown = 0.3F;
 constexpr float kSeedCostPerClass = 0.25F;
-constexpr float kClassCostPerS = 0.004F;
+constexpr float kClassCostPerS = 0.002F;
 constexpr float kMaxHeadingCost = 6;
 constexpr float kSpeedingCost = 0.4F;
 constexpr float kSpeedingFrom = 1;
-constexpr float kMidRoadHaltCost = 1;
+constexpr float kMidRoadHaltCost = 0.8F;
 constexpr float kHaltZoneM = 8;
 constexpr float kSignalHaltCost = 0.5F;
 // A path costs 1 for being this much longer than the straight line.
-constexpr float kDetourM = 8;
+constexpr float kDetourM = 14;
 constexpr float kDetourMPerS = 1.5F;
+constexpr float kTurnedFit = 0.5F;
 constexpr float kSlack = 1.5F;
 
 constexpr float kFarthestDoubts = 5;
@@ -69,6 +74,8 @@ void BeamSearch::expect(const Forecast& forecast) {
   slack_m_ = kSlack * std::sqrt(step_variance_);
   origins_.clear();
   frontier_.clear();
+  is_heap_ = sighting_.elapsed_s > kLongGapS;
+  taken_ = 0;
   ++search_;
 }
 
@@ -84,16 +91,22 @@ void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecas
     const Vec place = sighting_.frame.to_metres(piece.start) + piece.direction() * parent.spot.along_m;
     const float chord_m = (place + belief.bias).length();
     if (chord_m > farthest_m) continue;
-    origins_.push_back({parent.spot, belief, place, chord_m});
+    origins_.push_back({parent.spot, belief, place, chord_m, fit_cost(piece)});
     visit({cost, cost, -parent.spot.along_m, parent.spot.piece, Turns{}, static_cast<uint32_t>(origins_.size() - 1)});
   }
-  for (int visited = 0; !frontier_.empty() && visited < kMaxPiecesVisited; ++visited) {
-    std::ranges::pop_heap(frontier_, kCheapestFirst);
-    const Reach reach = frontier_.back();
-    frontier_.pop_back();
-    if (reach.bound > limit_) break;
-    if (first_visit(reach.piece)) visit(reach);
+  while (const std::optional<Reach> reach = next_reach()) {
+    if (reach->bound <= limit_ && first_visit(reach->piece)) visit(*reach);
   }
+}
+
+std::optional<BeamSearch::Reach> BeamSearch::next_reach() {
+  if (!is_heap_)
+    return taken_ < std::min(frontier_.size(), kMaxPiecesVisited) ? std::optional{frontier_[taken_++]} : std::nullopt;
+  if (frontier_.empty() || frontier_.front().bound > limit_ || ++taken_ > kMaxPiecesVisited) return std::nullopt;
+  std::ranges::pop_heap(frontier_, kCheapestFirst);
+  const Reach cheapest = frontier_.back();
+  frontier_.pop_back();
+  return cheapest;
 }
 
 bool BeamSearch::first_visit(PieceId piece) {
@@ -106,40 +119,55 @@ bool BeamSearch::first_visit(PieceId piece) {
 void BeamSearch::visit(const Reach& reach) {
   const Piece& piece = graph_[reach.piece];
   const Vec start = sighting_.frame.to_metres(piece.start);
-  place_on(reach, start);
-  branch(reach, start + piece.direction() * piece.length_m);
+  if (!place_on(reach, start)) branch(reach, start + piece.direction() * piece.length_m);
 }
 
-// Offers the likeliest place on a piece.
-void BeamSearch::place_on(const Reach& reach, Vec start) {
+// Offers the likeliest place on a piece. True if that fits well and is so far from the end that going on is pointless.
+bool BeamSearch::place_on(const Reach& reach, Vec start) {
   const Piece& piece = graph_[reach.piece];
-  float cost = reach.cost + fit_cost(piece);
-  if (cost > limit_) return;
-
   const Origin& origin = origins_[reach.origin];
+  const bool has_moved_on = reach.driven_m > 0;
+  const float fit = has_moved_on || !origin.spot.piece.valid() ? fit_cost(piece) : origin.fit_cost;
+  if (reach.cost + fit > limit_) return false;
+
   const Vec direction = piece.direction();
   const float expected_m = forecast_.travel_m - reach.driven_m;
   const Vec miss = (start + direction * expected_m + origin.belief.bias) * -1;
   const Correction correction{origin.belief, direction, miss, forecast_.noise_variance};
   const float free_m = expected_m + correction.shift_m();
-  // The piece before stands for a car that has not got this far, and can still turn either way.
-  if (free_m < 0 && reach.driven_m > 0) return;
+  // Unless the heading shows the turn, the piece before stands for a car that has not got this far.
+  const bool falls_short = free_m < 0 && has_moved_on && fit > origin.fit_cost - kTurnedFit;
+  if (!falls_short) offer(reach, correction, reach.cost + fit + correction.cost(), free_m, start);
+
+  const float left_m = piece.length_m - free_m;
+  return correction.cost() < kSettledMiss && fit < kSettledFit && left_m > 0 &&
+         square(left_m) > square(kSettledErrors) * correction.along_variance();
+}
+
+// `free_m` is where the car would be if the piece had no ends.
+void BeamSearch::offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start) {
+  const Piece& piece = graph_[reach.piece];
+  const Origin& origin = origins_[reach.origin];
   const float along_m = std::clamp(free_m, 0.F, piece.length_m);
-  cost += correction.cost() + square(along_m - free_m) / (2 * correction.along_variance());
+  const float clamped_m = along_m - free_m;
+  cost += square(clamped_m) / (2 * correction.along_variance());
   if (cost > limit_) return;
 
   const float travel_m = reach.driven_m + along_m;
   if (origin.spot.piece.valid() && travel_m < 0) cost += square(travel_m) / (2 * step_variance_);
-  if (reach.driven_m > 0)
-    cost += (travel_m - (start + direction * along_m - origin.place).length()) * cost_per_detour_m_;
+  if (reach.driven_m > 0) {
+    const float chord_m = (start + piece.direction() * along_m - origin.place).length();
+    cost += std::max(0.F, travel_m - chord_m) * cost_per_detour_m_;
+  }
   if (sighting_.has_halted) cost += halt_cost(piece, along_m, correction.along_variance());
   Hypothesis* const candidate = cost <= limit_ ? claim(piece.segment, cost) : nullptr;
   if (candidate == nullptr) return;
 
   candidate->spot = {reach.piece, along_m};
-  candidate->belief = correction.posterior(origin.belief, along_m - free_m);
+  candidate->belief = correction.posterior(origin.belief, clamped_m);
+  if (clamped_m != 0) candidate->spot.along_m += candidate->belief.confine(clamped_m, piece.length_m);
   if (cost > best_cost_) return;
-  best_path_ = {origin.spot, candidate->spot, reach.turns, travel_m};
+  best_path_ = {origin.spot, candidate->spot, reach.turns, reach.driven_m + candidate->spot.along_m};
   best_cost_ = cost;
   best_miss_cost_ = correction.cost();
   limit_ = std::min(cost + beam_, kHopeless);
@@ -179,7 +207,7 @@ void BeamSearch::branch(const Reach& reach, Vec end) {
     // Above 0, which marks the origin's own piece.
     const float onward_m = std::max(driven_m, 1e-3F);
     frontier_.push_back({cost + ahead, cost, onward_m, next, reach.turns.then(piece, choice), reach.origin});
-    std::ranges::push_heap(frontier_, kCheapestFirst);
+    if (is_heap_) std::ranges::push_heap(frontier_, kCheapestFirst);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -59,6 +60,7 @@ class BeamSearch {
     Vec place;
     // The straight line to the fix, less the bias.
     float chord_m = 0;
+    float fit_cost = 0;
   };
   // A way to the start of a piece.
   struct Reach {
@@ -78,7 +80,9 @@ class BeamSearch {
 
   void expect(const Forecast& forecast);
   void visit(const Reach& reach);
-  void place_on(const Reach& reach, Vec start);
+  bool place_on(const Reach& reach, Vec start);
+  void offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start);
+  std::optional<Reach> next_reach();
   void branch(const Reach& reach, Vec end);
   bool first_visit(PieceId piece);
   float fit_cost(const Piece& piece) const;
@@ -96,7 +100,10 @@ class BeamSearch {
   float step_variance_ = 0;
   float slack_m_ = 0;
   std::vector<Origin> origins_;
+  // A heap after a long gap. After a short one few pieces are in reach, and taking them in turn is quicker.
   std::vector<Reach> frontier_;
+  bool is_heap_ = false;
+  size_t taken_ = 0;
   // Forgets a piece when another takes its slot, which only costs time.
   std::array<Visit, 512> visits_{};
   uint32_t search_ = 0;

@@ -34,6 +34,23 @@ struct Belief {
             .yy = yy * kept * kept + forecast.bias_variance};
   }
 
+  // For a car that had to be moved by `clamped_m` to stay on a piece: cuts off the part of the belief that lay beyond
+  // the piece's end, roughly as a truncated normal would. Returns how much further inward the car then is.
+  float confine(float clamped_m, float length_m) {
+    const float deviation_m = std::sqrt(along_variance);
+    const float overshoot = std::abs(clamped_m) / deviation_m;
+    const float inward_m = std::copysign(std::min(0.7F * deviation_m / (1 + overshoot), length_m / 2), clamped_m);
+    const float kept = 0.4F / square(1 + 0.4F * overshoot);
+    const Vec slope = along_bias * (1 / along_variance);
+    bias = bias + slope * inward_m;
+    xx -= slope.x * along_bias.x * (1 - kept);
+    xy -= slope.x * along_bias.y * (1 - kept);
+    yy -= slope.y * along_bias.y * (1 - kept);
+    along_bias = along_bias * kept;
+    along_variance *= kept;
+    return inward_m;
+  }
+
   Vec bias;
   float along_variance = 0;
   Vec along_bias;

@@ -11,14 +11,16 @@ constexpr int64_t kLongestLegMs = 75'000;
 // A clock this far ahead is wrong, and may be put right at any time.
 constexpr int64_t kClockAheadMs = 5'000;
 
-constexpr float kHeadingWeight = 16;
-constexpr float kHeadingErrorM = 25;
+constexpr float kHeadingWeight = 30;
+constexpr float kHeadingErrorM = 18;
+constexpr float kHeadingFromErrors = 2.2F;
+constexpr float kHeadingRamp = 0.6F;
 constexpr float kHeadingFrom = 1.5F;
 
 // The doubt in a mean speed between two fixes: for each second between them, and as a share of the change in speed.
 constexpr float kDoubtPerS = 0.15F;
 constexpr float kDoubtPerChange = 0.25F;
-constexpr float kStandingErrors = 2;
+constexpr float kStandingErrors = 2.5F;
 constexpr float kStandingDoubt = 0.4F;
 // Likewise with no reported speeds.
 constexpr float kBlindDoubt = 1.5F;
@@ -28,9 +30,12 @@ constexpr float kSpeedMemoryS = 2;
 constexpr float kSpeedMemoryPerM = 0.2F;
 
 // Other explanations than the usual are tried only when that one costs more than they do.
-constexpr float kNewBiasCost = 2.5F;
-constexpr float kBiasMattersS = 12;
-constexpr float kLooseCost = 7;
+constexpr float kJumpFrom = 1.5F;
+constexpr float kJumpRange = 3;
+constexpr float kMostJump = 0.8F;
+constexpr float kJumpTravel = 0.5F;
+constexpr float kBiasMattersS = 100;
+constexpr float kLooseCost = 6;
 constexpr float kLooseErrorM = 25;
 constexpr float kRestartCost = 10;
 constexpr float kWildCost = 12;
@@ -58,7 +63,8 @@ Sighting sight(const Track& track, const Fix& fix) {
       .elapsed_s = static_cast<float>(fix.unix_ms - track.matched_unix_ms) * 1e-3F};
   if (fix.heading >= 0) {
     // A receiver takes its heading from its motion, so a slow car's means little.
-    const float motion = std::clamp((sighting.speed_m_s - kHeadingFrom) * 0.4F, 0.F, 1.F);
+    const float motion = std::clamp(
+        (sighting.speed_m_s - kHeadingFromErrors * track.receiver.speed_error_m_s()) * kHeadingRamp, 0.F, 1.F);
     sighting.heading = heading_vector(fix.heading);
     sighting.heading_weight = kHeadingWeight * motion / (1 + sighting.error_m * (1 / kHeadingErrorM));
   }
@@ -88,6 +94,21 @@ Forecast with_travel(const Forecast& gps, const Track& track, const Fix& fix, fl
   const bool may_stand = mean_m_s < error_m_s && elapsed_s < 10;
   return travelling(gps, may_stand ? mean_m_s / 3 : mean_m_s, may_stand ? kStandingDoubt * doubt_m_s : doubt_m_s,
                     elapsed_s);
+}
+
+Vec velocity_of(const Fix& fix, const Sighting& sighting) {
+  return sighting.heading * (sighting.heading_weight > 0 ? std::max(fix.speed_m_s, 0.F) : 0);
+}
+
+// The chance that a new reflection has replaced the GPS error, judged by how ill the step between the fixes suits the
+// car's own motion. That needs no road, so all hypotheses share one forecast.
+float jump_chance(const Track& track, const Fix& fix, const Sighting& sighting, const Forecast& steady) {
+  const Vec step = sighting.frame.to_metres(track.place) * -1;
+  const bool has_velocity = fix.heading >= 0 && fix.speed_m_s >= 0 && track.reported_m_s >= 0;
+  const Vec driven = (track.velocity + velocity_of(fix, sighting)) * (sighting.elapsed_s / 2);
+  const float miss_m = has_velocity ? (step - driven).length() : std::max(0.F, step.length() - steady.travel_m);
+  const float variance = steady.bias_variance + 2 * steady.noise_variance + kJumpTravel * steady.travel_variance;
+  return std::clamp((square(miss_m) / (2 * variance) - kJumpFrom) * (1 / kJumpRange), 0.F, kMostJump);
 }
 
 bool clock_was_put_back(const Track& track, const Fix& fix, int64_t now_unix_ms) {
@@ -141,6 +162,7 @@ void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms)
   report(track, leg, use);
   note_speed(track, fix, leg, -sighting.frame.to_metres(track.place).dot(graph_[leg.path.to.piece].direction()));
   track.place = fix.place;
+  track.velocity = velocity_of(fix, sighting);
   track.matched_unix_ms = fix.unix_ms;
   list(fix, leg.path.to);
 }
@@ -154,13 +176,11 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
     return search_.has_found();
   }
 
-  search_.follow_roads(track.hypotheses, with_travel(track.receiver.drift(elapsed_s), track, fix, elapsed_s), 0);
-  const float miss_cost = search_.has_found() ? search_.best_miss_cost() : search_.best_cost();
-  track.receiver.learn(miss_cost);
-  // A new reflection has replaced the error.
+  const Forecast steady = with_travel(track.receiver.drift(elapsed_s), track, fix, elapsed_s);
+  const float jump = jump_chance(track, fix, sighting, steady);
+  search_.follow_roads(track.hypotheses, with_travel(track.receiver.drift(elapsed_s, jump), track, fix, elapsed_s), 0);
+  track.receiver.learn(search_.has_found() ? search_.best_miss_cost() : search_.best_cost());
   const bool bias_matters = elapsed_s < kBiasMattersS;
-  if (bias_matters && miss_cost > kNewBiasCost)
-    search_.follow_roads(track.hypotheses, with_travel(fresh, track, fix, elapsed_s), kNewBiasCost);
   // The error has grown, or the reported speed is wrong.
   if (bias_matters && search_.best_cost() > kLooseCost) {
     const Forecast loose = Receiver::fresh(std::max(sighting.error_m, kLooseErrorM));

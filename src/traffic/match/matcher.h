@@ -22,6 +22,8 @@ struct alignas(64) Track {
   float reported_m_s = Fix::kUnknown;
   float speed_m_s = 0;
   Coordinate place;
+  // Zero without a usable heading.
+  Vec velocity;
   float metres_per_x = 0;
   // Whether the latest fix fitted nothing that was known.
   bool was_wild = false;

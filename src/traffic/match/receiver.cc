@@ -9,18 +9,18 @@ namespace {
 constexpr float kAccuracyToError = 0.67F;
 constexpr float kDefaultErrorM = 8;
 constexpr float kLeastErrorM = 4;
-constexpr float kMostLearnedErrorM = 45;
+constexpr float kMostLearnedErrorM = 35;
 // Claims are rough, so they are averaged, unless one differs so much that the surroundings must have changed.
 constexpr float kClaimRate = 0.2F;
 constexpr float kChangeRatio = 2.5F;
 // The error is scaled until fixes cost this much on average.
-constexpr float kUsualMissCost = 0.5F;
+constexpr float kUsualMissCost = 0.35F;
 constexpr float kLearnRate = 0.05F;
-constexpr float kLearnCap = 5;
+constexpr float kLearnCap = 3.5F;
 constexpr float kLeastScale = 0.7F;
 // The share of the variance that is new in every fix, and how long the rest takes to change.
-constexpr float kNoiseShare = 0.05F;
-constexpr float kBiasMemoryS = 30;
+constexpr float kNoiseShare = 0.1F;
+constexpr float kBiasMemoryS = 20;
 constexpr float kSpeedError = 0.3F;
 constexpr float kSpeedErrorPerM = 0.02F;
 
@@ -47,10 +47,11 @@ float Receiver::jitter_m(float elapsed_s) const {
   return error_m_ * std::sqrt(2 * (1 - (1 - kNoiseShare) * bias_kept_after(elapsed_s)));
 }
 
-Forecast Receiver::drift(float elapsed_s) const {
+Forecast Receiver::drift(float elapsed_s, float replaced_chance) const {
   Forecast forecast = fresh(error_m_);
   // An error that has shrunk takes its bias with it.
-  forecast.bias_kept = bias_kept_after(elapsed_s) * std::min(1.F, error_m_ / std::max(previous_error_m_, 1.F));
+  forecast.bias_kept =
+      (1 - replaced_chance) * bias_kept_after(elapsed_s) * std::min(1.F, error_m_ / std::max(previous_error_m_, 1.F));
   forecast.bias_variance -= square(forecast.bias_kept * previous_error_m_) * (1 - kNoiseShare);
   return forecast;
 }

@@ -20,7 +20,7 @@ class Receiver {
   float jitter_m(float elapsed_s) const;
 
   // The GPS part of a forecast: when the error drifts as usual, and when it is replaced by one of `error_m`.
-  Forecast drift(float elapsed_s) const;
+  Forecast drift(float elapsed_s, float replaced_chance = 0) const;
   static Forecast fresh(float error_m);
 
  private:
