@@ -98,7 +98,7 @@ class Client::Nodes {
   }
 
   void demote(const std::string& url) {
-    std::ranges::stable_partition(urls_, [&](const std::string& other) { return other != url; });
+    if (std::erase(urls_, url) > 0) urls_.push_back(url);
   }
 
   void refresh_if_due() {

@@ -102,7 +102,7 @@ bool Blobs::renew(BlobHash hash) {
 net::Task<Result<>> Blobs::fetch(BlobHash hash, MemberId first) {
   Members sources = peers_.others();
   std::erase_if(sources, [&](const Member& member) { return member.id != first && !peers_.is_up(member.id); });
-  std::ranges::stable_partition(sources, [&](const Member& member) { return member.id == first; });
+  std::ranges::partition(sources, [&](const Member& member) { return member.id == first; });
   pb::BlobName name;
   name.set_hash(hash);
   for (const Member& source : sources) {

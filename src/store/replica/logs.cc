@@ -80,7 +80,7 @@ void Logs::trim(bool short_of_space) {
       if (stretch.last <= covered_.of(writer)) covered.emplace_back(&stretch, writer);
     }
   }
-  std::ranges::stable_sort(covered, {}, [](const auto& entry) { return entry.first->arrived; });
+  std::ranges::sort(covered, {}, [](const auto& entry) { return std::pair{entry.first->arrived, entry.first->last}; });
 
   Coverage floors;
   uint64_t kept_bytes = bytes();

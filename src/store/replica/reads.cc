@@ -93,7 +93,7 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
                             pb::ReadReply& reply) {
   std::vector<int> order(cursors.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](int index) { return cursors[index].of(limit.writer); });
+  std::ranges::sort(order, {}, [&](int index) { return cursors[index].of(limit.writer); });
 
   Log::Page page;
   for (const int index : order) {

@@ -20,6 +20,9 @@ store::Progress progress_on(const FaultyDisk::Contents& disk, store::MemberId ow
 store::Bytes foreign_manifest() {
   store::pb::StagedManifest foreign;
   foreign.mutable_manifest()->set_id(1'000'000);
+  for (size_t region = 0; region < kRegions; ++region) foreign.mutable_manifest()->add_coverage();
+  foreign.mutable_manifest()->add_blobs(1);
+  foreign.mutable_manifest()->add_recent_blobs(1);
   foreign.set_stage(store::pb::STAGE_PUBLISHED);
   return std::make_shared<const std::string>(foreign.SerializeAsString());
 }

@@ -29,7 +29,7 @@ void History::answered(size_t batch, const Result<Receipt>& outcome) {
 
 void History::read(const std::string& reader_name, const Coverage& from, const store::RegionRead& read,
                    std::optional<Instant> complete_as_of) {
-  Reader& reader = readers_.try_emplace(reader_name, Reader{.region = read.region, .start = from}).first->second;
+  Reader& reader = readers_.try_emplace(reader_name, Reader{.region = read.region}).first->second;
   expect(read.coverage.covers(from), "a read went backwards");
   reader.reached = read.coverage;
   for (const auto& [receipt, bytes] : read.items) {
@@ -73,19 +73,27 @@ void History::saw_accepted(const store::Accepted& accepted, SnapshotId newest_be
 void History::check_reads() {
   for (size_t number = 0; number < batches_.size(); ++number) {
     const Batch& batch = batches_[number];
-    expect(batch.outcome != Outcome::kRefused || !batch.receipt, "a refused batch was read");
-    if (batch.outcome != Outcome::kAcknowledged) continue;
-    const Receipt& receipt = *batch.receipt;
-    const auto excuses = [&](const Reader::Skip& skip) {
-      return !skip.from.covers(receipt) && skip.to.covers(receipt) && skip.committed.covers(receipt);
-    };
+    if (!batch.receipt) continue;
+    expect(batch.outcome != Outcome::kRefused, "a refused batch was read");
+    bool is_split = false;
     for (const auto& [reader_name, reader] : readers_) {
-      if (!batch.regions.contains(reader.region) || reader.start.covers(receipt) || !reader.reached.covers(receipt))
-        continue;
-      expect(reader.batches.contains(number) || std::ranges::any_of(reader.skips, excuses),
-             "a reader passed over an acknowledged batch");
+      if (!has_passed_over(reader, number)) continue;
+      const bool writer_restarted = reader.reached.of(batch.receipt->writer).epoch > batch.receipt->position.epoch;
+      expect(batch.outcome != Outcome::kAcknowledged, "a reader passed over an acknowledged batch");
+      expect(writer_restarted, "a batch reached only some readers, though its writer never restarted");
+      is_split = true;
     }
+    split_batches_ += is_split;
   }
+}
+
+bool History::has_passed_over(const Reader& reader, size_t batch) const {
+  const Receipt& receipt = *batches_[batch].receipt;
+  const auto excuses = [&](const Reader::Skip& skip) {
+    return !skip.from.covers(receipt) && skip.to.covers(receipt) && skip.committed.covers(receipt);
+  };
+  return batches_[batch].regions.contains(reader.region) && reader.reached.covers(receipt) &&
+         !reader.batches.contains(batch) && std::ranges::none_of(reader.skips, excuses);
 }
 
 void History::expect(bool condition, const std::string& violation) {

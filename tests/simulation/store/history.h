@@ -50,11 +50,13 @@ class History {
   // True if the newest committed manifest has the batches in every region.
   bool is_in_snapshot(const store::Coverage& batches) const;
   size_t skips() const { return skips_; }
+  // Batches that were never acknowledged, and reached some readers but not others. Known after check_reads().
+  size_t split_batches() const { return split_batches_; }
 
  private:
   struct Reader {
     RegionId region;
-    store::Coverage start;
+
     store::Coverage reached;
     std::set<size_t> batches;
     // Stretches that it was told it had skipped, and what was committed by then.
@@ -64,6 +66,7 @@ class History {
     std::vector<Skip> skips;
   };
 
+  bool has_passed_over(const Reader& reader, size_t batch) const;
   void name(size_t batch, const store::Receipt& receipt);
 
   World& world_;
@@ -77,6 +80,7 @@ class History {
   std::map<std::string, Reader> readers_;
   std::map<SnapshotId, store::Manifest> committed_;
   size_t skips_ = 0;
+  size_t split_batches_ = 0;
 };
 
 }  // namespace kestrel::simulation

@@ -46,7 +46,7 @@ class Run {
     expect_history_of_snapshots();
     history_.check_reads();
 
-    RunReport report{history_.violations(), world_.trace(), faults_.fired()};
+    RunReport report{history_.violations(), world_.trace(), faults_.fired(), history_.split_batches()};
     report.counts["batches acknowledged"] = history_.count(History::Outcome::kAcknowledged);
     report.counts["batches refused"] = history_.count(History::Outcome::kRefused);
     report.counts["batches unknown"] = history_.count(History::Outcome::kUnknown);

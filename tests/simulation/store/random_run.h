@@ -12,6 +12,7 @@ struct RunReport {
   uint64_t trace = 0;
   // What happened how often: each kind of fault, and the outcomes of calls.
   std::map<std::string, size_t> counts;
+  size_t split_batches = 0;
 };
 
 // Runs 3 or 5 ingest nodes under load and random faults. Then it heals just a majority and demands progress, heals the

@@ -14,12 +14,14 @@ TEST(StoreUnderFaults, KeepsItsPromises) {
   constexpr size_t kKindsOfFaultAndOutcome = 23;
   const std::vector<uint64_t> chosen = seeds(kQuickSeeds);
   std::map<std::string, size_t> totals;
+  size_t split_batches = 0;
   for (const uint64_t seed : chosen) {
     const RunReport report = run_store_under_faults(seed);
     EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
     for (const auto& [what, count] : report.counts) totals[what] += count;
+    split_batches += report.split_batches;
   }
-  fmt::print("{}\n", totals);
+  fmt::print("{}; unacknowledged batches that reached only some readers: {}\n", totals, split_batches);
   if (chosen.size() < kQuickSeeds) return;
   // A run in which nothing happens keeps every promise.
   EXPECT_EQ(std::ranges::count_if(totals, [](const auto& total) { return total.second > 0; }), kKindsOfFaultAndOutcome);
