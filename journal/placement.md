@@ -29,14 +29,18 @@ phase.
 | Always three replicas | 13.9 | 6 | 0 | 120 |
 | Share 1.0 | 1.31 | 212 | 9 | 166 |
 | Share 0.7 | 1.08 | 247 | 0 | 191 |
-| **Share 0.4** | 1.08 | 194 | 0 | 222 |
+| Share 0.4 | 1.08 | 194 | 0 | 222 |
 | Share 0.2 | 1.05 | 117 | 0 | 291 |
 | Share 0.4, never move for balance | 1.06 | 118 | 0 | 222 |
 | Share 0.4, move for any gain | 1.06 | 494 | 35 | 220 |
 | Share 0.4, shrink at once and with no margin | 1.06 | 550 | 107 | 203 |
 
-Every replica customizes every snapshot, so fewer is cheaper. 0.7 would do here; 0.4 keeps a margin from the cliff at
-1.0, since the simulated callers know loads better than real ones. Both margins are needed against flapping. Moving for
+Every replica customizes every snapshot, so fewer is cheaper. We first chose 0.4, for a wide margin from the cliff at 1.0,
+since the simulated callers know loads better than real ones. Under the mission load that put the hot region of 5 M
+segments on every node of a cluster that was only 25% busy. The share is now 0.6, of a load that counts as at least 40% of
+a node, which gives such a region about half of the nodes.
+
+Both margins are needed against flapping. Moving for
 balance did nothing for a hot region, against our guess: callers absorb what growth leaves uneven. It stays because
 nothing else gives a new node its share.
 

@@ -36,11 +36,12 @@ std::string_view state_of(const pb::NodeStatus& one) {
 }
 
 std::string node_table(const pb::Status& status) {
-  std::vector<Row> rows{{"NODE", "URL", "MACHINE", "STATE", "LOAD", "REGIONS", "SEGMENTS", "SNAPSHOT", "AGE"}};
+  std::vector<Row> rows{{"NODE", "URL", "MACHINE", "STATE", "CORES", "LOAD", "REGIONS", "SEGMENTS", "SNAPSHOT", "AGE"}};
   for (const pb::NodeStatus& one : status.nodes()) {
     const pb::Report& report = one.report();
     rows.push_back({one.node().name(), one.node().url(), one.node().machine(), std::string{state_of(one)},
-                    fmt::format("{:.0f}%", one.load() * 100), number_or_dash(one.regions()),
+                    one.alive() ? fmt::format("{:.2f}", report.cores()) : "-",
+                    one.regions() > 0 ? fmt::format("{:.0f}%", one.load() * 100) : "-", number_or_dash(one.regions()),
                     number_or_dash(one.segments()), number_or_dash(report.snapshot()),
                     age(report.has_snapshot_age_ms(), report.snapshot_age_ms())});
   }

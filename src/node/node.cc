@@ -4,6 +4,7 @@
 
 #include "api/connect_api.h"
 #include "api/osrm/services.h"
+#include "cluster/cpu_reporter.h"
 
 namespace kestrel::node {
 namespace {
@@ -67,6 +68,7 @@ Node::Node(NodeOptions options)
     exchange->respond(
         net::make_response(problem.empty() ? 200 : 503, net::kTextType, problem.empty() ? "ready\n" : problem + "\n"));
   });
+  directory_.add_reporter(cluster::CpuReporter{});
   server_.start(router_);
   spdlog::info("{} serves map {} at {}", options.name, map_.id(), directory_.self().url());
 }

@@ -69,6 +69,14 @@ TEST(Placement, GivesNoNodeMoreSegmentsThanItsLimit) {
   }
 }
 
+TEST(Placement, ALightlyLoadedClusterDoesNotCopyItsHotRegionEverywhere) {
+  SimulatedCluster cluster{1, {.query = 16}};
+  cluster.offer_load(0.25, 0.35);  // Half of all calls, with the region's share by size.
+  cluster.world.run_for(60s);
+  EXPECT_LE(cluster.view().replicas(RegionId{0}).size(), 10);
+  EXPECT_LE(cluster.imbalance(), 1.3);
+}
+
 class AtSize : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Placement, AtSize, testing::Values(4, 16, 64));
 

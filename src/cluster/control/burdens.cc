@@ -3,7 +3,7 @@
 namespace kestrel::cluster {
 namespace {
 
-constexpr double kLeastBusyness = 0.2;
+constexpr double kLeastBusyness = 0.4;
 constexpr double kWeightOfSize = 0.25;
 
 }  // namespace

@@ -35,7 +35,8 @@ class Burdens {
     return -cost_of_adding(member, {-share.load, -share.segments});
   }
 
-  // The load of an average node. A nearly idle cluster counts as somewhat busy, so that noise moves nothing.
+  // The load of an average node. A cluster with much to spare counts as somewhat busy, so that it pays for no
+  // replicas that only make light loads even.
   double usual_load() const { return usual_busyness_ * mean_threads_; }
 
  private:

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kLoadSmoothing = 2s;
 // A replica should be at most this part of an average node's load, so that nodes can be filled evenly.
-constexpr double kLargestShare = 0.4;
+constexpr double kLargestShare = 0.6;
 // A region gives up replicas only if it would not want them back at this multiple of its load, for this long.
 constexpr double kShrinkMargin = 1.5;
 constexpr Duration kShrinkAfter = 15s;
