@@ -21,7 +21,7 @@ struct Options {
   size_t calls = 3000;
   int rounds = 3;
   std::vector<std::string> engines{"overlay", "cch", "crp"};
-  std::vector<uint32_t> crp_cells{16, 128, 1024, 8192, 65'536, 524'288};
+  std::vector<uint32_t> crp_cells{16, 64, 256, 1024, 4096, 16'384, 65'536, 262'144};
 };
 
 // The product, in its rivals' clothes.

@@ -23,6 +23,19 @@ struct RowUpdate {
 // row[j] = min(row[j], time + times[j]) for each update, and each j in the aligned blocks that start at `starts`.
 void relax_blocks(std::span<const RowUpdate> updates, const uint32_t* times, std::span<const uint32_t> starts);
 
+// Some arcs, each with the index of a label. The indexes ascend.
+struct SparseRow {
+  const uint16_t* indexes = nullptr;
+  const uint32_t* times = nullptr;
+  uint32_t size = 0;
+};
+
+// labels[index] = min(labels[index], time_ms + time) for each arc.
+void relax_row(SparseRow row, uint32_t time_ms, uint32_t* labels);
+
+// The least of time + labels[index], or kNoPath. It may leave out labels above the limit.
+uint32_t least_in_row(SparseRow row, const uint32_t* labels, uint32_t limit_ms);
+
 struct SmallGraph {
   struct Arc {
     uint32_t to = 0;

@@ -96,7 +96,7 @@ class Cch final : public Rival {
   // Lowers the times. Those that end up within the limit are exact.
   void search(uint32_t limit_ms, std::span<uint32_t> times) {
     if (times.size() == 1) return meet(limit_ms, times.front());
-    descend(climb_from_target(limit_ms), times);
+    descend(climb_from_target(limit_ms), limit_ms, times);
   }
 
   // Takes a vertex's label out of `labels`, with the times of any starts there.
@@ -108,12 +108,13 @@ class Cch final : public Rival {
     return time_ms;
   }
 
-  void relax(Rank rank, Direction direction, uint32_t time_ms, uint32_t* labels) const {
-    const Depth* const upper = hierarchy_.upper_ends.data();
-    const uint32_t* const times = times_.data();
+  kernels::SparseRow row_of(Rank rank, Direction direction) const {
     const auto [first, end] = hierarchy_.arcs(rank, direction);
-#pragma GCC unroll 4
-    for (size_t arc = first; arc < end; ++arc) labels[upper[arc]] = std::min(labels[upper[arc]], time_ms + times[arc]);
+    return {hierarchy_.upper_ends.data() + first, times_.data() + first, end - first};
+  }
+
+  void relax(Rank rank, Direction direction, uint32_t time_ms, uint32_t* labels) const {
+    kernels::relax_row(row_of(rank, direction), time_ms, labels);
   }
 
   // Starts loading the first arcs of the vertex a few steps on.
@@ -163,20 +164,22 @@ class Cch final : public Rival {
     return highest;
   }
 
-  uint32_t best_arc_out(Rank rank) const {
-    const Depth* const upper = hierarchy_.upper_ends.data();
-    const auto via = [&](size_t arc) { return times_[arc] + to_target_[upper[arc]]; };
-    uint32_t best_ms = kNoPath;
-    auto [arc, end] = hierarchy_.arcs(rank, Hierarchy::kOut);
-    for (; arc + 4 <= end; arc += 4) {
-      best_ms = std::min(best_ms, std::min(std::min(via(arc), via(arc + 1)), std::min(via(arc + 2), via(arc + 3))));
+  // Passes over the arcs that lead above `least_depth`.
+  uint32_t best_arc_out(Rank rank, Depth least_depth, uint32_t limit_ms) const {
+    kernels::SparseRow row = row_of(rank, Hierarchy::kOut);
+    if (row.size >= kernels::kLanes) {
+      const uint32_t skipped = std::lower_bound(row.indexes, row.indexes + row.size, least_depth) - row.indexes;
+      return kernels::least_in_row({row.indexes + skipped, row.times + skipped, row.size - skipped}, to_target_.data(),
+                                   limit_ms);
     }
-    for (; arc < end; ++arc) best_ms = std::min(best_ms, via(arc));
+    uint32_t best_ms = kNoPath;
+    for (uint32_t i = 0; i < row.size; ++i) best_ms = std::min(best_ms, row.times[i] + to_target_[row.indexes[i]]);
     return best_ms;
   }
 
   // Gives each vertex above the sources its time to the target, from the top down.
-  void descend(Rank highest, std::span<uint32_t> times) {
+  void descend(Rank highest, uint32_t limit_ms, std::span<uint32_t> times) {
+    Depth least_depth = UINT16_MAX;
     auto climbed = above_target_.rbegin();
     auto source = sources_.rbegin();
     for (size_t i = above_sources_.size(); i-- > 0;) {
@@ -186,9 +189,11 @@ class Cch final : public Rival {
       uint32_t time_ms = is_shared ? climbed->time_ms : kNoPath;
       if (!is_shared || rank <= highest) {
         prefetch_arcs(above_sources_, i - kLookahead, Hierarchy::kOut);
-        time_ms = std::min(time_ms, best_arc_out(rank));
+        time_ms = std::min(time_ms, best_arc_out(rank, least_depth, limit_ms));
       }
-      to_target_[hierarchy_.vertices[rank].depth] = time_ms;
+      const Depth depth = hierarchy_.vertices[rank].depth;
+      to_target_[depth] = time_ms;
+      if (time_ms <= limit_ms) least_depth = std::min(least_depth, depth);
       for (; source != sources_.rend() && source->rank == rank; ++source) {
         times[source->source] = std::min(times[source->source], source->time_ms + time_ms);
       }
