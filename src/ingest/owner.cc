@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ingest/in_step.h"
+#include "base/scope_exit.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
@@ -24,6 +24,7 @@ net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<
 Owner::Owner(Workshop& shop, const SealCall& first)
     : shop_(shop),
       region_(first.request().region()),
+      reader_(shop.loop, shop.lanes, region_, first.request().previous()),
       sealer_(std::make_shared<Sealer>(shop.map, region_)),
       last_report_(shop.loop.now()),
       scope_(shop.loop) {
@@ -36,52 +37,32 @@ void Owner::ask(const SealCall& call) {
   waiting_ = call;
   wanted_until_ = scope_.now() + std::chrono::milliseconds{call.request().hold_ms()};
   calendar_offset_ms_ = call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
-  shop_.reads.hurry();
+  shop_.lanes.live.hurry();
 }
 
 cluster::pb::RegionReport Owner::report() {
   const Duration elapsed = scope_.now() - std::exchange(last_report_, scope_.now());
   cluster::pb::RegionReport report;
   report.set_region(region_.value);
-  report.set_load(static_cast<float>(to_seconds(std::exchange(busy_, {})) / std::max(to_seconds(elapsed), 0.1)));
-  report.set_backlog(unread_bytes_ / traffic::kPackedFixBytes);
+  report.set_load(static_cast<float>(busy_s_->exchange(0) / std::max(to_seconds(elapsed), 0.1)));
+  report.set_backlog(reader_.backlog());
   if (complete_as_of_) report.set_age_ms(to_ms(scope_.now() - *complete_as_of_));
   return report;
 }
 
 template <typename Job>
-net::Task<std::invoke_result_t<Job&>> Owner::work(Job job) {
-  auto timed = [&loop = shop_.loop, job = std::move(job)]() mutable {
-    const Instant started = loop.now();
-    auto result = job();
-    return std::pair{std::move(result), loop.now() - started};
-  };
-  const auto done = shop_.workers.run(shop_.loop, std::move(timed));
-  auto outcome = co_await done;
-  busy_ += outcome.second;
-  co_return std::move(outcome.first);
+net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
+  return shop_.workers.run(shop_.loop, [&loop = shop_.loop, busy_s = busy_s_, job = std::move(job)]() mutable {
+    const ScopeExit charge{[&, started = loop.now()] { *busy_s += to_seconds(loop.now() - started); }};
+    return job();
+  });
 }
 
 net::Task<> Owner::run(pb::Seal start) {
   Result<> going = co_await restore(start);
-  store::Coverage cursor{start.replay_from()};
-  std::optional<net::Future<Result<store::RegionRead>>> ahead;
   while (going) {
-    const auto next = ahead ? *std::exchange(ahead, std::nullopt) : read_from(cursor);
-    Result<store::RegionRead> read = co_await next;
-    const bool more = read && read->more;
-    backlog_since_ = more ? std::optional{backlog_since_.value_or(scope_.now())} : std::nullopt;
-    if (!read) {
-      co_await scope_.sleep(100ms);
-    } else if (read->skipped && cursor.covers(store::Coverage{start.coverage()})) {
-      going = error(Code::kAborted, "another owner has got further, and the probes in between are trimmed");
-    } else {
-      keep_logs_in_step(*read, cursor);
-      cursor = read->coverage;
-      if (more) ahead = read_from(cursor);
-      co_await match(std::move(*read));
-      if (can_seal()) co_await start_seal();
-    }
+    going = co_await match_next();
+    if (going && can_seal()) co_await start_seal();
   }
   spdlog::info("region {} starts again at the next request: {}", region_, going.error().message);
   if (waiting_) waiting_->reply(error_of(going));
@@ -110,24 +91,25 @@ net::Task<Result<>> Owner::restore(pb::Seal start) {
   co_return Result<>{};
 }
 
-net::Future<Result<store::RegionRead>> Owner::read_from(const store::Coverage& cursor) {
-  const auto read = shop_.reads.read({region_, cursor});
-  if (backlog_since_ || can_seal()) shop_.reads.hurry();
-  return read;
-}
+net::Task<Result<>> Owner::match_next() {
+  Result<> going;
+  while (going && !reader_.has_reads()) going = co_await reader_.read(can_seal());
+  if (!going) co_return going;
 
-net::Task<> Owner::match(store::RegionRead read) {
-  unread_bytes_ = read.unread_bytes;
-  auto job = [tracker = tracker_, read = std::move(read), now = unix_ms()] { return tracker->take(read, now); };
-  const size_t fixes = co_await work(std::move(job));
+  const auto matching =
+      work([tracker = tracker_, reads = reader_.take_reads(), now = unix_ms()] { return tracker->take(reads, now); });
+  while (going && !matching.ready() && reader_.can_read_ahead()) going = co_await reader_.read(true);
+  const size_t fixes = co_await matching;
   shop_.throughput.count(fixes);
   complete_as_of_ = tracker_->complete_as_of();
+  co_return going;
 }
 
 bool Owner::can_seal() const {
   if (!waiting_ || sealing_) return false;
   const Duration waited = scope_.now() - waiting_->exchange().arrived();
-  if (backlog_since_ && waited < (has_sealed_ ? kCatchUp : kFirstCatchUp)) return false;
+  const bool is_behind = reader_.behind_since() || reader_.has_reads();
+  if (is_behind && waited < (has_sealed_ ? kCatchUp : kFirstCatchUp)) return false;
   return tracker_->covered().covers(store::Coverage{waiting_->request().at_least()});
 }
 

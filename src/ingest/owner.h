@@ -1,12 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
 
 #include "cluster/cluster.pb.h"
+#include "ingest/region_reader.h"
 #include "ingest/sealer.h"
-#include "ingest/shared_reads.h"
+
 #include "ingest/throughput.h"
 #include "ingest/tracker.h"
 #include "ingest/workers.h"
@@ -21,7 +23,7 @@ struct Workshop {
   Workers& workers;
   // For Seal::owner.
   uint32_t node_hash = 0;
-  SharedReads reads{loop, store};
+  ReadLanes lanes{{loop, store}, {loop, store}};
   Throughput throughput{workers.threads()};
   // The overrides that some owner is using.
   std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
@@ -42,15 +44,16 @@ class Owner {
   // True once nobody has asked for a while, or once it has fallen so far behind that it must start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
   // Whether every read for so long has left more to read.
-  bool is_behind_for(Duration time) const { return backlog_since_ && scope_.now() - *backlog_since_ >= time; }
+  bool is_behind_for(Duration time) const {
+    return reader_.behind_since().value_or(scope_.now()) <= scope_.now() - time;
+  }
   // Its load is since the last report.
   cluster::pb::RegionReport report();
 
  private:
   net::Task<> run(snapshot::pb::Seal start);
   net::Task<Result<>> restore(snapshot::pb::Seal start);
-  net::Future<Result<store::RegionRead>> read_from(const store::Coverage& cursor);
-  net::Task<> match(store::RegionRead read);
+  net::Task<Result<>> match_next();
   bool can_seal() const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft);
@@ -59,10 +62,11 @@ class Owner {
   net::Task<Result<>> store_blobs(std::vector<std::string> blobs);
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + calendar_offset_ms_; }
   template <typename Job>
-  net::Task<std::invoke_result_t<Job&>> work(Job job);
+  net::Future<std::invoke_result_t<Job&>> work(Job job);
 
   Workshop& shop_;
   const RegionId region_;
+  RegionReader reader_;
   // Workers use these while a coroutine waits for them.
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
@@ -72,13 +76,12 @@ class Owner {
   Instant wanted_until_;
   int64_t calendar_offset_ms_ = 0;
   bool gave_up_ = false;
-  std::optional<Instant> backlog_since_;
+
   bool has_sealed_ = false;
   bool sealing_ = false;
 
   std::optional<Instant> complete_as_of_;
-  uint64_t unread_bytes_ = 0;
-  Duration busy_{0};
+  std::shared_ptr<std::atomic<double>> busy_s_ = std::make_shared<std::atomic<double>>(0);
   Instant last_report_;
   net::Scope scope_;
 };

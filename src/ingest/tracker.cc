@@ -7,15 +7,24 @@
 namespace kestrel::ingest {
 namespace {
 
-// A new owner replays half a minute to find every driver again. Where that is many fixes, it settles for the time in
-// which nearly all drivers send two.
+// A new owner replays half a minute to find every driver again. Where that is many fixes, or many batches to search for
+// them, it settles for the time in which nearly all drivers send two.
 constexpr int64_t kReplayMs = 30'000;
 constexpr int64_t kShortReplayMs = 8'000;
 constexpr uint64_t kManyFixes = 500'000;
+constexpr uint64_t kManyBatches = 10'000;
 // A replay is cheapest in one piece, since only each driver's last fixes are matched.
 constexpr size_t kMaxQueuedFixes = 1'000'000;
 
 constexpr size_t kMaxHorizons = 512;
+
+uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& later) {
+  uint64_t batches = 0;
+  for (const auto& [writer, end] : later.ends()) {
+    batches += end.index - (earlier.of(writer).epoch == end.epoch ? earlier.of(writer).index : 0);
+  }
+  return batches;
+}
 
 }  // namespace
 
@@ -23,8 +32,9 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
     : map_(map),
       region_(region),
       start_(start),
+      sealed_(start.coverage()),
       traffic_(map, region, {.threads = threads}),
-      covered_(start.coverage()) {
+      covered_(sealed_) {
   checkpoints_.push_back({store::Coverage{start.replay_from()}});
 }
 
@@ -36,33 +46,38 @@ Result<> Tracker::restore(std::string_view speeds_blob, std::string_view evidenc
   return traffic_.restore({std::move(*speeds), std::move(*evidence)}, start_.made_unix_ms());
 }
 
-size_t Tracker::take(const store::RegionRead& read, int64_t unix_ms) {
-  const store::Coverage counted{start_.coverage()};
+size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) {
   size_t new_fixes = 0;
-  std::optional<int64_t> last_received_ms;
-  std::vector<traffic::Fix> fixes;
-  for (const auto& [receipt, bytes] : read.items) {
-    const Result<int64_t> received_ms = traffic::unpack_fixes(bytes, fixes);
-    if (!received_ms) {
-      spdlog::error("region {} passes over batch {}: {}", region_, receipt.text(), received_ms.error().message);
-      continue;
-    }
-    const bool replayed = counted.covers(receipt);
-    traffic_.add(fixes, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);
-    new_fixes += replayed ? 0 : fixes.size();
-    fixes_taken_ += fixes.size();
-    fixes_queued_ += fixes.size();
-    last_received_ms = std::max(last_received_ms, std::optional{*received_ms});
+  last_received_ms_ = 0;
+  for (const store::RegionRead& read : reads) {
+    for (const store::RegionRead::Item& item : read.items) new_fixes += add(item);
   }
   has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
-  const bool replay_goes_on = read.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
+
+  const store::RegionRead& last = reads.back();
+  const bool replay_goes_on = last.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
   if (!replay_goes_on) {
-    traffic_.advance(read.more ? last_received_ms.value_or(unix_ms) : unix_ms);
+    // Under a backlog, the matcher's present is the time that its input has reached.
+    if (!last.more || last_received_ms_ != 0) traffic_.advance(last.more ? last_received_ms_ : unix_ms);
     fixes_queued_ = 0;
-    covered_.extend(read.coverage);
+    covered_.extend(last.coverage);
   }
-  note_horizon(read.horizon);
+  for (const store::RegionRead& read : reads) note_horizon(read.horizon);
   return new_fixes;
+}
+
+size_t Tracker::add(const store::RegionRead::Item& item) {
+  const Result<int64_t> received_ms = traffic::unpack_fixes(item.bytes, unpacked_);
+  if (!received_ms) {
+    spdlog::error("region {} passes over batch {}: {}", region_, item.receipt.text(), received_ms.error().message);
+    return 0;
+  }
+  const bool replayed = sealed_.covers(item.receipt);
+  traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);
+  fixes_taken_ += unpacked_.size();
+  fixes_queued_ += unpacked_.size();
+  last_received_ms_ = std::max(last_received_ms_, *received_ms);
+  return replayed ? 0 : unpacked_.size();
 }
 
 // So a region that stays a few seconds behind is only that old, though it never catches up.
@@ -89,7 +104,9 @@ const store::Coverage& Tracker::replay_from(int64_t unix_ms) {
   checkpoints_.push_back({covered_, unix_ms, fixes_taken_});
   const auto is_early_enough = [&](const Checkpoint& point) {
     const int64_t age_ms = std::abs(unix_ms - point.unix_ms);
-    return age_ms >= (fixes_taken_ - point.fixes_taken < kManyFixes ? kReplayMs : kShortReplayMs);
+    const bool is_much =
+        fixes_taken_ - point.fixes_taken > kManyFixes || batches_between(point.coverage, covered_) > kManyBatches;
+    return age_ms >= (is_much ? kShortReplayMs : kReplayMs);
   };
   while (checkpoints_.size() > 1 && is_early_enough(checkpoints_[1])) checkpoints_.pop_front();
   return checkpoints_.front().coverage;

@@ -2,7 +2,9 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <string_view>
+#include <vector>
 
 #include "snapshot/snapshot.h"
 #include "store/client.h"
@@ -28,8 +30,8 @@ class Tracker {
   // Takes the speeds and evidence of `start`. Call it first, or not at all.
   Result<> restore(std::string_view speeds_blob, std::string_view evidence_blob);
 
-  // Matches a read, and returns how many of its fixes were not replayed.
-  size_t take(const store::RegionRead& read, int64_t unix_ms);
+  // Matches one or more successive reads, and returns how many of their fixes were not replayed.
+  size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);
 
   // What a seal made now would cover.
   const store::Coverage& covered() const { return covered_; }
@@ -46,12 +48,14 @@ class Tracker {
     uint64_t fixes_taken = 0;
   };
 
+  size_t add(const store::RegionRead::Item& item);
   void note_horizon(const std::optional<store::Horizon>& horizon);
   const store::Coverage& replay_from(int64_t unix_ms);
 
   const map::Map map_;
   const RegionId region_;
   const snapshot::pb::Seal start_;
+  const store::Coverage sealed_;
   traffic::RegionTraffic traffic_;
 
   store::Coverage covered_;
@@ -61,6 +65,8 @@ class Tracker {
   std::deque<Checkpoint> checkpoints_;
   uint64_t fixes_taken_ = 0;
   size_t fixes_queued_ = 0;
+  int64_t last_received_ms_ = 0;
+  std::vector<traffic::Fix> unpacked_;
   bool has_new_fixes_ = false;
 };
 

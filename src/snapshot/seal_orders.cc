@@ -31,6 +31,7 @@ constexpr Duration kIdleButComplete = 5s;
 SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period)
     : views_(views), peers_(peers), period_(period), scope_(loop) {
   scope_.every(500ms, [this] { ping_owners(); });
+  scope_.every(200ms, [this] { start_new_owners(); });
 }
 
 net::Task<> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience) {
@@ -39,10 +40,12 @@ net::Task<> SealOrders::order(std::vector<pb::SealRequest> requests, Duration pa
   round_done_ = {};
   const cluster::ViewPtr view = views_.view();
   for (const RegionId id : regions_.ids()) {
-    choose_workers(id, *view);
+    regions_[id].request = std::move(requests[id.value]);
     regions_[id].awaited = 0;
-    ask(&Region::owner, requests[id.value]);
-    ask(&Region::adopter, requests[id.value]);
+    follow_view(id, *view);
+    choose_adopter(id);
+    ask(id, &Region::owner);
+    ask(id, &Region::adopter);
   }
   scope_.after(patience, [done = round_done_] { done.set({}); });
   end_round_if_done();
@@ -68,18 +71,37 @@ void SealOrders::ping_owners() {
   }
 }
 
+// A large region takes seconds to restore and replay, so that should not wait for the next round.
+void SealOrders::start_new_owners() {
+  const cluster::ViewPtr view = views_.view();
+  for (const RegionId id : regions_.ids()) {
+    if (!follow_view(id, *view)) continue;
+    pb::SealRequest& request = regions_[id].request;
+    request.set_unix_ms(peers_.unix_ms());
+    if (const std::optional<Offer> later = best(id, store::Coverage{request.at_least()})) {
+      *request.mutable_previous() = later->seal;
+      *request.mutable_at_least() = later->seal.coverage();
+    }
+    ask(id, &Region::owner);
+  }
+}
+
 SealOrders::Worker SealOrders::hire(std::string url) {
   return {.url = std::move(url), .number = ++workers_hired_, .advanced = scope_.now(), .caught_up = scope_.now()};
 }
 
-void SealOrders::choose_workers(RegionId id, const cluster::ClusterView& view) {
-  Region& region = regions_[id];
-  const std::string owner = view.owner(id) != nullptr ? view.owner(id)->url() : "";
-  if (region.owner.url != owner) region.owner = hire(owner);
+bool SealOrders::follow_view(RegionId id, const cluster::ClusterView& view) {
+  const std::string url = view.owner(id) != nullptr ? view.owner(id)->url() : "";
+  if (regions_[id].owner.url == url) return false;
+  regions_[id].owner = hire(url);
+  return true;
+}
 
+void SealOrders::choose_adopter(RegionId id) {
+  Region& region = regions_[id];
   Worker& adopter = region.adopter;
   if (!needs_adopter(region)) {
-    if (!adopter.url.empty()) spdlog::info("region {} goes back to {}", id, owner);
+    if (!adopter.url.empty()) spdlog::info("region {} goes back to {}", id, region.owner.url);
     adopter = {};
     return;
   }
@@ -103,8 +125,8 @@ bool SealOrders::needs_adopter(const Region& region) const {
          now - owner.caught_up > period_ + kFarBehind;
 }
 
-void SealOrders::ask(Worker Region::* role, const pb::SealRequest& request) {
-  const RegionId id{request.region()};
+void SealOrders::ask(RegionId id, Worker Region::* role) {
+  const pb::SealRequest& request = regions_[id].request;
   Worker& asked = regions_[id].*role;
   if (asked.url.empty() || asked.asking) return;
   asked.asking = true;

@@ -50,6 +50,7 @@ class SealOrders {
     Instant caught_up;
   };
   struct Region {
+    pb::SealRequest request;
     Worker owner;
     // Has no URL unless the region is adopted.
     Worker adopter;
@@ -61,10 +62,13 @@ class SealOrders {
   };
 
   void ping_owners();
+  void start_new_owners();
   Worker hire(std::string url);
-  void choose_workers(RegionId id, const cluster::ClusterView& view);
+  // Returns whether the owner has changed.
+  bool follow_view(RegionId id, const cluster::ClusterView& view);
+  void choose_adopter(RegionId id);
   bool needs_adopter(const Region& region) const;
-  void ask(Worker Region::* role, const pb::SealRequest& request);
+  void ask(RegionId id, Worker Region::* role);
   bool take_offer(Region& region, Worker& worker, Offer offer, const store::Coverage& at_least);
   void end_round_if_done();
 

@@ -26,7 +26,7 @@ class TrackerTest : public testing::Test {
     store::RegionRead read{.items = {{up_to(second).ends().front(), part}}, .coverage = up_to(second)};
     read.horizon = {up_to(now_s), Instant{1s * now_s}};
     read.more = behind_s > 0;
-    tracker.take(read, kStartMs + static_cast<int64_t>(now_s) * 1000);
+    tracker.take({&read, 1}, kStartMs + static_cast<int64_t>(now_s) * 1000);
   }
 
   const test::Town town_{"A-B"};

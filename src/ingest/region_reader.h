@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "ingest/shared_reads.h"
+#include "snapshot/snapshot.pb.h"
+
+namespace kestrel::ingest {
+
+// Regions that are behind read as fast as they can, mostly from the disk. They have calls of their own, so that the
+// others neither wait for them nor are hurried into small, costly reads.
+struct ReadLanes {
+  SharedReads live;
+  SharedReads behind;
+};
+
+// Reads one region's probes, from where a seal says to replay, into a short queue.
+//
+// Belongs to its loop. Borrows the lanes.
+class RegionReader {
+ public:
+  RegionReader(net::Loop& loop, ReadLanes& lanes, RegionId region, const snapshot::pb::Seal& start);
+
+  // Adds one read to the queue, or none if the store does not answer. Fails if probes that `start` does not cover have
+  // been trimmed, after which it is of no use.
+  net::Task<Result<>> read(bool urgent);
+  // Whether there is more to read at once, and room for it.
+  bool can_read_ahead() const;
+  bool has_reads() const { return !queue_.empty(); }
+  std::vector<store::RegionRead> take_reads();
+
+  // Since when every read has left more to read.
+  std::optional<Instant> behind_since() const { return behind_since_; }
+  // Probes that are stored, and not yet taken from the queue.
+  uint64_t backlog() const;
+
+ private:
+  ReadLanes& lanes_;
+  const RegionId region_;
+  const store::Coverage sealed_;
+  store::Coverage cursor_;
+  std::vector<store::RegionRead> queue_;
+  size_t queued_bytes_ = 0;
+  uint64_t unread_bytes_ = 0;
+  std::optional<Instant> behind_since_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::ingest
