@@ -16,11 +16,13 @@ HOST = "127.0.0.1"
 OUTSIDE = "clients"
 POLL_S = 0.05
 
+# Of a connection: the local one and the remote one.
+Ports = tuple[int, int]
 
-def socket_inodes() -> dict[tuple[int, int], str]:
-    """By local and remote port."""
+
+def socket_inodes() -> dict[Ports, str]:
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-    return {(int(row[1][-4:], 16), int(row[2][-4:], 16)): row[9] for row in rows}
+    return {(int(row[1][-4:], 16), int(row[2][-4:], 16)): row[9] for row in rows if row[9] != "0"}
 
 
 def open_files(pid: int) -> set[str]:
@@ -40,7 +42,8 @@ class Links:
         self._pids = pids
         # Each cut in force, as pairs of a sender and a receiver, with the bytes that it has held back.
         self._cuts: dict[frozenset[tuple[str, str]], int] = {}
-        self._callers: dict[tuple[int, int], str] = {}
+        self._callers: dict[Ports, str] = {}
+        self._searching = asyncio.Lock()
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
 
@@ -54,10 +57,17 @@ class Links:
     def mend(self, pairs: frozenset[tuple[str, str]]) -> int:
         return self._cuts.pop(pairs)
 
-    def _caller(self, ports: tuple[int, int]) -> str:
+    def _find_callers(self) -> dict[Ports, str]:
+        inodes = socket_inodes()
+        owners = {file: name for name, pid in self._pids().items() for file in open_files(pid)}
+        return {ports: owners.get(f"socket:[{inode}]", OUTSIDE) for ports, inode in inodes.items()}
+
+    async def _caller(self, ports: Ports) -> str:
+        """The search is slow, so it runs beside the loop, and serves every connection that waited for it."""
         if ports not in self._callers:
-            owners = {file: name for name, pid in self._pids().items() for file in open_files(pid)}
-            self._callers = {key: owners.get(f"socket:[{inode}]", OUTSIDE) for key, inode in socket_inodes().items()}
+            async with self._searching:
+                if ports not in self._callers:
+                    self._callers = await asyncio.to_thread(self._find_callers)
         return self._callers.setdefault(ports, OUTSIDE)
 
     async def _serve(
@@ -65,23 +75,25 @@ class Links:
     ) -> None:
         ports = (writer.get_extra_info("peername")[1], public_port)
         self._callers.pop(ports, None)
-        caller = functools.cache(lambda: self._caller(ports))
+        caller = ""
+
+        async def pump(source: asyncio.StreamReader, sink: asyncio.StreamWriter, is_reply: bool) -> None:
+            nonlocal caller
+            with contextlib.suppress(OSError), contextlib.closing(sink):
+                while data := await source.read(1 << 16):
+                    if self._cuts:
+                        caller = caller or await self._caller(ports)
+                        await self._cross((name, caller) if is_reply else (caller, name), len(data))
+                    sink.write(data)
+                    await sink.drain()
+
         with contextlib.suppress(OSError), contextlib.closing(writer):
             node_reader, node_writer = await asyncio.open_connection(HOST, port)
-            await asyncio.gather(
-                self._pump(reader, node_writer, lambda: (caller(), name)),
-                self._pump(node_reader, writer, lambda: (name, caller())),
-            )
+            await asyncio.gather(pump(reader, node_writer, False), pump(node_reader, writer, True))
 
-    async def _pump(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, pair: Callable[[], tuple[str, str]]
-    ) -> None:
-        with contextlib.suppress(OSError), contextlib.closing(writer):
-            while data := await reader.read(1 << 16):
-                for cut in [cut for cut in list(self._cuts) if pair() in cut]:
-                    with contextlib.suppress(KeyError):
-                        self._cuts[cut] += len(data)
-                    while cut in self._cuts:
-                        await asyncio.sleep(POLL_S)
-                writer.write(data)
-                await writer.drain()
+    async def _cross(self, pair: tuple[str, str], size: int) -> None:
+        for cut in [cut for cut in list(self._cuts) if pair in cut]:
+            with contextlib.suppress(KeyError):
+                self._cuts[cut] += size
+            while cut in self._cuts:
+                await asyncio.sleep(POLL_S)
