@@ -58,7 +58,8 @@ struct Feed::Parts {
       std::future<Result<T>> result = promise.get_future();
       scope.spawn(fulfil(std::move(task), std::move(promise)));
       while (!canceled) {
-        if (result.wait_for(50ms) == std::future_status::ready) return result.get();
+        // Once canceled, the loop may have stopped and dropped the promise.
+        if (result.wait_for(50ms) == std::future_status::ready && !canceled) return result.get();
       }
     }
     return error(Code::kCanceled, "the node is shutting down");

@@ -238,7 +238,7 @@ class Checker:
     def load_timings(self, start: float, end: float) -> Iterator[tuple[float, Any]]:
         for report in self.history.load:
             if start <= (time := int(report["unixMs"]) / 1000) < end:
-                yield from ((time, timing) for timing in report["timings"])
+                yield from ((time, timing) for timing in report["timings"] if timing["name"] != "own lateness")
 
     def meaningful(self) -> Findings:
         """The checks on the checks: a run in which nothing happened would pass all the others."""

@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 from random import Random
 from typing import Callable, Iterator
@@ -179,20 +179,21 @@ class Nemesis:
 
     @contextmanager
     def wipe_beside_laggard(self) -> Span:
-        """A bare majority acknowledges batches. Then one of it is wiped, and the rest sleep as the laggards return."""
-        with self.kill(self.minority()):
-            time.sleep(4)
-            wiped, *holders = self.some("ingest", len(self.cluster.members))
-            asleep = self.pause(holders)
-            asleep.__enter__()
-        with self.logged("wipe", [wiped]) as fault:
-            self.cluster.stop([wiped])
-            shutil.rmtree(self.cluster.nodes[wiped].data)
-            self.cluster.start([wiped])
-            fault.evidence = "the folder was removed"
-            time.sleep(8)
-            asleep.__exit__(None, None, None)
-            self.cluster.wait_until_counts(wiped)
+        """A bare majority acknowledges batches. One of it is wiped, and all else that has them dies for a while."""
+        with ExitStack() as laggards, ExitStack() as holders:
+            laggards.enter_context(self.kill(self.minority()))
+            time.sleep(self.random.uniform(4, 9))
+            wiped = self.some("ingest")
+            with self.logged("wipe", wiped) as fault:
+                holders.enter_context(self.kill(self.all("ingest", "traffic")))
+                self.cluster.stop(wiped)
+                shutil.rmtree(self.cluster.nodes[wiped[0]].data)
+                fault.evidence = "the folder was removed"
+                self.cluster.start(wiped)
+                laggards.close()
+                time.sleep(12)
+                holders.close()
+                self.cluster.wait_until_counts(wiped[0])
         yield
 
     @contextmanager
