@@ -51,7 +51,10 @@ nothing else gives a new node its share.
   outage of the ingest nodes would have benched them all.
 - The random fault test first demanded a working owner for every region at one instant, and failed in a few seeds of
   some hundreds. Each of the three examined was a planned hand-over between traffic nodes, which has a gap by nature,
-  since a region has one owner. The test now bounds that gap. 2,000 seeds pass.
+  since a region has one owner. The test now bounds that gap.
+- Two seeds in 2,000 left a region one replica short. A node was given a region just after being told to drop it; its
+  old report passed for having loaded it, so the replica that it replaced left too early. A node that still reports a
+  region is now passed over. 4,000 seeds pass.
 
 ## What gives out first
 

@@ -132,6 +132,8 @@ class Round {
     std::pair<bool, double> best_price{true, std::numeric_limits<double>::infinity()};
     for (const Member* member : takers_) {
       if (holds[member->index] || !has_room(member, share, urgency)) continue;
+      // It is about to drop the region, and its report would pass for having loaded it again.
+      if (member->report_on(set.region) != nullptr) continue;
       if (needs_new_machine && used.contains(member->node.machine())) continue;
       const std::pair price{burdens_[member].stuck > 0, burdens_.cost_of_adding(member, share)};
       if (price < best_price) std::tie(best, best_price) = std::pair{member, price};
