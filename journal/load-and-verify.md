@@ -16,8 +16,8 @@ says so.
   flatters the result. With four threads on a machine with a load average of 60, the full mission rate did starve it, and
   the report said so. The default is now a thread for every 30,000 calls a second, where it was 40,000.
 - Kestrel's own connections carry many calls at once. A foreign server need not allow that, so `--osrm` keeps one call on
-  each connection. It has been tested against a stand-in that closes connections and refuses pipelined calls, and not
-  yet against OSRM itself.
+  each connection. It passed against a stand-in that announced when it closed a connection, and then lost one call in
+  513 against OSRM 26.4.1, which closes after 512 calls without a word. Such a call is now sent again.
 
 ## The checker
 

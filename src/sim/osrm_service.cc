@@ -14,6 +14,7 @@ using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
 // OSRM drops roads outside this angle to a heading, where Kestrel only weighs them.
 constexpr int kBearingRange = 45;
+constexpr int kTries = 4;
 
 // "LON,LAT;LON,LAT?bearings=90,45;"
 std::string places_and_bearings(std::initializer_list<const Points*> lists) {
@@ -66,13 +67,18 @@ class OsrmService final : public Service {
   SnapshotId snapshot() const override { return 0; }
 
  private:
+  // OSRM closes a connection after 512 calls without saying so, and the call sent next on it must be sent again.
   template <typename Response>
-  void get(unsigned thread, std::string target, Duration deadline, Done<Response> done) {
+  void get(unsigned thread, const std::string& target, Duration timeout, Done<Response> done, int tries = kTries) {
+    const Instant deadline = loop(thread).now() + timeout;
+    const auto on_response = [=, this](const Result<net::Response>& response) {
+      if (!response && response.error().code == Code::kUnavailable && tries > 1) {
+        return get(thread, target, deadline - loop(thread).now(), done, tries - 1);
+      }
+      done(outcome(response).map([] { return Response{}; }));
+    };
     const std::string& url = options_.urls[turn_++ % options_.urls.size()];
-    loop(thread).send(url, {.verb = "GET", .target = std::move(target)}, deadline, net::Lane::kAlone,
-                      [done = std::move(done)](const Result<net::Response>& response) {
-                        done(outcome(response).map([] { return Response{}; }));
-                      });
+    loop(thread).send(url, {.verb = "GET", .target = target}, timeout, net::Lane::kAlone, on_response);
   }
 
   client::Options options_;

@@ -27,7 +27,8 @@ class Handler(socketserver.BaseRequestHandler):
             time.sleep(0.02)
             good = CALL.match(received.decode()) and received.count(b"GET ") == 1
             status, body = (200, '{"code":"Ok"}') if good else (400, '{"code":"InvalidUrl"}')
-            connection = "close" if number == CALLS_PER_CONNECTION else "keep-alive"
+            says_so = self.client_address[1] % 3 == 0  # Older versions announce the close, and newer ones do not.
+            connection = "close" if number == CALLS_PER_CONNECTION and says_so else "keep-alive"
             head = f"HTTP/1.0 {status} X\r\nConnection: {connection}\r\nContent-Length: {len(body)}"
             self.request.sendall(f"{head}\r\n\r\n{body}".encode())
 

@@ -60,6 +60,11 @@ class Osrm(ClusterTest):
         self.assertEqual([leg["duration"] for leg in joined["legs"]], [full["duration"]])
         self.assertLess(len(joined["geometry"]), len(full["geometry"]))
         self.assertNotIn("geometry", route("overview=false&hints=;;&alternatives=true"))
+        by_legs = route("overview=by_legs")
+        self.assertEqual(["geometry" in part for part in (by_legs, *by_legs["legs"])], [False, True, True])
+        for hints in (True, False):
+            reply = self.get(f"/route/v1/car/{self.places}?generate_hints={json.dumps(hints)}")
+            self.assertEqual("hint" in reply["waypoints"][0], hints)
         precise = self.call("Route", {"points": self.points})["polyline"]
         self.assertEqual(route("overview=full&geometries=polyline6")["geometry"], precise)
 
@@ -81,8 +86,10 @@ class Osrm(ClusterTest):
             (f"/route/v1/foot/{self.places}", "InvalidUrl", "profile foot"),
             (f"/route/v2/car/{self.places}", "InvalidVersion", "v2 not found"),
             (f"/trip/v1/car/{self.places}", "InvalidService", "service trip"),
-            ("/route/v1/car/1,nan;2,2", "InvalidUrl", "0 is not lon,lat"),
-            ("/route/v1/car/1,91;2,2", "InvalidValue", "coordinate value."),
+            ("/route/v1/car/1,nan;2,2", "InvalidQuery", "0 is not lon,lat"),
+            ("/route/v1/car/1,91;2,2", "InvalidOptions", "are invalid"),
+            ("/route/v1/car/1,1;2,2?bearings=400,20;", "InvalidOptions", "from 0 to 180"),
+            ("/table/v1/car/1,1;2,2?sources=-1", "InvalidQuery", "index of a coordinate"),
             ("/route/v1/car/1,1", "InvalidOptions", "at least two."),
             ("/table/v1/car/" + ";".join(["1,1"] * 1001), "TooBig", "split it"),
         ]:

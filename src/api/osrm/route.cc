@@ -48,9 +48,10 @@ std::vector<Coordinate> simplified(const std::vector<Coordinate>& line) {
 Route::Route(Url url)
     : waypoints_(url.take_indexes("waypoints")),
       skip_waypoints_(url.skip_waypoints()),
+      with_hints_(url.with_hints()),
       steps_(url.take_flag("steps")),
       geometry_format_(url.take_choice("geometries", {"polyline", "polyline6", "geojson"})),
-      overview_(url.take_choice("overview", {"simplified", "full", "false"})) {
+      overview_(url.take_choice("overview", {"simplified", "full", "by_legs", "false"})) {
   const size_t count = url.points().size();
   take_annotations(url);
   url.take("alternatives");  // OSRM promises none either.
@@ -65,7 +66,7 @@ Route::Route(Url url)
   }
   request.mutable_points()->Add(url.points().begin(), url.points().end());
   request.set_with_positions(true);
-  request.set_with_segment_times(steps_ || !annotations_.empty());
+  request.set_with_segment_times(steps_ || !annotations_.empty() || overview_ == "by_legs");
 }
 
 void Route::take_annotations(Url& url) {
@@ -86,7 +87,7 @@ void Route::write(Writer& json, const map::Map& map, const v1::RouteResponse& an
   json.key("waypoints").array(waypoints_, [&](size_t index) {
     const int point = static_cast<int>(index);
     const v1::Position& position = point == 0 ? answer.legs(0).start() : answer.legs(point - 1).end();
-    json.object([&] { write_waypoint(json, map, request.points(point), position_of(position)); });
+    json.object([&] { write_waypoint(json, map, request.points(point), position_of(position), with_hints_); });
   });
 }
 
@@ -107,6 +108,7 @@ void Route::write_route(Writer& json, const map::Map& map, const v1::RouteRespon
     write_totals(json, time_ms, length_m);
     json.key("summary").text(steps_ ? summary_of(map, leg) : "");
     steps_ ? write_steps(json.key("steps"), map, leg, geometry_format_) : json.key("steps").plain("[]");
+    if (overview_ == "by_legs") write_geometry(json.key("geometry"), line_of(leg), geometry_format_);
     if (annotations_.empty()) return;
     json.key("annotation").object([&] { write_annotation(json, leg); });
     whole.insert(whole.end(), leg.begin(), leg.end());
@@ -114,7 +116,10 @@ void Route::write_route(Writer& json, const map::Map& map, const v1::RouteRespon
   json.key("legs").array([&] {
     for (size_t i = 1; i < waypoints_.size(); ++i) json.object([&] { write_leg(waypoints_[i - 1], waypoints_[i]); });
   });
-  if (overview_ == "false") return;
+  if (overview_ == "false" || overview_ == "by_legs") return;
+  if (overview_ == "full" && geometry_format_ == "polyline6" && whole.empty() && answer.distance_m() >= 1) {
+    return json.key("geometry").text(answer.polyline());
+  }
   // Callers pair annotations with the steps of the full line, so both must come from the same pieces.
   const std::vector<Coordinate> line =
       whole.empty() ? value_or_fail(map::decode_polyline(answer.polyline())) : line_of(whole);

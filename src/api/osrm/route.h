@@ -27,6 +27,7 @@ class Route {
   // The points that legs run between. The others are only passed through.
   std::vector<size_t> waypoints_;
   bool skip_waypoints_;
+  bool with_hints_;
   bool steps_;
   std::string_view geometry_format_;
   std::string_view overview_;

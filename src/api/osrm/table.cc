@@ -10,10 +10,10 @@ namespace {
 constexpr double kMaxNearest = 100;
 
 void write_waypoints(Writer& json, const map::Map& map, const query::Points& asked,
-                     const google::protobuf::RepeatedPtrField<v1::Placement>& placements) {
+                     const google::protobuf::RepeatedPtrField<v1::Placement>& placements, bool with_hints) {
   json.array([&] {
     for (int i = 0; i < asked.size(); ++i) {
-      json.object([&] { write_waypoint(json, map, asked[i], position_of(placements[i].positions(0))); });
+      json.object([&] { write_waypoint(json, map, asked[i], position_of(placements[i].positions(0)), with_hints); });
     }
   });
 }
@@ -100,11 +100,11 @@ void Table::write(Writer& json, const map::Map& map, const v1::MatrixResponse& a
     });
   }
   if (url_.skip_waypoints()) return;
-  write_waypoints(json.key("sources"), map, request.sources(), answer.source_positions());
-  write_waypoints(json.key("destinations"), map, request.targets(), answer.target_positions());
+  write_waypoints(json.key("sources"), map, request.sources(), answer.source_positions(), url_.with_hints());
+  write_waypoints(json.key("destinations"), map, request.targets(), answer.target_positions(), url_.with_hints());
 }
 
-Nearest::Nearest(Url url) : skip_waypoints_(url.skip_waypoints()) {
+Nearest::Nearest(Url url) : skip_waypoints_(url.skip_waypoints()), with_hints_(url.with_hints()) {
   const double number = url.take_positive("number").value_or(1);
   url.refuse_the_rest();
   if (url.points().size() != 1) throw Refusal{"InvalidOptions", "Only one input coordinate is supported"};
@@ -119,7 +119,7 @@ void Nearest::write(Writer& json, const map::Map& map, const v1::MatrixResponse&
   if (skip_waypoints_) return;
   const map::Position first = position_of(answer.source_positions(0).positions(0));
   const auto write_road = [&](map::Position position) {
-    write_waypoint(json, map, request.sources(0), position);
+    write_waypoint(json, map, request.sources(0), position, with_hints_);
     const std::vector<Piece> pieces = pieces_of(map, position.segment, position.offset, position.offset);
     json.key("nodes").plain(fmt::format("[{},{}]", pieces[0].from_node, pieces[0].to_node));
   };

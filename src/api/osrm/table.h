@@ -45,6 +45,7 @@ class Nearest {
  private:
   size_t number_ = 1;
   bool skip_waypoints_;
+  bool with_hints_;
 };
 
 }  // namespace kestrel::api::osrm

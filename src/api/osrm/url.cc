@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kOtherProfiles[] = {"foot", "walk", "walking", "pedestrian", "bike", "bicycle", "cycling"};
 
 std::string unescape(std::string_view text) {
+  if (text.find('%') == std::string_view::npos) return std::string{text};
   std::string plain;
   plain.reserve(text.size());
   for (size_t at = 0; at < text.size(); ++at) {
@@ -56,7 +57,7 @@ std::vector<std::pair<double, double>> read_coordinates(std::string_view text) {
   }
   for (const std::string_view item : split(text, ';')) {
     const auto place = pair_in(item);
-    if (!place) throw Refusal{"InvalidUrl", fmt::format("Coordinate {} is not lon,lat", places.size())};
+    if (!place) throw Refusal{"InvalidQuery", fmt::format("Coordinate {} is not lon,lat", places.size())};
     places.push_back(*place);
   }
   return places;
@@ -81,14 +82,15 @@ Url::Url(const net::Request& request) {
   skip_waypoints_ = take_flag("skip_waypoints");
   // Hints only save OSRM its snapping, and Kestrel snaps to any road that a car may use.
   take("hints");
-  take_flag("generate_hints");
+  with_hints_ = take_choice("generate_hints", {"true", "false"}) == "true";
   take_choice("snapping", {"default", "any"});
   take_choice("exclude", {""});
 }
 
 void Url::read_path(std::string_view path) {
   const std::vector<std::string_view> parts = split(path, '/');
-  if (parts.size() != 5) throw Refusal{"InvalidUrl", "The path must be /{service}/v1/{profile}/{coordinates}"};
+  if (parts.size() != 5 || parts[4].empty())
+    throw Refusal{"InvalidUrl", "The path must be /{service}/v1/{profile}/{coordinates}"};
   if (parts[2] != "v1") throw Refusal{"InvalidVersion", fmt::format("Version {} not found", parts[2])};
   if (std::ranges::find(kOtherProfiles, parts[3]) != std::end(kOtherProfiles)) {
     throw Refusal{"InvalidUrl", fmt::format("Kestrel has times for cars only, not for the profile {}", parts[3])};
@@ -99,7 +101,7 @@ void Url::read_path(std::string_view path) {
   const std::vector<std::pair<double, double>> places = read_coordinates(coordinates);
   points_.reserve(places.size());
   for (const auto& [lon, lat] : places) {
-    if (!Coordinate::in_range(lon, lat)) throw Refusal{"InvalidValue", "Invalid coordinate value."};
+    if (!Coordinate::in_range(lon, lat)) throw Refusal{"InvalidOptions", "Coordinates are invalid"};
     v1::Point& point = points_.emplace_back();
     point.set_lon(lon);
     point.set_lat(lat);
@@ -133,9 +135,13 @@ void Url::take_for_each_point(std::string_view name, F apply) {
 
 void Url::take_point_options() {
   take_for_each_point("bearings", [](std::string_view value, v1::Point& point) {
-    const auto [bearing, range] = pair_in(value).value_or(std::pair{-1.0, -1.0});
+    if (!pair_in(value)) return false;
+    const auto [bearing, range] = *pair_in(value);
+    if (bearing < 0 || bearing > 360 || range < 0 || range > 180) {
+      throw Refusal{"InvalidOptions", "A bearing is from 0 to 360, and its range from 0 to 180"};
+    }
     if (range < 180) point.set_heading(bearing);
-    return bearing >= 0 && bearing <= 360 && range >= 0 && range <= 180;
+    return true;
   });
   take_for_each_point("radiuses", [](std::string_view value, v1::Point& point) {
     const double radius = value == "unlimited" ? map::Pin::kMaxRadiusM : number_in(value).value_or(-1);
@@ -164,8 +170,9 @@ std::string_view Url::take_choice(std::string_view name, std::initializer_list<s
 std::optional<double> Url::take_positive(std::string_view name) {
   const std::optional<std::string> value = take(name);
   if (!value) return {};
-  const double number = number_in(*value).value_or(0);
-  if (number <= 0) throw Refusal{"InvalidOptions", fmt::format("{} must be a number above 0", name)};
+  const std::optional<double> number = number_in(*value);
+  if (!number) refuse_value(name, *value);
+  if (*number <= 0) throw Refusal{"InvalidOptions", fmt::format("{} must be a number above 0", name)};
   return number;
 }
 
@@ -178,10 +185,12 @@ std::vector<size_t> Url::take_indexes(std::string_view name) {
     return indexes;
   }
   for (const std::string_view item : split(list, ';')) {
-    indexes.push_back(net::parse_unsigned(item).value_or(points_.size()));
-    if (indexes.back() >= points_.size()) {
-      throw Refusal{"InvalidOptions", fmt::format("{}: {} is not the index of a coordinate", name, item)};
+    const auto index = net::parse_unsigned(item);
+    if (!index || *index >= points_.size()) {
+      throw Refusal{index ? "InvalidOptions" : "InvalidQuery",
+                    fmt::format("{}: {} is not the index of a coordinate", name, item)};
     }
+    indexes.push_back(*index);
   }
   return indexes;
 }

@@ -33,6 +33,7 @@ class Url {
 
   const std::vector<v1::Point>& points() const { return points_; }
   bool skip_waypoints() const { return skip_waypoints_; }
+  bool with_hints() const { return with_hints_; }
 
   std::optional<std::string> take(std::string_view name);
   // One of `choices`, of which the first is the default.
@@ -53,6 +54,7 @@ class Url {
   std::vector<v1::Point> points_;
   std::map<std::string, std::string, std::less<>> options_;
   bool skip_waypoints_ = false;
+  bool with_hints_ = true;
 };
 
 }  // namespace kestrel::api::osrm

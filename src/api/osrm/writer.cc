@@ -4,9 +4,9 @@
 
 namespace kestrel::api::osrm {
 
-void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position) {
+void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position, bool with_hint) {
   const Coordinate place = map::pose_at(map, position).place;
-  json.key("hint").text("");
+  if (with_hint) json.key("hint").text("");
   json.key("location").location(place);
   json.key("name").text(map.name(map.segment(position.segment).road));
   json.key("distance").number(distance_m(place, Coordinate::from_degrees(asked.lon(), asked.lat())));

@@ -73,7 +73,7 @@ class Writer {
 };
 
 // The members of a waypoint: where on a segment `asked` was placed.
-void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position);
+void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position, bool with_hint);
 
 // "polyline", "polyline6" or "geojson".
 void write_geometry(Writer& json, std::span<const Coordinate> line, std::string_view format);
