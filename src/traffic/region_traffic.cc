@@ -19,8 +19,8 @@ constexpr size_t kMaxShards = 16;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
-// The evidence byte of a jammed segment. Ordinary evidence stays below it.
-constexpr uint8_t kJamEvidence = 255;
+// The evidence byte of a jammed segment.
+constexpr uint8_t kJamEvidence = Flow::kMostEvidence + 1;
 
 // The times of the latest fixes, thinned out.
 class RecentFixes {
@@ -83,15 +83,11 @@ class RegionTraffic::Parts {
                    estimate.speeds.size(), estimate.evidence.size(), segments_.size());
     }
     now_unix_ms_ = made_unix_ms;
+    flow_.restore(estimate);
     for (const SegmentId id : segments_) {
       const uint32_t index = segments_.index_of(id);
-      const map::Speed speed = estimate.speeds[index];
-      if (estimate.evidence[index] == 0 || speed.is_closed() || map_.segment(id).has(map::Segment::kCopy)) continue;
-      if (estimate.evidence[index] == kJamEvidence) {
-        jams_.restore({index, static_cast<float>(map_.segment(id).free_flow.kmh() / speed.kmh())}, 0);
-      } else {
-        flow_.restore(index, speed, estimate.evidence[index], 0);
-      }
+      if (estimate.evidence[index] != kJamEvidence || estimate.speeds[index].is_closed()) continue;
+      jams_.restore({index, metres_per_second(map_.segment(id).free_flow) / metres_per_second(estimate.speeds[index])});
     }
     return {};
   }
@@ -118,8 +114,7 @@ class RegionTraffic::Parts {
     const std::vector<Jams::Jammed> jammed = jams_.find();
     // What was learned in a jam would outlast it.
     for (const Jams::Jammed& jam : jammed) flow_.forget(jam.index);
-    Estimate estimate;
-    flow_.estimate(estimate);
+    Estimate estimate = flow_.estimate();
     for (const Jams::Jammed& jam : jammed) {
       const map::Speed speed = map::Speed::from_kmh(map_.segment(segments_[jam.index]).free_flow.kmh() / jam.pace);
       if (speed.code >= estimate.speeds[jam.index].code) continue;

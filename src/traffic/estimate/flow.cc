@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/prefetch.h"
-#include "traffic/arithmetic.h"
-
 namespace kestrel::traffic {
 namespace {
 
@@ -16,19 +13,16 @@ constexpr float kPacePriorWeight = 1;
 constexpr float kSignalPriorWeight = 6;
 constexpr float kWaitPriorWeight = 10;
 constexpr float kUsualWaitPriorWeight = 30;
-// Less than this is no evidence, which also keeps fading sums from becoming denormal numbers.
-constexpr float kLeastWeight = 0.01F;
 constexpr float kEvidencePerWeight = 16;
 
 // One passage counts as no slower than this many times what was expected, and no faster than kFastestPace.
 constexpr float kSurpriseRatio = 1.8F;
+constexpr float kCrawlRatio = 3;
 constexpr float kFastestPace = 0.5F;
 constexpr float kSlowestAlonePace = 2.5F;
 // A longer stop is the driver's own business.
 constexpr float kLongestRedS = 100;
 constexpr float kLongestGiveWayS = 10;
-
-float free_flow_m_s(map::Speed speed) { return static_cast<float>(speed.half_kmh()) * (1 / 7.2F); }
 
 }  // namespace
 
@@ -43,28 +37,28 @@ Flow::Flow(const map::Map& map, RegionId region) : segments_(map.region(region).
   }
 }
 
-void Flow::add(std::span<const Passage> passages) {
-  constexpr size_t kAhead = 16;
-  for (size_t i = 0; i < passages.size(); ++i) {
-    const SegmentId later = passages[std::min(i + kAhead, passages.size() - 1)].segment;
-    if (segments_.contains(later)) prefetch(&roads_[segments_.index_of(later)]);
-    if (segments_.contains(passages[i].segment)) add(passages[i], roads_[segments_.index_of(passages[i].segment)]);
-  }
+void Flow::add(const std::vector<Passage>& passages) {
+  for_each_in(segments_, passages, roads_, [this](const Passage& passage, Road& road) { add(passage, road); });
 }
 
 void Flow::add(const Passage& passage, Road& road) {
   const float driven_m = std::max(passage.driven_m, 0.01F);
   const float share = std::min(driven_m / road.length_m, 1.F);
-  const float free_flow_s = driven_m / free_flow_m_s(road.free_flow);
-  const float allowed = admit(road, passage.driver, share) / share;
+  const float free_flow_s = driven_m / metres_per_second(road.free_flow);
+  // A crawl is left to Jams, but at lights it may be a wait that fell between two fixes.
+  if (passage.moving_s > kCrawlRatio * road.expected_pace * free_flow_s && !(road.signal && passage.left)) return;
+
+  const bool is_back = road.drivers[0] == passage.driver && share > 0.9F;
+  const float trust = passage.trust * admit(road, passage.driver, share) / share;
   const bool is_alone = road.driver_weights[1] == 0;
   const float slowest = std::min(road.expected_pace * kSurpriseRatio, is_alone ? kSlowestAlonePace : kCrawlPace);
   const float pace = std::clamp(passage.moving_s / free_flow_s, std::min(kFastestPace, slowest), slowest);
-  road.pace.add(pace, allowed * share * passage.trust * faded(passage.age_s / kPaceMemoryS));
+  road.pace.add(pace, trust * share * faded(passage.age_s / kPaceMemoryS));
 
+  // Waits are remembered for so long that a driver who keeps coming back would pile them up.
   const float wait_s = passage.stood_s + passage.moving_s - pace * free_flow_s;
-  if (wait_s > (road.signal ? kLongestRedS : kLongestGiveWayS)) return;
-  const float weight = allowed * passage.trust * faded(passage.age_s / kWaitMemoryS);
+  if (is_back || wait_s > (road.signal ? kLongestRedS : kLongestGiveWayS)) return;
+  const float weight = trust * faded(passage.age_s / kWaitMemoryS);
   for (Tally* tally : {&road.wait_s, &usual_wait_s_[road.group][road.signal]}) {
     tally->sum += (wait_s - passage.turn_s) * weight;
     tally->weight += passage.left ? weight : 0;
@@ -83,59 +77,76 @@ float Flow::admit(Road& road, DriverTag driver, float weight) {
   return admitted;
 }
 
-void Flow::restore(uint32_t index, map::Speed speed, uint8_t evidence, float age_s) {
-  Road& road = roads_[index];
-  const auto pace = static_cast<float>(road.free_flow.kmh() / speed.kmh());
-  const float weight = static_cast<float>(evidence) / kEvidencePerWeight * faded(age_s / kPaceMemoryS);
-  road.expected_pace = std::min(pace, kCrawlPace);
-  road.pace.add(road.expected_pace, weight);
-}
-
-void Flow::forget(uint32_t index) { roads_[index].pace = {}; }
-
-void Flow::fade_and_tally() {
-  const float pace_kept = std::exp(-unfaded_s_ / kPaceMemoryS);
-  const float wait_kept = std::exp(-unfaded_s_ / kWaitMemoryS);
-  const auto weight_kept = static_cast<uint32_t>(pace_kept * 256);
-  unfaded_s_ = 0;
-  for (auto& group : usual_wait_s_) {
-    for (Tally& wait_s : group) wait_s.fade(wait_s.weight > kLeastWeight ? wait_kept : 0);
-  }
-  for (Zones::Zone& zone : zones_.all()) {
-    if (!zone.is_leaf) continue;
-    for (Road& road : std::span{roads_}.subspan(zone.first_segment, zone.end_segment - zone.first_segment)) {
-      road.pace.fade(road.pace.weight > kLeastWeight ? pace_kept : 0);
-      road.wait_s.fade(road.wait_s.weight > kLeastWeight ? wait_kept : 0);
-      for (uint8_t& weight : road.driver_weights) weight = weight * weight_kept >> 8;
-      // However busy a segment is, it is one sample of its zone.
-      const float scale = 1 / (road.pace.weight + kPacePriorWeight);
-      zone.evidence[road.group].sum += road.pace.sum * scale;
-      zone.evidence[road.group].weight += road.pace.weight * scale;
-    }
-  }
-}
-
-void Flow::estimate(Estimate& out) {
-  fade_and_tally();
-  zones_.settle();
-  std::array<std::array<float, 2>, kRoadGroups> usual_s;
-  for (size_t group = 0; group < kRoadGroups; ++group) {
-    for (const bool signal : {false, true})
-      usual_s[group][signal] = usual_wait_s_[group][signal].mean_with(0, kUsualWaitPriorWeight);
-  }
-  out.speeds.resize(roads_.size());
-  out.evidence.resize(roads_.size());
-  for (const Zones::Zone& zone : zones_.all()) {
-    if (!zone.is_leaf) continue;
-    for (uint32_t index = zone.first_segment; index < zone.end_segment; ++index) {
+// An estimate does not say how a time divides. At lights, what the zone's pace leaves over is taken for the wait.
+void Flow::restore(const Estimate& estimate) {
+  const auto for_known = [&](bool signal, auto take) {
+    for (size_t index = 0; index < roads_.size(); ++index) {
+      const uint8_t evidence = estimate.evidence[index];
       Road& road = roads_[index];
-      road.expected_pace = road.pace.mean_with(zone.pace[road.group], kPacePriorWeight);
-      const float moving_s = road.expected_pace * road.length_m / free_flow_m_s(road.free_flow);
-      const float wait_s =
-          road.wait_s.mean_with(usual_s[road.group][road.signal], road.signal ? kSignalPriorWeight : kWaitPriorWeight);
-      out.speeds[index] = map::Speed::from_kmh(3.6F * road.length_m / std::max(moving_s + wait_s, moving_s / 2));
-      out.evidence[index] = static_cast<uint8_t>(std::min(road.pace.weight * kEvidencePerWeight, 254.F));
+      if (evidence == 0 || evidence > kMostEvidence || estimate.speeds[index].is_closed() || road.signal != signal)
+        continue;
+      take(road, road.length_m / metres_per_second(estimate.speeds[index]),
+           static_cast<float>(evidence) / kEvidencePerWeight);
     }
+  };
+  for_known(false, [](Road& road, float time_s, float weight) {
+    road.pace.add(std::clamp(time_s / road.free_flow_s(), kFastestPace, kCrawlPace), weight);
+  });
+  // The first round settles the zones, and the second what is expected of each road.
+  for (int round = 0; round < 2; ++round) this->estimate();
+  for_known(true, [this](Road& road, float time_s, float weight) {
+    const float wait_s = std::min(time_s - road.expected_pace * road.free_flow_s(), kLongestRedS);
+    road.wait_s.add(wait_s, weight + kSignalPriorWeight);
+    usual_wait_s_[road.group][1].add(wait_s, weight);
+  });
+}
+
+struct Flow::Fading {
+  float pace_kept = 1;
+  float wait_kept = 1;
+  std::array<std::array<float, 2>, kRoadGroups> usual_wait_s{};
+};
+
+// One pass over the roads, with the zones' paces from the estimate before.
+Estimate Flow::estimate() {
+  Fading fading{std::exp(-unfaded_s_ / kPaceMemoryS), std::exp(-unfaded_s_ / kWaitMemoryS)};
+  unfaded_s_ = 0;
+  for (size_t group = 0; group < kRoadGroups; ++group) {
+    for (const size_t signal : {0, 1}) {
+      usual_wait_s_[group][signal].fade(fading.wait_kept);
+      fading.usual_wait_s[group][signal] = usual_wait_s_[group][signal].mean_with(0, kUsualWaitPriorWeight);
+    }
+  }
+  Estimate estimate{std::vector<map::Speed>(roads_.size()), std::vector<uint8_t>(roads_.size())};
+  for (Zones::Zone& zone : zones_.all()) {
+    if (zone.is_leaf) estimate_zone(zone, fading, estimate);
+  }
+  zones_.settle();
+  return estimate;
+}
+
+void Flow::estimate_zone(Zones::Zone& zone, const Fading& fading, Estimate& out) {
+  const auto weight_kept = static_cast<uint32_t>(fading.pace_kept * 256);
+  const std::span<Road> roads = roads_;
+  const std::span<map::Speed> speeds = out.speeds;
+  const std::span<uint8_t> evidence = out.evidence;
+  for (uint32_t index = zone.first_segment, end = zone.end_segment; index < end; ++index) {
+    Road& road = roads[index];
+    road.pace.fade(fading.pace_kept);
+    road.wait_s.fade(fading.wait_kept);
+    for (uint8_t& weight : road.driver_weights) weight = weight * weight_kept >> 8;
+
+    // However busy a segment is, it is one sample of its zone.
+    const float scale = 1 / (road.pace.weight + kPacePriorWeight);
+    zone.evidence[road.group].sum += road.pace.sum * scale;
+    zone.evidence[road.group].weight += road.pace.weight * scale;
+    road.expected_pace = (road.pace.sum + zone.pace[road.group] * kPacePriorWeight) * scale;
+
+    const float moving_s = road.expected_pace * road.free_flow_s();
+    const float wait_s = road.wait_s.mean_with(fading.usual_wait_s[road.group][road.signal],
+                                               road.signal ? kSignalPriorWeight : kWaitPriorWeight);
+    speeds[index] = map::Speed::from_kmh(3.6F * road.length_m / std::max(moving_s + wait_s, moving_s / 2));
+    evidence[index] = static_cast<uint8_t>(std::min<float>(road.pace.weight * kEvidencePerWeight, kMostEvidence));
   }
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
+#include "traffic/arithmetic.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/zones.h"
 #include "traffic/region_traffic.h"
@@ -16,21 +16,25 @@ namespace kestrel::traffic {
 // car to car that it is averaged for far longer. The wait is net of what the router charges for the turn.
 class Flow {
  public:
+  static constexpr uint8_t kMostEvidence = 254;
+
   Flow(const map::Map& map, RegionId region);
 
   // Takes passages on any segments, and keeps the region's.
-  void add(std::span<const Passage> passages);
+  void add(const std::vector<Passage>& passages);
   void pass_time(float elapsed_s) { unfaded_s_ += elapsed_s; }
 
-  // Both take a segment counted from the region's first.
-  void restore(uint32_t index, map::Speed speed, uint8_t evidence, float age_s);
-  void forget(uint32_t index);
+  // Takes what an estimate knows of the segments whose evidence is at most kMostEvidence. Call it first.
+  void restore(const Estimate& estimate);
+  // Drops the recent evidence on a segment, counted from the region's first.
+  void forget(uint32_t index) { roads_[index].pace = {}; }
 
-  // Leaves the entries of copies unset.
-  void estimate(Estimate& out);
+  Estimate estimate();
 
  private:
   struct alignas(32) Road {
+    float free_flow_s() const { return length_m / metres_per_second(free_flow); }
+
     Tally pace;
     Tally wait_s;
     float length_m = 0;
@@ -45,12 +49,14 @@ class Flow {
   };
   static_assert(sizeof(Road) == 32);
 
+  struct Fading;
+
   void add(const Passage& passage, Road& road);
-  float admit(Road& road, DriverTag driver, float weight);
-  void fade_and_tally();
+  static float admit(Road& road, DriverTag driver, float weight);
+  void estimate_zone(Zones::Zone& zone, const Fading& fading, Estimate& out);
 
   IdRange<SegmentId> segments_;
-  std::vector<Road> roads_;
+  HugeVector<Road> roads_;
   Zones zones_;
   // The usual wait of each group of roads, without and with traffic lights.
   std::array<std::array<Tally, 2>, kRoadGroups> usual_wait_s_{};

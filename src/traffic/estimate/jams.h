@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
 
@@ -25,8 +26,8 @@ class Jams {
   void add(const Observations& observations);
   void pass_time(float elapsed_s) { now_s_ += elapsed_s; }
 
-  // Carries a jam over from an earlier estimate, until its witnesses are heard again or it is disproved.
-  void restore(Jammed jammed, float age_s);
+  // Carries a jam over from an earlier estimate, for as long as its witnesses need to be heard again. Call it first.
+  void restore(Jammed jammed) { inherited_.push_back(jammed); }
 
   // Ascending, each segment once.
   std::vector<Jammed> find();
@@ -44,34 +45,42 @@ class Jams {
     Second since = 0;
     float pace = 0;
   };
-  // The latest two drivers who got through a segment unhindered, the later one first.
-  struct Passers {
+  // What speaks against a jam on one segment.
+  struct alignas(32) Defence {
+    void note_passer(DriverTag driver, Second when);
+    float doubt_at(Second now) const;
+    void add_doubt(float more, Second now);
+
     float free_flow_m_s = 0;
     float length_m = 0;
-    // What speaks against a jam here, in witnesses, as of `counted`.
+    // The latest two drivers who surely got through, the later one first.
+    std::array<Second, 2> passed{};
+    std::array<DriverTag, 2> passers{};
+    // The latest who seemed to, under poor GPS.
+    DriverTag unsure_passer = 0;
+    // Such passers and cars that stand about, counted in witnesses as of `doubted`.
     float doubt = 0;
-    Second counted = 0;
-    std::array<Second, 2> when{};
-    std::array<DriverTag, 2> drivers{};
-    DriverTag latest_uncertain = 0;
+    Second doubted = 0;
   };
+  static_assert(sizeof(Defence) == 32);
 
   Second seconds_ago(float age_s) const;
-  float doubt_on(uint32_t index) const;
-  void add_doubt(uint32_t index, float doubt);
-  void note_passer(const Passage& passage);
+  void add(const Passage& passage, Defence& defence);
   void drop_void_witnesses();
   std::span<const Witness> witnesses_on(uint32_t index) const;
   template <typename Visit>
   void walk(uint32_t from, float reach_m, Second since, size_t passers, Visit visit) const;
-  // The pace of the jam around a segment with witnesses, or 0 if they are too few.
+  // The pace of the jam around a segment with witnesses, or 0 if they do not prove one.
   float confirmed_pace(uint32_t index, Second since);
 
   IdRange<SegmentId> segments_;
   Corridors corridors_;
-  std::vector<Passers> passers_;
+  HugeVector<Defence> defences_;
+  // The first `sorted_` are in order of segment and driver.
   std::vector<Witness> witnesses_;
+  size_t sorted_ = 0;
   std::vector<Witness> nearby_;
+  std::vector<Jammed> inherited_;
   double now_s_;
 };
 

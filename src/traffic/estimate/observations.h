@@ -1,10 +1,13 @@
 // What the matcher tells the estimator. A pace is a time divided by the free-flow time: 1 is free flow, 4 a jam.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "base/ids.h"
+#include "base/prefetch.h"
 
 namespace kestrel::traffic {
 
@@ -56,5 +59,18 @@ struct Observations {
   std::vector<Complaint> complaints;
   std::vector<Wait> waits;
 };
+
+// Calls visit(observation, its segment's record) for the observations on `segments`, loading the records ahead.
+template <typename Observation, typename Record, typename Visit>
+void for_each_in(IdRange<SegmentId> segments, const std::vector<Observation>& observations, HugeVector<Record>& records,
+                 Visit visit) {
+  constexpr size_t kAhead = 16;
+  for (size_t i = 0; i < observations.size(); ++i) {
+    const SegmentId later = observations[std::min(i + kAhead, observations.size() - 1)].segment;
+    if (segments.contains(later)) prefetch(&records[segments.index_of(later)]);
+    if (segments.contains(observations[i].segment))
+      visit(observations[i], records[segments.index_of(observations[i].segment)]);
+  }
+}
 
 }  // namespace kestrel::traffic

@@ -3,7 +3,7 @@
 namespace kestrel::traffic {
 namespace {
 
-constexpr float kLeafSegments = 128;
+constexpr uint32_t kLeafSegments = 128;
 // How many well-observed segments a parent's pace counts for.
 constexpr float kParentWeight = 12;
 // How much the other groups of roads in a zone say about one group.

@@ -23,6 +23,9 @@ struct Tally {
     weight += value_weight;
   }
   void fade(float kept) {
+    // What is too little to matter is dropped, before it becomes a denormal number and slows everything down.
+    constexpr float kLeastWeight = 0.01F;
+    kept *= static_cast<float>(weight > kLeastWeight);
     sum *= kept;
     weight *= kept;
   }

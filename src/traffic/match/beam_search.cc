@@ -7,40 +7,47 @@
 namespace kestrel::traffic {
 namespace {
 
-// Costs are negative log likelihoods. The worse the GPS, the longer a poor hypothesis takes to prove wrong.
+// Costs are negative log likelihoods. Hypotheses that cost a beam more than the best are dropped, and the worse the
+// GPS, the longer a poor one takes to prove wrong.
 constexpr float kBeam = 6;
 constexpr float kBeamPerErrorM = 0.1F;
-constexpr float kMaxHypotheses = 12;
+constexpr size_t kMaxHypotheses = 12;
 // Nothing that costs more explains a fix.
 constexpr float kHopeless = 30;
-constexpr size_t kMaxPiecesVisited = 300;
-constexpr float kLongGapS = 6;
-constexpr float kSettledMiss = 4;
-constexpr float kSettledErrors = 1.2F;
-constexpr float kSettledFit = 1;
 
 constexpr float kRightAngleCost = 1.5F;
 constexpr float kUTurnCost = 2;
 constexpr float kBannedTurnCost = 6;
 constexpr float kCostPerClassDown = 0.3F;
+// Small roads carry fewer cars: this is charged for each class, on finding a car and for each second after.
 constexpr float kSeedCostPerClass = 0.25F;
-constexpr float kClassCostPerS = 0.002F;
+constexpr float kCostPerClassAndS = 0.002F;
 constexpr float kMaxHeadingCost = 6;
+// For each m/s above the road's free flow.
 constexpr float kSpeedingCost = 0.4F;
-constexpr float kSpeedingFrom = 1;
+constexpr float kMaxSpeedingCost = 2;
+// For halting where there are no lights, and for doing so far from a junction.
+constexpr float kHaltCost = 0.5F;
 constexpr float kMidRoadHaltCost = 0.8F;
 constexpr float kHaltZoneM = 8;
-constexpr float kSignalHaltCost = 0.5F;
 // A path costs 1 for being this much longer than the straight line.
 constexpr float kDetourM = 14;
 constexpr float kDetourMPerS = 1.5F;
+// A heading shows a turn when it fits the new road by this much better than the old.
 constexpr float kTurnedFit = 0.5F;
-constexpr float kSlack = 1.5F;
 
-constexpr float kFarthestDoubts = 5;
-constexpr float kUnknownAlongVariance = 1e5;
+// These bound the search. Errors are standard deviations.
+constexpr size_t kMaxPiecesVisited = 300;
+constexpr float kLongGapS = 6;
+constexpr float kSlackErrors = 1.5F;
+constexpr float kFarthestErrors = 5;
+constexpr float kSettledMissCost = 4;
+constexpr float kSettledFitCost = 1;
+constexpr float kSettledErrors = 1.2F;
 constexpr float kFarthestRoadM = 100;
 constexpr size_t kRoadsLookedAt = 12;
+
+constexpr float kUnknownAlongVariance = 1e5;
 
 // 0 for primary roads and above.
 float class_rank(const Piece& piece) {
@@ -70,8 +77,7 @@ void BeamSearch::start(const Sighting& sighting) {
 
 void BeamSearch::expect(const Forecast& forecast) {
   forecast_ = forecast;
-  step_variance_ = forecast.bias_variance + 2 * forecast.noise_variance;
-  slack_m_ = kSlack * std::sqrt(step_variance_);
+  slack_m_ = kSlackErrors * std::sqrt(forecast_.step_variance());
   origins_.clear();
   frontier_.clear();
   is_heap_ = sighting_.elapsed_s > kLongGapS;
@@ -81,8 +87,9 @@ void BeamSearch::expect(const Forecast& forecast) {
 
 void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost) {
   expect(forecast);
-  const float farthest_m =
-      forecast.travel_m + kFarthestDoubts * std::sqrt(forecast.travel_variance + step_variance_) + sighting_.error_m;
+  const float farthest_m = forecast.travel_m +
+                           kFarthestErrors * std::sqrt(forecast.travel_variance + forecast_.step_variance()) +
+                           sighting_.error_m;
   for (const Hypothesis& parent : parents) {
     const float cost = parent.cost + extra_cost;
     if (cost > limit_) break;
@@ -122,7 +129,7 @@ void BeamSearch::visit(const Reach& reach) {
   if (!place_on(reach, start)) branch(reach, start + piece.direction() * piece.length_m);
 }
 
-// Offers the likeliest place on a piece. True if that fits well and is so far from the end that going on is pointless.
+// Offers the likeliest place on a piece.
 bool BeamSearch::place_on(const Reach& reach, Vec start) {
   const Piece& piece = graph_[reach.piece];
   const Origin& origin = origins_[reach.origin];
@@ -132,7 +139,7 @@ bool BeamSearch::place_on(const Reach& reach, Vec start) {
 
   const Vec direction = piece.direction();
   const float expected_m = forecast_.travel_m - reach.driven_m;
-  const Vec miss = (start + direction * expected_m + origin.belief.bias) * -1;
+  const Vec miss = -(start + direction * expected_m + origin.belief.bias);
   const Correction correction{origin.belief, direction, miss, forecast_.noise_variance};
   const float free_m = expected_m + correction.shift_m();
   // Unless the heading shows the turn, the piece before stands for a car that has not got this far.
@@ -140,7 +147,7 @@ bool BeamSearch::place_on(const Reach& reach, Vec start) {
   if (!falls_short) offer(reach, correction, reach.cost + fit + correction.cost(), free_m, start);
 
   const float left_m = piece.length_m - free_m;
-  return correction.cost() < kSettledMiss && fit < kSettledFit && left_m > 0 &&
+  return correction.cost() < kSettledMissCost && fit < kSettledFitCost && left_m > 0 &&
          square(left_m) > square(kSettledErrors) * correction.along_variance();
 }
 
@@ -154,7 +161,7 @@ void BeamSearch::offer(const Reach& reach, const Correction& correction, float c
   if (cost > limit_) return;
 
   const float travel_m = reach.driven_m + along_m;
-  if (origin.spot.piece.valid() && travel_m < 0) cost += square(travel_m) / (2 * step_variance_);
+  if (origin.spot.piece.valid() && travel_m < 0) cost += square(travel_m) / (2 * forecast_.step_variance());
   if (reach.driven_m > 0) {
     const float chord_m = (start + piece.direction() * along_m - origin.place).length();
     cost += std::max(0.F, travel_m - chord_m) * cost_per_detour_m_;
@@ -176,17 +183,17 @@ void BeamSearch::offer(const Reach& reach, const Correction& correction, float c
 // How ill a piece suits the car's heading and speed, and how rarely cars are on such a road.
 float BeamSearch::fit_cost(const Piece& piece) const {
   const float turned = 1 - sighting_.heading.dot(piece.direction());
-  const float speeding_m_s = sighting_.speed_m_s - kSpeedingFrom * piece.free_flow_m_s();
+  const float speeding_m_s = sighting_.speed_m_s - piece.free_flow_m_s();
   return std::min(turned * sighting_.heading_weight, kMaxHeadingCost) +
-         std::clamp(speeding_m_s * kSpeedingCost, 0.F, 2.F) +
-         class_rank(piece) * kClassCostPerS * std::min(sighting_.elapsed_s, 30.F);
+         std::clamp(speeding_m_s * kSpeedingCost, 0.F, kMaxSpeedingCost) +
+         class_rank(piece) * kCostPerClassAndS * sighting_.elapsed_s;
 }
 
 // Cars mostly halt just before a junction, and most of all at lights.
 float BeamSearch::halt_cost(const Piece& piece, float along_m, float variance) const {
   const float to_junction_m = piece.length_m - along_m + (piece.ends_segment ? 0 : kHaltZoneM);
   if (piece.signal) return 0;
-  return kSignalHaltCost + std::min(square(to_junction_m) / (2 * (variance + square(kHaltZoneM))), kMidRoadHaltCost);
+  return kHaltCost + std::min(square(to_junction_m) / (2 * (variance + square(kHaltZoneM))), kMidRoadHaltCost);
 }
 
 // Queues the pieces that follow, unless driving on from `end` is too long a way round to the fix.
@@ -253,7 +260,7 @@ void BeamSearch::finish(std::vector<Hypothesis>& survivors) {
     count += candidates_[slot].cost <= beam_;
   }
   std::sort(order.begin(), order.begin() + count);
-  survivors.resize(std::min<size_t>(count, kMaxHypotheses));
+  survivors.resize(std::min(count, kMaxHypotheses));
   for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i] % kMaxCandidates];
 }
 

@@ -80,6 +80,7 @@ class BeamSearch {
 
   void expect(const Forecast& forecast);
   void visit(const Reach& reach);
+  // True if the car fits so well, and so far from the piece's end, that going on is pointless.
   bool place_on(const Reach& reach, Vec start);
   void offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start);
   std::optional<Reach> next_reach();
@@ -96,8 +97,7 @@ class BeamSearch {
   float cost_per_detour_m_ = 0;
 
   Forecast forecast_;
-  // How far GPS error may seem to move the car in this step.
-  float step_variance_ = 0;
+  // How much nearer than it seems the fix may be.
   float slack_m_ = 0;
   std::vector<Origin> origins_;
   // A heap after a long gap. After a short one few pieces are in reach, and taking them in turn is quicker.

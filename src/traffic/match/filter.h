@@ -13,6 +13,9 @@ namespace kestrel::traffic {
 
 // What is expected to happen between two fixes. Variances are in square metres.
 struct Forecast {
+  // How far GPS error alone may seem to move the car.
+  float step_variance() const { return bias_variance + 2 * noise_variance; }
+
   float travel_m = 0;
   float travel_variance = 0;
   // The share of the GPS bias that remains, and the variance that is added to it on each axis.

@@ -20,6 +20,7 @@ class JamSense {
  private:
   // A run of slow legs.
   struct Spell {
+    void add(const Leg& leg);
     // From 0 to 1: how sure it is that the car is creeping.
     float conviction(float error_m) const;
 
@@ -33,10 +34,10 @@ class JamSense {
     float recent_moved_m = 0;
     // The log of how much likelier the reported speeds are under creeping than under standing.
     float odds = 0;
-    uint8_t legs = 0;
+    int legs = 0;
   };
 
-  void weigh(const Leg& leg);
+  void speak(const Piece& piece, const Leg& leg, Observations& out);
 
   Spell spell_;
   bool has_driven_ = false;

@@ -7,6 +7,8 @@ namespace kestrel::traffic {
 
 // The drive between two successive matched fixes.
 struct Leg {
+  static constexpr float kStandingErrors = 2.5F;
+
   // Whether the reported speeds tell what happened in between. Over a short leg they beat the positions, unless those
   // prove them wrong.
   bool has_speedometer() const {
@@ -14,8 +16,11 @@ struct Leg {
     return from_m_s >= 0 && to_m_s >= 0 && elapsed_s <= kLongestS &&
            std::abs((from_m_s + to_m_s) / 2 * elapsed_s - path.length_m) < 4 * jitter_m + 4 * elapsed_s;
   }
+  float speed_doubt_m_s() const { return has_speedometer() ? speed_error_m_s : jitter_m / elapsed_s; }
   // Whether a reported speed may be nothing but error.
-  bool is_standstill(float reported_m_s) const { return reported_m_s >= 0 && reported_m_s < 2.5F * speed_error_m_s; }
+  bool is_standstill(float reported_m_s) const {
+    return reported_m_s >= 0 && reported_m_s < kStandingErrors * speed_error_m_s;
+  }
 
   Path path;
   float elapsed_s = 0;
@@ -28,6 +33,8 @@ struct Leg {
   float jitter_m = 0;
   // How long ago it ended.
   float age_s = 0;
+  // False for a late upload or a wrong clock.
+  bool is_current = true;
   DriverTag driver = 0;
 };
 

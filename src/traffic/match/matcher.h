@@ -4,7 +4,7 @@
 
 #include "traffic/match/beam_search.h"
 #include "traffic/match/jam_sense.h"
-#include "traffic/match/receiver.h"
+#include "traffic/match/motion.h"
 #include "traffic/match/trip_meter.h"
 #include "traffic/region_traffic.h"
 
@@ -15,19 +15,12 @@ struct alignas(64) Track {
   // Best first. Empty while the driver is on no known road.
   std::vector<Hypothesis> hypotheses;
   DriverHash driver = 0;
-  // Of the latest fix, and of the latest that was matched.
+  // Of the latest fix, matched or not.
   int64_t seen_unix_ms = 0;
-  int64_t matched_unix_ms = 0;
-  // At the latest matched fix: as reported, if at all, and as best known.
-  float reported_m_s = Fix::kUnknown;
-  float speed_m_s = 0;
-  Coordinate place;
-  // Zero without a usable heading.
-  Vec velocity;
-  float metres_per_x = 0;
   // Whether the latest fix fitted nothing that was known.
   bool was_wild = false;
   Receiver receiver;
+  Motion motion;
   TripMeter meter;
   JamSense jam_sense;
 };

@@ -99,8 +99,6 @@ PieceGraph::PieceGraph(const map::Map& map, RegionId region) : map_(map), juncti
     rim_first_.emplace(junction, pieces_.size());
     add_pieces(junction);
   }
-  // Prefetching and the search may look at the piece after the last.
-  pieces_.emplace_back();
   pieces_.shrink_to_fit();
   for (Piece& piece : pieces_) {
     if (piece.ends_segment) link_turns(piece);
@@ -115,12 +113,13 @@ void PieceGraph::add_pieces(JunctionId junction) {
   }
   for (const SegmentId id : map_.leaving(junction)) {
     if (!is_original(map_, id)) continue;
-    size_t at = 0;
-    pieces_[opening] = cut_piece(map_, id, at);
-    for (PieceId last = opening; !pieces_[last].ends_segment;) {
-      pieces_[last].first_next = PieceId{pieces_.size()};
-      pieces_[last].next_count = 1;
-      last = pieces_.add(cut_piece(map_, id, at));
+    size_t point = 0;
+    at(opening) = cut_piece(map_, id, point);
+    for (PieceId last = opening; !at(last).ends_segment;) {
+      at(last).first_next = PieceId{pieces_.size()};
+      at(last).next_count = 1;
+      last = at(last).first_next;
+      pieces_.push_back(cut_piece(map_, id, point));
     }
     opening = opening.next();
   }
@@ -149,13 +148,13 @@ PieceId PieceGraph::first_leaving(JunctionId junction) const {
 
 PieceId PieceGraph::first_piece(SegmentId segment) const {
   PieceId piece = first_leaving(map_.segment(segment).tail);
-  while (piece.valid() && pieces_[piece].segment != segment) piece = piece.next();
+  while (piece.valid() && at(piece).segment != segment) piece = piece.next();
   return piece;
 }
 
 float PieceGraph::length_m(PieceId first) const {
-  float total_m = pieces_[first].length_m;
-  while (!pieces_[first].ends_segment) total_m += pieces_[first = pieces_[first].first_next].length_m;
+  float total_m = at(first).length_m;
+  while (!at(first).ends_segment) total_m += at(first = at(first).first_next).length_m;
   return total_m;
 }
 
@@ -163,14 +162,14 @@ Spot PieceGraph::spot_at(map::Position position) const {
   Spot spot{first_piece(position.segment)};
   if (!spot.piece.valid()) return spot;
   spot.along_m = length_m(spot.piece) * static_cast<float>(position.offset) / map::Position::kEnd;
-  while (spot.along_m > pieces_[spot.piece].length_m && !pieces_[spot.piece].ends_segment) {
-    spot = {pieces_[spot.piece].first_next, spot.along_m - pieces_[spot.piece].length_m};
+  while (spot.along_m > at(spot.piece).length_m && !at(spot.piece).ends_segment) {
+    spot = {at(spot.piece).first_next, spot.along_m - at(spot.piece).length_m};
   }
   return spot;
 }
 
 map::Position PieceGraph::position_of(Spot spot) const {
-  const SegmentId segment = pieces_[spot.piece].segment;
+  const SegmentId segment = at(spot.piece).segment;
   const float total_m = length_m(first_piece(segment));
   const float share = std::clamp(1 - (length_m(spot.piece) - spot.along_m) / total_m, 0.F, 1.F);
   return {segment, static_cast<uint16_t>(share * map::Position::kEnd)};

@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "map/map.h"
 #include "traffic/match/vec.h"
 
@@ -23,7 +24,7 @@ struct alignas(32) Piece {
   static constexpr uint32_t kBanned = 15;
 
   Vec direction() const { return Vec{static_cast<float>(east), static_cast<float>(north)} * (1 / kDirectionScale); }
-  float free_flow_m_s() const { return static_cast<float>(free_flow.half_kmh()) * (1 / 7.2F); }
+  float free_flow_m_s() const { return metres_per_second(free_flow); }
   PieceId next(uint32_t choice) const { return PieceId{first_next.value + choice}; }
   // How many bits name one of the next pieces.
   int choice_bits() const { return std::bit_width(next_count - 1U); }
@@ -57,7 +58,7 @@ class PieceGraph {
   PieceGraph(const map::Map& map, RegionId region);
 
   const map::Map& map() const { return map_; }
-  const Piece& operator[](PieceId id) const { return pieces_[id]; }
+  const Piece& operator[](PieceId id) const { return pieces_[id.value]; }
 
   // The piece is not valid for a segment beyond the rim.
   Spot spot_at(map::Position position) const;
@@ -68,12 +69,14 @@ class PieceGraph {
   PieceId first_leaving(JunctionId junction) const;
   PieceId first_piece(SegmentId segment) const;
   float length_m(PieceId first) const;
+  Piece& at(PieceId id) { return pieces_[id.value]; }
+  const Piece& at(PieceId id) const { return pieces_[id.value]; }
   void add_pieces(JunctionId junction);
   void link_turns(Piece& last) const;
 
   const map::Map& map_;
   IdRange<JunctionId> junctions_;
-  IdVector<PieceId, Piece> pieces_;
+  HugeVector<Piece> pieces_;
   std::vector<PieceId> own_first_;
   std::unordered_map<JunctionId, PieceId> rim_first_;
 };

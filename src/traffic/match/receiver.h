@@ -19,7 +19,8 @@ class Receiver {
   // How far the error alone may seem to move a car in so long.
   float jitter_m(float elapsed_s) const;
 
-  // The GPS part of a forecast: when the error drifts as usual, and when it is replaced by one of `error_m`.
+  // The GPS part of a forecast: when the error drifts as usual, unless a jump has replaced it, and when it is wholly
+  // new.
   Forecast drift(float elapsed_s, float replaced_chance = 0) const;
   static Forecast fresh(float error_m);
 

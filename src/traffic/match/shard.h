@@ -46,8 +46,8 @@ class Shard {
   std::vector<Job> sort_space_;
 
   // Open addressing. An entry is a driver's hash above its track's number plus one, and 0 is free.
-  std::vector<uint64_t> index_;
-  std::vector<Track> tracks_;
+  HugeVector<uint64_t> index_;
+  HugeVector<Track> tracks_;
   std::vector<bool> was_heard_;
 };
 

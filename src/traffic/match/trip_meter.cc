@@ -10,9 +10,10 @@ namespace {
 constexpr float kReportEveryS = 20;
 // The doubt in a speed, in m/s, at which a passage counts half.
 constexpr float kTrustedDoubt = 1.5F;
-constexpr float kClearErrors = 1;
-constexpr float kStandingJitters = 1;
+// With more error, a car may be in the next street.
 constexpr float kCertainErrorM = 16;
+// Slower than this, beyond what GPS error explains, is standing.
+constexpr float kStandingSpeed = 0.4F;
 constexpr float kStays = -1;
 
 // Calls visit(piece, metres driven on it, seconds charged for the turn that leaves its segment or kStays).
@@ -53,7 +54,7 @@ Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
   if ((leg.has_speedometer() || saw_a_stop) && cruise_m_s > 0) {
     split.s_per_m = 1 / cruise_m_s;
     split.stood_s = leg.elapsed_s - leg.path.length_m * split.s_per_m;
-  } else if (leg.path.length_m < kStandingJitters * leg.jitter_m + 0.4F * leg.elapsed_s || free_flow_s <= 0) {
+  } else if (leg.path.length_m < leg.jitter_m + kStandingSpeed * leg.elapsed_s || free_flow_s <= 0) {
     split.pace = 1;
     split.stood_s = leg.elapsed_s - free_flow_s;
   } else {
@@ -84,12 +85,17 @@ void TripMeter::add(const PieceGraph& graph, const Leg& leg, bool has_driven, st
     }
   }
   share_out(graph, leg, out);
-  if (current_.driven_m > kClearErrors * leg.error_m + 5) flush(previous_, leg, out);
+  if (is_clear_of_junction(leg)) flush(previous_, leg, out);
   if (current_.moving_s > kReportEveryS && current_.stood_s < 5 && current_.driven_m > 10 * leg.jitter_m) {
     const SegmentId segment = current_.segment;
     flush(current_, leg, out);
     current_.segment = segment;
   }
+}
+
+bool TripMeter::is_clear_of_junction(const Leg& leg) const {
+  constexpr float kJunctionM = 5;
+  return current_.driven_m > leg.error_m + kJunctionM;
 }
 
 void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<Passage>& out) {
@@ -99,7 +105,7 @@ void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<P
     current_.driven_m += part_m;
     current_.moving_s += part_m * (split.s_per_m + split.pace / piece.free_flow_m_s());
     if (piece.segment == split.stood_on) {
-      const bool is_at_junction = previous_.segment.valid() && current_.driven_m < kClearErrors * leg.error_m + 5;
+      const bool is_at_junction = previous_.segment.valid() && !is_clear_of_junction(leg);
       (is_at_junction && !piece.signal ? previous_ : current_).stood_s += std::exchange(split.stood_s, 0);
     }
     if (turn_s == kStays) return;
@@ -112,11 +118,10 @@ void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<P
 
 void TripMeter::flush(Passage& passage, const Leg& leg, std::vector<Passage>& out) {
   if (passage.segment.valid() && passage.driven_m > 0) {
-    const float doubt_m_s = leg.has_speedometer() ? leg.speed_error_m_s : leg.jitter_m / leg.elapsed_s;
     passage.age_s = leg.age_s;
     passage.is_certain = leg.error_m < kCertainErrorM;
     passage.driver = leg.driver;
-    passage.trust = 1 / (1 + square(doubt_m_s * (1 / kTrustedDoubt)));
+    passage.trust = 1 / (1 + square(leg.speed_doubt_m_s() * (1 / kTrustedDoubt)));
     out.push_back(passage);
   }
   passage = {};

@@ -12,6 +12,7 @@ namespace kestrel::traffic {
 struct Vec {
   Vec operator+(Vec other) const { return {x + other.x, y + other.y}; }
   Vec operator-(Vec other) const { return {x - other.x, y - other.y}; }
+  Vec operator-() const { return {-x, -y}; }
   Vec operator*(float factor) const { return {x * factor, y * factor}; }
   float dot(Vec other) const { return x * other.x + y * other.y; }
   float length() const { return std::sqrt(dot(*this)); }
@@ -31,6 +32,7 @@ class Frame {
   Frame(Coordinate origin, float metres_per_x) : origin_(origin), metres_per_x_(metres_per_x) {}
 
   Coordinate origin() const { return origin_; }
+  float metres_per_x() const { return metres_per_x_; }
   Vec to_metres(Coordinate place) const {
     constexpr int64_t kHalfTurn = 1'800'000'000;
     int64_t x = int64_t{place.x} - origin_.x;

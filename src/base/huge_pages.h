@@ -1,0 +1,29 @@
+// Memory for large arrays that are read at random, where misses of the TLB would cost as much as those of the cache.
+#pragma once
+
+#include <cstddef>
+#include <cstdlib>
+#include <vector>
+
+namespace kestrel {
+
+// Starts on a cache line, asks for huge pages if it is big enough for one, and is not cleared. Free it with std::free.
+void* allocate_huge(size_t bytes);
+
+template <typename T>
+struct HugeAllocator {
+  using value_type = T;
+
+  HugeAllocator() = default;
+  template <typename Other>
+  HugeAllocator(const HugeAllocator<Other>&) {}
+
+  T* allocate(size_t count) { return static_cast<T*>(allocate_huge(count * sizeof(T))); }
+  void deallocate(T* items, size_t) { std::free(items); }
+  bool operator==(const HugeAllocator&) const = default;
+};
+
+template <typename T>
+using HugeVector = std::vector<T, HugeAllocator<T>>;
+
+}  // namespace kestrel
