@@ -25,6 +25,9 @@ inline constexpr std::array<Side, 2> kSides{kLeft, kRight};
 constexpr Boundary opposite(Boundary boundary) { return boundary == kExits ? kEntries : kExits; }
 constexpr Side opposite(Side side) { return side == kLeft ? kRight : kLeft; }
 
+// std::min returns a reference, which g++ turns into branches that no predictor can guess.
+constexpr uint32_t sooner(uint32_t a, uint32_t b) { return a < b ? a : b; }
+
 // Some consecutive rows or columns.
 struct Run {
   uint32_t end() const { return first + size; }
@@ -42,7 +45,8 @@ struct Fork {
 
   // The time of a turn and of `onto_ms` more, or kNoPath. A closed weight's bits alone are more than that.
   uint32_t time_of(uint32_t way, uint32_t onto_ms) const {
-    return extra_ms[way] == kBanned ? kNoPath : std::min(base * kBaseMs + extra_ms[way] + onto_ms, kNoPath);
+    const uint32_t if_banned = extra_ms[way] == kBanned ? kNoPath : 0;
+    return sooner((base * kBaseMs + extra_ms[way] + onto_ms) | if_banned, kNoPath);
   }
 
   std::array<uint16_t, kWays> extra_ms{kBanned, kBanned, kBanned, kBanned};

@@ -46,7 +46,7 @@ void start_from_targets(Step& step, Arena& arena) {
     const kernels::ForkTimes& ms = fork_ms[i];
     const uint32_t before = times[forks[i].from];
     const uint32_t after =
-        std::min(std::min(std::min(before, to[0] + ms[0]), to[1] + ms[1]), std::min(to[2] + ms[2], to[3] + ms[3]));
+        sooner(sooner(sooner(before, to[0] + ms[0]), to[1] + ms[1]), sooner(to[2] + ms[2], to[3] + ms[3]));
     times[forks[i].from] = after;
     return before ^ after;
   };

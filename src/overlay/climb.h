@@ -14,7 +14,7 @@ namespace kestrel::overlay {
 // The longest time that is an answer. As a limit, it prunes nothing.
 constexpr uint32_t kNoLimit = kNoPath - 1;
 
-inline uint32_t add_times(uint32_t a, uint32_t b) { return std::min(a + b, kNoPath); }
+inline uint32_t add_times(uint32_t a, uint32_t b) { return sooner(a + b, kNoPath); }
 
 inline CellCosts root_of(const TopCosts& top) { return {&top.layout().tree().root(), top.words()}; }
 inline CellCosts root_of(const RegionCosts& region) { return {&region.layout().tree().root(), region.words()}; }

@@ -51,7 +51,7 @@ uint32_t next_vertex(CellCosts leaf, uint32_t from, uint32_t time, Strided times
   for (const Fork* fork = &leaf->forks[from];; fork = &leaf->forks[fork->more]) {
     uint32_t attaining = 0;
     for (uint32_t way = 0; way < Fork::kWays; ++way) {
-      const uint32_t to = std::min(fork->first_to + way, last);
+      const uint32_t to = sooner(fork->first_to + way, last);
       attaining |= (fork->time_of(way, leaf.weight(to).bits) + times[to] == time ? 1U : 0U) << way;
     }
     if (attaining != 0) return fork->first_to + std::countr_zero(attaining);

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "overlay/arena.h"
+#include "overlay/climb.h"
 #include "overlay/costs.h"
 #include "overlay/kernels.h"
 
@@ -17,6 +17,8 @@ using kernels::Scratch;
 // Less work than these is not worth a task.
 constexpr uint32_t kTaskSegments = 4096;
 constexpr size_t kTaskSums = size_t{1} << 20;
+
+constexpr size_t kPrefetchBytes = 4096;
 
 // Tasks that a thread takes on while it waits end before the wait does, so one stack a thread serves them all.
 Arena& thread_arena() {
@@ -34,13 +36,10 @@ class Table {
 
   // The two children write different rows, so they may do it at once.
   void add_child(Side side, kernels::Costs through_child, Arena& arena) const {
-    const size_t exits = whole_lines(cell_.child(side).boundary[kExits]);
-    auto* const is_cut = arena.take<uint32_t>(exits);
-    std::fill_n(is_cut, exits, 0);
-    for (const uint16_t place : std::span{cell_.child_places(kExits, side), cell_.cut(kExits, side).size}) {
-      is_cut[place] = 1;
-    }
-    kernels::place_child(times_, cell_, side, through_child, is_cut);
+    const Run cut = cell_.cut(kExits, side);
+    uint32_t* const is_passed = take_times(cut.size + cell_.passed(kExits, side).size, arena);
+    for (const uint16_t place : std::span{cell_.child_places(kExits, side), cut.size}) is_passed[place] = 0;
+    kernels::place_child(times_, cell_, side, through_child, is_passed);
   }
 
   // Floyd-Warshall with the cut as pivots. A path crosses the cut in turn rightwards and leftwards, so only one half of
@@ -148,6 +147,7 @@ class Customizer {
     } else {
       for (const Side side : kSides) add_child(side, arena);
     }
+    prefetch(words_ + cell.first_word, std::min(matrix_words(cell) * sizeof(uint32_t), kPrefetchBytes));
     table.close();
     table.store({&cell, words_}, arena);
     return table.entries_to_exits();
@@ -155,6 +155,8 @@ class Customizer {
 
   kernels::Costs fill_leaf(const Cell& cell, Arena& arena) const {
     const BasicCellCosts<uint32_t> leaf{&cell, words_};
+    prefetch(leaf.matrices(), matrix_words(cell) * sizeof(uint32_t));
+    prefetch(cell.forks + cell.fork_count, cell.fork_count * sizeof(Fork));  // About the next leaf's.
     // The kernel reads past the weights, where another thread may be writing the next leaf's.
     auto* const weights = arena.take<uint32_t>(cell.segments.size());
     write_weights_(cell, weights);

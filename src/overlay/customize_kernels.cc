@@ -151,32 +151,35 @@ void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
   }
 }
 
-void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_cut) {
-  const uint32_t lanes = hn::Lanes(kTag);
-  const uint32_t cut_size = parent.cut_size();
-  const uint32_t columns = cut_size + parent.boundary[kExits];
+void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_passed) {
+  constexpr uint32_t kBand = 32;
+  const uint32_t lanes = hn::Lanes(kTag), cut_size = parent.cut_size();
   const Run cut_in = parent.cut(kEntries, side), passed_in = parent.passed(kEntries, side);
   const Run cut_out = parent.cut(kExits, side), passed_out = parent.passed(kExits, side);
   const uint32_t exits = cut_out.size + passed_out.size;
-  const uint16_t* const places = parent.child_places(kEntries, side);
 
-  for (uint32_t i = 0; i < cut_in.size + passed_in.size; ++i) {
-    uint32_t* const row = out[i < cut_in.size ? cut_in.first + i : cut_size + passed_in.first + i - cut_in.size];
-    for (uint32_t j = 0; j < columns; j += lanes) hn::Store(hn::Set(kTag, kNoPath), kTag, row + j);
-    uint32_t* to_cut = row + cut_out.first;
-    uint32_t* to_exits = row + cut_size + passed_out.first;
+  const auto place_rows = [&](Scratch rows, const uint16_t* places, uint32_t count) HWY_ATTR {
+    for (uint32_t* at = rows.first; at < rows[count]; at += lanes) hn::Store(hn::Set(kTag, kNoPath), kTag, at);
+    Scratch to_cut = rows.from(0, cut_out.first), to_exits = rows.from(0, cut_size + passed_out.first);
     for (uint32_t j = 0; j < exits; j += lanes) {
-      const Vector times = hn::LoadU(kTag, child[places[i]] + j);
       const auto real = hn::FirstN(kTag, std::min(exits - j, lanes));
-      const auto passed = hn::Eq(hn::Load(kTag, is_cut + j), hn::Zero(kTag));
-      const auto store = [times](auto picked, uint32_t*& to) HWY_ATTR {
-        const size_t count = hn::CountTrue(kTag, picked);
-        hn::BlendedStore(hn::Compress(times, picked), hn::FirstN(kTag, count), kTag, to);
-        to += count;
-      };
-      store(hn::AndNot(passed, real), to_cut);
-      store(hn::And(passed, real), to_exits);
+      const auto cut = hn::Eq(hn::Load(kTag, is_passed + j), hn::Zero(kTag));
+      const auto passed = hn::AndNot(cut, real);
+      const size_t cut_count = hn::CountTrue(kTag, cut), passed_count = hn::CountTrue(kTag, passed);
+      for (uint32_t i = 0; i < count; ++i) {
+        const Vector times = hn::LoadU(kTag, child[places[i]] + j);
+        hn::BlendedStore(hn::Compress(times, cut), hn::FirstN(kTag, cut_count), kTag, to_cut[i]);
+        hn::BlendedStore(hn::Compress(times, passed), hn::FirstN(kTag, passed_count), kTag, to_exits[i]);
+      }
+      to_cut.first += cut_count;
+      to_exits.first += passed_count;
     }
+  };
+  const uint16_t* places = parent.child_places(kEntries, side);
+  for (const Run rows : {cut_in, Run{cut_size + passed_in.first, passed_in.size}}) {
+    for (uint32_t i = 0; i < rows.size; i += kBand)
+      place_rows(out.from(rows.first + i), places + i, std::min(kBand, rows.size - i));
+    places += rows.size;
   }
 }
 
@@ -222,8 +225,8 @@ void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
 }
 
 HWY_EXPORT(place_child);
-void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_cut) {
-  HWY_DYNAMIC_DISPATCH(place_child)(out, parent, side, child, is_cut);
+void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_passed) {
+  HWY_DYNAMIC_DISPATCH(place_child)(out, parent, side, child, is_passed);
 }
 
 HWY_EXPORT(copy);

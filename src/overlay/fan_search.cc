@@ -49,12 +49,15 @@ std::span<FanSearch::Foot> FanSearch::list_feet(const Costs& costs) {
   size_t count = 0;
   for (uint32_t i = 0; i < many_.size(); ++i) {
     if (const Label* label = many_[i].label) {
-      feet[count++] = {stand_in(costs, *label), i};
+      feet[count++] = {stand_in(costs, *label), i, true};
       continue;
     }
     for (const map::Position position : many_[i].positions) feet[count++] = {position, i};
   }
-  std::ranges::sort(feet, feet + count, {}, [](const Foot& foot) { return foot.position.segment.value; });
+  // A region's labels come before its positions.
+  std::ranges::sort(feet, feet + count, {}, [](const Foot& foot) {
+    return uint64_t{foot.position.segment.value} * 2 + (foot.is_label ? 0 : 1);
+  });
   return {feet, count};
 }
 
@@ -65,10 +68,8 @@ void FanSearch::plan(const Costs& costs, Visit& visit) {
 }
 
 void FanSearch::plan_region(const Costs& costs, Visit& visit) {
-  const auto labels =
-      std::ranges::stable_partition(visit.feet, [&](Foot foot) { return many_[foot.end].label == nullptr; });
-  const std::span<Foot> positions{visit.feet.begin(), labels.begin()};
-  visit.feet = labels;
+  const std::span<Foot> positions{std::ranges::partition_point(visit.feet, &Foot::is_label), visit.feet.end()};
+  visit.feet = {visit.feet.begin(), positions.begin()};
   if (positions.empty()) return;
   KESTREL_CHECK(costs.regions[visit.cell->region] != nullptr);
   const Step* const step = visit.step != nullptr && visit.step->label == nullptr ? visit.step : nullptr;
@@ -147,7 +148,7 @@ void FanSearch::finish(const Visit& visit, std::span<uint32_t> times) {
       step.gather(arena_);
       time = kernels::least_sum(step.boundary, visit.times, visit.cell->boundary[by_]);
     }
-    times[foot.end] = std::min(times[foot.end], time);
+    times[foot.end] = sooner(times[foot.end], time);
   }
 }
 

@@ -26,6 +26,7 @@ class FanSearch {
   struct Foot {
     map::Position position;
     uint32_t end = 0;
+    bool is_label = false;
   };
 
   struct Visit {

@@ -75,8 +75,8 @@ void close_rows(Scratch rows, Shape shape, uint32_t first_pivot);
 void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms);
 
 // Copies a child's entry-to-exit times into its parent's rows and columns, which are the cut and then the boundary.
-// `is_cut` has a word for each of the child's exits: 1 if it is in the parent's cut, else 0.
-void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_cut);
+// `is_passed` has a word for each of the child's exits, and is 0 only for those in the parent's cut.
+void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_passed);
 
 // Both write exactly the words of `out` that they should. The shape is that of `out`.
 void copy(Scratch out, Costs in, Shape shape);

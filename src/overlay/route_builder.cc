@@ -48,7 +48,7 @@ void RouteBuilder::add_source(Reach reach) {
     add_source(parts.below);
     if (parts.crossing) crossings_.push_back(*parts.crossing);
   } else if (cell.kind == Cell::kRegion) {
-    add_gap(cell, {}, map_->exits(cell.region)[reach.place], label_length(reach));
+    add_gap(cell.region, map_->exits(cell.region)[reach.place], 0, label_length(reach));
   } else {
     const auto [source, crossing] = leave_source(reach);
     add_region(route_.regions, cell.region);
@@ -78,85 +78,105 @@ void RouteBuilder::add_leaf_path(const Meeting& meeting) {
                       : arrive(*meeting.target, leaf.segments.index_of(path.source.segment), route_.segments);
 }
 
-// Unpacks all parts of the path in turn, a little of each, so that their cache misses overlap.
-void RouteBuilder::unpack_crossings() {
+// Splits all parts of the path in turn, one level of each, so that their cache misses overlap.
+void RouteBuilder::split_crossings() {
   pieces_.assign(1, {});
-  replace(0);
+  walking_.clear();
+  link_after(0);
   for (uint32_t i = 1; i < pieces_.size(); ++i) {
-    Piece& piece = pieces_[i];
-    const Cell& cell = *piece.crossing.cell.cell;
+    const Crossing& crossing = pieces_[i].crossing;
+    const Cell& cell = *crossing.cell.cell;
     if (cell.kind == Cell::kLeaf) {
-      walk(i);
+      prefetch_advance(crossing);
+      walking_.push_back(i);
     } else if (cell.kind == Cell::kInner) {
-      split(piece.crossing, crossings_);
-      replace(i);
+      split(crossing, crossings_);
     } else if (const auto& region = costs_->regions[cell.region]) {
       add_region(route_.regions, cell.region);
-      crossings_.push_back(
-          Crossing::through(root_of(*region), piece.crossing.from, piece.crossing.to, piece.crossing.time));
-      replace(i);
+      crossings_.push_back(Crossing::through(root_of(*region), crossing.from, crossing.to, crossing.time));
     } else {
-      piece.is_gap = true;
+      pieces_[i].is_gap = true;
     }
+    link_after(i);
   }
 }
 
-// Links crossings_ in after a piece, and starts loading what they need.
-void RouteBuilder::replace(uint32_t index) {
+// Makes pieces of crossings_, and starts loading what they need.
+void RouteBuilder::link_after(uint32_t index) {
   for (const Crossing& crossing : crossings_) {
     if (crossing.time == 0) continue;
     if (crossing.cell->kind == Cell::kInner) prefetch_split(crossing);
     if (crossing.cell->kind == Cell::kLeaf) prefetch(&crossing.cell->forks[crossing.from]);
-    index = insert_after(index, {crossing});
+    const uint32_t added = pieces_.size();
+    pieces_.emplace_back().crossing = crossing;
+    pieces_[added].next = std::exchange(pieces_[index].next, added);
+    index = added;
   }
   crossings_.clear();
 }
 
-void RouteBuilder::walk(uint32_t index) {
-  Piece& piece = pieces_[index];
-  Crossing rest = piece.crossing;
-  if (piece.is_loaded) {
-    piece.segment = advance(rest);
-    prefetch(&map_->segment(piece.segment).length_cm);
-    if (rest.time == 0) return;
+// Likewise walks all leaves in turn, one segment of each.
+void RouteBuilder::walk_leaves() {
+  walked_.clear();
+  while (!walking_.empty()) {
+    size_t unfinished = 0;
+    for (const uint32_t index : walking_) {
+      Piece& piece = pieces_[index];
+      const SegmentId segment = advance(piece.crossing);
+      prefetch_advance(piece.crossing);
+      prefetch(&map_->segment(segment).length_cm);
+      walked_.emplace_back(index, segment);
+      ++piece.segments;
+      walking_[unfinished] = index;
+      unfinished += piece.crossing.time != 0 ? 1 : 0;
+    }
+    walking_.resize(unfinished);
   }
-  prefetch_advance(rest);
-  insert_after(index, {.crossing = rest, .is_loaded = true});
 }
 
-uint32_t RouteBuilder::insert_after(uint32_t index, Piece piece) {
-  piece.next = std::exchange(pieces_[index].next, pieces_.size());
-  pieces_.push_back(piece);
-  return pieces_.size() - 1;
+void RouteBuilder::collect_pieces() {
+  uint32_t at = route_.segments.size();
+  route_.segments.resize(at + walked_.size());
+  for (uint32_t i = pieces_.front().next; i != 0; i = pieces_[i].next) {
+    Piece& piece = pieces_[i];
+    piece.at = std::exchange(at, at + piece.segments);
+    if (!piece.is_gap) continue;
+    const Cell& cell = *piece.crossing.cell.cell;
+    add_gap(cell.region, map_->exits(cell.region)[piece.crossing.to], at, border_length(*costs_, piece.crossing));
+  }
+  for (const auto& [index, segment] : walked_) route_.segments[pieces_[index].at++] = segment;
 }
 
-void RouteBuilder::add_gap(const Cell& region, SegmentId entry, SegmentId exit, uint64_t length_cm) {
-  route_.gaps.push_back({region.region, entry, exit, static_cast<uint32_t>(route_.segments.size())});
+void RouteBuilder::add_gap(RegionId region, SegmentId exit, uint32_t at, uint64_t length_cm) {
+  route_.gaps.push_back({.region = region, .exit = exit, .at = at});
   route_.length_cm += length_cm;
-  add_region(route_.regions, region.region);
+  add_region(route_.regions, region);
 }
 
-SegmentId RouteBuilder::last_segment() const {
-  const bool after_gap = !route_.gaps.empty() && route_.gaps.back().at == route_.segments.size();
-  return after_gap ? route_.gaps.back().exit : route_.segments.back();
+void RouteBuilder::name_gap_entries() {
+  const Gap* last = nullptr;
+  for (Gap& gap : route_.gaps) {
+    if (last != nullptr && last->at == gap.at) {
+      gap.entry = last->exit;
+    } else if (gap.at > 0) {
+      gap.entry = route_.segments[gap.at - 1];
+    }
+    last = &gap;
+  }
 }
 
 Route RouteBuilder::finish() {
   const map::Map& map = *map_;
-  unpack_crossings();
-  for (uint32_t i = pieces_.front().next; i != 0; i = pieces_[i].next) {
-    const Piece& piece = pieces_[i];
-    if (piece.segment.valid()) route_.segments.push_back(piece.segment);
-    if (!piece.is_gap) continue;
-    const Cell& cell = *piece.crossing.cell.cell;
-    add_gap(cell, last_segment(), map.exits(cell.region)[piece.crossing.to], border_length(*costs_, piece.crossing));
-  }
+  split_crossings();
+  walk_leaves();
+  collect_pieces();
   if (const Step* target = arrival_.step; target != nullptr && target->label != nullptr) {
-    add_gap(*target->cell.cell, last_segment(), {}, label_length(arrival_));
+    add_gap(target->cell->region, {}, route_.segments.size(), label_length(arrival_));
   } else if (target != nullptr) {
     add_region(route_.regions, target->cell->region);
     route_.target = arrive(*target, target->cell->segments.size() + arrival_.place, route_.segments);
   }
+  name_gap_entries();
 
   for (const SegmentId segment : route_.segments) route_.length_cm += map.segment(segment).length_cm;
   if (route_.source.segment.valid()) {

@@ -20,23 +20,22 @@ class RouteBuilder {
   struct Piece {
     Crossing crossing;
     uint32_t next = 0;
-    // What the piece adds to the route, if anything. The rest of its crossing is in the pieces after it.
-    SegmentId segment;
+    // What the piece itself adds to the route. A piece that was split adds nothing.
     bool is_gap = false;
-    // In a leaf: whether the next step's times have been asked for.
-    bool is_loaded = false;
+    uint32_t segments = 0;
+    uint32_t at = 0;
   };
 
   void start(const Costs& costs);
   void add_source(Reach reach);
   void add_target(Reach reach);
   void add_leaf_path(const Meeting& meeting);
-  void unpack_crossings();
-  void replace(uint32_t index);
-  void walk(uint32_t index);
-  uint32_t insert_after(uint32_t index, Piece piece);
-  void add_gap(const Cell& region, SegmentId entry, SegmentId exit, uint64_t length_cm);
-  SegmentId last_segment() const;
+  void split_crossings();
+  void link_after(uint32_t index);
+  void walk_leaves();
+  void collect_pieces();
+  void add_gap(RegionId region, SegmentId exit, uint32_t at, uint64_t length_cm);
+  void name_gap_entries();
   Route finish();
 
   const Costs* costs_ = nullptr;
@@ -46,6 +45,9 @@ class RouteBuilder {
   std::vector<Crossing> crossings_;
   // The first only heads the list.
   std::vector<Piece> pieces_;
+  // The pieces in leaves that have segments left, and the segments so far with their pieces.
+  std::vector<uint32_t> walking_;
+  std::vector<std::pair<uint32_t, SegmentId>> walked_;
   // What is left after the crossings: a reach of the target's leaf or label.
   Reach arrival_;
 };

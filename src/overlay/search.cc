@@ -18,6 +18,16 @@ constexpr uint32_t kNearMs = 3'600'000;
 
 const map::Map& map_of(const Costs& costs) { return costs.top->layout().map(); }
 
+void add_regions_of(const Costs& costs, std::span<const End> ends, std::vector<RegionId>& regions) {
+  IdRange<SegmentId> known;
+  for (const End& end : ends) {
+    if (end.label == nullptr && (end.positions.empty() || known.contains(end.positions.front().segment))) continue;
+    const RegionId region = region_of(costs, end);
+    known = map_of(costs).region(region).segments;
+    add_region(regions, region);
+  }
+}
+
 }  // namespace
 
 struct Search::Scratch {
@@ -148,9 +158,7 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
                       bool with_lengths) {
   const size_t pairs = sources.size() * targets.size();
   Matrix matrix{std::vector<uint32_t>(pairs, kNoPath), std::vector<uint64_t>(with_lengths ? pairs : 0)};
-  for (const std::span<const End> ends : {sources, targets}) {
-    for (const End& end : ends) add_region(matrix.regions, region_of(costs, end));
-  }
+  for (const std::span<const End> ends : {sources, targets}) add_regions_of(costs, ends, matrix.regions);
   if (pairs == 1) {
     scratch_->search_one(costs, sources.front(), targets.front(), 0, matrix);
   } else if (std::min(sources.size(), targets.size()) <= (with_lengths ? 1 : kFewEnds)) {

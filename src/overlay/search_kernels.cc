@@ -21,7 +21,7 @@ constexpr uint32_t kLanes = hn::MaxLanes(kTag);
 
 // All ones in the lanes from `size` on.
 HWY_INLINE Vector beyond(uint32_t size) {
-  return hn::VecFromMask(kTag, hn::Not(hn::FirstN(kTag, std::min(size, kLanes))));
+  return hn::VecFromMask(kTag, hn::Not(hn::FirstN(kTag, sooner(size, kLanes))));
 }
 
 HWY_INLINE uint32_t least_lane(Vector times) { return hn::GetLane(hn::MinOfLanes(kTag, times)); }
@@ -141,14 +141,14 @@ bool lower(uint32_t* best, const uint32_t* times, uint32_t size) {
   bool is_best = least_lane(least_best) != kNoPath;
   for (; i < size; ++i) {
     is_best |= times[i] <= std::min(best[i], kNoPath - 1);
-    best[i] = std::min(best[i], times[i]);
+    best[i] = sooner(best[i], times[i]);
   }
   return is_best;
 }
 
 uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size) {
   uint32_t best = kNoPath;
-  for (uint32_t i = 0; i < size; ++i) best = std::min(best, out[i] = in[places[i]]);
+  for (uint32_t i = 0; i < size; ++i) best = sooner(best, out[i] = in[places[i]]);
   return best;
 }
 
