@@ -1,0 +1,49 @@
+# The probe backlog
+
+## The problem
+
+Five million probes from one stadium must reach answers within 15 s without delaying other regions. At ten times that,
+senders must be told to wait before any acknowledged batch misses 120 s.
+
+All figures are from 20.2 M generated segments under the mission's 1.5 M probes a second, with 3 ingest and 2 traffic nodes of
+4 threads on one shared 32-core EPYC. Other work kept its load average between 25 and 100, so they are noisy.
+
+    kestrel up --map gen20m.map --data DIR --traffic 2 --query 1 -- --threads 4
+    kestrel simulate --map gen20m.map --url URL --seconds 150 --at '25 burst' --at '55 burst probes=50000000'
+
+| Case | Acknowledgement to snapshot | Other regions |
+|---|---|---|
+| No burst | p99 5.5 to 6.4 s | |
+| 5 M probes in 2 s, into the largest region | At most 8.9 s. An earlier version took 12.5 s, and over 25 s at load average 97 | Under 1 s behind at publishing |
+| 50 M offered; the tool sent 25 M in 4 s and gave up on the rest | At most 37.6 s. 7,275 of the ordinary batches were refused | At most 1.2 s behind |
+
+## What went wrong on the way
+
+| Seen | Cause | Change |
+|---|---|---|
+| The largest region fell behind while the two nodes used 2.2 of their 8 threads | Reading, matching and sealing took turns | Matching stops only for the estimate. Customizing and storing run beside it, and reads run ahead |
+| After a takeover, small regions made no progress for over 30 s | A read spans under a second of the whole log, and on a busy node a region's turn came less often than that | A turn takes up to 12 reads. Regions that are behind have calls of their own. A busy log is replayed for 10 s, not 30 |
+| Found by reading, not measured: a quiet log runs ahead of a busy one | Reads are limited by size for each log, and the matcher drops a fix that a later one has overtaken | What runs ahead is handed back and read again |
+
+## When to refuse
+
+| Rule | Result |
+|---|---|
+| When a region's oldest waiting batch is too old | Kept, in the store. Alone it is too late: a burst is acknowledged in seconds, before any of it is old |
+| Backlog over the speed of single matching jobs | Refused 19% of batches when the mission load started. Jobs run side by side, so each looked several times slower than the node |
+| Backlog over what the whole node matched in seconds when it never caught up | Chosen, with a limit of 30 s. That leaves room for a takeover by a node half as fast |
+
+An owner's regions take turns, so a region is charged for at most as much of another's backlog as it has itself. A batch is
+refused whole if any of its regions is over the limit. Rejecting only those probes would spare the other regions, but senders
+treat a rejected probe as bad, and would drop it.
+
+## The owner of the busiest region is killed
+
+Snapshots kept their pace. The survivor had the whole load on 4 threads. Its 16 new regions were current again within about
+13 s and the largest within 23 s, and the longest wait of a batch was 21 s. That was before new owners were started at once in
+place of at the next round, which saves up to 5 s.
+
+## Ingest
+
+Decoding a batch made a string for each driver, and `malloc` and `free` were the largest cost in the profile. Each thread now
+reuses one message. The three nodes' network threads took 0.76 to 1.19 cores before, and 0.38 to 0.8 after (the latter during a burst).
