@@ -88,6 +88,7 @@ class RivalsBench {
     fmt::print("map {} segments {} seed {}\n", map_.id(), map_.segments().size(), options_.seed);
     weights_ = workload_.weights(workload_.speeds(0));
     for (const std::string& name : options_.engines) add_engine(name);
+    warm_up();
     bool is_right = true;
     for (int round = 1; round <= options_.rounds; ++round) {
       Trials trials{map_, weights_};
@@ -110,6 +111,15 @@ class RivalsBench {
     fmt::print("{}_bytes_a_segment layout {:.1f} snapshot {:.1f}\n", name, engine->layout_bytes() / segments,
                engine->snapshot_bytes() / segments);
     engines_.emplace_back(name, std::move(engine));
+  }
+
+  // Some searches learn from past calls how far to look.
+  void warm_up() {
+    for (size_t i = 0; i < options_.calls; ++i) {
+      for (const Call& call : {workload_.matching(), workload_.trip()}) {
+        for (const auto& engine : engines_) engine.second->times_to(call.sources, call.targets.front());
+      }
+    }
   }
 
   void time_customization(int minute) {

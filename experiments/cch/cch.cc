@@ -44,12 +44,12 @@ class Cch final : public Rival {
     list_ancestors(sources_, above_sources_);
     list_ancestors(targets_, above_target_);
 
-    const uint32_t guess_ms =
-        std::min<uint64_t>(uint64_t{horizon_.guess(end, sources)} + target.bias_ms(), kNoPath - 1);
+    overlay::Horizon& horizon = sources.size() == 1 ? pair_horizon_ : fan_horizon_;
+    const uint32_t guess_ms = std::min<uint64_t>(uint64_t{horizon.guess(end, sources)} + target.bias_ms(), kNoPath - 1);
     std::vector<uint32_t> times(sources.size(), kNoPath);
     search(guess_ms, times);
     const uint32_t longest_ms = times.empty() ? 0 : std::ranges::max(times);
-    horizon_.learn(longest_ms > guess_ms);
+    horizon.learn(longest_ms > guess_ms);
     if (longest_ms > guess_ms) search(std::min(longest_ms, kNoPath - 1), times);
 
     for (size_t i = 0; i < sources.size(); ++i) times[i] = target.answer_ms(sources[i], times[i]);
@@ -208,7 +208,8 @@ class Cch final : public Rival {
   Weights weights_;
   Array<uint32_t> times_;
 
-  overlay::Horizon horizon_;
+  overlay::Horizon pair_horizon_;
+  overlay::Horizon fan_horizon_;
   std::vector<Start> sources_;
   std::vector<Start> targets_;
   std::vector<Step> above_sources_;
