@@ -34,7 +34,8 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
       start_(start),
       sealed_(start.coverage()),
       traffic_(map, region, {.threads = threads}),
-      covered_(sealed_) {
+      covered_(sealed_),
+      input_unix_ms_(start.made_unix_ms()) {
   checkpoints_.push_back({store::Coverage{start.replay_from()}});
 }
 
@@ -48,18 +49,18 @@ Result<> Tracker::restore(std::string_view speeds_blob, std::string_view evidenc
 
 size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) {
   size_t new_fixes = 0;
-  last_received_ms_ = 0;
+
   for (const store::RegionRead& read : reads) {
     for (const store::RegionRead::Item& item : read.items) new_fixes += add(item);
   }
   has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
 
   const store::RegionRead& last = reads.back();
+  // Under a backlog, the matcher's present is the time that its input has reached.
+  if (!last.more) input_unix_ms_ = unix_ms;
   const bool replay_goes_on = last.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
   if (!replay_goes_on) {
-    // Under a backlog, the matcher's present is the time that its input has reached.
-    if (!last.more || last_received_ms_ != 0) traffic_.advance(last.more ? last_received_ms_ : unix_ms);
-    fixes_queued_ = 0;
+    if (fixes_queued_ > 0) advance();
     covered_.extend(last.coverage);
   }
   for (const store::RegionRead& read : reads) note_horizon(read.horizon);
@@ -76,8 +77,13 @@ size_t Tracker::add(const store::RegionRead::Item& item) {
   traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);
   fixes_taken_ += unpacked_.size();
   fixes_queued_ += unpacked_.size();
-  last_received_ms_ = std::max(last_received_ms_, *received_ms);
+  input_unix_ms_ = fixes_queued_ == unpacked_.size() ? *received_ms : std::max(input_unix_ms_, *received_ms);
   return replayed ? 0 : unpacked_.size();
+}
+
+void Tracker::advance() {
+  traffic_.advance(input_unix_ms_);
+  fixes_queued_ = 0;
 }
 
 // So a region that stays a few seconds behind is only that old, though it never catches up.
@@ -92,6 +98,7 @@ void Tracker::note_horizon(const std::optional<store::Horizon>& horizon) {
 }
 
 Draft Tracker::draft(int64_t unix_ms) {
+  advance();
   Draft draft{.estimate = traffic_.estimate(), .complete_as_of = complete_as_of_};
   covered_.save(*draft.seal.mutable_coverage());
   replay_from(unix_ms).save(*draft.seal.mutable_replay_from());

@@ -49,6 +49,7 @@ class Tracker {
   };
 
   size_t add(const store::RegionRead::Item& item);
+  void advance();
   void note_horizon(const std::optional<store::Horizon>& horizon);
   const store::Coverage& replay_from(int64_t unix_ms);
 
@@ -59,13 +60,14 @@ class Tracker {
   traffic::RegionTraffic traffic_;
 
   store::Coverage covered_;
+  int64_t input_unix_ms_;
   std::optional<Instant> complete_as_of_;
   // Where the logs ended at earlier reads, oldest first, as far as that is not yet covered.
   std::deque<store::Horizon> horizons_;
   std::deque<Checkpoint> checkpoints_;
   uint64_t fixes_taken_ = 0;
   size_t fixes_queued_ = 0;
-  int64_t last_received_ms_ = 0;
+
   std::vector<traffic::Fix> unpacked_;
   bool has_new_fixes_ = false;
 };

@@ -55,6 +55,7 @@ SnapshotPtr Bulletin::recent(SnapshotId id) const {
 
 std::vector<std::string> Bulletin::sources(size_t turn) const {
   std::vector<std::string> urls;
+  urls.reserve(sources_.size());
   for (const auto& [url, source] : sources_) urls.push_back(url);
   const auto silent = std::ranges::stable_partition(
       urls, [this](const std::string& url) { return sources_.at(url).answered > scope_.now() - kHoldWatch * 3 / 2; });
