@@ -9,6 +9,8 @@ target_link_options(kestrel PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS kestrel RUNTIME DESTINATION ${home})
 install(PROGRAMS ${PROJECT_BINARY_DIR}/etcd DESTINATION ${home})
 install(FILES ${PROJECT_BINARY_DIR}/etcd.copyright DESTINATION share/doc/kestrel/licenses RENAME etcd)
+install(FILES ${PROJECT_BINARY_DIR}/maplibre/maplibre-gl-license.txt DESTINATION share/doc/kestrel/licenses
+        RENAME maplibre-gl OPTIONAL)
 install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)
 install(DIRECTORY docs DESTINATION share/doc/kestrel)
 install(FILES README.md DESTINATION share/doc/kestrel OPTIONAL)

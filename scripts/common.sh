@@ -48,6 +48,24 @@ unpack_etcd() {
   rm -r "$scratch"
 }
 
+need_npm() { command -v npm >/dev/null || install_packages scripts/node-packages.txt; }
+
+# Puts the MapLibre that package.json names into a folder, from where it is built into the program.
+unpack_maplibre() {
+  local folder=$1 version scratch
+  version=$(sed -n 's/.*"maplibre-gl": "\(.*\)".*/\1/p' package.json)
+  [[ ! -f $folder/version-$version ]] || return 0
+  say "Unpacking MapLibre into $folder"
+  need_npm
+  scratch=$(mktemp -d)
+  (cd "$scratch" && npm pack --loglevel=error "maplibre-gl@$version" >/dev/null && tar xzf ./*.tgz)
+  rm -rf "$folder"
+  install -D -m 644 -t "$folder" "$scratch"/package/dist/maplibre-gl{.css,.mjs,-worker.mjs}
+  install -m 644 "$scratch/package/LICENSE.txt" "$folder/maplibre-gl-license.txt"
+  touch "$folder/version-$version"
+  rm -r "$scratch"
+}
+
 # $JOBS, or as many compilers as there are cores and 1.5 GiB of free memory for.
 job_count() {
   local by_memory
@@ -59,6 +77,7 @@ job_count() {
 build() {
   local preset=$1 target=$2
   unpack_etcd "build/$preset"
+  unpack_maplibre "build/$preset/maplibre"
   say "Building $target in build/$preset"
   cmake --preset "$preset" --log-level=WARNING >/dev/null
   cmake --build --preset "$preset" --parallel "$(job_count)" --target "$target"

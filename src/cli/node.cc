@@ -48,6 +48,10 @@ void define_identity(CLI::App& app, node::NodeOptions& node) {
       ->default_val(std::max(1U, std::thread::hardware_concurrency()))
       ->check(CLI::Range(1, 1024));
   app.add_option("--max-segments", node.max_segments, "Query: the most segments to hold, which bounds its memory");
+  app.add_option_function<std::string>(
+      "--demo-simulator",
+      [&node](const std::string& url) { node.simulator_url = value_or_fail(net::Address::parse(url)).url(); },
+      "For demos: a `simulate --listen` that the live map may order jams and bursts from");
 }
 
 void define_timing(CLI::App& app, node::NodeOptions& node) {

@@ -1,6 +1,9 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/tool_options.h"
+#include "map/geometry.h"
+#include "net/server.h"
+#include "web/methods.h"
 
 namespace kestrel::cli {
 namespace {
@@ -17,6 +20,7 @@ struct Options {
   sim::PopulationOptions population;
   sim::SessionOptions session;
   uint64_t seed = 1;
+  std::string listen;
 };
 
 sim::Grammar grammar() {
@@ -31,17 +35,45 @@ sim::Grammar grammar() {
            {{"probes", static_cast<double>(burst.probes), 1, 500e6}, {"seconds", to_seconds(burst.within), 0.1, 60}}}};
 }
 
-Result<> obey(const sim::Order& order, sim::World& world, sim::Simulation& simulation) {
+using Obey = std::function<Result<web::pb::OrderResponse>(const sim::Order&)>;
+
+web::pb::OrderResponse outline_of(const sim::Stretch& stretch, const map::Map& map) {
+  std::vector<Coordinate> line;
+  map::append_path_points(map, stretch.segments, 0, map::Position::kEnd, line);
+  web::pb::OrderResponse response;
+  for (const Coordinate point : line) *response.add_line() = web::to_place(point);
+  return response;
+}
+
+Result<web::pb::OrderResponse> carry_out(sim::World& world, sim::Simulation& simulation, const sim::Order& order) {
   if (order.verb == "clear") {
     world.end_jams(unix_now_ms());
     return {};
   }
   const Duration lasts = from_seconds(order.number("seconds"));
-  if (order.verb == "burst")
-    return simulation.burst({order.place, static_cast<uint64_t>(order.number("probes")), lasts});
-  return simulation.jam({order.place, order.number("metres"), lasts, order.number("share")}).map([](const sim::Jam&) {
-  });
+  if (order.verb == "burst") {
+    const sim::BurstOptions burst{order.place, static_cast<uint64_t>(order.number("probes")), lasts};
+    return simulation.burst(burst).map([] { return web::pb::OrderResponse{}; });
+  }
+  const sim::JamOptions jam{order.place, order.number("metres"), lasts, order.number("share")};
+  return simulation.jam(jam).map([&](const sim::Jam& made) { return outline_of(made.stretch, world.map()); });
 }
+
+// Takes the live map's orders, which nodes pass on. It listens on loopback only, where no other site's page can call.
+class OrderServer {
+ public:
+  OrderServer(const std::string& listen, const Obey& obey) : server_({.listen = listen}) {
+    // Blocking is harmless here: the server has nothing else to do.
+    router_.handle(web::kOrder, [obey](const auto& call) {
+      call.reply(sim::parse_order(call.request().line(), grammar()).and_then(obey));
+    });
+    server_.start(router_);
+  }
+
+ private:
+  net::Router router_;
+  net::Server server_;
+};
 
 int simulate(const Options& options) {
   if (options.population.shard >= options.population.shards) {
@@ -59,8 +91,12 @@ int simulate(const Options& options) {
                population.drivers / population.shards, places.metros().size(), places.metros().front().centre.lon(),
                places.metros().front().centre.lat());
 
+  const Obey obey = std::bind_front(carry_out, std::ref(world), std::ref(simulation));
+  std::optional<OrderServer> orders;
+  if (!options.listen.empty()) orders.emplace(options.listen, obey);
   const Duration ran =
-      session.run(simulation.meter(), [&](const auto& order) { return obey(order, world, simulation); });
+      session.run(simulation.meter(), [&](const auto& order) { return obey(order).map([](const auto&) {}); });
+  orders.reset();
   simulation.finish([&] { return session.interrupted(); });
   sim::pb::Report summary = simulation.meter().summary(ran);
   for (const sim::pb::JamTiming& jam : simulation.jam_timings()) *summary.add_jams() = jam;
@@ -81,6 +117,7 @@ const Command kSimulate{
       app.add_option("--shard", options->population.shard, "Which of them this is, from 0");
       app.add_option("--threads", options->population.threads, "By default one for 500,000 fixes a second")
           ->check(between(1, 256));
+      app.add_option("--listen", options->listen, "A loopback HOST:PORT for orders from the live map");
       app.footer(kOrderHelp);
       return [options] { return simulate(*options); };
     }};

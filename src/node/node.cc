@@ -59,6 +59,8 @@ Node::Node(NodeOptions options)
   front_.emplace(map_, loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_);
   api::osrm::serve(router_, *front_);
+  live_map_.emplace(map_, router_,
+                    web::LiveMapOptions{directory_.self().url(), options.server.credentials, options.simulator_url});
 
   router_.handle("GET", "/live", net::Access::kOpen, [](const net::ExchangePtr& exchange) {
     exchange->respond(net::make_response(200, net::kTextType, "live\n"));

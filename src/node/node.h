@@ -10,6 +10,7 @@
 #include "ingest/traffic_role.h"
 #include "net/server.h"
 #include "node/map_copies.h"
+#include "web/live_map.h"
 
 namespace kestrel::node {
 
@@ -27,6 +28,8 @@ struct NodeOptions {
   int threads = 2;
   // The most segments that a query node is given; 0 for no limit.
   uint64_t max_segments = 0;
+  // Only in the demo: the simulator that takes the live map's orders.
+  std::string simulator_url;
   net::ServerOptions server;
   // Only the role's own are used, and their credentials and threads come from above.
   ingest::IngestOptions ingest;
@@ -56,6 +59,7 @@ class Node {
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
   std::optional<api::Front> front_;
+  std::optional<web::LiveMap> live_map_;
 };
 
 }  // namespace kestrel::node

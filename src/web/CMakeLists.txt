@@ -1,0 +1,15 @@
+kestrel_module(web kestrel_snapshot ZLIB::ZLIB)
+
+# Builds the page's files into the program, with MapLibre's if scripts/build has unpacked them.
+file(GLOB files CONFIGURE_DEPENDS page/* ${PROJECT_BINARY_DIR}/maplibre/maplibre-gl*)
+set(contents "")
+set(table "")
+foreach(file IN LISTS files)
+  cmake_path(GET file FILENAME name)
+  string(MAKE_C_IDENTIFIER "kestrel_page_${name}" symbol)
+  string(APPEND contents "KESTREL_EMBED(${symbol}, \"${file}\");\n")
+  string(APPEND table "{\"${name}\", {${symbol}, ${symbol}_end}},\n")
+endforeach()
+configure_file(page_files.cc.in page_files.cc @ONLY)
+target_sources(kestrel_web PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page_files.cc)
+set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/page_files.cc PROPERTIES OBJECT_DEPENDS "${files}")

@@ -1,0 +1,115 @@
+#include "web/live_map.h"
+
+#include <zlib.h>
+
+#include <ranges>
+
+#include "web/methods.h"
+#include "web/page.h"
+#include "web/road_tile.h"
+
+namespace kestrel::web {
+namespace {
+
+constexpr std::string_view kTilePath = "/web/tiles/";
+// A browser has six requests open at a time.
+constexpr size_t kMostWaiting = 64;
+// After so long with no viewer, the node stops following speeds for the page.
+constexpr Duration kRestAfter = 60s;
+constexpr Duration kOrderPatience = 20s;
+
+struct TileRequest {
+  bool speeds = false;
+  TileId tile;
+};
+
+Result<TileRequest> parse_tile_path(std::string_view path) {
+  std::vector<std::string_view> parts;
+  for (const auto part : path.substr(kTilePath.size()) | std::views::split('/')) {
+    parts.emplace_back(part.begin(), part.end());
+  }
+  if (parts.size() == 4 && (parts[0] == "speeds" || parts[0] == "cells")) {
+    const auto number = [&](size_t index) {
+      constexpr uint64_t kTooLarge = 1U << TileId::kMaxZoom;
+      return static_cast<uint32_t>(std::min(net::parse_unsigned(parts[index]).value_or(kTooLarge), kTooLarge));
+    };
+    const TileId tile{static_cast<int>(number(1)), number(2), number(3)};
+    if (tile.exists()) return TileRequest{parts[0] == "speeds", tile};
+  }
+  return error(Code::kInvalidArgument, "a tile is {}speeds/Z/X/Y or cells/Z/X/Y, with Z up to {} and X and Y below 2^Z",
+               kTilePath, TileId::kMaxZoom);
+}
+
+net::Response tile_response(const std::string& tile) {
+  uLongf size = compressBound(tile.size());
+  std::string packed(size, '\0');
+  KESTREL_CHECK(compress2(reinterpret_cast<Bytef*>(packed.data()), &size, reinterpret_cast<const Bytef*>(tile.data()),
+                          tile.size(), Z_BEST_SPEED) == Z_OK);
+  packed.resize(size);
+  net::Response response = net::make_response(200, "application/vnd.mapbox-vector-tile", std::move(packed));
+  response.headers.add("Content-Encoding", "deflate");
+  response.headers.add("Cache-Control", "no-store");
+  return response;
+}
+
+void pass_orders_on(net::Router& router, const std::string& simulator_url) {
+  router.handle(kOrder, [simulator_url](const net::Call<pb::OrderRequest, pb::OrderResponse>& call) {
+    net::call(call.loop(), simulator_url, kOrder, call.request(), kOrderPatience,
+              [call](const Result<pb::OrderResponse>& response) { call.reply(response); });
+  });
+}
+
+}  // namespace
+
+LiveMap::LiveMap(const map::Map& map, net::Router& router, LiveMapOptions options)
+    : map_(map), options_(std::move(options)), thread_(kMostWaiting, kRestAfter, [this] { speeds_.reset(); }) {
+  serve_page(router);
+  router.handle("GET", fmt::format("{}*", kTilePath), net::Access::kQuery, std::bind_front(&LiveMap::serve_tile, this));
+  router.handle("POST", kOverview.path, kOverview.access, [this](const net::ExchangePtr& exchange) {
+    pb::OverviewRequest request;
+    value_or_fail(exchange->decode(request));
+    when_spare(exchange, [this, exchange] { exchange->respond(overview(), {}); });
+  });
+  if (!options_.simulator_url.empty()) pass_orders_on(router, options_.simulator_url);
+}
+
+void LiveMap::when_spare(const net::ExchangePtr& exchange, std::function<void()> answer) {
+  const bool added = thread_.try_add([this, exchange, answer = std::move(answer)](const std::stop_token& stop) {
+    if (BootClock::now() > exchange->deadline()) {
+      return exchange->fail({Code::kDeadlineExceeded, "this node had no time to spare for drawing"});
+    }
+    try {
+      if (!atlas_) atlas_.emplace(map_, stop);
+      if (!stop.stop_requested()) answer();
+    } catch (const std::exception& problem) {
+      exchange->fail({Code::kInternal, problem.what()});
+    }
+  });
+  if (!added) exchange->fail({Code::kResourceExhausted, "too many tiles are waiting to be drawn", 1s});
+}
+
+void LiveMap::serve_tile(const net::ExchangePtr& exchange) {
+  const TileRequest request = value_or_fail(parse_tile_path(exchange->request().path()));
+  when_spare(exchange, [this, exchange, request] {
+    exchange->respond(
+        tile_response(request.speeds ? speed_tile(request.tile) : draw_cells(map_, *atlas_, request.tile)));
+  });
+}
+
+std::string LiveMap::speed_tile(TileId tile) {
+  if (!speeds_) speeds_.emplace(map_, options_.node_url, options_.credentials);
+  speeds_->advance();
+  return draw_speeds(map_, *atlas_, tile, [this](SegmentId id) { return speeds_->of(id); });
+}
+
+pb::Overview LiveMap::overview() const {
+  pb::Overview overview;
+  *overview.mutable_south_west() = to_place(atlas_->bounds().south_west);
+  *overview.mutable_north_east() = to_place(atlas_->bounds().north_east);
+  *overview.mutable_downtown() = to_place(atlas_->downtown());
+  for (const RegionId region : map_.regions()) *overview.add_regions() = to_place(atlas_->downtown(region));
+  overview.set_demo(!options_.simulator_url.empty());
+  return overview;
+}
+
+}  // namespace kestrel::web

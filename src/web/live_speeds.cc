@@ -1,0 +1,36 @@
+#include "web/live_speeds.h"
+
+namespace kestrel::web {
+
+LiveSpeeds::LiveSpeeds(const map::Map& map, const std::string& node_url, const net::Credentials& credentials)
+    : map_(map),
+      thread_("web-speeds", credentials),
+      feed_(thread_.loop(), map, {.source_urls = {node_url}}),
+      snapshot_(feed_.find(0).value_or(nullptr)),
+      regions_(map.regions().size()) {}
+
+void LiveSpeeds::advance() {
+  snapshot::SnapshotPtr newest = feed_.newest();
+  if (newest == nullptr || newest == snapshot_) return;
+  snapshot_ = std::move(newest);
+  for (Region& region : regions_) region.asked = false;
+}
+
+std::optional<map::Speed> LiveSpeeds::of(SegmentId id) {
+  const RegionId region = map_.region_of(id);
+  if (!regions_[region].asked && snapshot_ != nullptr) fetch(region);
+  const std::vector<map::Speed>& speeds = regions_[region].speeds;
+  if (speeds.empty()) return std::nullopt;
+  return speeds[map_.region(region).segments.index_of(id)];
+}
+
+void LiveSpeeds::fetch(RegionId id) {
+  Region& region = regions_[id];
+  region.asked = true;
+  const uint64_t hash = snapshot_->seal(id).speeds();
+  if (hash == region.hash && !region.speeds.empty()) return;
+  region.hash = hash;
+  region.speeds = feed_.speeds(*snapshot_, id).value_or(std::vector<map::Speed>{});
+}
+
+}  // namespace kestrel::web

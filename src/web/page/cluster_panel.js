@@ -1,0 +1,58 @@
+// The cluster's status, as `kestrel status` has it.
+import {bar, byId, element, show} from './dom.js';
+import {pointFeature, toLonLat} from './geo.js';
+import * as units from './units.js';
+
+/** @param {Replies['Status']} status */
+export function showStatus(status) {
+  const alive = status.nodes.filter((node) => node.alive).length;
+  const backlog = units.count(Number(status.backlog ?? 0));
+  show('cluster-summary', `${alive} of ${status.nodes.length} up, ${backlog} probes waiting`);
+  byId('nodes').replaceChildren(...status.nodes.map((node) => nodeRow(node, status)));
+  showProblems(status.problems ?? []);
+}
+
+/** @param {string} reason Old figures must not pass for live ones. */
+export function showNoStatus(reason) {
+  show('cluster-summary', 'unknown');
+  byId('nodes').replaceChildren();
+  showProblems([`No status: ${reason}`]);
+}
+
+/**
+ * @param {Replies['Status']} status
+ * @param {Place[]} places
+ */
+export function regionLabels(status, places) {
+  return status.regions.slice(0, places.length).map(({segments = 0, replicas = []}, region) => {
+    const label = `Region ${region}: ${units.count(segments)} segments\n${replicas.join(', ')}`;
+    return pointFeature(toLonLat(places[region]), {label});
+  });
+}
+
+/** @param {string[]} problems */
+function showProblems(problems) {
+  byId('problems').replaceChildren(...problems.map((problem) => element('li', '', problem)));
+}
+
+/**
+ * @param {NodeStatus} nodeStatus
+ * @param {Replies['Status']} status
+ */
+function nodeRow({node, alive, load = 0, regions, report = {}}, status) {
+  const cells = (/** @type {(Node | string)[]} */ contents) => contents.map((content) => element('td', '', content));
+  if (!alive) return element('tr', 'worse', ...cells([node.name, 'down', '', '', '']));
+
+  const owned = status.regions.filter((region) => region.owner === node.name);
+  const probes = owned.reduce((sum, region) => sum + Number(region.backlog ?? 0), 0);
+  const bytes = report.backlogBytes ? `${(Number(report.backlogBytes) / 1e6).toFixed(1)} MB` : '–';
+  const row = element('tr', report.problem || node.draining ? 'warning' : '', ...cells([
+    node.name,
+    element('span', 'load', element('div', 'track', bar(load)), `${Math.round(100 * load)}%`),
+    String(regions ?? '–'),
+    report.snapshotAgeMs ? units.age(Number(report.snapshotAgeMs)) : '–',
+    owned.length > 0 ? `${units.count(probes)} probes` : bytes,
+  ]));
+  row.title = report.problem ?? (node.draining ? 'draining' : '');
+  return row;
+}

@@ -1,0 +1,67 @@
+import {call} from './api.js';
+import {regionLabels, showNoStatus, showStatus} from './cluster_panel.js';
+import {demoTools} from './demo_tools.js';
+import {messageOf, onChoice, show} from './dom.js';
+import {MapView} from './map_view.js';
+import {matchTool} from './match_tool.js';
+import {Question} from './question.js';
+import {routeTool} from './route_tool.js';
+
+const POLL_MS = 1000;
+
+/**
+ * @param {MapView} view
+ * @param {Record<string, Tool>} tools
+ */
+function offerTools(view, tools) {
+  let tool = tools.match;
+  onChoice('tools', (name) => {
+    tool = tools[name];
+    show('hint', tool.hint);
+  });
+  view.onClick(async (place) => {
+    show('notice', '');
+    try {
+      await tool.click(place);
+    } catch (problem) {
+      show('notice', messageOf(problem));
+    }
+  });
+}
+
+/**
+ * Polls for as long as the page is in sight.
+ * @param {(status: Replies['Status']) => void} onNewSnapshot
+ */
+async function followCluster(onNewSnapshot) {
+  for (let snapshot; ; await new Promise((resume) => setTimeout(resume, POLL_MS))) {
+    if (document.hidden) continue;
+    try {
+      const status = await call('Status');
+      showStatus(status);
+      if (status.servableSnapshot !== snapshot) onNewSnapshot(status);
+      snapshot = status.servableSnapshot;
+    } catch (problem) {
+      showNoStatus(messageOf(problem));
+    }
+  }
+}
+
+async function start() {
+  show('hint', 'Reading the map…');
+  const overview = await call('Overview');
+  const view = new MapView(overview);
+  await view.ready;
+  const question = new Question(view);
+  const tools = {match: matchTool(view, question), route: routeTool(view, question)};
+  offerTools(view, overview.demo ? {...tools, ...demoTools(view)} : tools);
+  followCluster((status) => {
+    view.draw('regions', regionLabels(status, overview.regions));
+    view.refreshSpeeds();
+    question.refresh();
+  });
+  return view;
+}
+
+/** For the browser's console, and for tests. */
+export const view = await start().catch((problem) => show('hint', `The map cannot start: ${messageOf(problem)}`));

@@ -1,0 +1,99 @@
+// The matching call: 50 drivers to one pickup. The drivers are made up, since no query caller may read real probes.
+import {call} from './api.js';
+import {bar, byId, element} from './dom.js';
+import {decodePolyline, lineFeature, moved, pointFeature, toLonLat, toPoint} from './geo.js';
+import {change} from './question.js';
+import * as units from './units.js';
+
+const DRIVERS = 50;
+const FARTHEST_M = 1800;
+const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
+
+/** @typedef {{index: number, place: LonLat, durationMs: number, distanceM: number}} Driver */
+
+/**
+ * @param {import('./map_view.js').MapView} view
+ * @param {import('./question.js').Question} question
+ * @returns {Tool}
+ */
+export function matchTool(view, question) {
+  return {
+    hint: 'Click a pickup to rank 50 made-up drivers round it.',
+    click(pickup) {
+      view.draw('stops', [pointFeature(pickup, {label: 'P', fill: '#ffb454'})]);
+      const match = new Match(view, pickup);
+      return question.set(() => match.ask());
+    },
+  };
+}
+
+class Match {
+  /** @type {number[] | undefined} */
+  #firstMs;
+  /** @type {Driver | undefined} */
+  #traced;
+
+  /**
+   * @param {import('./map_view.js').MapView} view
+   * @param {LonLat} pickup
+   */
+  constructor(view, pickup) {
+    this.view = view;
+    this.pickup = toPoint(pickup);
+    // A sunflower's spiral spreads them evenly.
+    this.sources = Array.from({length: DRIVERS}, (_, i) =>
+      toPoint(moved(pickup, FARTHEST_M * Math.sqrt((i + 1) / DRIVERS), i * GOLDEN_ANGLE)));
+  }
+
+  /** @returns {Promise<import('./question.js').Answer>} */
+  async ask() {
+    const request = {sources: this.sources, targets: [this.pickup], withDistances: true, withPositions: true};
+    const reply = await call('Matrix', request);
+    const ranked = reply.durationsMs
+      .map((durationMs, index) =>
+        ({index, durationMs, distanceM: reply.distancesM[index], place: toLonLat(reply.sourcePositions[index])}))
+      .filter((driver) => driver.durationMs >= 0)
+      .sort((a, b) => a.durationMs - b.durationMs);
+    if (ranked.length === 0) throw new Error('No driver can reach that place. Click nearer to a road.');
+    const firstMs = (this.#firstMs ??= reply.durationsMs);
+    return {
+      snapshot: reply.snapshot,
+      durationMs: ranked[0].durationMs,
+      detail: `for the best of ${ranked.length}`,
+      draw: () => this.#draw(ranked, firstMs),
+    };
+  }
+
+  /**
+   * @param {Driver[]} ranked
+   * @param {number[]} firstMs
+   */
+  #draw(ranked, firstMs) {
+    const fill = (/** @type {number} */ rank) => (rank === 0 ? '#7cc4ff' : rank < 10 ? '#f1f5fa' : '#93a1b5');
+    this.view.draw('drivers', ranked.map(({place}, i) => pointFeature(place, {label: String(i + 1), fill: fill(i)})));
+    const longestMs = ranked[ranked.length - 1].durationMs;
+    byId('drivers').replaceChildren(...ranked.map((driver, rank) => {
+      const row = element('li', '',
+        element('span', 'faint', String(rank + 1)),
+        element('strong', '', units.duration(driver.durationMs)),
+        bar(driver.durationMs / longestMs),
+        element('span', 'faint', units.distance(driver.distanceM)),
+        change(firstMs[driver.index] < 0 ? 0 : driver.durationMs - firstMs[driver.index]));
+      row.onmouseenter = () => this.#trace(driver, row);
+      return row;
+    }));
+    this.#trace(ranked[0], /** @type {Element} */ (byId('drivers').firstElementChild));
+  }
+
+  /**
+   * Draws a driver's way, unless the list has moved on by the time that it is known.
+   * @param {Driver} driver
+   * @param {Element} row
+   */
+  async #trace(driver, row) {
+    this.#traced = driver;
+    const route = await call('Route', {points: [this.sources[driver.index], this.pickup]}).catch(() => undefined);
+    if (this.#traced !== driver || !row.isConnected) return;
+    this.view.draw('route', route ? [lineFeature(decodePolyline(route.polyline))] : []);
+  }
+}

@@ -1,0 +1,43 @@
+// The parts of a node's replies that the page reads. JSON leaves out default values, and has 64-bit integers as text.
+
+interface Place {
+  lon?: number;
+  lat?: number;
+}
+
+interface Snapshot {
+  id: string;
+  ageMs?: string;
+  degraded?: boolean;
+  degradedReason?: string;
+}
+
+interface NodeStatus {
+  node: {name: string; draining?: boolean};
+  alive?: boolean;
+  load?: number;
+  regions?: number;
+  report?: {snapshotAgeMs?: string; backlogBytes?: string; problem?: string};
+}
+
+interface Replies {
+  Matrix: {snapshot: Snapshot; durationsMs: number[]; distancesM: number[]; sourcePositions: Place[]};
+  Route: {snapshot: Snapshot; durationMs?: number; distanceM?: number; polyline: string};
+  Status: {
+    servableSnapshot?: string;
+    backlog?: string;
+    nodes: NodeStatus[];
+    regions: {segments?: number; replicas?: string[]; owner?: string; backlog?: string}[];
+    problems?: string[];
+  };
+  Overview: {southWest: Place; northEast: Place; downtown: Place; regions: Place[]; demo?: boolean};
+  Order: {line?: Place[]};
+}
+
+type LonLat = [number, number];
+
+/** What a click on the map does. */
+interface Tool {
+  hint: string;
+  click(place: LonLat): Promise<void> | void;
+}
