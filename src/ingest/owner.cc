@@ -19,6 +19,10 @@ net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<
   done.set(std::move(stored));
 }
 
+int64_t calendar_offset_ms(const SealCall& call) {
+  return call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
+}
+
 }  // namespace
 
 Owner::Owner(Workshop& shop, const SealCall& first)
@@ -26,6 +30,7 @@ Owner::Owner(Workshop& shop, const SealCall& first)
       region_(first.request().region()),
       reader_(shop.loop, shop.lanes, region_, first.request().previous()),
       sealer_(std::make_shared<Sealer>(shop.map, region_)),
+      calendar_offset_ms_(calendar_offset_ms(first)),
       last_report_(shop.loop.now()),
       scope_(shop.loop) {
   ask(first);
@@ -36,7 +41,8 @@ void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
   wanted_until_ = scope_.now() + std::chrono::milliseconds{call.request().hold_ms()};
-  calendar_offset_ms_ = call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
+  const int64_t offset_ms = calendar_offset_ms(call);
+  calendar_step_ms_ += std::max<int64_t>(0, offset_ms - std::exchange(calendar_offset_ms_, offset_ms));
   shop_.lanes.live.hurry();
 }
 
@@ -96,8 +102,11 @@ net::Task<Result<>> Owner::match_next() {
   while (going && !reader_.has_reads()) going = co_await reader_.read(can_seal());
   if (!going) co_return going;
 
-  const auto matching =
-      work([tracker = tracker_, reads = reader_.take_reads(), now = unix_ms()] { return tracker->take(reads, now); });
+  const int64_t step_ms = std::exchange(calendar_step_ms_, 0);
+  const auto matching = work([tracker = tracker_, reads = reader_.take_reads(), now = unix_ms(), step_ms] {
+    tracker->skip_time(step_ms);
+    return tracker->take(reads, now);
+  });
   while (going && !matching.ready() && reader_.can_read_ahead()) going = co_await reader_.read(true);
   const size_t fixes = co_await matching;
   shop_.throughput.count(fixes);

@@ -74,7 +74,9 @@ class Owner {
 
   std::optional<SealCall> waiting_;
   Instant wanted_until_;
-  int64_t calendar_offset_ms_ = 0;
+  int64_t calendar_offset_ms_;
+  // How far the calendar has stepped forward since the tracker last heard the time.
+  int64_t calendar_step_ms_ = 0;
   bool gave_up_ = false;
 
   bool has_sealed_ = false;

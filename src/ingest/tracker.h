@@ -33,6 +33,9 @@ class Tracker {
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);
 
+  // The calendar has stepped forward, which must not age the evidence.
+  void skip_time(int64_t step_ms) { traffic_.skip_time(step_ms); }
+
   // What a seal made now would cover.
   const store::Coverage& covered() const { return covered_; }
   // Everything acknowledged before this is covered.

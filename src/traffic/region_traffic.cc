@@ -110,6 +110,10 @@ class RegionTraffic::Parts {
     for (Shard& shard : shards_) collect(shard.output());
   }
 
+  void skip_time(int64_t step_ms) {
+    if (now_unix_ms_) *now_unix_ms_ += step_ms;
+  }
+
   Estimate estimate() {
     const std::vector<Jams::Jammed> jammed = jams_.find();
     // What was learned in a jam would outlast it.
@@ -191,6 +195,7 @@ void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Us
   parts_->add(fixes, received_unix_ms, use);
 }
 void RegionTraffic::advance(int64_t now_unix_ms) { parts_->advance(now_unix_ms); }
+void RegionTraffic::skip_time(int64_t step_ms) { parts_->skip_time(step_ms); }
 Estimate RegionTraffic::estimate() { return parts_->estimate(); }
 std::optional<int64_t> RegionTraffic::recent_fixes_unix_ms() const { return parts_->recent_fixes_unix_ms(); }
 Counts RegionTraffic::counts() const { return parts_->counts(); }

@@ -79,6 +79,9 @@ class RegionTraffic {
   // which its latest part was received. The clock may step either way.
   void advance(int64_t now_unix_ms);
 
+  // The clock has stepped forward by this much, which is no time that has passed.
+  void skip_time(int64_t step_ms);
+
   // The speeds as of the last `advance`.
   Estimate estimate();
 

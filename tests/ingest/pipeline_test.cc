@@ -148,6 +148,15 @@ TEST_P(PipelineTest, ALateFeedIsDegraded) {
   EXPECT_THAT(cluster_.degraded_reason(), HasSubstr("silent or late"));
 }
 
+TEST_P(PipelineTest, AJamOutlastsEveryClockSteppingForward) {
+  cluster_.drivers.kmh = 4;
+  run_for(40s);
+  cluster_.drivers.sending = false;
+  for (Machine* machine : cluster_.ingest) machine->step_calendar(200s);
+  run_for(15s);
+  EXPECT_LT(kmh(), 9);
+}
+
 TEST_P(PipelineTest, OneNodesClockMayStepByADay) {
   cluster_.publisher().step_calendar(GetParam() % 2 == 0 ? 24h : -24h);
   const size_t acknowledged = cluster_.history.acknowledged();
