@@ -115,7 +115,8 @@ class RegionTraffic::Parts {
   }
 
   Estimate estimate() {
-    const std::vector<Jams::Jammed> jammed = jams_.find();
+    std::vector<Jams::Jammed> jammed = jams_.find();
+    std::erase_if(jammed, [&](Jams::Jammed jam) { return !flow_.is_unusual(jam.index, jam.pace); });
     // What was learned in a jam would outlast it.
     for (const Jams::Jammed& jam : jammed) flow_.forget(jam.index);
     Estimate estimate = flow_.estimate();

@@ -17,12 +17,14 @@ constexpr float kEvidencePerWeight = 16;
 
 // One passage counts as no slower than this many times what was expected, and no faster than kFastestPace.
 constexpr float kSurpriseRatio = 1.8F;
-constexpr float kCrawlRatio = 3;
 constexpr float kFastestPace = 0.5F;
 constexpr float kSlowestAlonePace = 2.5F;
+// Beyond these multiples of what was expected, a passage is a crawl, and several crawls are a jam.
+constexpr float kCrawlRatio = 3;
+constexpr float kUnusualRatio = 3.2F;
 // A longer stop is the driver's own business.
 constexpr float kLongestRedS = 100;
-constexpr float kLongestGiveWayS = 10;
+constexpr float kLongestGiveWayS = 15;
 
 }  // namespace
 
@@ -57,7 +59,7 @@ void Flow::add(const Passage& passage, Road& road) {
 
   // Waits are remembered for so long that a driver who keeps coming back would pile them up.
   const float wait_s = passage.stood_s + passage.moving_s - pace * free_flow_s;
-  if (is_back || wait_s > (road.signal ? kLongestRedS : kLongestGiveWayS)) return;
+  if (is_back || passage.was_held_up || wait_s > (road.signal ? kLongestRedS : kLongestGiveWayS)) return;
   const float weight = trust * faded(passage.age_s / kWaitMemoryS);
   for (Tally* tally : {&road.wait_s, &usual_wait_s_[road.group][road.signal]}) {
     tally->sum += (wait_s - passage.turn_s) * weight;
@@ -76,6 +78,8 @@ float Flow::admit(Road& road, DriverTag driver, float weight) {
   road.driver_weights[0] += static_cast<uint8_t>(admitted * 100);
   return admitted;
 }
+
+bool Flow::is_unusual(uint32_t index, float pace) const { return pace > kUnusualRatio * roads_[index].expected_pace; }
 
 // An estimate does not say how a time divides. At lights, what the zone's pace leaves over is taken for the wait.
 void Flow::restore(const Estimate& estimate) {

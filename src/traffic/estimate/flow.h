@@ -26,7 +26,9 @@ class Flow {
 
   // Takes what an estimate knows of the segments whose evidence is at most kMostEvidence. Call it first.
   void restore(const Estimate& estimate);
-  // Drops the recent evidence on a segment, counted from the region's first.
+  // Whether a pace is so far above what is expected of a segment that it is more than the luck of a few drivers.
+  bool is_unusual(uint32_t index, float pace) const;
+  // Drops the recent evidence on a segment. Both count it from the region's first.
   void forget(uint32_t index) { roads_[index].pace = {}; }
 
   Estimate estimate();

@@ -12,13 +12,16 @@ namespace {
 constexpr uint32_t kClockStartS = 100'000;
 // With the period of snapshots, this bounds how long a jam outlasts its last witness.
 constexpr float kWitnessLastsS = 75;
+// After a while a witness starts to lose this share of its weight.
+constexpr float kFreshS = 15;
+constexpr float kWeightLost = 0.8F;
 constexpr float kInheritedLastsS = 45;
 // A car that was about to leave when the jam began proves nothing.
-constexpr float kOnsetS = 4;
+constexpr float kOnsetS = 2;
 
 // A driver weighs 1 at most.
-constexpr float kWeightNeeded = 1.5F;
-constexpr float kSinglePasserWeight = 0.4F;
+constexpr float kWeightNeeded = 1.65F;
+constexpr float kSinglePasserWeight = 0.7F;
 // Among sixty cars at a rank a few always seem to creep, and downtown a passer may have been in the next street. So
 // neither settles the matter, and both raise the weight needed. As much doubt as one device can cause is overlooked.
 constexpr float kStanderDoubt = 0.5F;
@@ -28,14 +31,14 @@ constexpr float kDoubtMemoryS = 30;
 
 // To get through is to drive this share of a segment faster than this, with no longer stop than a red light.
 constexpr float kPassedShare = 0.3F;
-constexpr float kPassedPace = 2.4F;
+constexpr float kPassedPace = 2.8F;
 constexpr float kPassedStoodS = 100;
 
 // Witnesses this far apart along a road are in one jam, unless a segment has a crowd of its own.
 constexpr float kTogetherM = 300;
 constexpr size_t kCrowd = 12;
 // A jam is taken to reach this far beyond its witnesses, over segments with no passer and little doubt.
-constexpr float kBeyondM = 350;
+constexpr float kBeyondM = 450;
 constexpr float kBarringDoubt = 1.5F;
 constexpr int kMaxSegmentsWalked = 40;
 
@@ -88,9 +91,9 @@ void Jams::add(const Observations& observations) {
 }
 
 void Jams::add(const Passage& passage, Defence& defence) {
-  const bool got_through = passage.left && passage.driven_m > kPassedShare * defence.length_m &&
-                           passage.moving_s * defence.free_flow_m_s < kPassedPace * passage.driven_m &&
-                           passage.stood_s < kPassedStoodS;
+  const bool got_through =
+      passage.left_briskly && !passage.was_held_up && passage.driven_m > kPassedShare * defence.length_m &&
+      passage.moving_s * defence.free_flow_m_s < kPassedPace * passage.driven_m && passage.stood_s < kPassedStoodS;
   if (!got_through) return;
   if (passage.is_certain) {
     defence.note_passer(passage.driver, seconds_ago(passage.age_s));
@@ -150,7 +153,10 @@ float Jams::confirmed_pace(uint32_t index, Second since) {
 
   std::ranges::sort(nearby_, {}, [](const Witness& w) { return std::tuple{w.driver, ~w.heard, w.index}; });
   nearby_.erase(std::ranges::unique(nearby_, {}, &Witness::driver).begin(), nearby_.end());
-  for (const Witness& witness : nearby_) needed -= witness.weight;
+  for (const Witness& witness : nearby_) {
+    needed -= witness.weight *
+              (1 - kWeightLost * ramp(static_cast<float>(seconds_ago(0) - witness.heard), kFreshS, kWitnessLastsS));
+  }
   if (needed > 0) return 0;
   // The lower median, so that one of two cannot exaggerate.
   const auto median = nearby_.begin() + static_cast<ptrdiff_t>((nearby_.size() - 1) / 2);

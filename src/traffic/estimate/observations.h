@@ -34,6 +34,10 @@ struct Passage {
   bool is_certain = true;
   // Whether it ends at the segment's head.
   bool left = false;
+  // Whether the driver was then surely moving faster than a crawl.
+  bool left_briskly = false;
+  // Whether the driver was surely in a jam on the way.
+  bool was_held_up = false;
 };
 
 // A driver's word that it is held up on a segment. It replaces that driver's earlier word on the segment.

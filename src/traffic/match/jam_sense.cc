@@ -29,13 +29,15 @@ constexpr float kLeastConviction = 0.4F;
 // Longer than a red light, and shorter than a rest.
 constexpr float kStandstillS = 120;
 constexpr float kParkedS = 900;
-constexpr float kStandingWeight = 0.6F;
+constexpr float kStandingWeight = 0.52F;
 
 // A creeping car moves on, so those who passed long ago passed it elsewhere.
 constexpr float kOvertakenWithinS = 30;
 constexpr float kComplainEveryS = 3;
 constexpr float kCountWaitEveryS = 15;
 constexpr float kSpeedMemoryS = 30;
+// Between a crawl and this, a driver keeps quiet: in a crowded centre that is everyday traffic.
+constexpr float kJamPace = 4.5F;
 constexpr float kSlowestPace = 30;
 
 }  // namespace
@@ -66,7 +68,7 @@ void JamSense::speak(const Piece& piece, const Leg& leg, Observations& out) {
   const bool is_stuck = has_driven_ && piece.road_class <= map::RoadClass::kSecondary &&
                         spell_.standing_s > kStandstillS && spell_.standing_s < kParkedS;
 
-  if (conviction > kLeastConviction && pace > kCrawlPace) {
+  if (conviction > kLeastConviction && pace > kJamPace) {
     complain(conviction, pace, std::min(spell_.lasted_s, kOvertakenWithinS));
   } else if (is_stuck) {
     complain(kStandingWeight, kSlowestPace, spell_.standing_s);

@@ -14,6 +14,7 @@ class JamSense {
   // `piece` is where the leg ends.
   void add(const Piece& piece, const Leg& leg, Observations& out);
 
+  bool is_held_up() const { return spell_.complained_at_s > 0; }
   // False for a car that has been parked ever since it was first heard.
   bool has_driven() const { return has_driven_; }
 

@@ -95,7 +95,7 @@ void Matcher::report(Track& track, const Leg& leg, Use use) {
   std::vector<Passage>& passages = output_.observations.passages;
   const size_t before = passages.size();
   track.jam_sense.add(graph_[leg.path.to.piece], leg, output_.observations);
-  track.meter.add(graph_, leg, track.jam_sense.has_driven(), passages);
+  track.meter.add(graph_, leg, track.jam_sense, passages);
   if (use == Use::kTracksOnly) passages.resize(before);
 }
 

@@ -14,6 +14,9 @@ constexpr float kTrustedDoubt = 1.5F;
 constexpr float kCertainErrorM = 16;
 // Slower than this, beyond what GPS error explains, is standing.
 constexpr float kStandingSpeed = 0.4F;
+// A car is brisk if it beats this pace by so many times the doubt in its speed.
+constexpr float kBriskPace = 4;
+constexpr float kBriskDoubts = 0;
 constexpr float kStays = -1;
 
 // Calls visit(piece, metres driven on it, seconds charged for the turn that leaves its segment or kStays).
@@ -65,8 +68,8 @@ Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
 
 }  // namespace
 
-void TripMeter::add(const PieceGraph& graph, const Leg& leg, bool has_driven, std::vector<Passage>& out) {
-  if (!leg.path.is_known() || !has_driven) {
+void TripMeter::add(const PieceGraph& graph, const Leg& leg, const JamSense& sense, std::vector<Passage>& out) {
+  if (!leg.path.is_known() || !sense.has_driven()) {
     *this = {};
     return;
   }
@@ -79,12 +82,15 @@ void TripMeter::add(const PieceGraph& graph, const Leg& leg, bool has_driven, st
     if (start == previous_.segment) {
       previous_.stood_s += current_.moving_s + current_.stood_s;
       previous_.left = false;
+      previous_.age_s = 0;
       current_ = std::exchange(previous_, {});
     } else {
       current_ = {.segment = start};
     }
   }
+  previous_.age_s += leg.elapsed_s;
   share_out(graph, leg, out);
+  current_.was_held_up |= sense.is_held_up() && leg.error_m < kCertainErrorM;
   if (is_clear_of_junction(leg)) flush(previous_, leg, out);
   if (current_.moving_s > kReportEveryS && current_.stood_s < 5 && current_.driven_m > 10 * leg.jitter_m) {
     const SegmentId segment = current_.segment;
@@ -100,6 +106,9 @@ bool TripMeter::is_clear_of_junction(const Leg& leg) const {
 
 void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<Passage>& out) {
   Split split = split_time(graph, leg, cruise_m_s_);
+  const float seen_m_s = leg.has_speedometer() ? std::max(leg.from_m_s, leg.to_m_s)
+                                               : std::max(leg.to_m_s, leg.path.length_m / leg.elapsed_s);
+  const float speed_m_s = seen_m_s - kBriskDoubts * leg.speed_doubt_m_s();
   walk(graph, leg.path, [&](const Piece& piece, float part_m, float turn_s) {
     current_.segment = piece.segment;
     current_.driven_m += part_m;
@@ -112,13 +121,15 @@ void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<P
     flush(previous_, leg, out);
     previous_ = std::exchange(current_, {});
     previous_.left = true;
+    previous_.left_briskly = speed_m_s * kBriskPace > piece.free_flow_m_s();
+    previous_.age_s = leg.elapsed_s / 2;
     previous_.turn_s = turn_s;
   });
 }
 
 void TripMeter::flush(Passage& passage, const Leg& leg, std::vector<Passage>& out) {
   if (passage.segment.valid() && passage.driven_m > 0) {
-    passage.age_s = leg.age_s;
+    passage.age_s += leg.age_s;
     passage.is_certain = leg.error_m < kCertainErrorM;
     passage.driver = leg.driver;
     passage.trust = 1 / (1 + square(leg.speed_doubt_m_s() * (1 / kTrustedDoubt)));

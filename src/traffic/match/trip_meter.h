@@ -2,15 +2,15 @@
 
 #include <vector>
 
-#include "traffic/match/leg.h"
+#include "traffic/match/jam_sense.h"
 
 namespace kestrel::traffic {
 
 // Turns one driver's legs into passages: it splits their time into moving and standing, and shares it among segments.
 class TripMeter {
  public:
-  // Reports nothing of a car that `has_driven` nowhere yet: it is parked, and only its GPS error moves.
-  void add(const PieceGraph& graph, const Leg& leg, bool has_driven, std::vector<Passage>& out);
+  // Reports nothing of a car that has driven nowhere yet: it is parked, and only its GPS error moves.
+  void add(const PieceGraph& graph, const Leg& leg, const JamSense& sense, std::vector<Passage>& out);
 
  private:
   bool is_clear_of_junction(const Leg& leg) const;
