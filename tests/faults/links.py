@@ -54,8 +54,11 @@ class Links:
     def cut(self, pairs: frozenset[tuple[str, str]]) -> None:
         self._cuts[pairs] = 0
 
-    def mend(self, pairs: frozenset[tuple[str, str]]) -> int:
-        return self._cuts.pop(pairs)
+    def held(self, pairs: frozenset[tuple[str, str]]) -> int:
+        return self._cuts[pairs]
+
+    def mend(self, pairs: frozenset[tuple[str, str]]) -> None:
+        del self._cuts[pairs]
 
     def _find_callers(self) -> dict[Ports, str]:
         inodes = socket_inodes()

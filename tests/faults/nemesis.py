@@ -132,9 +132,11 @@ class Nemesis:
     def _hold(self, kind: str, impaired: list[str], pairs: frozenset[tuple[str, str]]) -> Span:
         with self.logged(kind, impaired) as fault:
             self.cluster.links.cut(pairs)
+            time.sleep(1)  # For it to bite, before another fault silences the far side.
             yield
-            if held := self.cluster.links.mend(pairs):
+            if held := self.cluster.links.held(pairs):
                 fault.evidence = f"{held} bytes were held back"
+            self.cluster.links.mend(pairs)
 
     @contextmanager
     def overload(self) -> Span:
