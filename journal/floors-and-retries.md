@@ -23,6 +23,6 @@ The two pull against each other: a hedge goes to another replica, which may be a
   calls in flight, so it stops being chosen after the first one or two, long before the controller notices.
 - Hedges and retries after a refusal share a budget of a tenth of the calls. Retries after a failed connection are free,
   since no server did any work. A call that has been silent for 120 ms is hedged even with no budget: a working node
-  sheds after 100 ms, so that call is lost rather than queued.
+  answers or sheds sooner, so that call is lost rather than queued.
 - A query node never passes a call from the library or from another node on to a second query node. So one layer
   retries, and no call can go round in a circle.

@@ -31,7 +31,6 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   const query::Terms terms{
       .floor = std::max(request.min_snapshot(), floor_of(exchange)),
       .home = client::home_region(map_.region_grid(), request),
-      .arrived = exchange.arrived(),
       .deadline = std::min(exchange.deadline(), exchange.arrived() + (bulk ? kBulkPatience : kQuickPatience))};
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.

@@ -120,8 +120,8 @@ struct Client::State {
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
         reply(past_floor(decode<Out>(response, options.json), least));
       };
-      worker.balancer->send(Destination::near(home_region(worker.grid, request)), encode(method.path, request), effort,
-                            std::move(accept));
+      const auto replicas = Destination::near(home_region(worker.grid, request), far_region(worker.grid, request));
+      worker.balancer->send(replicas, encode(method.path, request), effort, std::move(accept));
     });
   }
 

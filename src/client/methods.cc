@@ -42,4 +42,16 @@ RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& req
   return region_at(grid, request.position());
 }
 
+RegionId far_region(const map::RegionGrid& grid, const v1::MatrixRequest& request) {
+  return first_region(grid, request.targets_size() < request.sources_size() ? request.sources() : request.targets());
+}
+
+RegionId far_region(const map::RegionGrid& grid, const v1::RouteRequest& request) {
+  return request.points().empty() ? RegionId{} : region_at(grid, *request.points().rbegin());
+}
+
+RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& request) {
+  return region_at(grid, request.destination());
+}
+
 }  // namespace kestrel::client

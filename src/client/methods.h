@@ -35,4 +35,9 @@ RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& reque
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
 
+// The region at a call's other end, likewise. A replica that holds it too answers without asking another.
+RegionId far_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
+RegionId far_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
+RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
+
 }  // namespace kestrel::client

@@ -4,6 +4,13 @@
 
 namespace kestrel::client {
 
+namespace {
+
+// Asking another node for a piece of a call takes about as long as waiting behind this many calls.
+constexpr double kCostOfHelp = 16;
+
+}  // namespace
+
 Peers::Peers(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed)
     : views_(views), random_(random_seed) {
   for (const std::string& url : seeds.query) query_seeds_.push_back(peer_at(url));
@@ -19,12 +26,16 @@ void Peers::follow_view() {
     nodes_ = query_nodes_ = ingest_nodes_ = {};
     for (const cluster::pb::Node& node : view->nodes()) {
       nodes_.push_back(peer_at(node.url()));
+      nodes_.back()->regions.clear();
       if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(nodes_.back());
       if (node.role() == cluster::pb::INGEST) ingest_nodes_.push_back(nodes_.back());
     }
     replicas_.assign(view->layout().regions_size(), {});
     for (size_t region = 0; region < replicas_.size(); ++region) {
-      for (const cluster::NodeIndex node : view->replicas(RegionId{region})) replicas_[region].push_back(nodes_[node]);
+      for (const cluster::NodeIndex node : view->replicas(RegionId{region})) {
+        replicas_[region].push_back(nodes_[node]);
+        nodes_[node]->regions.emplace_back(region);
+      }
     }
   }
   for (cluster::NodeIndex node = 0; node < nodes_.size(); ++node) nodes_[node]->load = view->load(node);
@@ -38,13 +49,13 @@ Peer* Peers::choose(const Destination& destination, std::span<Peer* const> tried
   if (destination.holders_only) return best_of_two(replicas, tried, now);
 
   const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
-  Peer* chosen = best_of_two(first, tried, now);
+  Peer* chosen = best_of_two(first, tried, now, destination.also == destination.region ? RegionId{} : destination.also);
   if (chosen != nullptr && chosen->shunned_until <= now) return chosen;
   Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, tried, now);
   return chosen == nullptr || (seed != nullptr && seed->shunned_until <= now) ? seed : chosen;
 }
 
-Peer* Peers::best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now) {
+Peer* Peers::best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now, RegionId also) {
   if (candidates.empty()) return nullptr;
   // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
   // keeps every client from flocking to the node that last reported least.
@@ -58,8 +69,10 @@ Peer* Peers::best_of_two(const List& candidates, std::span<Peer* const> tried, I
   for (size_t seen = 0; seen < candidates.size() && healthy < 2; ++seen, at = (at + 1) % candidates.size()) {
     Peer* peer = candidates[at];
     if (std::ranges::find(tried, peer) != tried.end()) continue;
-    if (peer->shunned_until <= now) ++healthy;
-    if (const double peer_cost = cost(*peer); best == nullptr || peer_cost < best_cost) {
+    const bool needs_help = also.valid() && !std::ranges::binary_search(peer->regions, also);
+    if (peer->shunned_until <= now && !needs_help) ++healthy;
+    if (const double peer_cost = cost(*peer) + (needs_help ? kCostOfHelp : 0);
+        best == nullptr || peer_cost < best_cost) {
       best = peer;
       best_cost = peer_cost;
     }

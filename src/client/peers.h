@@ -14,19 +14,22 @@ namespace kestrel::client {
 // Which nodes can take a call.
 struct Destination {
   static Destination ingest() { return {cluster::pb::INGEST, {}, false}; }
-  // The region's replicas, or any query node if it has none or is not valid.
-  static Destination near(RegionId region) { return {cluster::pb::QUERY, region, false}; }
+  // The region's replicas, best those that hold `also` too; or any query node if it has none or is not valid.
+  static Destination near(RegionId region, RegionId also = {}) { return {cluster::pb::QUERY, region, false, also}; }
   // The region's replicas only.
   static Destination holder_of(RegionId region) { return {cluster::pb::QUERY, region, true}; }
 
   cluster::pb::Role role;
   RegionId region;
   bool holders_only;
+  RegionId also;
 };
 
 // What one thread has seen of one node.
 struct Peer {
   std::string url;
+  // Those that it is a replica of, ascending.
+  std::vector<RegionId> regions;
   uint32_t in_flight = 0;
   // The share of its threads that the node says is busy.
   double load = 0;
@@ -53,7 +56,7 @@ class Peers {
 
   void follow_view();
   Peer* peer_at(const std::string& url);
-  Peer* best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now);
+  Peer* best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now, RegionId also = {});
 
   const cluster::ViewSource& views_;
   uint64_t generation_ = 0;

@@ -60,8 +60,8 @@ inline uint64_t border_length(const Costs& costs, const Crossing& crossing) {
 
 // The length of a reach of a label's step.
 inline uint64_t label_length(Reach reach) {
-  KESTREL_CHECK(reach.place < reach.step->label->lengths_cm.size());
-  return reach.step->label->lengths_cm[reach.place];
+  const std::vector<uint64_t>& lengths = reach.step->label->lengths_cm;
+  return lengths.empty() ? 0 : lengths[reach.place];
 }
 
 }  // namespace kestrel::overlay

@@ -100,7 +100,7 @@ class Search {
   // Picks the method that suits the matrix's shape. Lengths cost several times as much as times alone.
   Matrix matrix(const Costs& costs, std::span<const End> sources, std::span<const End> targets, bool with_lengths);
 
-  // Nothing if there is no path. Labels need lengths.
+  // Nothing if there is no path. A label without lengths leaves its stretch out of the route's length.
   std::optional<Route> route(const Costs& costs, const End& source, const End& target);
 
   // Takes one or more positions, all in one held region.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/path.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -111,7 +113,7 @@ net::Task<Result<overlay::Matrix>> AcrossRegions::matrix(const Side& sources, co
 
 net::Task<Result<std::optional<overlay::Route>>> AcrossRegions::leg(const Side& source, const Side& target) {
   const PartsBySite sites = by_site(source);
-  const Result<std::vector<std::string>> made = co_await labels(target, sites, true);
+  const Result<std::vector<std::string>> made = co_await labels(target, sites, false);
   if (!made) co_return error_of(made);
 
   std::optional<overlay::Route> best;
@@ -152,16 +154,19 @@ net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<co
     stretches.push_back(from_wire(*stretch));
   }
   overlay::splice(route, stretches);
+  // A label's lengths would cost a path to every border segment, so the route's is added up here.
+  const Path path{route.segments, route.source.offset, route.target.offset};
+  route.length_cm = 0;
+  for (size_t at = 0; at < route.segments.size(); ++at) route.length_cm += path.length_cm(map(), at);
   co_return Result<>{};
 }
 
 net::Task<Result<std::vector<map::Weight>>> AcrossRegions::weights(std::span<const SegmentId> segments) {
-  const map::Map& map = staged_.costs.top->layout().map();
   std::vector<net::Future<Result<pb::WeighResponse>>> replies;
   while (!segments.empty()) {  // One piece for each run of segments in one region.
-    const RegionId region = map.region_of(segments.front());
+    const RegionId region = map().region_of(segments.front());
     pb::WeighRequest request;
-    for (; !segments.empty() && map.region(region).segments.contains(segments.front());
+    for (; !segments.empty() && map().region(region).segments.contains(segments.front());
          segments = segments.subspan(1)) {
       request.add_segments(segments.front().value);
     }

@@ -29,6 +29,7 @@ class AcrossRegions {
   // The indexes of a side's parts, for each site that has any.
   using PartsBySite = std::map<Site, std::vector<uint32_t>>;
 
+  const map::Map& map() const { return staged_.costs.top->layout().map(); }
   Site site_of(RegionId region) const { return staged_.holds(region) ? kHere : region; }
   PartsBySite by_site(const Side& side) const;
   template <typename In, typename Out>

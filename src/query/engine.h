@@ -13,7 +13,6 @@ struct Terms {
   SnapshotId floor = 0;
   // client::home_region of the call.
   RegionId home;
-  Instant arrived;
   Instant deadline;
 };
 

@@ -10,11 +10,27 @@ namespace {
 constexpr Duration kTransportCost = 6us;
 constexpr uint32_t kMaxBulkQueue = 64;
 
+// Staging on every core at once is quicker, but leaves calls no core and little memory bandwidth meanwhile.
+int staging_threads(size_t server_threads) { return static_cast<int>((server_threads + 3) / 4); }
+
 }  // namespace
 
 struct QueryRole::Worker {
   Worker(net::Loop& loop, const QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
       : engine(loop, role.map_, role.shelf_, views, degraded_after) {}
+
+  Result<> admit(Urgency urgency, Instant deadline) {
+    if (!shedder.is_in_turn()) time_turn();
+    return shedder.admit(urgency, deadline, BootClock::now());
+  }
+
+  // What is posted runs once the loop has done all that is ready now.
+  void time_turn() {
+    shedder.start_turn(BootClock::now());
+    engine.loop().post([this] {
+      if (shedder.end_turn(BootClock::now())) time_turn();
+    });
+  }
 
   Engine engine;
   Shedder shedder;
@@ -29,11 +45,12 @@ QueryRole::QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net
       meter_(map_.regions().size()),
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), map_, {directory.ingest_urls(), &directory, directory.self().name()}),
-      stager_(map_, feed_, shelf_, static_cast<int>(server_loops.size()), [&directory] { directory.report_now(); }) {
+      stager_(map_, feed_, shelf_, staging_threads(server_loops.size()), [&directory] { directory.report_now(); }) {
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
     net::Loop& bulk_loop = bulk_threads_.emplace_back("bulk", options.credentials).loop();
     bulk_loop.post(yield_to_calls);
+    loop->post(wake_promptly);
     bulk_workers_.push_back(std::make_unique<Worker>(bulk_loop, *this, directory, options.degraded_after));
   }
   serve_peers(router, kLabel);
@@ -67,7 +84,7 @@ bool QueryRole::is_at_home(const Terms& terms) const {
 
 void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, Work work) {
   Worker& here = **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
-  if (const Result<> admitted = here.shedder.admit(urgency, terms.arrived, terms.deadline, loop.now()); !admitted) {
+  if (const Result<> admitted = here.admit(urgency, terms.deadline); !admitted) {
     meter_.add(terms.home, here.usual_cost);
     return work(error_of(admitted));
   }
@@ -101,7 +118,7 @@ void QueryRole::run(Worker& worker, RegionId region, const Work& work) {
 template <typename In, typename Out>
 void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& method) {
   router.handle(method, [this](net::Call<In, Out> call) {
-    const Terms terms{0, region_of(map_, call.request()), call.exchange().arrived(), call.deadline()};
+    const Terms terms{0, region_of(map_, call.request()), call.deadline()};
     const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
     schedule(call.loop(), urgency, terms, [this, call](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));

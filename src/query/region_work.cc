@@ -125,7 +125,7 @@ Result<pb::BlockResponse> work_on(const pb::BlockRequest& request, const Staged&
 }
 
 Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& staged, overlay::Search& search) {
-  EndReader reader{staged, true};
+  EndReader reader{staged, false};
   const overlay::End source = reader.read(request.source(), Direction::kFromSource);
   const overlay::End target = reader.read(request.target(), Direction::kToTarget);
   if (!reader.status()) return error_of(reader.status());
@@ -134,7 +134,6 @@ Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& sta
   if (!route) return response;
   response.set_found(true);
   response.set_time_ms(route->time_ms);
-  response.set_length_cm(route->length_cm);
   to_wire(route->source, *response.mutable_source());
   to_wire(route->target, *response.mutable_target());
   ids_to_wire(route->segments, *response.mutable_segments());
@@ -214,7 +213,6 @@ void to_wire(const overlay::Gap& gap, pb::Gap& wire) {
 std::optional<overlay::Route> from_wire(const pb::LegResponse& wire) {
   if (!wire.found()) return {};
   overlay::Route route{.time_ms = wire.time_ms(),
-                       .length_cm = wire.length_cm(),
                        .source = from_wire(wire.source()),
                        .target = from_wire(wire.target()),
                        .segments = ids_from_wire<SegmentId>(wire.segments()),

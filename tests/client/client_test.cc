@@ -116,6 +116,12 @@ TEST_F(Balancing, GoesToTheRegionsReplicas) {
   EXPECT_THAT(call(Destination::holder_of(RegionId{2})), FailsWith(Code::kUnavailable, "no node"));
 }
 
+TEST_F(Balancing, PrefersAReplicaThatHoldsBothEnds) {
+  for (const SnapshotId id : {10, 11, 12, 13}) nodes.emplace_back(id);
+  place({{0, 1, 2}, {2, 3}});
+  for (int i = 0; i < 30; ++i) ASSERT_EQ(call(Destination::near(RegionId{0}, RegionId{1}))->snapshot().id(), 12);
+}
+
 TEST_F(Balancing, RetriesAddAtMostATenthToAnOverload) {
   for (int i = 0; i < 3; ++i) nodes.emplace_back(tl::unexpected{Error{Code::kResourceExhausted, "busy", 1s}});
   place({{0, 1, 2}});

@@ -29,26 +29,41 @@ TEST(Shelf, ServesANewSnapshotEarlyOnlyToThoseWhoHaveSeenIt) {
   EXPECT_EQ(shelf.choices(0, {}, kStart)[0]->id(), 2);
 }
 
-TEST(Shedder, LetsABurstThroughAndShedsMatchingCallsLast) {
+// Gives a shedder one turn, in which calls of one kind come for `length`, and says until when it took them.
+Duration taken_until(Shedder& shedder, Instant& now, Urgency urgency, Duration length) {
+  const Instant start = now;
+  Duration taken = -1ms;
+  shedder.start_turn(now);
+  for (; now <= start + length; now += 1ms) {
+    if (shedder.admit(urgency, now + 1s, now)) taken = now - start;
+  }
+  EXPECT_TRUE(shedder.end_turn(now));
+  return taken;
+}
+
+TEST(Shedder, LetsBurstsThrough) {
   Shedder shedder;
   Instant now = kStart;
-  const auto admits = [&](Urgency urgency, Duration waited) {
-    return shedder.admit(urgency, now - waited, now + 1s, now).has_value();
-  };
-  EXPECT_TRUE(admits(Urgency::kOrdinary, 80ms));
-  for (; now < kStart + Shedder::kStandingAfter; now += 1ms) EXPECT_TRUE(admits(Urgency::kOrdinary, 50ms));
-  EXPECT_FALSE(admits(Urgency::kBulk, 10ms));
-  EXPECT_TRUE(admits(Urgency::kOrdinary, 10ms));
-  EXPECT_FALSE(admits(Urgency::kOrdinary, 50ms));
-  EXPECT_TRUE(admits(Urgency::kMatching, 50ms));
-  EXPECT_FALSE(admits(Urgency::kMatching, 150ms));
-  EXPECT_TRUE(admits(Urgency::kBulk, 1ms));
-  EXPECT_TRUE(admits(Urgency::kOrdinary, 50ms));
+  for (int burst = 0; burst < 10; ++burst, now += 1s)
+    EXPECT_EQ(taken_until(shedder, now, Urgency::kBulk, 100ms), 100ms);
+  for (int turn = 0; turn < 1000; ++turn) ASSERT_EQ(taken_until(shedder, now, Urgency::kBulk, 3ms), 3ms);
+}
+
+TEST(Shedder, ShedsMatchingCallsLastAndRecovers) {
+  Shedder shedder;
+  Instant now = kStart;
+  for (int turn = 0; turn < 10; ++turn) taken_until(shedder, now, Urgency::kOrdinary, 20ms);
+  EXPECT_EQ(taken_until(shedder, now, Urgency::kBulk, 80ms), -1ms);
+  EXPECT_EQ(taken_until(shedder, now, Urgency::kOrdinary, 80ms), Shedder::kOrdinaryUntil);
+  EXPECT_EQ(taken_until(shedder, now, Urgency::kMatching, 80ms), Shedder::kMatchingUntil);
+  for (int turn = 0; turn < 100; ++turn) taken_until(shedder, now, Urgency::kOrdinary, 2ms);
+  EXPECT_EQ(taken_until(shedder, now, Urgency::kBulk, 80ms), 80ms);
 }
 
 TEST(Shedder, DropsExpiredWork) {
-  EXPECT_THAT(Shedder{}.admit(Urgency::kMatching, kStart, kStart + 1ms, kStart + 2ms),
-              FailsWith(Code::kDeadlineExceeded, ""));
+  Shedder shedder;
+  shedder.start_turn(kStart);
+  EXPECT_THAT(shedder.admit(Urgency::kMatching, kStart + 1ms, kStart + 2ms), FailsWith(Code::kDeadlineExceeded, ""));
 }
 
 TEST(Limits, NameTheFieldThatIsWrong) {

@@ -68,7 +68,7 @@ struct TestNode {
   template <typename Response, typename Request>
   Result<Response> ask(const Request& request) {
     const auto answer = std::make_shared<std::promise<Result<Response>>>();
-    const Terms terms{request.min_snapshot(), {}, BootClock::now(), BootClock::now() + net::kPatience};
+    const Terms terms{request.min_snapshot(), {}, BootClock::now() + net::kPatience};
     server.loop(0).post([&] {
       engine.answer(request, terms,
                     Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
