@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "overlay/pages.h"
+#include "base/huge_pages.h"
 #include "overlay/search.h"
 
 namespace kestrel::experiments {
@@ -30,23 +30,6 @@ class Rival {
   virtual size_t layout_bytes() const = 0;
   virtual size_t snapshot_bytes() const = 0;
 };
-
-// Gives large arrays huge pages, as the overlay's have.
-template <typename T>
-struct PageAllocator {
-  using value_type = T;
-
-  PageAllocator() = default;
-  template <typename Other>
-  PageAllocator(PageAllocator<Other> /*other*/) {}
-
-  T* allocate(size_t count) { return overlay::allocate_pages<T>(count).release(); }
-  void deallocate(T* memory, size_t /*count*/) { overlay::FreePages{}(memory); }
-  bool operator==(const PageAllocator&) const = default;
-};
-
-template <typename T>
-using Array = std::vector<T, PageAllocator<T>>;
 
 size_t bytes_of(const auto&... arrays) { return (std::span{arrays}.size_bytes() + ...); }
 

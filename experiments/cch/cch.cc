@@ -206,7 +206,7 @@ class Cch final : public Rival {
   Hierarchy hierarchy_;
   Customizer customizer_;
   Weights weights_;
-  Array<uint32_t> times_;
+  HugeVector<uint32_t> times_;
 
   overlay::Horizon pair_horizon_;
   overlay::Horizon fan_horizon_;

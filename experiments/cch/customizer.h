@@ -24,8 +24,8 @@ class Customizer {
   const Hierarchy& hierarchy_;
   size_t stride_;
   // All kNoPath between runs, but for the diagonal of `waiting_`, which is never read.
-  Array<uint32_t> waiting_;
-  Array<uint32_t> spread_;
+  HugeVector<uint32_t> waiting_;
+  HugeVector<uint32_t> spread_;
   std::vector<uint32_t> starts_;
   std::vector<kernels::RowUpdate> updates_;
 };

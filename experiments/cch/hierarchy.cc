@@ -11,7 +11,7 @@ namespace {
 constexpr uint32_t kNone = Hierarchy::kNone;
 
 // Calls visit(turn's index, lower rank, upper rank, direction seen from the lower one).
-void for_each_turn(const map::Map& map, const Array<Rank>& ranks, const auto& visit) {
+void for_each_turn(const map::Map& map, const HugeVector<Rank>& ranks, const auto& visit) {
   for (const SegmentId id : map.segments()) {
     for (const map::Turn& turn : map.turns(id)) {
       const Rank from = ranks[id.value], to = ranks[turn.to.value];
@@ -42,7 +42,7 @@ class Lists {
 };
 
 // Liu's algorithm, which needs no shortcuts.
-std::vector<Rank> elimination_tree(const map::Map& map, const Array<Rank>& ranks) {
+std::vector<Rank> elimination_tree(const map::Map& map, const HugeVector<Rank>& ranks) {
   const Lists below(ranks.size(), [&](const auto& add) {
     for_each_turn(map, ranks, [&](size_t, Rank lower, Rank upper, auto) { add(upper, lower); });
   });
@@ -110,7 +110,7 @@ class Shortcuts {
     }
   }
 
-  void move_to(Array<Depth>& out, Depth vertex, int direction) {
+  void move_to(HugeVector<Depth>& out, Depth vertex, int direction) {
     for_each(vertex, direction, [&](Depth neighbour) { out.push_back(neighbour); });
     std::fill_n(row(vertex, direction), vertex / 64 + 1, 0);
   }

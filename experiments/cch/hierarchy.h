@@ -38,12 +38,12 @@ struct Hierarchy {
   size_t bytes() const { return bytes_of(ranks, vertices, upper_ends, arc_of_turn); }
 
   // By segment.
-  Array<Rank> ranks;
+  HugeVector<Rank> ranks;
   // By rank, and one more.
-  Array<Vertex> vertices;
-  Array<Depth> upper_ends;
+  HugeVector<Vertex> vertices;
+  HugeVector<Depth> upper_ends;
   // None for a turn from a segment onto itself.
-  Array<uint32_t> arc_of_turn;
+  HugeVector<uint32_t> arc_of_turn;
   // More than any depth.
   uint32_t height = 0;
 };

@@ -56,7 +56,7 @@ class Crp final : public Rival {
   size_t closed_levels(Direction direction, Vertex vertex) const {
     size_t level = 0;
     for (; level < opened_in_.size(); ++level) {
-      const Array<Level::Row>& rows = levels_.levels[level].rows[direction];
+      const HugeVector<Level::Row>& rows = levels_.levels[level].rows[direction];
       if (vertex >= rows.size() || opened_in_[level][rows[vertex].cell] == call_) break;
     }
     return level;
@@ -119,7 +119,7 @@ class Crp final : public Rival {
 
   uint32_t call_ = 0;
   // By level and cell: the last call that opened it.
-  std::vector<Array<uint32_t>> opened_in_;
+  std::vector<HugeVector<uint32_t>> opened_in_;
   std::vector<Start> starts_;
   std::array<Frontier, 2> frontiers_;
 };

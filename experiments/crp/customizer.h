@@ -23,7 +23,7 @@ class Customizer {
   const Levels& levels_;
   // The small graph's vertices are the exits, the entries, and then the rest in the order that they are reached.
   std::vector<Vertex> members_;
-  Array<uint32_t> places_;
+  HugeVector<uint32_t> places_;
   kernels::SmallGraph graph_;
   std::vector<kernels::Block> labels_;
   std::vector<uint8_t> changed_;

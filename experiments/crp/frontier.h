@@ -69,7 +69,7 @@ class Frontier {
     labels_[entry.vertex].place = place;
   }
 
-  Array<Label> labels_;
+  HugeVector<Label> labels_;
   std::vector<Entry> heap_;
   std::vector<Vertex> reached_;
 };

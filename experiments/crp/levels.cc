@@ -30,7 +30,7 @@ struct Partition {
 
 // Groups items by key. `emit` is called twice, with a function that takes a key and an item.
 template <typename Item>
-void group(size_t keys, Array<uint32_t>& first, Array<Item>& items, const auto& emit) {
+void group(size_t keys, HugeVector<uint32_t>& first, HugeVector<Item>& items, const auto& emit) {
   first.assign(keys + 2, 0);
   emit([&](size_t key, Item /*item*/) { ++first[key + 2]; });
   std::partial_sum(first.begin(), first.end(), first.begin());
@@ -64,7 +64,7 @@ Level make_level(const map::Map& map, const Partition& partition, std::span<cons
   return level;
 }
 
-Turns make_turns(const map::Map& map, const Array<Vertex>& vertices, Direction direction) {
+Turns make_turns(const map::Map& map, const HugeVector<Vertex>& vertices, Direction direction) {
   Turns turns;
   group(vertices.size(), turns.first, turns.all, [&](const auto& add) {
     for (const SegmentId id : map.segments()) {
@@ -85,8 +85,8 @@ Levels::Levels(const map::Map& map, std::span<const uint32_t> cell_sizes) : vert
   cells.assign(partitions.front().cells.begin(), partitions.front().cells.end());
 
   // Grouped by how many levels they do not cross.
-  Array<uint32_t> first_segment;
-  Array<SegmentId> segments;
+  HugeVector<uint32_t> first_segment;
+  HugeVector<SegmentId> segments;
   group(partitions.size() + 1, first_segment, segments, [&](const auto& add) {
     for (const SegmentId id : map.segments()) {
       add(std::ranges::count_if(partitions, [&](const Partition& p) { return !p.is_crossed_by(map.segment(id)); }), id);

@@ -35,11 +35,11 @@ struct Level {
   uint32_t cell_count() const { return first_end[kForward].size() - 1; }
 
   // By cell: its cell on the next level up.
-  Array<uint32_t> parents;
-  std::array<Array<uint32_t>, 2> first_end;
-  std::array<Array<Vertex>, 2> ends;
+  HugeVector<uint32_t> parents;
+  std::array<HugeVector<uint32_t>, 2> first_end;
+  std::array<HugeVector<Vertex>, 2> ends;
   // By vertex.
-  std::array<Array<Row>, 2> rows;
+  std::array<HugeVector<Row>, 2> rows;
 };
 
 struct Turns {
@@ -50,8 +50,8 @@ struct Turns {
 
   std::span<const Turn> of(Vertex vertex) const { return {all.data() + first[vertex], all.data() + first[vertex + 1]}; }
 
-  Array<uint32_t> first;
-  Array<Turn> all;
+  HugeVector<uint32_t> first;
+  HugeVector<Turn> all;
 };
 
 struct Levels {
@@ -62,9 +62,9 @@ struct Levels {
 
   std::vector<Level> levels;
   // By segment.
-  Array<Vertex> vertices;
+  HugeVector<Vertex> vertices;
   // By junction, on the lowest level.
-  Array<uint32_t> cells;
+  HugeVector<uint32_t> cells;
   std::array<Turns, 2> turns;
   // Each shortcut's time is kept twice, once in a row of each direction.
   size_t time_count = 0;
@@ -73,8 +73,8 @@ struct Levels {
 // One snapshot.
 struct Times {
   // By vertex.
-  Array<map::Weight> weights;
-  Array<uint32_t> shortcuts;
+  HugeVector<map::Weight> weights;
+  HugeVector<uint32_t> shortcuts;
 };
 
 // Calls visit(other vertex, time) for the shortcuts on the level below `level`, or below level 0 for the turns.
