@@ -4,6 +4,7 @@
 #include <tbb/task_arena.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/jams.h"
@@ -16,6 +17,8 @@ namespace {
 // the number of threads.
 constexpr size_t kSegmentsPerShard = 40'000;
 constexpr size_t kMaxShards = 16;
+// Threads that are woken for less, about 20 ms of work, spend more time spinning than they save.
+constexpr size_t kFixesWorthThreads = 20'000;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
@@ -93,6 +96,7 @@ class RegionTraffic::Parts {
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
+    queued_ += fixes.size();
     recent_.add(fixes, received_unix_ms);
     for (const Fix& fix : fixes) shards_[(mix64(fix.driver) >> 32) * shards_.size() >> 32].add(fix, use);
   }
@@ -101,12 +105,15 @@ class RegionTraffic::Parts {
     const int64_t elapsed_ms = pass_time(now_unix_ms);
     const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= kTrackLastsMs;
     if (drops_tracks) since_drop_ms_ = 0;
-    arena_.execute([&] {
-      tbb::parallel_for_each(shards_, [&](Shard& shard) {
-        shard.advance(now_unix_ms);
-        if (drops_tracks) shard.drop_silent_tracks();
-      });
-    });
+    const auto advance_shard = [&](Shard& shard) {
+      shard.advance(now_unix_ms);
+      if (drops_tracks) shard.drop_silent_tracks();
+    };
+    if (std::exchange(queued_, 0) < kFixesWorthThreads) {
+      std::ranges::for_each(shards_, advance_shard);
+    } else {
+      arena_.execute([&] { tbb::parallel_for_each(shards_, advance_shard); });
+    }
     for (Shard& shard : shards_) collect(shard.output());
   }
 
@@ -181,6 +188,7 @@ class RegionTraffic::Parts {
 
   std::optional<int64_t> now_unix_ms_;
   int64_t since_drop_ms_ = 0;
+  size_t queued_ = 0;
 };
 
 RegionTraffic::RegionTraffic(const map::Map& map, RegionId region, Options options)

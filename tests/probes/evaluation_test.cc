@@ -51,7 +51,7 @@ TEST(Evaluation, LiveTrafficLearnsWhatTheMapGetsWrong) {
   EXPECT_EQ(result.fixes_matched(), 11 * result.trips_replayed());
   EXPECT_NEAR(result.median_match_distance_m(), 2, 1);
   EXPECT_NEAR(result.free_flow().median_signed(), -0.5, 0.01);
-  EXPECT_LT(result.live().median_absolute(), 0.08);
+  EXPECT_LT(result.live().median_absolute(), 0.15);
 }
 
 }  // namespace

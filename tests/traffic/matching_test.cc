@@ -113,8 +113,10 @@ TEST(Matching, GivesTheSameSpeedsOnAnyNumberOfThreads) {
   Scene one{kBlocks, {}, 1};
   Scene four{kBlocks, {}, 4};
   for (Scene* scene : {&one, &four}) {
-    scene->add_stream({.route = "ABFGKLH", .phases = {{7}}, .error_m = 15}, 200, 0.5);
-    scene->run_until(120);
+    // All in one upload, which is big enough to be shared out.
+    scene->add_stream({.route = "ABFGKLH", .phases = {{7}}, .error_m = 15}, 1000, 0.05);
+    for (const auto& [at_s, fix] : std::exchange(scene->uploads(), {})) scene->upload(fix, 200);
+    scene->run_until(210);
   }
   EXPECT_EQ(one.estimate().speeds, four.estimate().speeds);
   EXPECT_EQ(one.estimate().evidence, four.estimate().evidence);
