@@ -25,8 +25,8 @@ export function showNoStatus(reason) {
  */
 export function regionLabels(status, places) {
   return status.regions.slice(0, places.length).map(({segments = 0, replicas = []}, region) => {
-    const label = `Region ${region}: ${units.count(segments)} segments\n${replicas.join(', ')}`;
-    return pointFeature(toLonLat(places[region]), {label});
+    const detail = `${units.count(segments)} segments\n${replicas.join(', ')}`;
+    return pointFeature(toLonLat(places[region]), {label: `Region ${region}`, detail});
   });
 }
 
@@ -39,9 +39,9 @@ function showProblems(problems) {
  * @param {NodeStatus} nodeStatus
  * @param {Replies['Status']} status
  */
-function nodeRow({node, alive, load = 0, regions, report = {}}, status) {
+function nodeRow({node, alive, load = 0, cores = 0, regions, report = {}}, status) {
   const cells = (/** @type {(Node | string)[]} */ contents) => contents.map((content) => element('td', '', content));
-  if (!alive) return element('tr', 'worse', ...cells([node.name, 'down', '', '', '']));
+  if (!alive) return element('tr', 'worse', ...cells([node.name, 'down', '', '', '', '']));
 
   const owned = status.regions.filter((region) => region.owner === node.name);
   const probes = owned.reduce((sum, region) => sum + Number(region.backlog ?? 0), 0);
@@ -49,6 +49,7 @@ function nodeRow({node, alive, load = 0, regions, report = {}}, status) {
   const row = element('tr', report.problem || node.draining ? 'warning' : '', ...cells([
     node.name,
     element('span', 'load', element('div', 'track', bar(load)), `${Math.round(100 * load)}%`),
+    cores.toFixed(2),
     String(regions ?? '–'),
     report.snapshotAgeMs ? units.age(Number(report.snapshotAgeMs)) : '–',
     owned.length > 0 ? `${units.count(probes)} probes` : bytes,

@@ -87,7 +87,10 @@ const ROAD_NAMES = {
 /** @type {Layer} */
 const REGION_NAMES = {
   id: 'region-names', source: 'regions', type: 'symbol',
-  layout: {...text('label', 12), visibility: 'none', 'text-max-width': 20},
+  layout: {
+    ...text('label', 12), visibility: 'none', 'text-max-width': 24,
+    'text-field': ['step', ['zoom'], ['get', 'label'], 7, ['concat', ['get', 'label'], '\n', ['get', 'detail']]],
+  },
   paint: {'text-color': '#fff', 'text-halo-color': GROUND, 'text-halo-width': 2},
 };
 
@@ -113,17 +116,19 @@ function line(source, colour, width, blur = 0) {
  * Discs with text, from points with a `label` and a `fill`. Points come in order of importance.
  * @param {string} source
  * @param {number} radius
+ * @param {number} fullZoom Below it they shrink, and lose their text.
  * @returns {Layer[]}
  */
-function discs(source, radius) {
+function discs(source, radius, fullZoom) {
   return [{
     id: source, source, type: 'circle',
     layout: {'circle-sort-key': ['-', ['id']]},
     paint: {
-      'circle-radius': radius, 'circle-color': ['get', 'fill'], 'circle-stroke-color': GROUND, 'circle-stroke-width': 2,
+      'circle-radius': ['interpolate', ['exponential', 2], ['zoom'], fullZoom - 3, 2, fullZoom, radius],
+      'circle-color': ['get', 'fill'], 'circle-stroke-color': GROUND, 'circle-stroke-width': 1.5,
     },
   }, {
-    id: `${source}-labels`, source, type: 'symbol',
+    id: `${source}-labels`, source, type: 'symbol', minzoom: fullZoom,
     layout: {...text('label', radius + 1), 'text-padding': 0},
     paint: {'text-color': GROUND, 'text-halo-color': GROUND, 'text-halo-width': 0.2},
   }];
@@ -149,7 +154,7 @@ export function mapStyle() {
       roads('cells', 'cells', colourBy('cell')),
       line('route', GROUND, 8), line('route', ACCENT, 4),
       ROAD_NAMES, REGION_NAMES,
-      ...discs('drivers', 10), ...discs('stops', 13),
+      ...discs('drivers', 10, 12), ...discs('stops', 13, 3),
     ],
   };
 }

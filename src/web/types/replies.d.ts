@@ -16,6 +16,7 @@ interface NodeStatus {
   node: {name: string; draining?: boolean};
   alive?: boolean;
   load?: number;
+  cores?: number;
   regions?: number;
   report?: {snapshotAgeMs?: string; backlogBytes?: string; problem?: string};
 }

@@ -1,0 +1,97 @@
+"""The live map: over plain HTTP on an ordinary cluster, and in a real browser on one that is set up as the demo."""
+
+import contextlib
+import http.client
+import json
+import shutil
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from urllib.parse import urlsplit
+from xml.sax.saxutils import quoteattr
+
+from harness import PATIENCE_S, ClusterTest, command, free_ports, stop, succeed, wait_for
+
+ORDER = "/kestrel.web.pb.Web/Order"
+CLEAR = {"line": "clear"}
+ROAD_NAME = "<img src=x onerror=alert(1)> & Sons"
+TOKEN = "a-token-for-queries-only"
+SECRET = "a-secret-that-opens-everything"
+
+
+def status_of(url, path, body=None, headers=None):
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
+        headers = {"Content-Type": "application/json", **(headers or {})}
+        connection.request("GET" if body is None else "POST", path, body and json.dumps(body), headers)
+        return connection.getresponse().status
+
+
+def grid_town(size=21):
+    """OSM XML of main roads about 200 m apart, two of which cross at 10,45."""
+    xml = ['<osm version="0.6">']
+    for i in range(size * size):
+        east, north = i % size - size // 2, i // size - size // 2
+        xml.append(f'<node id="{i + 1}" lon="{10 + east * 0.0025:.4f}" lat="{45 + north * 0.002:.4f}"/>')
+    rows = [range(row * size, (row + 1) * size) for row in range(size)]
+    for way, nodes in enumerate(rows + list(zip(*rows)), 1):
+        xml += [f'<way id="{way}">', *(f'<nd ref="{i + 1}"/>' for i in nodes)]
+        xml.append(f'<tag k="highway" v="secondary"/><tag k="name" v={quoteattr(ROAD_NAME)}/></way>')
+    return "\n".join(xml) + "</osm>"
+
+
+class OrdinaryCluster(ClusterTest):
+    def test_every_node_serves_the_page_and_starts_drawing_only_when_asked(self):
+        for node in (node for node in self.nodes if node["role"] != "etcd"):
+            threads = Path(f"/proc/{node['pid']}/task")
+            self.assertEqual(status_of(node["url"], "/"), 200)
+            self.assertNotIn("web\n", [name.read_text() for name in threads.glob("*/comm")])
+            self.assertEqual(status_of(node["url"], "/web/tiles/speeds/0/0/0"), 200)
+            self.assertIn("web\n", [name.read_text() for name in threads.glob("*/comm")])
+
+    def test_refuses_what_is_no_tile(self):
+        for tile in ("", "speeds/1/2/0", "speeds/16/0/0", "speeds/-1/0/0", "cells/1/4294967296/0", "x/0/0/0"):
+            self.assertEqual(status_of(self.url, f"/web/tiles/{tile}"), 400, tile)
+
+    def test_takes_no_orders(self):
+        self.assertEqual(status_of(self.url, ORDER, {"line": "jam"}), 501)
+
+
+class Demo(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        (folder / "town.osm").write_text(grid_town())
+        (folder / "token").write_text(TOKEN)
+        (folder / "secret").write_text(SECRET)
+        town, data, port = folder / "town.map", folder / "cluster", free_ports()
+        succeed("map", "build", folder / "town.osm", "--out", town)
+        cls.url, cls.simulator = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 9}"
+
+        up = command("up", "--map", town, "--data", data, "--query", 1, "--port", port, "--allow-origin", "*")
+        up += ["--query-token-file", folder / "token", "--secret-file", folder / "secret"]
+        up += ["--", "--demo-simulator", cls.simulator]
+        cls.addClassCleanup(stop, subprocess.Popen(up))
+        wait_for("the cluster", (data / "cluster.json").exists)
+        simulate = command("simulate", "--map", town, "--url", cls.url, "--token-file", folder / "token")
+        simulate += ["--drivers", "4000", "--listen", cls.simulator]
+        cls.addClassCleanup(stop, subprocess.Popen(simulate, stdin=subprocess.DEVNULL))
+        wait_for("the simulator", lambda: status_of(cls.url, ORDER, CLEAR, {"Authorization": f"Bearer {SECRET}"}) == 200)
+
+    def test_tiles_need_the_query_token(self):
+        self.assertEqual(status_of(self.url, "/web/tiles/speeds/0/0/0"), 401)
+
+    def test_another_site_can_give_no_orders_even_if_it_may_query(self):
+        for headers in ({"Origin": "https://elsewhere.example"}, {"Host": "rebound.example"}):
+            self.assertEqual(status_of(self.simulator, ORDER, CLEAR, headers), 403, headers)
+            self.assertEqual(status_of(self.url, ORDER, CLEAR, {"Authorization": f"Bearer {TOKEN}", **headers}), 403)
+
+    def test_in_a_browser(self):
+        browser = shutil.which("chromium")
+        self.assertTrue(browser, "chromium is not on the PATH")
+        script = Path(__file__).with_name("live_map_browser.js")
+        subprocess.run(["node", script, browser, self.url, TOKEN, SECRET, ROAD_NAME], check=True)
+
+
+if __name__ == "__main__":
+    unittest.main()

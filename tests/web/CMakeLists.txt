@@ -1,0 +1,1 @@
+kestrel_test(web kestrel_web kestrel_test_support)
