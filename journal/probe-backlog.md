@@ -39,11 +39,16 @@ treat a rejected probe as bad, and would drop it.
 
 ## The owner of the busiest region is killed
 
-Snapshots kept their pace. The survivor had the whole load on 4 threads. Its 16 new regions were current again within about
-13 s and the largest within 23 s, and the longest wait of a batch was 21 s. That was before new owners were started at once in
-place of at the next round, which saves up to 5 s.
+Snapshots keep their pace. The survivor then has the whole load on 4 threads, and must also build, restore and replay 17
+regions, so the result follows the CPU that it gets:
+
+| Version | Load average | Every region current again | Longest wait of a batch |
+|---|---|---|---|
+| New owners start at the next round | 25 to 47 | 23 s | 21 s |
+| They start at once | 32 to 45 | 12 s | 15.7 s |
+| The same | 80 | Not within 32 s; some batches were refused | 37.6 s |
 
 ## Ingest
 
 Decoding a batch made a string for each driver, and `malloc` and `free` were the largest cost in the profile. Each thread now
-reuses one message. The three nodes' network threads took 0.76 to 1.19 cores before, and 0.38 to 0.8 after (the latter during a burst).
+reuses one message. The three nodes' network threads took 0.76 and 1.19 cores in two runs before, and 0.38 and 0.71 in two runs after.

@@ -23,6 +23,9 @@ dead owners. Every ingest node now pings its peers and the traffic nodes all the
 kills, power cuts, pauses, one-way cuts, disk stalls, clock steps and changes of owner, on 3 or 5 ingest nodes. Every
 snapshot that any node hears of is checked for one meaning, rising coverage, and ages that are honest by true time.
 
+Three planted bugs each failed the quick tests: ages counted from a reply's arrival, a backlog taken as complete, and fix
+times read against the calendar again at each snapshot.
+
 ## Ages
 
 - Ages cannot be stored in a manifest, since an instant means nothing after a restart. They travel beside it, in replies.
