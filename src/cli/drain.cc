@@ -11,6 +11,7 @@ struct Options {
   std::string node;
   std::string url = "http://127.0.0.1:8470";
   bool undo = false;
+  bool json = false;
   double timeout_s = 300;
   CredentialOptions credentials;
 };
@@ -31,7 +32,8 @@ int drain(const Options& options) {
     const auto answer = ask();
     if (answer || answer.error().code == Code::kNotFound) left = value_or_fail(answer).regions_left();
   }
-  fmt::print("{} {}\n", options.node, options.undo ? "takes regions again" : "holds no regions, and can be stopped");
+  const char* outcome = options.undo ? "takes regions again" : "holds no regions, and can be stopped";
+  options.json ? fmt::print("{{\"drained\":{}}}\n", !options.undo) : fmt::print("{} {}\n", options.node, outcome);
   return kExitOk;
 }
 
@@ -43,6 +45,7 @@ const Command kDrain{"drain", "Move a query or traffic node's regions to other n
                        app.add_option("--timeout", options->timeout_s, "Seconds to wait")
                            ->check(CLI::Range(0, 86'400))
                            ->capture_default_str();
+                       app.add_flag("--json", options->json, "Print JSON");
                        options->credentials.add_to(app);
                        return [options] { return drain(*options); };
                      }};

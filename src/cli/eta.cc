@@ -42,6 +42,7 @@ void print(const Options& options, const v1::MatrixResponse& answer) {
                  point.reason());
     }
   }
+  if (answer.unplaced_size() > answer.durations_ms_size()) fmt::print("No point is on the map. Is longitude first?\n");
   const v1::Snapshot& snapshot = answer.snapshot();
   fmt::print("Snapshot {}, {:.1f} s old{}{}\n", snapshot.id(), static_cast<double>(snapshot.age_ms()) / 1000,
              snapshot.degraded() ? ". DEGRADED: " : "", snapshot.degraded_reason());

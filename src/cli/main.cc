@@ -38,6 +38,15 @@ CLI::App& subcommand(CLI::App& root, const std::string& words) {
   return *app;
 }
 
+// In place of CLI11's "A subcommand is required", which hides both the mistyped word and the choices.
+std::string describe_mistake(const CLI::App* root, const CLI::Error& problem) {
+  const CLI::App* app = root;
+  while (!app->get_subcommands().empty()) app = app->get_subcommands().front();
+  if (app->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(root, problem);
+  const std::vector<std::string> unknown = root->remaining(/*recurse=*/true);
+  return root->help() + (unknown.empty() ? "" : fmt::format("kestrel: there is no command '{}'\n", unknown.front()));
+}
+
 int exit_code(Code code) {
   switch (code) {
     case Code::kInvalidArgument:
@@ -53,6 +62,8 @@ int exit_code(Code code) {
 
 int run(int argc, char** argv) {
   CLI::App root{"Exact travel times under live traffic.", "kestrel"};
+  root.failure_message(describe_mistake);
+  root.footer("Exit codes: 0 done, 1 failed, 2 bad input, 3 the cluster did not answer.");
   root.set_version_flag("--version", "kestrel " KESTREL_VERSION);
   std::ranges::sort(Command::all(), {}, &Command::words);
   std::map<const CLI::App*, Action> actions;

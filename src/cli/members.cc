@@ -34,6 +34,7 @@ struct Caller {
 
 std::shared_ptr<Options> options_of(CLI::App& app) {
   auto options = std::make_shared<Options>();
+  app.add_flag("--json", options->json, "Print JSON");
   options->credentials.add_to(app);
   return options;
 }
@@ -52,12 +53,18 @@ void add_ingest(CLI::App& app, Options& options, double default_timeout_s) {
       ->capture_default_str();
 }
 
+std::string quoted(const std::string& text) {
+  std::string out;
+  net::append_json_string(out, text);
+  return out;
+}
+
+void print_ingest_json(std::vector<std::string> urls) {
+  std::ranges::transform(urls, urls.begin(), quoted);
+  fmt::print("{{\"ingest\":[{}]}}\n", fmt::join(urls, ","));
+}
+
 std::string to_json(const store::MemberState& member) {
-  const auto quoted = [](const std::string& text) {
-    std::string out;
-    net::append_json_string(out, text);
-    return out;
-  };
   return fmt::format(R"({{"url":{},"role":{},"counts":{},"state":{}}})", quoted(member.url), quoted(member.role),
                      member.counts, quoted(member.state));
 }
@@ -65,7 +72,8 @@ std::string to_json(const store::MemberState& member) {
 int init(const Options& options) {
   Caller caller{options};
   const bool made = caller.run(store::init(caller.scope, options.ingest, from_seconds(options.timeout_s)));
-  fmt::print("{}\n", made ? "Made a new cluster." : "These nodes already have a cluster; nothing was changed.");
+  const char* outcome = made ? "Made a new cluster." : "These nodes already have a cluster; nothing was changed.";
+  options.json ? fmt::print("{{\"made\":{}}}\n", made) : fmt::print("{}\n", outcome);
   return kExitOk;
 }
 
@@ -86,15 +94,19 @@ int list(const Options& options) {
 int set(const Options& options) {
   Caller caller{options};
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
-  fmt::print("The ingest nodes are now {}. Any others may be stopped.\n", fmt::join(options.ingest, ", "));
+  options.json
+      ? print_ingest_json(options.ingest)
+      : fmt::print("The ingest nodes are now {}. Any others may be stopped.\n", fmt::join(options.ingest, ", "));
   return kExitOk;
 }
 
 int salvage(const Options& options) {
   Caller caller{options};
   caller.run(store::salvage(caller.scope, options.urls.front()));
-  fmt::print("{} is now the only ingest node. Add others, with empty data folders, by `kestrel members set`.\n",
-             options.urls.front());
+  options.json
+      ? print_ingest_json(options.urls)
+      : fmt::print("{} is now the only ingest node. Add others, with empty data folders, by `kestrel members set`.\n",
+                   options.urls.front());
   return kExitOk;
 }
 
@@ -107,7 +119,6 @@ const Command kInit{"init", "Make a cluster of blank ingest nodes, once; safe to
 const Command kList{"members list", "Show the ingest nodes, and what each is doing", [](CLI::App& app) -> Action {
                       const auto options = options_of(app);
                       add_url(app, *options);
-                      app.add_flag("--json", options->json, "Print JSON");
                       return [options] { return list(*options); };
                     }};
 

@@ -14,6 +14,7 @@ struct Options {
   std::filesystem::path out;
   int keep_days = 0;
   bool once = false;
+  bool json = false;
   CredentialOptions credentials;
 };
 
@@ -50,7 +51,9 @@ int follow(const Options& options) {
     if (options.once) value_or_fail(copied);
     if (!copied) spdlog::warn("trying again: {}", copied.error().message);
   } while (!options.once && !stop.wait(5s));
-  fmt::print("Archived {} snapshots in {:.1f} MB\n", totals.snapshots, static_cast<double>(totals.bytes) / 1e6);
+  options.json
+      ? fmt::print("{{\"snapshots\":{},\"bytes\":{}}}\n", totals.snapshots, totals.bytes)
+      : fmt::print("Archived {} snapshots in {:.1f} MB\n", totals.snapshots, static_cast<double>(totals.bytes) / 1e6);
   return kExitOk;
 }
 
@@ -62,6 +65,7 @@ Action define(CLI::App& app) {
   app.add_option("--keep-days", options->keep_days, "Remove older snapshots; by default all stay")
       ->check(CLI::Range(1, 10'000));
   app.add_flag("--once", options->once, "Copy what the cluster holds now, and end; by default go on until Ctrl-C");
+  app.add_flag("--json", options->json, "Print the totals as JSON");
   options->credentials.add_to(app);
   return [options] { return follow(*options); };
 }

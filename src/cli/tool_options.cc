@@ -16,6 +16,7 @@ void add_map_option(CLI::App& app, std::filesystem::path& map) {
 
 CLI::Option* ClusterOptions::add_to(CLI::App& app) {
   CLI::Option* url = app.add_option("--url", urls, "Any node of the cluster, or several")->delimiter(',');
+  url->allow_extra_args(false);  // Or it would swallow a file name that follows it.
   credentials.add_to(app);
   return url;
 }

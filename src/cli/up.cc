@@ -2,6 +2,7 @@
 
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
+#include "net/json.h"
 #include "store/admin.h"
 
 namespace kestrel::cli {
@@ -10,6 +11,7 @@ namespace {
 struct Options {
   cluster::LaunchOptions launch;
   SecurityOptions security;
+  bool json = false;
 };
 
 int up(const Options& options) {
@@ -25,8 +27,11 @@ int up(const Options& options) {
     return store::init(scope, std::move(urls), 10min);
   };
   const auto announce = [&](const cluster::pb::LocalCluster& cluster) {
-    fmt::print("Kestrel is answering at {}. Its nodes are listed in {}. Ctrl-C stops it.\n", cluster.nodes(0).url(),
-               (launch.data / "cluster.json").string());
+    options.json ? fmt::print("{}\n", net::to_json(cluster))
+                 : fmt::print(
+                       "Kestrel is answering at {}, where a browser shows its live map. Its nodes are listed in "
+                       "{}. Ctrl-C stops it.\n",
+                       cluster.nodes(0).url(), (launch.data / "cluster.json").string());
     std::fflush(stdout);
   };
   cluster::run_local_cluster(launch, {init_store, announce}, signals);
@@ -50,6 +55,7 @@ const Command kUp{
           ->capture_default_str();
       app.add_option("--host", launch.host, "The address that nodes listen on and are known by")->capture_default_str();
       app.add_option("node-flags", launch.node_flags, "After --: further flags for every `kestrel node`");
+      app.add_flag("--json", options->json, "Once it answers, print cluster.json as one line");
       options->security.add_to(app);
       return [options] { return up(*options); };
     }};

@@ -54,7 +54,7 @@ Result<const Router::Route*> Router::find(std::string_view verb, std::string_vie
   if (routes == nullptr) {
     return error(verb == "POST" ? Code::kUnimplemented : Code::kNotFound, "this node has no {}", path);
   }
-  const auto route = std::ranges::find(*routes, verb, &Route::verb);
+  const auto route = std::ranges::find(*routes, verb == "HEAD" ? "GET" : verb, &Route::verb);
   if (route == routes->end())
     return error(Code::kUnimplemented, "{} takes {}, not {}", path, routes->front().verb, verb);
   return &*route;

@@ -20,7 +20,7 @@ class Router {
   using Handler = std::function<void(const ExchangePtr&)>;
 
   // A path that ends in '*' takes every path that starts so. An exact path wins, then the longest such prefix.
-  // A path has one handler for each verb.
+  // A path has one handler for each verb, and that of GET also takes HEAD.
   void handle(std::string_view verb, std::string_view path, Access access, Handler handler);
 
   // `handler(Call<In, Out>)` gets only requests that could be decoded.

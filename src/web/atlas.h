@@ -16,7 +16,7 @@ using Rank = uint8_t;
 constexpr Rank kRanks = 6;
 Rank rank_of(map::RoadClass road_class);
 
-// An index of a map's roads by place and rank, of a quarter of a byte a segment. Immutable. Borrows the map.
+// An index of a map's roads by place and rank, of a third of a byte a segment. Immutable. Borrows the map.
 class Atlas {
  public:
   // From this zoom on, tiles hold every segment.

@@ -52,8 +52,24 @@ class Clients(ClusterTest):
         self.assertEqual(client.floor, matrix.snapshot.id)
         route = client.route(self.places)
         self.assertEqual((route.duration, route.distance), (self.seconds, matrix.distances[0, 0]))
-        navigation = client.navigate(*self.places, route)
+        self.assertLess(abs(route.coordinates[[0, -1]] - self.places).max(), 0.01)
+        navigation = client.navigate(*self.places, route, min_saving=60)
         self.assertEqual((navigation.remaining, navigation.change_route), (self.seconds, False))
+
+    def test_python_probes_may_have_numbers_as_ids_and_fractions_of_milliseconds(self):
+        # Read, and then rejected for its place, so that this cluster still has no probes.
+        lost = {"driver": 17, "unix_ms": time.time() * 1000 + 0.5, "lon": 0, "lat": 0}
+        self.assertRegex(self.python_client().push_probes([lost]).rejected[0], "no position")
+
+    def test_a_file_after_the_url_is_not_taken_for_another_url(self):
+        done = run("probes", "push", "--url", self.url, "missing.csv")
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn("missing.csv", done.stderr)
+
+    def test_a_mistyped_command_is_named_beside_the_choices(self):
+        done = run("map", "biuld")
+        self.assertEqual(done.returncode, 2)
+        self.assertRegex(done.stderr, "(?s)generate.*no command 'biuld'")
 
     def test_python_errors(self):
         from kestrel_client import KestrelError

@@ -20,10 +20,10 @@ TOKEN = "a-token-for-queries-only"
 SECRET = "a-secret-that-opens-everything"
 
 
-def status_of(url, path, body=None, headers=None):
+def status_of(url, path, body=None, headers=None, verb="GET"):
     with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
         headers = {"Content-Type": "application/json", **(headers or {})}
-        connection.request("GET" if body is None else "POST", path, body and json.dumps(body), headers)
+        connection.request(verb if body is None else "POST", path, body and json.dumps(body), headers)
         return connection.getresponse().status
 
 
@@ -53,6 +53,9 @@ class OrdinaryCluster(ClusterTest):
         for tile in ("", "speeds/1/2/0", "speeds/16/0/0", "speeds/-1/0/0", "cells/1/4294967296/0", "x/0/0/0"):
             self.assertEqual(status_of(self.url, f"/web/tiles/{tile}"), 400, tile)
 
+    def test_answers_head_as_get(self):
+        self.assertEqual(status_of(self.url, "/", verb="HEAD"), 200)
+
     def test_takes_no_orders(self):
         self.assertEqual(status_of(self.url, ORDER, {"line": "jam"}), 501)
 
@@ -76,7 +79,9 @@ class Demo(unittest.TestCase):
         simulate = command("simulate", "--map", town, "--url", cls.url, "--token-file", folder / "token")
         simulate += ["--drivers", "4000", "--listen", cls.simulator]
         cls.addClassCleanup(stop, subprocess.Popen(simulate, stdin=subprocess.DEVNULL))
-        wait_for("the simulator", lambda: status_of(cls.url, ORDER, CLEAR, {"Authorization": f"Bearer {SECRET}"}) == 200)
+        wait_for(
+            "the simulator", lambda: status_of(cls.url, ORDER, CLEAR, {"Authorization": f"Bearer {SECRET}"}) == 200
+        )
 
     def test_tiles_need_the_query_token(self):
         self.assertEqual(status_of(self.url, "/web/tiles/speeds/0/0/0"), 401)

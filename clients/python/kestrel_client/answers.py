@@ -1,6 +1,6 @@
 """What the calls take and give. Times are in seconds and distances in metres."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypedDict
 
 import numpy as np
@@ -56,8 +56,20 @@ class Route:
     duration: float
     distance: float
     # Encoded, with precision 6.
-    polyline: str
-    segments: list[int]
+    polyline: str = field(repr=False)
+    segments: list[int] = field(repr=False)
+
+    @property
+    def coordinates(self) -> Floats:
+        """The line, as rows of (lon, lat)."""
+        steps, zigzag, shift = [], 0, 0
+        for group in (ord(letter) - 63 for letter in self.polyline):
+            zigzag, shift = zigzag | (group & 31) << shift, shift + 5
+            if group < 32:
+                steps.append((zigzag >> 1) ^ -(zigzag & 1))
+                zigzag, shift = 0, 0
+        lat_lon: Floats = np.array(steps, dtype=np.float64).reshape(-1, 2).cumsum(axis=0) / 1e6
+        return lat_lon[:, ::-1]
 
     @staticmethod
     def read(reply: Json, snapshot: Snapshot) -> "Route":
@@ -84,8 +96,8 @@ class Navigation:
 
 
 class _Fix(TypedDict):
-    driver: str
-    unix_ms: int
+    driver: str | int
+    unix_ms: float
     lon: float
     lat: float
 

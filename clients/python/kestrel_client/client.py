@@ -12,6 +12,8 @@ from .answers import Matrix, Navigation, Probe, Receipt, Route, Snapshot
 from .transport import Json, Transport
 
 MAX_QUICK_PAIRS = 100
+# So that ids may be numbers, and times may come from time.time() * 1000.
+_WIRE_TYPES: dict[str, type] = {"driver": str, "unix_ms": int}
 
 
 def _points(name: str, points: npt.ArrayLike) -> list[Json]:
@@ -32,7 +34,7 @@ def _probe(probe: Probe) -> Json:
         if isinstance(value, float) and not math.isfinite(value):
             value = "NaN" if name in ("lon", "lat") else None
         if value is not None:
-            fields[name] = value
+            fields[name] = _WIRE_TYPES[name](value) if name in _WIRE_TYPES else value
     return fields
 
 
@@ -89,9 +91,14 @@ class Client:
         reply = self._query("Route", {"points": stops, "withPositions": True}, len(stops))
         return Route.read(reply, Snapshot.read(reply))
 
-    def navigate(self, position: npt.ArrayLike, destination: npt.ArrayLike, route: Route) -> Navigation:
+    def navigate(
+        self, position: npt.ArrayLike, destination: npt.ArrayLike, route: Route, *, min_saving: float | None = None
+    ) -> Navigation:
+        """`min_saving` is how many seconds the best route must save for `change_route` to be set."""
         (start,), (end,) = _points("position", position), _points("destination", destination)
-        request = {"position": start, "destination": end, "segments": route.segments, "map": route.snapshot.map}
+        request: Json = {"position": start, "destination": end, "segments": route.segments, "map": route.snapshot.map}
+        if min_saving is not None:
+            request["minSavingMs"] = round(min_saving * 1000)
         return Navigation.read(self._query("Navigate", request, 1))
 
     def push_probes(self, probes: Iterable[Probe]) -> Receipt:

@@ -8,6 +8,8 @@ import {Question} from './question.js';
 import {routeTool} from './route_tool.js';
 
 const POLL_MS = 1000;
+// If snapshots stop, the answer on show must still be seen to age.
+const LONGEST_WITHOUT_REFRESH_MS = 10_000;
 
 /**
  * @param {MapView} view
@@ -30,17 +32,20 @@ function offerTools(view, tools) {
 }
 
 /**
- * Polls for as long as the page is in sight.
- * @param {(status: Replies['Status']) => void} onNewSnapshot
+ * Polls for as long as the page is in sight, and refreshes under each new snapshot.
+ * @param {(status: Replies['Status']) => void} refresh
  */
-async function followCluster(onNewSnapshot) {
-  for (let snapshot; ; await new Promise((resume) => setTimeout(resume, POLL_MS))) {
+async function followCluster(refresh) {
+  let last = {snapshot: '', at: -Infinity};
+  for (; ; await new Promise((resume) => setTimeout(resume, POLL_MS))) {
     if (document.hidden) continue;
     try {
       const status = await call('Status');
       showStatus(status);
-      if (status.servableSnapshot !== snapshot) onNewSnapshot(status);
-      snapshot = status.servableSnapshot;
+      const now = {snapshot: status.servableSnapshot ?? '', at: performance.now()};
+      if (now.snapshot === last.snapshot && now.at - last.at < LONGEST_WITHOUT_REFRESH_MS) continue;
+      last = now;
+      refresh(status);
     } catch (problem) {
       showNoStatus(messageOf(problem));
     }
