@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/huge_pages.h"
 #include "base/prefetch.h"
 
 namespace kestrel::overlay {
@@ -21,11 +22,9 @@ template <typename T>
 using Pages = std::unique_ptr<T[], FreePages>;
 
 // Starts on a cache line, and is not cleared.
-void* allocate_bytes(size_t bytes);
-
 template <typename T>
 Pages<T> allocate_pages(size_t count) {
-  return Pages<T>{static_cast<T*>(allocate_bytes(count * sizeof(T)))};
+  return Pages<T>{static_cast<T*>(allocate_huge(count * sizeof(T)))};
 }
 
 // Hands out arrays of one size, and keeps the last one that came back: faulting in fresh pages for every snapshot

@@ -7,7 +7,7 @@
 namespace kestrel::overlay {
 namespace {
 
-// Searches for trips that short rarely read all of a larger cell's matrix.
+// Few trips read much of a larger cell's matrix.
 constexpr uint32_t kPrefetchSegments = 1 << 20;
 
 class PairSearch {

@@ -31,7 +31,7 @@ void add_regions_of(const Costs& costs, std::span<const End> ends, std::vector<R
 }  // namespace
 
 struct Search::Scratch {
-  // Calls `use` with the index in the matrix of each pair whose end on the narrow side is `one`.
+  // A thin matrix, as one fan from each end on its narrow side.
   struct Fans {
     size_t pair(size_t one, size_t other) const {
       return by == kExits ? one * many.size() + other : other * few.size() + one;

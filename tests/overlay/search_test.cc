@@ -31,6 +31,7 @@ class Streets {
 
   std::vector<std::string> names(const Route& route) const {
     std::vector<std::string> driven;
+    driven.reserve(route.segments.size());
     for (const SegmentId segment : route.segments) driven.push_back(town.name(segment));
     return driven;
   }
