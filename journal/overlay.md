@@ -85,6 +85,7 @@ Those marked *counted* were judged from counts on real searches, and not built.
 | Walk all of a route's leaves in step, without making new pieces | 47 to 43 µs | Yes |
 | Tables: targets in cell order, so that updates are whole vectors | Median 75 to 57 ms for 1,000 x 1,000, under heavy load | Yes |
 | Tables: one product for all climbs in a cell | Median 32 to 29 ms | Yes |
+| Unrolled loops in the descent through small cells | 32 to 30 µs on Porto, within the noise | No |
 | Remember 2^15, 2^18 or 2^20 part lengths | 1,610, 595, 585 ms for 1,000 x 1,000 with distances | 2^17 |
 
 ## What went wrong
