@@ -20,7 +20,7 @@ constexpr float kInheritedLastsS = 45;
 constexpr float kOnsetS = 2;
 
 // A driver weighs 1 at most.
-constexpr float kWeightNeeded = 1.65F;
+constexpr float kWeightNeeded = 1.55F;
 constexpr float kSinglePasserWeight = 0.7F;
 // Among sixty cars at a rank a few always seem to creep, and downtown a passer may have been in the next street. So
 // neither settles the matter, and both raise the weight needed. As much doubt as one device can cause is overlooked.
@@ -31,14 +31,15 @@ constexpr float kDoubtMemoryS = 30;
 
 // To get through is to drive this share of a segment faster than this, with no longer stop than a red light.
 constexpr float kPassedShare = 0.3F;
-constexpr float kPassedPace = 2.8F;
+constexpr float kPassedPace = 3.2F;
 constexpr float kPassedStoodS = 100;
 
 // Witnesses this far apart along a road are in one jam, unless a segment has a crowd of its own.
 constexpr float kTogetherM = 300;
 constexpr size_t kCrowd = 12;
 // A jam is taken to reach this far beyond its witnesses, over segments with no passer and little doubt.
-constexpr float kBeyondM = 450;
+constexpr float kBeyondM = 350;
+constexpr float kTaperM = 150;
 constexpr float kBarringDoubt = 1.5F;
 constexpr int kMaxSegmentsWalked = 40;
 
@@ -114,7 +115,7 @@ void Jams::drop_void_witnesses() {
   for (size_t i = 0; i < witnesses_.size(); ++i) {
     const Witness& witness = witnesses_[i];
     const bool is_replaced = i + 1 < witnesses_.size() && order(witnesses_[i + 1]).first == order(witness).first;
-    if (is_replaced || witness.heard < oldest || witness.weight == 0) continue;
+    if (is_replaced || witness.heard < oldest) continue;
     if (defences_[witness.index].passed[1] <= witness.since) witnesses_[sorted_++] = witness;
   }
   witnesses_.resize(sorted_);
@@ -124,8 +125,8 @@ std::span<const Jams::Witness> Jams::witnesses_on(uint32_t index) const {
   return std::ranges::equal_range(witnesses_, index, {}, &Witness::index);
 }
 
-// Calls visit(segment, the share of it that is within `reach_m`) along a segment's corridor, both ways, up to the first
-// that `passers` drivers have got through after `since`.
+// Calls visit(segment, the share of it that is within `reach_m`, counting less towards the end) along a segment's
+// corridor, both ways, up to the first that `passers` drivers have got through after `since`.
 template <typename Visit>
 void Jams::walk(uint32_t from, float reach_m, Second since, size_t passers, Visit visit) const {
   for (const Corridors::Way way : {Corridors::kAhead, Corridors::kBehind}) {
@@ -134,7 +135,8 @@ void Jams::walk(uint32_t from, float reach_m, Second since, size_t passers, Visi
     for (int count = 0; count < kMaxSegmentsWalked && index != Corridors::kEnd && left_m > 0; ++count) {
       const Defence& defence = defences_[index];
       if (defence.passed[passers - 1] > since) break;
-      visit(index, std::min(1.F, left_m / std::max(defence.length_m, 1.F)));
+      const float within_m = std::min(left_m, defence.length_m);
+      visit(index, within_m / std::max(defence.length_m, 1.F) * ramp(left_m - within_m / 2, 0, kTaperM));
       left_m -= defence.length_m;
       index = corridors_.next(index, way);
     }
@@ -151,8 +153,10 @@ float Jams::confirmed_pace(uint32_t index, Second since) {
   hear(index, 1);
   if (nearby_.size() < kCrowd) walk(index, kTogetherM, since, 2, hear);
 
+  // A driver's latest word counts, so one who has since sped up or stopped is no witness.
   std::ranges::sort(nearby_, {}, [](const Witness& w) { return std::tuple{w.driver, ~w.heard, w.index}; });
   nearby_.erase(std::ranges::unique(nearby_, {}, &Witness::driver).begin(), nearby_.end());
+  std::erase_if(nearby_, [](const Witness& w) { return w.weight == 0; });
   for (const Witness& witness : nearby_) {
     needed -= witness.weight *
               (1 - kWeightLost * ramp(static_cast<float>(seconds_ago(0) - witness.heard), kFreshS, kWitnessLastsS));
@@ -174,9 +178,10 @@ std::vector<Jams::Jammed> Jams::find() {
   for (size_t first = 0; first < witnesses_.size();) {
     const uint32_t index = witnesses_[first].index;
     Second since = UINT32_MAX;
-    for (; first < witnesses_.size() && witnesses_[first].index == index; ++first)
-      since = std::min(since, witnesses_[first].since);
-    const float pace = confirmed_pace(index, since);
+    for (; first < witnesses_.size() && witnesses_[first].index == index; ++first) {
+      if (witnesses_[first].weight > 0) since = std::min(since, witnesses_[first].since);
+    }
+    const float pace = since == UINT32_MAX ? 0 : confirmed_pace(index, since);
     if (pace == 0) continue;
     jammed.push_back({index, pace});
     walk(index, kBeyondM, since, 1, [&](uint32_t other, float share) {

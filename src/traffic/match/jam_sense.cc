@@ -37,7 +37,7 @@ constexpr float kComplainEveryS = 3;
 constexpr float kCountWaitEveryS = 15;
 constexpr float kSpeedMemoryS = 30;
 // Between a crawl and this, a driver keeps quiet: in a crowded centre that is everyday traffic.
-constexpr float kJamPace = 4.5F;
+constexpr float kJamPace = 3.7F;
 constexpr float kSlowestPace = 30;
 
 }  // namespace
@@ -95,7 +95,11 @@ void JamSense::Spell::add(const Leg& leg) {
   if (leg.to_m_s < 0) return;
 
   const float creep_m_s = kCreep + kCreepPerError * leg.speed_error_m_s;
-  const float gain = creep_m_s * (leg.to_m_s - creep_m_s / 2) / square(leg.speed_error_m_s);
+  // A long leg's reported speed is one moment's, and counts only as far as the distance bears it out.
+  const float speed_m_s = is_first || leg.has_speedometer()
+                              ? leg.to_m_s
+                              : std::min(leg.to_m_s, (leg.path.length_m + leg.jitter_m) / leg.elapsed_s);
+  const float gain = creep_m_s * (speed_m_s - creep_m_s / 2) / square(leg.speed_error_m_s);
   odds += std::clamp(gain, -kMostLoss, kMostGain) * ramp(leg.elapsed_s, 0, kFullWeightS);
   odds = std::clamp(odds, kLeastOdds, kMostOdds);
 }

@@ -15,7 +15,7 @@ constexpr float kCertainErrorM = 16;
 // Slower than this, beyond what GPS error explains, is standing.
 constexpr float kStandingSpeed = 0.4F;
 // A car is brisk if it beats this pace by so many times the doubt in its speed.
-constexpr float kBriskPace = 4;
+constexpr float kBriskPace = 5.5F;
 constexpr float kBriskDoubts = 0;
 constexpr float kStays = -1;
 
@@ -91,7 +91,8 @@ void TripMeter::add(const PieceGraph& graph, const Leg& leg, const JamSense& sen
   previous_.age_s += leg.elapsed_s;
   share_out(graph, leg, out);
   current_.was_held_up |= sense.is_held_up() && leg.error_m < kCertainErrorM;
-  if (is_clear_of_junction(leg)) flush(previous_, leg, out);
+  // Where a jam begins matters more than on which side of a junction a wait falls.
+  if (is_clear_of_junction(leg) || sense.is_held_up()) flush(previous_, leg, out);
   if (current_.moving_s > kReportEveryS && current_.stood_s < 5 && current_.driven_m > 10 * leg.jitter_m) {
     const SegmentId segment = current_.segment;
     flush(current_, leg, out);
