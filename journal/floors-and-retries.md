@@ -10,8 +10,12 @@ The two pull against each other: a hedge goes to another replica, which may be a
 - The floor travels in the request and is fixed when the call begins, so every hedge and retry carries it. A replica
   that is behind refuses at once, and the caller tries the next. Waiting on the replica was the other option; it holds a
   call for a node that may be cut off for good.
-- A node keeps a new snapshot back until the controller says that enough replicas have it, or for 2 s. Otherwise the
+- A node keeps a new snapshot back until the controller says that enough replicas have it, or for 5 s. Otherwise the
   first replica to stage it would raise every client's floor and then get all of their calls.
+- That deadline was 2 s at first, and the hot-region case failed 34 matching calls. Busy one-thread nodes took longer
+  than that to stage the two largest regions, so a node with only small regions gave the snapshot out while no replica of
+  a large one had it. A node that had just taken on a region did the same, having it only under the newest snapshot. Now
+  the deadline is only for when there is no controller, and a new region is reported ready once that snapshot is out.
 - The first idea for plain HTTP clients was one cookie whose value is the id. It fails with two calls in flight: the
   slower answer, from the older snapshot, overwrites the cookie. With the id in the cookie's name nothing is overwritten,
   the floor is the greatest name, and each answer removes only the older cookies that its own request carried.

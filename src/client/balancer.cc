@@ -131,7 +131,7 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
   call->pause = std::min(call->pause * 3 / 2, kMaxPause);
   // The first rounds ride out a snapshot that is still being staged. Later ones are paid for.
   const bool again = call->effort.persist && scope_.now() + pause < call->effort.deadline &&
-                     (call->pause < 5 * kFirstPause || spend_budget());
+                     (call->pause < 12 * kFirstPause || spend_budget());
   scope_.cancel(call->timer);
   call->timer = scope_.after(again ? pause : 0ms, [this, call, again] {
     if (!again) {

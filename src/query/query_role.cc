@@ -137,7 +137,7 @@ void QueryRole::report(cluster::pb::Report& report) {
   report.set_snapshot(newest->id());
   if (const std::optional<Instant> as_of = newest->snapshot->as_of()) report.set_snapshot_age_ms(to_ms(now - *as_of));
   for (const RegionId region : map_.regions()) {
-    if (!newest->holds(region)) continue;
+    if (!shelf_.is_ready_for(region, now)) continue;
     cluster::pb::RegionReport& held = *report.add_regions();
     held.set_region(region.value);
     held.set_load(static_cast<float>(loads[region]));

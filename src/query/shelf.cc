@@ -23,10 +23,20 @@ std::array<StagedPtr, 2> Shelf::choices(SnapshotId floor, RegionId home, Instant
   const std::scoped_lock lock{mutex_};
   if (!newer_ || newer_->id() < floor) return {};
   if (!older_ || older_->id() < floor) return {newer_, nullptr};
-  const bool rolled_out = servable_ >= newer_->id() || now - newer_since_ >= kRolloutDeadline;
   const bool only_newer_holds = home.valid() && newer_->holds(home) && !older_->holds(home);
-  if (rolled_out || only_newer_holds) return {newer_, older_};
+  if (is_rolled_out(now) || only_newer_holds) return {newer_, older_};
   return {older_, newer_};
+}
+
+bool Shelf::is_ready_for(RegionId region, Instant now) const {
+  const std::scoped_lock lock{mutex_};
+  if (!newer_ || !newer_->holds(region)) return false;
+  const bool is_first_ever = servable_ == 0;
+  return (older_ && older_->holds(region)) || is_first_ever || is_rolled_out(now);
+}
+
+bool Shelf::is_rolled_out(Instant now) const {
+  return servable_ >= newer_->id() || now - newer_since_ >= kRolloutDeadline;
 }
 
 StagedPtr Shelf::find(SnapshotId id) const {

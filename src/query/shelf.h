@@ -24,9 +24,9 @@ using StagedPtr = std::shared_ptr<const Staged>;
 // Keeps the two newest staged snapshots. Every method may be called from any thread.
 class Shelf {
  public:
-  // The newer snapshot waits this long at most for other replicas. Until then, only clients that have seen it get it,
-  // so that their floors do not crowd them onto the replica that staged first.
-  static constexpr Duration kRolloutDeadline = 2s;
+  // Until the controller says that enough replicas have the newer snapshot, only clients that have seen it get it: a
+  // floor raised sooner could be one that no replica of another region can meet. This bounds that wait.
+  static constexpr Duration kRolloutDeadline = 5s;
 
   // Adds a newer snapshot, or replaces the newest with one of the same id and other regions.
   void put(StagedPtr staged, Instant now);
@@ -36,11 +36,15 @@ class Shelf {
   // The snapshots no older than `floor`, the one to try first in front and nulls last. One that holds `home` goes
   // before one that does not.
   std::array<StagedPtr, 2> choices(SnapshotId floor, RegionId home, Instant now) const;
+  // Whether the region's calls can be answered without giving away a snapshot that is still being rolled out.
+  bool is_ready_for(RegionId region, Instant now) const;
   // Null if there is none.
   StagedPtr find(SnapshotId id) const;
   StagedPtr newest() const;
 
  private:
+  bool is_rolled_out(Instant now) const;
+
   mutable std::mutex mutex_;
   StagedPtr older_;
   StagedPtr newer_;

@@ -197,6 +197,17 @@ TEST_F(Street, StartsAgainOnASnapshotThatEveryRegionHas) {
   EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
 }
 
+TEST_F(Street, ANewRegionIsNotReadyUntilItsSnapshotIsRolledOut) {
+  Shelf& shelf = cluster.nodes[0].shelf;
+  cluster.put(0, at_kmh(1, 36));
+  shelf.set_servable(1);
+  cluster.nodes[0].put(at_kmh(2, 36), [](RegionId) { return true; });
+  EXPECT_TRUE(shelf.is_ready_for(RegionId{0}, Instant{}));
+  EXPECT_FALSE(shelf.is_ready_for(RegionId{1}, Instant{}));
+  shelf.set_servable(2);
+  EXPECT_TRUE(shelf.is_ready_for(RegionId{1}, Instant{}));
+}
+
 TEST_F(Street, FailsWholeWhenARegionIsDown) {
   cluster.put(at_kmh(1, 36));
   for (const char mark : std::string{"BCDEFGHIJK"}) *trip.add_sources() = point_at(town.place(mark));
