@@ -48,6 +48,7 @@ async function logIn() {
   await page.evaluate(async () => void (globalThis.map = (await import('/web/main.js')).view.map));
   await drawn('speeds', 100, 100);
   await page.locator('#nodes tr', {hasText: /traffic-0.*%.*probes/}).waitFor();
+  await page.locator('#nodes td:nth-child(3)', {hasText: /[1-9]/}).first().waitFor();
 }
 
 async function roadNamesStayText() {

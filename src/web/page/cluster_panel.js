@@ -39,17 +39,18 @@ function showProblems(problems) {
  * @param {NodeStatus} nodeStatus
  * @param {Replies['Status']} status
  */
-function nodeRow({node, alive, load = 0, cores = 0, regions, report = {}}, status) {
+function nodeRow({node, alive, load = 0, regions, report = {}}, status) {
   const cells = (/** @type {(Node | string)[]} */ contents) => contents.map((content) => element('td', '', content));
   if (!alive) return element('tr', 'worse', ...cells([node.name, 'down', '', '', '', '']));
 
   const owned = status.regions.filter((region) => region.owner === node.name);
   const probes = owned.reduce((sum, region) => sum + Number(region.backlog ?? 0), 0);
-  const bytes = report.backlogBytes ? `${(Number(report.backlogBytes) / 1e6).toFixed(1)} MB` : '–';
+  const bytes = report.backlogBytes ? units.bytes(Number(report.backlogBytes)) : '–';
+  const gauge = element('span', 'load', element('div', 'track', bar(load)), `${Math.round(100 * load)}%`);
   const row = element('tr', report.problem || node.draining ? 'warning' : '', ...cells([
     node.name,
-    element('span', 'load', element('div', 'track', bar(load)), `${Math.round(100 * load)}%`),
-    cores.toFixed(2),
+    node.role === 'INGEST' ? '–' : gauge,
+    (report.cores ?? 0).toFixed(2),
     String(regions ?? '–'),
     report.snapshotAgeMs ? units.age(Number(report.snapshotAgeMs)) : '–',
     owned.length > 0 ? `${units.count(probes)} probes` : bytes,

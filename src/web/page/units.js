@@ -20,3 +20,8 @@ export function age(ms) {
 export function count(number) {
   return number.toLocaleString('en', {notation: 'compact'});
 }
+
+/** @param {number} size */
+export function bytes(size) {
+  return size < 1e6 ? `${Math.round(size / 1e3)} kB` : `${(size / 1e6).toFixed(1)} MB`;
+}

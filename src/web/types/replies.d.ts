@@ -13,12 +13,11 @@ interface Snapshot {
 }
 
 interface NodeStatus {
-  node: {name: string; draining?: boolean};
+  node: {name: string; role: string; draining?: boolean};
   alive?: boolean;
   load?: number;
-  cores?: number;
   regions?: number;
-  report?: {snapshotAgeMs?: string; backlogBytes?: string; problem?: string};
+  report?: {cores?: number; snapshotAgeMs?: string; backlogBytes?: string; problem?: string};
 }
 
 interface Replies {
