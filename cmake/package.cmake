@@ -12,6 +12,8 @@ install(FILES ${PROJECT_BINARY_DIR}/etcd.copyright DESTINATION share/doc/kestrel
 install(FILES ${PROJECT_BINARY_DIR}/maplibre/maplibre-gl-license.txt DESTINATION share/doc/kestrel/licenses
         RENAME maplibre-gl OPTIONAL)
 install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)
+install(DIRECTORY deploy/prometheus deploy/grafana DESTINATION share/kestrel/deploy)
+install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY docs DESTINATION share/doc/kestrel)
 install(FILES README.md DESTINATION share/doc/kestrel OPTIONAL)
 install(CODE "set(program $<TARGET_FILE:kestrel>)\nset(home ${home})")

@@ -35,20 +35,28 @@ install_packages() {
   apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
 }
 
-# Puts etcd into a folder. Installing its package would start a system service, so this only unpacks it.
-unpack_etcd() {
-  local folder=$1 scratch
-  [[ ! -x $folder/etcd ]] || return 0
-  say "Unpacking etcd into $folder"
+# usage: unpack_programs FOLDER PACKAGE PROGRAM...
+# Installing a server's package would start a system service, so this only unpacks its programs, and its licence.
+unpack_programs() {
+  local folder=$1 package=$2 scratch
+  shift 2
+  [[ ! -x $folder/$1 ]] || return 0
+  say "Unpacking $* into $folder"
   apt_get update
   scratch=$(mktemp -d)
-  (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download etcd-server && dpkg -x ./*.deb .)
-  install -D -m 644 "$scratch/usr/share/doc/etcd-server/copyright" "$folder/etcd.copyright"
-  install -D "$scratch/usr/bin/etcd" "$folder/etcd"
+  (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package" && dpkg -x ./*.deb .)
+  install -D -m 644 "$scratch/usr/share/doc/$package/copyright" "$folder/$1.copyright"
+  install -t "$folder" "${@/#/$scratch/usr/bin/}"
   rm -r "$scratch"
 }
 
 need_npm() { command -v npm >/dev/null || install_packages scripts/node-packages.txt; }
+
+unpack_prometheus() {
+  unpack_programs "$1" prometheus prometheus
+  # Debian 13 gave promtool a package of its own.
+  unpack_programs "$1" "$(apt-cache pkgnames promtool | grep -x promtool || echo prometheus)" promtool
+}
 
 # Puts the MapLibre that package.json names into a folder, from where it is built into the program.
 unpack_maplibre() {
@@ -76,7 +84,7 @@ job_count() {
 # Builds a CMake preset's target, with etcd beside the programs.
 build() {
   local preset=$1 target=$2
-  unpack_etcd "build/$preset"
+  unpack_programs "build/$preset" etcd-server etcd
   unpack_maplibre "build/$preset/maplibre"
   say "Building $target in build/$preset"
   cmake --preset "$preset" --log-level=WARNING >/dev/null

@@ -1,3 +1,4 @@
+#include "cli/daemon_options.h"
 #include "cli/security_options.h"
 #include "cluster/etcd/supervisor.h"
 
@@ -28,6 +29,7 @@ const Command kEtcd{
     "etcd", "Run one etcd member, and keep it in repair", [](CLI::App& app) -> Action {
       auto options = std::make_shared<Options>();
       cluster::etcd::MemberOptions& member = options->member;
+      add_daemon_options(app);
       app.add_option("--listen", member.server.listen, "HOST:PORT; etcd itself takes the next two ports")->required();
       app.add_option("--members", member.member_urls, "Every member's URL, with commas between")
           ->delimiter(',')

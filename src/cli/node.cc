@@ -1,10 +1,10 @@
 #include "node/node.h"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include "base/process.h"
 #include "cli/command.h"
+#include "cli/daemon_options.h"
 #include "cli/security_options.h"
 
 namespace kestrel::cli {
@@ -56,7 +56,8 @@ void define_identity(CLI::App& app, node::NodeOptions& node) {
 
 void define_timing(CLI::App& app, node::NodeOptions& node) {
   add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots");
-
+  add_seconds(app, "--stop-delay", node.stop_delay,
+              "Seconds between failing /ready and closing the port, when stopping");
   add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer");
 }
 
@@ -73,26 +74,20 @@ void define_budgets(CLI::App& app, store::Budgets& budgets) {
   add_size("--probe-disk", budgets.probe_bytes, "Ingest: the most that probes may take");
 }
 
-void allow_many_connections() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-}
-
 int run(Options& options) {
   options.node.server.security = options.security.security();
   options.node.server.credentials = options.security.credentials();
-  allow_many_connections();
   StopSignals stop;
-  const node::Node node{options.node};
+  node::Node node{options.node};
   while (!stop.wait(1h)) {
   }
+  node.leave();
   return kExitOk;
 }
 
 const Command kNode{"node", "Run one node of a cluster", [](CLI::App& app) -> Action {
                       auto options = std::make_shared<Options>();
+                      add_daemon_options(app);
                       define_identity(app, options->node);
                       options->security.add_to(app);
                       define_timing(app, options->node);

@@ -28,7 +28,7 @@ void Peers::follow_view() {
       nodes_.push_back(peer_at(node.url()));
       nodes_.back()->regions.clear();
       if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(nodes_.back());
-      if (node.role() == cluster::pb::INGEST) ingest_nodes_.push_back(nodes_.back());
+      if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(nodes_.back());
     }
     replicas_.assign(view->layout().regions_size(), {});
     for (size_t region = 0; region < replicas_.size(); ++region) {

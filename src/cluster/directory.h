@@ -16,6 +16,8 @@ struct DirectoryOptions {
   std::vector<std::string> ingest_urls;
   // May be empty: the cluster then runs as it does while etcd is down.
   std::vector<std::string> etcd_urls;
+  // See etcd::pass_for.
+  std::string etcd_pass;
   // A node whose map is not the controller's gets no regions.
   std::string map_id;
   // The number of segments in each region.

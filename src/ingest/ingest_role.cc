@@ -45,4 +45,8 @@ IngestRole::IngestRole(map::Map map, net::Router& router, cluster::Directory& di
 
 IngestRole::~IngestRole() = default;
 
+snapshot::SnapshotPtr IngestRole::newest_snapshot() const { return parts_->pipeline.newest(); }
+
+std::shared_ptr<const store::ReplicaStatus> IngestRole::store_status() const { return parts_->replica.status(); }
+
 }  // namespace kestrel::ingest

@@ -6,7 +6,8 @@
 #include "cluster/directory.h"
 #include "map/map.h"
 #include "net/router.h"
-#include "store/options.h"
+#include "snapshot/snapshot.h"
+#include "store/replica.h"
 
 namespace kestrel::ingest {
 
@@ -31,6 +32,10 @@ class IngestRole {
   // Throws a Failure if the data folder cannot be used.
   IngestRole(map::Map map, net::Router& router, cluster::Directory& directory, const IngestOptions& options);
   ~IngestRole();
+
+  // Null until one is known to be committed.
+  snapshot::SnapshotPtr newest_snapshot() const;
+  std::shared_ptr<const store::ReplicaStatus> store_status() const;
 
  private:
   struct Parts;

@@ -39,6 +39,8 @@ struct Request {
   std::string target;
   Headers headers;
   std::string body;
+  // For servers that are not ours: the loop's token is not sent.
+  bool anonymous = false;
 };
 
 struct Response {

@@ -7,11 +7,12 @@
 namespace kestrel::net {
 
 void Router::handle(std::string_view verb, std::string_view path, Access access, Handler handler) {
+  paths_.emplace_back(path);
   const bool is_prefix = path.ends_with('*');
   if (is_prefix) path.remove_suffix(1);
   std::vector<Route>& routes = (is_prefix ? prefixes_ : exact_)[std::string{path}];
   KESTREL_CHECK(std::ranges::find(routes, verb, &Route::verb) == routes.end());
-  routes.push_back({std::string{verb}, access, std::move(handler)});
+  routes.push_back({std::string{verb}, access, std::move(handler), paths_.size() - 1});
 }
 
 bool Router::handles(std::string_view verb, std::string_view path) const { return find(verb, path).has_value(); }
@@ -19,13 +20,6 @@ bool Router::handles(std::string_view verb, std::string_view path) const { retur
 std::optional<Access> Router::access_of(std::string_view verb, std::string_view path) const {
   const Result<const Route*> route = find(verb, path);
   return route ? std::optional{(*route)->access} : std::nullopt;
-}
-
-Result<Access> Router::admit(const Request& request, const Security& security) const {
-  const Result<const Route*> route = find(request.verb, request.path());
-  if (!route) return error_of(route);
-  const Access access = (*route)->access;
-  return security.check(request, access).map([access] { return access; });
 }
 
 void Router::dispatch(const ExchangePtr& exchange) const {

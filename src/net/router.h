@@ -19,6 +19,14 @@ class Router {
  public:
   using Handler = std::function<void(const ExchangePtr&)>;
 
+  struct Route {
+    std::string verb;
+    Access access;
+    Handler handler;
+    // Its place in paths().
+    size_t number;
+  };
+
   // A path that ends in '*' takes every path that starts so. An exact path wins, then the longest such prefix.
   // A path has one handler for each verb, and that of GET also takes HEAD.
   void handle(std::string_view verb, std::string_view path, Access access, Handler handler);
@@ -36,23 +44,19 @@ class Router {
   bool handles(std::string_view verb, std::string_view path) const;
   std::optional<Access> access_of(std::string_view verb, std::string_view path) const;
 
-  // Gives a request's class before its body is read, or an error: no such path, or no right to it.
-  Result<Access> admit(const Request& request, const Security& security) const;
-  // Runs the handler. It is for the server to admit() the request first.
+  Result<const Route*> find(std::string_view verb, std::string_view path) const;
+  // Each route's path as it was added. The first is "other", which stands for requests that have no route.
+  const std::vector<std::string>& paths() const { return paths_; }
+
+  // Runs the handler. It is for the server to check the caller's right to the route first.
   void dispatch(const ExchangePtr& exchange) const;
 
  private:
-  struct Route {
-    std::string verb;
-    Access access;
-    Handler handler;
-  };
   using Table = std::map<std::string, std::vector<Route>, std::less<>>;
-
-  Result<const Route*> find(std::string_view verb, std::string_view path) const;
 
   Table exact_;
   Table prefixes_;
+  std::vector<std::string> paths_{"other"};
 };
 
 }  // namespace kestrel::net

@@ -16,12 +16,6 @@ std::string_view token_in(const Request& request) {
   return equal_ignoring_case(value.substr(0, kScheme.size()), kScheme) ? value.substr(kScheme.size()) : "";
 }
 
-// Takes the same time wherever the two differ.
-bool is(std::string_view presented, const std::string& token) {
-  return !token.empty() && presented.size() == token.size() &&
-         CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
-}
-
 // A browser lends its place on the network to any page that it shows, but it does say which page is calling.
 Result<> check_not_from_another_site(const Request& request, Access access, const Security& security) {
   const std::string_view host = request.headers.find("Host").value_or("localhost");
@@ -48,14 +42,19 @@ Result<> check_not_from_another_site(const Request& request, Access access, cons
 
 }  // namespace
 
+bool is_token(std::string_view presented, const std::string& token) {
+  return !token.empty() && presented.size() == token.size() &&
+         CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
+}
+
 Result<> Security::check(const Request& request, Access access) const {
   const std::string_view token = token_in(request);
-  if (is(token, secret) || (access != Access::kNode && is(token, admin_token))) return {};
+  if (is_token(token, secret) || (access != Access::kNode && is_token(token, admin_token))) return {};
 
   const auto demand = [&](bool demanded, const std::string& own_token, std::string_view what) -> Result<> {
     if (!demanded) return check_not_from_another_site(request, access, *this);
-    if (is(token, own_token)) return {};
-    const bool known = is(token, query_token) || is(token, ingest_token) || is(token, admin_token);
+    if (is_token(token, own_token)) return {};
+    const bool known = is_token(token, query_token) || is_token(token, ingest_token) || is_token(token, admin_token);
     return error(known ? Code::kPermissionDenied : Code::kUnauthenticated,
                  "{} needs {}, sent as 'Authorization: Bearer TOKEN'", request.path(), what);
   };
@@ -63,7 +62,7 @@ Result<> Security::check(const Request& request, Access access) const {
     case Access::kOpen:
       break;
     case Access::kView:
-      if (is(token, ingest_token)) return {};
+      if (is_token(token, ingest_token)) return {};
       [[fallthrough]];
     case Access::kQuery:
       return demand(!query_token.empty(), query_token, "the query token");

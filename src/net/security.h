@@ -50,6 +50,9 @@ struct Security {
   std::filesystem::path key_file;
 };
 
+// Takes the same time wherever the two differ. Nothing matches an empty token.
+bool is_token(std::string_view presented, const std::string& token);
+
 // Reads a secret or a token from a file, without the white space round it. Throws a Failure if it is too short.
 std::string read_token(const std::filesystem::path& file);
 

@@ -14,7 +14,11 @@ namespace {
 struct Worker {
   Worker(const std::string& name, const Credentials& credentials) : thread(name, credentials) {}
 
-  std::atomic<size_t> connections{0};
+  bool has_plain_call() const {
+    return thread.run([this] { return std::ranges::any_of(census.started, &ServerConnection::has_plain_call); });
+  }
+
+  Census census;
   LoopThread thread;
 };
 
@@ -49,14 +53,16 @@ class Listener : public std::enable_shared_from_this<Listener> {
       Tcp::resolver resolver{acceptor_.get_executor()};
       const auto found = resolver.resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service);
       acceptor_ = Tcp::acceptor{acceptor_.get_executor(), found.begin()->endpoint()};
+      endpoint_ = acceptor_.local_endpoint();
     } catch (const boost::system::system_error& problem) {
       fail(Code::kFailedPrecondition, "cannot listen on {}: {}", address.authority(), problem.code().message());
     }
   }
 
-  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+  uint16_t port() const { return endpoint_.port(); }
 
   void accept() {
+    if (!acceptor_.is_open()) return;
     acceptor_.async_accept([this, self = shared_from_this()](ErrorCode problem, Tcp::socket socket) {
       if (problem) {  // Out of files, most likely, so an immediate retry would spin.
         workers_.front().thread.loop().after(50ms, [self] { self->accept(); });
@@ -67,29 +73,42 @@ class Listener : public std::enable_shared_from_this<Listener> {
     });
   }
 
+  // Connections that the kernel has taken would be reset, so they are accepted first.
+  void close() {
+    ErrorCode problem;
+    problem = acceptor_.non_blocking(true, problem);
+    while (!problem) {
+      Tcp::socket socket = acceptor_.accept(problem);
+      if (!problem) hand_over(std::move(socket));
+    }
+    problem = acceptor_.close(problem);
+  }
+
  private:
   void hand_over(Tcp::socket accepted) {
     size_t total = 0;
-    for (const Worker& worker : workers_) total += worker.connections;
+    for (const Worker& worker : workers_) total += worker.census.connections;
     const size_t limit = service_.options.max_connections;
     if (total >= limit + kMostBeingRefused) return;
     std::optional<Error> refusal;
     if (total >= limit)
       refusal = Error{Code::kUnavailable, fmt::format("the node has its limit of {} connections", limit), 1s};
 
-    Worker& worker = *std::ranges::min_element(workers_, {}, [](const Worker& one) { return one.connections.load(); });
+    Worker& worker =
+        *std::ranges::min_element(workers_, {}, [](const Worker& one) { return one.census.connections.load(); });
     AsioLoop& loop = worker.thread.asio();
     Socket socket{loop.io()};
     ErrorCode problem;
-    if (socket.assign(acceptor_.local_endpoint().protocol(), accepted.release(), problem)) return;
-    ++worker.connections;
-    loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.connections,
+    if (socket.assign(endpoint_.protocol(), accepted.release(), problem)) return;
+    ++worker.census.connections;
+    loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census,
                                                                refusal)] { connection->start(); });
   }
 
   Service& service_;
   std::deque<Worker>& workers_;
   Tcp::acceptor acceptor_;
+  Tcp::endpoint endpoint_;
 };
 
 }  // namespace
@@ -98,6 +117,7 @@ struct Server::Parts {
   Service service;
   std::deque<Worker> workers;
   std::shared_ptr<Listener> listener;
+  std::weak_ptr<Listener> started_listener;
   std::string url;
 };
 
@@ -129,7 +149,31 @@ Loop& Server::loop(size_t index) const { return parts_->workers.at(index).thread
 void Server::start(const Router& router) {
   KESTREL_CHECK(parts_->listener != nullptr);
   parts_->service.router = &router;
+  parts_->started_listener = parts_->listener;
   loop(0).post([listener = std::move(parts_->listener)] { listener->accept(); });
+}
+
+CallCountsByRoute Server::calls() const {
+  CallCountsByRoute sum;
+  for (const Worker& worker : parts_->workers) {
+    const std::vector<CallCounts> routes = worker.census.calls.read();
+    for (size_t route = 0; route < routes.size(); ++route) {
+      if (!routes[route].by_status.empty()) sum[parts_->service.router->paths()[route]].add(routes[route]);
+    }
+  }
+  return sum;
+}
+
+void Server::begin_leaving() { parts_->service.leaving = true; }
+
+void Server::finish_plain_calls(Duration patience) {
+  parts_->workers.front().thread.run([this] {
+    if (const auto listener = parts_->started_listener.lock()) listener->close();
+  });
+  const Instant deadline = BootClock::now() + patience;
+  while (std::ranges::any_of(parts_->workers, &Worker::has_plain_call) && BootClock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
 }
 
 void Server::stop() {

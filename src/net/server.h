@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "net/call_counts.h"
 #include "net/router.h"
 
 namespace kestrel::net {
@@ -41,6 +42,13 @@ class Server {
 
   // The router must stay as it is until stop().
   void start(const Router& router);
+  // Since start(), for the routes that have been called. Any thread may ask.
+  CallCountsByRoute calls() const;
+
+  // From now on plain HTTP clients are told to close their connection with each response.
+  void begin_leaving();
+  // Then: closes the port, and waits until those clients' calls have been answered. Not for the server's own threads.
+  void finish_plain_calls(Duration patience);
   // Stops the loops and closes the port and every connection. Exchanges may still be answered, to no effect.
   void stop();
 

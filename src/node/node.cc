@@ -1,13 +1,35 @@
 #include "node/node.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "api/connect_api.h"
 #include "api/osrm/services.h"
 #include "cluster/cpu_reporter.h"
+#include "cluster/etcd/pass.h"
+#include "node/metrics.h"
 
 namespace kestrel::node {
 namespace {
+
+// With the default delay, a node is gone well within systemd's 90 s.
+constexpr Duration kLongestHandOver = 20s;
+constexpr Duration kLongestLastCall = 30s;
+// With no new view for this long there is no controller to hand over to.
+constexpr Duration kControllerSilence = 1s;
+
+// Whether calls still depend on a node although another could take them.
+bool should_hand_over(const cluster::ClusterView& view, const cluster::pb::Node& self) {
+  const auto could_take_over = [&](const cluster::pb::Node& node) {
+    return node.role() == self.role() && node.name() != self.name() && !node.draining();
+  };
+  const auto is_served_here = [&](RegionId region) {
+    const auto is_self = [&](cluster::NodeIndex node) { return view.node(node).name() == self.name(); };
+    return self.role() != cluster::pb::QUERY || std::ranges::any_of(view.replicas(region), is_self);
+  };
+  return std::ranges::any_of(view.nodes(), could_take_over) &&
+         std::ranges::any_of(view.regions_of(self.name()), is_served_here);
+}
 
 std::vector<std::string> normal_urls(std::vector<std::string> urls) {
   for (std::string& url : urls) url = value_or_fail(net::Address::parse(url)).url();
@@ -31,6 +53,7 @@ net::ServerOptions server_options(const NodeOptions& options) {
 cluster::DirectoryOptions directory_options(const NodeOptions& options, const map::Map& map, const std::string& url) {
   cluster::DirectoryOptions directory{
       .ingest_urls = normal_urls(options.ingest_urls), .etcd_urls = normal_urls(options.etcd_urls), .map_id = map.id()};
+  directory.etcd_pass = cluster::etcd::pass_for(options.server.security.secret);
   directory.self.set_name(options.name);
   directory.self.set_role(options.role);
   directory.self.set_url(value_or_fail(net::Address::parse(options.advertise.empty() ? url : options.advertise)).url());
@@ -44,7 +67,9 @@ cluster::DirectoryOptions directory_options(const NodeOptions& options, const ma
 }  // namespace
 
 Node::Node(NodeOptions options)
-    : server_(server_options(options)),
+    : stop_delay_(options.stop_delay),
+      degraded_after_(options.query.degraded_after),
+      server_(server_options(options)),
       map_(open_map(options)),
       map_server_(options.map, map_.id(), router_),
       directory_thread_("directory", options.server.credentials),
@@ -62,15 +87,9 @@ Node::Node(NodeOptions options)
   live_map_.emplace(map_, router_,
                     web::LiveMapOptions{directory_.self().url(), options.server.credentials, options.simulator_url});
 
-  router_.handle("GET", "/live", net::Access::kOpen, [](const net::ExchangePtr& exchange) {
-    exchange->respond(net::make_response(200, net::kTextType, "live\n"));
-  });
-  router_.handle("GET", "/ready", net::Access::kOpen, [this](const net::ExchangePtr& exchange) {
-    const std::string problem = why_not_ready();
-    exchange->respond(
-        net::make_response(problem.empty() ? 200 : 503, net::kTextType, problem.empty() ? "ready\n" : problem + "\n"));
-  });
+  serve_monitoring();
   directory_.add_reporter(cluster::CpuReporter{});
+  directory_.add_reporter([this](cluster::pb::Report& report) { complete_report(report); });
   server_.start(router_);
   spdlog::info("{} serves map {} at {}", options.name, map_.id(), directory_.self().url());
 }
@@ -94,16 +113,63 @@ void Node::start_role(NodeOptions& options) {
   }
 }
 
-std::string Node::why_not_ready() const {
-  const cluster::ViewPtr view = directory_.view();
-  if (view->empty()) return "it has not heard from the controller";
-  if (view->layout().map() != map_.id())
-    return fmt::format("the cluster's map is {}, not {}", view->layout().map(), map_.id());
-  if (query_ && !query_->has_snapshot()) return "it has no snapshot yet";
-  for (const RegionId region : map_.regions()) {
-    if (view->replicas(region).empty()) return fmt::format("region {} has no replica", region);
+void Node::serve_monitoring() {
+  router_.handle("GET", "/live", net::Access::kOpen, [](const net::ExchangePtr& exchange) {
+    exchange->respond(net::make_response(200, net::kTextType, "live\n"));
+  });
+  router_.handle("GET", "/ready", net::Access::kOpen, [this](const net::ExchangePtr& exchange) {
+    const std::vector<std::string> reasons = vitals().reasons_not_ready();
+    exchange->respond(reasons.empty()
+                          ? net::make_response(200, net::kTextType, "ready\n")
+                          : net::make_response(503, net::kTextType, fmt::format("{}\n", fmt::join(reasons, "\n"))));
+  });
+  router_.handle("GET", "/metrics", net::Access::kView, [this](const net::ExchangePtr& exchange) {
+    exchange->respond(net::make_response(200, kMetricsType, metrics_text(vitals(), server_.calls(), BootClock::now())));
+  });
+}
+
+void Node::complete_report(cluster::pb::Report& report) {
+  report.set_stopping(stopping_);
+  const std::lock_guard lock{report_mutex_};
+  last_report_ = report;
+}
+
+Vitals Node::vitals() const {
+  Vitals vitals{.self = directory_.self(),
+                .map_id = std::string{map_.id()},
+                .stopping = stopping_,
+                .view = directory_.view(),
+                .degraded_after = degraded_after_};
+  if (query_) vitals.snapshot = query_->newest_snapshot();
+  if (ingest_) {
+    vitals.snapshot = ingest_->newest_snapshot();
+    vitals.store = ingest_->store_status();
   }
-  return "";
+  const std::lock_guard lock{report_mutex_};
+  vitals.report = last_report_;
+  return vitals;
+}
+
+void Node::leave() {
+  spdlog::info("{} is stopping", directory_.self().name());
+  const Instant began = BootClock::now();
+  stopping_ = true;
+  server_.begin_leaving();
+  directory_.report_now();
+  hand_over_regions();
+  std::this_thread::sleep_for(began + stop_delay_ - BootClock::now());
+  server_.finish_plain_calls(kLongestLastCall);
+}
+
+void Node::hand_over_regions() const {
+  const Instant deadline = BootClock::now() + kLongestHandOver;
+  Instant heard = BootClock::now();
+  for (uint64_t seen = 0; should_hand_over(*directory_.view(), directory_.self()); std::this_thread::sleep_for(50ms)) {
+    const Instant now = BootClock::now();
+    if (const uint64_t newest = directory_.generation(); std::exchange(seen, newest) != newest) heard = now;
+    if (now > std::min(deadline, heard + kControllerSilence))
+      return spdlog::warn("no node has taken over all its regions");
+  }
 }
 
 }  // namespace kestrel::node

@@ -10,6 +10,7 @@
 #include "ingest/traffic_role.h"
 #include "net/server.h"
 #include "node/map_copies.h"
+#include "node/vitals.h"
 #include "web/live_map.h"
 
 namespace kestrel::node {
@@ -30,6 +31,8 @@ struct NodeOptions {
   uint64_t max_segments = 0;
   // Only in the demo: the simulator that takes the live map's orders.
   std::string simulator_url;
+  // How long a node that is leaving fails /ready before it closes its port, for load balancers to notice.
+  Duration stop_delay = 2s;
   net::ServerOptions server;
   // Only the role's own are used, and their credentials and threads come from above.
   ingest::IngestOptions ingest;
@@ -43,10 +46,22 @@ class Node {
   explicit Node(NodeOptions options);
   ~Node();
 
+  // Hands the node's work to others and finishes the calls under way, so that destroying it fails none. Blocks for a
+  // bounded time.
+  void leave();
+
  private:
   void start_role(NodeOptions& options);
-  // Why calls should not be sent here. Empty if they may be.
-  std::string why_not_ready() const;
+  void serve_monitoring();
+  void complete_report(cluster::pb::Report& report);
+  Vitals vitals() const;
+  void hand_over_regions() const;
+
+  const Duration stop_delay_;
+  const Duration degraded_after_;
+  std::atomic<bool> stopping_{false};
+  mutable std::mutex report_mutex_;
+  std::optional<cluster::pb::Report> last_report_;
 
   net::Router router_;
   net::Server server_;

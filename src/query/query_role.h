@@ -30,7 +30,11 @@ class QueryRole {
 
   // Whether this node has the call's home region under a snapshot that is new enough.
   bool is_at_home(const Terms& terms) const;
-  bool has_snapshot() const { return shelf_.newest() != nullptr; }
+  // Null until one is staged.
+  snapshot::SnapshotPtr newest_snapshot() const {
+    const StagedPtr newest = shelf_.newest();
+    return newest ? newest->snapshot : nullptr;
+  }
 
   // Call it on `loop`, one of the server's. `done` may be called on another thread. See Engine::answer.
   template <typename In, typename Out>

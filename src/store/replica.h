@@ -30,6 +30,7 @@ struct ReplicaStatus {
   IdVector<RegionId, Backlog> backlog;
   uint64_t probe_bytes = 0;
   uint64_t blob_bytes = 0;
+  uint64_t free_bytes = 0;
   SnapshotId oldest_snapshot = 0;
 };
 

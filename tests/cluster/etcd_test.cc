@@ -8,6 +8,7 @@
 
 #include "cluster/directory.h"
 #include "cluster/etcd/member.h"
+#include "cluster/etcd/pass.h"
 #include "cluster/eventually.h"
 #include "cluster/methods.h"
 #include "net/loop_thread.h"
@@ -128,6 +129,7 @@ TEST_F(EtcdTest, IsClosedToThoseWithoutTheSecret) {
 struct LoneNode {
   explicit LoneNode(const std::vector<std::string>& etcd_urls) {
     DirectoryOptions options{.ingest_urls = {server.url()}, .etcd_urls = etcd_urls, .region_segments = {100}};
+    options.etcd_pass = etcd::pass_for(kSecret);
     options.self.set_name("ingest-0");
     options.self.set_role(pb::INGEST);
     options.self.set_url(server.url());
@@ -140,6 +142,21 @@ struct LoneNode {
   net::Server server{{.credentials = {kSecret}}};
   std::optional<Directory> directory;
 };
+
+TEST(PlainEtcd, IsNeverShownTheSecret) {
+  std::promise<std::string> headers;
+  std::once_flag first;
+  net::Router router;
+  router.handle("POST", "/v3/*", net::Access::kOpen, [&](const net::ExchangePtr& exchange) {
+    std::call_once(first, [&] { headers.set_value(exchange->request().headers.text()); });
+  });
+  net::Server plain{{}};
+  plain.start(router);
+  const LoneNode node{{plain.url()}};
+  const std::string seen = headers.get_future().get();
+  EXPECT_THAT(seen, testing::Not(testing::HasSubstr(kSecret)));
+  EXPECT_THAT(seen, testing::Not(testing::HasSubstr("Authorization")));
+}
 
 TEST_F(EtcdTest, AControllerKeepsItsLeaseAndLayoutThereAndRestoresThem) {
   const LoneNode node{urls};

@@ -123,7 +123,12 @@ uint64_t run_with_random_faults(uint64_t seed) {
   cluster.machine(fmt::format("ingest-{}", seed % 3)).cut_power();
   if (seed % 2 == 0) cluster.machine("etcd").pause();
 
-  world.run_for(21s - world.now().time_since_epoch() % SimulatedCluster::kSnapshotPeriod);
+  // Balancing may be handing a region over at any one instant, but never for longer than a new owner needs to start.
+  constexpr Duration kHandOver = 1250ms;
+  const Instant deadline = world.now() + 21s - world.now().time_since_epoch() % SimulatedCluster::kSnapshotPeriod;
+  world.run_for(deadline - kHandOver - world.now());
+  EXPECT_TRUE(world.run_until([&] { return cluster.is_whole(); }, kHandOver)) << "seed " << seed;
+  world.run_for(deadline - world.now());
   EXPECT_TRUE(cluster.is_whole(SimulatedCluster::Owners::kMayBeStarting))
       << "seed " << seed << "\n"
       << status_text(cluster.call("query-0", kStatus, {}).value(), 10);
@@ -132,8 +137,7 @@ uint64_t run_with_random_faults(uint64_t seed) {
     EXPECT_EQ(cluster.view_of(node.name())->servable_snapshot(), cluster.newest_snapshot()) << "seed " << seed;
   }
   EXPECT_EQ(cluster.view().nodes().size(), 2 + 2 + 8) << "seed " << seed;
-  // Balancing may be handing a region over just now, which must take no longer than its new owner needs to start.
-  EXPECT_TRUE(world.run_until([&] { return cluster.is_whole(); }, 1250ms)) << "seed " << seed;
+  EXPECT_TRUE(world.run_until([&] { return cluster.is_whole(); }, kHandOver)) << "seed " << seed;
   return world.trace();
 }
 

@@ -62,6 +62,17 @@ def post(url, method, body):
         return reply.status, json.loads(reply.read())
 
 
+def get(url):
+    """The status and the text of a page. The status is 0 if the server cannot be reached."""
+    parts = urlsplit(url)
+    with contextlib.closing(http.client.HTTPConnection(parts.netloc, timeout=PATIENCE_S)) as connection:
+        with contextlib.suppress(ConnectionError):
+            connection.request("GET", f"{parts.path}?{parts.query}")
+            reply = connection.getresponse()
+            return reply.status, reply.read().decode()
+    return 0, ""
+
+
 def stop(process):
     process.terminate()
     process.communicate(timeout=PATIENCE_S)
@@ -69,6 +80,8 @@ def stop(process):
 
 class ClusterTest(unittest.TestCase):
     """Shares one cluster, on a map of three metros in several regions, between the tests of a class."""
+
+    node_flags = ()
 
     @classmethod
     def setUpClass(cls):
@@ -82,7 +95,8 @@ class ClusterTest(unittest.TestCase):
 
         data = cls.folder / "cluster"
         cls.port = free_ports()
-        up = subprocess.Popen(command("up", "--map", cls.map, "--data", data, "--query", 4, "--port", cls.port))
+        words = ["up", "--map", cls.map, "--data", data, "--query", 4, "--port", cls.port]
+        up = subprocess.Popen(command(*words, *(["--", *cls.node_flags] if cls.node_flags else [])))
         cls.addClassCleanup(stop, up)
         wait_for("the cluster", lambda: (data / "cluster.json").exists() or up.poll() is not None)
         cls.nodes = json.loads((data / "cluster.json").read_text())["nodes"]

@@ -28,7 +28,7 @@ Candidate::Candidate(net::Loop& loop, const DirectoryOptions& options, const All
       wanted_since_(loop.now()),
       etcd_answers_(!options.etcd_urls.empty()),
       scope_(loop),
-      etcd_(scope_, options.etcd_urls, rank_) {
+      etcd_(scope_, options.etcd_urls, rank_, options.etcd_pass) {
   scope_.every(Controller::kTick, [this] { tick(); });
   if (!options.etcd_urls.empty()) scope_.spawn(use_etcd());
 }

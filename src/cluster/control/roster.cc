@@ -64,7 +64,7 @@ std::vector<const Member*> Roster::call_roll(Instant now, const std::set<std::st
     const bool was_alive = std::exchange(member.alive, now - member.heard < kDeadAfter);
     member.newcomer = member.alive && !was_alive;
     member.index = living.size();
-    member.node.set_draining(drained.contains(name));
+    member.node.set_draining(drained.contains(name) || (member.alive && member.report.stopping()));
     if (member.alive) living.push_back(&member);
   }
   return living;

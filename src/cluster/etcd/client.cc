@@ -1,5 +1,6 @@
 #include "cluster/etcd/client.h"
 
+#include "cluster/etcd/pass.h"
 #include "net/json.h"
 
 namespace kestrel::cluster::etcd {
@@ -25,8 +26,9 @@ KeyValue key_value(std::string key, std::string value) {
 template <typename Out>
 net::Task<Result<Out>> Client::post(std::string path, const google::protobuf::Message& message) {
   const net::Future<Result<net::Response>> answered;
-  scope_.loop().send(urls_[member_ % urls_.size()], {.target = std::move(path), .body = net::to_json(message)},
-                     kTimeout, net::Lane::kQuick,
+  net::Request request{.target = std::move(path), .body = net::to_json(message), .anonymous = true};
+  if (!pass_.empty()) request.headers.add(kPassHeader, pass_);
+  scope_.loop().send(urls_[member_ % urls_.size()], std::move(request), kTimeout, net::Lane::kQuick,
                      scope_.guard([answered](Result<net::Response> got) { answered.set(std::move(got)); }));
   const Result<net::Response> response = co_await answered;
   Out out;

@@ -14,9 +14,10 @@ using LeaseId = int64_t;
 // member. Its coroutines run in the scope that it is given.
 class Client {
  public:
-  // Starts with the member at `first`, counted round the list.
-  Client(net::Scope& scope, std::vector<std::string> urls, size_t first)
-      : scope_(scope), urls_(std::move(urls)), member_(first) {}
+  // Starts with the member at `first`, counted round the list. Members are shown `pass`, and never the
+  // loop's token.
+  Client(net::Scope& scope, std::vector<std::string> urls, size_t first, std::string pass)
+      : scope_(scope), urls_(std::move(urls)), member_(first), pass_(std::move(pass)) {}
 
   net::Task<Result<LeaseId>> grant(std::chrono::seconds time_to_live);
   // False if the lease has run out.
@@ -35,6 +36,7 @@ class Client {
   net::Scope& scope_;
   std::vector<std::string> urls_;
   size_t member_;
+  std::string pass_;
 };
 
 }  // namespace kestrel::cluster::etcd

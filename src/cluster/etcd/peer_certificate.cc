@@ -7,6 +7,7 @@
 #include <fstream>
 #include <memory>
 
+#include "cluster/etcd/pass.h"
 #include "net/http.h"
 
 namespace kestrel::cluster::etcd {
@@ -16,12 +17,7 @@ template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
 
 Owned<EVP_PKEY> derive_key(const std::string& secret) {
-  // Slow on purpose: anyone who connects sees the public key, and could try guesses of the secret against it.
-  constexpr int kRounds = 100'000;
-  const std::string purpose = "kestrel etcd peer key 1";
-  std::array<uint8_t, 32> seed{};
-  KESTREL_CHECK(PKCS5_PBKDF2_HMAC(secret.data(), std::ssize(secret), reinterpret_cast<const uint8_t*>(purpose.data()),
-                                  std::ssize(purpose), kRounds, EVP_sha256(), seed.size(), seed.data()) == 1);
+  const auto seed = derive_from(secret, "kestrel etcd peer key 1");
   return {EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free};
 }
 

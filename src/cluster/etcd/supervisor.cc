@@ -7,6 +7,7 @@
 #include "base/scope_exit.h"
 #include "cluster/cluster.pb.h"
 #include "cluster/etcd/etcd.pb.h"
+#include "cluster/etcd/pass.h"
 #include "net/json.h"
 #include "net/loop_thread.h"
 #include "net/scope.h"
@@ -38,11 +39,15 @@ class Lookout {
  public:
   Lookout(const MemberOptions& options, net::Loop& loop, net::Loop& etcd_loop, net::Router& router)
       : options_(options),
+        pass_(pass_for(options.server.security.secret)),
         newest_(std::max<uint64_t>(1, generation_on_disk(options.data))),
         scope_(loop),
         etcd_scope_(etcd_loop) {
     router.handle(kGeneration, [this](const auto& call) { call.reply(own_generation()); });
-    router.handle("POST", "/v3/*", net::Access::kNode, [this](const auto& exchange) { pass_on(exchange); });
+    router.handle("POST", "/v3/*", net::Access::kOpen, [this](const auto& exchange) {
+      const Result<> allowed = check_caller(exchange->request());
+      allowed ? pass_on(exchange) : exchange->fail(allowed.error());
+    });
     router.handle("GET", "/health", net::Access::kOpen, [this](const auto& exchange) { pass_on(exchange); });
     scope_.every(kPeriod, [this] { ask_peers(); });
     etcd_scope_.every(4 * kPeriod, [this] { ask_etcd(); });
@@ -83,6 +88,11 @@ class Lookout {
                             }));
   }
 
+  Result<> check_caller(const net::Request& request) const {
+    if (net::is_token(request.headers.find(kPassHeader).value_or(""), pass_) || pass_.empty()) return {};
+    return options_.server.security.check(request, net::Access::kNode);
+  }
+
   void pass_on(const net::ExchangePtr& exchange) {
     etcd_scope_.post([this, exchange] {
       const net::Request& request = exchange->request();
@@ -96,6 +106,7 @@ class Lookout {
   }
 
   const MemberOptions& options_;
+  const std::string pass_;
   std::atomic<uint64_t> newest_;
   std::atomic<Instant> majority_heard_;
   std::atomic<Instant> healthy_at_;

@@ -48,7 +48,7 @@ void ClientConnection::send(const Request& request, Duration timeout, Done done)
 
   std::string& out = outbox();
   out.append(request.verb).append(" ").append(request.target).append(host_line_);
-  if (!token_line_.empty() && !request.headers.find("Authorization")) out.append(token_line_);
+  if (!token_line_.empty() && !request.anonymous && !request.headers.find("Authorization")) out.append(token_line_);
   const fmt::format_int timeout_ms{std::max<int64_t>(1, to_ms(timeout))};
   out.append("Connect-Timeout-Ms: ").append(timeout_ms.data(), timeout_ms.size()).append("\r\n");
   finish_message(call, request.headers, request.body);

@@ -16,6 +16,8 @@ constexpr size_t kMostUnsentBytes = size_t{4} << 20;
 constexpr size_t kSmallBodyBytes = size_t{64} << 10;
 // Closing with input unread would reset the connection, and the caller might never see the last response.
 constexpr Duration kLinger = 5s;
+// A caller that has just connected, or just been answered, may be about to send.
+constexpr Duration kAboutToSend = 200ms;
 
 void append_status_line(std::string& out, int status) {
   if (status == 200) {
@@ -28,7 +30,7 @@ void append_status_line(std::string& out, int status) {
 
 }  // namespace
 
-ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& service, std::atomic<size_t>& census,
+ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census,
                                    std::optional<Error> refusal)
     : Wire(loop, std::move(socket), service.tls.get()),
       service_(service),
@@ -39,12 +41,20 @@ ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& servi
 
 ServerConnection::~ServerConnection() {
   service_.receiving_bytes -= charged_bytes_;
-  --census_;
+  census_.started.erase(this);
+  --census_.connections;
 }
 
 void ServerConnection::start() {
+  census_.started.insert(this);
   watch_idleness();
   open_as_server();
+}
+
+bool ServerConnection::has_plain_call() const {
+  if (is_closed() || session_->multiplexed) return false;
+  if (unanswered_ > 0 || unsent_bytes() > 0) return true;
+  return !closing_ && (parser_->is_header_done() || loop().now() - last_progress_ < kAboutToSend);
 }
 
 size_t ServerConnection::on_bytes(std::string_view bytes) {
@@ -85,11 +95,14 @@ void ServerConnection::take_header() {
 Result<> ServerConnection::check_header() {
   if (refusal_) return tl::unexpected{*refusal_};
   const ServerOptions& options = service_.options;
-  const Result<Access> access = service_.router->admit(parser_->message, options.security);
-  if (!access) return error_of(access);
+  const Result<const Router::Route*> route = service_.router->find(parser_->message.verb, parser_->message.path());
+  if (!route) return error_of(route);
+  route_ = (*route)->number;
+  const Access access = (*route)->access;
+  if (Result<> allowed = options.security.check(parser_->message, access); !allowed) return allowed;
   if (parser_->is_encoded) return error(Code::kUnimplemented, "compressed requests are not supported");
 
-  body_limit_ = *access == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
+  body_limit_ = access == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
   const uint64_t size = parser_->content_length().value_or(0);
   if (Result<> checked = check_body(size); !checked) return checked;
   parser_->message.body.reserve(size);
@@ -137,6 +150,7 @@ void ServerConnection::next_request() {
   parser_.emplace(service_.options.max_header_bytes);
   body_limit_.reset();
   origin_ = nullptr;
+  route_ = 0;
   skipping_ = false;
   last_progress_ = last_read();
 }
@@ -144,12 +158,14 @@ void ServerConnection::next_request() {
 ServerConnection::Ticket ServerConnection::issue_ticket(bool keep_alive) {
   ++unanswered_;
   in_turn_ = parser_->call == 0;
+  if (in_turn_ && service_.leaving.load(std::memory_order_relaxed)) keep_alive = false;
   if (!keep_alive) closing_ = true;
-  return {parser_->call, keep_alive, parser_->message.verb == "HEAD", origin_};
+  return {parser_->call, keep_alive, parser_->message.verb == "HEAD", origin_, route_, last_read()};
 }
 
 void ServerConnection::respond(Ticket ticket, const Response& response) {
   --unanswered_;
+  census_.calls.count(ticket.route, response.status, loop().now() - ticket.arrived);
   if (is_closed()) return;
   std::string& out = outbox();
   append_status_line(out, response.status);

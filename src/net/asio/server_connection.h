@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <optional>
+#include <set>
 
 #include "net/asio/parser.h"
 #include "net/server.h"
@@ -14,6 +15,18 @@ struct Service {
   const Router* router = nullptr;
   std::unique_ptr<asio::ssl::context> tls;
   std::atomic<size_t> receiving_bytes{0};
+  std::atomic<bool> leaving{false};
+};
+
+class ServerConnection;
+
+// What one loop's connections share. It outlives them.
+struct Census {
+  // Counts a connection from when it is accepted.
+  std::atomic<size_t> connections{0};
+  // Only for the loop's own thread.
+  std::set<const ServerConnection*> started;
+  CallCounter calls;
 };
 
 // Reads requests and sends their responses. Plain HTTP requests are handled strictly in turn; those that carry
@@ -22,11 +35,12 @@ class ServerConnection final : public Wire {
  public:
   // `census` counts the loop's connections, this one included, and is lowered when it ends. With a `refusal`, the
   // first request gets that and the connection is closed.
-  ServerConnection(AsioLoop& loop, Socket socket, Service& service, std::atomic<size_t>& census,
-                   std::optional<Error> refusal);
+  ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, std::optional<Error> refusal);
   ~ServerConnection() override;
 
   void start();
+  // Whether closing it now might fail a call of a plain HTTP client, which cannot be counted on to retry.
+  bool has_plain_call() const;
 
  private:
   // What is needed of a request to answer it.
@@ -35,6 +49,8 @@ class ServerConnection final : public Wire {
     bool keep_alive = false;
     bool head_only = false;
     const std::string* origin = nullptr;
+    size_t route = 0;
+    Instant arrived;
   };
 
   void advance();
@@ -55,7 +71,7 @@ class ServerConnection final : public Wire {
   void on_closed(std::string_view reason) override;
 
   Service& service_;
-  std::atomic<size_t>& census_;
+  Census& census_;
   std::optional<Error> refusal_;
   std::shared_ptr<Session> session_ = std::make_shared<Session>();
 
@@ -63,6 +79,7 @@ class ServerConnection final : public Wire {
   std::optional<Parser<Request>> parser_;
   std::optional<size_t> body_limit_;     // Set once its header has been checked.
   const std::string* origin_ = nullptr;  // The web site that may read its response.
+  size_t route_ = 0;                     // Its Router::Route::number.
   size_t charged_bytes_ = 0;             // Its part of Service::receiving_bytes.
   bool skipping_ = false;                // It has been answered, and its body is thrown away.
 

@@ -223,6 +223,7 @@ void Node::report_status() {
       .backlog = logs_.backlog(),
       .probe_bytes = logs_.bytes(),
       .blob_bytes = blobs_.bytes(),
+      .free_bytes = free_bytes_,
       .oldest_snapshot = catalog_.oldest_id(),
   });
   listener_.on_status(status_);

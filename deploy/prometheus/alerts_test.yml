@@ -1,0 +1,107 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+#
+# In each story all is well for five minutes, and then something goes wrong.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: a node comes back with another map, and a bug strikes once
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_node_info{instance="a", map="old"}', values: 1x20}
+      - {series: 'kestrel_node_info{instance="b", map="old"}', values: 1x5 stale}
+      - {series: 'kestrel_node_info{instance="b", map="new"}', values: _x6 1x14}
+      - {series: 'kestrel_calls_total{instance="a", status="500"}', values: _x6 1x14}
+    promql_expr_test:
+      - {eval_time: 5m, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing", alertname!="KestrelNoMajority"})'}
+      - eval_time: 9m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KestrelMapsDiffer"}', value: 1}
+          - {labels: '{alertname="KestrelInternalErrors"}', value: 1}
+      - eval_time: 15m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="KestrelMapsDiffer"}', value: 1}]
+
+  - name: one ingest node of three fills its disk and dies, and later a second dies
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_store_members{instance="a"}', values: 3x20}
+      - {series: 'kestrel_store_counts{instance="a"}', values: 1x20}
+      - {series: 'kestrel_store_counts{instance="b"}', values: 1x15 stale}
+      - {series: 'kestrel_store_counts{instance="c"}', values: 1x8 stale}
+      - {series: 'kestrel_store_hears_majority{instance="a"}', values: 1x15 0x4}
+      - {series: 'kestrel_store_hears_majority{instance="b"}', values: 1x15 stale}
+      - {series: 'kestrel_store_hears_majority{instance="c"}', values: 1x8 stale}
+      - {series: 'kestrel_store_free_bytes{instance="c"}', values: 9000000000x5 1000000000x2 stale}
+      - {series: 'up{job="kestrel", instance="c"}', values: 1x8 0x11}
+    promql_expr_test:
+      - {eval_time: 5m, expr: &all 'count by (alertname) (ALERTS{alertstate="firing"})'}
+      - eval_time: 8m
+        expr: *all
+        exp_samples: [{labels: '{alertname="KestrelStoreDiskLow"}', value: 1}]
+      - eval_time: 15m
+        expr: *all
+        exp_samples:
+          - {labels: '{alertname="KestrelNodeDown"}', value: 1}
+          - {labels: '{alertname="KestrelStoreShortOfMembers"}', value: 1}
+    alert_rule_test:
+      - eval_time: 17m
+        alertname: KestrelNoMajority
+        exp_alerts:
+          - exp_labels: {severity: page, promise: durable}
+            exp_annotations:
+              summary: No majority of ingest nodes is up, so probes are refused and no snapshot is published
+
+  - name: a region stalls
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_store_hears_majority{instance="a"}', values: 1x20}
+      - {series: 'kestrel_region_wait_seconds{instance="a", region="1"}', values: 4x20}
+      - {series: 'kestrel_region_wait_seconds{instance="a", region="2"}', values: 4x5 64+60x14}
+      - {series: 'kestrel_snapshot_age_seconds{instance="q"}', values: 6x5 66+60x14}
+      - {series: 'kestrel_degraded_regions{instance="q"}', values: 0x14 1x5}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="KestrelProbesWaiting"}', value: 1}]
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KestrelProbesWaiting"}', value: 1}
+          - {labels: '{alertname="KestrelSnapshotOld"}', value: 1}
+          - {labels: '{alertname="KestrelAnswersDegraded"}', value: 1}
+
+  - name: one node lags, which is harmless, and then all go back
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_snapshot_id{instance="a"}', values: 100+10x5 20+10x5}
+      - {series: 'kestrel_snapshot_id{instance="b"}', values: 100 100 90 90 90 90 20+10x5}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 8m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="KestrelSnapshotWentBack"}', value: 1}]
+
+  - name: query nodes are lost, and the rest are overloaded
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_calls_total{method="Kestrel/Matrix", status="200"}', values: 0+1000x15}
+      - {series: 'kestrel_calls_total{method="Kestrel/Matrix", status="400"}', values: 0+100x15}
+      - {series: 'kestrel_calls_total{method="Kestrel/Matrix", status="429"}', values: 0x5 100+100x9}
+      - {series: 'kestrel_calls_total{method="Kestrel/Matrix", status="503"}', values: 0+1x5 100+100x9}
+      - {series: 'kestrel_call_seconds_count{method="Kestrel/Matrix"}', values: 0+1000x15}
+      - {series: 'kestrel_call_seconds_bucket{method="Kestrel/Matrix", le="0.3"}', values: 0+1000x5 5900+900x9}
+      - {series: 'kestrel_controller{instance="a"}', values: 1x15}
+      - {series: 'kestrel_controller{instance="cut-off"}', values: 0x15}
+      - {series: 'kestrel_region_replicas{instance="a", region="1"}', values: 3x5 0x9}
+      - {series: 'kestrel_region_replicas{instance="cut-off", region="1"}', values: 0x15}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 10m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KestrelBatchesFailing"}', value: 1}
+          - {labels: '{alertname="KestrelShedding"}', value: 1}
+          - {labels: '{alertname="KestrelMatrixSlow"}', value: 1}
+          - {labels: '{alertname="KestrelRegionUnserved"}', value: 1}

@@ -1,0 +1,161 @@
+#include "node/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <limits>
+
+namespace kestrel::node {
+namespace {
+
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+// Metrics are worked out at each scrape, so nothing but the server's own counts is kept up between scrapes.
+class Page {
+ public:
+  // Later samples belong to this family.
+  Page& family(MetricType type, std::string name, std::string help) {
+    families_.push_back({std::move(name), std::move(help), type});
+    return *this;
+  }
+  Page& gauge(std::string name, std::string help) {
+    return family(MetricType::Gauge, std::move(name), std::move(help));
+  }
+
+  template <typename Number>
+  prometheus::ClientMetric& add(Number value, Labels labels = {}) {
+    prometheus::ClientMetric& sample = families_.back().metric.emplace_back();
+    sample.label = std::move(labels);
+    sample.counter.value = sample.gauge.value = static_cast<double>(value);
+    return sample;
+  }
+
+  std::string text() const { return prometheus::TextSerializer{}.Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+Labels of_region(uint32_t region) { return {{"region", std::to_string(region)}}; }
+
+std::string role_name(cluster::pb::Role role) {
+  return role == cluster::pb::INGEST ? "ingest" : role == cluster::pb::TRAFFIC ? "traffic" : "query";
+}
+
+// What is of unknown age counts as too old, as it does in answers.
+double age_s(std::optional<Instant> as_of, Instant now) { return as_of ? to_seconds(now - *as_of) : kInfinity; }
+
+void add_process(Page& page, const Vitals& vitals) {
+  const Labels identity{{"name", vitals.self.name()}, {"role", role_name(vitals.self.role())}, {"map", vitals.map_id}};
+  page.gauge("kestrel_node_info", "Always 1").add(1, identity);
+  page.gauge("kestrel_ready", "1 if /ready gives 200").add(vitals.reasons_not_ready().empty());
+  page.gauge("kestrel_threads", "Threads for the role's work").add(vitals.self.threads());
+  page.family(MetricType::Counter, "process_cpu_seconds_total", "CPU time taken")
+      .add(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  int64_t mapped_pages = 0;
+  int64_t resident_pages = 0;
+  std::ifstream{"/proc/self/statm"} >> mapped_pages >> resident_pages;
+  page.gauge("process_resident_memory_bytes", "Memory in use, with the map's pages")
+      .add(resident_pages * getpagesize());
+}
+
+prometheus::ClientMetric::Histogram histogram_of(const net::CallCounts& counts) {
+  const auto& bounds = net::CallCounts::kBounds;
+  prometheus::ClientMetric::Histogram histogram{.sample_sum = counts.seconds};
+  for (size_t i = 0; i < counts.by_time.size(); ++i) {
+    histogram.sample_count += counts.by_time[i];
+    histogram.bucket.push_back({histogram.sample_count, i < bounds.size() ? to_seconds(bounds[i]) : kInfinity});
+  }
+  return histogram;
+}
+
+// "/kestrel.v1.Kestrel/Matrix" is "Kestrel/Matrix".
+std::string method_name(const std::string& route) {
+  return route.starts_with("/kestrel.") ? route.substr(route.rfind('.') + 1) : route;
+}
+
+void add_calls(Page& page, const net::CallCountsByRoute& calls) {
+  page.family(MetricType::Counter, "kestrel_calls_total", "Calls answered, by HTTP status; 429 is load shed");
+  for (const auto& [route, counts] : calls) {
+    for (const auto& [status, count] : counts.by_status) {
+      page.add(count, {{"method", method_name(route)}, {"status", std::to_string(status)}});
+    }
+  }
+  page.family(MetricType::Histogram, "kestrel_call_seconds", "From reading a call to queueing its response");
+  for (const auto& [route, counts] : calls) {
+    page.add(0, {{"method", method_name(route)}}).histogram = histogram_of(counts);
+  }
+}
+
+void add_snapshot(Page& page, const Vitals& vitals, Instant now) {
+  const snapshot::Snapshot& snapshot = *vitals.snapshot;
+  double oldest_s = 0;
+  int degraded = 0;
+  for (const RegionId region : snapshot.freshness.ids()) {
+    const snapshot::Freshness& freshness = snapshot.freshness[region];
+    oldest_s = std::max(oldest_s, age_s(freshness.complete_as_of, now));
+    degraded += !freshness.degraded_reason(region, now, vitals.degraded_after).empty();
+  }
+  page.gauge("kestrel_snapshot_id", "The newest snapshot staged (query) or committed (ingest)").add(snapshot.id());
+  page.gauge("kestrel_snapshot_age_seconds", "It counts every batch acknowledged longer ago than this").add(oldest_s);
+  page.gauge("kestrel_degraded_regions", "Its regions whose answers are marked degraded").add(degraded);
+}
+
+void add_own_regions(Page& page, const cluster::pb::Report& report, cluster::pb::Role role) {
+  page.gauge("kestrel_region_busy_threads", "Threads that a region keeps busy on this node");
+  for (const auto& region : report.regions()) page.add(region.load(), of_region(region.region()));
+  if (role == cluster::pb::QUERY) return;
+  page.gauge("kestrel_region_backlog_probes", "Probes stored but not yet matched, in a region that this node owns");
+  for (const auto& region : report.regions()) page.add(region.backlog(), of_region(region.region()));
+}
+
+void add_placement(Page& page, const Vitals& vitals) {
+  const cluster::ClusterView& view = *vitals.view;
+  page.gauge("kestrel_controller", "1 if this node is the controller").add(view.controller() == vitals.self.url());
+  if (view.empty()) return;
+  page.gauge("kestrel_nodes", "Live nodes");
+  for (const auto role : {cluster::pb::INGEST, cluster::pb::TRAFFIC, cluster::pb::QUERY}) {
+    page.add(view.urls_of(role).size(), {{"role", role_name(role)}});
+  }
+  page.gauge("kestrel_region_replicas", "Query nodes that serve a region");
+  for (int region = 0; region < view.layout().regions_size(); ++region) {
+    page.add(view.layout().regions(region).replicas_size(), of_region(region));
+  }
+}
+
+void add_store(Page& page, const store::ReplicaStatus& store) {
+  page.gauge("kestrel_store_counts", "1 if the node has caught up, and counts towards majorities").add(store.counts);
+  page.gauge("kestrel_store_hears_majority", "1 if it can get batches acknowledged").add(store.hears_majority);
+  page.gauge("kestrel_store_members", "Ingest nodes in the store, up or not").add(store.members.size());
+  page.gauge("kestrel_store_free_bytes", "Free space on the store's disk").add(store.free_bytes);
+  page.gauge("kestrel_store_bytes", "What the store keeps").add(store.probe_bytes, {{"kind", "probes"}});
+  page.add(store.blob_bytes, {{"kind", "snapshots"}});
+  page.gauge("kestrel_region_wait_seconds", "How long the oldest probe that no snapshot covers has waited");
+  for (const RegionId region : store.backlog.ids()) {
+    page.add(to_seconds(store.backlog[region].age), of_region(region.value));
+  }
+}
+
+}  // namespace
+
+std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& calls, Instant now) {
+  Page page;
+  add_process(page, vitals);
+  add_calls(page, calls);
+  if (vitals.snapshot) add_snapshot(page, vitals, now);
+  if (vitals.report) add_own_regions(page, *vitals.report, vitals.self.role());
+  if (vitals.store) {  // Every node knows the placement, but a few telling it are enough.
+    add_placement(page, vitals);
+    add_store(page, *vitals.store);
+  }
+  return page.text();
+}
+
+}  // namespace kestrel::node

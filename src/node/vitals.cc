@@ -1,0 +1,29 @@
+#include "node/vitals.h"
+
+#include <algorithm>
+
+namespace kestrel::node {
+
+std::vector<std::string> Vitals::reasons_not_ready() const {
+  if (stopping) return {"it is stopping"};
+  if (!report) return {"it is starting"};
+  std::vector<std::string> reasons;
+  if (!report->problem().empty()) reasons.push_back(report->problem());
+  if (self.role() == cluster::pb::QUERY && !snapshot) reasons.emplace_back("it has no snapshot yet");
+
+  // An ingest node takes probes with no controller and no query node.
+  if (self.role() == cluster::pb::INGEST) return reasons;
+  const cluster::pb::Layout& layout = view->layout();
+  if (view->empty()) {
+    reasons.emplace_back("it has not heard from the controller");
+  } else if (layout.map() != map_id) {
+    reasons.push_back(fmt::format("the cluster's map is {}, not {}", layout.map(), map_id));
+  }
+  const auto bare = std::ranges::count_if(layout.regions(), [](const auto& one) { return one.replicas().empty(); });
+  if (self.role() == cluster::pb::QUERY && bare > 0) {
+    reasons.push_back(fmt::format("{} of {} regions have no replica", bare, layout.regions_size()));
+  }
+  return reasons;
+}
+
+}  // namespace kestrel::node

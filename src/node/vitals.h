@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/view.h"
+#include "snapshot/snapshot.h"
+#include "store/replica.h"
+
+namespace kestrel::node {
+
+// What a node knows of itself at one moment. Its readiness and its metrics are both read from this.
+struct Vitals {
+  // Why calls should not be sent here. Empty if they may be.
+  std::vector<std::string> reasons_not_ready() const;
+
+  cluster::pb::Node self;
+  std::string map_id;
+  bool stopping = false;
+  // The last that went to the controller. Empty until one has.
+  std::optional<cluster::pb::Report> report;
+  cluster::ViewPtr view;
+  // The newest that a query node has staged, or that an ingest node knows to be committed. May be null.
+  snapshot::SnapshotPtr snapshot;
+  Duration degraded_after = snapshot::kDegradedAfter;
+  // Null unless it is an ingest node.
+  std::shared_ptr<const store::ReplicaStatus> store;
+};
+
+}  // namespace kestrel::node
