@@ -25,6 +25,7 @@ class LeafContraction {
   }
 
   void order(std::span<SegmentId> inner) {
+    std::ranges::sort(inner);
     if (segments_.size() > kMostVertices) return;
     fill_.resize(segments_.size());
     for (const SegmentId id : inner) update_fill(segments_.index_of(id));
@@ -63,7 +64,7 @@ class LeafContraction {
   std::vector<size_t> fill_;
 };
 
-// `inner` holds the segments with both ends in the cell, ascending, and is put in order.
+// `inner` holds the segments with both ends in the cell, and is put in order.
 void dissect(const map::Map& map, const map::Cell& cell, std::span<SegmentId> inner, std::vector<SegmentId> entries) {
   std::erase_if(entries, [&](SegmentId id) { return !cell.junctions.contains(map.segment(id).head); });
   if (cell.is_leaf()) return LeafContraction{map, map.leaving(cell.junctions), entries}.order(inner);
@@ -73,8 +74,9 @@ void dissect(const map::Map& map, const map::Cell& cell, std::span<SegmentId> in
       return junctions.contains(map.segment(id).tail) && junctions.contains(map.segment(id).head);
     };
   };
-  const auto right = std::stable_partition(inner.begin(), inner.end(), within(cell.left));
-  const auto cut = std::stable_partition(right, inner.end(), within(cell.right));
+  const auto right = std::partition(inner.begin(), inner.end(), within(cell.left));
+  const auto cut = std::partition(right, inner.end(), within(cell.right));
+  std::sort(cut, inner.end());
   entries.insert(entries.end(), cut, inner.end());
   tbb::parallel_invoke([&] { dissect(map, map.cell(cell.left), {inner.begin(), right}, entries); },
                        [&] { dissect(map, map.cell(cell.right), {right, cut}, entries); });
