@@ -1,6 +1,6 @@
 # Every library comes from a Debian package; scripts/packages.txt lists them.
 find_package(Threads REQUIRED)
-find_package(Boost 1.74 REQUIRED)
+find_package(Boost 1.74 REQUIRED CONFIG)
 find_package(Protobuf REQUIRED)
 find_package(TBB REQUIRED)
 find_package(fmt REQUIRED)

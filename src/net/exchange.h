@@ -40,6 +40,8 @@ class Exchange {
   void respond(Response response);
   void fail(const Error& error) { respond(error_response(error)); }
 
+  // Makes decode() refuse a request of more than kMostItems.
+  void limit_items() { limits_items_ = true; }
   // For Connect handlers: reads the body as its Content-Type says, and answers in the same encoding.
   Result<> decode(google::protobuf::Message& message);
   void respond(const google::protobuf::Message& message, Headers headers);
@@ -53,6 +55,7 @@ class Exchange {
   Callback<void(Response)> deliver_;
   std::atomic<bool> answered_{false};
   bool json_ = false;
+  bool limits_items_ = false;
 };
 
 using ExchangePtr = std::shared_ptr<Exchange>;

@@ -11,8 +11,7 @@ std::vector<std::string> Vitals::reasons_not_ready() const {
   if (!report->problem().empty()) reasons.push_back(report->problem());
   if (self.role() == cluster::pb::QUERY && !snapshot) reasons.emplace_back("it has no snapshot yet");
 
-  // An ingest node takes probes with no controller and no query node.
-  if (self.role() == cluster::pb::INGEST) return reasons;
+  // Every role takes queries, and passes them on by its view.
   const cluster::pb::Layout& layout = view->layout();
   if (view->empty()) {
     reasons.emplace_back("it has not heard from the controller");

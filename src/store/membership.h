@@ -61,7 +61,7 @@ struct Membership {
     const auto reached_by_majority = [&](const Members& group) {
       std::array<T, kMaxVoters> values{};
       std::ranges::transform(group, values.begin(), value_of, &Member::id);
-      std::sort(values.begin(), values.begin() + group.size(), std::greater{});
+      std::sort(values.begin(), values.begin() + std::min(group.size(), values.size()), std::greater{});
       return values[group.size() / 2];
     };
     const T reached = reached_by_majority(voters);

@@ -72,9 +72,8 @@ class Config(ClusterTest):
             "the lease", lambda: json.loads(run("status", "--url", url, "--json").stdout or "{}").get("etcd") == "ok"
         )
 
-        status, reason = get(f"{url}/ready")
-        self.assertEqual(status, 503)
-        self.assertIn("init", reason)
+        wait_for("the reason", lambda: "init" in get(f"{url}/ready")[1])
+        self.assertEqual(get(f"{url}/ready")[0], 503)
         succeed("init", "--ingest", url, "--secret-file", secret)
         wait_for("the store", lambda: get(f"{url}/ready")[0] == 200)
 

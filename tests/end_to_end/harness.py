@@ -14,9 +14,10 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 KESTREL = os.environ["KESTREL"]
-PORTS = 200
+PORTS = 256
 # Only ends a test that hangs. Nothing here measures speed.
 PATIENCE_S = 180
+locks = []
 
 
 def command(*words):
@@ -42,12 +43,13 @@ def wait_for(what, condition):
 
 
 def free_ports():
-    """The first of 200 free ports, below those that the kernel hands out."""
-    for first in random.sample(range(20000, 32000, PORTS), 50):
+    """The first of 255 free ports. As in tests/support, a block's first port is held as the lock on the rest."""
+    for block in random.sample(range(20000, 32000, PORTS), 40):
         with contextlib.suppress(OSError):
-            for port in range(first, first + PORTS):
+            locks.append(socket.create_server(("127.0.0.1", block)))
+            for port in range(block + 1, block + PORTS):
                 socket.create_server(("127.0.0.1", port)).close()
-            return first
+            return block + 1
     raise AssertionError("no free ports")
 
 

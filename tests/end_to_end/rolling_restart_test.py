@@ -30,11 +30,11 @@ def ready_connection(url):
 
 
 class RollingRestart(ClusterTest):
-    def call_without_retrying(self, url, done):
+    def call_without_retrying(self, url, connection, done):
         """A plain HTTP client, which keeps its connection until it is told to close it. Returns how often it was."""
         probe = {"driver": "plain", "unixMs": int(time.time() * 1000), **self.middles[0]}
         calls = {"Matrix": {"sources": self.middles, "targets": self.middles[:1]}, "PushProbes": {"probes": [probe]}}
-        connection, closes = None, 0
+        closes = 0
         while not done.wait(0.02):
             for method, body in calls.items():
                 if not (connection := connection or ready_connection(url)):
@@ -63,8 +63,8 @@ class RollingRestart(ClusterTest):
         os.kill(node["pid"], signal.SIGTERM)
         wait_for(f"{node['name']} to end", lambda: not Path(f"/proc/{node['pid']}").exists())
         process = subprocess.Popen(node["argv"])
-        self.addCleanup(process.wait)
-        self.addCleanup(process.kill)
+        self.addClassCleanup(process.wait)
+        self.addClassCleanup(process.kill)
         check = "/health" if node["role"] == "etcd" else "/ready"
         wait_for(f"{node['name']} to be ready", lambda: get(node["url"] + check)[0] == 200)
 
@@ -73,9 +73,10 @@ class RollingRestart(ClusterTest):
             self.start_tool("simulate", "--drivers", 2000),
             self.start_tool("load", "--scale", 0.002, "--deadline-ms", 60000),
         ]
+        connections = {url: wait_for(url, lambda: ready_connection(url)) for url in self.urls}
         done = threading.Event()
         with ThreadPoolExecutor(len(self.urls)) as pool:
-            clients = [pool.submit(self.call_without_retrying, url, done) for url in self.urls]
+            clients = [pool.submit(self.call_without_retrying, url, connections[url], done) for url in self.urls]
             try:
                 for node in self.nodes:
                     self.restart(node)
@@ -87,7 +88,6 @@ class RollingRestart(ClusterTest):
             process.send_signal(signal.SIGINT)
             process.wait(PATIENCE_S)
             summary = json.loads(log.read_text().splitlines()[-1])
-            print(summary)
             self.assertEqual(process.returncode, 0, summary)
             self.assertGreater(summary["itemsPerSecond"], 0)
             self.assertEqual(sum(timing["failed"] for timing in summary["timings"]), 0, summary)

@@ -1,0 +1,127 @@
+"""The limits of docs/security.md, at and just beyond each, on nodes whose memory and CPU time are capped."""
+
+import contextlib
+import http.client
+import json
+import re
+import resource
+import socket
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from harness import PATIENCE_S, ClusterTest, get, post, wait_for
+
+MIB = 1 << 20
+MEMORY_CAP = 1536 * MIB
+CPU_CAP_S = 120
+BODY, RECEIVING, BATCH, SIDE, PAIRS, CONNECTIONS = 16 * MIB, 512 * MIB, 100_000, 10_000, 1_000_000, 16_384
+
+
+def data_bytes(pid):
+    return int(re.search(r"VmData:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
+
+
+class Limits(ClusterTest):
+    node_flags = ("--threads", 4)
+
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.ingest_url = next(node["url"] for node in cls.nodes if node["role"] == "ingest")
+        for pid in (node["pid"] for node in cls.nodes if node["role"] != "etcd"):
+            if data_bytes(pid) > 1000 * MEMORY_CAP:
+                raise unittest.SkipTest("a sanitizer's shadow memory cannot be capped")
+            resource.prlimit(pid, resource.RLIMIT_DATA, (MEMORY_CAP, MEMORY_CAP))
+            resource.prlimit(pid, resource.RLIMIT_CPU, (CPU_CAP_S, CPU_CAP_S))
+
+    def setUp(self):
+        self.point = self.middles[0]
+        self.trip = {"sources": [self.point], "targets": [self.point]}
+
+    def tearDown(self):
+        for url in self.urls:
+            wait_for(f"{url} to answer again", lambda: get(f"{url}/live")[0] != 503)
+            self.call("Matrix", self.trip, url)
+
+    def assert_refused(self, method, body, cause):
+        status, reply = post(self.url, method, body)
+        self.assertEqual((status, reply["code"]), (400, "invalid_argument"), reply)
+        self.assertRegex(reply["message"], cause)
+
+    def connect(self):
+        address = urlsplit(self.url)
+        return self.enterContext(socket.create_connection((address.hostname, address.port), PATIENCE_S))
+
+    def test_header(self):
+        connection = self.connect()
+        connection.sendall(b"GET /live HTTP/1.1\r\nPadding: " + b"x" * 66_000 + b"\r\n\r\n")
+        self.assertIn(b" 400 ", connection.recv(100))
+
+    def test_body(self):
+        self.call("Matrix", json.dumps(self.trip).encode().ljust(BODY))
+        self.assert_refused("Matrix", json.dumps(self.trip).encode().ljust(BODY + 1), str(BODY))
+
+    def test_bodies_that_are_small_on_the_wire_and_large_in_memory(self):
+        def send(url, method, kind, body):
+            with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
+                connection.request("POST", f"/kestrel.v1.Kestrel/{method}", body, {"Content-Type": kind})
+                reply = connection.getresponse()
+                return reply.status, reply.read()
+
+        for url, method, field in ((self.url, "Matrix", b"sources"), (self.ingest_url, "PushProbes", b"probes")):
+            empty_items = {
+                "application/proto": b"\x0a\x00" * (BODY // 2),
+                "application/json": b'{"%s":[%s{}]}' % (field, b"{}," * (BODY // 3 - 10)),
+            }
+            for kind, body in empty_items.items():
+                with self.subTest(method=method, kind=kind), ThreadPoolExecutor(4) as pool:
+                    for status, text in pool.map(lambda _: send(url, method, kind, body), range(4)):
+                        self.assertEqual(status, 400, text)
+                        self.assertIn(b"items is over the limit", text)
+
+    def test_bodies_being_received_at_once(self):
+        head = f"POST /kestrel.v1.Kestrel/Matrix HTTP/1.1\r\nContent-Length: {BODY}\r\nExpect: 100-continue\r\n\r\n"
+        for _ in range(RECEIVING // BODY):
+            connection = self.connect()
+            connection.sendall(head.encode())
+            self.assertIn(b" 100 ", connection.recv(100))
+            connection.sendall(b" " * (BODY - 1))
+        connection = self.connect()
+        connection.sendall(head.encode())
+        self.assertIn(b" 429 ", connection.recv(100))
+        self.call("Matrix", self.trip)
+        self.doCleanups()
+        wait_for("room again", lambda: post(self.url, "Matrix", json.dumps(self.trip).encode().ljust(BODY))[0] == 200)
+
+    def test_batch(self):
+        probes = [{"driver": f"d{i}", "unixMs": int(time.time() * 1000), **self.point} for i in range(BATCH + 1)]
+        self.assertEqual(self.call("PushProbes", {"probes": probes[1:]})["accepted"], BATCH)
+        self.assert_refused("PushProbes", {"probes": probes}, str(BATCH))
+
+    def test_matrix(self):
+        sources = [self.middles[i % len(self.middles)] for i in range(SIDE)]
+        targets = sources[: PAIRS // SIDE]
+        self.assertEqual(len(self.call("Matrix", {"sources": sources, "targets": targets})["durationsMs"]), PAIRS)
+        self.assert_refused("Matrix", {"sources": sources, "targets": [*targets, self.point]}, str(PAIRS))
+        self.assert_refused("Matrix", {"sources": [*sources, self.point], "targets": [self.point]}, str(SIDE))
+
+    def test_connections(self):
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        if most_files < CONNECTIONS + 1000:
+            self.skipTest(f"only {most_files} files may be open")
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        for served in range(CONNECTIONS + 1):
+            connection = self.connect()
+            connection.sendall(b"GET /live HTTP/1.1\r\n\r\n")
+            if b" 200 " not in (reply := connection.recv(1000)):
+                break
+        self.assertRegex(reply, rb"(?s) 503 .*Retry-After: 1.*limit of 16384 connections")
+        self.assertGreater(served, CONNECTIONS - 500, "other nodes hold only a few")
+        self.doCleanups()
+
+
+if __name__ == "__main__":
+    unittest.main()
