@@ -17,7 +17,8 @@ struct FileOption {
 constexpr std::array<FileOption, 7> kFileOptions{{
     {"--secret-file", &SecurityOptions::secret_file, "The secret that all nodes share; needed beyond loopback"},
     {"--query-token-file", &SecurityOptions::query_token_file, "A token that queries must present"},
-    {"--ingest-token-file", &SecurityOptions::ingest_token_file, "A token that senders of probes must present"},
+    {"--ingest-token-file", &SecurityOptions::ingest_token_file,
+     "A token for senders of probes, in place of the secret"},
     {"--admin-token-file", &SecurityOptions::admin_token_file, "A token for operators, in place of the secret"},
     {"--tls-cert", &SecurityOptions::certificate_file, "Speak only TLS, with this PEM certificate chain"},
     {"--tls-key", &SecurityOptions::key_file, "The certificate's PEM key"},

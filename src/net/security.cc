@@ -67,7 +67,7 @@ Result<> Security::check(const Request& request, Access access) const {
     case Access::kQuery:
       return demand(!query_token.empty(), query_token, "the query token");
     case Access::kIngest:
-      return demand(!ingest_token.empty(), ingest_token, "the ingest token");
+      return demand(!secret.empty() || !ingest_token.empty(), ingest_token, "the ingest token or the cluster's secret");
     case Access::kAdmin:
       return demand(!secret.empty() || !admin_token.empty(), admin_token, "the admin token or the cluster's secret");
     case Access::kNode:

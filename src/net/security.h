@@ -37,8 +37,9 @@ struct Security {
   std::string secret;
   // Opens all but kNode. If empty, kAdmin needs the secret.
   std::string admin_token;
-  // If one is empty, its class of calls needs no token.
+  // If empty, queries need no token.
   std::string query_token;
+  // If empty, kIngest needs the admin token or the secret, because probes decide every answer.
   std::string ingest_token;
   // Callers without a token must address the server by number or as "localhost", so that no web site can point a
   // name of its own at it. A Server that listens beyond loopback turns this off.

@@ -261,6 +261,7 @@ class RocksDisk final : public Disk {
   Result<> prepare_folders(bool afresh) const {
     std::error_code failure;
     fs::create_directories(files(), failure);
+    if (!failure) fs::permissions(folder_, fs::perms::owner_all, failure);  // It holds drivers' positions.
     if (!failure && afresh && fs::exists(table_folder(), failure)) {
       fs::create_directories(old_tables(), failure);
       if (!failure) fs::rename(table_folder(), old_tables() / std::to_string(env().NowMicros()), failure);

@@ -76,7 +76,7 @@ class Demo(unittest.TestCase):
         up += ["--", "--demo-simulator", cls.simulator]
         cls.addClassCleanup(stop, subprocess.Popen(up))
         wait_for("the cluster", (data / "cluster.json").exists)
-        simulate = command("simulate", "--map", town, "--url", cls.url, "--token-file", folder / "token")
+        simulate = command("simulate", "--map", town, "--url", cls.url, "--token-file", folder / "secret")
         simulate += ["--drivers", "4000", "--listen", cls.simulator]
         cls.addClassCleanup(stop, subprocess.Popen(simulate, stdin=subprocess.DEVNULL))
         wait_for(

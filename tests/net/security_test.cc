@@ -33,7 +33,10 @@ TEST(Security, EachTokenOpensItsOwnClass) {
   for (const char* wrong : {"", "secre", "secrets", "Secret"}) EXPECT_EQ(opened_by(wrong, security), "o");
 }
 
-TEST(Security, ASecretAloneGuardsAdminAndNodeCalls) { EXPECT_EQ(opened_by("", {.secret = "secret"}), "ovqi"); }
+TEST(Security, ASecretAloneGuardsAllButQueries) {
+  EXPECT_EQ(opened_by("", {.secret = "secret"}), "ovq");
+  EXPECT_EQ(opened_by("query", {.secret = "secret", .query_token = "query"}), "ovq");
+}
 
 TEST(Security, AnotherWebSiteCannotDriveALocalNode) {
   const auto check = [](const std::vector<std::pair<std::string, std::string>>& fields) {

@@ -102,6 +102,10 @@ TEST_F(RealStore, GivesEachRegionItsParts) {
   EXPECT_THAT(read_all(kSouth), UnorderedElementsAre("s1", "s2"));
 }
 
+TEST_F(RealStore, IsClosedToTheMachinesOtherUsers) {
+  EXPECT_EQ(fs::status(store_.folder(0)).permissions(), fs::perms::owner_all);
+}
+
 TEST_F(RealStore, KeepsEverythingThroughARestartOfAll) {
   const Receipt receipt = append(0, {{kNorth, "n1"}});
   Manifest manifest{.id = 7, .blobs = {value_or_fail(store_.run(store_.client().put_blob("speeds")))}, .payload = "p"};
@@ -226,6 +230,10 @@ TEST_F(RealStore, GrowsToFiveAndLosesTwoOfTheFirst) {
   store_.stop(1);
   append(4, {{kNorth, "n2"}});
   EXPECT_THAT(read_all(kNorth), UnorderedElementsAre("n1", "n2"));
+}
+
+TEST_F(RealStore, RefusesToBeSalvagedWhileAMajorityIsUp) {
+  EXPECT_EQ(store_.run(salvage(store_.scope(), store_.urls()[0])).error().code, Code::kFailedPrecondition);
 }
 
 TEST_F(RealStore, IsSalvagedFromItsLastDisk) {
