@@ -1,7 +1,6 @@
 #include "ingest/intake.h"
 
 #include "client/methods.h"
-
 #include "ingest/receipt.h"
 #include "snapshot/format.h"
 
@@ -16,8 +15,15 @@ Intake::Intake(net::Loop& loop, net::Router& router, map::Map map, store::Replic
   scope_.every(250ms, [this] { refresh(); });
 }
 
+// Not on a timer: a node that has just started knows the newest manifest only a moment before it counts.
 Result<> Intake::check_map() const {
+  const store::ManifestPtr committed = replica_.newest_committed();
   const std::lock_guard lock{mutex_};
+  if (committed && std::exchange(checked_, committed) != committed) {
+    same_map_ = snapshot::from_stored(*committed).and_then([this](const snapshot::pb::Manifest& manifest) {
+      return snapshot::check_map(manifest, map_.id());
+    });
+  }
   return same_map_;
 }
 
@@ -56,19 +62,17 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
 }
 
 Result<> Intake::admit(std::span<const RegionId> regions) const {
+  // The fault is this node's, so the sender should try another.
+  if (const Result<> same_map = check_map(); !same_map)
+    return error(Code::kUnavailable, "{}", same_map.error().message);
   const std::lock_guard lock{mutex_};
-  return same_map_ ? admission_.admit(regions) : same_map_;
+  return admission_.admit(regions);
 }
 
 void Intake::refresh() {
   Admission admission{replica_.status()->backlog, bulletin_.newest().get()};
-  const store::ManifestPtr committed = replica_.newest_committed();
   const std::lock_guard lock{mutex_};
   admission_ = std::move(admission);
-  if (std::exchange(checked_, committed) == committed || !committed) return;
-  same_map_ = snapshot::from_stored(*committed).and_then([this](const snapshot::pb::Manifest& manifest) {
-    return snapshot::check_map(manifest, map_.id());
-  });
 }
 
 }  // namespace kestrel::ingest

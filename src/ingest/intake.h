@@ -31,11 +31,12 @@ class Intake {
   store::Replica& replica_;
   const snapshot::Peers& peers_;
   const snapshot::Bulletin& bulletin_;
-  store::ManifestPtr checked_;
 
   mutable std::mutex mutex_;
   Admission admission_;
-  Result<> same_map_;
+  // The manifest that was last checked, and the verdict.
+  mutable store::ManifestPtr checked_;
+  mutable Result<> same_map_;
   net::Scope scope_;
 };
 

@@ -4,6 +4,7 @@
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
+#include "support/maps.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -122,6 +123,20 @@ TEST_P(PipelineTest, AfterAPowerLossIdsRiseAndAgesBecomeKnownAgain) {
   EXPECT_LT(wait_in_next_minute(), 20);
   EXPECT_GT(cluster_.newest()->id(), before);
   EXPECT_EQ(cluster_.degraded_reason(), "");
+}
+
+TEST_P(PipelineTest, ANodeWithAnotherMapNeverAcknowledgesAndSendsCallersElsewhere) {
+  Machine& node = *cluster_.ingest[0];
+  cluster_.wrong_maps.emplace(node.url(), test::make_map(test::grid_network(3, 3, 100), {}));
+  cluster_.drivers.sending = false;
+  node.kill();
+  node.start();
+  for (const Instant end = world_.now() + 3s; world_.now() < end; run_for(5ms)) {
+    const Result<v1::PushProbesResponse> reply = cluster_.call(node, client::kPushProbes, {});
+    ASSERT_FALSE(reply);
+    ASSERT_EQ(reply.error().code, Code::kUnavailable);
+  }
+  EXPECT_THAT(cluster_.call(node, client::kPushProbes, {}).error().message, HasSubstr("start it with that map"));
 }
 
 TEST_P(PipelineTest, ASilentFeedIsDegradedAfterTenMinutesEvenIfEveryClockStepsBack) {

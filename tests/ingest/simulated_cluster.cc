@@ -51,8 +51,9 @@ struct SimulatedCluster::IngestNode {
       : replica(machine, machine.router(), (disk.attach(machine), disk),
                 {.url = machine.url(), .seeds = cluster.ingest_urls_, .random_seed = cluster.world.random()()}),
         workers(machine),
-        pipeline(machine, machine.router(), map(), replica, workers, cluster.views_,
-                 {machine.url(), cluster.ingest_urls_}) {
+        pipeline(machine, machine.router(),
+                 cluster.wrong_maps.contains(machine.url()) ? cluster.wrong_maps.at(machine.url()) : map(), replica,
+                 workers, cluster.views_, {machine.url(), cluster.ingest_urls_}) {
     pipeline.on_newest([&](const snapshot::SnapshotPtr& newest) { cluster.history.note_snapshot(*newest, machine); });
   }
 

@@ -54,6 +54,8 @@ class SimulatedCluster {
   std::deque<simulation::FaultyDisk> disks;
   std::vector<simulation::Machine*> traffic;
   simulation::Machine* query = nullptr;
+  // By URL: the ingest nodes that have been given the wrong map for their next start.
+  std::map<std::string, map::Map> wrong_maps;
   Traffic drivers;
   History history;
 
