@@ -60,7 +60,10 @@ void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
     const std::string_view type = response->headers.find("Content-Type").value_or(net::kProtoType);
     exchange->respond(net::make_response(200, type, std::move(response->body)));
   };
-  const auto effort = client::Effort::bulk(std::min(exchange->deadline(), exchange->arrived() + kIngestPatience));
+  const Instant deadline = std::min(exchange->deadline(), exchange->arrived() + kIngestPatience);
+  const bool is_change =
+      original.path() == client::kSetOverride.path || original.path() == client::kRemoveOverride.path;
+  const client::Effort effort = is_change ? client::Effort::unhedged(deadline) : client::Effort::bulk(deadline);
   balancers_.at(&exchange->loop()).send(client::Destination::ingest(), std::move(request), effort, pass_back);
 }
 

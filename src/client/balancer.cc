@@ -68,7 +68,7 @@ bool Balancer::attempt(const CallPtr& call) {
                      scope_.guard([this, call, peer, now](Result<net::Response> reply) {
                        on_reply(call, *peer, now, std::move(reply));
                      }));
-  hedge_later(call);
+  if (call->effort.hedge) hedge_later(call);
   return true;
 }
 

@@ -8,16 +8,19 @@
 
 namespace kestrel::client {
 
-// How hard to try with one call. Every call must be safe to carry out twice.
+// How hard to try with one call. Every call must be safe to carry out twice in a row.
 struct Effort {
   // Short calls are hedged after a few times their usual latency; others after a share of their deadline.
   static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
   static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
+  // For a change. A hedge could land after the caller has had its answer, and undo the caller's next change.
+  static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false}; }
 
   Instant deadline;
   net::Lane lane;
   // Whether to go round again once every candidate has failed.
   bool persist;
+  bool hedge = true;
 };
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all

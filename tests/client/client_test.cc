@@ -93,8 +93,10 @@ class Balancing : public testing::Test {
     views.publish(test::query_view(options_for(nodes).urls, replicas));
   }
   Result<v1::MatrixResponse> call(const Destination& destination) {
+    return call(destination, {BootClock::now() + net::kPatience, net::Lane::kBulk, false});
+  }
+  Result<v1::MatrixResponse> call(const Destination& destination, const Effort& effort) {
     const auto answer = std::make_shared<std::promise<Result<v1::MatrixResponse>>>();
-    const Effort effort{BootClock::now() + net::kPatience, net::Lane::kBulk, false};
     thread.loop().post([&, answer] {
       balancer.call(destination, kMatrix, {}, effort, [answer](auto got) { answer->set_value(got); });
     });
@@ -120,6 +122,13 @@ TEST_F(Balancing, PrefersAReplicaThatHoldsBothEnds) {
   for (const SnapshotId id : {10, 11, 12, 13}) nodes.emplace_back(id);
   place({{0, 1, 2}, {2, 3}});
   for (int i = 0; i < 30; ++i) ASSERT_EQ(call(Destination::near(RegionId{0}, RegionId{1}))->snapshot().id(), 12);
+}
+
+TEST_F(Balancing, SendsAChangeToOneNodeAtATime) {
+  for (int i = 0; i < 3; ++i) nodes.emplace_back(std::nullopt);
+  place({{0, 1, 2}});
+  EXPECT_FALSE(call(Destination::near(RegionId{0}), Effort::unhedged(BootClock::now() + 300ms)));
+  EXPECT_EQ(balancer.hedges(), 0);
 }
 
 TEST_F(Balancing, RetriesAddAtMostATenthToAnOverload) {
