@@ -35,7 +35,7 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
     if (!copied && copied.error().code != Code::kNotFound) return copied;
     copied ? void(++totals.snapshots) : spdlog::warn("snapshot {} is missed: {}", id, copied.error().message);
   }
-  if (options.keep_days > 0 && !ids->empty()) archive.remove_old_days(ids->back(), options.keep_days);
+  if (options.keep_days > 0 && !ids->empty()) archive.remove_old_days(ids->back(), unix_now_ms(), options.keep_days);
   return {};
 }
 

@@ -105,8 +105,8 @@ size_t ArchiveWriter::add(const Snapshot& snapshot, AllSpeeds speeds) {
   return stored.ByteSizeLong();
 }
 
-void ArchiveWriter::remove_old_days(SnapshotId newest, int days) const {
-  const std::string first_kept = day_of(rough_unix_ms_of(newest) - days * to_ms(24h));
+void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const {
+  const std::string first_kept = day_of(std::min(rough_unix_ms_of(newest), now_unix_ms) - days * to_ms(24h));
   const std::regex day{R"(\d{4}-\d\d-\d\d)"};
   for (const fs::path& folder : std::vector<fs::path>{fs::directory_iterator{folder_}, {}}) {
     const std::string name = folder.filename();

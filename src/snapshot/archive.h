@@ -20,8 +20,9 @@ class ArchiveWriter {
   bool holds(SnapshotId id) const;
   // Snapshots may come in any order. Returns the bytes written.
   size_t add(const Snapshot& snapshot, AllSpeeds speeds);
-  // Removes the snapshots of every day that ended `days` or more before snapshot `newest`. Maps stay.
-  void remove_old_days(SnapshotId newest, int days) const;
+  // Removes the snapshots of every day that ended `days` or more before both snapshot `newest` and `now_unix_ms`, so
+  // that no one clock can empty the archive. Maps stay.
+  void remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const;
 
  private:
   const std::filesystem::path folder_;

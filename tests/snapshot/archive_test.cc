@@ -57,10 +57,18 @@ TEST_F(Archive, EachDayStandsAlone) {
   const SnapshotId second = add(24h);
   const SnapshotId third = add(48h);
   std::ofstream{folder_ / "2027-01-15/notes.txt"} << "mine";
-  writer_.remove_old_days(third, 1);
+  writer_.remove_old_days(third, rough_unix_ms_of(third), 1);
   EXPECT_FALSE(writer_.holds(first));
   EXPECT_TRUE(fs::exists(folder_ / "2027-01-15/notes.txt"));
   EXPECT_EQ(read_archived(folder_, second).speeds, added_[second]);
+}
+
+TEST_F(Archive, KeepsItsDaysWhenOnlyOneClockSaysThatTheyAreOld) {
+  const SnapshotId first = add(0h);
+  const SnapshotId year_ahead = add(24h * 365);
+  writer_.remove_old_days(year_ahead, rough_unix_ms_of(first), 7);
+  writer_.remove_old_days(first, rough_unix_ms_of(year_ahead), 7);
+  EXPECT_TRUE(writer_.holds(first));
 }
 
 TEST_F(Archive, NamesADamagedFileInPlaceOfGivingWrongSpeeds) {
