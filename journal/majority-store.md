@@ -34,7 +34,9 @@ These were decided by argument, and the other way was not built.
 The price of epochs is that copies can differ in the entries that an earlier start never acknowledged. One region's
 reader may then take such a batch while another's passes over it. Closing that gap needs consensus on the end of each
 epoch, with a takeover when the writer stays dead. The simulation looks for such batches. It saw none among 220,000
-with an unknown outcome, but the protocol does not rule them out.
+with an unknown outcome, but a scripted case makes one. Two cheaper cures were weighed and not built. Not reading what a
+node got after it heard of the next epoch would hold back acknowledged batches for as long as the writer is dead. Having
+each node append the entries that it discards as new ones would still miss those that it skips while catching up.
 
 ## Lost disks
 

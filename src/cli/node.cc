@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/daemon_options.h"
 #include "cli/security_options.h"
+#include "ingest/admission.h"
 
 namespace kestrel::cli {
 namespace {
@@ -21,10 +22,11 @@ std::string host_name() {
   return name.data();
 }
 
-void add_seconds(CLI::App& app, const std::string& name, Duration& duration, const std::string& help) {
+void add_seconds(CLI::App& app, const std::string& name, Duration& duration, const std::string& help,
+                 Duration most = 24h * 100) {
   app.add_option_function<double>(
          name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
-      ->check(CLI::Range(0.1, 1e7))
+      ->check(CLI::Range(0.1, to_seconds(most)))
       ->default_str(fmt::format("{}", to_seconds(duration)));
 }
 
@@ -55,10 +57,12 @@ void define_identity(CLI::App& app, node::NodeOptions& node) {
 }
 
 void define_timing(CLI::App& app, node::NodeOptions& node) {
-  add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots");
+  add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots",
+              ingest::kMaxSnapshotPeriod);
   add_seconds(app, "--stop-delay", node.stop_delay,
               "Seconds between failing /ready and closing the port, when stopping");
-  add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer");
+  add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer",
+              snapshot::kDegradedAfter);
 }
 
 void define_budgets(CLI::App& app, store::Budgets& budgets) {

@@ -13,7 +13,7 @@ constexpr double kAssumedFixesPerS = 400'000;
 constexpr Duration kOwnerTakeover = 25s;
 constexpr Duration kSealAndPublish = 15s;
 // Leaves room for an ingest node that adopts the backlog and is half as fast.
-static_assert(kOwnerTakeover + 2 * kMaxTimeToClear + kSealAndPublish < 120s);
+static_assert(kOwnerTakeover + 2 * kMaxTimeToClear + kMaxSnapshotPeriod + kSealAndPublish < 120s);
 
 }  // namespace
 

@@ -12,6 +12,9 @@ namespace kestrel::ingest {
 // So senders also wait once a backlog would take this long to match.
 constexpr Duration kMaxTimeToClear = 30s;
 
+// A probe may just miss one snapshot, so a longer period would break the two-minute promise.
+constexpr Duration kMaxSnapshotPeriod = 15s;
+
 // Which regions can take more probes, given their backlogs and the speed of their owners. Immutable.
 class Admission {
  public:

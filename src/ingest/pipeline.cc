@@ -49,6 +49,11 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   const auto status = replica_.status();
   for (const store::Backlog& backlog : status->backlog)
     report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);
+  if (status->history_cut_to) {
+    report.set_warning(fmt::format(
+        "only the last {:.0f} s of snapshots can be exported; free some disk space, or raise --snapshot-disk",
+        to_seconds(*status->history_cut_to)));
+  }
   if (!status->counts || !status->hears_majority) report.set_problem(status->state);
   if (const Result<> same_map = intake_.check_map(); !same_map) report.set_problem(same_map.error().message);
 }

@@ -11,7 +11,7 @@
 
 namespace kestrel::snapshot {
 
-// Traffic older than this makes an answer degraded, unless a node is told otherwise.
+// Traffic older than this makes an answer degraded, unless a node is told to be stricter.
 constexpr Duration kDegradedAfter = 10min;
 
 // How recent one region's traffic is, on this machine's BootClock. Either instant may be unknown.

@@ -8,7 +8,7 @@
 
 namespace kestrel::store {
 
-// The defaults carry the mission load on a disk of 8 GiB.
+// The defaults carry the mission load on a disk of 8 GiB at 20 M segments, and of 12 GiB at 60 M.
 struct Budgets {
   // Probes are kept this long, for owners to replay, unless they take more room than this. Either way they stay until
   // a committed snapshot covers them.
@@ -18,9 +18,9 @@ struct Budgets {
   // covers fill `probe_bytes`.
   Duration backlog_time = 60s;
 
-  // Manifests and their blobs. The newest committed one always stays.
+  // Manifests and their blobs. The newest few always stay. At 60 M segments this time takes about 6 GB.
   Duration snapshot_time = 15min;
-  uint64_t snapshot_bytes = uint64_t{4} << 30;
+  uint64_t snapshot_bytes = uint64_t{16} << 30;
   // How long a blob that no manifest has named yet is kept.
   Duration unnamed_blob_time = 60s;
 

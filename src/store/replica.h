@@ -32,6 +32,8 @@ struct ReplicaStatus {
   uint64_t blob_bytes = 0;
   uint64_t free_bytes = 0;
   SnapshotId oldest_snapshot = 0;
+  // Set while lack of room keeps the snapshots' history shorter than its budgeted time.
+  std::optional<Duration> history_cut_to;
 };
 
 // One ingest node's share of the majority store. It opens the disk, finds out whether the disk can be trusted, catches

@@ -90,6 +90,11 @@ class BadInput(ClusterTest):
             words = ("up", "--map", self.map, "--data", self.folder / "second", "--port", port)
             self.assert_fails(words, f"{port}.*in use")
 
+    def test_options_that_would_break_a_promise(self):
+        node = ["node", "--role", "query", "--name", "q", "--map", "none", "--data", "none", "--ingest", self.url]
+        self.assert_fails([*node, "--snapshot-period", "16"], "--snapshot-period")
+        self.assert_fails([*node, "--degraded-after", "601"], "--degraded-after")
+
     def test_bad_options_of_the_tools(self):
         tool = ("--map", self.map, "--url", self.url)
         self.assert_fails(("load", *tool, "--scale", "nan"), "--scale")

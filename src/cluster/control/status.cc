@@ -50,6 +50,8 @@ void add_node_problems(pb::Status& status, std::span<const std::string> ingest_u
       status.add_problems(fmt::format("{} has been silent for {} s", name, one.silent_ms() / 1000));
     } else if (one.alive() && !one.report().problem().empty()) {
       status.add_problems(fmt::format("{}: {}", name, one.report().problem()));
+    } else if (one.alive() && !one.report().warning().empty()) {
+      status.add_problems(fmt::format("{}: {}", name, one.report().warning()));
     }
   }
   for (const std::string& url : ingest_urls) {

@@ -137,6 +137,7 @@ void Catalog::trim(const BlobSizes& size_of, bool short_of_space) {
     for (const BlobHash blob : held->second.manifest->blobs) bytes += counted.insert(blob).second ? size_of(blob) : 0;
     if (held->first.id < oldest_live && (bytes > max_bytes || now - held->second.arrived > budgets_.snapshot_time)) {
       oldest_wanted_ = std::max(oldest_wanted_, held->first.id + 1);
+      trimmed_until_ = held->second.arrived;
       break;
     }
     history_bytes_ = bytes;
@@ -150,6 +151,11 @@ void Catalog::trim(const BlobSizes& size_of, bool short_of_space) {
     storage_.erase(row, keys::after(row));
     return true;
   });
+}
+
+std::optional<Duration> Catalog::history_cut_to() const {
+  if (!trimmed_until_ || scope_.now() - *trimmed_until_ > budgets_.snapshot_time) return std::nullopt;
+  return scope_.now() - *trimmed_until_;
 }
 
 Catalog::Key Catalog::key_of(const Manifest& manifest) {

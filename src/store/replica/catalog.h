@@ -49,6 +49,8 @@ class Catalog {
   // Forgets manifests that are out of time or whose blobs are out of room, oldest first. While the disk is short of
   // space, each call gives up an eighth of the history.
   void trim(const BlobSizes& size_of, bool short_of_space);
+  // How far back the history reaches, for as long as it lacks a manifest that went before its time.
+  std::optional<Duration> history_cut_to() const;
 
  private:
   // Two manifests with one id can both be accepted, by different nodes. At most one of them is ever decided.
@@ -76,6 +78,8 @@ class Catalog {
   std::map<Key, Held> manifests_;
   // Keeps peers from handing back what was trimmed.
   SnapshotId oldest_wanted_ = 0;
+  // When the newest of the trimmed manifests had arrived.
+  std::optional<Instant> trimmed_until_;
   // Of the blobs that the last trim kept.
   uint64_t history_bytes_ = UINT64_MAX;
 };

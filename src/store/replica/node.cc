@@ -225,6 +225,7 @@ void Node::report_status() {
       .blob_bytes = blobs_.bytes(),
       .free_bytes = free_bytes_,
       .oldest_snapshot = catalog_.oldest_id(),
+      .history_cut_to = catalog_.history_cut_to(),
   });
   listener_.on_status(status_);
 }

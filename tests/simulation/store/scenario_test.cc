@@ -165,6 +165,38 @@ TEST_F(StoreStory, AVoteIsVoidOnceItsDiskIsLost) {
   EXPECT_EQ(cluster_->history().batches()[batch].outcome, History::Outcome::kUnknown);
 }
 
+// The limit that docs/store.md states, step by step.
+TEST_F(StoreStory, AnUnacknowledgedBatchThatReachedOneRegionIsCompletedBySendingItAgain) {
+  Network& network = cluster_->world().network();
+  wait(1s);
+  cluster_->isolate(kB);
+  wait(2s);
+  cluster_->node(kA).disk.stall(1s);
+  const size_t batch = cluster_->send_batch(kA, {kNorth, kSouth});
+  wait(20ms);
+  machine(kA).cut_power();  // Only C has the batch.
+  network.mend_all();
+  cluster_->isolate(kC);
+  machine(kA).start();
+  ASSERT_TRUE(cluster_->world().run_until([&] { return counts(kA); }, 10s));
+  network.mend_all();
+  cluster_->isolate(kA);  // Before B hears where A's log goes on from. B now takes the batch from C.
+  wait(5s);
+  client_.emplace(cluster_->operator_machine(), cluster_->urls({kB}));
+  const RegionRead north = read(kNorth);
+  network.mend_all();
+  wait(5s);
+  const RegionRead south = read(kSouth);
+  EXPECT_NE(cluster_->history().batches()[batch].outcome, History::Outcome::kAcknowledged);
+  EXPECT_EQ(north.items.size(), 1);
+  EXPECT_EQ(south.items.size(), 0);
+
+  value_or_fail(cluster_->append(kA, {kNorth, kSouth}));
+  wait(1s);
+  for (const RegionRead& next : read({{kNorth, north.coverage}, {kSouth, south.coverage}}))
+    EXPECT_EQ(next.items.size(), 1);
+}
+
 TEST_F(StoreStory, OneIdHasOneMeaningAndCoverageNeverFalls) {
   const Manifest before = seal(5);
   append(kA);
@@ -231,6 +263,7 @@ TEST_F(StoreStory, SnapshotsAreKeptForTheirTimeAndEvidenceOnlyBriefly) {
   wait(2min);
   EXPECT_FALSE(cluster_->run(client_->committed(1)) || cluster_->run(client_->get_blob(first.blobs[0])));
   EXPECT_TRUE(cluster_->run(client_->committed(4)));
+  EXPECT_FALSE(cluster_->node(kA).replica().status()->history_cut_to);
 }
 
 TEST_F(StoreStory, SnapshotsKeepToTheirDiskBudget) {
@@ -239,6 +272,9 @@ TEST_F(StoreStory, SnapshotsKeepToTheirDiskBudget) {
   wait(3s);
   EXPECT_EQ(cluster_->node(kA).replica().status()->oldest_snapshot, 4);
   EXPECT_THAT(value_or_fail(cluster_->run(client_->committed_ids())), testing::ElementsAre(4, 5, 6, 7, 8));
+  EXPECT_LT(cluster_->node(kA).replica().status()->history_cut_to.value(), 10s);
+  wait(16min);
+  EXPECT_FALSE(cluster_->node(kA).replica().status()->history_cut_to);
 }
 
 TEST_F(StoreStory, AWipedNodeFetchesTheHistoryAgain) {
