@@ -34,7 +34,7 @@ struct Passage {
   bool is_certain = true;
   // Whether it ends at the segment's head.
   bool left = false;
-  // Whether the driver was then surely moving faster than a crawl.
+  // Whether the driver was then moving faster than a crawl.
   bool left_briskly = false;
   // Whether the driver was surely in a jam on the way.
   bool was_held_up = false;

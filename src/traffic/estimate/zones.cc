@@ -8,6 +8,7 @@ constexpr uint32_t kLeafSegments = 128;
 constexpr float kParentWeight = 12;
 // How much the other groups of roads in a zone say about one group.
 constexpr float kOtherGroups = 0.3F;
+// How many free flow counts for in the whole region.
 constexpr float kRootWeight = 10;
 
 Zones::Paces shrink(const std::array<Tally, kRoadGroups>& evidence, const Zones::Paces& parent, float parent_weight) {

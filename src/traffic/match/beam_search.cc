@@ -107,9 +107,9 @@ void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecas
 }
 
 std::optional<BeamSearch::Reach> BeamSearch::next_reach() {
-  if (!is_heap_)
-    return taken_ < std::min(frontier_.size(), kMaxPiecesVisited) ? std::optional{frontier_[taken_++]} : std::nullopt;
-  if (frontier_.empty() || frontier_.front().bound > limit_ || ++taken_ > kMaxPiecesVisited) return std::nullopt;
+  if (++taken_ > kMaxPiecesVisited) return std::nullopt;
+  if (!is_heap_) return taken_ <= frontier_.size() ? std::optional{frontier_[taken_ - 1]} : std::nullopt;
+  if (frontier_.empty() || frontier_.front().bound > limit_) return std::nullopt;
   std::ranges::pop_heap(frontier_, kCheapestFirst);
   const Reach cheapest = frontier_.back();
   frontier_.pop_back();
@@ -191,8 +191,8 @@ float BeamSearch::fit_cost(const Piece& piece) const {
 
 // Cars mostly halt just before a junction, and most of all at lights.
 float BeamSearch::halt_cost(const Piece& piece, float along_m, float variance) const {
-  const float to_junction_m = piece.length_m - along_m + (piece.ends_segment ? 0 : kHaltZoneM);
   if (piece.signal) return 0;
+  const float to_junction_m = piece.length_m - along_m + (piece.ends_segment ? 0 : kHaltZoneM);
   return kHaltCost + std::min(square(to_junction_m) / (2 * (variance + square(kHaltZoneM))), kMidRoadHaltCost);
 }
 

@@ -8,15 +8,16 @@ namespace {
 
 // A passage is reported in parts of this length, so that a long segment does not wait for its end.
 constexpr float kReportEveryS = 20;
+constexpr float kBriefStopS = 5;
+constexpr float kUnderWayJitters = 10;
 // The doubt in a speed, in m/s, at which a passage counts half.
 constexpr float kTrustedDoubt = 1.5F;
 // With more error, a car may be in the next street.
 constexpr float kCertainErrorM = 16;
 // Slower than this, beyond what GPS error explains, is standing.
 constexpr float kStandingSpeed = 0.4F;
-// A car is brisk if it beats this pace by so many times the doubt in its speed.
+// A car is brisk if it beats this pace.
 constexpr float kBriskPace = 5.5F;
-constexpr float kBriskDoubts = 0;
 constexpr float kStays = -1;
 
 // Calls visit(piece, metres driven on it, seconds charged for the turn that leaves its segment or kStays).
@@ -77,27 +78,30 @@ void TripMeter::add(const PieceGraph& graph, const Leg& leg, const JamSense& sen
     const bool moved_before = leg.from_m_s > 0 && !leg.is_standstill(leg.from_m_s);
     cruise_m_s_ = moved_before ? (leg.from_m_s + leg.to_m_s) / 2 : leg.to_m_s;
   }
-  // The matcher has changed its mind about the latest junction, or about the road.
-  if (const SegmentId start = graph[leg.path.from.piece].segment; start != current_.segment) {
-    if (start == previous_.segment) {
-      previous_.stood_s += current_.moving_s + current_.stood_s;
-      previous_.left = false;
-      previous_.age_s = 0;
-      current_ = std::exchange(previous_, {});
-    } else {
-      current_ = {.segment = start};
-    }
-  }
+  if (const SegmentId start = graph[leg.path.from.piece].segment; start != current_.segment) resume_on(start);
   previous_.age_s += leg.elapsed_s;
   share_out(graph, leg, out);
   current_.was_held_up |= sense.is_held_up() && leg.error_m < kCertainErrorM;
   // Where a jam begins matters more than on which side of a junction a wait falls.
   if (is_clear_of_junction(leg) || sense.is_held_up()) flush(previous_, leg, out);
-  if (current_.moving_s > kReportEveryS && current_.stood_s < 5 && current_.driven_m > 10 * leg.jitter_m) {
+  const bool is_under_way = current_.stood_s < kBriefStopS && current_.driven_m > kUnderWayJitters * leg.jitter_m;
+  if (current_.moving_s > kReportEveryS && is_under_way) {
     const SegmentId segment = current_.segment;
     flush(current_, leg, out);
     current_.segment = segment;
   }
+}
+
+// The matcher has changed its mind about the latest junction, or about the road.
+void TripMeter::resume_on(SegmentId segment) {
+  if (segment != previous_.segment) {
+    current_ = {.segment = segment};
+    return;
+  }
+  previous_.stood_s += current_.moving_s + current_.stood_s;
+  previous_.left = false;
+  previous_.age_s = 0;
+  current_ = std::exchange(previous_, {});
 }
 
 bool TripMeter::is_clear_of_junction(const Leg& leg) const {
@@ -109,7 +113,6 @@ void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<P
   Split split = split_time(graph, leg, cruise_m_s_);
   const float seen_m_s = leg.has_speedometer() ? std::max(leg.from_m_s, leg.to_m_s)
                                                : std::max(leg.to_m_s, leg.path.length_m / leg.elapsed_s);
-  const float speed_m_s = seen_m_s - kBriskDoubts * leg.speed_doubt_m_s();
   walk(graph, leg.path, [&](const Piece& piece, float part_m, float turn_s) {
     current_.segment = piece.segment;
     current_.driven_m += part_m;
@@ -122,7 +125,7 @@ void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<P
     flush(previous_, leg, out);
     previous_ = std::exchange(current_, {});
     previous_.left = true;
-    previous_.left_briskly = speed_m_s * kBriskPace > piece.free_flow_m_s();
+    previous_.left_briskly = seen_m_s * kBriskPace > piece.free_flow_m_s();
     previous_.age_s = leg.elapsed_s / 2;
     previous_.turn_s = turn_s;
   });

@@ -13,6 +13,7 @@ class TripMeter {
   void add(const PieceGraph& graph, const Leg& leg, const JamSense& sense, std::vector<Passage>& out);
 
  private:
+  void resume_on(SegmentId segment);
   bool is_clear_of_junction(const Leg& leg) const;
   void share_out(const PieceGraph& graph, const Leg& leg, std::vector<Passage>& out);
   static void flush(Passage& passage, const Leg& leg, std::vector<Passage>& out);
