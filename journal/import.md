@@ -25,8 +25,24 @@ count as part of the zone, at the price of 654 more copies on Porto.
 
 **What remains.** On Porto 0.86% of those trips became more than a minute longer, the worst by 19 minutes; on Malta
 0.05%. Porto's worst cases pass over ten ways tagged plainly `highway=service`, and the tags do not say whether those
-are real through roads. Leaving a service zone open when the public way round is long would bound the harm, for one
-local search at every gate. That is not built.
+are real through roads.
+
+**Tried: opening the service roads that save a long way round** (`experiments/through_roads.patch`). From every gate it
+searches through the zone and round it, and makes a passage public where that saves more than a limit. Destination-only
+roads stay closed. Passages opened:
+
+| Saves over | Porto | Malta | Generated, 2 M | Generated, 20 M |
+|---|---|---|---|---|
+| 2 minutes | 121 | 34 | 6,865 | |
+| 3 minutes | 65 | 17 | 2,054 | |
+| 5 minutes | 26 | 7 | 273 | |
+| 10 minutes | 11 | | 0 | 2 |
+| 15 minutes | 2 | | 0 | |
+
+It is not shipped, because even a limit of 10 minutes changes a generated map, and all benchmarks are compared on those.
+Names cannot tell the two apart: generated service roads have none, and nor do 23 of Porto's worst 26 passages.
+The harm is real but local, as all 11 over ten minutes seem by their ids to be one group of ways (OSM way 293433676 and
+its neighbours). The way forward is to open only ways with no `service=*` tag, and to have the generator tag its own.
 
 **A consequence.** A zone's originals can only be left and its copies only entered, so neither is in the main strong
 component. Code that looks for islands has to take an original and its copies together.

@@ -38,6 +38,7 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
     return queries_->answer(exchange.loop(), request, terms, std::move(done));
   }
   request.set_min_snapshot(terms.floor);
+  if (bulk && queries_ != nullptr) return queries_->pass_on(exchange.loop(), method, request, terms, std::move(done));
   const client::Effort effort = bulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
   balancers_.at(&exchange.loop()).call(client::Destination::near(terms.home), method, request, effort, std::move(done));
 }

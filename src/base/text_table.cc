@@ -47,6 +47,20 @@ std::optional<T> parse(std::string_view text) {
   return value;
 }
 
+std::optional<double> parse_decimal(std::string digits) {
+  std::ranges::replace(digits, ',', '.');
+  return parse<double>(digits);
+}
+
+// "1,200" beside "8.5", or "1.200" beside "8,5".
+bool may_group_thousands(std::string_view number, const std::vector<std::string>& row) {
+  const size_t mark = number.find_first_of(".,");
+  if (mark == std::string_view::npos || number.size() - mark != 4) return false;
+  return std::ranges::any_of(row, [other_mark = number[mark] == '.' ? ',' : '.'](const std::string& cell) {
+    return cell.find(other_mark) != std::string::npos && parse_decimal(cell);
+  });
+}
+
 }  // namespace
 
 TextTable::TextTable(LineReader lines, std::vector<Column> columns)
@@ -165,10 +179,11 @@ Result<std::string_view> TextTable::text(size_t column) const {
 Result<double> TextTable::number(size_t column) const {
   const Result<std::string_view> cell = text(column);
   if (!cell) return error_of(cell);
-  std::string digits{*cell};
-  std::ranges::replace(digits, ',', '.');
-  const std::optional<double> value = parse<double>(digits);
+  const std::optional<double> value = parse_decimal(std::string{*cell});
   if (!value || !std::isfinite(*value)) return fault(column, "is not a number");
+  if (may_group_thousands(*cell, cells_)) {
+    return fault(column, "is unclear, as the row's numbers have both points and commas; leave out thousands marks");
+  }
   return *value;
 }
 

@@ -36,7 +36,7 @@ class TextTable {
   //
   // Without the spaces around it. Empty only in a column that is not required.
   Result<std::string_view> text(size_t column) const;
-  // Finite. A decimal comma will do.
+  // Finite. A decimal comma will do, but "1,200" is refused in a row that has decimal points.
   Result<double> number(size_t column) const;
   // Nothing for an empty cell, or for NA, NaN, null and the like.
   Result<std::optional<double>> optional_number(size_t column) const;

@@ -31,7 +31,7 @@ struct Options {
   std::string token;
   // Certificates that https nodes are checked against; the system's if empty.
   std::filesystem::path ca_file;
-  // For a matrix of up to 100 pairs or a route, retries included. Larger matrices get `bulk_deadline`.
+  // For a matching call, a small matrix or a route, retries included. Large ones (see is_bulk) get `bulk_deadline`.
   Duration query_deadline = 300ms;
   Duration bulk_deadline = 10s;
   Duration push_deadline = 10s;

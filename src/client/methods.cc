@@ -20,7 +20,9 @@ RegionId first_region(const map::RegionGrid& grid, const Points& points) {
 }  // namespace
 
 bool is_bulk(const v1::MatrixRequest& request) {
-  return int64_t{request.sources_size()} * request.targets_size() > 100 ||
+  // Distances cost about ten times as much as times. A matching call stays quick with them.
+  const int64_t most_pairs = request.with_distances() && request.targets_size() > 1 ? 10 : 100;
+  return int64_t{request.sources_size()} * request.targets_size() > most_pairs ||
          request.sources_size() + request.targets_size() > 101;
 }
 

@@ -14,6 +14,8 @@ namespace {
 // Most pins are settled within the first radius, whose tiles are prefetched.
 constexpr float kFirstRadiusM = 16;
 constexpr float kWidening = 3;
+// Up to here a search has too few tiles for their order to matter.
+constexpr float kNearM = 150;
 constexpr size_t kBatchPins = TilePrefetcher::kMaxPlaces;
 // Enough for memory to answer while earlier pins are placed.
 constexpr size_t kPinsAhead = 3;
@@ -44,9 +46,12 @@ class Snapper {
     // A square root may round down to the reach.
     const float limit_m2 = reach_m * reach_m * 1.000001F;
     const Tiles& tiles = map_.arrays().tiles;
-    for_each_tile(tiles, vicinity_.box(reach_m), [&](const Tile& tile) {
+    const auto open = [&](const Tile& tile) {
       vicinity_.for_each_piece(tiles, tile, limit_m2, [this](const NearPiece& piece) { consider(piece); });
-    });
+      reach_m = std::min(reach_m, best_score_);
+    };
+    if (reach_m <= kNearM) return for_each_tile(tiles, vicinity_.box(reach_m), open);
+    vicinity_.for_each_tile_outwards(tiles, reach_m, open);
   }
 
   void consider(const NearPiece& piece) {

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "map/lines.h"
@@ -47,15 +49,23 @@ void for_each_tile_of(const Block& block, const Box& side, int64_t shift, Visit 
   }
 }
 
+// Calls visit(block, side, shift) for the blocks that have roads and touch a box.
 template <typename Visit>
-void for_each_tile(const Tiles& tiles, const Box& box, Visit visit) {
+void for_each_block(const Tiles& tiles, const Box& box, Visit visit) {
   for_each_side(box.west, box.east, [&](int32_t west, int32_t east, int64_t shift) {
     for (int32_t row = box.south >> Block::kBits; row <= box.north >> Block::kBits; ++row) {
       for (int32_t column = west >> Block::kBits; column <= east >> Block::kBits; ++column) {
         const Block* block = tiles.find(Block::key_of(column, row));
-        if (block != nullptr) for_each_tile_of(*block, {west, east, box.south, box.north}, shift, visit);
+        if (block != nullptr) visit(*block, Box{west, east, box.south, box.north}, shift);
       }
     }
+  });
+}
+
+template <typename Visit>
+void for_each_tile(const Tiles& tiles, const Box& box, Visit visit) {
+  for_each_block(tiles, box, [&](const Block& block, const Box& side, int64_t shift) {
+    for_each_tile_of(block, side, shift, visit);
   });
 }
 
@@ -141,9 +151,43 @@ class Vicinity {
     }
   }
 
+  // Calls visit(Tile) for the tiles within `limit_m`, which the visitor may lower as it goes. The nearest blocks come
+  // first, so that a wide search opens only the edge of the town that it comes upon.
+  template <typename Visit>
+  void for_each_tile_outwards(const Tiles& tiles, const float& limit_m, Visit visit) const {
+    struct NearBlock {
+      float distance_m;
+      const Block* block;
+      Box side;
+      int64_t shift;
+    };
+    std::vector<NearBlock> blocks;
+    for_each_block(tiles, box(limit_m), [&](const Block& block, const Box& side, int64_t shift) {
+      constexpr int32_t kHalf = 1 << (Block::kBits - 1);
+      const Coordinate corner = block.south_west();
+      blocks.push_back({distance_to_square_m(corner.x - shift + kHalf, corner.y + kHalf, kHalf), &block, side, shift});
+    });
+    std::ranges::sort(blocks, {}, &NearBlock::distance_m);
+    for (const NearBlock& near : blocks) {
+      if (near.distance_m > limit_m) return;
+      const int32_t half = 1 << (near.block->tile_bits - 1);
+      for_each_tile_of(*near.block, near.side, near.shift, [&](const Tile& tile) {
+        if (distance_to_square_m(tile.centre_x, tile.centre_y, half) <= limit_m) visit(tile);
+      });
+    }
+  }
+
  private:
   // Bounds the width of a search near the poles.
   static constexpr double kLeastSqueeze = 0.01;
+
+  // A metre short, which covers rounding.
+  float distance_to_square_m(int64_t centre_x, int32_t centre_y, int32_t half) const {
+    const auto gap = [half](int64_t units) { return static_cast<float>(std::max<int64_t>(std::abs(units) - half, 0)); };
+    const float east = gap(centre_x - place_.x) * metres_per_x_;
+    const float north = gap(centre_y - place_.y) * kMetresPerY;
+    return std::sqrt(east * east + north * north) - 1;
+  }
 
   Coordinate place_;
   float metres_per_x_ = kMetresPerY;

@@ -31,6 +31,7 @@ class Engine {
 
   net::Loop& loop() const { return scope_.loop(); }
   overlay::Search& search() { return search_; }
+  client::Balancer& replicas() { return replicas_; }
 
  private:
   template <typename Job>

@@ -46,6 +46,19 @@ class QueryRole {
              });
   }
 
+  // Has a node at home answer a large call. Reading and writing out a million pairs takes about as long as finding
+  // them, so this too is done on a thread for large calls. Otherwise like `answer`.
+  template <typename In, typename Out>
+  void pass_on(net::Loop& loop, const net::Method<In, Out>& method, const In& request, const Terms& terms,
+               Done<Out> done) {
+    schedule(loop, Urgency::kBulk, terms,
+             [&method, &request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
+               if (!engine) return done(error_of(engine));
+               (*engine)->replicas().call(client::Destination::near(terms.home), method, request,
+                                          client::Effort::bulk(terms.deadline), std::move(done));
+             });
+  }
+
  private:
   struct Worker;
   // Gets an engine to work with, or the reason why the call is refused.

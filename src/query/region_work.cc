@@ -176,7 +176,10 @@ std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs
 }
 
 bool is_bulk(const pb::LabelRequest& request) { return request.ends_size() > 10; }
-bool is_bulk(const pb::BlockRequest& request) { return int64_t{request.sources_size()} * request.targets_size() > 200; }
+bool is_bulk(const pb::BlockRequest& request) {
+  const int64_t most_pairs = request.with_lengths() && request.targets_size() > 2 ? 20 : 200;
+  return int64_t{request.sources_size()} * request.targets_size() > most_pairs;
+}
 
 RegionId region_of(const map::Map& map, const pb::LabelRequest& request) { return region_of(map, request.ends()); }
 RegionId region_of(const map::Map& map, const pb::BlockRequest& request) {

@@ -59,6 +59,12 @@ TEST(TextTable, NamesTheLineAndTheCause) {
   EXPECT_EQ(read({"\xFF\xFEn\0a\0", 6}), "t.csv line 1: not UTF-8 text; save it as UTF-8");
 }
 
+TEST(TextTable, TakesNoThousandsMarkForADecimalOne) {
+  EXPECT_EQ(read("a;1,200;8,5"), "a=1.2/8,5 ");
+  EXPECT_TRUE(read("a,\"1,200\",8.5").starts_with(R"(t.csv line 1: top_speed "1,200" is unclear)"));
+  EXPECT_TRUE(read("a;1.200;8,5").starts_with(R"(t.csv line 1: top_speed "1.200" is unclear)"));
+}
+
 TEST(TextTable, TakesNoRoundedNumberForAnInteger) {
   TextTable table{LineReader::of_text("9007199254740993,12.0,1.23457E+11,N/A"), {{{"a"}}, {{"b"}}, {{"c"}}, {{"d"}}}};
   ASSERT_TRUE(table.next());

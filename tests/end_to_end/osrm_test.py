@@ -36,6 +36,12 @@ class Osrm(ClusterTest):
                 self.assertAlmostEqual(table["durations"][row][0], matrix["durationsMs"][row] / 1000, delta=0.051)
                 self.assertAlmostEqual(table["distances"][row][0], matrix["distancesM"][row], delta=0.051)
 
+    def test_a_large_table_is_the_same_wherever_it_is_sent(self):
+        for home in self.middles:
+            places = ";".join("{lon},{lat}".format(**point) for point in [home, *self.points * 4])
+            tables = [self.get(f"/table/v1/car/{places}?annotations=duration,distance", url) for url in self.urls]
+            self.assertEqual(len({str((table["durations"], table["distances"])) for table in tables}), 1)
+
     def test_a_routes_parts_add_up(self):
         reply = self.get(f"/route/v1/car/{self.places}?steps=true&annotations=true&overview=full&geometries=geojson")
         (route,) = reply["routes"]

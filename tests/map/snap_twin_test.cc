@@ -84,6 +84,10 @@ class SnapTwin : public testing::TestWithParam<Site> {
           random_.chance(0.1) ? map_.junction(JunctionId{random_.below(map_.junctions().size())}) : random_place();
       if (random_.chance(0.5)) pin.heading = random_.uniform(0, 360);
       if (random_.chance(0.3)) pin.radius_m = random_.uniform(1, 100);
+      if (random_.chance(0.2)) {
+        pin.place = Plane{centre_}.to_coordinate({random_.uniform(-9000, 9000), random_.uniform(-9000, 9000)});
+        pin.radius_m = Pin::kMaxRadiusM;
+      }
     }
     return pins;
   }
@@ -110,7 +114,8 @@ TEST_P(SnapTwin, APinGoesToTheLeastScore) {
     }
     EXPECT_NEAR(chosen, best, kToleranceM);
     EXPECT_LT(distance_m(pose_at(map_, placed.positions()[0]).place, placed.place), kToleranceM);
-    EXPECT_NEAR(distance_m(pin.place, placed.place), placed.distance_m, kToleranceM + placed.distance_m / 1000);
+    const Metres away = Plane{pin.place}.to_metres(placed.place);
+    EXPECT_NEAR(std::hypot(away.east, away.north), placed.distance_m, kToleranceM);
   }
 }
 

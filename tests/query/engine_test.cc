@@ -168,6 +168,29 @@ TEST(Engine, AnswersTheSameWhicheverRegionsANodeHolds) {
   }
 }
 
+TEST(Engine, APairHasOneAnswerWhateverElseIsAsked) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    TestCluster cluster{map};
+    cluster.put(stage(map, 1, [&](SegmentId id) { return map.segment(id).free_flow; }));
+    v1::MatrixRequest all;
+    for (int i = 0; i < 8; ++i) {
+      *all.add_sources() = random_point(map, random);
+      *all.add_targets() = random_point(map, random);
+    }
+    const auto together = cluster.nodes[0].matrix(all);
+    for (int pair = 0; pair < 64; ++pair) {
+      v1::MatrixRequest one;
+      *one.add_sources() = all.sources(pair / 8);
+      *one.add_targets() = all.targets(pair % 8);
+      ASSERT_EQ(cluster.nodes[0].matrix(one)->durations_ms(0), together->durations_ms(pair)) << pair;
+    }
+  }
+}
+
 class Street : public testing::Test {
  protected:
   Street() {
@@ -252,6 +275,41 @@ TEST_F(Street, SaysWhichPointsAClosureCutsOff) {
   EXPECT_EQ(answer->unreachable(0).index(), 0);
 }
 
+TEST_F(Street, PointsCentimetresApartAreMillisecondsApart) {
+  cluster.put(at_kmh(1, 36));
+  trip.Clear();
+  for (int step = 0; step < 10; ++step) {
+    *trip.add_sources() = *trip.add_targets() = point_at(Plane{town.place('A')}.to_coordinate({50 + step * 0.02, 0}));
+  }
+  const auto answer = cluster.nodes[0].matrix(trip);
+  EXPECT_THAT(answer->durations_ms(), testing::Each(testing::AllOf(testing::Ge(0), testing::Le(20))));
+  EXPECT_EQ(answer->durations_ms(0), 0);
+}
+
+TEST_F(Street, ASnapshotKeepsItsAnswersAfterTheNextIsMade) {
+  const Staged first = at_kmh(1, 36);
+  cluster.put(at_kmh(2, 18));
+  TestCluster behind{town.map()};
+  behind.put(first);
+  EXPECT_NEAR(cluster.nodes[0].matrix(trip)->durations_ms(0), 220'000, 400);
+  EXPECT_NEAR(behind.nodes[0].matrix(trip)->durations_ms(0), 110'000, 200);
+}
+
+TEST_F(Street, ASwapSoakAnswersFromEachSnapshotAndKeepsNoOldOne) {
+  std::vector<std::weak_ptr<const snapshot::Snapshot>> made;
+  for (SnapshotId id = 1; id <= 500; ++id) {
+    const double kmh = id % 2 == 0 ? 36 : 18;
+    const Staged staged = at_kmh(id, kmh);
+    made.push_back(staged.snapshot);
+    cluster.put(staged);
+    trip.set_min_snapshot(id);
+    const auto answer = cluster.nodes[id % TestCluster::kShards].matrix(trip);
+    ASSERT_EQ(answer->snapshot().id(), id);
+    ASSERT_NEAR(answer->durations_ms(0), 110'000 * 36 / kmh, 400);
+  }
+  EXPECT_LE(std::ranges::count_if(made, [](const auto& snapshot) { return !snapshot.expired(); }), 4);
+}
+
 TEST_F(Street, LegsAddUp) {
   cluster.put(at_kmh(1, 36));
   v1::RouteRequest request;
@@ -260,6 +318,18 @@ TEST_F(Street, LegsAddUp) {
   ASSERT_EQ(route->legs_size(), 2);
   EXPECT_EQ(route->duration_ms(), route->legs(0).duration_ms() + route->legs(1).duration_ms());
   EXPECT_NEAR(route->distance_m(), 2000, 3);
+}
+
+TEST_F(Street, ACarTurnsRoundAtAWaypointForFreeUnlessThatHasAHeading) {
+  cluster.put(at_kmh(1, 36));
+  v1::RouteRequest there_and_back;
+  for (const double east_m : {0, 150, 0}) {
+    *there_and_back.add_points() = point_at(Plane{town.place('A')}.to_coordinate({east_m, 0}));
+  }
+  EXPECT_NEAR(cluster.nodes[0].route(there_and_back)->duration_ms(), 30'000, 100);
+  there_and_back.mutable_points(1)->set_heading(90);
+  // On to C, a U-turn of 20 s, and back.
+  EXPECT_NEAR(cluster.nodes[0].route(there_and_back)->duration_ms(), 60'000, 100);
 }
 
 class Navigation : public testing::Test {

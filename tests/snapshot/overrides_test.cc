@@ -51,6 +51,21 @@ TEST(OverrideTable, AnExpiredOverrideStaysGoneAndIsThenForgotten) {
   EXPECT_THAT(table.overrides(), IsEmpty());
 }
 
+TEST(OverrideSpeeds, PartialFilesAddUpAndTheLaterWinsWhereTheyMeet) {
+  const map::Speed rain = map::Speed::from_kmh(20);
+  const map::Speed works = map::Speed::from_kmh(5);
+  const map::Speed live = map::Speed::from_kmh(40);
+  std::vector<map::Speed> speeds(4, live);
+  std::vector<uint8_t> evidence(4);
+
+  for (const std::vector<SetSpeed>& file : {std::vector<SetSpeed>{{SegmentId{0}, rain}, {SegmentId{1}, rain}},
+                                            std::vector<SetSpeed>{{SegmentId{1}, works}, {SegmentId{2}, works}}}) {
+    apply_override(file, {SegmentId{0}, SegmentId{4}}, speeds, evidence);
+  }
+
+  EXPECT_THAT(speeds, ElementsAre(rain, works, works, live));
+}
+
 TEST(OverrideSpeeds, ApplyToTheirRegionOnlyAndNeverReopenARoad) {
   const map::Speed slow = map::Speed::from_kmh(5);
   const map::Speed live = map::Speed::from_kmh(40);

@@ -62,13 +62,13 @@ class Route:
     @property
     def coordinates(self) -> Floats:
         """The line, as rows of (lon, lat)."""
-        steps, zigzag, shift = [], 0, 0
-        for group in (ord(letter) - 63 for letter in self.polyline):
-            zigzag, shift = zigzag | (group & 31) << shift, shift + 5
-            if group < 32:
-                steps.append((zigzag >> 1) ^ -(zigzag & 1))
-                zigzag, shift = 0, 0
-        lat_lon: Floats = np.array(steps, dtype=np.float64).reshape(-1, 2).cumsum(axis=0) / 1e6
+        groups = np.frombuffer(self.polyline.encode(), dtype=np.uint8).astype(np.int64) - 63
+        # A number is groups of five bits, the lowest first, and ends with a group below 32.
+        sizes = np.diff(np.flatnonzero(groups < 32), prepend=-1)
+        starts = sizes.cumsum() - sizes
+        shifts = 5 * (np.arange(len(groups)) - starts.repeat(sizes))
+        zigzags = np.add.reduceat((groups & 31) << shifts, starts)
+        lat_lon: Floats = ((zigzags >> 1) ^ -(zigzags & 1)).reshape(-1, 2).cumsum(axis=0) / 1e6
         return lat_lon[:, ::-1]
 
     @staticmethod

@@ -55,7 +55,7 @@ class Client:
         bulk_timeout: float = 10.0,
         refuse_degraded: bool = False,
     ) -> None:
-        """`bulk_timeout` is for probes and for matrices of over 100 pairs."""
+        """`bulk_timeout` is for probes and for matrices of over 100 pairs, or 10 with distances to several targets."""
         self._transport = Transport([urls] if isinstance(urls, str) else urls, token, ca_file)
         self._timeout = timeout
         self._bulk_timeout = bulk_timeout
@@ -84,7 +84,8 @@ class Client:
     def matrix(self, sources: npt.ArrayLike, targets: npt.ArrayLike, *, distances: bool = False) -> Matrix:
         rows, columns = _points("sources", sources), _points("targets", targets)
         request = {"sources": rows, "targets": columns, "withDistances": distances}
-        return Matrix.read(self._query("Matrix", request, len(rows) * len(columns)), len(rows))
+        work = len(rows) * len(columns) * (10 if distances and len(columns) > 1 else 1)
+        return Matrix.read(self._query("Matrix", request, work), len(rows))
 
     def route(self, points: npt.ArrayLike) -> Route:
         stops = _points("points", points)

@@ -31,12 +31,12 @@ class Writer {
     start_value();
     fmt::format_to(std::back_inserter(text_), FMT_COMPILE("{}"), value);
   }
-  // Rounded to a multiple of 1 / `per_unit`.
-  void number(double value, double per_unit = 10) { plain(std::round(value * per_unit) / per_unit); }
+  // Rounded to a multiple of 1 / `per_unit`, which is a power of ten.
+  void number(double value, uint32_t per_unit = 10);
   void location(Coordinate place) {
     array([&] {
-      number(place.lon(), 1e6);
-      number(place.lat(), 1e6);
+      number(place.lon(), 1'000'000);
+      number(place.lat(), 1'000'000);
     });
   }
 
