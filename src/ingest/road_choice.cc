@@ -1,6 +1,7 @@
 #include "ingest/road_choice.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <set>
 
@@ -94,24 +95,32 @@ Result<> choose_box(const map::Map& map, const v1::Box& box, Chosen& chosen) {
 }  // namespace
 
 NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes) : drivable_(map.roads().size() * 2) {
-  places_.reserve(nodes.size());
-  for (const int64_t node : nodes) places_.try_emplace(node);
+  // Every point of the map is tested, and a hash table would cost each a cache miss. An id's low bits will do.
+  constexpr size_t kBitsPerNode = 32;
+  std::vector<bool> wanted(std::bit_ceil(kBitsPerNode * (nodes.size() + 1024)));
+  const uint64_t mask = wanted.size() - 1;
+  for (const int64_t node : nodes) wanted[node & mask] = true;
   for (const RoadId road : map.roads()) {
     const std::span<const int64_t> road_nodes = map.point_nodes(road);
     for (uint32_t point = 0; point < road_nodes.size(); ++point) {
-      if (const auto found = places_.find(road_nodes[point]); found != places_.end()) {
-        found->second.push_back({road, point});
-      }
+      if (wanted[road_nodes[point] & mask]) places_.push_back({road_nodes[point], road, point});
     }
   }
+  std::ranges::stable_sort(places_, {}, &Place::node);
   for (const SegmentId id : map.segments()) drivable_[DirectedRoad::of(map.segment(id)).index()] = true;
 }
 
+std::span<const NodeFinder::Place> NodeFinder::places_of(int64_t node) const {
+  return std::ranges::equal_range(places_, node, {}, &Place::node);
+}
+
 Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const {
-  if (places_.at(from).empty() || places_.at(to).empty()) return no_match("a node is on no road for cars in this map");
+  const std::span<const Place> starts = places_of(from);
+  const std::span<const Place> ends = places_of(to);
+  if (starts.empty() || ends.empty()) return no_match("a node is on no road for cars in this map");
   std::vector<Stretch> stretches;
-  for (const Place& start : places_.at(from)) {
-    for (const Place& end : places_.at(to)) {
+  for (const Place& start : starts) {
+    for (const Place& end : ends) {
       if (start.road != end.road || from == to) continue;
       const auto [first, last] = std::minmax(start.point, end.point);
       stretches.push_back({{start.road, end.point < start.point}, first, last});

@@ -4,7 +4,6 @@
 
 #include <optional>
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "kestrel/v1/kestrel.pb.h"
@@ -40,11 +39,15 @@ class NodeFinder {
 
  private:
   struct Place {
+    int64_t node = 0;
     RoadId road;
     uint32_t point = 0;
   };
 
-  std::unordered_map<int64_t, std::vector<Place>> places_;
+  std::span<const Place> places_of(int64_t node) const;
+
+  // By node. It has every place of the given nodes, and a few of others.
+  std::vector<Place> places_;
   // By DirectedRoad::index.
   std::vector<bool> drivable_;
 };

@@ -72,6 +72,8 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text) {
 
   SpeedFile file;
   std::unordered_map<size_t, Pieces> roads;
+  // Spares most of the map's segments a look-up in `roads`.
+  std::vector<bool> named(map.roads().size() * 2);
   for (const Row& row : *rows) {
     const Result<std::vector<Stretch>> stretches = finder.between(row.from, row.to);
     if (!stretches || !row.kmh) {
@@ -80,15 +82,16 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text) {
     }
     ++file.rows_used;
     for (const Stretch& stretch : *stretches) {
+      named[stretch.along.index()] = true;
       Pieces& pieces = roads[stretch.along.index()];
       pieces.resize(map.points(stretch.along.road).size() - 1);
       std::fill(pieces.begin() + stretch.first, pieces.begin() + stretch.last, row.kmh);
     }
   }
   file.speeds = speeds_where(map, [&](const map::Segment& segment) -> std::optional<map::Speed> {
-    const auto found = roads.find(DirectedRoad::of(segment).index());
-    if (found == roads.end()) return std::nullopt;
-    return speed_over(map, segment, found->second);
+    const size_t road = DirectedRoad::of(segment).index();
+    if (!named[road]) return std::nullopt;
+    return speed_over(map, segment, roads.at(road));
   });
   return file;
 }
