@@ -1,1 +1,1 @@
-kestrel_module(check kestrel_sim kestrel_traffic)
+kestrel_module(check kestrel_sim kestrel_snapshot kestrel_traffic)
