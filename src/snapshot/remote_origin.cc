@@ -13,6 +13,27 @@ namespace {
 constexpr Duration kParentTimeout = 1s;
 constexpr Duration kShunParent = 10s;
 constexpr Duration kSourceTimeout = 6s;
+// A source that has just frozen still looks lively. Waiting it out would leave this node behind the other replicas.
+constexpr Duration kAskNextAfter = 400ms;
+
+// Calls to several sources. The first answer wins.
+template <typename Out>
+struct Race {
+  explicit Race(size_t sources) : unfailed(sources) {}
+
+  void take(Result<Out> reply) {
+    // An answer from a node that works says more than the silence of another.
+    if (!reply && (failure.code == Code::kUnavailable || failure.code == Code::kDeadlineExceeded))
+      failure = reply.error();
+    if (reply || --unfailed == 0) outcome.set(reply ? std::move(reply) : tl::unexpected{failure});
+    std::exchange(news, {}).set({});
+  }
+
+  size_t unfailed;
+  Error failure{Code::kUnavailable};
+  net::Future<std::monostate> news;
+  net::Future<Result<Out>> outcome;
+};
 
 Result<std::string> checked_blob(Result<pb::GetBlobReply> reply, store::BlobHash hash) {
   if (!reply) return error_of(reply);
@@ -40,14 +61,17 @@ const cluster::pb::Node* parent_in_tree(const cluster::ClusterView& view, const 
 
 template <typename In, typename Out>
 net::Task<Result<Out>> RemoteOrigin::ask_sources(net::Method<In, Out> method, In request, size_t turn) {
-  Error failure{Code::kUnavailable, "no ingest node is known"};
-  for (const std::string& url : bulletin_.sources(turn)) {
-    Result<Out> reply = co_await scope_.call(url, method, request, kSourceTimeout);
-    if (reply) co_return reply;
-    // An answer from a node that works says more than the silence of another.
-    if (failure.code == Code::kUnavailable || failure.code == Code::kDeadlineExceeded) failure = reply.error();
+  const std::vector<std::string> urls = bulletin_.sources(turn);
+  if (urls.empty()) co_return error(Code::kUnavailable, "no ingest node is known");
+  const auto race = std::make_shared<Race<Out>>(urls.size());
+  for (const std::string& url : urls) {
+    const net::Future<std::monostate> news = race->news = {};
+    scope_.call(url, method, request, kSourceTimeout, [race](Result<Out> reply) { race->take(std::move(reply)); });
+    scope_.after(kAskNextAfter, [news] { news.set({}); });
+    co_await news;
+    if (race->outcome.ready()) break;
   }
-  co_return tl::unexpected{failure};
+  co_return co_await race->outcome;
 }
 
 net::Task<Result<Snapshot>> RemoteOrigin::snapshot(SnapshotId id) {

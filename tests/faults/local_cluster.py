@@ -101,7 +101,10 @@ class LocalCluster:
         for node in map(self.nodes.__getitem__, names):
             node.data.mkdir(exist_ok=True)
             with (self.folder / "logs" / f"{node.name}.log").open("a") as log:
-                node.process = subprocess.Popen(self._argv(node), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                # In our session, a paused node would get SIGHUP if the shell that started us ended.
+                node.process = subprocess.Popen(
+                    self._argv(node), stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                )
 
     def send(self, names: list[str], number: int) -> None:
         for name in names:

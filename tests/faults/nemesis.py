@@ -143,14 +143,14 @@ class Nemesis:
         cluster = self.cluster
         with self.logged("overload", []) as fault:
             argv = cluster.command_line("load", "--json", "--map", cluster.map_file, "--scale", 0.2, "--dispatch")
-            argv += ["--url", cluster.urls(cluster.named("query"))]
+            argv += ["--url", cluster.urls(cluster.named("query")), "--window", "1"]
             with subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True) as load:
                 try:
+                    assert load.stdout and load.stdout.readline(), "the load did not start"
                     yield
                 finally:
                     load.terminate()
-                reports = load.communicate()[0].splitlines()
-            timings = json.loads(reports[-1])["timings"] if reports else []
+                timings = json.loads(load.stdout.readlines()[-1])["timings"]
             fault.evidence = f"{sum(timing['failed'] for timing in timings)} of its calls failed"
 
     @contextmanager

@@ -195,6 +195,21 @@ TEST_P(PipelineTest, TheFeedGoesOnThroughAnyOneIngestNodeAndAgesWhenCutOff) {
   EXPECT_THAT(cluster_.degraded_reason(), HasSubstr("cut off"));
 }
 
+TEST_P(PipelineTest, AnIngestNodeThatHasJustFrozenHoldsUpNoBlob) {
+  for (Machine* machine : cluster_.ingest) {
+    const SnapshotId last = cluster_.newest()->id();
+    ASSERT_TRUE(world_.run_until([&] { return cluster_.newest()->id() > last; }, 20s));
+    machine->pause();
+    for (const RegionId region : SimulatedCluster::map().regions()) {
+      const Instant asked = world_.now();
+      cluster_.speed(SimulatedCluster::map().region(region).segments.first);
+      EXPECT_LT(to_ms(world_.now() - asked), 1000);
+    }
+    machine->resume();
+    run_for(10s);
+  }
+}
+
 TEST_P(PipelineTest, OldSnapshotsStayExportableForTheirTime) {
   snapshot::pb::GetSnapshotRequest request;
   request.set_id(cluster_.newest()->id());
