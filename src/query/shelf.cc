@@ -14,6 +14,12 @@ void Shelf::put(StagedPtr staged, Instant now) {
   newer_since_ = now;
 }
 
+void Shelf::make_room(Instant now) {
+  StagedPtr retired;
+  const std::scoped_lock lock{mutex_};
+  if (newer_ && is_rolled_out(now)) retired = std::move(older_);
+}
+
 void Shelf::set_servable(SnapshotId id) {
   const std::scoped_lock lock{mutex_};
   servable_ = id;

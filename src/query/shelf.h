@@ -30,6 +30,8 @@ class Shelf {
 
   // Adds a newer snapshot, or replaces the newest with one of the same id and other regions.
   void put(StagedPtr staged, Instant now);
+  // Lets the older snapshot go if the newer one is rolled out, so that the next can be staged in its memory.
+  void make_room(Instant now);
   // Enough replicas have this snapshot for it to be used by default.
   void set_servable(SnapshotId id);
 

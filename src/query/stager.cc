@@ -74,6 +74,7 @@ Result<> Stager::stage_newest(const std::vector<RegionId>& regions) {
   const snapshot::SnapshotPtr snapshot = feed_.newest();
   if (!snapshot) return {};
   const StagedPtr last = shelf_.newest();
+  if (last && last->id() != snapshot->id()) shelf_.make_room(BootClock::now());
   const auto top = top_costs(*snapshot, last.get());
   if (!top) return error_of(top);
 

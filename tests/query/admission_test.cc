@@ -29,6 +29,18 @@ TEST(Shelf, ServesANewSnapshotEarlyOnlyToThoseWhoHaveSeenIt) {
   EXPECT_EQ(shelf.choices(0, {}, kStart)[0]->id(), 2);
 }
 
+TEST(Shelf, MakesRoomOnlyOnceTheNewerSnapshotIsRolledOut) {
+  Shelf shelf;
+  shelf.put(staged(1), kStart);
+  shelf.put(staged(2), kStart);
+  shelf.make_room(kStart);
+  EXPECT_NE(shelf.find(1), nullptr);
+  shelf.set_servable(2);
+  shelf.make_room(kStart);
+  EXPECT_EQ(shelf.find(1), nullptr);
+  EXPECT_EQ(shelf.choices(0, {}, kStart)[0]->id(), 2);
+}
+
 // Gives a shedder one turn, in which calls of one kind come for `length`, and says until when it took them.
 Duration taken_until(Shedder& shedder, Instant& now, Urgency urgency, Duration length) {
   const Instant start = now;
