@@ -98,6 +98,13 @@ TEST_P(AtSize, FollowsAHotRegionWithinTenSecondsAndThenRests) {
   }
 }
 
+TEST(Placement, ListsAWorkingNodesWarningAsAProblem) {
+  Settled cluster;
+  cluster.conditions["ingest-1"].warning = "short of room";
+  cluster.world.run_for(1s);
+  EXPECT_THAT(cluster.call("query-1", kStatus, {}).value().problems(), testing::Contains("ingest-1: short of room"));
+}
+
 TEST(Placement, ReplacesADeadAndAFrozenNodeWithinFourSeconds) {
   Settled cluster;
   cluster.machine("query-0").cut_power();  // The client's only seed.

@@ -48,6 +48,7 @@ class SimulatedCluster::Program {
 
   void fill(pb::Report& report) {
     const Instant now = cluster_.world.now();
+    report.set_warning(conditions_.warning);
     if (!conditions_.matcher_stuck) matched_at_ = now;
     report.set_snapshot(std::max(Duration{0}, (now - conditions_.staging).time_since_epoch()) / kSnapshotPeriod);
     for (const auto& [region, ready_at] : ready_at_) {

@@ -24,6 +24,7 @@ struct Conditions {
   // How long after a snapshot is committed the node has staged it.
   Duration staging = 300ms;
   bool matcher_stuck = false;
+  std::string warning;
   std::map<RegionId, double> load;
 };
 

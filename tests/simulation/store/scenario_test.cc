@@ -277,6 +277,17 @@ TEST_F(StoreStory, SnapshotsKeepToTheirDiskBudget) {
   EXPECT_FALSE(cluster_->node(kA).replica().status()->history_cut_to);
 }
 
+TEST_F(StoreStory, ASmallDiskGivesUpOldSnapshotsAndRefusesNoBatch) {
+  begin(3, 0, {.reserve_bytes = 10'000});
+  for (const size_t node : {kA, kB, kC}) cluster_->node(node).disk.set_capacity(100'000);
+  for (SnapshotId id = 1; id <= 240; ++id, wait(5s)) {  // 15 minutes of these take 180,000 bytes.
+    append(id % 3);
+    ASSERT_TRUE(commit(seal(id)));
+  }
+  const Duration history = cluster_->node(kA).replica().status()->history_cut_to.value();
+  EXPECT_TRUE(history > 4min && history < 7min) << to_seconds(history);
+}
+
 TEST_F(StoreStory, AWipedNodeFetchesTheHistoryAgain) {
   const Manifest first = seal(1);
   ASSERT_TRUE(commit(first));

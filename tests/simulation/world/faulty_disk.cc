@@ -96,4 +96,10 @@ void FaultyDisk::remove_file(std::string name) {
           [this, name = std::move(name)] { return contents_.files.erase(name); });
 }
 
+uint64_t FaultyDisk::free_bytes() const {
+  uint64_t used = 0;
+  for (const auto& [name, bytes] : contents_.files) used += bytes->size();
+  return full_ ? 0 : capacity_ - std::min(used, capacity_);
+}
+
 }  // namespace kestrel::simulation

@@ -30,6 +30,8 @@ class FaultyDisk final : public store::Disk {
 
   void fail_next_write() { fails_next_write_ = true; }
   void set_full(bool full) { full_ = full; }
+  // Only files count against it.
+  void set_capacity(uint64_t bytes) { capacity_ = bytes; }
   void stall(Duration duration);
   void set_sync_time(Duration most) { most_sync_time_ = most; }
   // A planted bug: writes are reported as synced, but those of the last second are lost when the program ends.
@@ -42,7 +44,7 @@ class FaultyDisk final : public store::Disk {
   void write_file(std::string name, store::Bytes bytes, Done<> done) override;
   void read_file(std::string name, Done<std::string> done) override;
   void remove_file(std::string name) override;
-  uint64_t free_bytes() const override { return full_ ? 0 : uint64_t{1} << 40; }
+  uint64_t free_bytes() const override;
 
  private:
   // Does `work` after the earlier work of the same queue, and reports to the program a little later.
@@ -58,6 +60,7 @@ class FaultyDisk final : public store::Disk {
   Duration most_sync_time_ = 3ms;
   bool fails_next_write_ = false;
   bool full_ = false;
+  uint64_t capacity_ = uint64_t{1} << 40;
   bool lies_ = false;
   std::deque<std::pair<Instant, Contents>> before_recent_writes_;
 };
