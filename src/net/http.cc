@@ -61,15 +61,6 @@ std::optional<std::string_view> Headers::find(std::string_view name) const {
   return std::nullopt;
 }
 
-std::optional<std::string_view> Headers::cookie(std::string_view name) const {
-  for (std::string_view rest = find("Cookie").value_or(""); !rest.empty();) {
-    std::string_view pair = take_until(rest, ';');
-    while (pair.starts_with(' ')) pair.remove_prefix(1);
-    if (take_until(pair, '=') == name) return pair;
-  }
-  return std::nullopt;
-}
-
 std::string_view Request::path() const { return std::string_view{target}.substr(0, target.find('?')); }
 
 std::string_view Request::query() const {

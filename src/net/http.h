@@ -20,7 +20,6 @@ class Headers {
   // Line breaks in a value become spaces, so no value can forge a field.
   void add(std::string_view name, std::string_view value);
   std::optional<std::string_view> find(std::string_view name) const;
-  std::optional<std::string_view> cookie(std::string_view name) const;
 
   // Lines of "Name: value\r\n".
   const std::string& text() const { return text_; }

@@ -41,8 +41,6 @@ class Phone {
 
   Reading read(const Motion& motion, double seconds_since_last, Random& random);
 
-  bool has_true_clock() const { return clock_error_ms_ == 0; }
-
  private:
   // In standard deviations.
   float error_east_ = 0;

@@ -168,11 +168,8 @@ TEST(HttpLimits, SpreadsConnectionsOverThreads) {
 TEST(Headers, FindFieldsAndCookies) {
   Headers headers;
   headers.add("Note", "a\r\nForged: b");
-  headers.add("cookie", "first=1; floor=42");
   EXPECT_EQ(headers.find("Forged"), std::nullopt);
   EXPECT_EQ(headers.find("NOTE"), "a  Forged: b");
-  EXPECT_EQ(headers.cookie("floor"), "42");
-  EXPECT_EQ(headers.cookie("flo"), std::nullopt);
 }
 
 TEST(Address, IsReadInItsUsualForms) {
