@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/daemon_options.h"
 #include "cli/security_options.h"
-#include "ingest/admission.h"
+#include "ingest/intake/admission.h"
 
 namespace kestrel::cli {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "ingest/intake.h"
-#include "ingest/override_desk.h"
-#include "ingest/owners.h"
+#include "ingest/intake/intake.h"
+#include "ingest/overrides/override_desk.h"
+#include "ingest/owner/owners.h"
 #include "snapshot/publisher.h"
 #include "snapshot/store_origin.h"
 

@@ -1,6 +1,6 @@
 #include "ingest/traffic_role.h"
 
-#include "ingest/owners.h"
+#include "ingest/owner/owners.h"
 #include "net/loop_thread.h"
 #include "snapshot/feed.h"
 

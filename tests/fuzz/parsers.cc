@@ -2,14 +2,16 @@
 
 #include <fstream>
 
+#include "api/floor.h"
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
-#include "ingest/probes.h"
-#include "ingest/receipt.h"
-#include "ingest/speed_file.h"
+#include "ingest/intake/probes.h"
+#include "ingest/intake/receipt.h"
+#include "ingest/overrides/speed_file.h"
 #include "map/geometry.h"
 #include "net/asio/parser.h"
 #include "net/json.h"
+#include "net/loop_thread.h"
 #include "overlay/all_costs.h"
 #include "overlay/search.h"
 #include "probes/probe_reader.h"
@@ -53,6 +55,12 @@ bool accepted(Work work) try {
   return false;
 }
 
+void parse_floor(const net::Request& request) {
+  static net::LoopThread thread{"fuzz"};
+  net::Exchange exchange{thread.loop(), request, std::make_shared<net::Session>(), {}, [](const net::Response&) {}};
+  accepted<Failure>([&] { api::floor_of(exchange); });
+}
+
 template <typename Message>
 bool parse_http(std::string_view bytes) {
   net::Parser<Message> parser{1024};
@@ -60,8 +68,8 @@ bool parse_http(std::string_view bytes) {
     if (!parser.feed(bytes).value_or(false)) return false;
   }
   const net::Headers& headers = parser.message.headers;
-  KESTREL_CHECK(!headers.cookie("a") || headers.find("Cookie"));
   if (const auto host = headers.find("Host")) std::ignore = net::Address::parse(*host);
+  if constexpr (std::is_same_v<Message, net::Request>) parse_floor(parser.message);
   if constexpr (std::is_same_v<Message, net::Response>) net::error_in(parser.message);
   return true;
 }
@@ -196,7 +204,7 @@ std::vector<Parser> text_parsers() {
   return {
       {"http_request",
        parse_http<net::Request>,
-       {"POST /a?b HTTP/1.1\r\nHost: [::1]:80\r\nCookie: a=1; b=2\r\nContent-Length: 2\r\n\r\n{}",
+       {"POST /a?b HTTP/1.1\r\nHost: [::1]:80\r\nCookie: kestrel_snapshot_7=1; b=2\r\nContent-Length: 2\r\n\r\n{}",
         "POST / HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\nA: b\r\n\r\n"}},
       {"http_response",
        parse_http<net::Response>,

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "ingest/receipt.h"
+#include "ingest/intake/receipt.h"
 #include "simulation/world/world.h"
 #include "store/manifest.h"
 

@@ -1,4 +1,4 @@
-#include "ingest/override_change.h"
+#include "ingest/overrides/override_change.h"
 
 #include <gmock/gmock.h>
 

@@ -1,11 +1,11 @@
-#include "ingest/probes.h"
+#include "ingest/intake/probes.h"
 
 #include <gmock/gmock.h>
 
 #include <cmath>
 
-#include "ingest/admission.h"
-#include "ingest/receipt.h"
+#include "ingest/intake/admission.h"
+#include "ingest/intake/receipt.h"
 #include "support/maps.h"
 #include "support/town.h"
 

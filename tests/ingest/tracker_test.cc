@@ -1,4 +1,4 @@
-#include "ingest/tracker.h"
+#include "ingest/owner/tracker.h"
 
 #include <gtest/gtest.h>
 

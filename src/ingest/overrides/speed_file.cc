@@ -1,10 +1,10 @@
-#include "ingest/speed_file.h"
+#include "ingest/overrides/speed_file.h"
 
 #include <algorithm>
 #include <unordered_map>
 
 #include "base/text_table.h"
-#include "ingest/road_choice.h"
+#include "ingest/overrides/road_choice.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -1,7 +1,7 @@
-#include "ingest/intake.h"
+#include "ingest/intake/intake.h"
 
 #include "client/methods.h"
-#include "ingest/receipt.h"
+#include "ingest/intake/receipt.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {

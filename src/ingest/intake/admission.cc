@@ -1,4 +1,4 @@
-#include "ingest/admission.h"
+#include "ingest/intake/admission.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "ingest/shared_reads.h"
+#include "ingest/owner/shared_reads.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -1,4 +1,4 @@
-#include "ingest/receipt.h"
+#include "ingest/intake/receipt.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "ingest/probes.h"
+#include "ingest/intake/probes.h"
 
 #include <strings.h>
 

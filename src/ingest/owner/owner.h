@@ -6,11 +6,11 @@
 #include <optional>
 
 #include "cluster/cluster.pb.h"
-#include "ingest/region_reader.h"
-#include "ingest/sealer.h"
+#include "ingest/owner/region_reader.h"
+#include "ingest/owner/sealer.h"
 
-#include "ingest/throughput.h"
-#include "ingest/tracker.h"
+#include "ingest/owner/throughput.h"
+#include "ingest/owner/tracker.h"
 #include "ingest/workers.h"
 
 namespace kestrel::ingest {

@@ -1,4 +1,4 @@
-#include "ingest/in_step.h"
+#include "ingest/owner/in_step.h"
 
 #include <algorithm>
 #include <map>

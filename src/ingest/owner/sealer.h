@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "ingest/tracker.h"
+#include "ingest/owner/tracker.h"
 #include "overlay/layout.h"
 #include "snapshot/overrides.h"
 

@@ -1,4 +1,4 @@
-#include "ingest/owners.h"
+#include "ingest/owner/owners.h"
 
 #include <algorithm>
 

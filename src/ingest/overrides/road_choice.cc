@@ -1,4 +1,4 @@
-#include "ingest/road_choice.h"
+#include "ingest/overrides/road_choice.h"
 
 #include <algorithm>
 #include <bit>

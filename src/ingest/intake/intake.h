@@ -3,8 +3,8 @@
 #include <memory>
 #include <mutex>
 
-#include "ingest/admission.h"
-#include "ingest/probes.h"
+#include "ingest/intake/admission.h"
+#include "ingest/intake/probes.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/peers.h"
 #include "store/replica.h"

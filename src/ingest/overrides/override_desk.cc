@@ -1,11 +1,11 @@
-#include "ingest/override_desk.h"
+#include "ingest/overrides/override_desk.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "client/methods.h"
-#include "ingest/override_change.h"
+#include "ingest/overrides/override_change.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides.h"
 

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "ingest/owner.h"
+#include "ingest/owner/owner.h"
 
 namespace kestrel::ingest {
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "ingest/shared_reads.h"
+#include "ingest/owner/shared_reads.h"
 #include "snapshot/snapshot.pb.h"
 
 namespace kestrel::ingest {

@@ -1,11 +1,11 @@
-#include "ingest/override_change.h"
+#include "ingest/overrides/override_change.h"
 
 #include <algorithm>
 #include <cctype>
 
 #include "base/hash.h"
-#include "ingest/road_choice.h"
-#include "ingest/speed_file.h"
+#include "ingest/overrides/road_choice.h"
+#include "ingest/overrides/speed_file.h"
 #include "store/entry.h"
 
 namespace kestrel::ingest {

@@ -1,4 +1,4 @@
-#include "ingest/sealer.h"
+#include "ingest/owner/sealer.h"
 
 #include "base/hash.h"
 #include "overlay/costs.h"

@@ -1,4 +1,4 @@
-#include "ingest/owner.h"
+#include "ingest/owner/owner.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,6 +1,6 @@
-#include "ingest/region_reader.h"
+#include "ingest/owner/region_reader.h"
 
-#include "ingest/in_step.h"
+#include "ingest/owner/in_step.h"
 #include "traffic/fix.h"
 
 namespace kestrel::ingest {
