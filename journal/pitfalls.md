@@ -38,6 +38,16 @@ One trip from each airport into town, on a running cluster with no probes, drive
 Sliema to Gozo takes 68 minutes with the ferry. Comino, which has no car ferry, is `unreachable`, and a point in the sea
 is `unplaced`.
 
+Of about 590 random pairs of points on each map, none was unreachable. A driver halfway along each longer route was then
+given 4 m of GPS error and 15° of heading error:
+
+| | Porto | Malta |
+|---|---|---|
+| Drivers | 529 | 474 |
+| Their time is off by over 30 s | 18 | 7 |
+| The same with no heading | 61 | 36 |
+| `curb` picks the wrong side of a two-way road | 0 of 97 | 0 of 167 |
+
 ## Files as people save them
 
 237 rewritings of five samples went through `probes push` and `override load`: other separators, encodings, line ends,
