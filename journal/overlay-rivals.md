@@ -59,12 +59,10 @@ give only times, on a node that holds the whole map.
 pay, and Porto's are small: there our sparse hierarchy comes within a factor of 1.8 of the overlay. Ten times would be 12 µs
 a call, or a quarter of a microsecond a driver. None of the three designs reaches that.
 
-## Wrong guesses
+## A wrong guess
 
-- That the hierarchy would beat Dijkstra on the multilevel overlay everywhere. On the grid it loses the matching call.
-  Dijkstra stays within the few kilometres that matter, while a vertex of a long cut has arcs across the whole map.
-- That the first rounds were slow from cold caches alone. The guess of how far to look also takes thousands of calls to
-  settle (116, 81 and 65 µs in three rounds), so the benchmark now warms up on other calls.
+That the hierarchy would beat Dijkstra on the multilevel overlay everywhere. On the grid it loses the matching call.
+Dijkstra stays within the few kilometres that matter, while a vertex of a long cut has arcs across the whole map.
 
 ## What running beside OSRM found
 
@@ -72,4 +70,4 @@ a call, or a quarter of a microsecond a driver. None of the three designs reache
 - Of 80 calls, 23 got another status or code than OSRM's. Nine of those were fixed: mostly the codes for malformed and
   out-of-range values, and `overview=by_legs`. Hints were also sent when they were turned off.
 - A few free-flow times were nearly twice OSRM's, which looked like a missing motorway. Following OSRM's routes piece by
-  piece showed a driveway that it cuts through and Kestrel does not.
+  piece showed none missing: the causes were points snapped to different roads, and a driveway that only OSRM cuts through.
