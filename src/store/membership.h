@@ -61,8 +61,9 @@ struct Membership {
     const auto reached_by_majority = [&](const Members& group) {
       std::array<T, kMaxVoters> values{};
       std::ranges::transform(group, values.begin(), value_of, &Member::id);
-      std::sort(values.begin(), values.begin() + std::min(group.size(), values.size()), std::greater{});
-      return values[group.size() / 2];
+      const auto middle = values.begin() + group.size() / 2;
+      std::nth_element(values.begin(), middle, values.begin() + group.size(), std::greater{});
+      return *middle;
     };
     const T reached = reached_by_majority(voters);
     return next_voters.empty() ? reached : std::min(reached, reached_by_majority(next_voters));

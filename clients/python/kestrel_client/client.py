@@ -23,7 +23,8 @@ def _points(name: str, points: npt.ArrayLike) -> list[Json]:
     if not np.isfinite(rows[:, :2]).all():
         raise ValueError(f"{name}[{np.argmin(np.isfinite(rows[:, :2]).all(axis=1))}] has no finite lon and lat")
     fields = ("lon", "lat", "heading")
-    return [{field: value for field, value in zip(fields, row) if not math.isnan(value)} for row in rows.tolist()]
+    lists: Any = rows.tolist()  # NumPy 2's types do not know that there are two dimensions.
+    return [{field: value for field, value in zip(fields, row) if not math.isnan(value)} for row in lists]
 
 
 def _probe(probe: Probe) -> Json:

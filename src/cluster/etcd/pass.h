@@ -12,9 +12,9 @@ namespace kestrel::cluster::etcd {
 constexpr std::string_view kPassHeader = "Kestrel-Etcd-Pass";
 
 // Opens `kestrel etcd` and nothing else. Empty if the secret is.
-std::string pass_for(std::string_view secret);
+std::string pass_for(const std::string& secret);
 
 // Slow on purpose, since whoever sees the result could try guesses of the secret against it.
-std::array<uint8_t, 32> derive_from(std::string_view secret, std::string_view purpose);
+std::array<uint8_t, 32> derive_from(const std::string& secret, const std::string& purpose);
 
 }  // namespace kestrel::cluster::etcd
