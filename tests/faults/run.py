@@ -83,7 +83,8 @@ def random_rounds(nemesis: Nemesis, seconds: float) -> Iterator[list[str]]:
     random, end = nemesis.random, time.monotonic() + seconds
     while time.monotonic() < end:
         disk = random.sample(sorted(nemesis.disk_faults()), random.choice((0, 0, 1)))
-        yield disk + random.sample(sorted(nemesis.plain_faults()), random.choice((1, 1, 2, 3)) - len(disk))
+        plain = random.sample(sorted(nemesis.plain_faults()), random.choice((1, 1, 2, 3)) - len(disk))
+        yield disk + sorted(plain, key=lambda name: name != "overload")  # Its load needs a cluster to start on.
 
 
 def inflict(options: argparse.Namespace, nemesis: Nemesis) -> None:
