@@ -182,7 +182,7 @@ Result<> Publisher::choose_seals(const Base& base, Snapshot& snapshot) const {
       *snapshot.manifest.mutable_seals(index) = offer->seal;
       snapshot.freshness[region].complete_as_of = offer->complete_as_of;
     } else if (can_keep) {
-      *snapshot.manifest.mutable_seals(index) = kept->seals().at(index);
+      *snapshot.manifest.mutable_seals(index) = kept->seals(index);
     } else {
       return error(Code::kUnavailable, "waiting for the regions' seals");
     }

@@ -37,7 +37,7 @@ Freshness from_ages(const pb::Ages& ages, Instant request_sent);
 struct Snapshot {
   SnapshotId id() const { return manifest.id(); }
   // Two seals with equal `speeds()` have the same speeds, and likewise for `border()`.
-  const pb::Seal& seal(RegionId region) const { return manifest.seals().at(static_cast<int>(region.value)); }
+  const pb::Seal& seal(RegionId region) const { return manifest.seals(static_cast<int>(region.value)); }
   // The oldest region's instant. Empty if any is unknown.
   std::optional<Instant> as_of() const;
 
