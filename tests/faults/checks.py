@@ -50,7 +50,13 @@ class Batch:
 
     @property
     def shown(self) -> Event | None:
-        return next((look for look in self.looks if look.slow and min(look.slow) >= STREETS_NEEDED), None)
+        """The answer by which each of its regions had shown it. They may do so under different snapshots."""
+        regions: set[int] = set()
+        for look in self.looks:
+            regions |= {region for region, slow in enumerate(look.slow) if slow >= STREETS_NEEDED}
+            if len(regions) == len(look.slow):
+                return look
+        return None
 
     @property
     def verdict(self) -> Event | None:

@@ -55,6 +55,11 @@ class CheckerTest(unittest.TestCase):
         self.events["look"][7].slow = [0, 0]
         self.assertEqual(self.broken(), ["durable"])
 
+    def test_a_batch_may_show_in_its_regions_in_turn(self) -> None:
+        self.events["look"][-1] = answer("look", 8, batch=7, slow=[3, 0])
+        self.events["look"][7].slow = [0, 3]
+        self.assertEqual(self.broken(), [])
+
     def test_a_late_batch_is_excused_only_without_a_majority(self) -> None:
         self.events["receipt"][7] = answer("receipt", 140, batch=7)
         self.faults = [Fault("kill", 10, 40, MEMBERS[:1], "seen")]

@@ -9,6 +9,7 @@ import contextlib
 import functools
 import os
 import threading
+import time
 from pathlib import Path
 from typing import Callable
 
@@ -43,6 +44,7 @@ class Links:
         # Each cut in force, as pairs of a sender and a receiver, with the bytes that it has held back.
         self._cuts: dict[frozenset[tuple[str, str]], int] = {}
         self._callers: dict[Ports, str] = {}
+        self._searched = 0.0
         self._searching = asyncio.Lock()
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
@@ -65,19 +67,21 @@ class Links:
         owners = {file: name for name, pid in self._pids().items() for file in open_files(pid)}
         return {ports: owners.get(f"socket:[{inode}]", OUTSIDE) for ports, inode in inodes.items()}
 
-    async def _caller(self, ports: Ports) -> str:
+    async def _caller(self, ports: Ports, accepted: float) -> str:
         """The search is slow, so it runs beside the loop, and serves every connection that waited for it."""
-        if ports not in self._callers:
+        if self._searched < accepted:
             async with self._searching:
-                if ports not in self._callers:
+                if self._searched < accepted:
+                    started = time.monotonic()
                     self._callers = await asyncio.to_thread(self._find_callers)
-        return self._callers.setdefault(ports, OUTSIDE)
+                    self._searched = started
+        return self._callers.get(ports, OUTSIDE)
 
     async def _serve(
         self, name: str, public_port: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         ports = (writer.get_extra_info("peername")[1], public_port)
-        self._callers.pop(ports, None)
+        accepted = time.monotonic()
         caller = ""
 
         async def pump(source: asyncio.StreamReader, sink: asyncio.StreamWriter, is_reply: bool) -> None:
@@ -85,7 +89,7 @@ class Links:
             with contextlib.suppress(OSError), contextlib.closing(sink):
                 while data := await source.read(1 << 16):
                     if self._cuts:
-                        caller = caller or await self._caller(ports)
+                        caller = caller or await self._caller(ports, accepted)
                         await self._cross((name, caller) if is_reply else (caller, name), len(data))
                     sink.write(data)
                     await sink.drain()
