@@ -2,6 +2,7 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/write_batch.h>
 
 #include <algorithm>
@@ -41,6 +42,23 @@ Status sync_folder(const fs::path& folder) {
   return opened.ok() ? directory->Fsync() : opened;
 }
 
+// RocksDB built with assertions, as Debian's is, aborts if it writes again to a file that has failed. On a full disk
+// its own recovery does so, and its log of messages may. So any failure ends all writing until the node reopens the
+// table.
+struct StopAtFirstFailure : rocksdb::EventListener {
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, Status* failure) override {
+    *failure = Status{*failure, Status::kFatalError};
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, Status /*failure*/, bool* recover) override {
+    *recover = false;
+  }
+};
+
+struct NoMessages : rocksdb::Logger {
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
 rocksdb::DBOptions database_options() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
@@ -51,9 +69,8 @@ rocksdb::DBOptions database_options() {
   options.bytes_per_sync = 1 << 20;  // A flush that syncs all at once would hold up the log's syncs.
   options.max_manifest_file_size = 16 << 20;
   options.max_open_files = 256;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = 4 << 20;
+  options.listeners = {std::make_shared<StopAtFirstFailure>()};
+  options.info_log = std::make_shared<NoMessages>();
   options.stats_dump_period_sec = 0;
   return options;
 }
@@ -111,6 +128,7 @@ class Table {
   bool lost_writes() const { return db_->GetLatestSequenceNumber() < mark_.read(); }
 
   Status write(const std::vector<Disk::Change>& changes) {
+    if (!last_write_.ok()) return last_write_;
     size_t bytes = 0;
     for (const Disk::Change& change : changes)
       bytes += 2 * change.key.size() + 16 + (change.value ? change.value->size() : 0);
@@ -121,8 +139,8 @@ class Table {
     }
     rocksdb::WriteOptions options;
     options.sync = true;
-    const Status written = db_->Write(options, &batch);
-    return written.ok() ? mark_.write(db_->GetLatestSequenceNumber()) : written;
+    last_write_ = db_->Write(options, &batch);
+    return last_write_.ok() ? mark_.write(db_->GetLatestSequenceNumber()) : last_write_;
   }
 
   Result<std::vector<Disk::Row>> scan(const std::string& from, const std::string& until, size_t max_bytes) const {
@@ -152,6 +170,7 @@ class Table {
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
   SyncMark mark_;
+  Status last_write_;
 };
 
 class RocksDisk final : public Disk {
