@@ -204,6 +204,23 @@ TEST_F(RealStore, LosesNothingWhenEveryNodesWriteFailsHalfway) {
   EXPECT_THAT(read_all(kNorth), ElementsAre("before", "after"));
 }
 
+// Nodes reopen their tables every second, and now every write of that fails too.
+TEST_F(RealStore, OutlivesADiskThatStaysFull) {
+  append(0, {{kNorth, "before"}});
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &none);
+  const Result<Receipt> refused = store_.append(0, {{kSouth, "lost"}});
+  std::this_thread::sleep_for(3s);
+  setrlimit(RLIMIT_FSIZE, &usual);
+
+  EXPECT_FALSE(refused);
+  append(0, {{kNorth, "after"}});
+  EXPECT_THAT(read_all(kNorth), ElementsAre("before", "after"));
+}
+
 TEST_F(RealStore, RebuildsAnotherNodesDisk) {
   acknowledge_without_node_2();
   fs::remove_all(store_.folder(1));
