@@ -88,7 +88,7 @@ class OverlayBench {
       snapshot += costs_.regions[region]->bytes();
     }
     const double segments = map_.segments().size();
-    fmt::print("bytes_a_segment {:.1f} layout {:.1f} each_of_3_snapshots {:.1f}\n", (layout + 3 * snapshot) / segments,
+    fmt::print("bytes_a_segment {:.1f} layout {:.1f} each_of_2_snapshots {:.1f}\n", (layout + 2 * snapshot) / segments,
                layout / segments, snapshot / segments);
   }
 

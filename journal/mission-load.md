@@ -76,6 +76,14 @@ Query nodes held about 300 bytes a segment, for three sets of costs: the one in 
 staged. By the time staging starts, the one before has served no call for seconds, so it is now let go first and its pages
 are reused. On a map of 2 M segments under load, a node's own memory went from 423 to 307 MB.
 
+## On one machine
+
+Twice we tried for a p99 with no network in it, and twice the load tool was the limit. On an idle 32-core Zen 3 with four
+load threads, its own lateness was 26 to 205 ms at p99, the matching p99 31 to 218 ms, and 0, 101 and 20,374 calls
+failed in three runs; the baseline failed so many that its percentiles were infinite. On a Zen 5 shared with other work,
+with six load threads, it was up to a second late. The cluster, the simulator and the load need about 25 cores between
+them, and these are hardware threads.
+
 ## Still open
 
 - A region's new owner takes about 10 s to catch up, and does so again when the region is given back.
