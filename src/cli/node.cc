@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <tbb/info.h>
 #include <unistd.h>
 
 #include "base/process.h"
@@ -47,7 +48,7 @@ void define_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--etcd", node.etcd_urls, "The etcd members' URLs")->delimiter(',');
   app.add_option("--machine", node.machine, "Replicas are kept on different machines")->default_val(host_name());
   app.add_option("--threads", node.threads, "Threads for the role's work")
-      ->default_val(std::max(1U, std::thread::hardware_concurrency()))
+      ->default_val(tbb::info::default_concurrency())
       ->check(CLI::Range(1, 1024));
   app.add_option("--max-segments", node.max_segments, "Query: the most segments to hold, which bounds its memory");
   app.add_option_function<std::string>(

@@ -1,4 +1,4 @@
-#include <thread>
+#include <tbb/info.h>
 
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
@@ -18,7 +18,7 @@ int up(const Options& options) {
   StopSignals signals;
   cluster::LaunchOptions launch = options.launch;
   launch.program = this_program();
-  launch.cores = static_cast<int>(std::thread::hardware_concurrency());
+  launch.cores = tbb::info::default_concurrency();
   launch.tls = options.security.uses_tls();
   launch.security_flags = options.security.flags();
   launch.credentials = options.security.credentials();
