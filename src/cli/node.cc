@@ -82,6 +82,8 @@ void define_budgets(CLI::App& app, store::Budgets& budgets) {
 int run(Options& options) {
   options.node.server.security = options.security.security();
   options.node.server.credentials = options.security.credentials();
+  // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.
+  cluster::pb::Node::descriptor();
   StopSignals stop;
   node::Node node{options.node};
   while (!stop.wait(1h)) {
