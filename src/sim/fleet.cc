@@ -161,18 +161,30 @@ void Fleet::advance(int64_t until_ms, std::vector<Upload>& uploads) {
 // Neighbours in the fleet are far apart on the map, so every step from segment to road to points would miss the cache.
 void Fleet::prefetch_ahead_of(size_t member) const {
   constexpr size_t kStep = 4;
-  if (member + 3 * kStep >= drivers_.size()) return;
+  if (member + 4 * kStep >= drivers_.size()) return;
   const map::Map::Arrays& arrays = world_.map().arrays();
+  const auto prefetch_whole = [](const auto& record) {
+    prefetch(&record);
+    prefetch(reinterpret_cast<const char*>(&record + 1) - 1);
+  };
+  prefetch_whole(drivers_[member + 4 * kStep]);
+
   const SegmentId far = drivers_[member + 3 * kStep].car.segment();
-  prefetch(&arrays.segments[far]);
+  prefetch_whole(arrays.segments[far]);
   prefetch(&arrays.first_turn[far.value]);
+
   const SegmentId middle = drivers_[member + 2 * kStep].car.segment();
   prefetch(&arrays.roads[arrays.segments[middle].road]);
+  prefetch(&arrays.roads[arrays.segments[middle].road.next()].first_point);
   prefetch(&arrays.junctions[arrays.segments[middle].tail]);
   prefetch(&arrays.junctions[arrays.segments[middle].head]);
   prefetch(arrays.turns.data() + arrays.first_turn[middle.value]);
+  prefetch(arrays.turns.data() + arrays.first_turn[middle.value + 1]);
+
   const SegmentId near = drivers_[member + kStep].car.segment();
-  prefetch(world_.map().points(arrays.segments[near].road).data());
+  const std::span<const Coordinate> points = world_.map().points(arrays.segments[near].road);
+  prefetch(&points.front());
+  prefetch(&points.back());
   for (const map::Turn& turn : world_.map().turns(near)) prefetch(&arrays.segments[turn.to]);
 }
 

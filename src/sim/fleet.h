@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "sim/car.h"
 #include "sim/phone.h"
@@ -83,7 +84,7 @@ class Fleet {
   int64_t start_ms_;
   Random random_;
   std::vector<Stretch> queues_;
-  std::vector<Driver> drivers_;
+  HugeVector<Driver> drivers_;
   std::vector<Trail> trails_;
   uint64_t next_fix_ = 0;
   // By the tenth of a second in which they arrive.

@@ -1,5 +1,6 @@
 #include "sim/load.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <future>
@@ -19,11 +20,15 @@ constexpr Duration kShortestSleep = 100us;
 // Replies must be read too, however far behind the schedule is.
 constexpr int kMostCallsInARow = 32;
 constexpr Duration kTooLateToSend = 1s;
+// Trips are cheaper to draw in bulk, but a move of the hot spot must show at once and the loop must not stall.
+constexpr Duration kDrawAhead = 20ms;
+constexpr double kMostTripsAhead = 32;
 
 constexpr Duration kDispatchPeriod = 2s;
 constexpr std::array<std::pair<int, int>, 4> kDispatchSizes{{{25, 25}, {100, 100}, {500, 200}, {1, 2000}}};
 // Checking a matrix takes a search for each point of its shorter side.
 constexpr int kMostRecordedPairs = 2000;
+constexpr size_t kMostUnrecorded = 10'000;
 
 int pairs_in(const v1::MatrixRequest& request) { return request.sources_size() * request.targets_size(); }
 int pairs_in(const v1::RouteRequest& /*request*/) { return 1; }
@@ -88,8 +93,7 @@ class Load::Caller {
       } else {
         gauges_[any_stream()]->add_failure({Code::kAborted, "not sent, as this tool was a second behind"});
       }
-      const double rate = options_.rates.total() * load_.factor_ / threads_;
-      next_due_ += from_seconds(-std::log(1 - random_.uniform()) / rate);
+      next_due_ += from_seconds(-std::log(1 - random_.uniform()) / calls_per_second());
     }
     loop_.at(next_due_ <= woke ? woke : std::max(next_due_, woke + kShortestSleep), [this] { call_what_is_due(); });
   }
@@ -114,9 +118,21 @@ class Load::Caller {
   void call_any(Instant due) {
     const Stream stream = any_stream();
     if (stream == kMatching) call(stream, load_.demand_.matching(random_), due);
-    if (stream == kTravelTime) call(stream, load_.demand_.travel_time(random_), due);
-    if (stream == kRoute) call(stream, load_.demand_.route(random_), due);
+    if (stream == kTravelTime) call(stream, next_trip().travel_time(), due);
+    if (stream == kRoute) call(stream, next_trip().route(), due);
   }
+
+  Trip next_trip() {
+    if (trips_.empty()) {
+      const double soon = options_.in_flight > 0 ? kMostTripsAhead : calls_per_second() * to_seconds(kDrawAhead);
+      trips_ = load_.demand_.trips(static_cast<size_t>(std::clamp(soon, 1.0, kMostTripsAhead)), random_);
+    }
+    const Trip trip = trips_.back();
+    trips_.pop_back();
+    return trip;
+  }
+
+  double calls_per_second() const { return options_.rates.total() * load_.factor_ / threads_; }
 
   template <typename Request>
   void call(Stream stream, Request request, Instant due) {
@@ -133,7 +149,7 @@ class Load::Caller {
       if (is_answer(reply)) {
         gauges_[stream]->add(BootClock::now() - due);
         load_.meter_.count_items(pairs);
-        if (recorded) options_.record->write(line_of(*recorded, reply, service_.snapshot()));
+        if (recorded) load_.record(line_of(*recorded, reply, service_.snapshot()));
       } else {
         gauges_[stream]->add_failure(reply.error());
       }
@@ -158,6 +174,7 @@ class Load::Caller {
   net::Loop& loop_;
   std::array<Gauge*, kStreams> gauges_;
   Random random_;
+  std::vector<Trip> trips_;
   Instant next_due_;
   std::array<Instant, kStreams> next_sample_{};
   std::atomic<size_t> in_flight_ = 0;
@@ -184,6 +201,15 @@ void Load::finish() {
     noticed->get_future().wait();
     while (!callers_[thread]->idle()) std::this_thread::sleep_for(1ms);
   }
+  recorder_.run([] {});
+}
+
+void Load::record(pb::RecordLine line) {
+  if (++unrecorded_ > kMostUnrecorded) recorder_.run([] {});
+  recorder_.loop().post([this, line = std::move(line)] {
+    options_.record->write(line);
+    --unrecorded_;
+  });
 }
 
 }  // namespace kestrel::sim

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "net/loop_thread.h"
 #include "sim/demand.h"
 #include "sim/meter.h"
 #include "sim/record.h"
@@ -42,7 +43,7 @@ class Load {
 
   // Multiplies the rates that the load started with.
   void set_factor(double factor) { factor_ = factor; }
-  // Stops calling, and waits for the calls in flight.
+  // Stops calling, and waits for the calls in flight and their record.
   void finish();
 
   Meter& meter() { return meter_; }
@@ -50,12 +51,17 @@ class Load {
  private:
   class Caller;
 
+  void record(pb::RecordLine line);
+
   const Demand& demand_;
   LoadOptions options_;
   Meter meter_;
   std::atomic<double> factor_ = 1;
   std::atomic<bool> stopping_ = false;
   std::vector<std::unique_ptr<Caller>> callers_;
+  std::atomic<size_t> unrecorded_ = 0;
+  // A write to a busy disk can block for longer than a call may take.
+  net::LoopThread recorder_{"record"};
   // Last, so that its threads end before anything that they use.
   std::unique_ptr<Service> service_;
 };

@@ -67,14 +67,31 @@ pb::Timing Histogram::timing(const std::string& name, double seconds) const {
   return timing;
 }
 
+Gauge::Tally& Gauge::tally_of_this_thread() {
+  static std::atomic<size_t> threads_seen = 0;
+  thread_local const size_t thread = threads_seen++;
+  return tallies_[thread % kTallies];
+}
+
 void Gauge::add(Duration duration) {
-  const std::lock_guard lock{mutex_};
-  window_.add(duration);
+  Tally& tally = tally_of_this_thread();
+  const std::lock_guard lock{tally.mutex};
+  tally.window.add(duration);
 }
 
 void Gauge::add_failure(const Error& error) {
-  const std::lock_guard lock{mutex_};
-  window_.add_failure(error);
+  Tally& tally = tally_of_this_thread();
+  const std::lock_guard lock{tally.mutex};
+  tally.window.add_failure(error);
+}
+
+Histogram Gauge::take_window() {
+  Histogram window;
+  for (Tally& tally : tallies_) {
+    const std::lock_guard lock{tally.mutex};
+    if (tally.window.count() > 0) window.merge(std::exchange(tally.window, {}));
+  }
+  return window;
 }
 
 Meter::Mark Meter::mark() const {
@@ -98,9 +115,7 @@ pb::Report Meter::close_window() {
   pb::Report report = report_since(window_start_, seconds);
   window_start_ = mark();
   const auto close = [&](Gauge& gauge) {
-    std::unique_lock lock{gauge.mutex_};
-    const Histogram window = std::exchange(gauge.window_, {});
-    lock.unlock();
+    const Histogram window = gauge.take_window();
     gauge.total_.merge(window);
     const double p99_ms = window.percentile_ms(0.99);
     if (p99_ms > gauge.worst_p99_ms_)

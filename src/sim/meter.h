@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/error.h"
@@ -50,9 +51,18 @@ class Gauge {
  private:
   friend class Meter;
 
+  // Threads count apart, so that one that loses its core with the lock held stalls no other.
+  struct Tally {
+    std::mutex mutex;
+    Histogram window;
+  };
+  static constexpr size_t kTallies = 16;
+
+  Tally& tally_of_this_thread();
+  Histogram take_window();
+
   std::string name_;
-  std::mutex mutex_;
-  Histogram window_;
+  std::vector<Tally> tallies_{kTallies};
   Histogram total_;
   double worst_p99_ms_ = 0;
   double worst_second_ = 0;

@@ -4,9 +4,12 @@
 #include <tbb/parallel_sort.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <unordered_map>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace kestrel::sim {
 namespace {
@@ -123,17 +126,28 @@ void Places::index_runs() {
     by_tile[run] = {tile_of(start_of(map_, first)), first};
   });
   tbb::parallel_sort(by_tile);
+  std::vector<Tile> tiles;
   runs_.reserve(by_tile.size());
-  for (const auto& [tile, first] : by_tile) {
+  for (const auto& [key, first] : by_tile) {
+    if (tiles.empty() || tiles.back().key != key) tiles.push_back({key, static_cast<uint32_t>(runs_.size())});
+    ++tiles.back().runs;
     runs_.push_back(first);
-    std::span<const SegmentId>& runs = tiles_[tile];
-    runs = {&runs_.back() - runs.size(), runs.size() + 1};
   }
+  tiles_.resize(std::bit_ceil(2 * tiles.size()));
+  for (const Tile& tile : tiles) tiles_[slot_of(tile.key)] = tile;
+}
+
+size_t Places::slot_of(uint64_t key) const {
+  size_t slot = first_slot_of(key);
+  while (tiles_[slot].runs > 0 && tiles_[slot].key != key) slot = (slot + 1) & (tiles_.size() - 1);
+  return slot;
 }
 
 void Places::find_metros() {
   Spots spots;
-  for (const auto& [tile, runs] : tiles_) spots[tile] = {start_of(map_, runs[runs.size() / 2]), 0, runs.size()};
+  for (const Tile& tile : tiles_) {
+    if (tile.runs > 0) spots[tile.key] = {start_of(map_, runs_[tile.first_run + tile.runs / 2]), 0, tile.runs};
+  }
   smooth(spots);
   metros_ = dense_areas(std::move(spots));
   std::erase_if(metros_,
@@ -182,21 +196,84 @@ map::Position Places::among(IdRange<SegmentId> segments, Random& random) const {
   return {map_.original_of(id), static_cast<uint16_t>(random())};
 }
 
-std::optional<map::Position> Places::around(Coordinate centre, double least_m, double most_m, Random& random) const {
-  const Plane plane{centre};
-  for (int attempt = 0; attempt < kTries; ++attempt) {
+// Tries for a road in one ring. Each step of a throw prefetches what the next one reads, and does nothing once the
+// throw has missed.
+class Places::Dart {
+ public:
+  Dart(const Places& places, const Ring& ring, std::optional<map::Position>& hit)
+      : places_(&places), ring_(&ring), plane_(ring.centre), hit_(&hit) {}
+
+  void aim(Random& random) {
+    const double most_m = ring_->most_m;
     const Metres aim{random.uniform(-most_m, most_m), random.uniform(-most_m, most_m)};
-    if (aim.east * aim.east + aim.north * aim.north > most_m * most_m) continue;
-    const auto tile = tiles_.find(tile_of(plane.to_coordinate(aim)));
-    if (tile == tiles_.end()) continue;
-    const SegmentId first = tile->second[random.below(tile->second.size())];
-    const SegmentId id{first.value + random.below(run_length_)};
-    const double away_m = flat_distance_m(plane, start_of(map_, id));
-    if (is_ordinary(map_.segment(id)) && away_m >= least_m && away_m <= most_m) {
-      return map::Position{id, static_cast<uint16_t>(random())};
+    missed_ = aim.east * aim.east + aim.north * aim.north > most_m * most_m;
+    if (missed_) return;
+    tile_ = tile_of(plane_.to_coordinate(aim));
+    prefetch(&places_->tiles_[places_->first_slot_of(tile_)]);
+  }
+
+  void pick_run(Random& random) {
+    if (missed_) return;
+    const Tile& tile = places_->tiles_[places_->slot_of(tile_)];
+    missed_ = tile.runs == 0;
+    if (missed_) return;
+    run_ = &places_->runs_[tile.first_run + random.below(tile.runs)];
+    prefetch(run_);
+  }
+
+  void pick_segment(Random& random) {
+    if (missed_) return;
+    segment_ = SegmentId{run_->value + random.below(places_->run_length_)};
+    prefetch(&segment().tail);
+    prefetch(&segment().flags);
+  }
+
+  void find_start() const {
+    if (!missed_) prefetch(&places_->map_.arrays().junctions[segment().tail]);
+  }
+
+  void land(Random& random) const {
+    if (missed_ || !is_ordinary(segment())) return;
+    const double away_m = flat_distance_m(plane_, start_of(places_->map_, segment_));
+    if (away_m >= ring_->least_m && away_m <= ring_->most_m) {
+      *hit_ = map::Position{segment_, static_cast<uint16_t>(random())};
     }
   }
-  return std::nullopt;
+
+  bool has_hit() const { return hit_->has_value(); }
+
+ private:
+  const map::Segment& segment() const { return places_->map_.segment(segment_); }
+
+  const Places* places_;
+  const Ring* ring_;
+  Plane plane_;
+  std::optional<map::Position>* hit_;
+  bool missed_ = false;
+  uint64_t tile_ = 0;
+  const SegmentId* run_ = nullptr;
+  SegmentId segment_;
+};
+
+std::vector<std::optional<map::Position>> Places::around(std::span<const Ring> rings, Random& random) const {
+  std::vector<std::optional<map::Position>> hits(rings.size());
+  std::vector<Dart> darts;
+  darts.reserve(rings.size());
+  for (size_t i = 0; i < rings.size(); ++i) darts.emplace_back(*this, rings[i], hits[i]);
+  for (int attempt = 0; attempt < kTries && !darts.empty(); ++attempt) {
+    for (Dart& dart : darts) dart.aim(random);
+    for (Dart& dart : darts) dart.pick_run(random);
+    for (Dart& dart : darts) dart.pick_segment(random);
+    for (const Dart& dart : darts) dart.find_start();
+    for (const Dart& dart : darts) dart.land(random);
+    std::erase_if(darts, [](const Dart& dart) { return dart.has_hit(); });
+  }
+  return hits;
+}
+
+std::optional<map::Position> Places::around(Coordinate centre, double least_m, double most_m, Random& random) const {
+  const Ring ring{centre, least_m, most_m};
+  return around({&ring, 1}, random).front();
 }
 
 map::Position Places::downtown(const Metro& metro, Random& random) const {

@@ -3,9 +3,10 @@
 
 #include <cstdint>
 #include <optional>
-#include <unordered_map>
+#include <span>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "base/random.h"
 #include "map/map.h"
 
@@ -16,6 +17,13 @@ struct Metro {
   double downtown_radius_m = 0;
   // Its share of all the metros' segments.
   double share = 0;
+};
+
+// What lies between two distances from a place.
+struct Ring {
+  Coordinate centre;
+  double least_m = 0;
+  double most_m = 0;
 };
 
 // Draws random places on a map's roads. Immutable, and the same for the same map. Borrows the map.
@@ -36,9 +44,21 @@ class Places {
   map::Position among(IdRange<SegmentId> segments, Random& random) const;
   // On a road between the two distances from `centre`, or nothing if a few dozen tries find none.
   std::optional<map::Position> around(Coordinate centre, double least_m, double most_m, Random& random) const;
+  // The same for each ring, and several times quicker, since their cache misses overlap.
+  std::vector<std::optional<map::Position>> around(std::span<const Ring> rings, Random& random) const;
   map::Position downtown(const Metro& metro, Random& random) const;
 
  private:
+  struct Tile {
+    uint64_t key = 0;
+    uint32_t first_run = 0;
+    uint32_t runs = 0;
+  };
+  class Dart;
+
+  size_t first_slot_of(uint64_t key) const { return mix64(key) & (tiles_.size() - 1); }
+  // The tile's slot, which has no runs if the tile has none.
+  size_t slot_of(uint64_t key) const;
   size_t nearest_metro(Coordinate place) const;
   void index_runs();
   void find_metros();
@@ -46,8 +66,8 @@ class Places {
   const map::Map& map_;
   // Segments are in cell order, so a short run of them lies in one spot. Each tile lists the runs that start in it.
   uint32_t run_length_;
-  std::vector<SegmentId> runs_;
-  std::unordered_map<uint64_t, std::span<const SegmentId>> tiles_;
+  HugeVector<SegmentId> runs_;
+  HugeVector<Tile> tiles_;  // A hash table with open addressing, so that a look-up can be prefetched.
   std::vector<Metro> metros_;
   std::vector<Plane> planes_;  // Around each metro's centre.
 };

@@ -72,8 +72,7 @@ Light light_of(uint64_t seed, const map::Segment& segment) {
 
 }  // namespace
 
-World::World(const Places& places, uint64_t seed)
-    : places_(places), seed_(mix64(seed + 1)), ever_jammed_(places.map().segments().size() / 64 + 1) {}
+World::World(const Places& places, uint64_t seed) : places_(places), seed_(mix64(seed + 1)) {}
 
 double World::usual_speed_mps(SegmentId id, int64_t unix_ms) const {
   const map::Segment& segment = map().segment(id);
@@ -112,9 +111,11 @@ map::Weight World::weight_at(SegmentId id, double speed_mps) const {
 }
 
 double World::jam_share(SegmentId id, int64_t unix_ms) const {
-  if ((ever_jammed_[id.value / 64].load(std::memory_order_acquire) >> (id.value % 64) & 1) == 0) return 1;
+  if (!maybe_jammed_[id.value % maybe_jammed_.size()].load(std::memory_order_acquire)) return 1;
   const std::shared_lock lock{mutex_};
-  const Jam& jam = jams_[jam_on_.at(id)];
+  const auto found = jam_on_.find(id);
+  if (found == jam_on_.end()) return 1;
+  const Jam& jam = jams_[found->second];
   return jam.from_ms <= unix_ms && unix_ms < jam.until_ms ? jam.speed_share : 1;
 }
 
@@ -124,7 +125,7 @@ void World::add_jam(const Jam& jam) {
     for (const SegmentId id : map().leaving(map().segment(driven).tail)) {
       if (map().original_of(id) != map().original_of(driven)) continue;
       jam_on_[id] = jams_.size();
-      ever_jammed_[id.value / 64].fetch_or(uint64_t{1} << (id.value % 64), std::memory_order_release);
+      maybe_jammed_[id.value % maybe_jammed_.size()].store(true, std::memory_order_release);
     }
   }
   jams_.push_back(jam);

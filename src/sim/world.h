@@ -1,6 +1,7 @@
 // The truth that simulated drivers live in, and that Kestrel's estimates are scored against.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <shared_mutex>
@@ -55,8 +56,8 @@ class World {
 
   const Places& places_;
   uint64_t seed_;
-  // A bit for each segment that was ever jammed, so that the others never take the lock.
-  std::vector<std::atomic<uint64_t>> ever_jammed_;
+  // By the low bits of a segment's id, so that it stays in the cache. It spares nearly every look-up the lock.
+  std::array<std::atomic<bool>, size_t{1} << 15> maybe_jammed_{};
   mutable std::shared_mutex mutex_;
   std::vector<Jam> jams_;
   std::unordered_map<SegmentId, size_t> jam_on_;
