@@ -36,6 +36,13 @@ enum class Code {
 std::string_view code_name(Code code);
 Code code_named(std::string_view name);
 
+// Whether an error says only that no answer came. Any other error tells more.
+constexpr bool is_silence(Code code) { return code == Code::kUnavailable || code == Code::kDeadlineExceeded; }
+// Whether the same call may succeed later, or on another node.
+constexpr bool is_transient(Code code) {
+  return is_silence(code) || code == Code::kResourceExhausted || code == Code::kAborted;
+}
+
 struct Error {
   Code code = Code::kUnknown;
   // Gives the value that was wrong and the remedy.

@@ -2,7 +2,17 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace kestrel {
+
+Result<Coordinate> parse_place(std::string_view text) {
+  const std::vector<double> degrees = parse_numbers<double>(text);
+  if (degrees.size() != 2 || !Coordinate::in_range(degrees[0], degrees[1])) {
+    return error(Code::kInvalidArgument, "'{}' is not a place; write LON,LAT in degrees", text);
+  }
+  return Coordinate::from_degrees(degrees[0], degrees[1]);
+}
 
 double distance_m(Coordinate a, Coordinate b) {
   const double north = std::sin((b.lat() - a.lat()) * kRadiansPerDegree / 2);
@@ -20,7 +30,7 @@ Coordinate Plane::to_coordinate(Metres place) const {
   constexpr double kPole = 90 * kUnitsPerDegree;
   const double east = std::clamp(place.east / metres_per_x_, -2 * kPole, 2 * kPole);
   const double y = std::clamp(origin_.y + place.north / kMetresPerUnit, -kPole, kPole);
-  return {static_cast<int32_t>(wrap(origin_.x + std::llround(east))), static_cast<int32_t>(std::llround(y))};
+  return {wrap_x(origin_.x + std::llround(east)), static_cast<int32_t>(std::llround(y))};
 }
 
 }  // namespace kestrel

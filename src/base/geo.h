@@ -4,6 +4,9 @@
 #include <cmath>
 #include <cstdint>
 #include <numbers>
+#include <string_view>
+
+#include "base/error.h"
 
 namespace kestrel {
 
@@ -11,6 +14,15 @@ constexpr double kEarthRadiusM = 6371008.8;
 constexpr double kRadiansPerDegree = std::numbers::pi / 180;
 constexpr double kUnitsPerDegree = 1e7;
 constexpr double kMetresPerUnit = kEarthRadiusM * kRadiansPerDegree / kUnitsPerDegree;
+
+constexpr int64_t kHalfTurnUnits = 1'800'000'000;
+
+// Brings a longitude, or a difference of two, within half a turn of zero.
+constexpr int32_t wrap_x(int64_t x) {
+  return static_cast<int32_t>(x > kHalfTurnUnits    ? x - 2 * kHalfTurnUnits
+                              : x < -kHalfTurnUnits ? x + 2 * kHalfTurnUnits
+                                                    : x);
+}
 
 // WGS 84 in units of 1e-7 degrees, as OpenStreetMap stores it.
 struct Coordinate {
@@ -28,6 +40,9 @@ struct Coordinate {
   int32_t x = 0;
   int32_t y = 0;
 };
+
+// Reads "LON,LAT", in degrees.
+Result<Coordinate> parse_place(std::string_view text);
 
 // Along a great circle.
 double distance_m(Coordinate a, Coordinate b);
@@ -51,16 +66,11 @@ class Plane {
       : origin_(origin), metres_per_x_(kMetresPerUnit * std::cos(origin.lat() * kRadiansPerDegree)) {}
 
   Metres to_metres(Coordinate place) const {
-    return {wrap(int64_t{place.x} - origin_.x) * metres_per_x_, (int64_t{place.y} - origin_.y) * kMetresPerUnit};
+    return {wrap_x(int64_t{place.x} - origin_.x) * metres_per_x_, (int64_t{place.y} - origin_.y) * kMetresPerUnit};
   }
   Coordinate to_coordinate(Metres place) const;
 
  private:
-  static constexpr int64_t wrap(int64_t x) {
-    constexpr int64_t kHalfTurn = 1'800'000'000;
-    return x > kHalfTurn ? x - 2 * kHalfTurn : x < -kHalfTurn ? x + 2 * kHalfTurn : x;
-  }
-
   Coordinate origin_;
   double metres_per_x_;
 };

@@ -52,16 +52,4 @@ std::optional<std::string_view> LineReader::next() {
   return line_;
 }
 
-std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
-  for (size_t size = 0; size != text.size();) {
-    size = text.size();
-    for (const std::string_view space : {std::string_view{" "}, std::string_view{"\t"}, kNoBreakSpace}) {
-      if (text.starts_with(space)) text.remove_prefix(space.size());
-      if (text.ends_with(space)) text.remove_suffix(space.size());
-    }
-  }
-  return text;
-}
-
 }  // namespace kestrel

@@ -42,7 +42,4 @@ class LineReader {
   bool ended_in_return_ = false;
 };
 
-// Without the spaces, tabs and no-break spaces at either end.
-std::string_view trimmed(std::string_view text);
-
 }  // namespace kestrel

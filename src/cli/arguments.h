@@ -1,28 +1,21 @@
 // Values that several commands take as one word. Each call throws a Failure that shows the form expected.
 #pragma once
 
-#include <charconv>
-#include <ranges>
 #include <string_view>
 #include <vector>
 
+#include "base/geo.h"
 #include "base/ids.h"
-#include "base/line_reader.h"
+#include "base/text.h"
 #include "kestrel/v1/kestrel.pb.h"
 
 namespace kestrel::cli {
 
-// From `least` to `most` numbers with commas between.
+// From `least`, which is at least 1, to `most` numbers with commas between.
 template <typename T>
 std::vector<T> parse_list(std::string_view text, size_t least, size_t most, std::string_view form) {
-  std::vector<T> numbers;
-  bool sound = true;
-  for (const auto part : std::views::split(text, ',')) {
-    const std::string_view cell = trimmed({part.begin(), part.end()});
-    const auto [end, problem] = std::from_chars(cell.begin(), cell.end(), numbers.emplace_back());
-    sound = sound && end == cell.end() && problem == std::errc{};
-  }
-  if (!sound || numbers.size() < least || numbers.size() > most) {
+  std::vector<T> numbers = parse_numbers<T>(text);
+  if (numbers.size() < least || numbers.size() > most) {
     fail(Code::kInvalidArgument, "'{}' is not {}", text, form);
   }
   return numbers;
@@ -30,6 +23,9 @@ std::vector<T> parse_list(std::string_view text, size_t least, size_t most, std:
 
 inline v1::Point parse_point(std::string_view text) {
   const auto numbers = parse_list<double>(text, 2, 3, "LON,LAT[,HEADING]");
+  if (!Coordinate::in_range(numbers[0], numbers[1])) {
+    fail(Code::kInvalidArgument, "'{}' is not a place; write LON,LAT in degrees", text);
+  }
   v1::Point point;
   point.set_lon(numbers[0]);
   point.set_lat(numbers[1]);

@@ -1,5 +1,4 @@
-#include <charconv>
-
+#include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/tool_options.h"
 #include "net/json.h"
@@ -13,21 +12,6 @@ struct Options {
   std::string target;
   bool json = false;
 };
-
-// Reads "LON,LAT" or "LON,LAT,HEADING".
-v1::Point read_point(const std::string& text) {
-  const size_t second_comma = text.find(',', text.find(',') + 1);
-  const Coordinate place = value_or_fail(sim::parse_place(text.substr(0, second_comma)));
-  v1::Point point;
-  point.set_lon(place.lon());
-  point.set_lat(place.lat());
-  if (second_comma == std::string::npos) return point;
-  double heading = 0;
-  const auto [end, problem] = std::from_chars(&text[second_comma + 1], &text[text.size()], heading);
-  if (problem != std::errc{} || *end != '\0') fail(Code::kInvalidArgument, "'{}' is not LON,LAT,HEADING", text);
-  point.set_heading(heading);
-  return point;
-}
 
 void print(const Options& options, const v1::MatrixResponse& answer) {
   for (int row = 0; row < answer.durations_ms_size(); ++row) {
@@ -50,8 +34,8 @@ void print(const Options& options, const v1::MatrixResponse& answer) {
 
 int run(const Options& options) {
   v1::MatrixRequest request;
-  for (const std::string& source : options.sources) *request.add_sources() = read_point(source);
-  *request.add_targets() = read_point(options.target);
+  for (const std::string& source : options.sources) *request.add_sources() = parse_point(source);
+  *request.add_targets() = parse_point(options.target);
   request.set_with_distances(true);
   client::Options patient = options.cluster.for_client();
   patient.query_deadline = 5s;

@@ -77,8 +77,7 @@ int run_load(const Options& options) {
   const sim::Places places{map};
   sim::Demand demand{places};
   demand.set_hot_share(options.hot_share);
-  if (!options.hot_place.empty())
-    value_or_fail(demand.move_hot_spot(value_or_fail(sim::parse_place(options.hot_place))));
+  if (!options.hot_place.empty()) value_or_fail(demand.move_hot_spot(value_or_fail(parse_place(options.hot_place))));
 
   sim::Load load{demand, connect(options, settings.rates), settings};
   const Duration ran = session.run(load.meter(), [&](const auto& order) { return obey(order, places, demand, load); });

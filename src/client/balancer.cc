@@ -18,11 +18,6 @@ constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
 
-bool another_node_may_answer(Code code) {
-  return code == Code::kUnavailable || code == Code::kDeadlineExceeded || code == Code::kResourceExhausted ||
-         code == Code::kAborted;
-}
-
 }  // namespace
 
 struct Balancer::Call {
@@ -112,7 +107,7 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
   call->failure_from_server |= from_server;
   // A limit that is exceeded comes with no time to retry, and is the same on every node.
   const bool refused = failure.code == Code::kResourceExhausted;
-  if (!another_node_may_answer(failure.code) || (refused && failure.retry_after == 0ms)) {
+  if (!is_transient(failure.code) || (refused && failure.retry_after == 0ms)) {
     return finish(*call, tl::unexpected{failure});
   }
   if (refused && !spend_budget()) {

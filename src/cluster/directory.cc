@@ -108,7 +108,7 @@ class Directory::Link {
 
   // Only of what an operator must put right, and only once.
   void complain(const Error& problem) {
-    if (problem.code == Code::kUnavailable || problem.code == Code::kDeadlineExceeded) return;
+    if (is_silence(problem.code)) return;
     if (std::exchange(last_complaint_, problem.message) != problem.message)
       spdlog::error("cannot join: {}", problem.message);
   }

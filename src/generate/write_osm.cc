@@ -7,6 +7,7 @@
 #include <osmium/io/pbf_output.hpp>
 #include <osmium/io/xml_output.hpp>
 
+#include "base/draft_file.h"
 #include "base/error.h"
 
 namespace kestrel::generate {
@@ -126,15 +127,13 @@ Summary write_osm(const Pieces& pieces, const std::filesystem::path& file, const
   if (std::filesystem::exists(file) && !std::filesystem::is_regular_file(file)) {
     fail(Code::kInvalidArgument, "cannot write {}: it is not a regular file", file.string());
   }
-  const std::filesystem::path draft = std::filesystem::absolute(file) += ".partial";
+  const DraftFile draft{file};
   const char* format = file.extension() == ".osm" ? "osm,add_metadata=false" : "pbf,add_metadata=false";
   try {
-    const Summary summary = Output{pieces, osmium::io::File{draft.string(), format}, progress}.write();
-    std::filesystem::rename(draft, file);
+    const Summary summary = Output{pieces, osmium::io::File{draft.path().string(), format}, progress}.write();
+    draft.put_in_place(DraftFile::kUnsynced);
     return summary;
   } catch (const std::system_error& problem) {
-    std::error_code ignored;
-    std::filesystem::remove(draft, ignored);
     fail(Code::kInvalidArgument, "cannot write {}: {}", file.string(), problem.code().message());
   }
 }

@@ -9,15 +9,6 @@
 
 namespace kestrel::map {
 
-constexpr int64_t kHalfTurnUnits = 1'800'000'000;
-
-// Brings a longitude, or a difference of two, within half a turn of zero.
-constexpr int32_t wrap_x(int64_t x) {
-  return static_cast<int32_t>(x > kHalfTurnUnits    ? x - 2 * kHalfTurnUnits
-                              : x < -kHalfTurnUnits ? x + 2 * kHalfTurnUnits
-                                                    : x);
-}
-
 // Calls visit(west, east, shift) for the part of a span of longitudes on each side of the antimeridian. The part's
 // longitudes are the span's plus `shift`.
 template <typename Visit>

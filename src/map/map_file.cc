@@ -10,6 +10,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/draft_file.h"
 #include "base/error.h"
 #include "base/hash.h"
 
@@ -168,16 +169,13 @@ bool is_sound(std::string_view bytes, uint64_t start, const Section& section) {
 
 void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::filesystem::path& file) {
   const Header header = header_of(arrays, drives_on_left);
-  const std::string aside = fmt::format("{}.{}.partial", file.string(), ::getpid());
-  const OpenFile out{aside, O_WRONLY | O_CREAT | O_TRUNC};
-  bool written = out.descriptor >= 0 && write_at(out, 0, bytes_of(header));
+  const DraftFile draft{file};
+  const OpenFile out{draft.path(), O_WRONLY | O_CREAT | O_TRUNC};
+  if (out.descriptor < 0 || !write_at(out, 0, bytes_of(header))) draft.fail_to_write();
   for_each_section(arrays, [&](size_t index, const char*, const auto& array) {
-    written = written && write_at(out, header.sections[index].offset, bytes_of(array));
+    if (!write_at(out, header.sections[index].offset, bytes_of(array))) draft.fail_to_write();
   });
-  if (written && ::fsync(out.descriptor) == 0 && ::rename(aside.c_str(), file.c_str()) == 0) return;
-  const int cause = errno;
-  ::unlink(aside.c_str());
-  fail(Code::kFailedPrecondition, "cannot write the map {}: {}", file.string(), std::strerror(cause));
+  draft.put_in_place(DraftFile::kSynced);
 }
 
 MapFile read_map_file(const std::filesystem::path& file) {

@@ -1,5 +1,6 @@
 #include "overlay/search.h"
 
+#include "map/path.h"
 #include "overlay/fan_search.h"
 #include "overlay/horizon.h"
 #include "overlay/odometer.h"
@@ -222,7 +223,7 @@ Result<Stretch> Search::fill(const Costs& costs, const Gap& gap, std::span<const
   return Stretch{std::move(part.segments), by == kExits ? part.source : part.target};
 }
 
-void splice(Route& route, std::span<const Stretch> stretches) {
+void splice(const map::Map& map, Route& route, std::span<const Stretch> stretches) {
   KESTREL_CHECK(stretches.size() == route.gaps.size());
   for (size_t i = stretches.size(); i-- > 0;) {
     const Gap& gap = route.gaps[i];
@@ -231,6 +232,7 @@ void splice(Route& route, std::span<const Stretch> stretches) {
     if (!gap.exit.valid()) route.target = stretches[i].position;
   }
   route.gaps.clear();
+  route.length_cm = map::Path{route.segments, route.source.offset, route.target.offset}.length_cm(map);
 }
 
 }  // namespace kestrel::overlay

@@ -88,8 +88,9 @@ struct Stretch {
   map::Position position;
 };
 
-// Puts one stretch for each of the route's gaps in its place, and leaves no gaps.
-void splice(Route& route, std::span<const Stretch> stretches);
+// Puts one stretch for each of the route's gaps in its place, and leaves no gaps. The route then has its whole
+// length, even if its labels had no lengths.
+void splice(const map::Map& map, Route& route, std::span<const Stretch> stretches);
 
 // Holds scratch space and nothing of a snapshot, so keep one for each thread and use it for any costs.
 class Search {

@@ -26,7 +26,7 @@ inline std::vector<Rank> ranks_along(std::span<const Coordinate> places, Metres 
   std::vector<Rank> ranks(places.size());
   for (uint32_t index = 0; index < places.size(); ++index) {
     const Coordinate place = places[index];
-    const double along = map::wrap_x(int64_t{place.x} - origin.x) * per_x + (place.y - origin.y) * per_y;
+    const double along = wrap_x(int64_t{place.x} - origin.x) * per_x + (place.y - origin.y) * per_y;
     ranks[index] = static_cast<Rank>(along) * (Rank{1} << 32) + index;
   }
   return ranks;

@@ -14,7 +14,7 @@ namespace {
 
 template <typename Emit>
 void emit_on_both_sides(Piece piece, Emit emit) {
-  const int32_t east = map::wrap_x(int64_t{piece.end.x} - piece.start.x);
+  const int32_t east = wrap_x(int64_t{piece.end.x} - piece.start.x);
   if (piece.start.x + east != piece.end.x) {
     Piece far_side = piece;
     far_side.start.x = piece.end.x - east;
@@ -42,7 +42,7 @@ void for_each_piece(const map::RoadNetwork& network, RoadId road, Emit emit) {
     const Coordinate to = points[index];
     if (from == to) continue;
     const double step_m = ruler.metres(from, to);
-    const int32_t units = std::max(std::abs(map::wrap_x(int64_t{to.x} - from.x)), std::abs(to.y - from.y));
+    const int32_t units = std::max(std::abs(wrap_x(int64_t{to.x} - from.x)), std::abs(to.y - from.y));
     // Rounding may lengthen a piece by one unit.
     const int32_t count = units / (map::kMaxPieceUnits - 1) + 1;
     for (int32_t part = 0; part < count; ++part) {

@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include "base/text.h"
 #include "net/json.h"
 #include "probes/timestamp.h"
 

@@ -11,11 +11,6 @@ namespace {
 constexpr int kBatchesInFlight = 4;
 constexpr Duration kLeastPause = 200ms;
 
-bool may_pass(Code code) {
-  return code == Code::kUnavailable || code == Code::kDeadlineExceeded || code == Code::kResourceExhausted ||
-         code == Code::kAborted;
-}
-
 }  // namespace
 
 Pusher::Pusher(Send send, OnRejected on_rejected, Options options)
@@ -76,7 +71,7 @@ Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) const 
   const Instant give_up = BootClock::now() + options_.patience;
   while (true) {
     Result<v1::PushProbesResponse> reply = send_(batch.request);
-    if (reply || !may_pass(reply.error().code)) return reply;
+    if (reply || !is_transient(reply.error().code)) return reply;
     const Duration pause = std::max<Duration>(reply.error().retry_after, kLeastPause);
     if (BootClock::now() + pause > give_up) return reply;
     spdlog::warn("trying again from line {}: {}", batch.lines.front(), reply.error().message);

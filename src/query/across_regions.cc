@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "query/path.h"
-
 namespace kestrel::query {
 namespace {
 
@@ -153,11 +151,7 @@ net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<co
     if (!stretch) co_return error_of(stretch);
     stretches.push_back(from_wire(*stretch));
   }
-  overlay::splice(route, stretches);
-  // A label's lengths would cost a path to every border segment, so the route's is added up here.
-  const Path path{route.segments, route.source.offset, route.target.offset};
-  route.length_cm = 0;
-  for (size_t at = 0; at < route.segments.size(); ++at) route.length_cm += path.length_cm(map(), at);
+  overlay::splice(map(), route, stretches);
   co_return Result<>{};
 }
 

@@ -42,7 +42,7 @@ NavigateJob::NavigateJob(const map::Map& map, const Request& request)
 Result<std::string_view> NavigateJob::find_remainder() {
   if (request_.map() != map_.id()) return "other_map";
   for (size_t at = 0; at < segments_.size(); ++at) {
-    if (!map_.segments().contains(segments_[at]) || (at > 0 && !Path{segments_}.turn_ms(map_, at - 1))) {
+    if (!map_.segments().contains(segments_[at]) || (at > 0 && !map::Path{segments_}.turn_ms(map_, at - 1))) {
       return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at, segments_[at]);
     }
   }

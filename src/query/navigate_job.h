@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/path.h"
+#include "map/path.h"
 #include "query/route_job.h"
 
 namespace kestrel::query {
@@ -34,7 +34,7 @@ class NavigateJob {
   RouteJob best_;
   std::vector<SegmentId> segments_;
   // A tail of `segments_`, and empty if there is a problem.
-  Path remainder_;
+  map::Path remainder_;
   Result<std::string_view> problem_;
   std::vector<map::Weight> weights_;
   std::vector<RegionId> regions_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "map/geometry.h"
-#include "query/path.h"
+#include "map/path.h"
 
 namespace kestrel::query {
 namespace {
@@ -77,7 +77,7 @@ Result<v1::RouteResponse> RouteJob::reply() {
     regions_.insert(regions_.end(), route->regions.begin(), route->regions.end());
     map::append_path_points(map_, route->segments, route->source.offset, route->target.offset, line);
     add_leg(*route, request_.with_positions() || request_.with_segment_times(), *response);
-    const Path path{route->segments, route->source.offset, route->target.offset};
+    const map::Path path{route->segments, route->source.offset, route->target.offset};
     for (size_t at = 0; at < legs_[i].weights.size(); ++at) {
       response->add_segment_times_ms(path.driving_ms(at, legs_[i].weights[at]) + *path.turn_ms(map_, at));
     }

@@ -7,12 +7,11 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <csignal>
-#include <limits>
 #include <sstream>
 #include <utility>
 
+#include "base/text.h"
 #include "net/json.h"
 
 namespace kestrel::sim {
@@ -21,36 +20,19 @@ namespace {
 constexpr size_t kLongestLine = 4096;
 constexpr double kLatestOrderS = 1e9;
 
-// NaN, which is in no range, if the text is not a number.
-double parse_number(std::string_view text) {
-  double number = 0;
-  const auto [end, problem] = std::from_chars(text.begin(), text.end(), number);
-  return problem == std::errc{} && end == text.end() ? number : std::numeric_limits<double>::quiet_NaN();
-}
-
 Result<> set_number(Order& order, const std::string& word, const std::vector<Parameter>& parameters) {
   const std::string name = word.substr(0, word.find('='));
   const auto parameter = std::ranges::find(parameters, name, &Parameter::name);
   if (parameter == parameters.end()) return error(Code::kInvalidArgument, "'{}' takes no '{}'", order.verb, name);
-  const double number = parse_number(word.substr(name.size() + 1));
+  const std::optional<double> number = parse_number<double>(word.substr(name.size() + 1));
   if (!(number >= parameter->least && number <= parameter->most)) {
     return error(Code::kInvalidArgument, "'{}': give a number from {} to {}", word, parameter->least, parameter->most);
   }
-  order.numbers[name] = number;
+  order.numbers[name] = *number;
   return {};
 }
 
 }  // namespace
-
-Result<Coordinate> parse_place(const std::string& text) {
-  const size_t comma = text.find(',');
-  const double lon = parse_number(text.substr(0, comma));
-  const double lat = parse_number(comma == std::string::npos ? "" : text.substr(comma + 1));
-  if (!Coordinate::in_range(lon, lat)) {
-    return error(Code::kInvalidArgument, "'{}' is not a place; write LON,LAT in degrees", text);
-  }
-  return Coordinate::from_degrees(lon, lat);
-}
 
 Result<Order> parse_order(const std::string& line, const Grammar& grammar) {
   std::istringstream words{line};
@@ -76,12 +58,12 @@ Session::Session(SessionOptions options, Grammar grammar, std::string items)
     : options_(std::move(options)), grammar_(std::move(grammar)), items_(std::move(items)) {
   for (const std::string& line : options_.timed_orders) {
     const size_t space = line.find(' ');
-    const double second = parse_number(line.substr(0, space));
+    const std::optional<double> second = parse_number<double>(line.substr(0, space));
     if (!(second >= 0 && second < kLatestOrderS) || space == std::string::npos) {
       fail(Code::kInvalidArgument, "'{}': write a second and then an order, as in '60 {}'", line,
            grammar_.begin()->first);
     }
-    timed_.emplace(from_seconds(second), value_or_fail(parse_order(line.substr(space + 1), grammar_)));
+    timed_.emplace(from_seconds(*second), value_or_fail(parse_order(line.substr(space + 1), grammar_)));
   }
 }
 

@@ -35,9 +35,6 @@ using Grammar = std::map<std::string, std::vector<Parameter>>;
 
 Result<Order> parse_order(const std::string& line, const Grammar& grammar);
 
-// Reads "LON,LAT".
-Result<Coordinate> parse_place(const std::string& text);
-
 struct SessionOptions {
   // 0 runs until SIGINT or SIGTERM.
   double seconds = 0;

@@ -1,15 +1,13 @@
 #include "snapshot/archive.h"
 
-#include <fcntl.h>
 #include <fmt/chrono.h>
-#include <unistd.h>
 
 #include <cstring>
 #include <fstream>
 #include <regex>
 
+#include "base/draft_file.h"
 #include "base/hash.h"
-#include "base/scope_exit.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides.h"
 #include "snapshot/packed_bytes.h"
@@ -46,14 +44,9 @@ uint64_t hash_of(const AllSpeeds& speeds) {
 template <typename Write>
 void put_in_place(const fs::path& file, Write write) {
   fs::create_directories(file.parent_path());
-  const fs::path aside = fmt::format("{}.{}.partial", file.string(), ::getpid());
-  const ScopeExit tidy{[&] { ::unlink(aside.c_str()); }};
-  const int descriptor = write(aside) ? ::open(aside.c_str(), O_RDONLY) : -1;
-  const ScopeExit close{[&] { ::close(descriptor); }};
-  if (descriptor < 0 || ::fsync(descriptor) != 0) {
-    fail(Code::kFailedPrecondition, "cannot write {}: {}", file.string(), std::strerror(errno));
-  }
-  fs::rename(aside, file);
+  const DraftFile draft{file};
+  if (!write(draft.path())) draft.fail_to_write();
+  draft.put_in_place(DraftFile::kSynced);
 }
 
 pb::ArchivedSnapshot read_file(const fs::path& folder, SnapshotId id) {

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/draft_file.h"
 #include "base/error.h"
 
 namespace kestrel::snapshot {
@@ -19,12 +20,9 @@ constexpr size_t kChunksInFlight = 32;
 template <typename AppendRows>
 uint64_t write_table(const std::filesystem::path& file, std::string_view header, IdRange<SegmentId> segments,
                      AppendRows append_rows) {
-  const std::filesystem::path partial = file.string() + ".partial";
-  std::ofstream out{partial, std::ios::binary};
-  const auto check = [&] {
-    if (!out) fail(Code::kFailedPrecondition, "cannot write {}: {}", file.string(), std::strerror(errno));
-  };
-  check();
+  const DraftFile draft{file};
+  std::ofstream out{draft.path(), std::ios::binary};
+  if (!out) draft.fail_to_write();
   out << header << '\n';
 
   uint64_t rows = 0;
@@ -41,16 +39,15 @@ uint64_t write_table(const std::filesystem::path& file, std::string_view header,
   };
   const auto write = [&](const std::string& text) {
     rows += std::ranges::count(text, '\n');
-    out << text;
-    check();
+    if (!(out << text)) draft.fail_to_write();
   };
   using enum tbb::filter_mode;
   tbb::parallel_pipeline(kChunksInFlight, tbb::make_filter<void, size_t>(serial_in_order, next_chunk) &
                                               tbb::make_filter<size_t, std::string>(parallel, format) &
                                               tbb::make_filter<std::string, void>(serial_in_order, write));
   out.close();
-  check();
-  std::filesystem::rename(partial, file);
+  if (!out) draft.fail_to_write();
+  draft.put_in_place(DraftFile::kUnsynced);
   return rows;
 }
 

@@ -23,8 +23,7 @@ struct Race {
 
   void take(Result<Out> reply) {
     // An answer from a node that works says more than the silence of another.
-    if (!reply && (failure.code == Code::kUnavailable || failure.code == Code::kDeadlineExceeded))
-      failure = reply.error();
+    if (!reply && is_silence(failure.code)) failure = reply.error();
     if (reply || --unfailed == 0) outcome.set(reply ? std::move(reply) : tl::unexpected{failure});
     std::exchange(news, {}).set({});
   }

@@ -34,10 +34,7 @@ bool are_one_cluster(const Hellos& hellos) {
   });
 }
 
-bool is_worth_retrying(const Error& failure) {
-  return failure.code == Code::kUnavailable || failure.code == Code::kDeadlineExceeded ||
-         failure.code == Code::kAborted;
-}
+bool is_worth_retrying(const Error& failure) { return is_silence(failure.code) || failure.code == Code::kAborted; }
 
 // Each node refuses if it has taken data or restarted since its hello. If some do, the next round starts afresh.
 net::Task<> found_cluster(net::Scope& scope, const std::vector<std::string>& urls, const Hellos& hellos) {

@@ -1,1 +1,1 @@
-kestrel_test(base kestrel_base)
+kestrel_test(base kestrel_base kestrel_test_support)

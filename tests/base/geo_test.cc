@@ -18,6 +18,13 @@ TEST(Geo, APlaneCrossesTheAntimeridian) {
   EXPECT_NEAR(heading_between(west, east), 90, 1e-9);
 }
 
+TEST(Geo, ReadsAPlaceLongitudeFirst) {
+  EXPECT_EQ(parse_place("-8.61, 41.15").value(), Coordinate::from_degrees(-8.61, 41.15));
+  for (const char* text : {"", "-8.61", "-8.61,41.15,90", "0,91", "nan,0", "west,north"}) {
+    EXPECT_FALSE(parse_place(text)) << text;
+  }
+}
+
 TEST(Geo, HeadingsWrapAtNorth) { EXPECT_DOUBLE_EQ(heading_difference(350, 10), 20); }
 
 TEST(Geo, NanIsOutOfRange) { EXPECT_FALSE(Coordinate::in_range(std::nan(""), 0)); }

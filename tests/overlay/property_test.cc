@@ -176,8 +176,10 @@ class Trial {
       for (const Gap& gap : found->gaps) {
         stretches.push_back(value_or_fail(search_.fill(all_, gap, gap.entry.valid() ? targets_[j] : sources_[i])));
       }
-      splice(*found, stretches);
+      const uint64_t length_with_gaps_cm = found->length_cm;
+      splice(map_, *found, stretches);
       ASSERT_NO_FATAL_FAILURE(check_drivable(*found));
+      ASSERT_EQ(found->length_cm, length_with_gaps_cm);
       ASSERT_EQ(found->segments, route(i, j)->segments);
       ASSERT_TRUE(found->source == route(i, j)->source && found->target == route(i, j)->target);
     }

@@ -94,8 +94,9 @@ TEST(Search, LeavesAGapWhereARegionIsNotHeld) {
 
   Gap gap = route.gaps.front();
   EXPECT_EQ(streets.search.fill(some, gap, {}).error().code, Code::kUnavailable);
-  splice(route, std::vector{streets.search.fill(all, gap, {}).value()});
+  splice(streets.town.map(), route, std::vector{streets.search.fill(all, gap, {}).value()});
   EXPECT_THAT(streets.names(route), ElementsAre("AB", "BC", "CD"));
+  EXPECT_EQ(route.length_cm, streets.search.route(all, {from}, {to})->length_cm);
 
   gap.exit = streets.town.segment("CD");
   EXPECT_EQ(streets.search.fill(all, gap, {}).error().code, Code::kInvalidArgument);

@@ -1,7 +1,7 @@
 #include "api/osrm/leg.h"
 
 #include "map/geometry.h"
-#include "query/path.h"
+#include "map/path.h"
 
 namespace kestrel::api::osrm {
 
@@ -31,8 +31,8 @@ std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route) {
   std::vector<Leg> legs;
   size_t first = 0;
   for (const v1::Leg& wire : route.legs()) {
-    const query::Path path{std::span{segments}.subspan(first, wire.segment_count()),
-                           static_cast<uint16_t>(wire.start().offset()), static_cast<uint16_t>(wire.end().offset())};
+    const map::Path path{std::span{segments}.subspan(first, wire.segment_count()),
+                         static_cast<uint16_t>(wire.start().offset()), static_cast<uint16_t>(wire.end().offset())};
     Leg& leg = legs.emplace_back();
     for (size_t at = 0; at < path.segments.size(); ++at) {
       const uint32_t turn_ms = path.turn_ms(map, at).value();

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/draft_file.h"
 #include "base/scope_exit.h"
 #include "cluster/control/replica_planner.h"
 #include "cluster/methods.h"
@@ -40,10 +41,9 @@ std::string last_lines(const fs::path& log) {
 }
 
 void write_whole(const fs::path& file, std::string_view text) {
-  const fs::path aside = file.string() + ".new";
-  if (!(std::ofstream{aside} << text << '\n' << std::flush))
-    fail(Code::kFailedPrecondition, "cannot write {}", aside.string());
-  fs::rename(aside, file);
+  const DraftFile draft{file};
+  if (!(std::ofstream{draft.path()} << text << '\n' << std::flush)) draft.fail_to_write();
+  draft.put_in_place(DraftFile::kUnsynced);
 }
 
 // Otherwise another cluster's nodes on the same ports could be taken for ours.

@@ -89,9 +89,7 @@ net::Task<Result<>> Owner::restore(pb::Seal start) {
     return tracker->restore(*speeds, *evidence);
   };
   const Result<> restored = co_await work(std::move(job));
-  if (restored || restored.error().code == Code::kUnavailable || restored.error().code == Code::kDeadlineExceeded) {
-    co_return restored;
-  }
+  if (restored || is_silence(restored.error().code)) co_return restored;
   // New probes rebuild the speeds within a minute or two, which beats never sealing again.
   spdlog::warn("region {} starts from free flow: {}", region_, restored.error().message);
   co_return Result<>{};

@@ -89,8 +89,7 @@ Peers::Goal Peers::quorum() const {
 }
 
 Error Peers::more_telling(Error so_far, const Error& next) {
-  const auto is_absence = [](Code code) { return code == Code::kUnavailable || code == Code::kDeadlineExceeded; };
-  return is_absence(so_far.code) && !is_absence(next.code) ? next : so_far;
+  return is_silence(so_far.code) && !is_silence(next.code) ? next : so_far;
 }
 
 }  // namespace kestrel::store

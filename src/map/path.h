@@ -6,23 +6,28 @@
 
 #include "map/map.h"
 
-namespace kestrel::query {
+namespace kestrel::map {
 
 // Segments in driving order, from an offset on the first to an offset on the last. Borrows them.
 struct Path {
   // The offsets between which the segment at index `at` is driven.
   uint16_t from(size_t at) const { return at == 0 ? start_offset : 0; }
-  uint16_t to(size_t at) const { return at + 1 == segments.size() ? end_offset : map::Position::kEnd; }
+  uint16_t to(size_t at) const { return at + 1 == segments.size() ? end_offset : Position::kEnd; }
 
-  uint32_t driving_ms(size_t at, map::Weight weight) const { return weight.part_ms(to(at)) - weight.part_ms(from(at)); }
-  uint32_t length_cm(const map::Map& map, size_t at) const {
+  uint32_t driving_ms(size_t at, Weight weight) const { return weight.part_ms(to(at)) - weight.part_ms(from(at)); }
+  uint32_t length_cm(const Map& map, size_t at) const {
     return part_cm(map.segment(segments[at]), to(at)) - part_cm(map.segment(segments[at]), from(at));
   }
+  uint64_t length_cm(const Map& map) const {
+    uint64_t sum = 0;
+    for (size_t at = 0; at < segments.size(); ++at) sum += length_cm(map, at);
+    return sum;
+  }
   // The cost of the turn after a segment: 0 after the last, and nothing if that turn is not allowed.
-  std::optional<uint32_t> turn_ms(const map::Map& map, size_t at) const {
+  std::optional<uint32_t> turn_ms(const Map& map, size_t at) const {
     if (at + 1 == segments.size()) return 0;
-    const std::span<const map::Turn> turns = map.turns(segments[at]);
-    const auto turn = std::ranges::find(turns, segments[at + 1], &map::Turn::to);
+    const std::span<const Turn> turns = map.turns(segments[at]);
+    const auto turn = std::ranges::find(turns, segments[at + 1], &Turn::to);
     return turn == turns.end() ? std::nullopt : std::optional{turn->cost_ms};
   }
 
@@ -31,4 +36,4 @@ struct Path {
   uint16_t end_offset = 0;
 };
 
-}  // namespace kestrel::query
+}  // namespace kestrel::map

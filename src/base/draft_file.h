@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+
+namespace kestrel {
+
+// A file that appears under its name whole or not at all. Until then it lies beside that name, and an earlier file
+// stays as it was. A draft that is never put in place is removed.
+//
+//   const DraftFile draft{file};
+//   write(draft.path());
+//   draft.put_in_place(DraftFile::kSynced);
+class DraftFile {
+ public:
+  // kSynced is whole after a power cut too. kUnsynced is for what is large, and only ever made again on request.
+  enum Durability { kUnsynced, kSynced };
+
+  // Makes no file yet. Processes do not share drafts, but two drafts of one file in one process do.
+  explicit DraftFile(const std::filesystem::path& file);
+  DraftFile(const DraftFile&) = delete;
+  ~DraftFile();
+
+  // Where to write. Flush before put_in_place().
+  const std::filesystem::path& path() const { return draft_; }
+  // Throws a Failure.
+  void put_in_place(Durability durability) const;
+  // Throws a Failure that names the file and gives errno as the cause.
+  [[noreturn]] void fail_to_write() const;
+
+ private:
+  std::filesystem::path file_;
+  std::filesystem::path draft_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,49 @@
+#include "base/draft_file.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "support/temp_dir.h"
+
+namespace kestrel {
+namespace {
+
+class Drafts : public testing::Test {
+ protected:
+  Drafts() { std::ofstream{file_} << "old"; }
+
+  std::string content() const {
+    std::string word;
+    std::ifstream{file_} >> word;
+    return word;
+  }
+  ptrdiff_t file_count() const { return std::distance(std::filesystem::directory_iterator{folder_.path()}, {}); }
+
+  test::TempDir folder_;
+  std::filesystem::path file_ = folder_ / "file";
+};
+
+TEST_F(Drafts, ReplaceTheFileOnlyWhenPutInPlace) {
+  const DraftFile draft{file_};
+  std::ofstream{draft.path()} << "new";
+  EXPECT_EQ(content(), "old");
+  draft.put_in_place(DraftFile::kSynced);
+  EXPECT_EQ(content(), "new");
+  EXPECT_EQ(file_count(), 1);
+}
+
+TEST_F(Drafts, LeaveNothingWhenGivenUp) {
+  {
+    const DraftFile draft{file_};
+    std::ofstream{draft.path()} << "half";
+  }
+  EXPECT_EQ(content(), "old");
+  EXPECT_EQ(file_count(), 1);
+}
+
+TEST_F(Drafts, FailIfNothingWasWritten) { EXPECT_THROW(DraftFile{file_}.put_in_place(DraftFile::kUnsynced), Failure); }
+
+}  // namespace
+}  // namespace kestrel
