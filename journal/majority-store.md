@@ -31,12 +31,30 @@ These were decided by argument, and the other way was not built.
 | Blobs in RocksDB | A file each, which peers fetch | Megabytes in the write-ahead log would sit in front of acknowledgements. And nothing queues for a frozen peer |
 | A set of records for overrides | None | It was written and then removed: overrides travel as one more region |
 
-The price of epochs is that copies can differ in the entries that an earlier start never acknowledged. One region's
-reader may then take such a batch while another's passes over it. Closing that gap needs consensus on the end of each
-epoch, with a takeover when the writer stays dead. The simulation looks for such batches. It saw none among 220,000
-with an unknown outcome, but a scripted case makes one. Two cheaper cures were weighed and not built. Not reading what a
-node got after it heard of the next epoch would hold back acknowledged batches for as long as the writer is dead. Having
-each node append the entries that it discards as new ones would still miss those that it skips while catching up.
+## Whole batches across a restart
+
+The price of epochs is that copies can differ in the entries that an earlier start never acknowledged. In 0.1.0 one
+region's reader could take such a batch while another's passed over it. Random faults never made one among 220,000
+batches with an unknown outcome, but a scripted case did.
+
+| Cure, weighed by argument | Verdict |
+|---|---|
+| Do not read what a node got after it heard of the next epoch | Holds back acknowledged batches for as long as the writer is dead |
+| The same, and another node closes a dead writer's epoch | Right, but it is a leader election for each log |
+| Each node appends again the entries that it discards | Misses those that it skips while catching up |
+| **The writer announces a cutoff, and then catches up again** | Built. It adds one round to a start, and nothing to a batch |
+
+The cutoff is a two-phase commit whose blocking is harmless: if the writer dies halfway, only entries that nobody was
+promised wait for it. Three things that were not obvious:
+
+- The cutoff must itself be settled. If it were only the writer's end, a second restart could lift it over entries that
+  an epoch in between had left out, as in figure 8 of the Raft paper.
+- Two restarts could leave copies that differ in the middle. A copy now checks that it holds the entry that a new one
+  names, and goes back if not.
+- Entries beyond a dead writer's cutoff must not count as backlog, or their regions would refuse pushes for ever.
+
+Runs that interrupt one writer's starts catch a cutoff that is ignored on 22 seeds of 420, and one that is not spread on
+28. They never made copies differ in the middle, so a scripted case does.
 
 ## Lost disks
 

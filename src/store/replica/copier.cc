@@ -97,9 +97,13 @@ net::Task<> Copier::pull(MemberId writer) {
 
 Members Copier::peers_to_pull_from(MemberId writer) {
   if (sources_[writer].last_pushed > scope_.now() - kPushSilence) return {};
+  const auto end_at = [&](const Member& member) { return peers_.view_of(member.id).ends.of(writer); };
   Members ahead = peers_.others_up();
-  std::erase_if(
-      ahead, [&](const Member& member) { return peers_.view_of(member.id).ends.of(writer) <= logs_.of(writer).end(); });
+  uint64_t newest_epoch = 0;
+  for (const Member& member : ahead) newest_epoch = std::max(newest_epoch, end_at(member).epoch);
+  std::erase_if(ahead, [&](const Member& member) {
+    return end_at(member) <= logs_.of(writer).end() || end_at(member).epoch < newest_epoch;
+  });
   return ahead;
 }
 

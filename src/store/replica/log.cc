@@ -35,12 +35,20 @@ net::Task<> Log::load(std::string bounds) {
   if (!whole) storage_.fail({Code::kDataLoss, fmt::format("the log of {:08x} has a gap", writer_.value)});
 }
 
+void Log::settle(Position position) {
+  const Position held = std::min(position, last_up_to(position));
+  if (held.epoch == position.epoch) settled_ = std::max(settled_, std::min(held, synced_end_));
+}
+
 void Log::append(std::span<const EntryPtr> entries) {
   if (entries.empty()) return;
   for (const EntryPtr& entry : entries) {
     KESTREL_CHECK(entry->position() > end_);
     const Position previous = entry->previous();
-    if (previous < end_) drop_orphans(previous);
+    if (previous < end_) {
+      drop_orphans(last_up_to(previous));
+      if (end_ < previous) break;
+    }
     if (previous > end_ || previous.epoch != end_.epoch) unchained_ = entry->position();
     end_ = entry->position();
     storage_.put(key_of(end_), Bytes{entry, &entry->bytes()});
@@ -56,6 +64,7 @@ void Log::trim(Position floor) {
   storage_.erase(key_of(floor_), keys::after(key_of(floor)));
   floor_ = floor;
   end_ = std::max(end_, floor);
+  epoch_ends_.erase(epoch_ends_.begin(), epoch_ends_.lower_bound(floor.epoch));
   while (!stretches_.empty() && stretches_.front().last <= floor) stretches_.pop_front();
   save_bounds();
 }
@@ -117,16 +126,29 @@ std::vector<EntryPtr> Log::read_cache(Position after, Position limit, size_t max
   return entries;
 }
 
-// The writer restarted without these entries, so they were never acknowledged, and other copies lack them.
+Position Log::last_up_to(Position limit) const {
+  const auto later = epoch_ends_.upper_bound(limit.epoch);
+  if (later == epoch_ends_.begin()) return floor_;
+  const auto [epoch, index] = *std::prev(later);
+  return std::max(floor_, std::min(limit, {epoch, index}));
+}
+
+// The writer restarted without these entries, so they were never acknowledged or read.
 void Log::drop_orphans(Position last_kept) {
   storage_.erase(keys::after(key_of(last_kept)), keys::after(key_of(end_)));
   while (!cache_.empty() && cache_.back()->position() > last_kept) {
     cache_bytes_ -= cache_.back()->bytes().size();
     cache_.pop_back();
   }
+  epoch_ends_.erase(epoch_ends_.lower_bound(last_kept.epoch), epoch_ends_.end());
+  epoch_ends_[last_kept.epoch] = last_kept.index;
+  for (Stretch& stretch : stretches_) stretch.last = std::min(stretch.last, last_kept);
+  for (Position* bound : {&end_, &synced_end_, &settled_, &uncached_}) *bound = std::min(*bound, last_kept);
+  ++drops_;
 }
 
 void Log::tally(const Entry& entry) {
+  epoch_ends_[entry.position().epoch] = entry.position().index;
   const Instant now = scope_.now();
   if (stretches_.empty() || now - stretches_.back().arrived > kStretchTime || stretches_.back().bytes > kStretchBytes) {
     stretches_.push_back({.arrived = now});
@@ -147,7 +169,9 @@ void Log::save_bounds() {
   wire::save(end_, *bounds.mutable_end());
   wire::save(unchained_, *bounds.mutable_unchained());
   storage_.put(keys::make(keys::kLogBounds, {writer_.value}), bounds.SerializeAsString());
-  storage_.after_sync([this, end = end_] { synced_end_ = end; });
+  storage_.after_sync([this, end = end_, drops = drops_] {
+    if (drops == drops_) synced_end_ = end;
+  });
 }
 
 }  // namespace kestrel::store

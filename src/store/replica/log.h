@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "store/entry.h"
 #include "store/replica/storage.h"
@@ -8,8 +9,9 @@
 namespace kestrel::store {
 
 // This node's copy of one writer's log. It holds every entry up to its end that was or will be acknowledged, apart
-// from those at or below its floor, which a committed snapshot covers. Copies can differ only in entries that an
-// earlier start of the writer left unacknowledged.
+// from those at or below its floor, which a committed snapshot covers. Two copies that hold the same entry
+// agree on all before it. They can differ at their ends, in *orphans*: entries that a later start of the writer did not
+// go on from. An entry is *settled* once it can never become one.
 class Log {
  public:
   // Entries that arrived at about the same time. The log is trimmed, and its backlog measured, in these.
@@ -36,8 +38,14 @@ class Log {
   Position end() const { return end_; }
   Position synced_end() const { return synced_end_; }
   const std::deque<Stretch>& stretches() const { return stretches_; }
+  // How far this copy may be read.
+  Position settled() const { return std::max(settled_, std::min(floor_, synced_end_)); }
 
-  // The entries must lie beyond the end, in order, with no acknowledged one left out.
+  // Takes note that an entry is settled, and so are those before it that this copy has synced.
+  void settle(Position position);
+
+  // The entries must lie beyond the end, each after the one that it names. Orphans make way for them. If this copy then
+  // lacks what they go on from, it takes none, and its end has moved back to where they must be asked for.
   void append(std::span<const EntryPtr> entries);
   // Drops the entries up to `floor`, and moves the end there if it was lower.
   void trim(Position floor);
@@ -52,6 +60,8 @@ class Log {
   std::string key_of(Position position) const;
   net::Task<std::vector<EntryPtr>> read_disk(Position after, Position limit, size_t max_bytes);
   std::vector<EntryPtr> read_cache(Position after, Position limit, size_t max_bytes) const;
+  // The last entry at or before `limit`, or else the floor.
+  Position last_up_to(Position limit) const;
   void drop_orphans(Position last_kept);
   void tally(const Entry& entry);
   void save_bounds();
@@ -62,8 +72,13 @@ class Log {
   Position floor_;
   Position end_;
   Position synced_end_;
+  Position settled_;
   // The last entry whose predecessor this copy may never have had. Any gap after it is damage.
   Position unchained_;
+  // The last index in each epoch.
+  std::map<uint64_t, uint64_t> epoch_ends_;
+  // Counts the times that orphans were dropped.
+  uint64_t drops_ = 0;
   std::deque<Stretch> stretches_;
   // Every entry after `uncached_`.
   std::deque<EntryPtr> cache_;

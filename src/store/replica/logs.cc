@@ -53,7 +53,8 @@ net::Task<pb::Page> Logs::page_for_peer(MemberId writer, Position after) {
 
 void Logs::take(pb::Page& page) {
   if (storage_.is_congested()) return;
-  Log& log = of(MemberId{page.writer()});
+  const MemberId writer{page.writer()};
+  Log& log = of(writer);
   if (const Position after = wire::position_in(page.after()); log.end() < after) {
     if (!page.covered()) return;
     log.trim(after);
@@ -63,6 +64,8 @@ void Logs::take(pb::Page& page) {
     Result<Entry> entry = Entry::parse(std::move(bytes));
     if (!entry) break;
     if (entry->position() <= (fresh.empty() ? log.end() : fresh.back()->position())) continue;
+    // A page that was long on its way may hold orphans of an earlier start, which must not displace settled entries.
+    if (entry->previous() < log.settled() && entry->position().epoch < roster_.cutoff(writer).epoch) break;
     fresh.push_back(std::make_shared<const Entry>(std::move(*entry)));
   }
   log.append(fresh);
@@ -70,6 +73,7 @@ void Logs::take(pb::Page& page) {
 
 void Logs::cover(ManifestPtr committed) {
   covered_ = committed->covered_everywhere();
+  for (const Coverage& region : committed->coverage) covered_anywhere_.extend(region);
   committed_ = std::move(committed);
 }
 
@@ -107,10 +111,11 @@ IdVector<RegionId, Backlog> Logs::backlog() const {
   IdVector<RegionId, Backlog> backlog;
   for (const auto& [writer, log] : logs_) {
     for (const Log::Stretch& stretch : log.stretches()) {
-      if (stretch.last <= covered_.of(writer)) continue;
+      const Position last = roster_.cut_off({writer, stretch.last});
+      if (last <= covered_.of(writer)) continue;
       backlog.resize(std::max(backlog.size(), stretch.region_bytes.size()));
       for (const RegionId region : stretch.region_bytes.ids()) {
-        if (stretch.region_bytes[region] == 0 || stretch.last <= coverage_of(region).of(writer)) continue;
+        if (stretch.region_bytes[region] == 0 || last <= coverage_of(region).of(writer)) continue;
         backlog[region].bytes += stretch.region_bytes[region];
         backlog[region].age = std::max(backlog[region].age, now - stretch.arrived);
       }

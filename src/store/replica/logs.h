@@ -4,15 +4,15 @@
 
 #include "store/replica.h"
 #include "store/replica/log.h"
-#include "store/wire.h"
+#include "store/replica/roster.h"
 
 namespace kestrel::store {
 
 // This node's copies of all the logs, within their budgets.
 class Logs {
  public:
-  Logs(net::Scope& scope, Storage& storage, const Budgets& budgets)
-      : scope_(scope), storage_(storage), budgets_(budgets) {}
+  Logs(net::Scope& scope, Storage& storage, const Roster& roster, const Budgets& budgets)
+      : scope_(scope), storage_(storage), roster_(roster), budgets_(budgets) {}
 
   net::Task<> load();
 
@@ -29,6 +29,8 @@ class Logs {
 
   // Says which batches may be trimmed or skipped.
   void cover(ManifestPtr committed);
+  // What that manifest has in any of its regions.
+  const Coverage& covered_anywhere() const { return covered_anywhere_; }
   // Drops covered entries that are out of time or room, oldest first.
   void trim(bool short_of_space);
   void shrink_caches();
@@ -42,10 +44,12 @@ class Logs {
  private:
   net::Scope& scope_;
   Storage& storage_;
+  const Roster& roster_;
   const Budgets& budgets_;
   std::map<MemberId, Log> logs_;
   ManifestPtr committed_;
   Coverage covered_;
+  Coverage covered_anywhere_;
 };
 
 }  // namespace kestrel::store

@@ -95,6 +95,7 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   }
   const uint64_t ballot = member_change_.draw_ballot();
   roster_.raise_ballot(ballot);
+  roster_.forget_cutoffs();
   roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
   co_await storage_.synced();
   restart({.cause = "an operator made this the only ingest node"});
@@ -169,25 +170,43 @@ net::Task<> Node::join(uint64_t epoch) {
   scope_.every(kTickPeriod, [this] { tick(); });
   scope_.every(kTrimPeriod, [this] { trim(); });
 
-  const std::string_view doing = roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes";
-  set_state(std::string{doing});
-  for (Instant quiet_until = scope_.now() + 2s;;) {
-    const Result<> caught_up = co_await recovery_.catch_up();
-    if (caught_up) break;
-    if (scope_.now() > quiet_until) set_state(fmt::format("{}, but {}", doing, caught_up.error().message));
-    co_await scope_.sleep(kRetryPause);
-  }
+  co_await catch_up(roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes",
+                    Recovery::kPatience);
   roster_.trust();
   co_await storage_.synced();
   if (ended_) co_return;
 
   disk_.discard_old_tables();
   peers_.start_counting();
+  co_await close_earlier_epochs();
+  if (ended_) co_return;
+
   writer_.begin();
   snapshots_.start();
   phase_ = Phase::kCounting;
   set_state("serving");
   report_status();
+}
+
+net::Task<> Node::catch_up(std::string doing, Duration patience) {
+  set_state(doing);
+  for (Instant quiet_until = scope_.now() + 2s;;) {
+    const Result<> caught_up = co_await recovery_.catch_up(patience);
+    if (caught_up) break;
+    if (scope_.now() > quiet_until) set_state(fmt::format("{}, but {}", doing, caught_up.error().message));
+    co_await scope_.sleep(kRetryPause);
+  }
+}
+
+// The log now holds all that earlier starts acknowledged. But entries that they did not may still spread to a quorum,
+// and be read for some regions, so this start must not go on without them. The cutoff stops that, and catching up with
+// a quorum that knows of it fetches those that were in time.
+net::Task<> Node::close_earlier_epochs() {
+  const MemberId self = roster_.self().id;
+  const Position acknowledged = roster_.cut_off({self, logs_.of(self).end()});
+  while (reads_.settled().of(self) < acknowledged) co_await scope_.sleep(kTickPeriod);
+  roster_.set_cutoff(reads_.settled().of(self));
+  co_await catch_up("catching up", 0s);
 }
 
 void Node::restart(Start start) {

@@ -17,7 +17,7 @@ class Node {
   enum class Phase {
     kOpening,    // Says nothing.
     kSurveying,  // Says hello. Writes nothing.
-    kJoining,    // Has a new epoch and talks to its peers, but is part of no quorum.
+    kJoining,    // Has a new epoch and talks to its peers, and is part of no quorum until it has caught up.
     kCounting,
   };
 
@@ -65,6 +65,8 @@ class Node {
   // Gives this start's epoch, or nothing if the disk must make way for another cluster's.
   net::Task<std::optional<uint64_t>> survey();
   net::Task<> join(uint64_t epoch);
+  net::Task<> catch_up(std::string doing, Duration patience);
+  net::Task<> close_earlier_epochs();
   void restart(Start start);
 
   void tick();
@@ -92,7 +94,7 @@ class Node {
   // The parts only keep the scope while they are made. It comes last, so that its work ends before they do.
   Storage storage_;
   Roster roster_{storage_, options_.url};
-  Logs logs_{scope_, storage_, options_.budgets};
+  Logs logs_{scope_, storage_, roster_, options_.budgets};
   Catalog catalog_{scope_, storage_, options_.budgets};
   Peers peers_{scope_, roster_, logs_};
   Blobs blobs_{scope_, disk_, peers_, options_.budgets};

@@ -42,7 +42,7 @@ void Reads::tick() {
 
 net::Task<Result<pb::ReadReply>> Reads::on_read(pb::ReadRequest& request) {
   advance();
-  const Coverage limits = readable_;
+  const Coverage limits = settled_;
   const std::optional<Instant> complete_as_of = complete_as_of_;
 
   pb::ReadReply reply;
@@ -78,15 +78,27 @@ void Reads::note_bound() {
 
 void Reads::advance() {
   const Coverage synced = logs_.synced_ends();
-  for (const auto& [writer, end] : synced.ends()) {
-    const Position held = std::max(peers_.held_by_quorum(writer, end.epoch), logs_.of(writer).floor());
-    readable_.extend(Receipt{writer, std::min(end, held)});
-  }
-  const auto is_reached = [this](const Bound& bound) { return readable_.covers(bound.ends); };
-  const auto newest = std::find_if(bounds_.rbegin(), bounds_.rend(), is_reached);
+  for (const Receipt& end : synced.ends()) settled_.extend(Receipt{end.writer, settle(end)});
+  const auto newest = std::find_if(bounds_.rbegin(), bounds_.rend(), std::bind_front(&Reads::has_reached, this));
   if (newest == bounds_.rend()) return;
   complete_as_of_ = std::max(complete_as_of_.value_or(newest->time), newest->time);
   bounds_.erase(bounds_.begin(), newest.base());
+}
+
+// An entry is settled if a quorum held it before any of them knew of a later cutoff, because the writer's next start
+// then finds it. What a cutoff or a snapshot names, another node has found to be so.
+Position Reads::settle(const Receipt& end) {
+  Log& log = logs_.of(end.writer);
+  const Cutoff cutoff = roster_.cutoff(end.writer);
+  if (end.position.epoch >= cutoff.epoch) log.settle(peers_.held_by_quorum(end.writer, end.position.epoch));
+  log.settle(cutoff.last);
+  log.settle(logs_.covered_anywhere().of(end.writer));
+  return log.settled();
+}
+
+bool Reads::has_reached(const Bound& bound) const {
+  return std::ranges::all_of(bound.ends.ends(),
+                             [this](const Receipt& end) { return roster_.cut_off(end) <= settled_.of(end.writer); });
 }
 
 net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::vector<Coverage>& cursors,

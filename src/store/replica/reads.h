@@ -6,7 +6,7 @@
 
 namespace kestrel::store {
 
-// Serves readers from this node's copies alone. Heartbeats tell it which entries a quorum holds, and so may be read,
+// Serves readers from this node's copies alone. Heartbeats tell it which entries are settled, and so may be read,
 // and as of when those include everything that was acknowledged anywhere.
 class Reads {
  public:
@@ -14,6 +14,8 @@ class Reads {
       : scope_(scope), roster_(roster), peers_(peers), logs_(logs) {}
 
   void tick();
+  // How far each log may be read.
+  const Coverage& settled() const { return settled_; }
   net::Task<Result<pb::ReadReply>> on_read(pb::ReadRequest& request);
 
  private:
@@ -25,6 +27,8 @@ class Reads {
 
   void note_bound();
   void advance();
+  Position settle(const Receipt& end);
+  bool has_reached(const Bound& bound) const;
   net::Task<> read_log(Receipt limit, const pb::ReadRequest& request, std::vector<Coverage>& cursors,
                        pb::ReadReply& reply);
 
@@ -32,9 +36,9 @@ class Reads {
   const Roster& roster_;
   const Peers& peers_;
   Logs& logs_;
-  Coverage readable_;
+  Coverage settled_;
   std::optional<Instant> complete_as_of_;
-  // Those that `readable_` has not reached yet, oldest first. One may never be reached, if its only holder has died.
+  // Those that `settled_` has not reached yet, oldest first. One may never be reached, if its only holder has died.
   std::deque<Bound> bounds_;
 };
 

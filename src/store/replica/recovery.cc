@@ -4,8 +4,6 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kWitnessTimeout = 3s;
-// More witnesses than are needed make up for a rollback that was too small for any of them to notice.
-constexpr Duration kPatience = 500ms;
 constexpr Duration kStall = 2s;
 constexpr Duration kCheckPeriod = 10ms;
 
@@ -15,12 +13,12 @@ Recovery::Recovery(net::Scope& scope, Storage& storage, const Roster& roster, Pe
                    Catalog& catalog, Blobs& blobs)
     : scope_(scope), storage_(storage), roster_(roster), peers_(peers), logs_(logs), catalog_(catalog), blobs_(blobs) {}
 
-net::Task<Result<>> Recovery::catch_up() {
+net::Task<Result<>> Recovery::catch_up(Duration patience) {
   pb::ShareRequest request;
   *request.mutable_summary() = catalog_.summary();
   request.set_list_blobs(true);
   const Peers::Goal goal = [this](const auto& headers) { return are_enough_witnesses(headers); };
-  const auto witnesses = co_await peers_.poll(wire::kShare, request, kWitnessTimeout, goal, kPatience);
+  const auto witnesses = co_await peers_.poll(wire::kShare, request, kWitnessTimeout, goal, patience);
   if (!witnesses) co_return error(Code::kUnavailable, "too few ingest nodes with sound disks are up");
 
   Coverage ends;
@@ -37,7 +35,7 @@ net::Task<Result<>> Recovery::catch_up() {
 }
 
 net::Task<Result<pb::PeerReply>> Recovery::on_catch_up(pb::CatchUpRequest&) {
-  const Result<> done = co_await catch_up();
+  const Result<> done = co_await catch_up(kPatience);
   co_return done.map([] { return pb::PeerReply{}; });
 }
 

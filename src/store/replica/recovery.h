@@ -8,12 +8,16 @@ namespace kestrel::store {
 // Brings this node up to date with everything that any quorum has vouched for.
 class Recovery {
  public:
+  // More witnesses than are needed make up for a rollback that was too small for any of them to notice.
+  static constexpr Duration kPatience = 500ms;
+
   Recovery(net::Scope& scope, Storage& storage, const Roster& roster, Peers& peers, Logs& logs, Catalog& catalog,
            Blobs& blobs);
 
   // One attempt. The witnesses sync this node's epoch and membership before they say what they hold, so whatever they
-  // vouch for later comes with that news: it voids this node's earlier votes, and fences its earlier starts.
-  net::Task<Result<>> catch_up();
+  // vouch for later comes with that news: it voids this node's earlier votes, and fences its earlier starts. It
+  // waits up to `patience` for more witnesses than it needs.
+  net::Task<Result<>> catch_up(Duration patience);
 
   net::Task<Result<pb::PeerReply>> on_catch_up(pb::CatchUpRequest&);
 

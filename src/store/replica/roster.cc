@@ -40,12 +40,28 @@ void Roster::describe(pb::Roster& roster) const {
     described.set_epoch(progress.epoch);
     described.set_sequence(progress.sequence);
   }
+  for (const auto& [writer, cutoff] : cutoffs_) {
+    pb::Cutoff& described = *roster.add_cutoffs();
+    described.set_writer(writer.value);
+    described.set_epoch(cutoff.epoch);
+    wire::save(cutoff.last, *described.mutable_last());
+  }
 }
 
 Progress Roster::seen(MemberId member) const {
   const auto found = seen_.find(member);
   if (found == seen_.end()) return {};
   return member == self_.id ? Progress{found->second.epoch, storage_.sequence()} : found->second;
+}
+
+Cutoff Roster::cutoff(MemberId writer) const {
+  const auto found = cutoffs_.find(writer);
+  return found == cutoffs_.end() ? Cutoff{} : found->second;
+}
+
+Position Roster::cut_off(const Receipt& end) const {
+  const Cutoff latest = cutoff(end.writer);
+  return end.position.epoch < latest.epoch ? std::min(end.position, latest.last) : end.position;
 }
 
 void Roster::trust() {
@@ -55,6 +71,16 @@ void Roster::trust() {
 
 void Roster::begin_epoch(uint64_t epoch) {
   seen_[self_.id].epoch = epoch;
+  save();
+}
+
+void Roster::set_cutoff(Position last) {
+  cutoffs_[self_.id] = {epoch(), last};
+  save();
+}
+
+void Roster::forget_cutoffs() {
+  cutoffs_.clear();
   save();
 }
 
@@ -84,6 +110,7 @@ void Roster::merge(const pb::Roster& other) {
     has_unsaved_sequences_ = true;
     seen_[member] = theirs;
   }
+  must_save |= merge_cutoffs(other);
   if (must_save) save();
 }
 
@@ -97,6 +124,18 @@ void Roster::adopt(const pb::Roster& roster) {
   membership_ = Membership::from(roster.membership());
   highest_ballot_ = roster.highest_ballot();
   for (const pb::Progress& entry : roster.seen()) seen_[MemberId{entry.member()}] = {entry.epoch(), entry.sequence()};
+  merge_cutoffs(roster);
+}
+
+bool Roster::merge_cutoffs(const pb::Roster& other) {
+  bool has_news = false;
+  for (const pb::Cutoff& theirs : other.cutoffs()) {
+    Cutoff& ours = cutoffs_[MemberId{theirs.writer()}];
+    if (theirs.epoch() <= ours.epoch) continue;
+    ours = {theirs.epoch(), wire::position_in(theirs.last())};
+    has_news = true;
+  }
+  return has_news;
 }
 
 std::string Roster::serialize() const {

@@ -18,8 +18,16 @@ struct Progress {
 
 Progress progress_in(const pb::Roster& roster, MemberId member);
 
-// What this node knows of its cluster: who belongs, and how far each node has been seen to get. All of it only grows,
-// so rosters merge in any order. Changes are on their way to the disk when a call returns.
+// A writer's word, at its start `epoch`, that none of its earlier starts acknowledged anything beyond `last`, which is
+// settled. Whoever knows this leaves it to that start whether the entries beyond are kept.
+struct Cutoff {
+  uint64_t epoch = 0;
+  Position last;
+};
+
+// What this node knows of its cluster: who belongs, how far each node has been seen to get, and each log's latest
+// cutoff. All of it only grows, so rosters merge in any order. Changes are on their way to the disk when a call
+// returns.
 class Roster {
  public:
   Roster(Storage& storage, std::string url) : storage_(storage), self_(std::move(url)) {}
@@ -39,6 +47,9 @@ class Roster {
   uint64_t highest_ballot() const { return highest_ballot_; }
   Progress seen(MemberId member) const;
   uint64_t epoch() const { return seen(self_.id).epoch; }
+  Cutoff cutoff(MemberId writer) const;
+  // The last position, up to `end`, that may have been acknowledged.
+  Position cut_off(const Receipt& end) const;
 
   // Whether the disk holds all that this node ever vouched for. Only then can it tell others what they have missed.
   bool trusted() const { return trusted_; }
@@ -47,15 +58,21 @@ class Roster {
   void trust();
 
   void begin_epoch(uint64_t epoch);
+  // Of this node's own log, for this start.
+  void set_cutoff(Position last);
+  // For when the entries that they name may be lost.
+  void forget_cutoffs();
   void raise_ballot(uint64_t ballot);
   void set_membership(Membership membership);
-  // Takes in all but what `other` says about this node.
+  // Takes in all but how far `other` has seen this node get.
   void merge(const pb::Roster& other);
   // Peers' sequences change with every write, so they are saved only now and then, by this.
   void save_sequences();
 
  private:
   void adopt(const pb::Roster& roster);
+  // True if one was news.
+  bool merge_cutoffs(const pb::Roster& other);
   std::string serialize() const;
   void save();
 
@@ -67,6 +84,7 @@ class Roster {
   Membership membership_;
   uint64_t highest_ballot_ = 0;
   std::map<MemberId, Progress> seen_;
+  std::map<MemberId, Cutoff> cutoffs_;
   bool has_unsaved_sequences_ = false;
 };
 

@@ -68,6 +68,26 @@ void Faults::inject_one() {
   ++fired_[kind.name];
 }
 
+void Faults::interrupt_start(size_t node) {
+  const size_t half = cluster_.members().size() / 2;
+  FaultyDisk& disk = cluster_.node(node).disk;
+  leave_with(node, random_.below(half + 1));
+  if (random_.chance(0.7)) disk.stall(100ms);
+  world_.run_for(world_.between(0ms, 100ms));
+  cluster_.machine(node).cut_power();
+
+  leave_with(node, half);
+  cluster_.machine(node).start();
+  const Instant give_up = world_.now() + 3s;
+  while (!cluster_.node(node).counts() && world_.now() < give_up && !random_.chance(0.0005)) world_.run_for(1ms);
+  if (random_.chance(0.5)) {  // Only peers get the entries of the new epoch, and the next start soon follows.
+    disk.stall(200ms);
+    return world_.run_for(world_.between(0ms, 100ms));
+  }
+  leave_with(node, random_.below(half + 1));
+  world_.run_for(world_.between(0s, 3s));
+}
+
 void Faults::heal(const std::set<size_t>& nodes) {
   healed_ = true;
   world_.network().set_weather({});
@@ -233,6 +253,17 @@ bool Faults::change_members() {
   if (2 * lost > members.size() || (cluster_.is_changing() && random_.chance(0.7))) return false;
   cluster_.begin_change(members, world_.between(1s, 10s));
   return true;
+}
+
+void Faults::leave_with(size_t node, size_t others) {
+  std::set<size_t> side{node};
+  while (side.size() <= others) side.insert(any_node());
+  world_.network().mend_all();
+  for (const size_t from : cluster_.members()) {
+    for (const size_t to : cluster_.members()) {
+      if (side.contains(from) != side.contains(to)) world_.network().cut(cluster_.machine(from), cluster_.machine(to));
+    }
+  }
 }
 
 size_t Faults::any_node() {

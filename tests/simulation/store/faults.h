@@ -12,6 +12,9 @@ class Faults {
   Faults(StoreCluster& cluster, std::vector<Machine*> others);
 
   void inject_one();
+  // Restarts one node, and moves the partitions at the steps of its start, so that its log's copies come to differ.
+  // It runs the world meanwhile.
+  void interrupt_start(size_t node);
   // Ends the faults of these nodes and of the links between them and the other machines, and forgets the rest.
   void heal(const std::set<size_t>& nodes);
 
@@ -44,6 +47,8 @@ class Faults {
   bool garble_blob();
   bool change_members();
 
+  // Mends all links between the voters, and then cuts off all but `node` and `others` more.
+  void leave_with(size_t node, size_t others);
   size_t any_node();
   Machine& any_machine();
   Duration any_duration();

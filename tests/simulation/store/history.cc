@@ -75,15 +75,11 @@ void History::check_reads() {
     const Batch& batch = batches_[number];
     if (!batch.receipt) continue;
     expect(batch.outcome != Outcome::kRefused, "a refused batch was read");
-    bool is_split = false;
     for (const auto& [reader_name, reader] : readers_) {
-      if (!has_passed_over(reader, number)) continue;
-      const bool writer_restarted = reader.reached.of(batch.receipt->writer).epoch > batch.receipt->position.epoch;
-      expect(batch.outcome != Outcome::kAcknowledged, "a reader passed over an acknowledged batch");
-      expect(writer_restarted, "a batch reached only some readers, though its writer never restarted");
-      is_split = true;
+      expect(!has_passed_over(reader, number), batch.outcome == Outcome::kAcknowledged
+                                                   ? "a reader passed over an acknowledged batch"
+                                                   : "a batch reached only some readers");
     }
-    split_batches_ += is_split;
   }
 }
 

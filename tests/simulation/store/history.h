@@ -50,8 +50,6 @@ class History {
   // True if the newest committed manifest has the batches in every region.
   bool is_in_snapshot(const store::Coverage& batches) const;
   size_t skips() const { return skips_; }
-  // Batches that were never acknowledged, and reached some readers but not others. Known after check_reads().
-  size_t split_batches() const { return split_batches_; }
 
  private:
   struct Reader {
@@ -80,7 +78,6 @@ class History {
   std::map<std::string, Reader> readers_;
   std::map<SnapshotId, store::Manifest> committed_;
   size_t skips_ = 0;
-  size_t split_batches_ = 0;
 };
 
 }  // namespace kestrel::simulation

@@ -26,27 +26,28 @@ store::Budgets draw_budgets(uint64_t seed) {
 
 class Run {
  public:
-  Run(uint64_t seed, bool lying_disks)
-      : budgets_(draw_budgets(seed)),
+  Run(uint64_t seed, Trouble trouble)
+      : trouble_(trouble),
+        budgets_(draw_budgets(seed)),
         members_(seed % 2 == 0 ? 3 : 5),
         cluster_(seed, members_, kNodes - members_, budgets_) {
     for (StoreCluster::Node& node : cluster_.nodes()) {
       node.disk.set_sync_time(world_.random().chance(0.8) ? 3ms : 40ms);
-      if (lying_disks) node.disk.lie_about_syncs();
+      if (trouble == Trouble::kLyingDisks) node.disk.lie_about_syncs();
     }
     send_batches();
   }
   ~Run() { world_.shut_down(); }
 
   RunReport finish() {
-    inject_faults();
+    trouble_ == Trouble::kInterruptedStarts ? interrupt_starts() : inject_faults();
     expect_progress_with_a_bare_majority();
     expect_all_to_come_back();
     for (const size_t node : cluster_.members()) expect_to_hold_everything(node);
     expect_history_of_snapshots();
     history_.check_reads();
 
-    RunReport report{history_.violations(), world_.trace(), faults_.fired(), history_.split_batches()};
+    RunReport report{history_.violations(), world_.trace(), faults_.fired()};
     report.counts["batches acknowledged"] = history_.count(History::Outcome::kAcknowledged);
     report.counts["batches refused"] = history_.count(History::Outcome::kRefused);
     report.counts["batches unknown"] = history_.count(History::Outcome::kUnknown);
@@ -86,6 +87,12 @@ class Run {
       // A snapshot would hide the loss of the batches in it.
       if (world_.random().chance(0.1)) publishes_ = !publishes_;
     }
+    publishes_ = true;
+  }
+
+  void interrupt_starts() {
+    publishes_ = world_.random().chance(0.5);
+    for (const Instant end = world_.now() + kFaultTime; world_.now() < end;) faults_.interrupt_start(0);
     publishes_ = true;
   }
 
@@ -136,9 +143,10 @@ class Run {
   // One good copy would hide a bad one from a reader.
   void expect_to_hold_everything(size_t node) {
     const auto is_held = [&](const History::Batch& batch) {
-      return batch.outcome != History::Outcome::kAcknowledged || cluster_.disk_holds(node, *batch.receipt);
+      return !batch.receipt || cluster_.disk_holds(node, *batch.receipt);
     };
-    history_.expect(std::ranges::all_of(history_.batches(), is_held), "a healed node lacks an acknowledged batch");
+    history_.expect(std::ranges::all_of(history_.batches(), is_held),
+                    "a healed node lacks a batch that was acknowledged or read");
     const store::ManifestPtr newest = cluster_.node(node).replica().newest_committed();
     history_.expect(newest && newest->id == history_.newest_committed(), "a healed node lacks the newest snapshot");
   }
@@ -158,6 +166,7 @@ class Run {
     }
   }
 
+  const Trouble trouble_;
   const store::Budgets budgets_;
   const size_t members_;
   bool sends_ = true;
@@ -171,6 +180,6 @@ class Run {
 
 }  // namespace
 
-RunReport run_store_under_faults(uint64_t seed, bool lying_disks) { return Run{seed, lying_disks}.finish(); }
+RunReport run_store_under_faults(uint64_t seed, Trouble trouble) { return Run{seed, trouble}.finish(); }
 
 }  // namespace kestrel::simulation

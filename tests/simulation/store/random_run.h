@@ -12,11 +12,18 @@ struct RunReport {
   uint64_t trace = 0;
   // What happened how often: each kind of fault, and the outcomes of calls.
   std::map<std::string, size_t> counts;
-  size_t split_batches = 0;
+};
+
+enum class Trouble {
+  kAllKinds,
+  // The same, with a planted bug.
+  kLyingDisks,
+  // One node starts again and again, and seldom reaches the same peers.
+  kInterruptedStarts,
 };
 
 // Runs 3 or 5 ingest nodes under load and random faults. Then it heals just a majority and demands progress, heals the
-// rest, and checks what each node holds. `lying_disks` plants a bug.
-RunReport run_store_under_faults(uint64_t seed, bool lying_disks = false);
+// rest, and checks what each node holds.
+RunReport run_store_under_faults(uint64_t seed, Trouble trouble = Trouble::kAllKinds);
 
 }  // namespace kestrel::simulation

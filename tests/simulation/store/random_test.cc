@@ -14,18 +14,23 @@ TEST(StoreUnderFaults, KeepsItsPromises) {
   constexpr size_t kKindsOfFaultAndOutcome = 23;
   const std::vector<uint64_t> chosen = seeds(kQuickSeeds);
   std::map<std::string, size_t> totals;
-  size_t split_batches = 0;
   for (const uint64_t seed : chosen) {
     const RunReport report = run_store_under_faults(seed);
     EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
     for (const auto& [what, count] : report.counts) totals[what] += count;
-    split_batches += report.split_batches;
   }
-  fmt::print("{}; unacknowledged batches that reached only some readers: {}\n", totals, split_batches);
+  fmt::print("{}\n", totals);
   if (chosen.size() < kQuickSeeds) return;
   // A run in which nothing happens keeps every promise.
   EXPECT_EQ(std::ranges::count_if(totals, [](const auto& total) { return total.second > 0; }), kKindsOfFaultAndOutcome);
   EXPECT_GT(totals["batches acknowledged"], 300 * chosen.size());
+}
+
+TEST(StoreUnderFaults, KeepsBatchesWholeThroughInterruptedStarts) {
+  for (const uint64_t seed : seeds(20)) {
+    const RunReport report = run_store_under_faults(seed, Trouble::kInterruptedStarts);
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
+  }
 }
 
 TEST(StoreUnderFaults, ReplaysFromItsSeed) {
@@ -37,7 +42,7 @@ TEST(StoreUnderFaults, ReplaysFromItsSeed) {
 TEST(StoreUnderFaults, DisksThatDoNotSyncAreCaught) {
   bool caught = false;
   for (uint64_t seed = 1; seed <= 20 && !caught; ++seed)
-    caught = !run_store_under_faults(seed, /*lying_disks=*/true).violations.empty();
+    caught = !run_store_under_faults(seed, Trouble::kLyingDisks).violations.empty();
   EXPECT_TRUE(caught);
 }
 

@@ -73,6 +73,18 @@ class StoreStory : public testing::Test {
     EXPECT_TRUE(cluster_->disk_holds(kB, receipt));
   }
 
+  // A's batch for both regions is never acknowledged, and A loses it. A is left down.
+  void leave_a_batch_only_on_c() {
+    wait(1s);
+    cluster_->isolate(kB);
+    wait(2s);
+    cluster_->node(kA).disk.stall(1s);
+    cluster_->send_batch(kA, {kNorth, kSouth});
+    wait(20ms);
+    machine(kA).cut_power();
+    cluster_->world().network().mend_all();
+  }
+
   std::optional<StoreCluster> cluster_;
   std::optional<store::Client> client_;
 };
@@ -165,36 +177,39 @@ TEST_F(StoreStory, AVoteIsVoidOnceItsDiskIsLost) {
   EXPECT_EQ(cluster_->history().batches()[batch].outcome, History::Outcome::kUnknown);
 }
 
-// The limit that docs/store.md states, step by step.
-TEST_F(StoreStory, AnUnacknowledgedBatchThatReachedOneRegionIsCompletedBySendingItAgain) {
-  Network& network = cluster_->world().network();
-  wait(1s);
-  cluster_->isolate(kB);
-  wait(2s);
-  cluster_->node(kA).disk.stall(1s);
-  const size_t batch = cluster_->send_batch(kA, {kNorth, kSouth});
-  wait(20ms);
-  machine(kA).cut_power();  // Only C has the batch.
-  network.mend_all();
+TEST_F(StoreStory, ABatchThatSpreadsAfterItsWriterWentOnWithoutItReachesNoRegion) {
+  leave_a_batch_only_on_c();
   cluster_->isolate(kC);
   machine(kA).start();
   ASSERT_TRUE(cluster_->world().run_until([&] { return counts(kA); }, 10s));
-  network.mend_all();
+  cluster_->world().network().mend_all();
   cluster_->isolate(kA);  // Before B hears where A's log goes on from. B now takes the batch from C.
   wait(5s);
   client_.emplace(cluster_->operator_machine(), cluster_->urls({kB}));
-  const RegionRead north = read(kNorth);
-  network.mend_all();
-  wait(5s);
-  const RegionRead south = read(kSouth);
-  EXPECT_NE(cluster_->history().batches()[batch].outcome, History::Outcome::kAcknowledged);
-  EXPECT_EQ(north.items.size(), 1);
-  EXPECT_EQ(south.items.size(), 0);
+  EXPECT_THAT(read(kNorth).items, testing::IsEmpty());
 
-  value_or_fail(cluster_->append(kA, {kNorth, kSouth}));
-  wait(1s);
-  for (const RegionRead& next : read({{kNorth, north.coverage}, {kSouth, south.coverage}}))
-    EXPECT_EQ(next.items.size(), 1);
+  // While A stays away, the batch holds up neither reads nor pushes.
+  ASSERT_TRUE(commit(seal(1)));
+  wait(2min);
+  EXPECT_GT(read(kNorth).complete_as_of, cluster_->operator_machine().now() - 1s);
+  const Receipt next = append(kB, kSouth);
+  cluster_->world().network().mend_all();
+  wait(5s);
+  EXPECT_THAT(read(kSouth).items, testing::ElementsAre(testing::Field(&RegionRead::Item::receipt, next)));
+}
+
+TEST_F(StoreStory, ABatchThatOneRegionHasReadReachesTheOtherThoughItsWriterLostIt) {
+  leave_a_batch_only_on_c();
+  wait(5s);
+  client_.emplace(cluster_->operator_machine(), cluster_->urls({kC}));
+  EXPECT_EQ(read(kNorth).items.size(), 1);
+  cluster_->isolate(kC);
+  machine(kA).start();
+  wait(5s);
+  client_.emplace(cluster_->operator_machine(), cluster_->urls({kA}));
+  const RegionRead from_disk = read(kSouth);
+  ASSERT_TRUE(from_disk.more);
+  EXPECT_EQ(read({{kSouth, from_disk.coverage}}).front().items.size(), 1);
 }
 
 TEST_F(StoreStory, OneIdHasOneMeaningAndCoverageNeverFalls) {
