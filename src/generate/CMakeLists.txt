@@ -1,1 +1,1 @@
-kestrel_module(generate kestrel_base TBB::tbb Boost::headers ZLIB::ZLIB)
+kestrel_module(generate kestrel_import TBB::tbb Boost::headers ZLIB::ZLIB)

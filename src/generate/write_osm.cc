@@ -3,12 +3,8 @@
 #include <tbb/parallel_pipeline.h>
 
 #include <algorithm>
-#include <osmium/builder/osm_object_builder.hpp>
-#include <osmium/io/pbf_output.hpp>
-#include <osmium/io/xml_output.hpp>
 
-#include "base/draft_file.h"
-#include "base/error.h"
+#include "generate/osm_output.h"
 
 namespace kestrel::generate {
 namespace {
@@ -20,47 +16,15 @@ constexpr size_t kBatchesInFlight = 32;
 constexpr size_t kFirstBufferBytes = 1 << 16;
 constexpr int kPasses = 3;
 
-void add_tags(osmium::builder::Builder& object, const Tags& tags) {
-  osmium::builder::TagListBuilder list{object};
-  for (const auto& [key, value] : tags) list.add_tag(key.data(), key.size(), value.data(), value.size());
-}
-
-void add(Buffer& buffer, const Sketch::Node& node) {
-  osmium::builder::NodeBuilder builder{buffer};
-  builder.set_id(node.id).set_location(osmium::Location{node.place.x, node.place.y});
-  if (node.signal) add_tags(builder, {{"highway", "traffic_signals"}});
-}
-
-void add(Buffer& buffer, const Sketch::Way& way) {
-  osmium::builder::WayBuilder builder{buffer};
-  builder.set_id(way.id);
-  add_tags(builder, way.tags);
-  osmium::builder::WayNodeListBuilder nodes{builder};
-  for (const OsmId node : way.nodes) nodes.add_node_ref(node);
-}
-
-void add(Buffer& buffer, const Sketch::Restriction& restriction) {
-  using enum osmium::item_type;
-  osmium::builder::RelationBuilder builder{buffer};
-  builder.set_id(restriction.id);
-  add_tags(builder, {{"type", "restriction"}, {"restriction", std::string{restriction.kind}}});
-  osmium::builder::RelationMemberListBuilder members{builder};
-  members.add_member(way, restriction.from, "from");
-  members.add_member(restriction.via_is_way ? way : node, restriction.via, "via");
-  members.add_member(way, restriction.to, "to");
-}
-
 class Output {
  public:
-  Output(const Pieces& pieces, const osmium::io::File& file, const Progress& progress)
-      : pieces_(pieces), progress_(progress), writer_(file, header(), osmium::io::overwrite::allow) {}
+  Output(const Pieces& pieces, osmium::io::Writer& writer, const Progress& progress)
+      : pieces_(pieces), progress_(progress), writer_(writer) {}
 
   Summary write() {
-    const Summary summary{.nodes = write_all(&Sketch::nodes),
-                          .ways = write_all(&Sketch::ways),
-                          .restrictions = write_all(&Sketch::restrictions)};
-    writer_.close();
-    return summary;
+    return {.nodes = write_all(&Sketch::nodes),
+            .ways = write_all(&Sketch::ways),
+            .restrictions = write_all(&Sketch::restrictions)};
   }
 
  private:
@@ -69,13 +33,6 @@ class Output {
     size_t pieces = 0;
     size_t objects = 0;
   };
-
-  static osmium::io::Header header() {
-    osmium::io::Header header;
-    header.set("generator", "kestrel");
-    header.set("sorting", "Type_then_ID");
-    return header;
-  }
 
   template <typename T>
   Batch draw_batch(size_t first, std::vector<T> Sketch::* kind) const {
@@ -117,25 +74,16 @@ class Output {
 
   const Pieces& pieces_;
   const Progress& progress_;
-  osmium::io::Writer writer_;
+  osmium::io::Writer& writer_;
   size_t drawn_ = 0;
 };
 
 }  // namespace
 
 Summary write_osm(const Pieces& pieces, const std::filesystem::path& file, const Progress& progress) {
-  if (std::filesystem::exists(file) && !std::filesystem::is_regular_file(file)) {
-    fail(Code::kInvalidArgument, "cannot write {}: it is not a regular file", file.string());
-  }
-  const DraftFile draft{file};
-  const char* format = file.extension() == ".osm" ? "osm,add_metadata=false" : "pbf,add_metadata=false";
-  try {
-    const Summary summary = Output{pieces, osmium::io::File{draft.path().string(), format}, progress}.write();
-    draft.put_in_place(DraftFile::kUnsynced);
-    return summary;
-  } catch (const std::system_error& problem) {
-    fail(Code::kInvalidArgument, "cannot write {}: {}", file.string(), problem.code().message());
-  }
+  Summary summary;
+  write_osm_file(file, [&](osmium::io::Writer& writer) { summary = Output{pieces, writer, progress}.write(); });
+  return summary;
 }
 
 }  // namespace kestrel::generate

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 namespace kestrel::map {
 namespace {
@@ -65,14 +66,31 @@ std::string RegionGrid::to_bytes() const {
 }
 
 std::span<const RegionId> RegionGrid::near(Coordinate place) const {
-  if (runs_.empty()) return {};
-  const auto row = static_cast<uint32_t>((place.y >> kSquareBits) - runs_[0].row);
-  if (row >= first_run_.size() - 1) return {};
+  const std::span<const Run> runs = runs_in(place.y >> kSquareBits);
   const int column = place.x >> kSquareBits;
-  const std::span<const Run> runs{runs_.data() + first_run_[row], runs_.data() + first_run_[row + 1]};
   const auto run = std::ranges::lower_bound(runs, column, {}, &Run::last_column);
   if (run == runs.end() || run->first_column > column) return {};
-  return std::span{regions_}.subspan(run->first_region, run->region_count);
+  return regions_of(*run);
+}
+
+std::vector<RegionId> RegionGrid::overlapping(const RegionGrid& other, RegionId region) const {
+  std::set<RegionId> found;
+  for (const Run& wanted : other.runs_) {
+    if (std::ranges::count(other.regions_of(wanted), region) == 0) continue;
+    const std::span<const Run> runs = runs_in(wanted.row);
+    auto run = std::ranges::lower_bound(runs, wanted.first_column, {}, &Run::last_column);
+    for (; run != runs.end() && run->first_column <= wanted.last_column; ++run) {
+      found.insert(regions_of(*run).begin(), regions_of(*run).end());
+    }
+  }
+  return {found.begin(), found.end()};
+}
+
+std::span<const RegionGrid::Run> RegionGrid::runs_in(int row) const {
+  if (runs_.empty()) return {};
+  const auto index = static_cast<uint32_t>(row - runs_[0].row);
+  if (index >= first_run_.size() - 1) return {};
+  return {runs_.data() + first_run_[index], runs_.data() + first_run_[index + 1]};
 }
 
 }  // namespace kestrel::map

@@ -46,7 +46,15 @@ class RegionGrid {
     return regions.empty() ? RegionId{} : regions.front();
   }
 
+  // The regions of this grid, ascending, that are near some place that `region` of another map's grid is near too.
+  std::vector<RegionId> overlapping(const RegionGrid& other, RegionId region) const;
+
  private:
+  std::span<const Run> runs_in(int row) const;
+  std::span<const RegionId> regions_of(const Run& run) const {
+    return std::span{regions_}.subspan(run.first_region, run.region_count);
+  }
+
   std::vector<Run> runs_;
   std::vector<RegionId> regions_;
   // For each row from the first run's on, and one more: where its runs start.

@@ -22,8 +22,7 @@ constexpr size_t kFixesWorthThreads = 20'000;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
-// The evidence byte of a jammed segment.
-constexpr uint8_t kJamEvidence = Flow::kMostEvidence + 1;
+static_assert(kJamEvidence > Flow::kMostEvidence);
 
 // The times of the latest fixes, thinned out.
 class RecentFixes {

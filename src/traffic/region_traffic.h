@@ -31,6 +31,9 @@ struct Match {
   std::optional<map::Position> position;
 };
 
+// The evidence byte of a jammed segment.
+constexpr uint8_t kJamEvidence = 255;
+
 // Both have one entry for each of the region's segments, in order.
 struct Estimate {
   // Never closed.

@@ -1,0 +1,68 @@
+#include "traffic/carry_over.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "map/same_road.h"
+
+namespace kestrel::traffic {
+
+CarryOver::CarryOver(map::Map from, map::Map to, RegionId region)
+    : from_(std::move(from)),
+      to_(std::move(to)),
+      region_(region),
+      segments_(to_.region(region).segments),
+      known_(segments_.size()) {}
+
+void CarryOver::add(RegionId source, const Estimate& estimate) {
+  const IdRange<SegmentId> segments = from_.region(source).segments;
+  KESTREL_CHECK(estimate.speeds.size() == segments.size() && estimate.evidence.size() == segments.size());
+  for (const SegmentId id : segments) {
+    const map::Speed speed = estimate.speeds[segments.index_of(id)];
+    const uint8_t evidence = estimate.evidence[segments.index_of(id)];
+    if (evidence == 0 || speed.is_closed()) continue;
+    const map::Segment& segment = from_.segment(id);
+    if (!segment.has(map::Segment::kCopy) && is_near(segment.road)) carry(segment, speed, evidence);
+  }
+}
+
+// Spares the search for most roads of a neighbouring region.
+bool CarryOver::is_near(RoadId road) const {
+  return std::ranges::any_of(from_.points(road), [this](Coordinate point) {
+    return std::ranges::count(to_.region_grid().near(point), region_) != 0;
+  });
+}
+
+void CarryOver::carry(const map::Segment& segment, map::Speed speed, uint8_t evidence) {
+  for (const map::Overlap& overlap : map::find_road(to_, map::OsmRoad::of(from_, segment.road))) {
+    const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
+    if (!segments_.contains(found)) continue;
+    const auto share = static_cast<float>(overlap.share_of_found);
+    const float hours_per_km = share / static_cast<float>(speed.kmh());
+    Known& known = known_[segments_.index_of(found)];
+    known.share += share;
+    known.hours_per_km += hours_per_km;
+    if (evidence == kJamEvidence) known.jammed_hours_per_km += hours_per_km;
+    known.evidence += share * static_cast<float>(evidence);
+  }
+}
+
+Estimate CarryOver::estimate() const {
+  Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size())};
+  for (const SegmentId id : segments_) {
+    const Known& known = known_[segments_.index_of(to_.original_of(id))];
+    const map::Speed free_flow = to_.segment(id).free_flow;
+    // Where two old roads have become one, their shares add up to more than the whole.
+    const double whole = std::max(known.share, 1.F);
+    const double hours_per_km = known.hours_per_km + (whole - known.share) / free_flow.kmh();
+    const bool is_jammed = known.jammed_hours_per_km > hours_per_km / 2;
+    const auto evidence = static_cast<uint8_t>(std::min(std::round(known.evidence / whole), kJamEvidence - 1.0));
+
+    const uint32_t index = segments_.index_of(id);
+    estimate.evidence[index] = is_jammed ? kJamEvidence : evidence;
+    estimate.speeds[index] = estimate.evidence[index] == 0 ? free_flow : map::Speed::from_kmh(whole / hours_per_km);
+  }
+  return estimate;
+}
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,48 @@
+// Brings live speeds from the regions of one map into one region of another, by OSM identity. It does no I/O.
+//
+//   CarryOver carry{old_map, new_map, region};
+//   for (const RegionId source : map::regions_overlapping(old_map, new_map, region)) carry.add(source,
+//   estimates[source]); traffic.restore(carry.estimate(), made_unix_ms);
+#pragma once
+
+#include <vector>
+
+#include "map/map.h"
+#include "traffic/region_traffic.h"
+
+namespace kestrel::traffic {
+
+// The parts of a segment that was cut each get its speed. Segments that were joined add up their times, with free flow
+// for any part of which nothing is known. Speeds with no evidence, which are priors and overrides, stay behind.
+//
+// Use from one thread at a time. Keeps copies of the maps, and 16 bytes for each segment of the region.
+class CarryOver {
+ public:
+  CarryOver(map::Map from, map::Map to, RegionId region);
+
+  // Takes the estimate of a region of `from`, each at most once. Its sizes must be that region's.
+  void add(RegionId source, const Estimate& estimate);
+
+  // Segments to which nothing was carried have their free-flow speed and no evidence.
+  Estimate estimate() const;
+
+ private:
+  // Sums over the known parts of a segment, each weighed by its share of the length.
+  struct Known {
+    float share = 0;
+    float hours_per_km = 0;
+    float jammed_hours_per_km = 0;
+    float evidence = 0;
+  };
+
+  bool is_near(RoadId road) const;
+  void carry(const map::Segment& segment, map::Speed speed, uint8_t evidence);
+
+  map::Map from_;
+  map::Map to_;
+  RegionId region_;
+  IdRange<SegmentId> segments_;
+  std::vector<Known> known_;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,2 @@
+kestrel_test(identity kestrel_generate kestrel_traffic kestrel_test_support)
+target_sources(identity_test PRIVATE ../import/drawn_osm.cc)

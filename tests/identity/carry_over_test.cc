@@ -1,0 +1,127 @@
+#include "traffic/carry_over.h"
+
+#include <gmock/gmock.h>
+
+#include <chrono>
+#include <cstdlib>
+
+#include "identity/extracts.h"
+#include "map/same_road.h"
+
+namespace kestrel::traffic {
+namespace {
+
+using import::DrawnOsm;
+
+struct Live {
+  double kmh = 0;
+  uint8_t evidence = 0;
+};
+
+Estimate uniform(const map::Map& map, RegionId region, Live live) {
+  const size_t size = map.region(region).segments.size();
+  return {std::vector(size, map::Speed::from_kmh(live.kmh)), std::vector(size, live.evidence)};
+}
+
+// Two drawn maps of one region each.
+class Update {
+ public:
+  Update(const DrawnOsm& before, const DrawnOsm& after)
+      : before_(test::map_of(before)), after_(test::map_of(after)), old_(uniform(before_, RegionId{0}, {.kmh = 1})) {}
+
+  void set(std::string_view name, Live live) {
+    old_.speeds[test::segment_named(before_, name).value] = map::Speed::from_kmh(live.kmh);
+    old_.evidence[test::segment_named(before_, name).value] = live.evidence;
+  }
+
+  double free_flow_kmh(std::string_view name) const {
+    return after_.segment(test::segment_named(after_, name)).free_flow.kmh();
+  }
+
+  std::pair<double, int> carried(std::string_view name) const {
+    CarryOver carry{before_, after_, RegionId{0}};
+    carry.add(RegionId{0}, old_);
+    const uint32_t index = test::segment_named(after_, name).value;
+    return {carry.estimate().speeds[index].kmh(), carry.estimate().evidence[index]};
+  }
+
+ private:
+  map::Map before_;
+  map::Map after_;
+  Estimate old_;
+};
+
+using testing::Pair;
+
+DrawnOsm whole() { return DrawnOsm{{"A B C", "  D  "}}.way("ABC"); }
+DrawnOsm cut() { return whole().way("BD"); }
+
+TEST(CarryOver, BothPartsOfACutSegmentKeepItsSpeedInItsDirection) {
+  Update update{whole(), cut()};
+  update.set("ABC", {12, 40});
+  EXPECT_THAT(update.carried("AB"), Pair(12, 40));
+  EXPECT_THAT(update.carried("BC"), Pair(12, 40));
+  EXPECT_THAT(update.carried("BA"), Pair(update.free_flow_kmh("BA"), 0));
+  EXPECT_THAT(update.carried("BD"), Pair(update.free_flow_kmh("BD"), 0));
+}
+
+TEST(CarryOver, JoinedSegmentsAddUpTheirTimes) {
+  Update update{cut(), whole()};
+  update.set("AB", {10, 20});
+  update.set("BC", {30, 60});
+  EXPECT_THAT(update.carried("ABC"), Pair(15, 40));
+}
+
+TEST(CarryOver, AJamOnOnePartIsAJamOnTheWhole) {
+  Update update{cut(), whole()};
+  update.set("AB", {2, kJamEvidence});
+  EXPECT_THAT(update.carried("ABC"), Pair(testing::DoubleNear(3.75, 0.25), kJamEvidence));
+}
+
+// Every old segment is at 7 km/h.
+Estimate carry_into(const test::TwoWeeks& maps, RegionId region, const std::vector<RegionId>& sources) {
+  CarryOver carry{maps.before, maps.after, region};
+  for (const RegionId source : sources) carry.add(source, uniform(maps.before, source, {7, 100}));
+  return carry.estimate();
+}
+
+TEST(CarryOver, OverlappingRegionsGiveAllThatTheWholeMapWould) {
+  const test::TwoWeeks maps = test::revised_country(1);
+  ASSERT_NE(maps.before.regions().size(), maps.after.regions().size());
+  std::vector<RegionId> all;
+  for (const RegionId region : maps.before.regions()) all.push_back(region);
+
+  size_t carried = 0;
+  for (const RegionId region : maps.after.regions()) {
+    const std::vector<RegionId> sources = map::regions_overlapping(maps.before, maps.after, region);
+    const Estimate estimate = carry_into(maps, region, sources);
+    EXPECT_EQ(estimate.speeds, carry_into(maps, region, all).speeds);
+    EXPECT_TRUE((RegionTraffic{maps.after, region, {}}.restore(estimate, 0)));
+    carried += std::ranges::count(estimate.speeds, map::Speed::from_kmh(7));
+  }
+  EXPECT_GT(carried, maps.after.segments().size() * 9 / 10);
+}
+
+// Times the map files that KESTREL_OLD_MAP and KESTREL_NEW_MAP name, with evidence on every segment.
+TEST(CarryOver, DISABLED_Measure) {
+  ASSERT_TRUE(std::getenv("KESTREL_OLD_MAP") != nullptr && std::getenv("KESTREL_NEW_MAP") != nullptr);
+  const test::TwoWeeks maps{map::Map::open(std::getenv("KESTREL_OLD_MAP")),
+                            map::Map::open(std::getenv("KESTREL_NEW_MAP"))};
+  size_t left_out = 0;
+  std::chrono::duration<double> total{};
+  std::chrono::duration<double> longest{};
+  for (const RegionId region : maps.after.regions()) {
+    const auto start = std::chrono::steady_clock::now();
+    const Estimate estimate = carry_into(maps, region, map::regions_overlapping(maps.before, maps.after, region));
+    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;
+    total += took;
+    longest = std::max(longest, took);
+    left_out += std::ranges::count(estimate.evidence, 0);
+  }
+  fmt::print("{} of {} segments carried; {:.2f} s for {} regions, and {:.2f} s for the slowest\n",
+             maps.after.segments().size() - left_out, maps.after.segments().size(), total.count(),
+             maps.after.regions().size(), longest.count());
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
