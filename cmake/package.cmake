@@ -15,7 +15,7 @@ install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)
 install(DIRECTORY deploy/prometheus deploy/grafana DESTINATION share/kestrel/deploy)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY docs DESTINATION share/doc/kestrel)
-install(FILES README.md DESTINATION share/doc/kestrel OPTIONAL)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/kestrel)
 install(CODE "set(program $<TARGET_FILE:kestrel>)\nset(home ${home})")
 install(SCRIPT cmake/bundle_libraries.cmake)
 
