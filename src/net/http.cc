@@ -117,7 +117,8 @@ Result<Address> Address::parse(std::string_view url) {
     rest = rest.substr(0, colon);
   }
   if (rest.starts_with('[') && rest.ends_with(']')) rest = rest.substr(1, rest.size() - 2);
-  if (rest.empty() || rest.find_first_of("/@ \r\n") != std::string_view::npos || !port || *port > UINT16_MAX) {
+  const bool lacks_host = rest.find_first_not_of("0123456789") == std::string_view::npos;  // As in a port alone.
+  if (lacks_host || rest.find_first_of("/@ \r\n") != std::string_view::npos || !port || *port > UINT16_MAX) {
     return error(Code::kInvalidArgument, "'{}' is not an address such as http://127.0.0.1:8470", url);
   }
   address.host = rest;

@@ -175,7 +175,7 @@ TEST(Headers, FindFieldsAndCookies) {
 TEST(Address, IsReadInItsUsualForms) {
   EXPECT_EQ(Address::parse("ingest-a:8470")->url(), "http://ingest-a:8470");
   EXPECT_EQ(Address::parse("https://[::1]/")->url(), "https://[::1]:443");
-  for (const char* bad : {"", "http://", "host:99999", "host:port", "ftp://host:1", "http://host:1/path"}) {
+  for (const char* bad : {"", "http://", "8470", "host:99999", "host:port", "ftp://host:1", "http://host:1/path"}) {
     EXPECT_FALSE(Address::parse(bad)) << bad;
   }
 }
