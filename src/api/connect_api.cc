@@ -32,8 +32,7 @@ void serve_connect_api(net::Router& router, Front& front) {
   serve_query(router, client::kNavigate, front);
   for (const auto& [path, access] : kIngestNodeMethods) {
     if (router.handles("POST", path)) continue;
-    router.handle("POST", path, access,
-                  [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); });
+    router.handle_call(path, access, [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); });
   }
 
   client::pb::GetRegionGridResponse grid;

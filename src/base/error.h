@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
+#include <vector>
 
 namespace kestrel {
 
@@ -44,11 +45,18 @@ constexpr bool is_transient(Code code) {
 }
 
 struct Error {
+  // What a program needs to act on the error: a protobuf message, by its full name and its bytes.
+  struct Detail {
+    std::string type;
+    std::string value;
+  };
+
   Code code = Code::kUnknown;
   // Gives the value that was wrong and the remedy.
   std::string message;
   // How long the caller should wait before trying again; zero for no advice.
   std::chrono::milliseconds retry_after{0};
+  std::vector<Detail> details;
 };
 
 template <typename T = void>

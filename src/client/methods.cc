@@ -26,7 +26,7 @@ bool is_bulk(const v1::MatrixRequest& request) {
          request.sources_size() + request.targets_size() > 101;
 }
 
-bool is_bulk(const v1::RouteRequest& request) { return request.points_size() > 8; }
+bool is_bulk(const v1::RouteRequest& request) { return request.points_size() > (request.continue_straight() ? 3 : 8); }
 bool is_bulk(const v1::NavigateRequest& request) { return request.segments_size() > 10'000; }
 
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request) {

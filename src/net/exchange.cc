@@ -35,17 +35,12 @@ void Exchange::respond(Response response) {
 }
 
 Result<> Exchange::decode(google::protobuf::Message& message) {
-  const std::string_view field = request_.headers.find("Content-Type").value_or("");
-  const std::string_view type = field.substr(0, field.find_first_of("; "));
-  json_ = equal_ignoring_case(type, kJsonType);
+  json_ = request_.has_type(kJsonType);
   if (limits_items_) {
     Result<> few = json_ ? check_json_items(request_.body) : check_proto_items(request_.body, *message.GetDescriptor());
     if (!few) return few;
   }
   if (json_) return from_json(request_.body, message);
-  if (!equal_ignoring_case(type, kProtoType)) {
-    return error(Code::kInvalidArgument, "Content-Type is '{}'; send {} or {}", field, kJsonType, kProtoType);
-  }
   if (!message.ParseFromString(request_.body)) {
     return error(Code::kInvalidArgument, "the body is not a valid {}", message.GetTypeName());
   }

@@ -7,6 +7,7 @@
 #include <array>
 #include <charconv>
 
+#include "net/base64.h"
 #include "net/json.h"
 
 namespace kestrel::net {
@@ -21,11 +22,37 @@ constexpr std::array<int, 16> kStatusOfCode = {499, 500, 400, 504, 404, 409, 403
 
 // For a response that is no Connect error, as from a proxy.
 Code code_of_status(int status) {
+  if (status == 400) return Code::kInternal;
   if (status == 401) return Code::kUnauthenticated;
   if (status == 403) return Code::kPermissionDenied;
   if (status == 404) return Code::kUnimplemented;
   if (status == 429 || (status >= 502 && status <= 504)) return Code::kUnavailable;
   return Code::kUnknown;
+}
+
+void append_details(std::string& body, const std::vector<Error::Detail>& details) {
+  if (details.empty()) return;
+  body += R"(,"details":[)";
+  for (const auto& [type, value] : details) {
+    const std::string padded = to_base64(value);
+    body += fmt::format(R"({{"type":"{}","value":"{}"}},)", type, padded.substr(0, padded.find('=')));
+  }
+  body.back() = ']';
+}
+
+std::string text_in(simdjson::simdjson_result<simdjson::dom::element> json) {
+  std::string_view text;
+  return json.get(text) == simdjson::SUCCESS ? std::string{text} : "";
+}
+
+std::vector<Error::Detail> details_in(simdjson::simdjson_result<simdjson::dom::element> json) {
+  std::vector<Error::Detail> details;
+  simdjson::dom::array list;
+  if (json.get(list) != simdjson::SUCCESS) return details;
+  for (const simdjson::dom::element detail : list) {
+    if (auto value = from_base64(text_in(detail["value"]))) details.push_back({text_in(detail["type"]), *value});
+  }
+  return details;
 }
 
 // Removes and returns all up to the next `separator`.
@@ -63,8 +90,9 @@ std::optional<std::string_view> Headers::find(std::string_view name) const {
 
 std::string_view Request::path() const { return std::string_view{target}.substr(0, target.find('?')); }
 
-std::string_view Request::query() const {
-  return std::string_view{target}.substr(std::min(target.size(), path().size() + 1));
+bool Request::has_type(std::string_view type) const {
+  const std::string_view field = headers.find("Content-Type").value_or("");
+  return equal_ignoring_case(field.substr(0, field.find_first_of("; ")), type);
 }
 
 Response make_response(int status, std::string_view content_type, std::string body) {
@@ -76,6 +104,7 @@ Response make_response(int status, std::string_view content_type, std::string bo
 Response error_response(const Error& error) {
   std::string body = fmt::format(R"({{"code":"{}","message":)", code_name(error.code));
   append_json_string(body, error.message);
+  append_details(body, error.details);
   body += '}';
   Response response = make_response(kStatusOfCode.at(static_cast<size_t>(error.code)), kJsonType, std::move(body));
   if (error.retry_after > 0ms) {
@@ -90,10 +119,8 @@ Error error_in(const Response& failed) {
   const std::chrono::milliseconds wait{parse_unsigned(failed.headers.find(kRetryAfterMs).value_or("")).value_or(0)};
   simdjson::dom::parser parser;
   const auto json = parser.parse(failed.body);
-  std::string_view code;
-  std::string_view message;
-  if (json["code"].get(code) == simdjson::SUCCESS && json["message"].get(message) == simdjson::SUCCESS) {
-    return {code_named(code), std::string{message}, wait};
+  if (const std::string code = text_in(json["code"]); code == code_name(code_named(code))) {
+    return {code_named(code), text_in(json["message"]), wait, details_in(json["details"])};
   }
   return {code_of_status(failed.status), fmt::format("HTTP {}: {}", failed.status, failed.body.substr(0, 200)), wait};
 }

@@ -30,9 +30,10 @@ class Headers {
 
 // The transport adds Host, Content-Length and the like.
 struct Request {
-  // The target up to '?', and what follows it. Neither is unescaped.
+  // The target up to '?', not unescaped.
   std::string_view path() const;
-  std::string_view query() const;
+  // Whether Content-Type names this type, with any parameters.
+  bool has_type(std::string_view type) const;
 
   std::string verb = "POST";
   std::string target;
@@ -50,7 +51,8 @@ struct Response {
 
 Response make_response(int status, std::string_view content_type, std::string body);
 
-// A Connect error, with Retry-After if the error advises a wait, and back.
+// A Connect error, with Retry-After if the error advises a wait, and back. Any other failed response gets its code from
+// its status.
 Response error_response(const Error& error);
 Error error_in(const Response& failed);
 

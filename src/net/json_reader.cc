@@ -1,13 +1,12 @@
-#include <openssl/evp.h>
 #include <simdjson.h>
 
-#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <limits>
 #include <optional>
 #include <utility>
 
+#include "net/base64.h"
 #include "net/json.h"
 
 namespace kestrel::net {
@@ -59,23 +58,7 @@ std::optional<std::string> as_text(Json json) {
   return text ? std::optional{std::string{*text}} : std::nullopt;
 }
 
-// Either alphabet, padded or not.
-std::optional<std::string> as_bytes(Json json) {
-  std::optional<std::string> text = as_text(json);
-  if (!text) return std::nullopt;
-  while (text->ends_with('=')) text->pop_back();
-  std::ranges::replace(*text, '-', '+');
-  std::ranges::replace(*text, '_', '/');
-  const size_t length = text->size() * 3 / 4;
-  text->resize((text->size() + 3) / 4 * 4, 'A');
-  std::string bytes(text->size(), '\0');
-  if (EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()), reinterpret_cast<const uint8_t*>(text->data()),
-                      static_cast<int>(text->size())) < 0) {
-    return std::nullopt;
-  }
-  bytes.resize(length);
-  return bytes;
-}
+std::optional<std::string> as_bytes(Json json) { return json.is_string() ? from_base64(*as_text(json)) : std::nullopt; }
 
 std::optional<int> as_enum(Json json, const FieldDescriptor& field) {
   if (!json.is_string()) return as_number<int>(json);
@@ -127,7 +110,14 @@ class Reader {
 
   bool read_field(Json json, const Slot& slot) {
     if (json.is_null()) return true;
-    if (!slot.field.is_repeated()) return read_value(json, slot);
+    const auto& [message, reflection, field] = slot;
+    if (const auto* choice = field.real_containing_oneof()) {
+      const FieldDescriptor* chosen = reflection.GetOneofFieldDescriptor(message, choice);
+      if (chosen != nullptr && chosen != &field) return refuse("cannot be given with " + chosen->json_name());
+    }
+    // Of a field that comes twice the last counts, where adding to it would join the two.
+    if (field.is_repeated() || field.message_type() != nullptr) reflection.ClearField(&message, &field);
+    if (!field.is_repeated()) return read_value(json, slot);
     const auto list = as<simdjson::dom::array>(json);
     if (!list) return refuse("expected a list");
     size_t index = 0;

@@ -1,10 +1,10 @@
 #include <fmt/compile.h>
-#include <openssl/evp.h>
 #include <simdjson.h>
 
 #include <array>
 #include <cmath>
 
+#include "net/base64.h"
 #include "net/json.h"
 
 namespace kestrel::net {
@@ -21,21 +21,16 @@ void append_number(std::string& out, T number) {
       out += std::isnan(number) ? R"("NaN")" : number > 0 ? R"("Infinity")" : R"("-Infinity")";
       return;
     }
+    if (number == 0 && std::signbit(number)) {
+      out += "-0.0";  // Parsers take "-0" for a whole number, and lose its sign.
+      return;
+    }
   }
   constexpr bool kQuoted = std::is_integral_v<T> && sizeof(T) == 8;
   std::array<char, 32> digits;
   if (kQuoted) out += '"';
   out.append(digits.data(), fmt::format_to(digits.data(), FMT_COMPILE("{}"), number) - digits.data());
   if (kQuoted) out += '"';
-}
-
-void append_base64(std::string& out, const std::string& bytes) {
-  out += '"';
-  const size_t start = out.size();
-  out.resize(start + (bytes.size() + 2) / 3 * 4 + 1);
-  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(&out[start]), reinterpret_cast<const uint8_t*>(bytes.data()),
-                  static_cast<int>(bytes.size()));
-  out.back() = '"';  // In place of the terminating zero.
 }
 
 void append_message(std::string& out, const Message& message);
@@ -78,7 +73,7 @@ void append_value(std::string& out, const Value& value) {
     }
     case FieldDescriptor::CPPTYPE_STRING: {
       const std::string text = value.get(&Reflection::GetString, &Reflection::GetRepeatedString);
-      return field.type() == FieldDescriptor::TYPE_BYTES ? append_base64(out, text) : append_json_string(out, text);
+      return append_json_string(out, field.type() == FieldDescriptor::TYPE_BYTES ? to_base64(text) : text);
     }
     case FieldDescriptor::CPPTYPE_MESSAGE:
       return append_message(out, index < 0 ? reflection.GetMessage(message, &field)

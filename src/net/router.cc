@@ -15,6 +15,18 @@ void Router::handle(std::string_view verb, std::string_view path, Access access,
   routes.push_back({std::string{verb}, access, std::move(handler), paths_.size() - 1});
 }
 
+void Router::handle_call(std::string_view path, Access access, Handler handler) {
+  handle("POST", path, access, [handler = std::move(handler)](const ExchangePtr& exchange) {
+    const Request& request = exchange->request();
+    if (request.has_type(kProtoType) || request.has_type(kJsonType)) return handler(exchange);
+    const std::string_view type = request.headers.find("Content-Type").value_or("");
+    Response refusal = error_response(
+        {Code::kInvalidArgument, fmt::format("Content-Type is '{}'; send {} or {}", type, kJsonType, kProtoType)});
+    refusal.status = 415;
+    exchange->respond(std::move(refusal));
+  });
+}
+
 bool Router::handles(std::string_view verb, std::string_view path) const { return find(verb, path).has_value(); }
 
 std::optional<Access> Router::access_of(std::string_view verb, std::string_view path) const {

@@ -31,10 +31,13 @@ class Router {
   // A path has one handler for each verb, and that of GET also takes HEAD.
   void handle(std::string_view verb, std::string_view path, Access access, Handler handler);
 
+  // A Connect call whose handler decodes the request itself, or passes it on. It gets only those in JSON or protobuf.
+  void handle_call(std::string_view path, Access access, Handler handler);
+
   // `handler(Call<In, Out>)` gets only requests that could be decoded.
   template <typename In, typename Out, typename F>
   void handle(const Method<In, Out>& method, F handler) {
-    handle("POST", method.path, method.access, [handler = std::move(handler)](const ExchangePtr& exchange) {
+    handle_call(method.path, method.access, [handler = std::move(handler)](const ExchangePtr& exchange) {
       Call<In, Out> call{exchange};
       if (const Result<> decoded = exchange->decode(call.request()); !decoded) return exchange->fail(decoded.error());
       handler(std::move(call));

@@ -51,7 +51,8 @@ Result<> check_request(const v1::MatrixRequest& request) {
 }
 
 Result<> check_request(const v1::RouteRequest& request) {
-  return check_points("points", request.points(), 2, kMaxRoutePoints);
+  return check_points("points", request.points(), 2,
+                      request.continue_straight() ? kMaxStraightRoutePoints : kMaxRoutePoints);
 }
 
 Result<> check_request(const v1::NavigateRequest& request) {

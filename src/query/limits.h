@@ -9,6 +9,8 @@ namespace kestrel::query {
 constexpr int kMaxMatrixSide = 10'000;
 constexpr int64_t kMaxMatrixPairs = 1'000'000;
 constexpr int kMaxRoutePoints = 500;
+// Each leg is then searched for every direction at both of its ends.
+constexpr int kMaxStraightRoutePoints = 100;
 constexpr int kMaxRouteSegments = 200'000;
 
 // Fails with `invalid_argument`, naming the field.

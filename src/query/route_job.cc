@@ -21,14 +21,37 @@ void add_leg(const overlay::Route& route, bool with_positions, v1::RouteResponse
   for (const SegmentId segment : route.segments) response.add_segments(segment.value);
 }
 
+Error off_map_error(int index, const v1::Point& point) {
+  v1::Unplaced unplaced;
+  unplaced.set_side("point");
+  unplaced.set_index(index);
+  unplaced.set_reason(off_map_reason(point));
+  return {.code = Code::kNotFound,
+          .message = fmt::format("points[{}]: {}", index, unplaced.reason()),
+          .details = {{unplaced.GetTypeName(), unplaced.SerializeAsString()}}};
+}
+
 }  // namespace
 
-RouteJob::RouteJob(const map::Map& map, const Request& request)
-    : map_(map), request_(request), snaps_(snap_all(map, request.points())) {
-  if (!std::ranges::all_of(snaps_, &map::Snap::placed)) return;
-  for (size_t i = 1; i < snaps_.size(); ++i) {
-    legs_.push_back({Side{map, {&snaps_[i - 1], 1}, overlay::Direction::kFromSource},
-                     Side{map, {&snaps_[i], 1}, overlay::Direction::kToTarget}});
+RouteJob::RouteJob(const map::Map& map, const Request& request) : map_(map), request_(request) {
+  const std::vector<map::Snap> snaps = snap_all(map, request.points());
+  for (int point = 0; point < request.points_size(); ++point) add_stops(point, snaps[point]);
+  if (!std::ranges::all_of(snaps, &map::Snap::placed)) return;
+  for (size_t from = 0; from < stops_.size(); ++from) {
+    for (const Stop& to : std::ranges::equal_range(stops_, stops_[from].point + 1, {}, &Stop::point)) {
+      legs_.push_back({.from = from,
+                       .to = static_cast<size_t>(&to - stops_.data()),
+                       .source = Side{map, {&stops_[from].snap, 1}, overlay::Direction::kFromSource},
+                       .target = Side{map, {&to.snap, 1}, overlay::Direction::kToTarget}});
+    }
+  }
+}
+
+void RouteJob::add_stops(int point, const map::Snap& snap) {
+  const bool is_waypoint = point > 0 && point + 1 < request_.points_size();
+  if (!request_.continue_straight() || !is_waypoint || !snap.placed()) return stops_.push_back({point, snap});
+  for (const map::Position position : snap.positions()) {
+    stops_.push_back({point, {.place = snap.place, .distance_m = snap.distance_m, .count = 1, .slots = {position}}});
   }
 }
 
@@ -61,25 +84,49 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
   co_return Result<>{};
 }
 
-Result<v1::RouteResponse> RouteJob::reply() {
-  for (int i = 0; i < request_.points_size(); ++i) {
-    if (!snaps_[i].placed()) return error(Code::kNotFound, "points[{}]: {}", i, off_map_reason(request_.points(i)));
+Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
+  struct Arrival {
+    uint64_t time_ms = 0;
+    const Leg* by = nullptr;
+  };
+  std::vector<std::optional<Arrival>> arrivals(stops_.size());
+  arrivals.front() = Arrival{};
+  int reached = 0;
+  for (const Leg& leg : legs_) {
+    if (!leg.route || !arrivals[leg.from]) continue;
+    const uint64_t time_ms = arrivals[leg.from]->time_ms + leg.route->time_ms;
+    if (!arrivals[leg.to] || time_ms < arrivals[leg.to]->time_ms) arrivals[leg.to] = Arrival{time_ms, &leg};
+    reached = stops_[leg.to].point;
   }
+  if (!arrivals.back()) {
+    return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", reached, reached + 1);
+  }
+  std::vector<const Leg*> legs;
+  for (const Leg* leg = arrivals.back()->by; leg != nullptr; leg = arrivals[leg->from]->by) legs.push_back(leg);
+  std::ranges::reverse(legs);
+  return legs;
+}
+
+Result<v1::RouteResponse> RouteJob::reply() {
+  for (const auto& [point, snap] : stops_) {
+    if (!snap.placed()) return tl::unexpected{off_map_error(point, request_.points(point))};
+  }
+  const Result<std::vector<const Leg*>> legs = fastest_legs();
+  if (!legs) return error_of(legs);
   Result<Response> response;
   uint64_t time_ms = 0;
   uint64_t length_cm = 0;
   std::vector<Coordinate> line;
-  for (size_t i = 0; i < legs_.size(); ++i) {
-    const std::optional<overlay::Route>& route = legs_[i].route;
-    if (!route) return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", i, i + 1);
+  for (const Leg* leg : *legs) {
+    const std::optional<overlay::Route>& route = leg->route;
     time_ms += route->time_ms;
     length_cm += route->length_cm;
     regions_.insert(regions_.end(), route->regions.begin(), route->regions.end());
     map::append_path_points(map_, route->segments, route->source.offset, route->target.offset, line);
     add_leg(*route, request_.with_positions() || request_.with_segment_times(), *response);
     const map::Path path{route->segments, route->source.offset, route->target.offset};
-    for (size_t at = 0; at < legs_[i].weights.size(); ++at) {
-      response->add_segment_times_ms(path.driving_ms(at, legs_[i].weights[at]) + *path.turn_ms(map_, at));
+    for (size_t at = 0; at < leg->weights.size(); ++at) {
+      response->add_segment_times_ms(path.driving_ms(at, leg->weights[at]) + *path.turn_ms(map_, at));
     }
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");

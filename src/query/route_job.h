@@ -22,7 +22,15 @@ class RouteJob {
   std::span<const RegionId> regions_used() const { return regions_; }
 
  private:
+  // One way to pass a point: all of its positions, or only one of them if the car must leave as it arrived.
+  struct Stop {
+    int point = 0;
+    map::Snap snap;
+  };
   struct Leg {
+    // Indexes of stops.
+    size_t from = 0;
+    size_t to = 0;
     Side source;
     Side target;
     std::optional<overlay::Route> route;
@@ -30,10 +38,15 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
+  void add_stops(int point, const map::Snap& snap);
+  // The legs of the fastest way past every point, in driving order.
+  Result<std::vector<const Leg*>> fastest_legs() const;
+
   const map::Map& map_;
   const Request& request_;
-  std::vector<map::Snap> snaps_;
-  // Empty if a point is off the map.
+  // By point.
+  std::vector<Stop> stops_;
+  // From each stop to each of the next point's, by point. Empty if a point is off the map.
   std::vector<Leg> legs_;
   std::vector<RegionId> regions_;
 };

@@ -65,7 +65,7 @@ LiveMap::LiveMap(const map::Map& map, net::Router& router, LiveMapOptions option
     : map_(map), options_(std::move(options)), thread_(kMostWaiting, kRestAfter, [this] { speeds_.reset(); }) {
   serve_page(router);
   router.handle("GET", fmt::format("{}*", kTilePath), net::Access::kQuery, std::bind_front(&LiveMap::serve_tile, this));
-  router.handle("POST", kOverview.path, kOverview.access, [this](const net::ExchangePtr& exchange) {
+  router.handle_call(kOverview.path, kOverview.access, [this](const net::ExchangePtr& exchange) {
     pb::OverviewRequest request;
     value_or_fail(exchange->decode(request));
     when_spare(exchange, [this, exchange] { exchange->respond(overview(), {}); });

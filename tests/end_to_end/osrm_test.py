@@ -20,6 +20,7 @@ class Osrm(ClusterTest):
             connection.sendall(f"GET {target} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".encode())
             head, body = connection.makefile("rb").read().split(b"\r\n\r\n", 1)
         reply = json.loads(body)
+        self.assertTrue(reply["code"] != "Ok" or b"Cache-Control: no-store" in head)
         self.assertEqual(int(head.split()[1]), 200 if reply["code"] == "Ok" else 400, reply)
         return reply
 
@@ -74,6 +75,17 @@ class Osrm(ClusterTest):
         precise = self.call("Route", {"points": self.points})["polyline"]
         self.assertEqual(route("overview=full&geometries=polyline6")["geometry"], precise)
 
+    def test_continue_straight_leaves_a_waypoint_as_it_arrived(self):
+        home, away = self.places.split(";")[:2]
+        reply = self.get(f"/route/v1/car/{home};{away};{home}?continue_straight=true&annotations=nodes")
+        there, back = (leg["annotation"]["nodes"] for leg in reply["routes"][0]["legs"])
+        self.assertEqual(there[-2:], back[:2])
+
+    def test_every_node_names_the_point_of_a_route_that_is_off_the_map(self):
+        for url in self.urls:
+            reply = self.get(f"/route/v1/car/{self.places};1,1;{self.places}", url)
+            self.assertEqual((reply["code"], reply["message"].split()[-1]), ("NoSegment", "3"))
+
     def test_nearest(self):
         waypoints = self.get(f"/nearest/v1/car/{self.places.split(';')[0]}?number=5")["waypoints"]
         self.assertEqual(len({frozenset(waypoint["nodes"]) for waypoint in waypoints}), 5)
@@ -85,6 +97,8 @@ class Osrm(ClusterTest):
             (f"/table/v1/car/{self.places};1,1?sources=3;0", "NoSegment", "coordinate 3"),
             (f"/route/v1/car/{self.places};1,1", "NoSegment", "coordinate 3"),
             ("/route/v1/car/polyline(_p~iF~ps%7CU_ulLnnqC)", "NoSegment", "coordinate 0"),
+            ("/route/v1/car/polyline(_p~iF~ps|U?nnqC)?steps=true", "NoSegment", "coordinate 0"),
+            ("/route/v1/car/polyline7(_p~iF~ps|U_ulLnnqC)", "InvalidQuery", "0 is not lon,lat"),
             (f"/table/v1/car/{self.places}?exclude=toll", "InvalidQuery", "exclude=toll"),
             (f"/table/v1/car/{self.places}?depart=9", "InvalidQuery", "option depart"),
             (f"/table/v1/car/{self.places}?sources=3", "InvalidOptions", "index of a coordinate"),

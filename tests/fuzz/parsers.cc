@@ -83,8 +83,7 @@ bool parse_json_as(std::string_view text) {
   Message again;
   const std::string written = net::to_json(message);
   KESTREL_CHECK(net::from_json(written, again));
-  // "-0" is read as 0, which means the same.
-  KESTREL_CHECK(net::to_json(again) == written || written.find("-0") != std::string::npos);
+  KESTREL_CHECK(net::to_json(again) == written);
   if constexpr (std::is_same_v<Message, v1::PushProbesRequest>) {
     std::ignore = ingest::pack_batch(world().map, message, kNowUnixMs);
   } else if constexpr (!std::is_same_v<Message, v1::SetOverrideRequest>) {
@@ -213,7 +212,7 @@ std::vector<Parser> text_parsers() {
       {"json",
        parse_json,
        {R"({"sources":[{"lon":10.5,"lat":-4e1,"curb":true}],"targets":[{"radiusM":null}],"minSnapshot":"12"})",
-        R"({"position":{"heading":90},"segments":[1,2],"map":"\u00e9\n"})",
+        R"({"position":{"heading":90,"lon":-0.0},"segments":[1,2],"map":"\u00e9\n"})",
         R"({"probes":[{"driver":"d","unixMs":"1800000000000","lon":10.001,"lat":45,"speed":3,"accuracy":5}]})",
         R"({"name":"a","roads":{"ways":["5"],"boxes":[{"west":1}]},"speedKmh":30})"}},
       {"osrm_url",

@@ -94,6 +94,24 @@ TEST_F(HttpTest, ReadsAChunkedBody) {
               EndsWith(kOne));
 }
 
+TEST_F(HttpTest, TakesNoFieldFromATrailer) {
+  EXPECT_THAT(answer_to("POST /test/Echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                        "2\r\n{}\r\n0\r\nContent-Type: application/json\r\n\r\n"),
+              StartsWith("HTTP/1.1 415"));
+}
+
+TEST_F(HttpTest, TakesAWholeUrlAsItsPath) {
+  EXPECT_THAT(answer_to(post(kOne, "", url + "/test/Echo")), AllOf(StartsWith(kOk), EndsWith(kOne)));
+}
+
+TEST(HttpHead, GetsTheLengthOfTheBodyWithoutIt) {
+  EchoServer echo;
+  echo.router.handle("GET", "/page", Access::kOpen,
+                     [](const ExchangePtr& exchange) { exchange->respond(make_response(200, kTextType, "words")); });
+  EXPECT_THAT(RawClient{echo.start()}.send("HEAD /page HTTP/1.1\r\n\r\n").finish().read(),
+              AllOf(HasSubstr("Content-Length: 5\r\n"), EndsWith("\r\n\r\n")));
+}
+
 TEST_F(HttpTest, LetsAClientContinue) {
   const std::string request = post(kOne, "Expect: 100-continue\r\n");
   RawClient client{url};
@@ -113,6 +131,7 @@ TEST_F(HttpTest, NamesWhatIsWrongWithARequest) {
       {"POST /test/Echo HTTP/1.1\r\nContent-Type: application/proto\r\nContent-Length: 1\r\n\r\n\xfe",
        "not a valid kestrel.v1"},
       {post("{}", "Content-Encoding: gzip\r\n"), "compressed requests are not supported"},
+      {"POST /test/Echo HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n" + post(kOne), "malformed HTTP"},
       {post("{}", "Content-Length: 7\r\n"), "malformed HTTP"},
       {post("{}", "Long: " + std::string(2'000, 'x') + "\r\n"), "longer than 1000 bytes"},
       {post(std::string(3'000'000, ' ')), "over the limit of 200000"},
@@ -170,6 +189,18 @@ TEST(Headers, FindFieldsAndCookies) {
   headers.add("Note", "a\r\nForged: b");
   EXPECT_EQ(headers.find("Forged"), std::nullopt);
   EXPECT_EQ(headers.find("NOTE"), "a  Forged: b");
+}
+
+TEST(ConnectError, CarriesItsDetailsUnpadded) {
+  const Response response = error_response({.code = Code::kNotFound, .message = "m", .details = {{"a.B", "\xff"}}});
+  EXPECT_EQ(response.body, R"({"code":"not_found","message":"m","details":[{"type":"a.B","value":"/w"}]})");
+  EXPECT_THAT(error_in(response).details, testing::ElementsAre(testing::FieldsAre("a.B", "\xff")));
+}
+
+TEST(ConnectError, TakesItsCodeFromTheStatusIfTheBodyHasNone) {
+  EXPECT_EQ(error_in({.status = 404, .body = R"({"code":"not_found"})"}).code, Code::kNotFound);
+  EXPECT_EQ(error_in({.status = 503, .body = R"({"code":"Busy","message":"a proxy's"})"}).code, Code::kUnavailable);
+  EXPECT_EQ(error_in({.status = 400, .body = "<html>"}).code, Code::kInternal);
 }
 
 TEST(Address, IsReadInItsUsualForms) {

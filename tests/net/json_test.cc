@@ -69,6 +69,20 @@ TEST(Json, ReadsEverySpellingThatTheMappingAllows) {
             R"({"small":-7,"smallUnsigned":2000,"large":"12","blob":"+/8=","kind":"OTHER","reals":["NaN",1.5]})");
 }
 
+TEST(Json, KeepsTheLastOfAFieldThatComesTwice) {
+  pb::Sample sample;
+  ASSERT_TRUE(from_json(R"({"reals":[1],"child":{"small":1},"thatWay":1,"reals":[2],"child":{"flag":true},
+                           "thisWay":null,"that_way":2})",
+                        sample));
+  EXPECT_EQ(to_json(sample), R"({"reals":[2],"child":{"flag":true},"thatWay":2})");
+}
+
+TEST(Json, KeepsTheSignOfZero) {
+  pb::Sample sample;
+  ASSERT_TRUE(from_json(R"({"reals":[-0.0,0.0]})", sample));
+  EXPECT_EQ(to_json(sample), R"({"reals":[-0.0,0]})");
+}
+
 TEST(Json, NamesTheFieldThatIsWrong) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"", "malformed JSON"},
@@ -85,6 +99,7 @@ TEST(Json, NamesTheFieldThatIsWrong) {
       {R"({"blob":"a!"})", "blob: expected a string of base64"},
       {R"({"kind":"THIRD"})", "kind: expected one of"},
       {R"({"reals":1})", "reals: expected a list"},
+      {R"({"thisWay":true,"thatWay":30})", "thatWay: cannot be given with thisWay"},
   };
   for (const auto& [json, complaint] : cases) {
     pb::Sample sample;

@@ -332,6 +332,38 @@ TEST_F(Street, ACarTurnsRoundAtAWaypointForFreeUnlessThatHasAHeading) {
   EXPECT_NEAR(cluster.nodes[0].route(there_and_back)->duration_ms(), 60'000, 100);
 }
 
+TEST_F(Street, ACarThatMustContinueStraightTurnsRoundAtTheNextJunction) {
+  cluster.put(at_kmh(1, 36));
+  v1::RouteRequest there_and_back;
+  there_and_back.set_continue_straight(true);
+  for (const double east_m : {0, 150, 0}) {
+    *there_and_back.add_points() = point_at(Plane{town.place('A')}.to_coordinate({east_m, 0}));
+  }
+  EXPECT_NEAR(cluster.nodes[0].route(there_and_back)->duration_ms(), 60'000, 100);
+}
+
+// The slow twin gives each waypoint a heading, both ways in turn. Waypoints lie between the street's junctions.
+TEST_F(Street, ARouteThatContinuesStraightIsTheFastestAsAWhole) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Random random{seed};
+    cluster.put(stage(town.map(), seed, [&](SegmentId) { return map::Speed::from_kmh(random.uniform(3, 90)); }));
+    v1::RouteRequest request;
+    request.set_min_snapshot(seed);
+    for (int point = 0; point < 5; ++point) {
+      const double east_m = 100 * static_cast<double>(random.below(11)) + random.uniform(35, 65);
+      *request.add_points() = point_at(Plane{town.place('A')}.to_coordinate({east_m, 0}));
+    }
+    uint32_t least_ms = UINT32_MAX;
+    for (int ways = 0; ways < 8; ++ways) {
+      v1::RouteRequest headed = request;
+      for (int bit = 0; bit < 3; ++bit) headed.mutable_points(1 + bit)->set_heading((ways >> bit & 1) == 0 ? 90 : 270);
+      least_ms = std::min(least_ms, cluster.whole().route(headed)->duration_ms());
+    }
+    request.set_continue_straight(true);
+    EXPECT_EQ(cluster.nodes[0].route(request)->duration_ms(), least_ms) << "seed " << seed;
+  }
+}
+
 class Navigation : public testing::Test {
  protected:
   Navigation() {

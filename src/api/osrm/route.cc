@@ -55,9 +55,7 @@ Route::Route(Url url)
   const size_t count = url.points().size();
   take_annotations(url);
   url.take("alternatives");  // OSRM promises none either.
-  if (url.take_choice("continue_straight", {"default", "false", "true"}) == "true" && count > 2) {
-    throw Refusal{"InvalidQuery", "Kestrel does not support continue_straight=true; give the waypoints bearings"};
-  }
+  request.set_continue_straight(url.take_choice("continue_straight", {"default", "false", "true"}) == "true");
   url.refuse_the_rest();
   if (count < 2) throw Refusal{"InvalidOptions", "Number of coordinates needs to be at least two."};
   if (waypoints_.front() != 0 || waypoints_.back() != count - 1 ||

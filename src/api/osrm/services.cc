@@ -21,9 +21,11 @@ net::Response refusal_response(const Refusal& refusal) {
 net::Response failure_response(const Error& failure) {
   if (failure.code == Code::kInvalidArgument) return refusal_response({"TooBig", failure.message});
   if (failure.code != Code::kNotFound) return net::error_response(failure);
-  constexpr std::string_view kAboutPoint = "points[";
-  if (!failure.message.starts_with(kAboutPoint)) return refusal_response({"NoRoute", failure.message});
-  return refusal_response(unplaced(std::stoul(failure.message.substr(kAboutPoint.size()))));
+  for (const auto& [type, value] : failure.details) {
+    v1::Unplaced point;
+    if (type == point.GetTypeName() && point.ParseFromString(value)) return refusal_response(unplaced(point.index()));
+  }
+  return refusal_response({"NoRoute", failure.message});
 }
 
 template <typename Service, typename Answer>
@@ -39,6 +41,8 @@ net::Response answer_response(const Service& service, const map::Map& map, const
   });
   net::Response response{.headers = raise_floor(exchange, snapshot.id()), .body = json.take()};
   response.headers.add("Content-Type", "application/json; charset=UTF-8");
+  // A cache may keep the answer to a GET unless told not to, and would then pass old traffic off as new.
+  response.headers.add("Cache-Control", "no-store");
   return response;
 }
 

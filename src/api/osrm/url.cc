@@ -42,13 +42,19 @@ std::optional<std::pair<double, double>> pair_in(std::string_view text) {
   return std::pair{*first, *second};
 }
 
+// Where the brackets in a URL's path close, or 0 if it has none.
+size_t end_of_polyline(std::string_view target) {
+  const size_t open = target.find('(');
+  return open < target.find('?') ? target.find(')', open) : 0;
+}
+
 [[noreturn]] void refuse_value(std::string_view name, std::string_view value) {
   throw Refusal{"InvalidQuery", fmt::format("Kestrel does not support {}={}", name, value)};
 }
 
 std::vector<std::pair<double, double>> read_coordinates(std::string_view text) {
   std::vector<std::pair<double, double>> places;
-  if (text.starts_with("polyline") && text.ends_with(')')) {
+  if ((text.starts_with("polyline(") || text.starts_with("polyline6(")) && text.ends_with(')')) {
     const size_t first = text.find('(') + 1;
     const auto line = map::decode_polyline(text.substr(first, text.size() - 1 - first), text[8] == '6' ? 6 : 5);
     if (!line) throw Refusal{"InvalidUrl", line.error().message};
@@ -76,8 +82,11 @@ std::vector<std::string_view> split(std::string_view text, char separator) {
 }
 
 Url::Url(const net::Request& request) {
-  read_path(request.path());
-  read_options(request.query());
+  // As in OSRM, any character may come escaped, and a polyline's '?' need not.
+  const std::string target = unescape(request.target);
+  const size_t path_end = std::min(target.find('?', end_of_polyline(target)), target.size());
+  read_path(std::string_view{target}.substr(0, path_end));
+  read_options(std::string_view{target}.substr(std::min(path_end + 1, target.size())));
   take_point_options();
   skip_waypoints_ = take_flag("skip_waypoints");
   // Hints only save OSRM its snapping, and Kestrel snaps to any road that a car may use.
@@ -95,7 +104,7 @@ void Url::read_path(std::string_view path) {
   if (std::ranges::find(kOtherProfiles, parts[3]) != std::end(kOtherProfiles)) {
     throw Refusal{"InvalidUrl", fmt::format("Kestrel has times for cars only, not for the profile {}", parts[3])};
   }
-  std::string coordinates = unescape(parts[4]);
+  std::string coordinates{parts[4]};
   if (coordinates.ends_with(".flatbuffers")) throw Refusal{"InvalidUrl", "Kestrel does not support flatbuffers"};
   if (coordinates.ends_with(".json")) coordinates.resize(coordinates.size() - 5);
   const std::vector<std::pair<double, double>> places = read_coordinates(coordinates);
@@ -114,7 +123,7 @@ void Url::read_options(std::string_view query) {
     if (option.empty()) continue;
     const size_t equals = option.find('=');
     if (equals == std::string_view::npos) throw Refusal{"InvalidQuery", fmt::format("Option {} has no value", option)};
-    options_[unescape(option.substr(0, equals))] = unescape(option.substr(equals + 1));
+    options_[std::string{option.substr(0, equals)}] = option.substr(equals + 1);
   }
 }
 

@@ -9,8 +9,8 @@ namespace kestrel::ingest {
 Intake::Intake(net::Loop& loop, net::Router& router, map::Map map, store::Replica& replica,
                const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
     : map_(std::move(map)), replica_(replica), peers_(peers), bulletin_(bulletin), scope_(loop) {
-  router.handle("POST", client::kPushProbes.path, client::kPushProbes.access,
-                [this](const auto& exchange) { push(exchange); });
+  router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
+                     [this](const auto& exchange) { push(exchange); });
   router.handle(client::kCheckReceipt, [this](const auto& call) { call.reply(check(call.request())); });
   scope_.every(250ms, [this] { refresh(); });
 }

@@ -42,17 +42,28 @@ class Parser final : public boost::beast::http::basic_parser<std::is_same_v<Mess
   using Field = boost::beast::http::field;
 
   static std::string_view view(Text text) { return {text.data(), text.size()}; }
+  // A client that is set to use a proxy sends the whole URL.
+  static std::string_view without_host(std::string_view target) {
+    if (!target.starts_with("http://") && !target.starts_with("https://")) return target;
+    return target.substr(std::min(target.size(), target.find('/', target.find("//") + 2)));
+  }
 
   void on_request_impl(boost::beast::http::verb, Text verb, Text target, int, ErrorCode&) override {
     if constexpr (std::is_same_v<Message, Request>) {
       message.verb = view(verb);
-      message.target = view(target);
+      message.target = without_host(view(target));
     }
   }
   void on_response_impl(int status, Text, int, ErrorCode&) override {
     if constexpr (std::is_same_v<Message, Response>) message.status = status;
   }
-  void on_field_impl(Field field, Text name, Text value, ErrorCode&) override {
+  void on_field_impl(Field field, Text name, Text value, ErrorCode& problem) override {
+    // A trailer, which comes after the header has been checked.
+    if (past_header_) return;
+    // Where such a body ends is unknown, and its rest would be taken for the next message.
+    if (field == Field::transfer_encoding && !equal_ignoring_case(view(value), "chunked")) {
+      problem = boost::beast::http::error::bad_transfer_encoding;
+    }
     // Fields about this one hop are left out, so that a message can be passed on as it is.
     if (field == Field::content_length || field == Field::transfer_encoding || field == Field::connection) return;
     if (field == Field::content_encoding) is_encoded = value != "identity";
@@ -70,12 +81,13 @@ class Parser final : public boost::beast::http::basic_parser<std::is_same_v<Mess
   }
   size_t on_chunk_body_impl(uint64_t, Text bytes, ErrorCode& problem) override { return on_body_impl(bytes, problem); }
 
-  void on_header_impl(ErrorCode&) override {}
+  void on_header_impl(ErrorCode&) override { past_header_ = true; }
   void on_body_init_impl(const boost::optional<uint64_t>&, ErrorCode&) override {}
   void on_chunk_header_impl(uint64_t, Text, ErrorCode&) override {}
   void on_finish_impl(ErrorCode&) override {}
 
   size_t max_header_bytes_;
+  bool past_header_ = false;
 };
 
 }  // namespace kestrel::net

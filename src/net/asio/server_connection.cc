@@ -100,7 +100,7 @@ Result<> ServerConnection::check_header() {
   route_ = (*route)->number;
   const Access access = (*route)->access;
   if (Result<> allowed = options.security.check(parser_->message, access); !allowed) return allowed;
-  if (parser_->is_encoded) return error(Code::kUnimplemented, "compressed requests are not supported");
+  if (parser_->is_encoded) return error(Code::kUnimplemented, "compressed requests are not supported; send identity");
 
   body_limit_ = access == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
   const uint64_t size = parser_->content_length().value_or(0);
@@ -173,7 +173,8 @@ void ServerConnection::respond(Ticket ticket, const Response& response) {
     out += ticket.keep_alive ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
   }
   if (ticket.origin != nullptr) append_sharing_fields(out, *ticket.origin);
-  finish_message(ticket.call, response.headers, ticket.head_only ? "" : std::string_view{response.body});
+  finish_message(ticket.call, response.headers, response.body);
+  if (ticket.head_only) out.resize(out.size() - response.body.size());  // Its length is still told.
 }
 
 void ServerConnection::on_sent() {
