@@ -6,6 +6,7 @@
 #include <cctype>
 
 #include "base/text_table.h"
+#include "ingest/intake/probes.h"
 #include "probes/probe_reader.h"
 #include "probes/timestamp.h"
 
@@ -71,10 +72,9 @@ std::vector<Fix> read_fixes(LineReader lines) {
       fail(Code::kInvalidArgument, "{} line {}: lon {} and lat {} are not on Earth", name, reader.line_number(),
            probe.lon(), probe.lat());
     }
-    const auto known = [](bool has, double value) { return has ? static_cast<float>(value) : Fix::kUnknown; };
-    fixes.push_back({traffic::hash_driver(probe.driver()), probe.unix_ms(),
-                     Coordinate::from_degrees(probe.lon(), probe.lat()), known(probe.has_heading(), probe.heading()),
-                     known(probe.has_speed(), probe.speed()), known(probe.has_accuracy(), probe.accuracy())});
+    // Each is judged as of its own time, however long ago that was.
+    const Result<Fix> fix = ingest::to_fix(probe, probe.unix_ms());
+    if (fix && ingest::is_car(probe)) fixes.push_back(*fix);
   }
   return fixes;
 }

@@ -20,6 +20,16 @@ TEST(Trips, ReadsARowATrip) {
   EXPECT_THROW(trips_in("timestamp,polyline\n1372636800,\"[[1,200]]\""), Failure);
 }
 
+TEST(Trips, LeavesOutWhatAClusterWouldNotCount) {
+  const std::vector<Trip> trips = trips_in(R"(driver,time,lon,lat,vehicle
+taxi,1372636800,10,45,car
+taxi,1372636815,0,0,car
+taxi,1372636830,10,45.002,car
+courier,1372636800,10,45,bicycle)");
+  ASSERT_EQ(trips.size(), 1);
+  EXPECT_EQ(trips[0].size(), 2);
+}
+
 TEST(Trips, CutsADriversDayWhereItStandsOrFallsSilent) {
   std::string text;
   int step = 0;
