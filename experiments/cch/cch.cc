@@ -2,7 +2,7 @@
 
 #include "base/prefetch.h"
 #include "experiments/cch/customizer.h"
-#include "overlay/horizon.h"
+#include "overlay/search/horizon.h"
 
 namespace kestrel::experiments::cch {
 namespace {

@@ -1,7 +1,7 @@
 #include <tbb/enumerable_thread_specific.h>
 #include <tbb/parallel_for.h>
 
-#include "overlay/odometer.h"
+#include "overlay/search/odometer.h"
 
 namespace kestrel::overlay {
 

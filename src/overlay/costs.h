@@ -91,6 +91,8 @@ std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layou
 
 // What one node knows of one snapshot.
 struct Costs {
+  const map::Map& map() const { return top->layout().map(); }
+
   std::shared_ptr<const TopCosts> top;
   // One for each region of the map: null unless held, and else from the same weights as its border in `top`.
   IdVector<RegionId, std::shared_ptr<const RegionCosts>> regions;

@@ -5,9 +5,8 @@
 
 #include <algorithm>
 
-#include "overlay/climb.h"
+#include "overlay/cells/scratch_times.h"
 #include "overlay/costs.h"
-#include "overlay/kernels.h"
 
 namespace kestrel::overlay {
 namespace {

@@ -1,6 +1,6 @@
 #include "overlay/layout.h"
 
-#include "overlay/cell_tree.h"
+#include "overlay/cells/cell_tree.h"
 
 namespace kestrel::overlay {
 

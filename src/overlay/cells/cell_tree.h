@@ -12,8 +12,8 @@
 #include <span>
 
 #include "map/map.h"
+#include "overlay/cells/pages.h"
 #include "overlay/costs.h"
-#include "overlay/pages.h"
 
 namespace kestrel::overlay {
 

@@ -5,7 +5,7 @@
 #include <type_traits>
 #include <vector>
 
-#include "overlay/pages.h"
+#include "overlay/cells/pages.h"
 
 namespace kestrel::overlay {
 

@@ -1,4 +1,6 @@
-#include "overlay/joint_climb.h"
+#include "overlay/search/joint_climb.h"
+
+#include "overlay/cells/scratch_times.h"
 
 namespace kestrel::overlay {
 namespace {

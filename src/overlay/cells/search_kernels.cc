@@ -2,11 +2,11 @@
 #include <array>
 #include <boost/container/small_vector.hpp>
 
+#include "overlay/cells/kernels.h"
 #include "overlay/costs.h"
-#include "overlay/kernels.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "overlay/search_kernels.cc"
+#define HWY_TARGET_INCLUDE "overlay/cells/search_kernels.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 

@@ -1,9 +1,9 @@
-#include "overlay/fan_search.h"
+#include "overlay/search/fan_search.h"
 
 #include <algorithm>
 
-#include "overlay/kernels.h"
-#include "overlay/region_set.h"
+#include "overlay/cells/scratch_times.h"
+#include "overlay/search/region_set.h"
 
 namespace kestrel::overlay {
 namespace {
@@ -86,7 +86,11 @@ void FanSearch::plan_children(Visit& visit) {
     if (feet.empty()) continue;
     const CellCosts child = child_of(visit.cell, side);
     prefetch(child.cell);
-    visit.cell->is_large ? prefetch_places(*visit.cell.cell, by_, side) : prefetch_step(visit.cell, by_, side);
+    if (visit.cell->is_large) {
+      prefetch_places(*visit.cell.cell, by_, side);
+    } else {
+      prefetch_step(visit.cell, by_, side);
+    }
     next_level_.push_back(visit.children[side] = arena_.make<Visit>(child, feet, child_step(visit.step, side)));
   }
 }

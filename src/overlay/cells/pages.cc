@@ -1,4 +1,4 @@
-#include "overlay/pages.h"
+#include "overlay/cells/pages.h"
 
 #include <utility>
 

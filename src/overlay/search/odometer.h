@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "overlay/crossing.h"
+#include "overlay/search/crossing.h"
 
 namespace kestrel::overlay {
 

@@ -1,9 +1,10 @@
-#include "overlay/table_search.h"
+#include "overlay/search/table_search.h"
 
 #include <numeric>
 
-#include "overlay/joint_climb.h"
-#include "overlay/region_set.h"
+#include "overlay/cells/scratch_times.h"
+#include "overlay/search/joint_climb.h"
+#include "overlay/search/region_set.h"
 
 namespace kestrel::overlay {
 namespace {
@@ -35,10 +36,10 @@ class TableSearch {
     climb(plan(sources, rows, kExits), plan(targets, columns, kEntries));
 
     tracing_ = true;
-    odometer_.reset(costs_.top->layout().map(), &costs_, with_lengths());
+    odometer_.reset(costs_.map(), &costs_, with_lengths());
     // Later cells overwrite earlier ones, so a tie goes to the last in postorder, as in a search for one pair.
     for (const auto& [from, to] : useful_cells_) trace_paths(from, to);
-    for (const RegionId region : odometer_.regions()) add_region(matrix_.regions, region);
+    add_regions(matrix_.regions, odometer_.regions());
 
     restore_columns(matrix_.times_ms, columns);
     restore_columns(matrix_.lengths_cm, columns);

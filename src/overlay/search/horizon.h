@@ -4,7 +4,7 @@
 #include <cmath>
 #include <span>
 
-#include "overlay/climb.h"
+#include "overlay/search/climb.h"
 
 namespace kestrel::overlay {
 

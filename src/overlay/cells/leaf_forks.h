@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "overlay/cell_tree.h"
+#include "overlay/cells/cell_tree.h"
 
 namespace kestrel::overlay {
 

@@ -2,11 +2,11 @@
 
 #include <vector>
 
-#include "overlay/pair_search.h"
+#include "overlay/search/pair_search.h"
 
 namespace kestrel::overlay {
 
-// Unpacks a path into segments, leaving gaps where a region is not held.
+// Unpacks a path into segments, leaving gaps where a region is not held. Holds scratch space.
 class RouteBuilder {
  public:
   Route build(const Costs& costs, const Meeting& meeting);

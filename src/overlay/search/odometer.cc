@@ -1,7 +1,7 @@
-#include "overlay/odometer.h"
+#include "overlay/search/odometer.h"
 
 #include "base/hash.h"
-#include "overlay/region_set.h"
+#include "overlay/search/region_set.h"
 
 namespace kestrel::overlay {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "overlay/climb.h"
+#include "overlay/search/climb.h"
 
 namespace kestrel::overlay {
 

@@ -1,9 +1,9 @@
-#include "overlay/crossing.h"
+#include "overlay/search/crossing.h"
 
 #include <bit>
 #include <boost/container/small_vector.hpp>
 
-#include "overlay/kernels.h"
+#include "overlay/cells/kernels.h"
 
 namespace kestrel::overlay {
 namespace {

@@ -1,7 +1,7 @@
 // One source to one target, from both ends.
 #pragma once
 
-#include "overlay/crossing.h"
+#include "overlay/search/crossing.h"
 
 namespace kestrel::overlay {
 

@@ -2,7 +2,7 @@
 // a cell then meet on its cut in one (min, +) product.
 #pragma once
 
-#include "overlay/odometer.h"
+#include "overlay/search/odometer.h"
 
 namespace kestrel::overlay {
 

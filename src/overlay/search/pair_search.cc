@@ -1,8 +1,8 @@
-#include "overlay/pair_search.h"
+#include "overlay/search/pair_search.h"
 
 #include <boost/container/static_vector.hpp>
 
-#include "overlay/kernels.h"
+#include "overlay/cells/scratch_times.h"
 
 namespace kestrel::overlay {
 namespace {

@@ -1,8 +1,8 @@
-#include "overlay/climb.h"
+#include "overlay/search/climb.h"
 
 #include <algorithm>
 
-#include "overlay/kernels.h"
+#include "overlay/cells/scratch_times.h"
 
 namespace kestrel::overlay {
 namespace {
@@ -171,18 +171,22 @@ void plan_climbs(const Costs& costs, std::span<Step* const> steps, uint32_t pref
     for (const Side side : kSides) {
       if (step->children[side] == nullptr) continue;
       enqueue(step->children[side]);
-      load ? prefetch_step(step->cell, step->by, side) : prefetch_places(*step->cell.cell, step->by, side);
+      if (load) {
+        prefetch_step(step->cell, step->by, side);
+      } else {
+        prefetch_places(*step->cell.cell, step->by, side);
+      }
     }
   }
 }
 
 map::Position stand_in(const Costs& costs, const Label& label) {
-  return {costs.top->layout().map().region(label.region).segments.first};
+  return {costs.map().region(label.region).segments.first};
 }
 
 RegionId region_of(const Costs& costs, const End& end) {
   if (end.label != nullptr) return end.label->region;
-  return end.positions.empty() ? RegionId{} : costs.top->layout().map().region_of(end.positions.front().segment);
+  return end.positions.empty() ? RegionId{} : costs.map().region_of(end.positions.front().segment);
 }
 
 LeafPath path_in_leaf(std::span<const map::Position> sources, const Step& target) {
@@ -201,16 +205,6 @@ LeafPath path_in_leaf(std::span<const map::Position> sources, const Step& target
     offer({add_times(time_to_head(leaf, from), target.inner[vertex]), from});
   }
   return best;
-}
-
-uint32_t* take_times(uint32_t count, Arena& arena) {
-  auto* const times = arena.take<uint32_t>(count);
-  kernels::fill_no_path(times, count);
-  return times;
-}
-
-Rows<uint32_t> take_rows(size_t rows, size_t columns, Arena& arena) {
-  return {take_times(rows * whole_lines(columns), arena), whole_lines(columns)};
 }
 
 void close_cut(uint32_t* out, const Step& step, Run part, uint32_t limit, Arena& arena) {

@@ -1,4 +1,4 @@
-#include "overlay/cell_tree.h"
+#include "overlay/cells/cell_tree.h"
 
 #include <tbb/parallel_for.h>
 #include <tbb/parallel_sort.h>
@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "overlay/leaf_forks.h"
+#include "overlay/cells/leaf_forks.h"
 
 namespace kestrel::overlay {
 namespace {

@@ -1,10 +1,10 @@
 #include <algorithm>
 
+#include "overlay/cells/kernels.h"
 #include "overlay/costs.h"
-#include "overlay/kernels.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "overlay/customize_kernels.cc"
+#define HWY_TARGET_INCLUDE "overlay/cells/customize_kernels.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 

@@ -5,10 +5,11 @@
 
 #include <vector>
 
-#include "overlay/climb.h"
+#include "overlay/search/climb.h"
 
 namespace kestrel::overlay {
 
+// Borrows the arena, which the caller clears before each run().
 class FanSearch {
  public:
   explicit FanSearch(Arena& arena) : arena_(arena) {}

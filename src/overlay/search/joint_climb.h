@@ -2,8 +2,8 @@
 // because each vector of costs is loaded once for several climbs.
 #pragma once
 
-#include "overlay/climb.h"
-#include "overlay/kernels.h"
+#include "overlay/cells/kernels.h"
+#include "overlay/search/climb.h"
 
 namespace kestrel::overlay {
 

@@ -6,7 +6,7 @@
 
 #include <cstdint>
 
-#include "overlay/cell_tree.h"
+#include "overlay/cells/cell_tree.h"
 
 namespace kestrel::overlay::kernels {
 

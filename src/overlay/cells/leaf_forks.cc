@@ -1,4 +1,4 @@
-#include "overlay/leaf_forks.h"
+#include "overlay/cells/leaf_forks.h"
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>

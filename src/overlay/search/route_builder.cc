@@ -1,7 +1,7 @@
-#include "overlay/route_builder.h"
+#include "overlay/search/route_builder.h"
 
-#include "overlay/odometer.h"
-#include "overlay/region_set.h"
+#include "overlay/search/odometer.h"
+#include "overlay/search/region_set.h"
 
 namespace kestrel::overlay {
 
@@ -21,7 +21,11 @@ Route RouteBuilder::build(const Costs& costs, const Meeting& meeting) {
 
 Route RouteBuilder::build(const Costs& costs, Reach reach) {
   start(costs);
-  reach.step->by == kExits ? add_source(reach) : add_target(reach);
+  if (reach.step->by == kExits) {
+    add_source(reach);
+  } else {
+    add_target(reach);
+  }
   return finish();
 }
 
@@ -34,7 +38,7 @@ Route RouteBuilder::build(const Costs& costs, const Crossing& crossing) {
 void RouteBuilder::start(const Costs& costs) {
   constexpr size_t kUsualSegments = 256;
   costs_ = &costs;
-  map_ = &costs.top->layout().map();
+  map_ = &costs.map();
   route_ = {};
   route_.segments.reserve(kUsualSegments);
   crossings_.clear();

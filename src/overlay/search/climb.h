@@ -5,8 +5,8 @@
 #include <array>
 #include <span>
 
-#include "overlay/arena.h"
-#include "overlay/cell_tree.h"
+#include "overlay/cells/arena.h"
+#include "overlay/cells/cell_tree.h"
 #include "overlay/search.h"
 
 namespace kestrel::overlay {
@@ -97,9 +97,5 @@ LeafPath path_in_leaf(std::span<const map::Position> sources, const Step& target
 
 // Lowers `out` to the times between a step's end and a part of its cell's cut, by any path within the cell.
 void close_cut(uint32_t* out, const Step& step, Run part, uint32_t limit, Arena& arena);
-
-// Scratch times that start as kNoPath.
-uint32_t* take_times(uint32_t count, Arena& arena);
-Rows<uint32_t> take_rows(size_t rows, size_t columns, Arena& arena);
 
 }  // namespace kestrel::overlay

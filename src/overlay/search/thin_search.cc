@@ -1,0 +1,64 @@
+#include "overlay/search/thin_search.h"
+
+#include <algorithm>
+
+namespace kestrel::overlay {
+namespace {
+
+// A fan knows only which regions are near. For times longer than this that is too many, and the paths are traced.
+constexpr uint32_t kNearMs = 3'600'000;
+
+}  // namespace
+
+void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix) {
+  const Fans fans =
+      targets.size() <= sources.size() ? Fans{kEntries, targets, sources} : Fans{kExits, sources, targets};
+  std::vector<RegionId> near = search_fans(costs, fans, matrix);
+  const bool is_far =
+      std::ranges::any_of(matrix.times_ms, [](uint32_t time) { return time > kNearMs && time != kNoPath; });
+  if (matrix.lengths_cm.empty() && (!is_far || near == matrix.regions)) {
+    matrix.regions = std::move(near);
+    return;
+  }
+  for (size_t pair = 0; pair < matrix.times_ms.size(); ++pair) {
+    if (matrix.times_ms[pair] == kNoPath) continue;
+    trips_.fill_pair(costs, sources[pair / targets.size()], targets[pair % targets.size()], pair, matrix);
+  }
+}
+
+std::vector<RegionId> ThinSearch::search_fans(const Costs& costs, const Fans& fans, Matrix& matrix) {
+  std::vector<RegionId> near = matrix.regions;
+  for (size_t one = 0; one < fans.few.size(); ++one) {
+    search_fan(costs, fans.few[one], fans.by, fans.many);
+    uint32_t longest = 0;
+    for (size_t other = 0; other < fans.many.size(); ++other) {
+      matrix.times_ms[fans.pair(one, other)] = times_[other];
+      if (times_[other] != kNoPath) longest = std::max(longest, times_[other]);
+    }
+    fan_.add_regions_within(longest, near);
+  }
+  return near;
+}
+
+void ThinSearch::search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many) {
+  const uint32_t guess = horizon_.guess(one, many);
+  times_.assign(many.size(), kNoPath);
+  arena_.clear();
+  fan_.run(costs, one, by, many, guess, times_);
+  if (guess == kNoLimit) return;
+
+  // What was found beyond the guess bounds the second search.
+  uint32_t limit = 0;
+  beyond_.assign(many.size(), {});
+  for (size_t i = 0; i < many.size(); ++i) {
+    if (times_[i] <= guess || !many[i].place) continue;
+    beyond_[i] = many[i];
+    limit = std::max(limit, std::min(times_[i], kNoLimit));
+  }
+  horizon_.learn(limit != 0);
+  if (limit == 0) return;
+  arena_.clear();
+  fan_.run(costs, one, by, beyond_, limit, times_);
+}
+
+}  // namespace kestrel::overlay

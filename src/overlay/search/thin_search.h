@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "overlay/search/fan_search.h"
+#include "overlay/search/trip_search.h"
+
+namespace kestrel::overlay {
+
+// A matrix with few rows or few columns, such as a matching call's: one fan from each end on its narrow side. A fan
+// keeps no paths, so pairs whose paths matter are then searched again as trips. Borrows its arguments.
+class ThinSearch {
+ public:
+  ThinSearch(Arena& arena, TripSearch& trips) : arena_(arena), trips_(trips) {}
+
+  // Takes and fills in `matrix` as search_table() does.
+  void run(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix);
+
+ private:
+  // The matrix as seen from its narrow side.
+  struct Fans {
+    size_t pair(size_t one, size_t other) const {
+      return by == kExits ? one * many.size() + other : other * few.size() + one;
+    }
+
+    Boundary by = kExits;
+    std::span<const End> few;
+    std::span<const End> many;
+  };
+
+  // Fills in the times, and returns the regions that the paths may pass through.
+  std::vector<RegionId> search_fans(const Costs& costs, const Fans& fans, Matrix& matrix);
+  // Fills times_: first as far as the horizon guesses, and again for the ends that lie beyond.
+  void search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many);
+
+  Arena& arena_;
+  TripSearch& trips_;
+  FanSearch fan_{arena_};
+  Horizon horizon_;
+  std::vector<uint32_t> times_;
+  std::vector<End> beyond_;
+};
+
+}  // namespace kestrel::overlay
