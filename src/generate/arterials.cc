@@ -89,7 +89,7 @@ bool Arterials::is_connected(Tile corner) const {
   return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int arm) { return is_whole(Edge::leaving(corner, arm)); });
 }
 
-bool Arterials::touch(Tile corner) const {
+bool Arterials::has_any_arm(Tile corner) const {
   return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int arm) { return has_arm(corner, arm); });
 }
 
@@ -148,7 +148,7 @@ Tags Arterials::tags(Edge edge, Half half) const {
 }
 
 bool Arterials::is_drawn_by(Tile tile) const {
-  return touch(tile) || halves({tile, 0}) != Halves{} || halves({tile, 1}) != Halves{};
+  return has_any_arm(tile) || halves({tile, 0}) != Halves{} || halves({tile, 1}) != Halves{};
 }
 
 void Arterials::draw(Tile tile, Sketch& sketch) const {
@@ -158,8 +158,9 @@ void Arterials::draw(Tile tile, Sketch& sketch) const {
     draw_carriageway(edge, kLeft, sketch);
     draw_crossovers(edge, sketch);
   }
-  if (!touch(tile)) return;
-  is_roundabout(tile) ? draw_roundabout(tile, sketch) : draw_crossroads(tile, sketch);
+  if (!has_any_arm(tile)) return;
+  if (is_roundabout(tile)) return draw_roundabout(tile, sketch);
+  draw_crossroads(tile, sketch);
 }
 
 void Arterials::draw_carriageway(Edge edge, Side side, Sketch& sketch) const {

@@ -61,7 +61,7 @@ class Arterials {
   Halves halves(Edge edge) const;
   bool is_whole(Edge edge) const;
   bool has_arm(Tile corner, int direction) const;
-  bool touch(Tile corner) const;
+  bool has_any_arm(Tile corner) const;
   LandUse densest_beside(Edge edge) const;
   bool is_dual(Edge edge) const;
   bool is_roundabout(Tile corner) const;

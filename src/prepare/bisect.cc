@@ -102,7 +102,10 @@ class Cutter {
       const Node node = fringe.untried.back();
       fringe.untried.pop_back();
       if (!flow_.is_free(node)) continue;
-      if (!flow_.reaches(other(side), node)) return flow_.annex(side, node), true;
+      if (!flow_.reaches(other(side), node)) {
+        flow_.annex(side, node);
+        return true;
+      }
       fringe.contested.push_back(node);
     }
     return false;
@@ -128,7 +131,9 @@ class Cutter {
   // A side with nothing beyond its cut goes on in another piece of the graph.
   bool take_stray(Side side) {
     for (Node& node = fringes_[side].next_stray; node < graph_.size(); ++node) {
-      if (flow_.is_free(node) && !flow_.reaches(other(side), node)) return flow_.annex(side, node), true;
+      if (!flow_.is_free(node) || flow_.reaches(other(side), node)) continue;
+      flow_.annex(side, node);
+      return true;
     }
     return false;
   }

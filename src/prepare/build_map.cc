@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "map/map_file.h"
+#include "prepare/build_region_grid.h"
 #include "prepare/build_regions.h"
 #include "prepare/build_tiles.h"
 #include "prepare/islands.h"

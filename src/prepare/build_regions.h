@@ -1,11 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
 #include "map/map.h"
 #include "prepare/partition.h"
-#include "prepare/pieces.h"
 
 namespace kestrel::prepare {
 
@@ -18,6 +18,11 @@ struct BuiltRegions {
 BuiltRegions build_regions(const map::RoadNetwork& network, std::span<const SegmentId> first_out,
                            const Partition& partition);
 
-map::RegionGrid build_region_grid(const RoadPieces& roads, std::span<const map::Region> regions);
+// `range` is Region::junctions or Region::segments.
+template <typename I>
+RegionId region_holding(std::span<const map::Region> regions, IdRange<I> map::Region::* range, I id) {
+  const auto ends_before = [&](const map::Region& region) { return (region.*range).last <= id; };
+  return RegionId(std::ranges::partition_point(regions, ends_before) - regions.begin());
+}
 
 }  // namespace kestrel::prepare
