@@ -4,6 +4,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -14,12 +15,17 @@ using Action = std::function<int()>;
 
 // One command of the program. Each file in this folder defines its own as a constant:
 //
-//   const Command kBuild{"map build", "Prepare a map from an OSM file", [](CLI::App& app) -> Action {
-//     auto options = std::make_shared<Options>();
-//     app.add_option("--out", options->out, "Where to write the map")->required();
-//     return [options] { return build(*options); };
-//   }};
+//   void add_options(CLI::App& app, Options& options) { app.add_option("--out", options.out, "Where to write it"); }
+//   int build(const Options& options) { ... }
+//   const Command kBuild{"map build", "Prepare a map from an OSM file", add_options, build};
 struct Command {
+  template <typename Options>
+  Command(std::string words, std::string summary, void (*add_options)(CLI::App&, Options&), int (*run)(const Options&))
+      : Command(std::move(words), std::move(summary), [=](CLI::App& app) -> Action {
+          const auto options = std::make_shared<Options>();
+          add_options(app, *options);
+          return [=] { return run(*options); };
+        }) {}
   Command(std::string words, std::string summary, std::function<Action(CLI::App&)> define);
 
   static std::vector<const Command*>& all();
@@ -28,6 +34,9 @@ struct Command {
   std::string summary;
   std::function<Action(CLI::App&)> define;
 };
+
+// For options that take fractions. Unlike CLI::Range, this refuses NaN.
+CLI::Validator between(double least, double most);
 
 // The exit codes of every command.
 constexpr int kExitOk = 0;

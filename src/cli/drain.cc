@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "cli/security_options.h"
+#include "cli/cluster_options.h"
 #include "cluster/methods.h"
 #include "net/loop_thread.h"
 
@@ -9,19 +9,18 @@ namespace {
 
 struct Options {
   std::string node;
-  std::string url = "http://127.0.0.1:8470";
+  NodeUrlOptions any;
   bool undo = false;
   bool json = false;
   double timeout_s = 300;
-  CredentialOptions credentials;
 };
 
 int drain(const Options& options) {
-  const net::LoopThread caller{"drain", options.credentials.read()};
+  const net::LoopThread caller{"drain", options.any.credentials.read()};
   cluster::pb::DrainRequest request;
   request.set_node(options.node);
   request.set_undo(options.undo);
-  const auto ask = [&] { return caller.call(options.url, cluster::kDrain, request, 5s); };
+  const auto ask = [&] { return caller.call(options.any.url, cluster::kDrain, request, 5s); };
 
   const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   for (uint32_t left = value_or_fail(ask()).regions_left(); left > 0 && !options.undo;) {
@@ -32,23 +31,23 @@ int drain(const Options& options) {
     const auto answer = ask();
     if (answer || answer.error().code == Code::kNotFound) left = value_or_fail(answer).regions_left();
   }
-  const char* outcome = options.undo ? "takes regions again" : "holds no regions, and can be stopped";
-  options.json ? fmt::print("{{\"drained\":{}}}\n", !options.undo) : fmt::print("{} {}\n", options.node, outcome);
+  if (options.json) {
+    fmt::print("{{\"drained\":{}}}\n", !options.undo);
+  } else {
+    fmt::print("{} {}\n", options.node, options.undo ? "takes regions again" : "holds no regions, and can be stopped");
+  }
   return kExitOk;
 }
 
-const Command kDrain{"drain", "Move a query or traffic node's regions to other nodes", [](CLI::App& app) -> Action {
-                       auto options = std::make_shared<Options>();
-                       app.add_option("node", options->node, "The node's name")->required();
-                       app.add_option("--url", options->url, "Any node")->capture_default_str();
-                       app.add_flag("--undo", options->undo, "Let the node take regions again");
-                       app.add_option("--timeout", options->timeout_s, "Seconds to wait")
-                           ->check(CLI::Range(0, 86'400))
-                           ->capture_default_str();
-                       app.add_flag("--json", options->json, "Print JSON");
-                       options->credentials.add_to(app);
-                       return [options] { return drain(*options); };
-                     }};
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("node", options.node, "The node's name")->required();
+  options.any.add_to(app);
+  app.add_flag("--undo", options.undo, "Let the node take regions again");
+  app.add_option("--timeout", options.timeout_s, "Seconds to wait")->check(between(0, 86'400))->capture_default_str();
+  app.add_flag("--json", options.json, "Print JSON");
+}
+
+const Command kDrain{"drain", "Move a query or traffic node's regions to other nodes", add_options, drain};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -1,7 +1,6 @@
 #include "cli/arguments.h"
-#include "cli/command.h"
-#include "cli/tool_options.h"
-#include "net/json.h"
+#include "cli/cluster_options.h"
+#include "cli/output.h"
 
 namespace kestrel::cli {
 namespace {
@@ -40,19 +39,23 @@ int run(const Options& options) {
   client::Options patient = options.cluster.for_client();
   patient.query_deadline = 5s;
   const v1::MatrixResponse answer = value_or_fail(client::Client{patient}.matrix(request));
-  options.json ? fmt::print("{}\n", net::to_json(answer)) : print(options, answer);
+  if (options.json) {
+    print_json(answer);
+  } else {
+    print(options, answer);
+  }
   return std::ranges::max(answer.durations_ms()) >= 0 ? kExitOk : kExitFailed;
 }
 
-const Command kEta{"eta", "Ask how long it takes to drive to a place", [](CLI::App& app) -> Action {
-                     auto options = std::make_shared<Options>();
-                     options->cluster.add_to(app)->default_val("http://127.0.0.1:8470");
-                     app.add_option("--from", options->sources, "LON,LAT or LON,LAT,HEADING; one or more")->required();
-                     app.add_option("--to", options->target, "LON,LAT")->required();
-                     app.add_flag("--json", options->json, "Print the Matrix call's reply");
-                     app.footer("Exits with 1 if no --from has a way there.");
-                     return [options] { return run(*options); };
-                   }};
+void add_options(CLI::App& app, Options& options) {
+  options.cluster.add_to(app)->default_val(kLocalUrl);
+  app.add_option("--from", options.sources, "LON,LAT or LON,LAT,HEADING; one or more")->required();
+  app.add_option("--to", options.target, "LON,LAT")->required();
+  app.add_flag("--json", options.json, "Print the Matrix call's reply");
+  app.footer("Exits with 1 if no --from has a way there.");
+}
+
+const Command kEta{"eta", "Ask how long it takes to drive to a place", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -1,6 +1,5 @@
-#include "cli/command.h"
-#include "cli/tool_options.h"
-#include "net/json.h"
+#include "cli/cluster_options.h"
+#include "cli/output.h"
 #include "probes/evaluation.h"
 
 namespace kestrel::cli {
@@ -41,31 +40,34 @@ int evaluate(const Options& options) {
     fail(Code::kInvalidArgument, "no fix of {} is near a road of {}; check the map, and that lon comes before lat",
          options.file, options.map.string());
   }
-  options.json ? fmt::print("{}\n", net::to_json(result)) : print(result);
+  if (options.json) {
+    print_json(result);
+  } else {
+    print(result);
+  }
   return kExitOk;
 }
 
-const Command kEvaluate{
-    "evaluate", "Replay recorded trips, and compare travel times with those of trips held out",
-    [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      app.add_option("FILE", options->file,
-                     "Probes as for `probes push`, or CSV with a row a trip and columns timestamp and polyline")
-          ->required();
-      add_map_option(app, options->map);
-      app.add_option("--held-out", options->evaluation.held_out_share, "The share of trips that is not replayed")
-          ->check(between(0, 1))
-          ->capture_default_str();
-      app.add_option("--fold", options->evaluation.fold_s,
-                     "Shift all trips into a window of so many seconds; 86400 lays days on top of each other")
-          ->check(between(1, 1e9));
-      app.add_option("--polyline-step", options->polyline_step_s, "Seconds between the points of a polyline")
-          ->check(between(0.1, 600))
-          ->capture_default_str();
-      app.add_option("--seed", options->evaluation.seed, "Decides which trips are held out")->capture_default_str();
-      app.add_flag("--json", options->json, "Print the result as JSON");
-      return [options] { return evaluate(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("FILE", options.file,
+                 "Probes as for `probes push`, or CSV with a row a trip and columns timestamp and polyline")
+      ->required();
+  add_map_option(app, options.map);
+  app.add_option("--held-out", options.evaluation.held_out_share, "The share of trips that is not replayed")
+      ->check(between(0, 1))
+      ->capture_default_str();
+  app.add_option("--fold", options.evaluation.fold_s,
+                 "Shift all trips into a window of so many seconds; 86400 lays days on top of each other")
+      ->check(between(1, 1e9));
+  app.add_option("--polyline-step", options.polyline_step_s, "Seconds between the points of a polyline")
+      ->check(between(0.1, 600))
+      ->capture_default_str();
+  app.add_option("--seed", options.evaluation.seed, "Decides which trips are held out")->capture_default_str();
+  app.add_flag("--json", options.json, "Print the result as JSON");
+}
+
+const Command kEvaluate{"evaluate", "Replay recorded trips, and compare travel times with those of trips held out",
+                        add_options, evaluate};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -19,8 +19,8 @@ struct Options {
 
 // Callers have their points as JSON, which can also hold a radius and the kerb side.
 v1::Point point_of(const std::string& text) {
-  v1::Point point;
-  text.starts_with('{') ? value_or_fail(net::from_json(text, point)) : void(point = parse_point(text));
+  v1::Point point = text.starts_with('{') ? v1::Point{} : parse_point(text);
+  if (text.starts_with('{')) value_or_fail(net::from_json(text, point));
   if (!Coordinate::in_range(point.lon(), point.lat()) || !std::isfinite(point.heading() + point.radius_m())) {
     fail(Code::kInvalidArgument, "'{}' has a number out of range", text);
   }
@@ -36,17 +36,16 @@ int explain(const Options& options) {
   return kExitOk;
 }
 
-Action define(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("ID", options->id, "The snapshot that the answer named")->required();
-  app.add_option("--archive", options->archive, "The folder of `kestrel snapshot archive`")->required();
-  app.add_option("--from", options->from, "LON,LAT[,HEADING], or the call's point as JSON")->required();
-  app.add_option("--to", options->to, "Likewise")->required();
-  app.add_flag("--json", options->json, "Print JSON");
-  return [options] { return explain(*options); };
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("ID", options.id, "The snapshot that the answer named")->required();
+  app.add_option("--archive", options.archive, "The folder of `kestrel snapshot archive`")->required();
+  app.add_option("--from", options.from, "LON,LAT[,HEADING], or the call's point as JSON")->required();
+  app.add_option("--to", options.to, "Likewise")->required();
+  app.add_flag("--json", options.json, "Print JSON");
 }
 
-const Command kExplain{"explain", "Recompute an old answer from an archive, and show each road and its speed", define};
+const Command kExplain{"explain", "Recompute an old answer from an archive, and show each road and its speed",
+                       add_options, explain};
 
 }  // namespace
 }  // namespace kestrel::cli

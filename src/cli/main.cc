@@ -10,17 +10,6 @@
 #include "cli/command.h"
 
 namespace kestrel::cli {
-
-Command::Command(std::string words, std::string summary, std::function<Action(CLI::App&)> define)
-    : words(std::move(words)), summary(std::move(summary)), define(std::move(define)) {
-  all().push_back(this);
-}
-
-std::vector<const Command*>& Command::all() {
-  static std::vector<const Command*> commands;
-  return commands;
-}
-
 namespace {
 
 // Finds or makes the subcommand that `words` name. A group's summary lists its commands.

@@ -36,18 +36,19 @@ void check_destination(const Options& options) {
   }
 }
 
-int build(Options options) {
+int build(const Options& options) {
   check_destination(options);
   const tbb::global_control threads{tbb::global_control::max_allowed_parallelism, static_cast<size_t>(options.threads)};
   ProgressBar bar;
-  options.build.progress = [&bar](std::string_view step, double done) { bar.show(step, done); };
+  prepare::BuildOptions settings = options.build;
+  settings.progress = [&bar](std::string_view step, double done) { bar.show(step, done); };
   const std::optional<bool> drives_on_left =
       options.driving_side.empty() ? std::nullopt : std::optional{options.driving_side == "left"};
 
   bar.show("reading", 0);
   import::Imported imported =
       import::read_osm(options.osm, [&bar](double done) { bar.show("reading", done); }, drives_on_left);
-  prepare::build_map(std::move(imported.network), options.build, options.out);
+  prepare::build_map(std::move(imported.network), settings, options.out);
   bar.finish();
 
   fmt::print(stderr, "{} turn restrictions obeyed.{}\n{}", imported.report.restrictions,
@@ -56,24 +57,23 @@ int build(Options options) {
   return kExitOk;
 }
 
-const Command kBuild{
-    "map build", "Prepare a map from an OpenStreetMap file", [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      app.add_option("FILE", options->osm, "OSM PBF or XML")->required();
-      app.add_option("--out", options->out, "Where to write the map")->required();
-      app.add_option("--region-segments", options->build.region_segments, "The most segments in one region")
-          ->check(CLI::Range(1U, 1U << 31))
-          ->capture_default_str();
-      app.add_option("--leaf-junctions", options->build.leaf_junctions, "The most junctions in one leaf cell")
-          ->check(CLI::Range(1U, 64U))
-          ->capture_default_str();
-      app.add_option("--driving-side", options->driving_side, "By default, the map's roundabouts decide")
-          ->check(CLI::IsMember({"left", "right"}));
-      app.add_option("--threads", options->threads, "By default, one a core. The map is the same on any number")
-          ->check(CLI::Range(1, 1024));
-      app.add_flag("--json", options->json, "Print the summary as JSON");
-      return [options] { return build(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("FILE", options.osm, "OSM PBF or XML")->required();
+  app.add_option("--out", options.out, "Where to write the map")->required();
+  app.add_option("--region-segments", options.build.region_segments, "The most segments in one region")
+      ->check(CLI::Range(1U, 1U << 31))
+      ->capture_default_str();
+  app.add_option("--leaf-junctions", options.build.leaf_junctions, "The most junctions in one leaf cell")
+      ->check(CLI::Range(1U, 64U))
+      ->capture_default_str();
+  app.add_option("--driving-side", options.driving_side, "By default, the map's roundabouts decide")
+      ->check(CLI::IsMember({"left", "right"}));
+  app.add_option("--threads", options.threads, "By default, one a core. The map is the same on any number")
+      ->check(CLI::Range(1, 1024));
+  app.add_flag("--json", options.json, "Print the summary as JSON");
+}
+
+const Command kBuild{"map build", "Prepare a map from an OpenStreetMap file", add_options, build};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -30,20 +30,18 @@ int run(const Options& options) {
   return kExitOk;
 }
 
-Action define(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("--segments", options->map.segments, "About how many directed segments the built map will have")
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--segments", options.map.segments, "About how many directed segments the built map will have")
       ->required();
-  app.add_option("--out", options->out, "Where to write it: FILE.osm.pbf, or FILE.osm for XML")->required();
-  CLI::Option* metros = app.add_option("--metros", options->map.metros, "How many metros [40, or fewer in a small map]")
+  app.add_option("--out", options.out, "Where to write it: FILE.osm.pbf, or FILE.osm for XML")->required();
+  CLI::Option* metros = app.add_option("--metros", options.map.metros, "How many metros [40, or fewer in a small map]")
                             ->check(CLI::Range(1U, generate::kMaxMetros));
-  app.add_option("--seed", options->map.seed, "The same seed gives the same map")->capture_default_str();
-  app.add_flag("--grid", options->map.grid, "Make one unbroken grid, the hardest kind of map")->excludes(metros);
-  app.add_flag("--json", options->json, "Print the summary as JSON");
-  return [options] { return run(*options); };
+  app.add_option("--seed", options.map.seed, "The same seed gives the same map")->capture_default_str();
+  app.add_flag("--grid", options.map.grid, "Make one unbroken grid, the hardest kind of map")->excludes(metros);
+  app.add_flag("--json", options.json, "Print the summary as JSON");
 }
 
-const Command kGenerate{"map generate", "Make up a country of cities, as an OpenStreetMap file", define};
+const Command kGenerate{"map generate", "Make up a country of cities, as an OpenStreetMap file", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::cli

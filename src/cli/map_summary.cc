@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cli/command.h"
 #include "map/map.h"
 
 namespace kestrel::cli {
@@ -43,17 +42,6 @@ void print_regions(const map::Map& map) {
                map.entries(id).size(), map.exits(id).size(), middle.lon(), middle.lat());
   }
 }
-
-const Command kInfo{"map info", "Check a map's checksums and list its regions", [](CLI::App& app) -> Action {
-                      auto file = std::make_shared<std::filesystem::path>();
-                      auto style = std::make_shared<SummaryStyle>(SummaryStyle{.list_regions = true});
-                      app.add_option("MAP", *file, "A file made by `kestrel map build`")->required();
-                      app.add_flag("--json", style->json, "Print JSON");
-                      return [file, style] {
-                        print_map_summary(*file, *style);
-                        return kExitOk;
-                      };
-                    }};
 
 }  // namespace
 

@@ -1,9 +1,8 @@
 // `init` and `members`: the set of ingest nodes.
 #include <fmt/ranges.h>
 
-#include "cli/command.h"
+#include "cli/output.h"
 #include "cli/security_options.h"
-#include "net/json.h"
 #include "net/loop_thread.h"
 #include "store/admin.h"
 
@@ -32,11 +31,9 @@ struct Caller {
   net::Scope scope{thread.loop()};
 };
 
-std::shared_ptr<Options> options_of(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_flag("--json", options->json, "Print JSON");
-  options->credentials.add_to(app);
-  return options;
+void add_common(CLI::App& app, Options& options) {
+  app.add_flag("--json", options.json, "Print JSON");
+  options.credentials.add_to(app);
 }
 
 void add_url(CLI::App& app, Options& options) {
@@ -49,31 +46,25 @@ void add_ingest(CLI::App& app, Options& options, double default_timeout_s) {
       ->delimiter(',')
       ->required();
   app.add_option("--timeout", options.timeout_s, "Seconds to wait for the nodes")
-      ->check(CLI::Range(0.0, 1e6))
+      ->check(between(0, 1e6))
       ->capture_default_str();
 }
 
-std::string quoted(const std::string& text) {
-  std::string out;
-  net::append_json_string(out, text);
-  return out;
-}
-
-void print_ingest_json(std::vector<std::string> urls) {
-  std::ranges::transform(urls, urls.begin(), quoted);
-  fmt::print("{{\"ingest\":[{}]}}\n", fmt::join(urls, ","));
+std::string ingest_json(std::vector<std::string> urls) {
+  std::ranges::transform(urls, urls.begin(), json_string);
+  return fmt::format(R"({{"ingest":[{}]}})", fmt::join(urls, ","));
 }
 
 std::string to_json(const store::MemberState& member) {
-  return fmt::format(R"({{"url":{},"role":{},"counts":{},"state":{}}})", quoted(member.url), quoted(member.role),
-                     member.counts, quoted(member.state));
+  return fmt::format(R"({{"url":{},"role":{},"counts":{},"state":{}}})", json_string(member.url),
+                     json_string(member.role), member.counts, json_string(member.state));
 }
 
 int init(const Options& options) {
   Caller caller{options};
   const bool made = caller.run(store::init(caller.scope, options.ingest, from_seconds(options.timeout_s)));
   const char* outcome = made ? "Made a new cluster." : "These nodes already have a cluster; nothing was changed.";
-  options.json ? fmt::print("{{\"made\":{}}}\n", made) : fmt::print("{}\n", outcome);
+  fmt::print("{}\n", options.json ? fmt::format(R"({{"made":{}}})", made) : outcome);
   return kExitOk;
 }
 
@@ -94,50 +85,53 @@ int list(const Options& options) {
 int set(const Options& options) {
   Caller caller{options};
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
-  options.json
-      ? print_ingest_json(options.ingest)
-      : fmt::print("The ingest nodes are now {}. Any others may be stopped.\n", fmt::join(options.ingest, ", "));
+  if (options.json) {
+    fmt::print("{}\n", ingest_json(options.ingest));
+  } else {
+    fmt::print("The ingest nodes are now {}. Any others may be stopped.\n", fmt::join(options.ingest, ", "));
+  }
   return kExitOk;
 }
 
 int salvage(const Options& options) {
   Caller caller{options};
   caller.run(store::salvage(caller.scope, options.urls.front()));
-  options.json
-      ? print_ingest_json(options.urls)
-      : fmt::print("{} is now the only ingest node. Add others, with empty data folders, by `kestrel members set`.\n",
-                   options.urls.front());
+  if (options.json) {
+    fmt::print("{}\n", ingest_json(options.urls));
+  } else {
+    fmt::print("{} is now the only ingest node. Add others, with empty data folders, by `kestrel members set`.\n",
+               options.urls.front());
+  }
   return kExitOk;
 }
 
-const Command kInit{"init", "Make a cluster of blank ingest nodes, once; safe to repeat", [](CLI::App& app) -> Action {
-                      const auto options = options_of(app);
-                      add_ingest(app, *options, 60);
-                      return [options] { return init(*options); };
-                    }};
+void add_init_options(CLI::App& app, Options& options) {
+  add_common(app, options);
+  add_ingest(app, options, 60);
+}
 
-const Command kList{"members list", "Show the ingest nodes, and what each is doing", [](CLI::App& app) -> Action {
-                      const auto options = options_of(app);
-                      add_url(app, *options);
-                      return [options] { return list(*options); };
-                    }};
+void add_list_options(CLI::App& app, Options& options) {
+  add_common(app, options);
+  add_url(app, options);
+}
 
+void add_set_options(CLI::App& app, Options& options) {
+  add_list_options(app, options);
+  add_ingest(app, options, 300);
+}
+
+void add_salvage_options(CLI::App& app, Options& options) {
+  add_common(app, options);
+  app.add_option("--url", options.urls, "The ingest node whose data to keep")->expected(1)->required();
+  app.add_flag("--accept-data-loss")->description("Whatever only the other nodes held is lost")->required();
+}
+
+const Command kInit{"init", "Make a cluster of blank ingest nodes, once; safe to repeat", add_init_options, init};
+const Command kList{"members list", "Show the ingest nodes, and what each is doing", add_list_options, list};
 const Command kSet{"members set", "Add, remove or replace ingest nodes under load; start the new ones first",
-                   [](CLI::App& app) -> Action {
-                     const auto options = options_of(app);
-                     add_url(app, *options);
-                     add_ingest(app, *options, 300);
-                     return [options] { return set(*options); };
-                   }};
-
-const Command kSalvage{
-    "members salvage", "After most disks are gone for good, carry on from one that is left",
-    [](CLI::App& app) -> Action {
-      const auto options = options_of(app);
-      app.add_option("--url", options->urls, "The ingest node whose data to keep")->expected(1)->required();
-      app.add_flag("--accept-data-loss")->description("Whatever only the other nodes held is lost")->required();
-      return [options] { return salvage(*options); };
-    }};
+                   add_set_options, set};
+const Command kSalvage{"members salvage", "After most disks are gone for good, carry on from one that is left",
+                       add_salvage_options, salvage};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -27,7 +27,7 @@ void add_seconds(CLI::App& app, const std::string& name, Duration& duration, con
                  Duration most = 24h * 100) {
   app.add_option_function<double>(
          name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
-      ->check(CLI::Range(0.1, to_seconds(most)))
+      ->check(between(0.1, to_seconds(most)).description(fmt::format("0.1 to {}", to_seconds(most))))
       ->default_str(fmt::format("{}", to_seconds(duration)));
 }
 

@@ -100,7 +100,7 @@ std::shared_ptr<SetOptions> add_set_options(CLI::App& app) {
   app.add_option("NAME", options->name, "Replaces any override of this name")->required();
   app.add_option("--for", options->duration_s, "How long it lasts, such as 90s, 30m, 2h or 7d")
       ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
-      ->check(CLI::Range(1.0, 4e9).description(""))
+      ->check(between(1, 4e9))
       ->type_name("TIME")
       ->required();
   app.add_option("--note", options->note, "Shown in the list");

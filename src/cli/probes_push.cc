@@ -2,10 +2,8 @@
 
 #include <atomic>
 
-#include "cli/command.h"
-#include "cli/tool_options.h"
-#include "client/client.h"
-#include "net/json.h"
+#include "cli/cluster_options.h"
+#include "cli/output.h"
 #include "probes/probe_reader.h"
 #include "probes/pusher.h"
 
@@ -56,7 +54,7 @@ void read_probes(LineReader lines, BadRows& bad_rows, Take take) {
 
 void print_probes(LineReader lines, BadRows& bad_rows) {
   read_probes(std::move(lines), bad_rows, [](const v1::Probe& probe, size_t) {
-    fmt::print("{}\n", net::to_json(probe));
+    print_json(probe);
     return true;
   });
 }
@@ -73,43 +71,44 @@ void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
   const probes::Pusher::Totals totals = value_or_fail(pusher.finish());
 
   if (!options.json) return fmt::print("{} probes stored, {} rows refused\n", totals.accepted, bad_rows.count());
-  std::string receipt;
-  net::append_json_string(receipt, totals.receipt);
   fmt::print(R"({{"accepted":{},"rejected":{},"receipt":{}}})"
              "\n",
-             totals.accepted, bad_rows.count(), receipt);
+             totals.accepted, bad_rows.count(), json_string(totals.receipt));
 }
 
 int run(const Options& options) {
   if (options.cluster.urls.empty() && !options.dry_run) fail(Code::kInvalidArgument, "give --url, or --dry-run");
   LineReader lines = LineReader::open(options.file);
   BadRows bad_rows;
-  options.dry_run ? print_probes(std::move(lines), bad_rows) : push_probes(std::move(lines), options, bad_rows);
+  if (options.dry_run) {
+    print_probes(std::move(lines), bad_rows);
+  } else {
+    push_probes(std::move(lines), options, bad_rows);
+  }
   return bad_rows.count() == 0 ? kExitOk : kExitBadInput;
 }
 
-const Command kPush{
-    "probes push", "Send GPS fixes from CSV or JSON Lines, in a file or an endless stream",
-    [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      app.add_option("FILE", options->file,
-                     "Rows of driver, unix_ms, lon, lat and optionally heading, speed (m/s), accuracy (m), vehicle. By "
-                     "default standard input");
-      options->cluster.add_to(app);
-      app.add_option("--batch", options->batch_probes, "The most probes in one call")
-          ->check(between(1, 1000))
-          ->capture_default_str();
-      app.add_option("--flush", options->flush_s, "Seconds that a probe may wait for its batch to fill")
-          ->check(between(0, 60))
-          ->capture_default_str();
-      app.add_option("--patience", options->patience_s, "Seconds for which a batch is tried again")
-          ->check(between(0, 86400))
-          ->capture_default_str();
-      app.add_flag("--dry-run", options->dry_run, "Send nothing, and print the probes as JSON Lines");
-      app.add_flag("--json", options->json, "Print the totals and the last receipt as JSON");
-      app.footer("Bad rows are reported and skipped, and make the exit code 2.");
-      return [options] { return run(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("FILE", options.file,
+                 "Rows of driver, unix_ms, lon, lat and optionally heading, speed (m/s), accuracy (m), vehicle. By "
+                 "default standard input");
+  options.cluster.add_to(app);
+  app.add_option("--batch", options.batch_probes, "The most probes in one call")
+      ->check(between(1, 1000))
+      ->capture_default_str();
+  app.add_option("--flush", options.flush_s, "Seconds that a probe may wait for its batch to fill")
+      ->check(between(0, 60))
+      ->capture_default_str();
+  app.add_option("--patience", options.patience_s, "Seconds for which a batch is tried again")
+      ->check(between(0, 86400))
+      ->capture_default_str();
+  app.add_flag("--dry-run", options.dry_run, "Send nothing, and print the probes as JSON Lines");
+  app.add_flag("--json", options.json, "Print the totals and the last receipt as JSON");
+  app.footer("Bad rows are reported and skipped, and make the exit code 2.");
+}
+
+const Command kPush{"probes push", "Send GPS fixes from CSV or JSON Lines, in a file or an endless stream", add_options,
+                    run};
 
 }  // namespace
 }  // namespace kestrel::cli

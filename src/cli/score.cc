@@ -28,23 +28,22 @@ int score(const Options& options) {
   return check::passed(score) ? kExitOk : kExitFailed;
 }
 
-const Command kScore{
-    "score", "Measure matching, travel times and jams against a simulated truth", [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      add_map_option(app, options->map);
-      options->cluster.add_to(app);
-      add_population_options(app, options->score.population);
-      app.add_option("--seed", options->score.seed, "Decides the world, the jams and the calls")->capture_default_str();
-      app.add_option("--warm-up", options->warm_up_s, "Seconds of driving before the jams; 285 more follow")
-          ->check(between(10, 7200))
-          ->capture_default_str();
-      app.add_option("--threads", options->threads, "The most to use")->check(between(1, 256))->capture_default_str();
-      app.add_flag("--json", options->json, "Print the score as JSON");
-      app.footer(
-          "With --url it feeds that cluster, which should have no other feed, in real time. Without, it runs the\n"
-          "matcher and the estimator in this process, as fast as it can. Exits with 1 if a target is missed.");
-      return [options] { return score(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  add_map_option(app, options.map);
+  options.cluster.add_to(app);
+  add_population_options(app, options.score.population);
+  app.add_option("--seed", options.score.seed, "Decides the world, the jams and the calls")->capture_default_str();
+  app.add_option("--warm-up", options.warm_up_s, "Seconds of driving before the jams; 285 more follow")
+      ->check(between(10, 7200))
+      ->capture_default_str();
+  app.add_option("--threads", options.threads, "The most to use")->check(between(1, 256))->capture_default_str();
+  app.add_flag("--json", options.json, "Print the score as JSON");
+  app.footer(
+      "With --url it feeds that cluster, which should have no other feed, in real time. Without, it runs the\n"
+      "matcher and the estimator in this process, as fast as it can. Exits with 1 if a target is missed.");
+}
+
+const Command kScore{"score", "Measure matching, travel times and jams against a simulated truth", add_options, score};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -2,30 +2,6 @@
 
 namespace kestrel::cli {
 
-CLI::Validator between(double least, double most) {
-  const auto check = [=](const std::string& text) {
-    const double number = std::strtod(text.c_str(), nullptr);
-    return number >= least && number <= most ? "" : fmt::format("{} is not from {} to {}", text, least, most);
-  };
-  return {check, ""};
-}
-
-void add_map_option(CLI::App& app, std::filesystem::path& map) {
-  app.add_option("--map", map, "The cluster's map")->required();
-}
-
-CLI::Option* ClusterOptions::add_to(CLI::App& app) {
-  CLI::Option* url = app.add_option("--url", urls, "Any node of the cluster, or several")->delimiter(',');
-  url->allow_extra_args(false);  // Or it would swallow a file name that follows it.
-  credentials.add_to(app);
-  return url;
-}
-
-client::Options ClusterOptions::for_client() const {
-  const net::Credentials read = credentials.read();
-  return {.urls = urls, .token = read.token, .ca_file = read.ca_file};
-}
-
 void add_population_options(CLI::App& app, sim::PopulationOptions& population) {
   app.add_option("--drivers", population.drivers, "How many; by default 3 for every 10 segments, as in the mission")
       ->check(between(1, 200e6));

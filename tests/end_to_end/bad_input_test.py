@@ -94,10 +94,13 @@ class BadInput(ClusterTest):
         node = ["node", "--role", "query", "--name", "q", "--map", "none", "--data", "none", "--ingest", self.url]
         self.assert_fails([*node, "--snapshot-period", "16"], "--snapshot-period")
         self.assert_fails([*node, "--degraded-after", "601"], "--degraded-after")
+        self.assert_fails([*node, "--degraded-after", "nan"], "--degraded-after")
+        self.assert_fails([*node, "--snapshot-period", "nan"], "--snapshot-period")
 
     def test_bad_options_of_the_tools(self):
         tool = ("--map", self.map, "--url", self.url)
         self.assert_fails(("load", *tool, "--scale", "nan"), "--scale")
+        self.assert_fails(("drain", "query-0", "--url", self.url, "--timeout", "nan"), "--timeout")
         self.assert_fails(("load", *tool, "--scale", 0), "calls a second")
         self.assert_fails(("load", *tool, "--hot-place", "100,5"), "no roads near")
         self.assert_fails(("simulate", *tool, "--at", "5 jump"), "no order 'jump'")

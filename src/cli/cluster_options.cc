@@ -1,0 +1,26 @@
+#include "cli/cluster_options.h"
+
+namespace kestrel::cli {
+
+void NodeUrlOptions::add_to(CLI::App& app) {
+  app.add_option("--url", url, "Any node")->capture_default_str();
+  credentials.add_to(app);
+}
+
+CLI::Option* ClusterOptions::add_to(CLI::App& app) {
+  CLI::Option* url = app.add_option("--url", urls, "Any node of the cluster, or several")->delimiter(',');
+  url->allow_extra_args(false);  // Or it would swallow a file name that follows it.
+  credentials.add_to(app);
+  return url;
+}
+
+client::Options ClusterOptions::for_client() const {
+  const net::Credentials read = credentials.read();
+  return {.urls = urls, .token = read.token, .ca_file = read.ca_file};
+}
+
+void add_map_option(CLI::App& app, std::filesystem::path& map) {
+  app.add_option("--map", map, "The cluster's map")->required();
+}
+
+}  // namespace kestrel::cli
