@@ -21,7 +21,8 @@ void inherit_ages(const Snapshot& earlier, Snapshot& later) {
     const Freshness& was = earlier.freshness[region];
     Freshness& is = later.freshness[region];
     is.complete_as_of = std::max(is.complete_as_of, was.complete_as_of);
-    if (later.seal(region).fixes_unix_ms() == earlier.seal(region).fixes_unix_ms()) is.fixes_as_of = was.fixes_as_of;
+    const int64_t newer_by_ms = later.seal(region).fixes_unix_ms() - earlier.seal(region).fixes_unix_ms();
+    if (newer_by_ms == 0 || (newer_by_ms > 0 && !is.fixes_as_of)) is.fixes_as_of = was.fixes_as_of;
   }
 }
 

@@ -27,6 +27,14 @@ std::optional<Instant> instant_of(int64_t then_unix_ms, int64_t unix_ms, Instant
   return now - std::chrono::milliseconds{std::max<int64_t>(0, unix_ms - then_unix_ms)};
 }
 
+// Until a region has been complete once since every node restarted, its fixes may be from before, and the calendar
+// cannot date them: nothing shows how far it was set back meanwhile.
+bool can_date_fixes(const Snapshot& earlier, const Snapshot& later, RegionId region) {
+  const auto was_complete = [](const Freshness& freshness) { return freshness.complete_as_of.has_value(); };
+  return earlier.manifest.map() == later.manifest.map() ? was_complete(earlier.freshness[region])
+                                                        : std::ranges::all_of(earlier.freshness, was_complete);
+}
+
 }  // namespace
 
 Publisher::Publisher(net::Loop& loop, store::Client& store, Bulletin& bulletin, const Peers& peers,
@@ -192,7 +200,9 @@ Result<> Publisher::choose_seals(const Base& base, Snapshot& snapshot) const {
 
 void Publisher::announce(Snapshot snapshot) {
   snapshot.freshness.resize(snapshot.manifest.seals_size());
+  const SnapshotPtr earlier = bulletin_.newest();
   for (const RegionId region : snapshot.freshness.ids()) {
+    if (!earlier || !can_date_fixes(*earlier, snapshot, region)) continue;
     snapshot.freshness[region].fixes_as_of =
         instant_of(snapshot.seal(region).fixes_unix_ms(), peers_.unix_ms(), scope_.now());
   }

@@ -157,6 +157,18 @@ TEST_P(PipelineTest, ARestartWithClocksSetBackLeavesAgesUnknown) {
   EXPECT_NE(cluster_.degraded_reason(), "");
 }
 
+TEST_P(PipelineTest, ClocksThatStoodStillWhileAllWasDownHideNoSilence) {
+  cluster_.drivers.sending = false;
+  restart_everything(1h, -1h);
+  for (int second = 0; second < 60; ++second, run_for(1s)) {
+    EXPECT_TRUE(!cluster_.newest() || !cluster_.degraded_reason().empty()) << "after " << second << " s";
+  }
+  for (Machine* machine : cluster_.ingest) machine->step_calendar(1h);
+  cluster_.drivers.sending = true;
+  run_for(15s);
+  EXPECT_EQ(cluster_.degraded_reason(), "");
+}
+
 TEST_P(PipelineTest, ALateFeedIsDegraded) {
   cluster_.drivers.lateness = 11min;
   run_for(1min);
