@@ -39,6 +39,11 @@ std::vector<std::string> words_of(const std::string& file, const toml::node& val
   return words;
 }
 
+std::vector<std::string> word_of_flag(const std::string& file, const toml::node& value) {
+  if (!value.is_boolean()) refuse(file, value.source(), "expected true or false");
+  return {fmt::to_string(value.as_boolean()->get())};
+}
+
 toml::table parse(const std::string& file) {
   try {
     return toml::parse_file(file);
@@ -56,7 +61,9 @@ void read_config(CLI::App& app, const std::string& file) {
           file, key.source(),
           fmt::format("unknown key '{}'; the keys are the options in `kestrel {} --help`", key.str(), app.get_name()));
     }
-    if (option->empty()) option->add_result(words_of(file, value));  // The command line wins.
+    if (!option->empty()) continue;  // The command line wins.
+    const bool is_flag = option->get_expected_max() == 0;
+    option->add_result(is_flag ? word_of_flag(file, value) : words_of(file, value));
   }
 }
 

@@ -11,6 +11,7 @@ struct Options {
 };
 
 int run_member(const Options& options) {
+  options.security.check_private(options.member.server.listen, options.member.member_urls);
   StopSignals signals;
   cluster::etcd::MemberOptions member = options.member;
   member.server.security = options.security.security();

@@ -80,6 +80,8 @@ void define_budgets(CLI::App& app, store::Budgets& budgets) {
 }
 
 int run(Options& options) {
+  options.security.check_private(options.node.server.listen, options.node.ingest_urls);
+  options.security.check_queries_guarded(options.node.server.listen);
   options.node.server.security = options.security.security();
   options.node.server.credentials = options.security.credentials();
   // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.

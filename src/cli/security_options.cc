@@ -32,6 +32,13 @@ std::string check_origin(const std::string& origin) {
   return is_site || origin == "*" ? "" : "write it as https://maps.example or http://localhost:3000, with no path";
 }
 
+net::Address address_of(const std::string& text) { return value_or_fail(net::Address::parse(text)); }
+
+[[noreturn]] void refuse(const std::string& danger, std::string_view remedy) {
+  fail(Code::kInvalidArgument, "{}: {}, or give --trusted-network if only your own machines can reach or tap it",
+       danger, remedy);
+}
+
 std::string token_in(const std::string& file) { return file.empty() ? "" : net::read_token(file); }
 
 }  // namespace
@@ -57,8 +64,29 @@ void SecurityOptions::add_to(CLI::App& app) {
       ->allow_extra_args(false)
       ->check(check_origin, "ORIGIN")
       ->group(kGroup);
+  app.add_flag("--trusted-network", trusted_network, "Beyond loopback, do without TLS or a query token")
+      ->envname("KESTREL_TRUSTED_NETWORK")
+      ->group(kGroup);
   app.get_option("--tls-cert")->needs("--tls-key");
   app.get_option("--tls-key")->needs("--tls-cert");
+}
+
+void SecurityOptions::check_private(const std::string& listen, const std::vector<std::string>& peer_urls) const {
+  if (trusted_network) return;
+  constexpr std::string_view kInClear = "would send drivers' positions or the secret over the network in clear";
+  if (!uses_tls() && !address_of(listen).is_loopback()) {
+    refuse(fmt::format("listening on {} {}", listen, kInClear), "give --tls-cert and --tls-key");
+  }
+  for (const std::string& url : peer_urls) {
+    const net::Address peer = address_of(url);
+    if (!peer.tls && !peer.is_loopback()) refuse(fmt::format("calling {} {}", url, kInClear), "use https");
+  }
+}
+
+void SecurityOptions::check_queries_guarded(const std::string& listen) const {
+  if (trusted_network || !query_token_file.empty() || address_of(listen).is_loopback()) return;
+  refuse(fmt::format("listening on {} would show anyone on the network where drivers have just been", listen),
+         "give --query-token-file");
 }
 
 net::Security SecurityOptions::security() const {
@@ -80,6 +108,7 @@ std::vector<std::string> SecurityOptions::flags() const {
     if (!file.empty()) words.insert(words.end(), {option.flag, std::filesystem::absolute(file)});
   }
   for (const std::string& origin : allowed_origins) words.insert(words.end(), {"--allow-origin", origin});
+  if (trusted_network) words.emplace_back("--trusted-network");
   return words;
 }
 

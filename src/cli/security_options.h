@@ -23,6 +23,11 @@ struct CredentialOptions {
 // For commands that serve.
 struct SecurityOptions {
   void add_to(CLI::App& app);
+  // For a server at `listen` that calls `peer_urls`. Throws a Failure if positions or secrets would cross a network in
+  // clear, unless that network is trusted.
+  void check_private(const std::string& listen, const std::vector<std::string>& peer_urls) const;
+  // Likewise if anyone on the network could query.
+  void check_queries_guarded(const std::string& listen) const;
   net::Security security() const;
   // For the node's own calls to other nodes.
   net::Credentials credentials() const;
@@ -38,6 +43,7 @@ struct SecurityOptions {
   std::string key_file;
   std::string ca_file;
   std::vector<std::string> allowed_origins;
+  bool trusted_network = false;
 };
 
 }  // namespace kestrel::cli

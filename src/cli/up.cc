@@ -15,6 +15,8 @@ struct Options {
 };
 
 int up(const Options& options) {
+  options.security.check_private(options.launch.host, {});
+  options.security.check_queries_guarded(options.launch.host);
   StopSignals signals;
   cluster::LaunchOptions launch = options.launch;
   launch.program = this_program();

@@ -62,6 +62,8 @@ pb::ArchivedSnapshot read_file(const fs::path& folder, SnapshotId id) {
 
 ArchiveWriter::ArchiveWriter(fs::path folder, map::Map map, const fs::path& map_file)
     : folder_(std::move(folder)), map_(std::move(map)) {
+  // On quiet streets, one snapshot after another shows where a single car went.
+  if (fs::create_directories(folder_)) fs::permissions(folder_, fs::perms::owner_all);
   if (const fs::path copy = map_file_of(folder_, map_.id()); !fs::exists(copy)) {
     put_in_place(copy, [&](const fs::path& aside) { return fs::copy_file(map_file, aside); });
   }

@@ -52,6 +52,8 @@ TEST_F(Archive, GivesBackEverySnapshotWithNothingButItsFolder) {
   expect_failure(added_.begin()->first + 1, "cannot read snapshot");
 }
 
+TEST_F(Archive, IsClosedToOtherUsers) { EXPECT_EQ(fs::status(folder_).permissions(), fs::perms::owner_all); }
+
 TEST_F(Archive, EachDayStandsAlone) {
   const SnapshotId first = add(0h);
   const SnapshotId second = add(24h);
