@@ -21,7 +21,8 @@ class Disk {
   template <typename T = void>
   using Done = Callback<void(Result<T>)>;
 
-  // Keys that start with this hold large values, which are written and erased in order and not kept for long.
+  // Keys start with a letter. Those that start with this hold large values, which are written and erased in order and
+  // not kept for long.
   static constexpr char kBulkPrefix = 'L';
 
   // Sets `key`, or if there is no value erases the keys in [key, until).

@@ -1,12 +1,8 @@
 #include "store/rocks_disk.h"
 
-#include <rocksdb/db.h>
 #include <rocksdb/env.h>
-#include <rocksdb/listener.h>
-#include <rocksdb/write_batch.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <mutex>
 #include <shared_mutex>
@@ -15,163 +11,23 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "base/hash.h"
+#include "store/rocks/table.h"
 
 namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
+using rocks::result_of;
+using rocks::Table;
 using rocksdb::Status;
 
 rocksdb::Env& env() { return *rocksdb::Env::Default(); }
-
-Result<> result_of(const Status& status) {
-  if (status.ok()) return {};
-  const bool damaged = status.IsCorruption() || status.IsNotFound() || status.IsPathNotFound();
-  return error(damaged ? Code::kDataLoss : Code::kUnavailable, "{}", status.ToString());
-}
-
-Result<> result_of(const std::error_code& failure, const fs::path& path) {
-  if (!failure) return {};
-  return error(Code::kUnavailable, "{}: {}", path.string(), failure.message());
-}
 
 Status sync_folder(const fs::path& folder) {
   std::unique_ptr<rocksdb::Directory> directory;
   const Status opened = env().NewDirectory(folder, &directory);
   return opened.ok() ? directory->Fsync() : opened;
 }
-
-// RocksDB built with assertions, as Debian's is, aborts if it writes again to a file that has failed. On a full disk
-// its own recovery does so, and its log of messages may. So any failure ends all writing until the node reopens the
-// table.
-struct StopAtFirstFailure : rocksdb::EventListener {
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, Status* failure) override {
-    *failure = Status{*failure, Status::kFatalError};
-  }
-  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, Status /*failure*/, bool* recover) override {
-    *recover = false;
-  }
-};
-
-struct NoMessages : rocksdb::Logger {
-  using Logger::Logv;
-  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
-};
-
-rocksdb::DBOptions database_options() {
-  rocksdb::DBOptions options;
-  options.create_if_missing = true;
-  options.create_missing_column_families = true;
-  // A torn tail must not stop a start. Damage earlier in the log looks the same, and the SyncMark tells them apart.
-  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
-  options.max_total_wal_size = 256 << 20;
-  options.bytes_per_sync = 1 << 20;  // A flush that syncs all at once would hold up the log's syncs.
-  options.max_manifest_file_size = 16 << 20;
-  options.max_open_files = 256;
-  options.listeners = {std::make_shared<StopAtFirstFailure>()};
-  options.info_log = std::make_shared<NoMessages>();
-  options.stats_dump_period_sec = 0;
-  return options;
-}
-
-// Values go to blob files, which compaction never rewrites: it deletes a file once all of its keys are erased.
-rocksdb::ColumnFamilyOptions bulk_options() {
-  rocksdb::ColumnFamilyOptions options;
-  options.compression = rocksdb::kNoCompression;
-  options.enable_blob_files = true;
-  options.write_buffer_size = 32 << 20;
-  options.max_write_buffer_number = 6;
-  return options;
-}
-
-// The number of the last synced write, kept beside the database. It is never synced itself, so it may only lag.
-class SyncMark {
- public:
-  Status open(const fs::path& path) {
-    const Status made = env().FileExists(path).ok() ? Status::OK() : rocksdb::WriteStringToFile(&env(), "", path);
-    return made.ok() ? env().NewRandomRWFile(path, &file_, {}) : made;
-  }
-
-  uint64_t read() const {
-    std::array<uint64_t, 2> words{};
-    rocksdb::Slice read;
-    const bool whole = file_->Read(0, sizeof words, &read, reinterpret_cast<char*>(words.data())).ok();
-    return whole && words[1] == mix64(words[0]) ? words[0] : 0;
-  }
-
-  Status write(uint64_t sequence) {
-    const std::array words{sequence, mix64(sequence)};
-    return file_->Write(0, {reinterpret_cast<const char*>(words.data()), sizeof words});
-  }
-
- private:
-  std::unique_ptr<rocksdb::RandomRWFile> file_;
-};
-
-// One opening of the database. Its calls block.
-class Table {
- public:
-  ~Table() {
-    for (rocksdb::ColumnFamilyHandle* family : families_) db_->DestroyColumnFamilyHandle(family);
-  }
-
-  Status open(const fs::path& folder) {
-    const std::vector<rocksdb::ColumnFamilyDescriptor> families{{rocksdb::kDefaultColumnFamilyName, {}},
-                                                                {"bulk", bulk_options()}};
-    rocksdb::DB* opened = nullptr;
-    const Status status = rocksdb::DB::Open(database_options(), folder, families, &families_, &opened);
-    db_.reset(opened);
-    return status.ok() ? mark_.open(folder / "SYNCED") : status;
-  }
-
-  bool lost_writes() const { return db_->GetLatestSequenceNumber() < mark_.read(); }
-
-  Status write(const std::vector<Disk::Change>& changes) {
-    if (!last_write_.ok()) return last_write_;
-    size_t bytes = 0;
-    for (const Disk::Change& change : changes)
-      bytes += 2 * change.key.size() + 16 + (change.value ? change.value->size() : 0);
-    rocksdb::WriteBatch batch{bytes};
-    for (const auto& [key, value, until] : changes) {
-      Status added = value ? batch.Put(family_of(key), key, *value) : batch.DeleteRange(family_of(key), key, until);
-      if (!added.ok()) return added;
-    }
-    rocksdb::WriteOptions options;
-    options.sync = true;
-    last_write_ = db_->Write(options, &batch);
-    return last_write_.ok() ? mark_.write(db_->GetLatestSequenceNumber()) : last_write_;
-  }
-
-  Result<std::vector<Disk::Row>> scan(const std::string& from, const std::string& until, size_t max_bytes) const {
-    const rocksdb::Slice end{until};
-    rocksdb::ReadOptions options;
-    options.iterate_upper_bound = &end;
-    options.fill_cache = false;
-    const std::unique_ptr<rocksdb::Iterator> row{db_->NewIterator(options, family_of(from))};
-    std::vector<Disk::Row> rows;
-    size_t bytes = 0;
-    for (row->Seek(from); row->Valid(); row->Next()) {
-      bytes += rows.emplace_back(Disk::Row{row->key().ToString(), row->value().ToString()}).value.size();
-      if (bytes >= max_bytes) break;
-    }
-    return result_of(row->status()).map([&] { return std::move(rows); });
-  }
-
-  // Frees the space of erased bulk rows now, even if no more is written. It rewrites only keys. If it fails, the next
-  // write does too.
-  void reclaim() { db_->CompactRange({}, families_[1], nullptr, nullptr).PermitUncheckedError(); }
-
- private:
-  rocksdb::ColumnFamilyHandle* family_of(const std::string& key) const {
-    return families_[key[0] == Disk::kBulkPrefix];
-  }
-
-  std::unique_ptr<rocksdb::DB> db_;
-  std::vector<rocksdb::ColumnFamilyHandle*> families_;
-  SyncMark mark_;
-  Status last_write_;
-};
 
 class RocksDisk final : public Disk {
  public:
@@ -285,7 +141,8 @@ class RocksDisk final : public Disk {
       fs::create_directories(old_tables(), failure);
       if (!failure) fs::rename(table_folder(), old_tables() / std::to_string(env().NowMicros()), failure);
     }
-    return result_of(failure, folder_);
+    if (failure) return error(Code::kUnavailable, "{}: {}", folder_.string(), failure.message());
+    return {};
   }
 
   void reclaim_soon() {

@@ -1,0 +1,44 @@
+// RocksDB opens without complaint when synced writes are gone. These two notice: one at the end of its history, and
+// the other before that.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <filesystem>
+#include <memory>
+#include <set>
+#include <span>
+#include <string>
+
+namespace kestrel::store::rocks {
+
+// The number of the last synced write, kept beside the database. It is never synced itself, so it may only lag.
+class SyncMark {
+ public:
+  rocksdb::Status open(const std::filesystem::path& path);
+  // 0 if the file is new or damaged.
+  uint64_t read() const;
+  rocksdb::Status write(uint64_t sequence);
+
+ private:
+  std::unique_ptr<rocksdb::RandomRWFile> file_;
+};
+
+// Every write adds a row, its link, to each column family and deletes the link before it. Where writes are missing, as
+// when an older write-ahead log or the manifest's end is gone, the link before them has never been deleted.
+class WriteChain {
+ public:
+  using Families = std::span<rocksdb::ColumnFamilyHandle* const>;
+
+  rocksdb::Status load(rocksdb::DB& db, Families families);
+  // A broken chain is whole again after the next write.
+  bool is_broken() const { return broken_; }
+  // If the batch is then not written, load() must follow.
+  rocksdb::Status extend(rocksdb::WriteBatch& batch, Families families, uint64_t sequence);
+
+ private:
+  std::set<std::string> links_;
+  bool broken_ = false;
+};
+
+}  // namespace kestrel::store::rocks

@@ -1,0 +1,116 @@
+#include "store/rocks/table.h"
+
+#include <rocksdb/listener.h>
+#include <rocksdb/write_batch.h>
+
+namespace kestrel::store::rocks {
+namespace {
+
+using rocksdb::Status;
+
+// RocksDB built with assertions, as Debian's is, aborts if it writes again to a file that has failed. On a full disk
+// its own recovery does so, and its log of messages may. So any failure ends all writing until the node reopens the
+// table.
+struct StopAtFirstFailure : rocksdb::EventListener {
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, Status* failure) override {
+    *failure = Status{*failure, Status::kFatalError};
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, Status /*failure*/, bool* recover) override {
+    *recover = false;
+  }
+};
+
+struct NoMessages : rocksdb::Logger {
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::DBOptions database_options() {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // A torn tail must not stop a start. Damage earlier in the log looks the same, and the SyncMark tells them apart.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  options.max_total_wal_size = 256 << 20;
+  options.bytes_per_sync = 1 << 20;  // A flush that syncs all at once would hold up the log's syncs.
+  options.max_manifest_file_size = 16 << 20;
+  options.max_open_files = 256;
+  options.listeners = {std::make_shared<StopAtFirstFailure>()};
+  options.info_log = std::make_shared<NoMessages>();
+  options.stats_dump_period_sec = 0;
+  return options;
+}
+
+// Values go to blob files, which compaction never rewrites: it deletes a file once all of its keys are erased.
+rocksdb::ColumnFamilyOptions bulk_options() {
+  rocksdb::ColumnFamilyOptions options;
+  options.compression = rocksdb::kNoCompression;
+  options.enable_blob_files = true;
+  options.min_blob_size = 1;  // The rows of the WriteChain are empty, and must keep no file alive.
+  options.write_buffer_size = 32 << 20;
+  options.max_write_buffer_number = 6;
+  return options;
+}
+
+}  // namespace
+
+Result<> result_of(const Status& status) {
+  if (status.ok()) return {};
+  const bool damaged = status.IsCorruption() || status.IsNotFound() || status.IsPathNotFound();
+  return error(damaged ? Code::kDataLoss : Code::kUnavailable, "{}", status.ToString());
+}
+
+Table::~Table() {
+  for (rocksdb::ColumnFamilyHandle* family : families_) db_->DestroyColumnFamilyHandle(family);
+}
+
+Status Table::open(const std::filesystem::path& folder) {
+  const std::vector<rocksdb::ColumnFamilyDescriptor> families{{rocksdb::kDefaultColumnFamilyName, {}},
+                                                              {"bulk", bulk_options()}};
+  rocksdb::DB* opened = nullptr;
+  Status status = rocksdb::DB::Open(database_options(), folder, families, &families_, &opened);
+  db_.reset(opened);
+  if (status.ok()) status = chain_.load(*db_, families_);
+  return status.ok() ? mark_.open(folder / "SYNCED") : status;
+}
+
+bool Table::lost_writes() const { return chain_.is_broken() || db_->GetLatestSequenceNumber() < mark_.read(); }
+
+Status Table::write(const std::vector<Disk::Change>& changes) {
+  if (last_write_.ok()) last_write_ = write_synced(changes);
+  return last_write_.ok() ? mark_.write(db_->GetLatestSequenceNumber()) : last_write_;
+}
+
+Status Table::write_synced(const std::vector<Disk::Change>& changes) {
+  size_t bytes = 128;  // For the chain's rows.
+  for (const Disk::Change& change : changes)
+    bytes += 2 * change.key.size() + 16 + (change.value ? change.value->size() : 0);
+  rocksdb::WriteBatch batch{bytes};
+  Status status = chain_.extend(batch, families_, db_->GetLatestSequenceNumber());
+  for (const auto& [key, value, until] : changes) {
+    if (status.ok())
+      status = value ? batch.Put(family_of(key), key, *value) : batch.DeleteRange(family_of(key), key, until);
+  }
+  rocksdb::WriteOptions options;
+  options.sync = true;
+  return status.ok() ? db_->Write(options, &batch) : status;
+}
+
+Result<std::vector<Disk::Row>> Table::scan(const std::string& from, const std::string& until, size_t max_bytes) const {
+  const rocksdb::Slice end{until};
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = &end;
+  options.fill_cache = false;
+  const std::unique_ptr<rocksdb::Iterator> row{db_->NewIterator(options, family_of(from))};
+  std::vector<Disk::Row> rows;
+  size_t bytes = 0;
+  for (row->Seek(from); row->Valid(); row->Next()) {
+    bytes += rows.emplace_back(Disk::Row{row->key().ToString(), row->value().ToString()}).value.size();
+    if (bytes >= max_bytes) break;
+  }
+  return result_of(row->status()).map([&] { return std::move(rows); });
+}
+
+void Table::reclaim() { db_->CompactRange({}, families_[1], nullptr, nullptr).PermitUncheckedError(); }
+
+}  // namespace kestrel::store::rocks

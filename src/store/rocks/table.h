@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "store/disk.h"
+#include "store/rocks/lost_writes.h"
+
+namespace kestrel::store::rocks {
+
+// Damage and missing files are `data_loss`, and any other failure is `unavailable`.
+Result<> result_of(const rocksdb::Status& status);
+
+// One opening of the database that holds a Disk's table. Its calls block, and only one thread may write.
+class Table {
+ public:
+  ~Table();
+
+  rocksdb::Status open(const std::filesystem::path& folder);
+  // Whether synced writes are missing. It is said again at each opening, until the next write.
+  bool lost_writes() const;
+
+  // After one has failed, all do.
+  rocksdb::Status write(const std::vector<Disk::Change>& changes);
+  Result<std::vector<Disk::Row>> scan(const std::string& from, const std::string& until, size_t max_bytes) const;
+
+  // Frees the space of erased bulk rows now, even if no more is written. It rewrites only keys. If it fails, the next
+  // write does too.
+  void reclaim();
+
+ private:
+  rocksdb::ColumnFamilyHandle* family_of(const std::string& key) const {
+    return families_[key[0] == Disk::kBulkPrefix];
+  }
+  rocksdb::Status write_synced(const std::vector<Disk::Change>& changes);
+
+  std::unique_ptr<rocksdb::DB> db_;
+  std::vector<rocksdb::ColumnFamilyHandle*> families_;
+  SyncMark mark_;
+  WriteChain chain_;
+  rocksdb::Status last_write_;
+};
+
+}  // namespace kestrel::store::rocks
