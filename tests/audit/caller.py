@@ -1,0 +1,102 @@
+"""Makes calls over plain HTTP, as any user's program would, and records each one."""
+
+import http.client
+import itertools
+import json
+import time
+from http.cookies import SimpleCookie
+from urllib.parse import urlsplit
+
+from record import Call
+
+# A node gives up on a call after 3 s.
+TIMEOUT_S = 4
+
+call_ids = itertools.count()
+# Nodes whose latest call got no reply. Clients that choose their node pass them over, or a frozen one would stall all.
+silent_nodes = set()
+
+
+class Caller:
+    """One client, with a keep-alive connection to each node. Use one for each thread.
+
+    `carrier` is how it passes its floor from node to node: "minSnapshot", "header" or "cookie". With None it passes
+    nothing, and each connection is a client of its own. With no `log` it records nothing.
+    """
+
+    def __init__(self, name, nodes, log, token, random, carrier=None):
+        self.name, self.nodes, self.random = name, nodes, random
+        self._log, self._token, self._carrier = log, token, carrier
+        self._connections, self._connection_ids = {}, {}
+        self._cookies = SimpleCookie()
+        self._newest = 0
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for node in list(self._connections):
+            self._hang_up(node)
+
+    def any_node(self, role=None):
+        names = [name for name, node in self.nodes.items() if role in (None, node["role"])]
+        return self.random.choice([name for name in names if name not in silent_nodes] or names)
+
+    def call(self, method, request, node=None, about=None, recorded_request=None):
+        node = node or self.any_node()
+        if self._carrier == "minSnapshot":
+            request = {**request, "minSnapshot": str(self._newest)}
+        call_id, sent = next(call_ids), time.time()
+        floor = self.name if self._carrier else f"connection {self._connection_ids.setdefault(node, call_id)}"
+        code, reply, header = self._exchange(node, method, request)
+        request = recorded_request or request
+        call = Call(
+            call_id, self.name, node, method, request, sent, time.time(), code, reply, header, floor, about or {}
+        )
+        self._newest = max(self._newest, call.snapshot or 0)
+        if self._log:
+            self._log.add(call)
+        return call
+
+    def _headers(self):
+        headers = {"Content-Type": "application/json"}
+        if self._token:
+            headers["Authorization"] = f"Bearer {self._token}"
+        if self._carrier == "header" and self._newest:
+            headers["Kestrel-Snapshot"] = str(self._newest)
+        if self._carrier == "cookie" and self._cookies:
+            headers["Cookie"] = "; ".join(f"{name}={cookie.value}" for name, cookie in self._cookies.items())
+        return headers
+
+    def _exchange(self, node, method, request):
+        if node not in self._connections:
+            address = urlsplit(self.nodes[node]["url"]).netloc
+            self._connections[node] = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
+        try:
+            self._connections[node].request(
+                "POST", f"/kestrel.v1.Kestrel/{method}", json.dumps(request).encode(), self._headers()
+            )
+            response = self._connections[node].getresponse()
+            reply = json.loads(response.read())
+        except (OSError, http.client.HTTPException) as error:
+            self._hang_up(node)
+            silent_nodes.add(node)
+            return "no_reply", {"message": repr(error)}, None
+        silent_nodes.discard(node)
+        if response.will_close:
+            self._hang_up(node)
+        self._keep_cookies(response)
+        if response.status != 200:
+            return reply["code"], {**reply, "retryAfter": response.getheader("Retry-After")}, None
+        header = response.getheader("Kestrel-Snapshot")
+        return "ok", reply, header and int(header)
+
+    def _keep_cookies(self, response):
+        for line in response.headers.get_all("Set-Cookie", []):
+            self._cookies.load(line)
+        for name in [name for name, cookie in self._cookies.items() if cookie["max-age"] == "0"]:
+            del self._cookies[name]
+
+    def _hang_up(self, node):
+        self._connections.pop(node).close()
+        self._connection_ids.pop(node, None)

@@ -1,0 +1,196 @@
+"""The promises about what is written: batches of probes, the jams planted in them, and overrides."""
+
+import math
+
+from answer_rules import CLOCK_SLACK_S, Floor, durations_ms
+from rule import case, rule
+
+FRESH_S = 120
+# Planted cars creep at 1 m/s, which takes ten or more times as long as the traffic around them.
+JAM_FACTOR = 4
+# Passing cars rightly clear some sites, and another planted jam may reach one. So two of an area's ten are proof that a
+# batch counts, and it takes most of them to prove that a refused one does.
+SITES_TO_SHOW = 2
+SITES_TO_CONVICT = 6
+# The traffic model forgets a jam that nobody has reported for about a minute.
+JAM_MEMORY_S = 60
+OVERRIDE_S = 10
+WATCHED_M = 20
+
+
+class Batch:
+    """An acknowledged push, with the replies about its receipt."""
+
+    def __init__(self, calls):
+        self.push = calls[0]
+        self.checks = [call for call in calls[1:] if call.ok]
+        self.covering = next((check for check in self.checks if "snapshotId" in check.reply), None)
+        self.snapshot = self.covering and int(self.covering.reply["snapshotId"])
+
+
+def batches(record):
+    return {name: Batch(calls) for name, calls in record.grouped("batch").items() if calls[0].ok}
+
+
+class Area:
+    """The looks at one area of a planted jam. The first was taken before the push."""
+
+    def __init__(self, looks):
+        self._before, *self.looks = [look for look in looks if look.ok]
+        self.last_tried = looks[-1].received
+
+    def jammed_sites(self, look):
+        diagonal = slice(None, None, len(look.request["targets"]) + 1)
+        times = zip(durations_ms(look)[diagonal], durations_ms(self._before)[diagonal])
+        return sum(now >= JAM_FACTOR * before > 0 for now, before in times)
+
+    def first_showing(self):
+        return next((look for look in self.looks if self.jammed_sites(look) >= SITES_TO_SHOW), None)
+
+
+def jams(record):
+    """Each planted jam's push, and its areas."""
+    for calls in record.grouped("jam").values():
+        if push := next((call for call in calls if call.method == "PushProbes"), None):
+            yield push, [Area([call for call in calls if call.about.get("area") == area]) for area in (0, 1)]
+
+
+def covered_jams(record):
+    """Each push that was looked for in time under a snapshot that covers it, and whether each area showed it."""
+    acknowledged = batches(record)
+    for push, areas in jams(record):
+        if push.ok and (snapshot := acknowledged[push.about["batch"]].snapshot):
+            in_time = [[look for look in area.looks if look.received < push.sent + JAM_MEMORY_S] for area in areas]
+            if all(any(look.snapshot >= snapshot for look in looks) for looks in in_time):
+                yield push, [area.first_showing() is not None for area in areas]
+
+
+@rule("durable")
+def acknowledged_jams_reach_answers(record, _):
+    for push, shown in covered_jams(record):
+        yield case(any(shown), push.received, push, "is covered, and its jam is in no answer")
+
+
+@rule("whole")
+def a_batch_counts_in_all_its_areas(record, _):
+    for push, shown in covered_jams(record):
+        yield case(all(shown) or not any(shown), push.received, push, "shows in its areas as", shown)
+
+
+@rule("durable")
+def refused_batches_are_not_stored(record, _):
+    for push, areas in jams(record):
+        is_direct = record.setup.nodes[push.node]["role"] == "ingest"
+        if is_direct and push.code not in ("ok", "deadline_exceeded", "no_reply"):
+            most = max((area.jammed_sites(look) for area in areas for look in area.looks), default=0)
+            yield case(most < SITES_TO_CONVICT, push.received, push, "jammed", most, "sites")
+
+
+@rule("durable")
+def covered_batches_stay_covered(record, timeline):
+    for batch in batches(record).values():
+        for check in batch.checks:
+            if batch.covering and check.sent > batch.covering.received and timeline.is_calm(check.sent, check.received):
+                yield case("snapshotId" in check.reply, check.sent, check, "denies", batch.covering)
+
+
+@rule("one meaning")
+def later_batches_get_later_snapshots(record, _):
+    floor = Floor(record.answers())
+    for batch in batches(record).values():
+        if batch.covering:
+            seen = floor.at(batch.push.sent)
+            yield case(batch.snapshot > seen, batch.push.sent, batch.push, "is in", batch.snapshot, "after", seen)
+
+
+@rule("whole")
+def pushes_reject_the_bad_probes_and_no_other(record, _):
+    for batch in batches(record).values():
+        push = batch.push
+        rejected = [probe.get("index", 0) for probe in push.reply.get("rejected", [])]
+        is_counted = push.reply.get("accepted", 0) + len(rejected) == push.request["probes"]
+        yield case(is_counted and rejected == push.request["bad"], push.sent, push, "has", push.reply)
+
+
+@rule("fresh")
+def batches_are_in_a_snapshot_within_two_minutes(record, timeline):
+    end_of_record = max(call.received for call in record.calls)
+    for batch in batches(record).values():
+        end = batch.covering.received if batch.covering else end_of_record
+        waited_s = timeline.seconds_with_majority(batch.push.received, end)
+        if batch.covering or waited_s > FRESH_S:
+            yield case(waited_s <= FRESH_S, batch.push.received, batch.push, "waited", waited_s, "s")
+
+
+@rule("fresh")
+def answers_follow_within_two_minutes(record, timeline):
+    acknowledged = batches(record)
+    for push, areas in jams(record):
+        if push.ok and (snapshot := acknowledged[push.about["batch"]].snapshot):
+            for area in areas:
+                end = next((look.received for look in area.looks if look.snapshot >= snapshot), None)
+                waited_s = timeline.seconds_with_majority(push.received, end or area.last_tried)
+                yield case(waited_s <= FRESH_S, push.received, push, "was in no answer for", waited_s, "s")
+
+
+@rule("honest")
+def ages_count_from_a_batch_that_is_lacking(record, _):
+    for push, areas in jams(record):
+        for area in areas:
+            showing = push.ok and area.first_showing()
+            for look in area.looks if showing else []:
+                if look.snapshot < showing.snapshot and not look.degraded and area.jammed_sites(look) == 0:
+                    lacked_s = look.sent - push.received
+                    yield case(
+                        look.age_s + CLOCK_SLACK_S >= lacked_s, look.sent, look, "claims", look.age_s, "s of", lacked_s
+                    )
+
+
+class Override:
+    """The life of one override: its changes, and the looks at its road while it was set and after it was removed."""
+
+    def __init__(self, calls):
+        self.settings, self.removals, looks = (
+            [call for call in calls if call.method == method] for method in ("SetOverride", "RemoveOverride", "Matrix")
+        )
+        lifted = self.removals[0].sent if self.removals else math.inf
+        self.while_set = [look for look in looks if look.ok and look.received < lifted]
+        self.after_removal = [look for look in looks if look.ok and look.sent > lifted]
+
+    def shows_in(self, look):
+        expected_ms = WATCHED_M * 3600 / self.settings[0].request["speedKmh"]
+        return math.isclose(durations_ms(look)[0], expected_ms, rel_tol=0.05)
+
+
+def overrides(record):
+    return [Override(calls) for calls in record.grouped("override").values()]
+
+
+def is_due(change, look, timeline):
+    return look.sent > change.received + OVERRIDE_S and timeline.is_calm(look.sent - OVERRIDE_S, look.received)
+
+
+@rule("overrides")
+def overrides_show_within_ten_seconds(record, timeline):
+    for override in overrides(record):
+        for look in override.while_set:
+            if is_due(override.settings[-1], look, timeline):
+                yield case(override.shows_in(look), look.sent, look, "lacks", look.about)
+
+
+@rule("overrides")
+def overrides_are_in_every_later_snapshot(record, _):
+    for override in overrides(record):
+        first = min((look.snapshot for look in override.while_set if override.shows_in(look)), default=math.inf)
+        for look in override.while_set:
+            if look.snapshot > first:
+                yield case(override.shows_in(look), look.sent, look, "has lost", look.about)
+
+
+@rule("overrides")
+def removed_overrides_are_gone_within_ten_seconds(record, timeline):
+    for override in overrides(record):
+        # A setting whose outcome was unknown may still be made after the removal.
+        for look in override.after_removal if len(override.settings) == 1 else []:
+            if is_due(override.removals[-1], look, timeline):
+                yield case(not override.shows_in(look), look.sent, look, "still has", look.about)

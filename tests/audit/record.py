@@ -1,0 +1,183 @@
+"""The record of an audit: a folder of JSON Lines files, which several programs append to.
+
+All times are Unix seconds on the recording machine, whose clock must not be stepped.
+"""
+
+import json
+import threading
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+VERSION = 1
+
+
+@dataclass
+class Setup:
+    """What was audited. `nodes` gives each name's `role` and `url`."""
+
+    nodes: dict
+    degraded_after_s: float
+    version: int = VERSION
+
+
+@dataclass
+class Call:
+    """One request and what came back. `code` is "ok", a Connect error's code, or "no_reply"."""
+
+    id: int
+    client: str
+    node: str
+    method: str
+    request: dict
+    sent: float
+    received: float
+    code: str
+    reply: dict
+    header: int | None = None
+    # Calls with the same `floor` are one client in the sense of the promise that snapshots never go back.
+    floor: str | None = None
+    # What the client was doing, such as the name of the jam or the override that the call looks for.
+    about: dict = field(default_factory=dict)
+
+    @property
+    def ok(self):
+        return self.code == "ok"
+
+    @property
+    def snapshot(self):
+        """The id that the answer names, or None."""
+        return int(self.reply["snapshot"].get("id", 0)) if self.ok and "snapshot" in self.reply else None
+
+    @property
+    def age_s(self):
+        return int(self.reply["snapshot"].get("ageMs", 0)) / 1000
+
+    @property
+    def degraded(self):
+        return self.snapshot is not None and self.reply["snapshot"].get("degraded", False)
+
+    def __str__(self):
+        outcome = f"snapshot {self.snapshot}" if self.snapshot else f"{self.code} {self.reply.get('message', '')}"
+        return f"call {self.id} ({self.method} by {self.client} to {self.node}: {outcome.strip()})"
+
+
+@dataclass
+class Fault:
+    """Something done to the cluster. `nodes` are those that it put out of action."""
+
+    kind: str
+    nodes: list
+    begin: float
+    end: float
+
+
+@dataclass
+class Export:
+    """One `snapshot export` through `node`: the digest of its files, or else its error."""
+
+    snapshot: int
+    node: str
+    begin: float
+    end: float
+    digest: str = ""
+    error: str = ""
+
+
+@dataclass
+class Truth:
+    """What Dijkstra finds for a call on the exported files, with -1 for no way."""
+
+    call: int
+    durations_ms: list
+    # For a route: the time along its own segments, or -1 if they are not joined by allowed turns.
+    path_ms: int | None = None
+
+
+class Log:
+    """Appends entries of one type to their file. Threads may share it."""
+
+    def __init__(self, folder, kind):
+        self._file = open(path_of(folder, kind), "a", buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, entry):
+        line = json.dumps(asdict(entry), separators=(",", ":")) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+
+def path_of(folder, kind):
+    return Path(folder) / f"{kind.__name__.lower()}s.jsonl"
+
+
+def whole_lines(path):
+    """The objects of a JSON Lines file, less a last line that is still being written."""
+    with open(path) as lines:
+        return [json.loads(line) for line in lines if line.endswith("\n")]
+
+
+def read(folder, kind):
+    path = path_of(folder, kind)
+    return [kind(**fields) for fields in whole_lines(path)] if path.exists() else []
+
+
+def read_setup(folder):
+    setups = read(folder, Setup)
+    if [setup.version for setup in setups] != [VERSION]:
+        raise SystemExit(f"{folder} does not hold one record of version {VERSION}")
+    return setups[0]
+
+
+@dataclass
+class Window:
+    """One stream's figures in one report of `kestrel load --json` or `kestrel simulate --json`."""
+
+    source: str
+    stream: str
+    begin: float
+    end: float
+    count: int
+    failed: int
+    slowest_ms: float
+
+
+def read_windows(path):
+    windows, last_second = [], 0
+    for report in whole_lines(path):
+        if "timings" not in report or report.get("summary"):
+            continue
+        end = int(report["unixMs"]) / 1000
+        begin, last_second = end - (report["second"] - last_second), report["second"]
+        for timing in report["timings"]:
+            figures = int(timing["count"]), int(timing["failed"]), float(timing.get("maxMs", 0))
+            windows.append(Window(str(path), timing["name"], begin, end, *figures))
+    return windows
+
+
+@dataclass
+class Record:
+    setup: Setup
+    calls: list
+    faults: list
+    exports: list
+    truths: list
+    windows: list
+
+    @staticmethod
+    def load(folder, reports):
+        calls = sorted(read(folder, Call), key=lambda call: call.sent)
+        windows = [window for path in reports for window in read_windows(path)]
+        return Record(
+            read_setup(folder), calls, read(folder, Fault), read(folder, Export), read(folder, Truth), windows
+        )
+
+    def answers(self):
+        return [call for call in self.calls if call.snapshot is not None]
+
+    def grouped(self, subject):
+        """The calls about each jam, batch or override, in the order of sending."""
+        groups = {}
+        for call in self.calls:
+            if subject in call.about:
+                groups.setdefault(call.about[subject], []).append(call)
+        return groups

@@ -1,0 +1,133 @@
+"""Finds places and stretches of road through the public calls alone, and makes up drivers on them."""
+
+import math
+import threading
+import time
+from dataclasses import dataclass
+
+METRES_PER_DEGREE = 111_320
+STRETCH_M = 80
+# A road that takes longer for 20 m is too slow already for a planted jam to stand out.
+FLOWING_MS = 4000
+
+
+def near(random, centre, metres):
+    """A point within `metres` of `centre`."""
+    distance, angle = metres * math.sqrt(random.random()) / METRES_PER_DEGREE, random.uniform(0, math.tau)
+    east = distance * math.sin(angle) / math.cos(math.radians(centre["lat"]))
+    return {"lon": round(centre["lon"] + east, 6), "lat": round(centre["lat"] + distance * math.cos(angle), 6)}
+
+
+def decode_polyline(text):
+    numbers, number, shift = [], 0, 0
+    for letter in text:
+        chunk = ord(letter) - 63
+        number, shift = number | (chunk & 31) << shift, shift + 5
+        if chunk < 32:
+            numbers.append(~(number >> 1) if number & 1 else number >> 1)
+            number = shift = 0
+    points, lat, lon = [], 0, 0
+    for north, east in zip(numbers[::2], numbers[1::2]):
+        lat, lon = lat + north, lon + east
+        points.append((lon / 1e6, lat / 1e6))
+    return points
+
+
+@dataclass(frozen=True)
+class Stretch:
+    """A straight piece of road, in one direction."""
+
+    start: tuple
+    end: tuple
+
+    def _east_north_m(self):
+        east = (self.end[0] - self.start[0]) * math.cos(math.radians(self.start[1]))
+        return east * METRES_PER_DEGREE, (self.end[1] - self.start[1]) * METRES_PER_DEGREE
+
+    @property
+    def metres(self):
+        return math.hypot(*self._east_north_m())
+
+    def at(self, metres_from_middle):
+        share = 0.5 + metres_from_middle / self.metres
+        lon, lat = (round(start + share * (end - start), 7) for start, end in zip(self.start, self.end))
+        return {"lon": lon, "lat": lat, "heading": round(math.degrees(math.atan2(*self._east_north_m())) % 360)}
+
+    def creeping_fixes(self, driver, first_m, now_s):
+        """The last 16 s of a car that moves at 1 m/s."""
+        fix = {"driver": driver, "speed": 1, "accuracy": 3}
+        return [{**fix, "unixMs": int((now_s - 16 + s) * 1000), **self.at(first_m + s)} for s in range(0, 17, 4)]
+
+
+def trips_along(stretches):
+    """A matrix whose diagonal is 20 m in the middle of each stretch, which no detour can shorten."""
+    return {"sources": [each.at(-10) for each in stretches], "targets": [each.at(10) for each in stretches]}
+
+
+def flows_on_one_segment(reply):
+    starts, ends = (reply[side][0].get("positions", []) for side in ("sourcePositions", "targetPositions"))
+    is_one_segment = len(starts) == len(ends) == 1 and starts[0].get("segment") == ends[0].get("segment")
+    return is_one_segment and 0 < reply["durationsMs"][0] < FLOWING_MS
+
+
+def try_stretch(caller, centre, metres):
+    """A stretch within about `metres` of `centre` whose middle is one segment with no jam, or None."""
+    start = near(caller.random, centre, metres)
+    route = caller.call("Route", {"points": [start, near(caller.random, start, 700)]})
+    corners = decode_polyline(route.reply.get("polyline", ""))
+    # A route starts on a side street more often than not, and there no passing car calls a planted jam into doubt.
+    pieces = (Stretch(start, end) for start, end in zip(corners, corners[1:]))
+    stretch = next((piece for piece in pieces if piece.metres >= STRETCH_M), None)
+    if stretch is None:
+        return None
+    placed = caller.call("Matrix", {**trips_along([stretch]), "withPositions": True})
+    return stretch if placed.ok and flows_on_one_segment(placed.reply) else None
+
+
+class Claims:
+    """Keeps the sites of different planted jams apart, so that one is not taken for another. Threads may share it."""
+
+    # A jam is presumed to reach 350 m along its road, and is watched or remembered for up to two minutes.
+    APART_M = 450
+    HELD_S = 150
+
+    def __init__(self):
+        self._lock = threading.Lock()
+        self._claims = []
+
+    def take(self, stretch, owner):
+        """Returns whether no other owner had a site nearby that faces the same way."""
+        site = stretch.at(0)
+        with self._lock:
+            while self._claims and self._claims[0][0] < time.time():
+                del self._claims[0]
+            is_free = not any(other != owner and self._clash(site, theirs) for _, other, theirs in self._claims)
+            if is_free:
+                self._claims.append((time.time() + self.HELD_S, owner, site))
+            return is_free
+
+    def release(self, owner):
+        with self._lock:
+            self._claims = [claim for claim in self._claims if claim[1] != owner]
+
+    def _clash(self, one, other):
+        return (
+            abs(one["lat"] - other["lat"]) * METRES_PER_DEGREE < self.APART_M
+            and abs((one["heading"] - other["heading"] + 180) % 360 - 180) < 60
+            and Stretch((one["lon"], one["lat"]), (other["lon"], other["lat"])).metres < self.APART_M
+        )
+
+
+def find_stretches(caller, regions, count, claims):
+    """`count` stretches near each other in a random region, or None if they are not found soon."""
+    region = caller.random.choices(regions, [region["segments"] for region in regions])[0]
+    centre, metres, found = region, 8 * math.sqrt(region["segments"]), set()
+    for _ in range(20 * count):
+        stretch = try_stretch(caller, centre, metres)
+        if stretch and claims.take(stretch, caller.name):
+            if not found:
+                centre, metres = stretch.at(0), 2500
+            found.add(stretch)
+        if len(found) == count:
+            return list(found)
+    return None

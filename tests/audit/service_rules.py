@@ -1,0 +1,63 @@
+"""The promises that calls succeed, each under its own conditions."""
+
+from rule import case, rule
+
+MATCHING_MS = 300
+REPLICAS = 3
+LIVE_WINDOW_S = 10
+LOAD_STREAMS = ("matching", "travel time", "route")
+# `simulate` reports a batch that missed its snapshot up to two minutes later, which is the promise of freshness.
+MISSED_SNAPSHOT_S = 120
+
+
+@rule("live")
+def pushes_are_taken_while_a_majority_is_up(record, timeline):
+    for call in record.calls:
+        span = call.sent, call.received
+        if call.method == "PushProbes" and record.setup.nodes[call.node]["role"] == "ingest":
+            if timeline.has_majority(*span) and call.node not in timeline.struck(*span):
+                is_told_to_wait = call.code == "resource_exhausted" and call.reply.get("retryAfter")
+                yield case(call.ok or is_told_to_wait, call.sent, call)
+
+
+@rule("live")
+def queries_are_answered_while_a_replica_is_up(record, timeline):
+    """Some node must answer each trip in every ten seconds in which it was put to three nodes that were up."""
+    for trip, calls in record.grouped("trip").items():
+        windows = {}
+        for call in calls:
+            windows.setdefault(call.sent // LIVE_WINDOW_S * LIVE_WINDOW_S, []).append(call)
+        for begin, tries in windows.items():
+            span = begin, begin + LIVE_WINDOW_S
+            asked = {call.node for call in tries if not call.request["refuseDegraded"]} - timeline.struck(*span)
+            if len(timeline.struck(*span, "query")) < REPLICAS and len(asked) >= REPLICAS:
+                yield case(any(call.ok for call in tries), begin, "trip", trip, "got nothing but such as", tries[-1])
+
+
+@rule("seamless")
+def matching_calls_survive_the_loss_of_a_query_node(record, timeline):
+    for window in record.windows:
+        if window.stream == "matching" and len(timeline.struck(window.begin, window.end, "query")) <= 1:
+            yield case(window.failed == 0 and window.slowest_ms <= MATCHING_MS, window.end, window)
+
+
+@rule("recovers")
+def recorded_calls_succeed_in_calm(record, timeline):
+    for call in record.calls:
+        if timeline.must_answer(call.node, call.sent, call.received):
+            yield case(call.ok and not call.degraded, call.sent, call, call.reply.get("snapshot", ""))
+
+
+@rule("recovers")
+def the_load_succeeds_in_calm(record, timeline):
+    for window in record.windows:
+        if window.stream in (*LOAD_STREAMS, "probes ack") and timeline.is_calm(window.begin, window.end):
+            yield case(window.failed == 0, window.end, window)
+
+
+@rule("fresh")
+def the_loads_batches_reach_snapshots(record, timeline):
+    for window in record.windows:
+        if window.stream == "probes to snap" and window.count:
+            if window.failed == 0 or timeline.has_majority(window.begin - MISSED_SNAPSHOT_S, window.end):
+                yield case(window.failed == 0, window.end, window)
