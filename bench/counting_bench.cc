@@ -7,7 +7,9 @@
 namespace kestrel::bench {
 namespace {
 
-int run() {
+struct Options {};
+
+int run(const Options&) {
   constexpr int kCalls = 20'000'000;
   constexpr size_t kRoutes = 3;
   net::CallCounter counter;
@@ -20,8 +22,10 @@ int run() {
   return cli::kExitOk;
 }
 
-const cli::Command kCounting{"counting", "Time the counting of a call, with its reading of the clock",
-                             [](CLI::App&) -> cli::Action { return run; }};
+void add_options(CLI::App&, Options&) {}
+
+const cli::Command kCounting{"counting", "Time the counting of a call, with its reading of the clock", add_options,
+                             run};
 
 }  // namespace
 }  // namespace kestrel::bench

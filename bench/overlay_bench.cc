@@ -134,19 +134,20 @@ class OverlayBench {
   overlay::Search search_;
 };
 
-const cli::Command kOverlay{
-    "overlay", "Time customization and searches on one map", [](CLI::App& app) -> cli::Action {
-      auto options = std::make_shared<Options>();
-      app.add_option("--map", options->map, "A map from `kestrel map build`")->required();
-      app.add_option("--seed", options->seed, "Picks the speeds and the calls; fresh by default");
-      app.add_option("--calls", options->calls, "How many matching calls to time; other kinds scale with it")
-          ->capture_default_str();
-      app.add_option("--threads", options->threads, "For the parallel steps")
-          ->check(CLI::PositiveNumber)
-          ->capture_default_str();
-      app.add_option("--only", options->only, "Time only these, such as customize,matching,trip,route")->delimiter(',');
-      return [options] { return OverlayBench{*options}.run() ? cli::kExitOk : cli::kExitFailed; };
-    }};
+int run(const Options& options) { return OverlayBench{options}.run() ? cli::kExitOk : cli::kExitFailed; }
+
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--map", options.map, "A map from `kestrel map build`")->required();
+  app.add_option("--seed", options.seed, "Picks the speeds and the calls; fresh by default");
+  app.add_option("--calls", options.calls, "How many matching calls to time; other kinds scale with it")
+      ->capture_default_str();
+  app.add_option("--threads", options.threads, "For the parallel steps")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_option("--only", options.only, "Time only these, such as customize,matching,trip,route")->delimiter(',');
+}
+
+const cli::Command kOverlay{"overlay", "Time customization and searches on one map", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::bench

@@ -158,27 +158,29 @@ class RivalsBench {
   std::vector<std::pair<std::string, std::unique_ptr<Rival>>> engines_;
 };
 
-const cli::Command kRivals{
-    "rivals", "Time the overlay beside the designs that lost to it", [](CLI::App& app) -> cli::Action {
-      auto options = std::make_shared<Options>();
-      app.add_option("--map", options->map, "A map from `kestrel map build`")->required();
-      app.add_option("--seed", options->seed, "Picks the speeds and the calls; fresh by default");
-      app.add_option("--calls", options->calls, "Matching calls a round; there are twice as many trips")
-          ->check(CLI::PositiveNumber)
-          ->capture_default_str();
-      app.add_option("--rounds", options->rounds, "How often the engines take turns")->capture_default_str();
-      app.add_option("--engines", options->engines, "Which to time")
-          ->delimiter(',')
-          ->check(CLI::IsMember(options->engines))
-          ->capture_default_str();
-      app.add_option("--crp-cells", options->crp_cells, "The most junctions of a cell on each of crp's levels")
-          ->delimiter(',')
-          ->capture_default_str();
-      return [options] {
-        std::ranges::sort(options->crp_cells);
-        return RivalsBench{*options}.run() ? cli::kExitOk : cli::kExitFailed;
-      };
-    }};
+int run(const Options& options) {
+  Options sorted = options;
+  std::ranges::sort(sorted.crp_cells);
+  return RivalsBench{sorted}.run() ? cli::kExitOk : cli::kExitFailed;
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--map", options.map, "A map from `kestrel map build`")->required();
+  app.add_option("--seed", options.seed, "Picks the speeds and the calls; fresh by default");
+  app.add_option("--calls", options.calls, "Matching calls a round; there are twice as many trips")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_option("--rounds", options.rounds, "How often the engines take turns")->capture_default_str();
+  app.add_option("--engines", options.engines, "Which to time")
+      ->delimiter(',')
+      ->check(CLI::IsMember(options.engines))
+      ->capture_default_str();
+  app.add_option("--crp-cells", options.crp_cells, "The most junctions of a cell on each of crp's levels")
+      ->delimiter(',')
+      ->capture_default_str();
+}
+
+const cli::Command kRivals{"rivals", "Time the overlay beside the designs that lost to it", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::bench

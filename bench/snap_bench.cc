@@ -98,19 +98,20 @@ class SnapBench {
   std::array<map::Snap, kCallPins> snaps_;
 };
 
-const cli::Command kSnap{"snap", "Time snapping and the matcher's look-ups on one map",
-                         [](CLI::App& app) -> cli::Action {
-                           auto options = std::make_shared<Options>();
-                           app.add_option("--map", options->map, "A map from `kestrel map build`")->required();
-                           app.add_option("--seed", options->seed, "Picks the points; fresh by default");
-                           app.add_option("--calls", options->calls, "Each line times 51 points for each of these")
-                               ->check(CLI::PositiveNumber)
-                               ->capture_default_str();
-                           return [options] {
-                             SnapBench{*options}.run();
-                             return cli::kExitOk;
-                           };
-                         }};
+int run(const Options& options) {
+  SnapBench{options}.run();
+  return cli::kExitOk;
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--map", options.map, "A map from `kestrel map build`")->required();
+  app.add_option("--seed", options.seed, "Picks the points; fresh by default");
+  app.add_option("--calls", options.calls, "Each line times 51 points for each of these")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+}
+
+const cli::Command kSnap{"snap", "Time snapping and the matcher's look-ups on one map", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::bench

@@ -168,26 +168,28 @@ class StoreBench {
   store::LocalStore store_;
 };
 
-const cli::Command kStore{
-    "store", "Time acknowledgements while probes are read and snapshots committed", [](CLI::App& app) -> cli::Action {
-      auto options = std::make_shared<Options>();
-      app.option_defaults()->always_capture_default();
-      app.add_option("--folder", options->folder, "A new folder on the disk to measure; removed afterwards")
-          ->required()
-          ->check(CLI::NonexistentPath);
-      app.add_option("--nodes", options->nodes, "Ingest nodes")->check(CLI::Range(3, 9));
-      app.add_option("--windows", options->windows, "How many windows of 10 s to run");
-      app.add_option("--rate", options->batches_per_s, "Batches a second")->check(CLI::PositiveNumber);
-      app.add_option("--batch-bytes", options->batch_bytes, "Split over 40 regions");
-      app.add_option("--snapshot-bytes", options->snapshot_bytes, "Of blobs, every 5 s");
-      app.add_option("--stop-at", options->stop_at, "Stop one node after this many windows");
-      app.add_option("--restart-at", options->restart_at, "Start it again after this many");
-      return [options] {
-        StoreBench{*options}.run();
-        fs::remove_all(options->folder);
-        return cli::kExitOk;
-      };
-    }};
+int run(const Options& options) {
+  StoreBench{options}.run();
+  fs::remove_all(options.folder);
+  return cli::kExitOk;
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.option_defaults()->always_capture_default();
+  app.add_option("--folder", options.folder, "A new folder on the disk to measure; removed afterwards")
+      ->required()
+      ->check(CLI::NonexistentPath);
+  app.add_option("--nodes", options.nodes, "Ingest nodes")->check(CLI::Range(3, 9));
+  app.add_option("--windows", options.windows, "How many windows of 10 s to run");
+  app.add_option("--rate", options.batches_per_s, "Batches a second")->check(CLI::PositiveNumber);
+  app.add_option("--batch-bytes", options.batch_bytes, "Split over 40 regions");
+  app.add_option("--snapshot-bytes", options.snapshot_bytes, "Of blobs, every 5 s");
+  app.add_option("--stop-at", options.stop_at, "Stop one node after this many windows");
+  app.add_option("--restart-at", options.restart_at, "Start it again after this many");
+}
+
+const cli::Command kStore{"store", "Time acknowledgements while probes are read and snapshots committed", add_options,
+                          run};
 
 }  // namespace
 }  // namespace kestrel::bench

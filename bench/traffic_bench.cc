@@ -147,22 +147,23 @@ class TrafficBench {
   int64_t now_ms_ = kStartMs;
 };
 
-const cli::Command kTraffic{
-    "traffic", "Time map matching and speed estimation on one core", [](CLI::App& app) -> cli::Action {
-      auto options = std::make_shared<Options>();
-      app.add_option("--map", options->map, "A map from `kestrel map build`")->required();
-      app.add_option("--seed", options->seed, "Decides the world and the drivers; fresh by default");
-      app.add_option("--drivers", options->population.drivers, "By default 3 for every 10 segments, as in the mission");
-      app.add_option("--fix-seconds", options->population.fix_intervals_s, "Time between fixes")->delimiter(',');
-      app.add_option("--warm-up", options->warm_up_s, "Seconds of driving that are not timed")->capture_default_str();
-      app.add_option("--seconds", options->seconds, "Seconds of driving that are timed")
-          ->check(CLI::Range(5, 86400))
-          ->capture_default_str();
-      return [options] {
-        TrafficBench{*options}.run();
-        return cli::kExitOk;
-      };
-    }};
+int run(const Options& options) {
+  TrafficBench{options}.run();
+  return cli::kExitOk;
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--map", options.map, "A map from `kestrel map build`")->required();
+  app.add_option("--seed", options.seed, "Decides the world and the drivers; fresh by default");
+  app.add_option("--drivers", options.population.drivers, "By default 3 for every 10 segments, as in the mission");
+  app.add_option("--fix-seconds", options.population.fix_intervals_s, "Time between fixes")->delimiter(',');
+  app.add_option("--warm-up", options.warm_up_s, "Seconds of driving that are not timed")->capture_default_str();
+  app.add_option("--seconds", options.seconds, "Seconds of driving that are timed")
+      ->check(CLI::Range(5, 86400))
+      ->capture_default_str();
+}
+
+const cli::Command kTraffic{"traffic", "Time map matching and speed estimation on one core", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::bench

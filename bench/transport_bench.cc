@@ -139,14 +139,18 @@ void time_json() {
   fmt::print("JSON of a matching call, in and out: {:.1f} us; with protobuf's converter {:.1f} us\n", ours, theirs);
 }
 
-int run(double seconds) {
+struct Options {
+  double seconds = 2;
+};
+
+int run(const Options& options) {
   const std::filesystem::path folder =
       std::filesystem::temp_directory_path() / fmt::format("kestrel-bench-{}", getpid());
   const auto identity = cluster::etcd::write_peer_certificate(folder, kSecret, {{"127.0.0.1"}});
   fmt::print("sources in flight encoding  TLS   calls/s server us client us round trip us\n");
   for (const size_t in_flight : {1, 16}) {
     for (const Case& kind : {Case{1}, Case{50}, Case{.sources = 50, .tls = true}, Case{.sources = 50, .json = true}}) {
-      time_calls({kind.sources, in_flight, kind.json, kind.tls}, identity, from_seconds(seconds));
+      time_calls({kind.sources, in_flight, kind.json, kind.tls}, identity, from_seconds(options.seconds));
     }
   }
   time_json();
@@ -154,12 +158,11 @@ int run(double seconds) {
   return cli::kExitOk;
 }
 
-const cli::Command kTransport{
-    "transport", "Time calls that do no work, over loopback", [](CLI::App& app) -> cli::Action {
-      auto seconds = std::make_shared<double>(2);
-      app.add_option("--seconds", *seconds, "For each case")->check(CLI::Range(0.1, 60.0))->capture_default_str();
-      return [seconds] { return run(*seconds); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--seconds", options.seconds, "For each case")->check(cli::between(0.1, 60))->capture_default_str();
+}
+
+const cli::Command kTransport{"transport", "Time calls that do no work, over loopback", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::bench

@@ -26,21 +26,20 @@ int run_member(const Options& options) {
   return kExitOk;
 }
 
-const Command kEtcd{
-    "etcd", "Run one etcd member, and keep it in repair", [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      cluster::etcd::MemberOptions& member = options->member;
-      add_daemon_options(app);
-      app.add_option("--listen", member.server.listen, "HOST:PORT; etcd itself takes the next two ports")->required();
-      app.add_option("--members", member.member_urls, "Every member's URL, with commas between")
-          ->delimiter(',')
-          ->required();
-      app.add_option("--data", member.data, "This member's folder")->required();
-      app.add_option("--advertise", member.own_url, "This member's URL, if that is not the address it listens on");
-      app.add_option("--program", member.program, "The etcd program; by default the one beside kestrel");
-      options->security.add_to(app);
-      return [options] { return run_member(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  cluster::etcd::MemberOptions& member = options.member;
+  add_daemon_options(app);
+  app.add_option("--listen", member.server.listen, "HOST:PORT; etcd itself takes the next two ports")->required();
+  app.add_option("--members", member.member_urls, "Every member's URL, with commas between")
+      ->delimiter(',')
+      ->required();
+  app.add_option("--data", member.data, "This member's folder")->required();
+  app.add_option("--advertise", member.own_url, "This member's URL, if that is not the address it listens on");
+  app.add_option("--program", member.program, "The etcd program; by default the one beside kestrel");
+  options.security.add_to(app);
+}
+
+const Command kEtcd{"etcd", "Run one etcd member, and keep it in repair", add_options, run_member};
 
 }  // namespace
 }  // namespace kestrel::cli

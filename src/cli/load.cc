@@ -107,27 +107,25 @@ void add_mix_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.load.seed, "Decides the calls")->capture_default_str();
 }
 
-const Command kLoad{
-    "load", "Call a cluster with the mission's mix, and time the answers", [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      add_map_option(app, options->map);
-      options->cluster.add_to(app)->required();
-      add_mix_options(app, *options);
-      add_session_options(app, options->session);
-      CLI::Option* record =
-          app.add_option("--record", options->record, "Write a sample of calls and answers for `verify`");
-      app.add_option("--record-rate", options->load.recorded_per_second, "Calls recorded a second")
-          ->check(between(0.001, kMostCallsPerSecond))
-          ->capture_default_str();
-      app.add_flag("--send-json", options->send_json, "Send JSON in place of protobuf");
-      app.add_flag("--osrm", options->osrm, "The URL serves OSRM's /table and /route")->excludes(record);
-      app.add_option("--deadline-ms", options->deadline_ms, "After which a call has failed")
-          ->check(between(1, 600'000))
-          ->capture_default_str();
-      app.add_option("--threads", options->threads, "By default one for 30,000 calls a second")->check(between(1, 256));
-      app.footer(kOrderHelp);
-      return [options] { return run_load(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  add_map_option(app, options.map);
+  options.cluster.add_to(app)->required();
+  add_mix_options(app, options);
+  add_session_options(app, options.session);
+  CLI::Option* record = app.add_option("--record", options.record, "Write a sample of calls and answers for `verify`");
+  app.add_option("--record-rate", options.load.recorded_per_second, "Calls recorded a second")
+      ->check(between(0.001, kMostCallsPerSecond))
+      ->capture_default_str();
+  app.add_flag("--send-json", options.send_json, "Send JSON in place of protobuf");
+  app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")->excludes(record);
+  app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
+      ->check(between(1, 600'000))
+      ->capture_default_str();
+  app.add_option("--threads", options.threads, "By default one for 30,000 calls a second")->check(between(1, 256));
+  app.footer(kOrderHelp);
+}
+
+const Command kLoad{"load", "Call a cluster with the mission's mix, and time the answers", add_options, run_load};
 
 }  // namespace
 }  // namespace kestrel::cli

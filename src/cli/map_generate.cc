@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <memory>
-
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "generate/generate.h"

@@ -27,18 +27,16 @@ int run(const Options& options) {
   return kExitOk;
 }
 
-Action define(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("FILE", options->osm, "OSM PBF or XML, real or generated")->required();
-  app.add_option("--out", options->out, "Where to write it: FILE.osm.pbf, or FILE.osm for XML")->required();
-  app.add_option("--share", options->edits.share, "The share of ways to edit, from 0 to 1")->capture_default_str();
-  app.add_option("--seed", options->edits.seed, "The same seed gives the same edits")->capture_default_str();
-  app.add_flag("--json", options->json, "Print the summary as JSON");
-  return [options] { return run(*options); };
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("FILE", options.osm, "OSM PBF or XML, real or generated")->required();
+  app.add_option("--out", options.out, "Where to write it: FILE.osm.pbf, or FILE.osm for XML")->required();
+  app.add_option("--share", options.edits.share, "The share of ways to edit, from 0 to 1")->capture_default_str();
+  app.add_option("--seed", options.edits.seed, "The same seed gives the same edits")->capture_default_str();
+  app.add_flag("--json", options.json, "Print the summary as JSON");
 }
 
 const Command kRevise{"map revise", "Make up next week's version of an OpenStreetMap file, to try a map update",
-                      define};
+                      add_options, run};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -31,7 +31,7 @@ void add_seconds(CLI::App& app, const std::string& name, Duration& duration, con
       ->default_str(fmt::format("{}", to_seconds(duration)));
 }
 
-void define_identity(CLI::App& app, node::NodeOptions& node) {
+void add_identity(CLI::App& app, node::NodeOptions& node) {
   const std::map<std::string, cluster::pb::Role> roles{
       {"ingest", cluster::pb::INGEST}, {"traffic", cluster::pb::TRAFFIC}, {"query", cluster::pb::QUERY}};
   app.add_option_function<std::string>(
@@ -57,7 +57,7 @@ void define_identity(CLI::App& app, node::NodeOptions& node) {
       "For demos: a `simulate --listen` that the live map may order jams and bursts from");
 }
 
-void define_timing(CLI::App& app, node::NodeOptions& node) {
+void add_timing(CLI::App& app, node::NodeOptions& node) {
   add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots",
               ingest::kMaxSnapshotPeriod);
   add_seconds(app, "--stop-delay", node.stop_delay,
@@ -66,7 +66,7 @@ void define_timing(CLI::App& app, node::NodeOptions& node) {
               snapshot::kDegradedAfter);
 }
 
-void define_budgets(CLI::App& app, store::Budgets& budgets) {
+void add_budgets(CLI::App& app, store::Budgets& budgets) {
   const auto add_size = [&app](const std::string& name, uint64_t& bytes, const std::string& help) {
     app.add_option(name, bytes, help)
         ->transform(CLI::AsSizeValue{/*kb_is_1000=*/true})
@@ -79,30 +79,31 @@ void define_budgets(CLI::App& app, store::Budgets& budgets) {
   add_size("--probe-disk", budgets.probe_bytes, "Ingest: the most that probes may take");
 }
 
-int run(Options& options) {
+int run(const Options& options) {
   options.security.check_private(options.node.server.listen, options.node.ingest_urls);
   options.security.check_queries_guarded(options.node.server.listen);
-  options.node.server.security = options.security.security();
-  options.node.server.credentials = options.security.credentials();
+  node::NodeOptions settings = options.node;
+  settings.server.security = options.security.security();
+  settings.server.credentials = options.security.credentials();
   // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.
   cluster::pb::Node::descriptor();
   StopSignals stop;
-  node::Node node{options.node};
+  node::Node node{settings};
   while (!stop.wait(1h)) {
   }
   node.leave();
   return kExitOk;
 }
 
-const Command kNode{"node", "Run one node of a cluster", [](CLI::App& app) -> Action {
-                      auto options = std::make_shared<Options>();
-                      add_daemon_options(app);
-                      define_identity(app, options->node);
-                      options->security.add_to(app);
-                      define_timing(app, options->node);
-                      define_budgets(app, options->node.ingest.budgets);
-                      return [options] { return run(*options); };
-                    }};
+void add_options(CLI::App& app, Options& options) {
+  add_daemon_options(app);
+  add_identity(app, options.node);
+  options.security.add_to(app);
+  add_timing(app, options.node);
+  add_budgets(app, options.node.ingest.budgets);
+}
+
+const Command kNode{"node", "Run one node of a cluster", add_options, run};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -4,35 +4,18 @@
 
 #include "base/line_reader.h"
 #include "cli/arguments.h"
-#include "cli/security_options.h"
+#include "cli/cluster_options.h"
+#include "cli/output.h"
 #include "client/methods.h"
-#include "net/json.h"
 #include "net/loop_thread.h"
 
 namespace kestrel::cli {
 namespace {
 
-struct Caller {
-  void add_to(CLI::App& app) {
-    app.add_option("--url", url, "Any node")->capture_default_str();
-    app.add_flag("--json", json, "Print JSON");
-    credentials.add_to(app);
-  }
-
-  template <typename In, typename Out, typename Print>
-  int call(const net::Method<In, Out>& method, const In& request, Print print) const {
-    const net::LoopThread thread{"override", credentials.read()};
-    const Out reply = value_or_fail(thread.call(url, method, request, 30s));
-    json ? fmt::print("{}\n", net::to_json(reply)) : print(reply);
-    return kExitOk;
-  }
-
-  std::string url = "http://127.0.0.1:8470";
+// Of all the override commands. Each takes those that it needs.
+struct Options {
+  NodeUrlOptions any;
   bool json = false;
-  CredentialOptions credentials;
-};
-
-struct SetOptions {
   std::string name;
   double duration_s = 0;
   std::string note;
@@ -42,10 +25,21 @@ struct SetOptions {
   std::vector<std::string> boxes;
   double kmh = 0;
   std::string file;
-  Caller caller;
 };
 
-v1::Roads roads_of(const SetOptions& options) {
+template <typename In, typename Out, typename Print>
+int call(const Options& options, const net::Method<In, Out>& method, const In& request, Print print) {
+  const net::LoopThread thread{"override", options.any.credentials.read()};
+  const Out reply = value_or_fail(thread.call(options.any.url, method, request, 30s));
+  if (options.json) {
+    print_json(reply);
+  } else {
+    print(reply);
+  }
+  return kExitOk;
+}
+
+v1::Roads roads_of(const Options& options) {
   v1::Roads roads;
   roads.mutable_ways()->Add(options.ways.begin(), options.ways.end());
   for (const std::string& text : options.paths) {
@@ -80,12 +74,12 @@ std::string describe(const v1::Override& about) {
                      about.note().empty() ? "" : " (" + about.note() + ")");
 }
 
-int set(const SetOptions& options, v1::SetOverrideRequest request) {
+int set(const Options& options, v1::SetOverrideRequest request) {
   request.set_name(options.name);
   request.set_duration_s(static_cast<uint32_t>(options.duration_s));
   request.set_note(options.note);
   *request.mutable_roads() = roads_of(options);
-  return options.caller.call(client::kSetOverride, request, [](const v1::SetOverrideResponse& reply) {
+  return call(options, client::kSetOverride, request, [](const v1::SetOverrideResponse& reply) {
     fmt::print("{}\n", describe(reply.override()));
     if (reply.rows_used() > 0) fmt::print("{} rows used\n", reply.rows_used());
     for (const v1::SkippedRows& rows : reply.skipped()) {
@@ -94,101 +88,99 @@ int set(const SetOptions& options, v1::SetOverrideRequest request) {
   });
 }
 
-std::shared_ptr<SetOptions> add_set_options(CLI::App& app) {
+int close_roads(const Options& options) {
+  v1::SetOverrideRequest request;
+  request.set_close(true);
+  return set(options, request);
+}
+
+int set_speed(const Options& options) {
+  v1::SetOverrideRequest request;
+  request.set_speed_kmh(options.kmh);
+  return set(options, request);
+}
+
+int ignore_live(const Options& options) {
+  v1::SetOverrideRequest request;
+  request.set_ignore_live(true);
+  return set(options, request);
+}
+
+int load_speeds(const Options& options) {
+  v1::SetOverrideRequest request;
+  request.set_speed_file(ascii_text_of(options.file));
+  return set(options, std::move(request));
+}
+
+int remove_one(const Options& options) {
+  v1::RemoveOverrideRequest request;
+  request.set_name(options.name);
+  return call(options, client::kRemoveOverride, request, [&](const v1::RemoveOverrideResponse& reply) {
+    fmt::print("{}: {}\n", options.name,
+               reply.was_listed() ? "removed" : "not in the list; if it was only just set, it is now removed");
+  });
+}
+
+int list(const Options& options) {
+  return call(options, client::kListOverrides, {}, [](const v1::ListOverridesResponse& reply) {
+    fmt::print("Overrides in snapshot {}: {}\n", reply.snapshot_id(), reply.overrides_size());
+    for (const v1::Override& about : reply.overrides()) {
+      fmt::print("{}{}\n", describe(about), about.in_effect() ? "" : ", NOT YET IN EFFECT");
+    }
+  });
+}
+
+void add_common(CLI::App& app, Options& options) {
+  options.any.add_to(app);
+  app.add_flag("--json", options.json, "Print JSON");
+}
+
+void add_set_options(CLI::App& app, Options& options) {
   const std::map<std::string, double> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86400}};
-  auto options = std::make_shared<SetOptions>();
-  app.add_option("NAME", options->name, "Replaces any override of this name")->required();
-  app.add_option("--for", options->duration_s, "How long it lasts, such as 90s, 30m, 2h or 7d")
+  app.add_option("NAME", options.name, "Replaces any override of this name")->required();
+  app.add_option("--for", options.duration_s, "How long it lasts, such as 90s, 30m, 2h or 7d")
       ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
       ->check(between(1, 4e9))
       ->type_name("TIME")
       ->required();
-  app.add_option("--note", options->note, "Shown in the list");
-  options->caller.add_to(app);
-  return options;
+  app.add_option("--note", options.note, "Shown in the list");
+  add_common(app, options);
 }
 
-std::shared_ptr<SetOptions> add_road_options(CLI::App& app) {
-  auto options = add_set_options(app);
+void add_road_options(CLI::App& app, Options& options) {
+  add_set_options(app, options);
   const auto add = [&app](const char* flag, auto& values, const char* help) {
     return app.add_option(flag, values, help)->allow_extra_args(false)->group("Roads (repeat and mix at will)");
   };
-  add("--way", options->ways, "OSM ways, in both directions")->delimiter(',');
-  add("--nodes", options->paths, "NODE,NODE[,NODE...]: OSM nodes in driving order");
-  add("--at", options->points, "LON,LAT[,HEADING]: the road there, between two junctions");
-  add("--box", options->boxes, "WEST,SOUTH,EAST,NORTH: every road that touches it");
-  return options;
+  add("--way", options.ways, "OSM ways, in both directions")->delimiter(',');
+  add("--nodes", options.paths, "NODE,NODE[,NODE...]: OSM nodes in driving order");
+  add("--at", options.points, "LON,LAT[,HEADING]: the road there, between two junctions");
+  add("--box", options.boxes, "WEST,SOUTH,EAST,NORTH: every road that touches it");
 }
 
-Action define_close(CLI::App& app) {
-  return [options = add_road_options(app)] {
-    v1::SetOverrideRequest request;
-    request.set_close(true);
-    return set(*options, request);
-  };
+void add_speed_options(CLI::App& app, Options& options) {
+  add_road_options(app, options);
+  app.add_option("--kmh", options.kmh, "The speed")->required();
 }
 
-Action define_speed(CLI::App& app) {
-  const auto options = add_road_options(app);
-  app.add_option("--kmh", options->kmh, "The speed")->required();
-  return [options] {
-    v1::SetOverrideRequest request;
-    request.set_speed_kmh(options->kmh);
-    return set(*options, request);
-  };
+void add_load_options(CLI::App& app, Options& options) {
+  add_set_options(app, options);
+  app.add_option("FILE", options.file, "Rows of from_osm_node,to_osm_node,km/h; - is standard input")->required();
 }
 
-Action define_ignore(CLI::App& app) {
-  return [options = add_road_options(app)] {
-    v1::SetOverrideRequest request;
-    request.set_ignore_live(true);
-    return set(*options, request);
-  };
+void add_remove_options(CLI::App& app, Options& options) {
+  app.add_option("NAME", options.name, "The override to end")->required();
+  add_common(app, options);
 }
 
-Action define_load(CLI::App& app) {
-  const auto options = add_set_options(app);
-  app.add_option("FILE", options->file, "Rows of from_osm_node,to_osm_node,km/h; - is standard input")->required();
-  return [options] {
-    v1::SetOverrideRequest request;
-    request.set_speed_file(ascii_text_of(options->file));
-    return set(*options, std::move(request));
-  };
-}
-
-Action define_remove(CLI::App& app) {
-  const auto caller = std::make_shared<Caller>();
-  const auto request = std::make_shared<v1::RemoveOverrideRequest>();
-  app.add_option("NAME", *request->mutable_name(), "The override to end")->required();
-  caller->add_to(app);
-  return [=] {
-    return caller->call(client::kRemoveOverride, *request, [&](const v1::RemoveOverrideResponse& reply) {
-      fmt::print("{}: {}\n", request->name(),
-                 reply.was_listed() ? "removed" : "not in the list; if it was only just set, it is now removed");
-    });
-  };
-}
-
-Action define_list(CLI::App& app) {
-  const auto caller = std::make_shared<Caller>();
-  caller->add_to(app);
-  return [caller] {
-    return caller->call(client::kListOverrides, {}, [](const v1::ListOverridesResponse& reply) {
-      fmt::print("Overrides in snapshot {}: {}\n", reply.snapshot_id(), reply.overrides_size());
-      for (const v1::Override& about : reply.overrides()) {
-        fmt::print("{}{}\n", describe(about), about.in_effect() ? "" : ", NOT YET IN EFFECT");
-      }
-    });
-  };
-}
-
-const Command kClose{"override close", "Close roads for a stated time", define_close};
-const Command kSpeed{"override speed", "Set the speed of roads for a stated time", define_speed};
+const Command kClose{"override close", "Close roads for a stated time", add_road_options, close_roads};
+const Command kSpeed{"override speed", "Set the speed of roads for a stated time", add_speed_options, set_speed};
 const Command kIgnore{"override ignore", "Ignore live traffic on roads, or in an area, for a stated time",
-                      define_ignore};
-const Command kLoad{"override load", "Use the speeds of an OSRM speed file for a stated time", define_load};
-const Command kRemove{"override remove", "End an override", define_remove};
-const Command kList{"override list", "List the overrides of the newest snapshot", define_list};
+                      add_road_options, ignore_live};
+const Command kLoad{"override load", "Use the speeds of an OSRM speed file for a stated time", add_load_options,
+                    load_speeds};
+const Command kRemove{"override remove", "End an override", add_remove_options, remove_one};
+const Command kList{"override list", "List the overrides of the newest snapshot", add_common, list};
 
 }  // namespace
 }  // namespace kestrel::cli

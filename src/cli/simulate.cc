@@ -104,23 +104,21 @@ int simulate(const Options& options) {
   return sim::has_failures(summary) ? kExitFailed : kExitOk;
 }
 
-const Command kSimulate{
-    "simulate", "Send a cluster the GPS fixes of simulated drivers", [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      add_map_option(app, options->map);
-      options->cluster.add_to(app)->required();
-      add_population_options(app, options->population);
-      add_session_options(app, options->session);
-      app.add_option("--seed", options->seed, "Decides the true speeds and the drivers")->capture_default_str();
-      app.add_option("--shards", options->population.shards, "Processes that share the drivers")
-          ->check(between(1, 1000));
-      app.add_option("--shard", options->population.shard, "Which of them this is, from 0");
-      app.add_option("--threads", options->population.threads, "By default one for 500,000 fixes a second")
-          ->check(between(1, 256));
-      app.add_option("--listen", options->listen, "A loopback HOST:PORT for orders from the live map");
-      app.footer(kOrderHelp);
-      return [options] { return simulate(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  add_map_option(app, options.map);
+  options.cluster.add_to(app)->required();
+  add_population_options(app, options.population);
+  add_session_options(app, options.session);
+  app.add_option("--seed", options.seed, "Decides the true speeds and the drivers")->capture_default_str();
+  app.add_option("--shards", options.population.shards, "Processes that share the drivers")->check(between(1, 1000));
+  app.add_option("--shard", options.population.shard, "Which of them this is, from 0");
+  app.add_option("--threads", options.population.threads, "By default one for 500,000 fixes a second")
+      ->check(between(1, 256));
+  app.add_option("--listen", options.listen, "A loopback HOST:PORT for orders from the live map");
+  app.footer(kOrderHelp);
+}
+
+const Command kSimulate{"simulate", "Send a cluster the GPS fixes of simulated drivers", add_options, simulate};
 
 }  // namespace
 }  // namespace kestrel::cli

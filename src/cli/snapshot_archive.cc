@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/process.h"
-#include "cli/security_options.h"
+#include "cli/cluster_options.h"
 #include "snapshot/archive.h"
 #include "snapshot/reader.h"
 
@@ -9,13 +9,12 @@ namespace kestrel::cli {
 namespace {
 
 struct Options {
-  std::vector<std::string> urls{"http://127.0.0.1:8470"};
+  ClusterOptions cluster;
   std::filesystem::path map;
   std::filesystem::path out;
   int keep_days = 0;
   bool once = false;
   bool json = false;
-  CredentialOptions credentials;
 };
 
 struct Totals {
@@ -32,8 +31,13 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
     const Result<> copied = reader.find(id).and_then([&](const snapshot::SnapshotPtr& found) {
       return reader.all_speeds(id).map([&](auto speeds) { totals.bytes += archive.add(*found, std::move(speeds)); });
     });
-    if (!copied && copied.error().code != Code::kNotFound) return copied;
-    copied ? void(++totals.snapshots) : spdlog::warn("snapshot {} is missed: {}", id, copied.error().message);
+    if (copied) {
+      ++totals.snapshots;
+    } else if (copied.error().code == Code::kNotFound) {
+      spdlog::warn("snapshot {} is missed: {}", id, copied.error().message);
+    } else {
+      return copied;
+    }
   }
   if (options.keep_days > 0 && !ids->empty()) archive.remove_old_days(ids->back(), unix_now_ms(), options.keep_days);
   return {};
@@ -42,7 +46,7 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
 int follow(const Options& options) {
   StopSignals stop;
   const map::Map map = map::Map::open(options.map);
-  const snapshot::Reader reader{map, options.urls, options.credentials.read()};
+  const snapshot::Reader reader{map, options.cluster.urls, options.cluster.credentials.read()};
   value_or_fail(reader.find(0));  // A wrong address, token or map ends the command now. Later faults are waited out.
   snapshot::ArchiveWriter archive{options.out, map, options.map};
   Totals totals;
@@ -51,26 +55,26 @@ int follow(const Options& options) {
     if (options.once) value_or_fail(copied);
     if (!copied) spdlog::warn("trying again: {}", copied.error().message);
   } while (!options.once && !stop.wait(5s));
-  options.json
-      ? fmt::print("{{\"snapshots\":{},\"bytes\":{}}}\n", totals.snapshots, totals.bytes)
-      : fmt::print("Archived {} snapshots in {:.1f} MB\n", totals.snapshots, static_cast<double>(totals.bytes) / 1e6);
+  if (options.json) {
+    fmt::print("{{\"snapshots\":{},\"bytes\":{}}}\n", totals.snapshots, totals.bytes);
+  } else {
+    fmt::print("Archived {} snapshots in {:.1f} MB\n", totals.snapshots, static_cast<double>(totals.bytes) / 1e6);
+  }
   return kExitOk;
 }
 
-Action define(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("--url", options->urls, "Any nodes")->delimiter(',')->capture_default_str();
-  app.add_option("--map", options->map, "The cluster's map")->required();
-  app.add_option("--out", options->out, "The archive's folder")->required();
-  app.add_option("--keep-days", options->keep_days, "Remove older snapshots; by default all stay")
+void add_options(CLI::App& app, Options& options) {
+  options.cluster.add_to(app)->default_val(kLocalUrl);
+  add_map_option(app, options.map);
+  app.add_option("--out", options.out, "The archive's folder")->required();
+  app.add_option("--keep-days", options.keep_days, "Remove older snapshots; by default all stay")
       ->check(CLI::Range(1, 10'000));
-  app.add_flag("--once", options->once, "Copy what the cluster holds now, and end; by default go on until Ctrl-C");
-  app.add_flag("--json", options->json, "Print the totals as JSON");
-  options->credentials.add_to(app);
-  return [options] { return follow(*options); };
+  app.add_flag("--once", options.once, "Copy what the cluster holds now, and end; by default go on until Ctrl-C");
+  app.add_flag("--json", options.json, "Print the totals as JSON");
 }
 
-const Command kArchive{"snapshot archive", "Keep every snapshot in a folder, for `kestrel explain`", define};
+const Command kArchive{"snapshot archive", "Keep every snapshot in a folder, for `kestrel explain`", add_options,
+                       follow};
 
 }  // namespace
 }  // namespace kestrel::cli

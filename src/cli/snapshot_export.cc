@@ -1,5 +1,5 @@
 #include "cli/arguments.h"
-#include "cli/security_options.h"
+#include "cli/cluster_options.h"
 #include "snapshot/export.h"
 #include "snapshot/reader.h"
 
@@ -8,17 +8,16 @@ namespace {
 
 struct Options {
   std::string id;
-  std::vector<std::string> urls{"http://127.0.0.1:8470"};
+  ClusterOptions cluster;
   std::filesystem::path map;
   std::filesystem::path out;
   bool json = false;
-  CredentialOptions credentials;
 };
 
 int export_snapshot(const Options& options) {
   const SnapshotId wanted = options.id == "newest" ? 0 : parse_snapshot_id(options.id);
   const map::Map map = map::Map::open(options.map);
-  const snapshot::Reader reader{map, options.urls, options.credentials.read()};
+  const snapshot::Reader reader{map, options.cluster.urls, options.cluster.credentials.read()};
   const SnapshotId id = value_or_fail(reader.find(wanted))->id();
   const snapshot::ExportedRows rows = snapshot::export_graph(map, value_or_fail(reader.all_speeds(id)), options.out);
   if (options.json) {
@@ -29,19 +28,16 @@ int export_snapshot(const Options& options) {
   return kExitOk;
 }
 
-Action define(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("ID", options->id, "The snapshot that an answer names, or 'newest'")->required();
-  app.add_option("--url", options->urls, "Any node")->delimiter(',')->allow_extra_args(false)->capture_default_str();
-  app.add_option("--map", options->map, "The cluster's map")->required();
-  app.add_option("--out", options->out, "The folder for segments.csv and turns.csv")->required();
-  app.add_flag("--json", options->json, "Print the summary as JSON");
-  options->credentials.add_to(app);
-  return [options] { return export_snapshot(*options); };
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("ID", options.id, "The snapshot that an answer names, or 'newest'")->required();
+  options.cluster.add_to(app)->default_val(kLocalUrl);
+  add_map_option(app, options.map);
+  app.add_option("--out", options.out, "The folder for segments.csv and turns.csv")->required();
+  app.add_flag("--json", options.json, "Print the summary as JSON");
 }
 
 const Command kExport{"snapshot export", "Write a snapshot's weights and turns as CSV, to check answers against",
-                      define};
+                      add_options, export_snapshot};
 
 }  // namespace
 }  // namespace kestrel::cli

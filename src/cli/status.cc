@@ -1,4 +1,4 @@
-#include "cli/security_options.h"
+#include "cli/cluster_options.h"
 #include "cluster/methods.h"
 #include "cluster/status_text.h"
 #include "net/json.h"
@@ -10,28 +10,26 @@ namespace {
 constexpr size_t kRegionsShown = 10;
 
 struct Options {
-  std::string url = "http://127.0.0.1:8470";
+  NodeUrlOptions any;
   bool json = false;
   bool all_regions = false;
-  CredentialOptions credentials;
 };
 
 int show_status(const Options& options) {
-  const net::LoopThread caller{"status", options.credentials.read()};
-  const auto status = value_or_fail(caller.call(options.url, cluster::kStatus, {}, 5s));
+  const net::LoopThread caller{"status", options.any.credentials.read()};
+  const auto status = value_or_fail(caller.call(options.any.url, cluster::kStatus, {}, 5s));
   fmt::print("{}", options.json ? net::to_json(status) + '\n'
                                 : cluster::status_text(status, options.all_regions ? SIZE_MAX : kRegionsShown));
   return kExitOk;
 }
 
-const Command kStatus{"status", "Show a cluster's nodes, regions, snapshot and backlog", [](CLI::App& app) -> Action {
-                        auto options = std::make_shared<Options>();
-                        app.add_option("--url", options->url, "Any node")->capture_default_str();
-                        app.add_flag("--json", options->json, "Print JSON");
-                        app.add_flag("--regions", options->all_regions, "List every region, not only the busiest");
-                        options->credentials.add_to(app);
-                        return [options] { return show_status(*options); };
-                      }};
+void add_options(CLI::App& app, Options& options) {
+  options.any.add_to(app);
+  app.add_flag("--json", options.json, "Print JSON");
+  app.add_flag("--regions", options.all_regions, "List every region, not only the busiest");
+}
+
+const Command kStatus{"status", "Show a cluster's nodes, regions, snapshot and backlog", add_options, show_status};
 
 }  // namespace
 }  // namespace kestrel::cli

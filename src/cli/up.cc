@@ -1,8 +1,8 @@
 #include <tbb/info.h>
 
+#include "cli/output.h"
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
-#include "net/json.h"
 #include "store/admin.h"
 
 namespace kestrel::cli {
@@ -29,38 +29,40 @@ int up(const Options& options) {
     return store::init(scope, std::move(urls), 10min);
   };
   const auto announce = [&](const cluster::pb::LocalCluster& cluster) {
-    options.json ? fmt::print("{}\n", net::to_json(cluster))
-                 : fmt::print(
-                       "Kestrel is answering at {}, where a browser shows its live map. Its nodes are listed in "
-                       "{}. Ctrl-C stops it.\n",
-                       cluster.nodes(0).url(), (launch.data / "cluster.json").string());
+    if (options.json) {
+      print_json(cluster);
+    } else {
+      fmt::print(
+          "Kestrel is answering at {}, where a browser shows its live map. Its nodes are listed in {}. Ctrl-C stops "
+          "it.\n",
+          cluster.nodes(0).url(), (launch.data / "cluster.json").string());
+    }
     std::fflush(stdout);
   };
   cluster::run_local_cluster(launch, {init_store, announce}, signals);
   return kExitOk;
 }
 
-const Command kUp{
-    "up", "Run a whole cluster on this machine", [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      cluster::LaunchOptions& launch = options->launch;
-      app.add_option("--map", launch.map, "A map from `kestrel map build`")->required()->check(CLI::ExistingFile);
-      app.add_option("--data", launch.data, "The cluster's folder; one that was used before restarts that cluster")
-          ->required();
-      app.add_option("--ingest", launch.ingest, "Ingest nodes, each with an etcd member")
-          ->check(CLI::Range(1, 9))
-          ->capture_default_str();
-      app.add_option("--traffic", launch.traffic, "Traffic nodes")->check(CLI::Range(0, 1000))->capture_default_str();
-      app.add_option("--query", launch.query, "Query nodes")->check(CLI::Range(1, 1000))->capture_default_str();
-      app.add_option("--port", launch.port, "query-0's port, and the first of the 200 used")
-          ->check(CLI::Range(1, 65'535))
-          ->capture_default_str();
-      app.add_option("--host", launch.host, "The address that nodes listen on and are known by")->capture_default_str();
-      app.add_option("node-flags", launch.node_flags, "After --: further flags for every `kestrel node`");
-      app.add_flag("--json", options->json, "Once it answers, print cluster.json as one line");
-      options->security.add_to(app);
-      return [options] { return up(*options); };
-    }};
+void add_options(CLI::App& app, Options& options) {
+  cluster::LaunchOptions& launch = options.launch;
+  app.add_option("--map", launch.map, "A map from `kestrel map build`")->required()->check(CLI::ExistingFile);
+  app.add_option("--data", launch.data, "The cluster's folder; one that was used before restarts that cluster")
+      ->required();
+  app.add_option("--ingest", launch.ingest, "Ingest nodes, each with an etcd member")
+      ->check(CLI::Range(1, 9))
+      ->capture_default_str();
+  app.add_option("--traffic", launch.traffic, "Traffic nodes")->check(CLI::Range(0, 1000))->capture_default_str();
+  app.add_option("--query", launch.query, "Query nodes")->check(CLI::Range(1, 1000))->capture_default_str();
+  app.add_option("--port", launch.port, "query-0's port, and the first of the 200 used")
+      ->check(CLI::Range(1, 65'535))
+      ->capture_default_str();
+  app.add_option("--host", launch.host, "The address that nodes listen on and are known by")->capture_default_str();
+  app.add_option("node-flags", launch.node_flags, "After --: further flags for every `kestrel node`");
+  app.add_flag("--json", options.json, "Once it answers, print cluster.json as one line");
+  options.security.add_to(app);
+}
+
+const Command kUp{"up", "Run a whole cluster on this machine", add_options, up};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -1,6 +1,6 @@
 #include "check/verify.h"
 
-#include "cli/tool_options.h"
+#include "cli/cluster_options.h"
 #include "net/json.h"
 #include "snapshot/reader.h"
 
@@ -24,19 +24,19 @@ int verify(const Options& options) {
   return check::passed(verdict) ? kExitOk : kExitFailed;
 }
 
-const Command kVerify{"verify", "Recompute recorded answers by plain Dijkstra", [](CLI::App& app) -> Action {
-                        auto options = std::make_shared<Options>();
-                        add_map_option(app, options->map);
-                        options->cluster.add_to(app)->required();
-                        app.add_option("--record", options->verify.record, "What `load --record` wrote")->required();
-                        app.add_flag("--follow", options->verify.follow, "Keep up with a load that is still running");
-                        app.add_option("--threads", options->verify.threads, "Searches at once")
-                            ->check(between(1, 256))
-                            ->capture_default_str();
-                        app.add_flag("--json", options->json, "Print the verdict as JSON");
-                        app.footer("Exits with 1 if any answer differs, or if none could be checked.");
-                        return [options] { return verify(*options); };
-                      }};
+void add_options(CLI::App& app, Options& options) {
+  add_map_option(app, options.map);
+  options.cluster.add_to(app)->required();
+  app.add_option("--record", options.verify.record, "What `load --record` wrote")->required();
+  app.add_flag("--follow", options.verify.follow, "Keep up with a load that is still running");
+  app.add_option("--threads", options.verify.threads, "Searches at once")
+      ->check(between(1, 256))
+      ->capture_default_str();
+  app.add_flag("--json", options.json, "Print the verdict as JSON");
+  app.footer("Exits with 1 if any answer differs, or if none could be checked.");
+}
+
+const Command kVerify{"verify", "Recompute recorded answers by plain Dijkstra", add_options, verify};
 
 }  // namespace
 }  // namespace kestrel::cli
