@@ -2,7 +2,7 @@
 
 #include <tbb/parallel_for.h>
 
-#include "map/snap.h"
+#include "client/points.h"
 
 namespace kestrel::bench {
 
@@ -65,8 +65,7 @@ Call Workload::snap(const google::protobuf::RepeatedPtrField<v1::Point>& sources
   std::vector<Coordinate> places;
   for (const auto* side : {&sources, &targets}) {
     for (const v1::Point& point : *side) {
-      map::Pin pin{Coordinate::from_degrees(point.lon(), point.lat())};
-      if (point.has_heading()) pin.heading = point.heading();
+      const map::Pin pin = client::pin_of(point);
       const map::Snap snap = map::snap(map_, pin);
       std::vector<map::Position> positions;
       if (side == &sources) positions.assign(snap.positions().begin(), snap.positions().end());

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "check/placing.h"
+#include "client/points.h"
 #include "map/geometry.h"
 
 namespace kestrel::check {
@@ -24,10 +25,6 @@ bool is_among(const v1::Position& stated, const Positions& positions) {
   return std::ranges::any_of(positions, [&](map::Position position) {
     return position.segment.value == stated.segment() && position.offset == stated.offset();
   });
-}
-
-map::Position to_position(const v1::Position& stated) {
-  return {SegmentId{stated.segment()}, static_cast<uint16_t>(stated.offset())};
 }
 
 struct Drive {
@@ -133,7 +130,7 @@ class Checker {
     if (least_ms != stated.duration_ms()) {
       return difference("answered {} ms, but Dijkstra finds {}", stated.duration_ms(), least_ms);
     }
-    const Result<Drive> drive = follow(path, to_position(stated.start()), to_position(stated.end()));
+    const Result<Drive> drive = follow(path, client::position_of(stated.start()), client::position_of(stated.end()));
     if (!drive) return error_of(drive);
     return has_totals(*drive, stated.duration_ms(), stated.distance_m()).map([&] { return *drive; });
   }

@@ -1,16 +1,13 @@
 #include "check/placing.h"
 
-#include "map/snap.h"
+#include "client/points.h"
 
 namespace kestrel::check {
 namespace {
 
 map::Snap snap_point(const map::Map& map, const v1::Point& point) {
   if (!Coordinate::in_range(point.lon(), point.lat())) return {};
-  map::Pin pin{.place = Coordinate::from_degrees(point.lon(), point.lat()), .curb = point.curb()};
-  if (point.has_heading()) pin.heading = point.heading();
-  if (point.has_radius_m()) pin.radius_m = point.radius_m();
-  return map::snap(map, pin);
+  return map::snap(map, client::pin_of(point));
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ Access access_by(const Tags& tags, Words keys, std::string_view direction = "") 
   for (const std::string_view key : keys) {
     for (const std::string_view suffix : {direction, std::string_view{}}) {
       Access access = Access::kUnstated;
-      for (const std::string_view word : split(tags.get(key, suffix))) access = std::max(access, access_named(word));
+      for (const std::string_view word : items_of(tags.get(key, suffix))) access = std::max(access, access_named(word));
       if (access != Access::kUnstated) return access;
     }
   }
@@ -212,7 +212,7 @@ OrSkipped<RestrictionRules> restriction_rules(const osmium::TagList& list) {
   };
   const bool for_cars =
       is_one_of(tags.get("type"), {"restriction", "restriction:motorcar", "restriction:motor_vehicle"});
-  if (value.empty() || !for_cars || std::ranges::any_of(split(tags.get("except")), names_cars)) {
+  if (value.empty() || !for_cars || std::ranges::any_of(items_of(tags.get("except")), names_cars)) {
     return skipped("restrictions not for cars");
   }
   if (!value.starts_with("no_") && !value.starts_with("only_")) return skipped("restrictions of an unknown kind");

@@ -73,7 +73,7 @@ std::optional<double> iso_duration_s(std::string_view text) {
 
 }  // namespace
 
-std::vector<std::string_view> split(std::string_view list, char separator) {
+std::vector<std::string_view> items_of(std::string_view list, char separator) {
   std::vector<std::string_view> parts;
   while (!list.empty()) {
     const size_t length = std::min(list.find(separator), list.size());
@@ -85,7 +85,7 @@ std::vector<std::string_view> split(std::string_view list, char separator) {
 
 std::optional<double> speed_limit_kmh(std::string_view value) {
   std::optional<double> lowest;
-  for (const std::string_view part : split(value)) {
+  for (const std::string_view part : items_of(value)) {
     const std::optional<double> limit = one_limit_kmh(part);
     if (limit && (!lowest || *limit < *lowest)) lowest = limit;
   }
@@ -94,7 +94,7 @@ std::optional<double> speed_limit_kmh(std::string_view value) {
 
 std::optional<double> duration_s(std::string_view value) {
   if (value.starts_with("PT")) return iso_duration_s(value.substr(2));
-  const std::vector<std::string_view> parts = split(value, ':');
+  const std::vector<std::string_view> parts = items_of(value, ':');
   if (parts.empty() || parts.size() > 3) return std::nullopt;
   double total = 0;
   for (std::string_view part : parts) {

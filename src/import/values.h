@@ -8,7 +8,7 @@
 namespace kestrel::import {
 
 // The trimmed parts of a list such as "psv; bicycle".
-std::vector<std::string_view> split(std::string_view list, char separator = ';');
+std::vector<std::string_view> items_of(std::string_view list, char separator = ';');
 
 // A `maxspeed`: "50", "30 mph", "10 knots", "none", "walk", "PT:urban", "DE:zone30", or the lowest of a list.
 std::optional<double> speed_limit_kmh(std::string_view value);

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
+#include "base/text.h"
 #include "net/base64.h"
 #include "net/json.h"
 
@@ -125,12 +125,7 @@ Error error_in(const Response& failed) {
   return {code_of_status(failed.status), fmt::format("HTTP {}: {}", failed.status, failed.body.substr(0, 200)), wait};
 }
 
-std::optional<uint64_t> parse_unsigned(std::string_view text) {
-  uint64_t value = 0;
-  const auto [end, problem] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (problem != std::errc{} || end != text.data() + text.size()) return std::nullopt;
-  return value;
-}
+std::optional<uint64_t> parse_unsigned(std::string_view text) { return parse_number<uint64_t>(text); }
 
 Result<Address> Address::parse(std::string_view url) {
   Address address{.tls = url.starts_with("https://")};

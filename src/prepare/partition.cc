@@ -5,7 +5,6 @@
 #include <cmath>
 #include <memory>
 #include <mutex>
-#include <numeric>
 
 #include "prepare/bisect.h"
 #include "prepare/cut_graph.h"

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "query/across_regions.h"
+#include "query/job.h"
 
 namespace kestrel::query {
 
-// One Matrix call, from its points to its reply. Borrows the map and the request. See Engine for how a job is run.
+// The Job of a Matrix call.
 class MatrixJob {
  public:
   using Request = v1::MatrixRequest;
@@ -12,13 +12,9 @@ class MatrixJob {
 
   MatrixJob(const map::Map& map, const Request& request);
 
-  // Solves it on this node alone, or returns false if that needs a region that is not held.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
-
-  // Once it is solved. The reply lacks only its snapshot.
   Result<Response> reply();
-  // After reply().
   std::span<const RegionId> regions_used() const { return matrix_.regions; }
 
  private:
@@ -33,5 +29,6 @@ class MatrixJob {
   Side targets_;
   overlay::Matrix matrix_;
 };
+static_assert(Job<MatrixJob>);
 
 }  // namespace kestrel::query

@@ -46,11 +46,11 @@ Result<std::string_view> NavigateJob::find_remainder() {
       return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at, segments_[at]);
     }
   }
-  const std::vector<map::Position> ends = candidates(map_, pin_of(request_.destination()));
+  const std::vector<map::Position> ends = candidates(map_, client::pin_of(request_.destination()));
   const auto end = std::ranges::find(ends, map_.original_of(segments_.back()), &map::Position::segment);
   if (end == ends.end()) return "other_destination";
 
-  for (const map::Position start : candidates(map_, pin_of(request_.position()))) {
+  for (const map::Position start : candidates(map_, client::pin_of(request_.position()))) {
     const auto on = std::ranges::find(segments_, start.segment, [&](SegmentId id) { return map_.original_of(id); });
     if (on == segments_.end() || (on + 1 == segments_.end() && start.offset > end->offset)) continue;
     remainder_ = {{on, segments_.end()}, start.offset, end->offset};

@@ -5,8 +5,7 @@
 
 namespace kestrel::query {
 
-// One Navigate call: a route, and the weights of what is left of the driver's own. Borrows the map and the request.
-// See Engine for how a job is run.
+// The Job of a Navigate call: a route, and the weights of what is left of the driver's own.
 class NavigateJob {
  public:
   using Request = v1::NavigateRequest;
@@ -14,13 +13,9 @@ class NavigateJob {
 
   NavigateJob(const map::Map& map, const Request& request);
 
-  // Solves it on this node alone, or returns false if that needs a region that is not held.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
-
-  // Once it is solved. The reply lacks only its snapshot, or is an error.
   Result<Response> reply();
-  // After reply().
   std::span<const RegionId> regions_used() const { return regions_; }
 
  private:
@@ -39,5 +34,6 @@ class NavigateJob {
   std::vector<map::Weight> weights_;
   std::vector<RegionId> regions_;
 };
+static_assert(Job<NavigateJob>);
 
 }  // namespace kestrel::query

@@ -4,23 +4,16 @@
 
 namespace kestrel::query {
 
-map::Pin pin_of(const v1::Point& point) {
-  map::Pin pin{.place = Coordinate::from_degrees(point.lon(), point.lat()), .curb = point.curb()};
-  if (point.has_heading()) pin.heading = static_cast<float>(point.heading());
-  if (point.has_radius_m()) pin.radius_m = static_cast<float>(point.radius_m());
-  return pin;
-}
-
 std::vector<map::Snap> snap_all(const map::Map& map, const Points& points) {
   std::vector<map::Pin> pins(points.size());
-  std::ranges::transform(points, pins.begin(), pin_of);
+  std::ranges::transform(points, pins.begin(), client::pin_of);
   std::vector<map::Snap> snaps(pins.size());
   map::snap(map, pins, snaps);
   return snaps;
 }
 
 std::string off_map_reason(const v1::Point& point) {
-  return fmt::format("no road within {} m", pin_of(point).radius_m);
+  return fmt::format("no road within {} m", client::pin_of(point).radius_m);
 }
 
 Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction)

@@ -4,16 +4,14 @@
 #include <span>
 #include <vector>
 
-#include "kestrel/v1/kestrel.pb.h"
-#include "map/snap.h"
+#include "client/points.h"
 #include "overlay/search.h"
 
 namespace kestrel::query {
 
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
-// For a point that has passed check_request.
-map::Pin pin_of(const v1::Point& point);
+// For points that have passed check_request.
 std::vector<map::Snap> snap_all(const map::Map& map, const Points& points);
 // Why a point has no place.
 std::string off_map_reason(const v1::Point& point);

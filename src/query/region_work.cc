@@ -2,15 +2,13 @@
 
 #include <deque>
 
+#include "client/points.h"
+
 namespace kestrel::query {
 namespace {
 
 using WireEnds = google::protobuf::RepeatedPtrField<pb::End>;
 using overlay::Direction;
-
-map::Position from_wire(const v1::Position& wire) {
-  return {SegmentId{wire.segment()}, static_cast<uint16_t>(wire.offset())};
-}
 
 overlay::Gap from_wire(const pb::Gap& wire) {
   return {RegionId{wire.region()}, SegmentId{wire.entry()}, SegmentId{wire.exit()}, wire.at()};
@@ -53,7 +51,7 @@ class EndReader {
     if (!holds(region)) return {};
     std::vector<map::Position>& positions = positions_.emplace_back();
     for (const v1::Position& position : wire) {
-      positions.push_back(from_wire(position));
+      positions.push_back(client::position_of(position));
       if (!map().region(region).segments.contains(positions.back().segment)) {
         return refuse(error(Code::kInvalidArgument, "an end lies in several regions"));
       }
@@ -216,8 +214,8 @@ void to_wire(const overlay::Gap& gap, pb::Gap& wire) {
 std::optional<overlay::Route> from_wire(const pb::LegResponse& wire) {
   if (!wire.found()) return {};
   overlay::Route route{.time_ms = wire.time_ms(),
-                       .source = from_wire(wire.source()),
-                       .target = from_wire(wire.target()),
+                       .source = client::position_of(wire.source()),
+                       .target = client::position_of(wire.target()),
                        .segments = ids_from_wire<SegmentId>(wire.segments()),
                        .regions = ids_from_wire<RegionId>(wire.regions())};
   for (const pb::Gap& gap : wire.gaps()) route.gaps.push_back(from_wire(gap));
@@ -225,7 +223,7 @@ std::optional<overlay::Route> from_wire(const pb::LegResponse& wire) {
 }
 
 overlay::Stretch from_wire(const pb::FillResponse& wire) {
-  return {ids_from_wire<SegmentId>(wire.segments()), from_wire(wire.position())};
+  return {ids_from_wire<SegmentId>(wire.segments()), client::position_of(wire.position())};
 }
 
 }  // namespace kestrel::query

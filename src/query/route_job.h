@@ -1,10 +1,10 @@
 #pragma once
 
-#include "query/across_regions.h"
+#include "query/job.h"
 
 namespace kestrel::query {
 
-// One Route call, from its points to its reply. Borrows the map and the request. See Engine for how a job is run.
+// The Job of a Route call.
 class RouteJob {
  public:
   using Request = v1::RouteRequest;
@@ -12,13 +12,9 @@ class RouteJob {
 
   RouteJob(const map::Map& map, const Request& request);
 
-  // Solves it on this node alone, or returns false if that needs a region that is not held.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
-
-  // Once it is solved. The reply lacks only its snapshot, or is `not_found`.
   Result<Response> reply();
-  // After reply().
   std::span<const RegionId> regions_used() const { return regions_; }
 
  private:
@@ -50,5 +46,6 @@ class RouteJob {
   std::vector<Leg> legs_;
   std::vector<RegionId> regions_;
 };
+static_assert(Job<RouteJob>);
 
 }  // namespace kestrel::query

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/osrm/steps.h"
+#include "base/text.h"
 #include "map/geometry.h"
 
 namespace kestrel::api::osrm {
@@ -85,7 +86,7 @@ void Route::write(Writer& json, const map::Map& map, const v1::RouteResponse& an
   json.key("waypoints").array(waypoints_, [&](size_t index) {
     const int point = static_cast<int>(index);
     const v1::Position& position = point == 0 ? answer.legs(0).start() : answer.legs(point - 1).end();
-    json.object([&] { write_waypoint(json, map, request.points(point), position_of(position), with_hints_); });
+    json.object([&] { write_waypoint(json, map, request.points(point), client::position_of(position), with_hints_); });
   });
 }
 

@@ -1,6 +1,7 @@
 #include "api/osrm/services.h"
 
 #include "api/floor.h"
+#include "api/osrm/nearest.h"
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
 

@@ -1,37 +1,18 @@
 #include "api/osrm/table.h"
 
-#include "api/osrm/leg.h"
-#include "map/snap.h"
 #include "query/points.h"
 
 namespace kestrel::api::osrm {
 namespace {
 
-constexpr double kMaxNearest = 100;
-
 void write_waypoints(Writer& json, const map::Map& map, const query::Points& asked,
                      const google::protobuf::RepeatedPtrField<v1::Placement>& placements, bool with_hints) {
   json.array([&] {
     for (int i = 0; i < asked.size(); ++i) {
-      json.object([&] { write_waypoint(json, map, asked[i], position_of(placements[i].positions(0)), with_hints); });
+      json.object(
+          [&] { write_waypoint(json, map, asked[i], client::position_of(placements[i].positions(0)), with_hints); });
     }
   });
-}
-
-// The nearest `number` roads, the one of `first` leading.
-std::vector<map::Position> nearest_roads(const map::Map& map, const map::Pin& pin, map::Position first, size_t number) {
-  std::vector<map::Position> positions{first};
-  std::vector<map::NearRoad> roads(number);
-  std::span<map::NearRoad> found;
-  for (float radius_m = 0; number > 1 && found.size() < number && radius_m < pin.radius_m;) {
-    radius_m = std::min(std::max(50.0F, 2 * radius_m), pin.radius_m);
-    found = map::roads_near(map, pin.place, radius_m, roads);
-  }
-  for (const map::NearRoad& road : found) {
-    if (positions.size() == number || road.forward == first.segment || road.backward == first.segment) continue;
-    positions.push_back(road.forward.valid() ? road.forward_position() : road.backward_position());
-  }
-  return positions;
 }
 
 }  // namespace
@@ -68,7 +49,7 @@ void Table::write_rows(Writer& json, F write_cell) const {
 std::optional<double> Table::fallback_m(const v1::MatrixResponse& answer, int row, int column) const {
   if (!fallback_speed_) return {};
   const auto between = [](const auto& from, const auto& to) {
-    return distance_m(Coordinate::from_degrees(from.lon(), from.lat()), Coordinate::from_degrees(to.lon(), to.lat()));
+    return distance_m(client::place_of(from), client::place_of(to));
   };
   return fallback_from_roads_ ? between(answer.source_positions(row), answer.target_positions(column))
                               : between(request.sources(row), request.targets(column));
@@ -82,13 +63,15 @@ void Table::write(Writer& json, const map::Map& map, const v1::MatrixResponse& a
     write_rows(json.key("durations"), [&](int row, int column, int pair) {
       if (answer.durations_ms(pair) >= 0) return json.number(answer.durations_ms(pair) * scale_factor_ / 1000);
       const std::optional<double> metres = fallback_m(answer, row, column);
-      metres ? json.number(*metres / *fallback_speed_ * scale_factor_) : json.plain("null");
+      if (!metres) return json.plain("null");
+      json.number(*metres / *fallback_speed_ * scale_factor_);
     });
   }
   if (request.with_distances()) {
     write_rows(json.key("distances"), [&](int row, int column, int pair) {
       const auto metres = answer.durations_ms(pair) >= 0 ? answer.distances_m(pair) : fallback_m(answer, row, column);
-      metres ? json.number(*metres) : json.plain("null");
+      if (!metres) return json.plain("null");
+      json.number(*metres);
     });
   }
   if (fallback_speed_) {
@@ -102,30 +85,6 @@ void Table::write(Writer& json, const map::Map& map, const v1::MatrixResponse& a
   if (url_.skip_waypoints()) return;
   write_waypoints(json.key("sources"), map, request.sources(), answer.source_positions(), url_.with_hints());
   write_waypoints(json.key("destinations"), map, request.targets(), answer.target_positions(), url_.with_hints());
-}
-
-Nearest::Nearest(Url url) : skip_waypoints_(url.skip_waypoints()), with_hints_(url.with_hints()) {
-  const double number = url.take_positive("number").value_or(1);
-  url.refuse_the_rest();
-  if (url.points().size() != 1) throw Refusal{"InvalidOptions", "Only one input coordinate is supported"};
-  if (number > kMaxNearest) throw Refusal{"TooBig", fmt::format("Number of results is higher than {}", kMaxNearest)};
-  number_ = static_cast<size_t>(std::ceil(number));
-  *request.add_sources() = *request.add_targets() = url.points()[0];
-  request.set_with_positions(true);
-}
-
-void Nearest::write(Writer& json, const map::Map& map, const v1::MatrixResponse& answer) const {
-  if (!answer.unplaced().empty()) throw unplaced(0);
-  if (skip_waypoints_) return;
-  const map::Position first = position_of(answer.source_positions(0).positions(0));
-  const auto write_road = [&](map::Position position) {
-    write_waypoint(json, map, request.sources(0), position, with_hints_);
-    const std::vector<Piece> pieces = pieces_of(map, position.segment, position.offset, position.offset);
-    json.key("nodes").plain(fmt::format("[{},{}]", pieces[0].from_node, pieces[0].to_node));
-  };
-  json.key("waypoints")
-      .array(nearest_roads(map, query::pin_of(request.sources(0)), first, number_),
-             [&](map::Position position) { json.object([&] { write_road(position); }); });
 }
 
 }  // namespace kestrel::api::osrm

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <numeric>
 
+#include "base/text.h"
 #include "map/geometry.h"
 #include "map/snap.h"
 
@@ -28,9 +29,8 @@ std::string unescape(std::string_view text) {
 }
 
 std::optional<double> number_in(std::string_view text) {
-  double number = 0;
-  const auto [end, problem] = std::from_chars(text.begin(), text.end(), number);
-  return problem == std::errc{} && end == text.end() && std::isfinite(number) ? std::optional{number} : std::nullopt;
+  const std::optional<double> number = parse_number<double>(text);
+  return number && std::isfinite(*number) ? number : std::nullopt;
 }
 
 std::optional<std::pair<double, double>> pair_in(std::string_view text) {
@@ -70,16 +70,6 @@ std::vector<std::pair<double, double>> read_coordinates(std::string_view text) {
 }
 
 }  // namespace
-
-std::vector<std::string_view> split(std::string_view text, char separator) {
-  std::vector<std::string_view> parts;
-  for (size_t end = text.find(separator); end != std::string_view::npos; end = text.find(separator)) {
-    parts.push_back(text.substr(0, end));
-    text.remove_prefix(end + 1);
-  }
-  parts.push_back(text);
-  return parts;
-}
 
 Url::Url(const net::Request& request) {
   // As in OSRM, any character may come escaped, and a polyline's '?' need not.
@@ -194,7 +184,7 @@ std::vector<size_t> Url::take_indexes(std::string_view name) {
     return indexes;
   }
   for (const std::string_view item : split(list, ';')) {
-    const auto index = net::parse_unsigned(item);
+    const auto index = parse_number<size_t>(item);
     if (!index || *index >= points_.size()) {
       throw Refusal{index ? "InvalidOptions" : "InvalidQuery",
                     fmt::format("{}: {} is not the index of a coordinate", name, item)};

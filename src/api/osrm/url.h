@@ -23,8 +23,6 @@ inline Refusal unplaced(size_t index) {
   return {"NoSegment", fmt::format("Could not find a matching segment for coordinate {}", index)};
 }
 
-std::vector<std::string_view> split(std::string_view text, char separator);
-
 // A request's points and options. A service takes the options that it knows, and then calls refuse_the_rest().
 class Url {
  public:

@@ -30,7 +30,7 @@ void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, m
   if (with_hint) json.key("hint").text("");
   json.key("location").location(place);
   json.key("name").text(map.name(map.segment(position.segment).road));
-  json.key("distance").number(distance_m(place, Coordinate::from_degrees(asked.lon(), asked.lat())));
+  json.key("distance").number(distance_m(place, client::place_of(asked)));
 }
 
 void write_geometry(Writer& json, std::span<const Coordinate> line, std::string_view format) {

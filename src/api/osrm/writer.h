@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "kestrel/v1/kestrel.pb.h"
+#include "client/points.h"
 #include "map/map.h"
 #include "net/json.h"
 
@@ -80,9 +80,5 @@ void write_geometry(Writer& json, std::span<const Coordinate> line, std::string_
 
 // The members that a route, a leg and a step share.
 void write_totals(Writer& json, double time_ms, double length_m);
-
-inline map::Position position_of(const v1::Position& wire) {
-  return {SegmentId{wire.segment()}, static_cast<uint16_t>(wire.offset())};
-}
 
 }  // namespace kestrel::api::osrm

@@ -38,7 +38,11 @@ class ClusterEngine final : public Engine {
     for (const Question& question : questions) {
       const auto promise = std::make_shared<std::promise<Answer>>();
       pending.push_back(promise->get_future());
-      question.kind == Question::Kind::kMatching ? ask_matching(question, promise) : ask_drive(question, promise);
+      if (question.kind == Question::Kind::kMatching) {
+        ask_matching(question, promise);
+      } else {
+        ask_drive(question, promise);
+      }
     }
     std::vector<Answer> answers(pending.size());
     std::ranges::transform(pending, answers.begin(), &std::future<Answer>::get);

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <array>
 #include <boost/container/small_vector.hpp>
 
 #include "overlay/cells/kernels.h"

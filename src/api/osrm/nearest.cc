@@ -1,0 +1,52 @@
+#include "api/osrm/nearest.h"
+
+#include "api/osrm/leg.h"
+
+namespace kestrel::api::osrm {
+namespace {
+
+constexpr double kMaxNearest = 100;
+
+// The nearest `number` roads, the one of `first` leading.
+std::vector<map::Position> nearest_roads(const map::Map& map, const map::Pin& pin, map::Position first, size_t number) {
+  std::vector<map::Position> positions{first};
+  std::vector<map::NearRoad> roads(number);
+  std::span<map::NearRoad> found;
+  for (float radius_m = 0; number > 1 && found.size() < number && radius_m < pin.radius_m;) {
+    radius_m = std::min(std::max(50.0F, 2 * radius_m), pin.radius_m);
+    found = map::roads_near(map, pin.place, radius_m, roads);
+  }
+  for (const map::NearRoad& road : found) {
+    if (positions.size() == number || road.forward == first.segment || road.backward == first.segment) continue;
+    positions.push_back(road.forward.valid() ? road.forward_position() : road.backward_position());
+  }
+  return positions;
+}
+
+}  // namespace
+
+Nearest::Nearest(Url url) : skip_waypoints_(url.skip_waypoints()), with_hints_(url.with_hints()) {
+  const double number = url.take_positive("number").value_or(1);
+  url.refuse_the_rest();
+  if (url.points().size() != 1) throw Refusal{"InvalidOptions", "Only one input coordinate is supported"};
+  if (number > kMaxNearest) throw Refusal{"TooBig", fmt::format("Number of results is higher than {}", kMaxNearest)};
+  number_ = static_cast<size_t>(std::ceil(number));
+  *request.add_sources() = *request.add_targets() = url.points()[0];
+  request.set_with_positions(true);
+}
+
+void Nearest::write(Writer& json, const map::Map& map, const v1::MatrixResponse& answer) const {
+  if (!answer.unplaced().empty()) throw unplaced(0);
+  if (skip_waypoints_) return;
+  const map::Position first = client::position_of(answer.source_positions(0).positions(0));
+  const auto write_road = [&](map::Position position) {
+    write_waypoint(json, map, request.sources(0), position, with_hints_);
+    const std::vector<Piece> pieces = pieces_of(map, position.segment, position.offset, position.offset);
+    json.key("nodes").plain(fmt::format("[{},{}]", pieces[0].from_node, pieces[0].to_node));
+  };
+  json.key("waypoints")
+      .array(nearest_roads(map, client::pin_of(request.sources(0)), first, number_),
+             [&](map::Position position) { json.object([&] { write_road(position); }); });
+}
+
+}  // namespace kestrel::api::osrm

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "api/osrm/url.h"
+#include "api/osrm/writer.h"
+#include "client/methods.h"
+
+namespace kestrel::api::osrm {
+
+// OSRM's nearest service. The Matrix call from the point to itself places it as any other call would, and names a
+// snapshot.
+class Nearest {
+ public:
+  static constexpr const auto& kMethod = client::kMatrix;
+
+  explicit Nearest(Url url);
+  void write(Writer& json, const map::Map& map, const v1::MatrixResponse& answer) const;
+
+  v1::MatrixRequest request;
+
+ private:
+  size_t number_ = 1;
+  bool skip_waypoints_;
+  bool with_hints_;
+};
+
+}  // namespace kestrel::api::osrm

@@ -1,0 +1,24 @@
+// The public messages' points and positions, in the map's own terms.
+#pragma once
+
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/snap.h"
+
+namespace kestrel::client {
+
+// Of any message with a `lon` and a `lat`, which must be in range.
+Coordinate place_of(const auto& message) { return Coordinate::from_degrees(message.lon(), message.lat()); }
+
+// The point must be in range too.
+inline map::Pin pin_of(const v1::Point& point) {
+  map::Pin pin{.place = place_of(point), .curb = point.curb()};
+  if (point.has_heading()) pin.heading = static_cast<float>(point.heading());
+  if (point.has_radius_m()) pin.radius_m = static_cast<float>(point.radius_m());
+  return pin;
+}
+
+inline map::Position position_of(const v1::Position& wire) {
+  return {SegmentId{wire.segment()}, static_cast<uint16_t>(wire.offset())};
+}
+
+}  // namespace kestrel::client

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <concepts>
+
+#include "query/across_regions.h"
+
+namespace kestrel::query {
+
+// One call, from its points to its reply. Making a job places its points, and it borrows the map and the request. The
+// Engine then solves it under one snapshot, again from the start if that fails, and asks once for its reply.
+template <typename J>
+concept Job = requires(J job, const overlay::Costs& costs, overlay::Search& search, AcrossRegions& regions) {
+  // Solves it on this node alone, or returns false if that needs a region that is not held.
+  { job.solve_here(costs, search) } -> std::same_as<bool>;
+  { job.solve(regions) } -> std::same_as<net::Task<Result<>>>;
+  // Once it is solved. The reply lacks only its snapshot. An error, such as `not_found`, is the call's answer.
+  { job.reply() } -> std::same_as<Result<typename J::Response>>;
+  // After reply(): the regions whose age is the answer's.
+  { job.regions_used() } -> std::same_as<std::span<const RegionId>>;
+};
+
+}  // namespace kestrel::query
