@@ -37,18 +37,31 @@ struct Balancer::Call {
 };
 
 Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds)
-    : peers_(views, seeds, loop.now().time_since_epoch().count()), budget_(kMaxBudget), scope_(loop) {}
+    : random_(loop.now().time_since_epoch().count()),
+      peers_(views, seeds, random_.below(UINT32_MAX)),
+      budget_(kMaxBudget),
+      scope_(loop) {}
 
 void Balancer::send(const Destination& destination, net::Request request, const Effort& effort,
                     Callback<void(Result<net::Response>)> done) {
-  budget_ = std::min(kMaxBudget, budget_ + kBudgetPerCall);
   const Instant now = scope_.now();
   const Duration hedge_delay = effort.lane == net::Lane::kQuick
                                    ? std::clamp(4 * usual_latency_, kMinHedgeDelay, kMaxHedgeDelay)
                                    : std::max((effort.deadline - now) / 8, kMaxHedgeDelay);
   const auto call =
       std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), now, hedge_delay});
+  if (effort.yields && random_.uniform() >= share_sent(*call)) {
+    const Error refusal{Code::kResourceExhausted, "the region's nodes are overloaded; slow down or add query nodes",
+                        1s};
+    return scope_.post([this, call, refusal] { finish(*call, tl::unexpected{refusal}); });
+  }
+  budget_ = std::min(kMaxBudget, budget_ + kBudgetPerCall);
   if (!attempt(call)) start_round_later(call, 0ms);
+}
+
+double Balancer::share_sent(const Call& call) const {
+  const auto throttle = throttles_.find(call.destination.region);
+  return throttle == throttles_.end() ? 1 : throttle->second.share(scope_.now());
 }
 
 bool Balancer::attempt(const CallPtr& call) {
@@ -73,7 +86,8 @@ void Balancer::hedge_later(const CallPtr& call) {
     call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
     const bool lost =
         call->in_flight == 1 && scope_.now() - call->started >= kLostAfter && call->effort.lane == net::Lane::kQuick;
-    if (call->in_flight < kMaxInFlight && (lost || budget_ >= 1)) {
+    // In an overload every call is slow, and a hedge would only have it answered twice.
+    if (call->in_flight < kMaxInFlight && (lost || (budget_ >= 1 && share_sent(*call) == 1))) {
       if (attempt(call)) {
         spend_budget();
         hedges_.fetch_add(1, std::memory_order_relaxed);
@@ -110,15 +124,14 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
   if (!is_transient(failure.code) || (refused && failure.retry_after == 0ms)) {
     return finish(*call, tl::unexpected{failure});
   }
-  if (refused && !spend_budget()) {
-    if (call->in_flight == 0) finish(*call, tl::unexpected{failure});
+  const bool may_retry = !refused || ((!call->effort.yields || share_sent(*call) == 1) && spend_budget());
+  if (may_retry && attempt(call)) {
+    retries_.fetch_add(1, std::memory_order_relaxed);
     return;
   }
-  if (attempt(call)) {
-    retries_.fetch_add(1, std::memory_order_relaxed);
-  } else if (call->in_flight == 0) {
-    start_round_later(call, failure.retry_after);
-  }
+  if (call->in_flight > 0) return;
+  if (refused && call->effort.yields) throttles_[call->destination.region].note_refusal(call->started, scope_.now());
+  may_retry ? start_round_later(call, failure.retry_after) : finish(*call, tl::unexpected{failure});
 }
 
 void Balancer::start_round_later(const CallPtr& call, Duration at_least) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/peers.h"
+#include "client/throttle.h"
 #include "net/scope.h"
 
 namespace kestrel::client {
@@ -21,6 +22,8 @@ struct Effort {
   // Whether to go round again once every candidate has failed.
   bool persist;
   bool hedge = true;
+  // Whether it may fail unsent while its region's replicas are refusing calls.
+  bool yields = false;
 };
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
@@ -51,6 +54,7 @@ class Balancer {
   struct Call;
   using CallPtr = std::shared_ptr<Call>;
 
+  double share_sent(const Call& call) const;
   bool attempt(const CallPtr& call);
   void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
   void on_failure(const CallPtr& call, const Error& failure, bool from_server);
@@ -59,7 +63,10 @@ class Balancer {
   void finish(Call& call, Result<net::Response> result);
   bool spend_budget();
 
+  Random random_;
   Peers peers_;
+  // Of the regions that have ever refused a call.
+  std::map<RegionId, Throttle> throttles_;
   double budget_;
   Duration usual_latency_ = 1ms;
   std::atomic<uint64_t> hedges_{0};

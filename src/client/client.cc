@@ -113,8 +113,9 @@ struct Client::State {
   void query(const net::Method<In, Out>& method, In request, Done<Out> done) {
     request.set_min_snapshot(std::max(request.min_snapshot(), floor.load()));
     const Instant now = BootClock::now();
-    const Effort effort =
+    Effort effort =
         is_bulk(request) ? Effort::bulk(now + options.bulk_deadline) : Effort::quick(now + options.query_deadline);
+    effort.yields = urgency_of(request) == Urgency::kOrdinary;
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
       auto accept = [this, least = request.min_snapshot(),
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {

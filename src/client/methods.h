@@ -30,6 +30,18 @@ bool is_bulk(const v1::MatrixRequest& request);
 bool is_bulk(const v1::RouteRequest& request);
 bool is_bulk(const v1::NavigateRequest& request);
 
+// In an overload, the less urgent calls are refused first.
+enum class Urgency { kBulk, kOrdinary, kMatching };
+
+template <typename Request>
+Urgency urgency_of(const Request& request) {
+  if (is_bulk(request)) return Urgency::kBulk;
+  if constexpr (std::is_same_v<Request, v1::MatrixRequest>) {
+    if (request.sources_size() > 1 && request.targets_size() == 1) return Urgency::kMatching;
+  }
+  return Urgency::kOrdinary;
+}
+
 // The region whose replicas can best answer a call. Only a guess, and not valid if the call is far from any road.
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);

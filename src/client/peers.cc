@@ -31,6 +31,7 @@ void Peers::follow_view() {
       if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(nodes_.back());
     }
     replicas_.assign(view->layout().regions_size(), {});
+    streaks_.assign(replicas_.size(), {});
     for (size_t region = 0; region < replicas_.size(); ++region) {
       for (const cluster::NodeIndex node : view->replicas(RegionId{region})) {
         replicas_[region].push_back(nodes_[node]);
@@ -49,10 +50,22 @@ Peer* Peers::choose(const Destination& destination, std::span<Peer* const> tried
   if (destination.holders_only) return best_of_two(replicas, tried, now);
 
   const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
-  Peer* chosen = best_of_two(first, tried, now, destination.also == destination.region ? RegionId{} : destination.also);
+  const RegionId also = destination.also == destination.region ? RegionId{} : destination.also;
+  Peer* chosen = best_of_two(first, tried, now, also);
+  if (!replicas.empty() && tried.empty() && !also.valid()) {
+    chosen = keep_or_replace(streaks_[destination.region.value], chosen, now);
+  }
   if (chosen != nullptr && chosen->shunned_until <= now) return chosen;
   Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, tried, now);
   return chosen == nullptr || (seed != nullptr && seed->shunned_until <= now) ? seed : chosen;
+}
+
+Peer* Peers::keep_or_replace(Streak& streak, Peer* rival, Instant now) {
+  const bool goes_on = now < streak.until && streak.peer->shunned_until <= now && streak.peer->in_flight > 0 &&
+                       streak.peer->in_flight <= rival->in_flight + kStreakLead;
+  // Lengths vary, so that clients do not fall into step.
+  if (!goes_on) streak = {rival, now + from_seconds(to_seconds(kLongestStreak) * random_.uniform(1.0 / 3, 1))};
+  return streak.peer;
 }
 
 Peer* Peers::best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now, RegionId also) {

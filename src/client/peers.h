@@ -44,17 +44,30 @@ struct Seeds {
 };
 
 // Chooses among the nodes of the cluster's view. For one thread.
+//
+// It takes the less busy of two random candidates, and then keeps to that one for a short streak of the region's
+// calls. Those share packets and wake-ups, which would cost as much as the answers if every call travelled alone.
 class Peers {
  public:
+  static constexpr Duration kLongestStreak = 30ms;
+  // A streak also ends once its node has no call in flight, or this many more than another.
+  static constexpr uint32_t kStreakLead = 8;
+
   Peers(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed);
 
-  // The less busy of two random candidates that are not in `tried`, or null if all are. Peers live as long as this.
+  // A candidate that is not in `tried`, or null if all are. Peers live as long as this.
   Peer* choose(const Destination& destination, std::span<Peer* const> tried, Instant now);
 
  private:
   using List = std::vector<Peer*>;
 
+  struct Streak {
+    Peer* peer = nullptr;
+    Instant until;
+  };
+
   void follow_view();
+  Peer* keep_or_replace(Streak& streak, Peer* rival, Instant now);
   Peer* peer_at(const std::string& url);
   Peer* best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now, RegionId also = {});
 
@@ -65,6 +78,7 @@ class Peers {
   std::map<std::string, Peer> by_url_;
   List nodes_;
   std::vector<List> replicas_;
+  std::vector<Streak> streaks_;  // As `replicas_`.
   List query_nodes_;
   List ingest_nodes_;
   List query_seeds_;

@@ -39,7 +39,7 @@ class QueryRole {
   // Call it on `loop`, one of the server's. `done` may be called on another thread. See Engine::answer.
   template <typename In, typename Out>
   void answer(net::Loop& loop, const In& request, const Terms& terms, Done<Out> done) {
-    schedule(loop, urgency_of(request), terms,
+    schedule(loop, client::urgency_of(request), terms,
              [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
                if (!engine) return done(error_of(engine));
                (*engine)->answer(request, terms, std::move(done));

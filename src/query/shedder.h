@@ -8,16 +8,7 @@
 
 namespace kestrel::query {
 
-enum class Urgency { kBulk, kOrdinary, kMatching };
-
-template <typename Request>
-Urgency urgency_of(const Request& request) {
-  if (client::is_bulk(request)) return Urgency::kBulk;
-  if constexpr (std::is_same_v<Request, v1::MatrixRequest>) {
-    if (request.sources_size() > 1 && request.targets_size() == 1) return Urgency::kMatching;
-  }
-  return Urgency::kOrdinary;
-}
+using client::Urgency;
 
 // Decides which calls one thread refuses when it has more than it can do.
 //

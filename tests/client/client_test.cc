@@ -144,5 +144,19 @@ TEST_F(Balancing, RetriesAddAtMostATenthToAnOverload) {
   EXPECT_LE(attempts_for_1000_calls(), 1101);
 }
 
+TEST_F(Balancing, KeepsLessUrgentCallsFromOverloadedReplicasOnly) {
+  nodes.emplace_back(tl::unexpected{Error{Code::kResourceExhausted, "overloaded", 1s}});
+  nodes.emplace_back(7);
+  place({{0}, {1}});
+  const Effort ordinary{.deadline = BootClock::now() + net::kPatience, .lane = net::Lane::kBulk, .yields = true};
+  for (int i = 0; i < 1000; ++i) {
+    ASSERT_THAT(call(Destination::near(RegionId{0}), ordinary), FailsWith(Code::kResourceExhausted, "overloaded"));
+    ASSERT_TRUE(call(Destination::near(RegionId{1}), ordinary));
+  }
+  EXPECT_LT(nodes[0].calls.exchange(0), 1000);
+  for (int i = 0; i < 100; ++i) call(Destination::near(RegionId{0}));
+  EXPECT_EQ(nodes[0].calls, 100);
+}
+
 }  // namespace
 }  // namespace kestrel::client
