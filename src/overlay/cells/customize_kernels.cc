@@ -151,6 +151,26 @@ void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
   }
 }
 
+// Packs the `kept` lanes of one vector of each of a child's rows at `column`, and returns the column after them. What
+// follows them in the row must be kNoPath so far: a masked store takes AMD's AVX2 twenty times as long as a whole one.
+HWY_INLINE uint32_t place_lanes(Scratch rows, uint32_t column, Costs child, std::span<const uint16_t> places,
+                                decltype(hn::FirstN(kTag, 0)) kept) {
+  const uint32_t count = hn::CountTrue(kTag, kept);
+  if (count == 0) return column;
+  const auto first = hn::FirstN(kTag, count);
+  const auto order = hn::IndicesFromVec(kTag, hn::Compress(hn::Iota(kTag, 0), kept));
+  const bool has_room = column + hn::Lanes(kTag) <= rows.stride;
+  for (size_t i = 0; i < places.size(); ++i) {
+    const Vector times = hn::TableLookupLanes(hn::LoadU(kTag, child[places[i]]), order);
+    if (has_room) {
+      hn::StoreU(hn::IfThenElse(first, times, hn::Set(kTag, kNoPath)), kTag, rows[i] + column);
+    } else {
+      hn::BlendedStore(times, first, kTag, rows[i] + column);
+    }
+  }
+  return column + count;
+}
+
 void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_passed) {
   constexpr uint32_t kBand = 32;
   const uint32_t lanes = hn::Lanes(kTag), cut_size = parent.cut_size();
@@ -158,21 +178,15 @@ void place_child(Scratch out, const Cell& parent, Side side, Costs child, const 
   const Run cut_out = parent.cut(kExits, side), passed_out = parent.passed(kExits, side);
   const uint32_t exits = cut_out.size + passed_out.size;
 
+  const auto cut_lanes = [&](uint32_t j) HWY_ATTR { return hn::Eq(hn::Load(kTag, is_passed + j), hn::Zero(kTag)); };
   const auto place_rows = [&](Scratch rows, const uint16_t* places, uint32_t count) HWY_ATTR {
     for (uint32_t* at = rows.first; at < rows[count]; at += lanes) hn::Store(hn::Set(kTag, kNoPath), kTag, at);
-    Scratch to_cut = rows.from(0, cut_out.first), to_exits = rows.from(0, cut_size + passed_out.first);
-    for (uint32_t j = 0; j < exits; j += lanes) {
-      const auto real = hn::FirstN(kTag, std::min(exits - j, lanes));
-      const auto cut = hn::Eq(hn::Load(kTag, is_passed + j), hn::Zero(kTag));
-      const auto passed = hn::AndNot(cut, real);
-      const size_t cut_count = hn::CountTrue(kTag, cut), passed_count = hn::CountTrue(kTag, passed);
-      for (uint32_t i = 0; i < count; ++i) {
-        const Vector times = hn::LoadU(kTag, child[places[i]] + j);
-        hn::BlendedStore(hn::Compress(times, cut), hn::FirstN(kTag, cut_count), kTag, to_cut[i]);
-        hn::BlendedStore(hn::Compress(times, passed), hn::FirstN(kTag, passed_count), kTag, to_exits[i]);
-      }
-      to_cut.first += cut_count;
-      to_exits.first += passed_count;
+    for (uint32_t j = 0, column = cut_out.first; j < exits; j += lanes) {
+      column = place_lanes(rows, column, child.from(0, j), {places, count}, cut_lanes(j));
+    }
+    for (uint32_t j = 0, column = cut_size + passed_out.first; j < exits; j += lanes) {
+      const auto passed = hn::AndNot(cut_lanes(j), hn::FirstN(kTag, std::min(exits - j, lanes)));
+      column = place_lanes(rows, column, child.from(0, j), {places, count}, passed);
     }
   };
   const uint16_t* places = parent.child_places(kEntries, side);
@@ -187,9 +201,15 @@ void copy(Scratch out, Costs in, Shape shape) {
   const uint32_t lanes = hn::Lanes(kTag);
   const uint32_t whole = shape.columns / lanes * lanes;
   const auto rest = hn::FirstN(kTag, shape.columns - whole);
+  // Where rows lie end to end, a whole vector may spill into those that are still to be written.
+  const uint32_t* const spill_end = out.stride == shape.columns ? out[shape.rows] : out.first;
   for (uint32_t i = 0; i < shape.rows; ++i) {
     for (uint32_t j = 0; j < whole; j += lanes) hn::StoreU(hn::LoadU(kTag, in[i] + j), kTag, out[i] + j);
-    hn::BlendedStore(hn::LoadU(kTag, in[i] + whole), rest, kTag, out[i] + whole);
+    if (out[i] + whole + lanes <= spill_end) {
+      hn::StoreU(hn::LoadU(kTag, in[i] + whole), kTag, out[i] + whole);
+    } else {
+      hn::BlendedStore(hn::LoadU(kTag, in[i] + whole), rest, kTag, out[i] + whole);
+    }
   }
 }
 
