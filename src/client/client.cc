@@ -122,7 +122,9 @@ struct Client::State {
         reply(past_floor(decode<Out>(response, options.json), least));
       };
       const auto replicas = Destination::near(home_region(worker.grid, request), far_region(worker.grid, request));
-      worker.balancer->send(replicas, encode(method.path, request), effort, std::move(accept));
+      net::Request encoded = encode(method.path, request);
+      encoded.express = urgency_of(request) == Urgency::kMatching;
+      worker.balancer->send(replicas, std::move(encoded), effort, std::move(accept));
     });
   }
 

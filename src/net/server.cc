@@ -44,6 +44,22 @@ void check_safe(const Address& address, const Security& security) {
   }
 }
 
+using Workers = std::ranges::subrange<std::deque<Worker>::iterator>;
+
+// Moves a connection that has not been read from to whichever of the workers has fewest.
+void adopt(Workers workers, Service& service, Tcp protocol, auto& from, const std::optional<Error>& refusal = {},
+           Callback<void(Socket&)> to_express = {}) {
+  Worker& worker =
+      *std::ranges::min_element(workers, {}, [](const Worker& one) { return one.census.connections.load(); });
+  AsioLoop& loop = worker.thread.asio();
+  Socket socket{loop.io()};
+  ErrorCode problem;
+  if (socket.assign(protocol, from.release(), problem)) return;
+  ++worker.census.connections;
+  loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service, worker.census, refusal),
+             to_express = std::move(to_express)]() mutable { connection->start(std::move(to_express)); });
+}
+
 // Runs on the first worker's loop, whose pending operation owns it once it has started.
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
@@ -94,15 +110,13 @@ class Listener : public std::enable_shared_from_this<Listener> {
     if (total >= limit)
       refusal = Error{Code::kUnavailable, fmt::format("the node has its limit of {} connections", limit), 1s};
 
-    Worker& worker =
-        *std::ranges::min_element(workers_, {}, [](const Worker& one) { return one.census.connections.load(); });
-    AsioLoop& loop = worker.thread.asio();
-    Socket socket{loop.io()};
-    ErrorCode problem;
-    if (socket.assign(endpoint_.protocol(), accepted.release(), problem)) return;
-    ++worker.census.connections;
-    loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census,
-                                                               refusal)] { connection->start(); });
+    const auto first_express = workers_.end() - static_cast<ptrdiff_t>(service_.options.express_threads);
+    Callback<void(Socket&)> to_express;
+    if (first_express != workers_.end()) {
+      to_express = [&service = service_, express = Workers{first_express, workers_.end()},
+                    protocol = endpoint_.protocol()](Socket& socket) { adopt(express, service, protocol, socket); };
+    }
+    adopt({workers_.begin(), first_express}, service_, endpoint_.protocol(), accepted, refusal, std::move(to_express));
   }
 
   Service& service_;
@@ -131,6 +145,9 @@ Server::Server(ServerOptions options) : parts_(std::make_unique<Parts>()) {
 
   for (size_t i = 0; i < std::max<size_t>(1, options.threads); ++i) {
     parts_->workers.emplace_back(fmt::format("io-{}", i), options.credentials);
+  }
+  for (size_t i = 0; i < options.express_threads; ++i) {
+    parts_->workers.emplace_back(fmt::format("express-{}", i), options.credentials).thread.asio().send_all_express();
   }
   parts_->service.options = std::move(options);
   parts_->listener = std::make_shared<Listener>(address, parts_->service, parts_->workers);
@@ -178,7 +195,7 @@ void Server::finish_plain_calls(Duration patience) {
 
 void Server::stop() {
   parts_->listener.reset();
-  for (Worker& worker : parts_->workers) worker.thread.stop();  // The listener's first.
+  for (Worker& worker : parts_->workers) worker.thread.stop();  // Each before those that it hands connections to.
 }
 
 }  // namespace kestrel::net

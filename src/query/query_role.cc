@@ -1,6 +1,6 @@
 #include "query/query_role.h"
 
-#include "query/priority.h"
+#include "base/priority.h"
 #include "query/region_work.h"
 
 namespace kestrel::query {
@@ -45,12 +45,15 @@ QueryRole::QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net
       meter_(map_.regions().size()),
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), map_, {directory.ingest_urls(), &directory, directory.self().name()}),
-      stager_(map_, feed_, shelf_, staging_threads(server_loops.size()), [&directory] { directory.report_now(); }) {
+      stager_(map_, feed_, shelf_, staging_threads(server_loops.size() - options.express_loops),
+              [&directory] { directory.report_now(); }) {
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
+    const bool is_express = workers_.size() > server_loops.size() - options.express_loops;
+    loop->post([is_express] { ask_for_slice(is_express ? Slice::kShortest : Slice::kShort); });
+    if (is_express) continue;
     net::Loop& bulk_loop = bulk_threads_.emplace_back("bulk", options.credentials).loop();
     bulk_loop.post(yield_to_calls);
-    loop->post(wake_promptly);
     bulk_workers_.push_back(std::make_unique<Worker>(bulk_loop, *this, directory, options.degraded_after));
   }
   serve_peers(router, kLabel);

@@ -15,6 +15,8 @@ struct QueryOptions {
   // For calls to other nodes.
   net::Credentials credentials;
   Duration degraded_after = snapshot::kDegradedAfter;
+  // So many of the server's loops, the last ones, are for matching calls and share the cores of the others.
+  size_t express_loops = 0;
 };
 
 // All that a query node does: it stages snapshots for the regions that it is given, and answers calls from them.

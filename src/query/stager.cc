@@ -5,7 +5,7 @@
 #include <tbb/task_arena.h>
 #include <tbb/task_scheduler_observer.h>
 
-#include "query/priority.h"
+#include "base/priority.h"
 
 namespace kestrel::query {
 namespace {

@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "base/priority.h"
 #include "net/loop.h"
 
 namespace kestrel::sim {
@@ -76,6 +77,7 @@ class Load::Caller {
 
  private:
   void start() {
+    ask_for_slice(Slice::kShortest);
     next_due_ = BootClock::now();
     for (unsigned slot = thread_; slot < options_.in_flight; slot += threads_) call_any(next_due_);
     if (options_.in_flight == 0 && options_.rates.total() > 0) call_what_is_due();

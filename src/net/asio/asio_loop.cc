@@ -49,6 +49,7 @@ TimerId AsioLoop::at(Instant due, Callback<void()> work) {
 
 void AsioLoop::send(std::string_view url, Request request, Duration timeout, Lane lane,
                     Callback<void(Result<Response>)> done) {
+  request.express |= all_express_;
   if (pool_) pool_->send(url, request, timeout, lane, std::move(done));
 }
 

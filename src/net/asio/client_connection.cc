@@ -13,10 +13,13 @@ constexpr Duration kLongestSilence = 1s;
 
 }  // namespace
 
-ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token)
+ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token,
+                                   bool express)
     : Wire(loop, Socket{loop.io()}, tls),
       address_(std::move(address)),
-      host_line_(fmt::format(" HTTP/1.1\r\nHost: {}\r\n", address_.authority())),
+      express_(express),
+      first_lines_(fmt::format(" HTTP/1.1\r\nHost: {}\r\n{}", address_.authority(),
+                               express ? fmt::format("{}: 1\r\n", kExpressMark) : "")),
       token_line_(token.empty() ? "" : fmt::format("Authorization: Bearer {}\r\n", token)),
       parser_(kMaxHeaderBytes) {}
 
@@ -33,7 +36,7 @@ void ClientConnection::connect() {
 void ClientConnection::connect_to(const std::vector<Tcp::endpoint>& endpoints) {
   if (is_closed()) return;
   asio::async_connect(socket(), endpoints, [this, self = shared_from_this()](ErrorCode problem, const Tcp::endpoint&) {
-    problem ? close(problem.message()) : open_as_client(address_.host);
+    problem ? close(problem.message()) : open_as_client(address_.host, express_);
   });
 }
 
@@ -47,7 +50,7 @@ void ClientConnection::send(const Request& request, Duration timeout, Done done)
   ++awaited_;
 
   std::string& out = outbox();
-  out.append(request.verb).append(" ").append(request.target).append(host_line_);
+  out.append(request.verb).append(" ").append(request.target).append(first_lines_);
   if (!token_line_.empty() && !request.anonymous && !request.headers.find("Authorization")) out.append(token_line_);
   const fmt::format_int timeout_ms{std::max<int64_t>(1, to_ms(timeout))};
   out.append("Connect-Timeout-Ms: ").append(timeout_ms.data(), timeout_ms.size()).append("\r\n");

@@ -12,7 +12,7 @@ class ClientConnection final : public Wire {
  public:
   using Done = Callback<void(Result<Response>)>;
 
-  ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token);
+  ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token, bool express);
 
   void connect();
   void send(const Request& request, Duration timeout, Done done);
@@ -38,7 +38,8 @@ class ClientConnection final : public Wire {
   void on_closed(std::string_view reason) override;
 
   Address address_;
-  std::string host_line_;
+  bool express_;
+  std::string first_lines_;  // From the end of the target.
   std::string token_line_;
   std::optional<Parser<Response>> parser_;
   std::map<uint64_t, Pending> calls_;

@@ -17,11 +17,19 @@ struct LaneLimits {
 constexpr LaneLimits kQuickLimits{16, 8, 32'768, size_t{32} << 20};
 constexpr LaneLimits kBulkLimits{1, 4, 4'096, size_t{256} << 20};
 constexpr LaneLimits kAloneLimits{1, 512, 512, size_t{256} << 20};
-constexpr std::array kLaneLimits{kQuickLimits, kBulkLimits, kAloneLimits};
+constexpr LaneLimits kExpressLimits{2, 8, 32'768, size_t{32} << 20};
+// Each Lane's, and then those for the quick calls that are express.
+constexpr std::array kLaneLimits{kQuickLimits, kBulkLimits, kAloneLimits, kExpressLimits};
+constexpr size_t kExpressLane = kLaneLimits.size() - 1;
 
 constexpr size_t kLargeRequestBytes = size_t{128} << 10;
 // Well within a server's idle time-out, so that no call goes out on a connection just as the server closes it.
 constexpr Duration kSweepPeriod = 20s;
+
+size_t lane_for(const Request& request, Lane asked) {
+  if (request.body.size() > kLargeRequestBytes) return static_cast<size_t>(Lane::kBulk);
+  return request.express && asked == Lane::kQuick ? kExpressLane : static_cast<size_t>(asked);
+}
 
 }  // namespace
 
@@ -33,22 +41,22 @@ ConnectionPool::ConnectionPool(AsioLoop& loop, Credentials credentials)
 
 void ConnectionPool::send(std::string_view url, const Request& request, Duration timeout, Lane lane,
                           ClientConnection::Done done) {
-  const auto connection = connection_to(url, request.body.size() > kLargeRequestBytes ? Lane::kBulk : lane);
+  const auto connection = connection_to(url, lane_for(request, lane));
   if (connection) return (*connection)->send(request, timeout, std::move(done));
   loop_.post([done = std::move(done), refusal = error_of(connection)] { done(refusal); });
 }
 
-Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, Lane lane) {
+Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, size_t lane) {
   auto peer = peers_.find(url);
   if (peer == peers_.end()) {
     const Result<Address> address = Address::parse(url);
     if (!address) return error_of(address);
     peer = peers_.emplace(url, Peer{*address}).first;
   }
-  Connections& connections = peer->second.lanes[static_cast<size_t>(lane)];
+  Connections& connections = peer->second.lanes[lane];
   std::erase_if(connections, [](const auto& connection) { return connection->is_closed(); });
 
-  const LaneLimits& limits = kLaneLimits[static_cast<size_t>(lane)];
+  const LaneLimits& limits = kLaneLimits[lane];
   const auto has_room = [&](const ClientConnection* connection) {
     return connection != nullptr && connection->unanswered() < limits.calls_before_spilling;
   };
@@ -67,13 +75,14 @@ Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, La
     return error(Code::kUnavailable, "{} is not keeping up: {} calls and {} bytes wait for it", url, unanswered,
                  unsent_bytes);
   }
-  return has_room(best) || usable == limits.connections ? best : open(peer->second.address, connections);
+  if (has_room(best) || usable == limits.connections) return best;
+  return open(peer->second.address, connections, lane == kExpressLane);
 }
 
-ClientConnection* ConnectionPool::open(const Address& address, Connections& connections) {
+ClientConnection* ConnectionPool::open(const Address& address, Connections& connections, bool express) {
   if (address.tls && !tls_) tls_ = make_client_tls(credentials_);  // Loading the system's certificates is slow.
-  connections.push_back(
-      std::make_shared<ClientConnection>(loop_, address, address.tls ? tls_.get() : nullptr, credentials_.token));
+  connections.push_back(std::make_shared<ClientConnection>(loop_, address, address.tls ? tls_.get() : nullptr,
+                                                           credentials_.token, express));
   connections.back()->connect();
   return connections.back().get();
 }

@@ -20,11 +20,11 @@ class ConnectionPool {
   using Connections = std::vector<std::shared_ptr<ClientConnection>>;
   struct Peer {
     Address address;
-    std::array<Connections, 3> lanes;
+    std::array<Connections, 4> lanes;
   };
 
-  Result<ClientConnection*> connection_to(std::string_view url, Lane lane);
-  ClientConnection* open(const Address& address, Connections& connections);
+  Result<ClientConnection*> connection_to(std::string_view url, size_t lane);
+  ClientConnection* open(const Address& address, Connections& connections, bool express);
   void sweep();
 
   AsioLoop& loop_;

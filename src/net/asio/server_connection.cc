@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMostUnanswered = 8'192;
 constexpr size_t kMostUnsentBytes = size_t{4} << 20;
 
+constexpr size_t kPeekedBytes = 2048;
 constexpr size_t kSmallBodyBytes = size_t{64} << 10;
 // Closing with input unread would reset the connection, and the caller might never see the last response.
 constexpr Duration kLinger = 5s;
@@ -45,10 +46,23 @@ ServerConnection::~ServerConnection() {
   --census_.connections;
 }
 
-void ServerConnection::start() {
+void ServerConnection::start(Callback<void(Socket&)> to_express) {
   census_.started.insert(this);
   watch_idleness();
-  open_as_server();
+  to_express && !refusal_ ? open_unless_express(std::move(to_express)) : open_as_server();
+}
+
+// It only peeks, since a TLS session cannot change loops once it has begun.
+void ServerConnection::open_unless_express(Callback<void(Socket&)> to_express) {
+  const auto bytes = std::make_shared<std::array<char, kPeekedBytes>>();
+  auto on_peeked = [this, self = shared_from_this(), bytes, to_express = std::move(to_express)](ErrorCode problem,
+                                                                                                size_t count) {
+    if (problem || is_closed()) return close(problem.message());
+    if (std::string_view{bytes->data(), count}.find(kExpressMark) == std::string_view::npos) return open_as_server();
+    to_express(socket());
+    close("moved");
+  };
+  socket().async_receive(asio::buffer(*bytes), Socket::message_peek, std::move(on_peeked));
 }
 
 bool ServerConnection::has_plain_call() const {

@@ -38,7 +38,8 @@ class ServerConnection final : public Wire {
   ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, std::optional<Error> refusal);
   ~ServerConnection() override;
 
-  void start();
+  // Given `to_express`, a connection whose first bytes hold kExpressMark hands that its socket, unread, and ends.
+  void start(Callback<void(Socket&)> to_express);
   // Whether closing it now might fail a call of a plain HTTP client, which cannot be counted on to retry.
   bool has_plain_call() const;
 
@@ -53,6 +54,7 @@ class ServerConnection final : public Wire {
     Instant arrived;
   };
 
+  void open_unless_express(Callback<void(Socket&)> to_express);
   void advance();
   void take_header();
   Result<> check_header();

@@ -17,6 +17,15 @@ void append_field(std::string& out, std::string_view name, uint64_t number) {
   out.append(name).append(": ").append(digits.data(), digits.size()).append("\r\n");
 }
 
+void offer_express(SSL* tls) {
+  std::vector<unsigned char> protocols;
+  for (const std::string_view name : {kExpressMark, std::string_view{"http/1.1"}}) {
+    protocols.push_back(name.size());
+    protocols.insert(protocols.end(), name.begin(), name.end());
+  }
+  SSL_set_alpn_protos(tls, protocols.data(), protocols.size());
+}
+
 }  // namespace
 
 Wire::Wire(AsioLoop& loop, Socket socket, asio::ssl::context* tls)
@@ -35,10 +44,11 @@ void Wire::close(std::string_view reason) {
 
 void Wire::open_as_server() { open(asio::ssl::stream_base::server); }
 
-void Wire::open_as_client(const std::string& host) {
+void Wire::open_as_client(const std::string& host, bool express) {
   if (tls_) {
     tls_->set_verify_callback(asio::ssl::host_name_verification{host});
     SSL_set_tlsext_host_name(tls_->native_handle(), host.c_str());
+    if (express) offer_express(tls_->native_handle());
   }
   open(asio::ssl::stream_base::client);
 }

@@ -10,6 +10,8 @@ namespace kestrel::net {
 
 // Marks a request whose response may overtake earlier ones, and comes back on that response.
 constexpr std::string_view kCallHeader = "Kestrel-Call";
+// In the first bytes of a connection that asks for an express loop: as a header's name, or under TLS as an ALPN offer.
+constexpr std::string_view kExpressMark = "Kestrel-Express";
 
 // The bytes of one connection, plain or under TLS. All that is written in one turn of the loop leaves in one system
 // call. Its pending operations keep it alive.
@@ -37,7 +39,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   // Once the socket is connected. A client names the host whose certificate it expects.
   void open_as_server();
-  void open_as_client(const std::string& host);
+  void open_as_client(const std::string& host, bool express);
 
   void resume_reading();
   // Sends the start line and the fields that are in outbox(), and then these.

@@ -1,4 +1,4 @@
-#include "query/priority.h"
+#include "base/priority.h"
 
 #include <linux/sched/types.h>
 #include <sys/resource.h>
@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-namespace kestrel::query {
+namespace kestrel {
 namespace {
 
 int niceness() { return getpriority(PRIO_PROCESS, gettid()); }
@@ -19,10 +19,9 @@ void yield_to_calls() {
   setpriority(PRIO_PROCESS, gettid(), std::max(kNiceness, niceness()));
 }
 
-void wake_promptly() {
-  constexpr unsigned kShortestSliceNs = 100'000;
-  sched_attr wish{.size = sizeof wish, .sched_nice = niceness(), .sched_runtime = kShortestSliceNs};
+void ask_for_slice(Slice slice) {
+  sched_attr wish{.size = sizeof wish, .sched_nice = niceness(), .sched_runtime = static_cast<__u64>(slice) * 1000};
   syscall(SYS_sched_setattr, 0, &wish, 0);
 }
 
-}  // namespace kestrel::query
+}  // namespace kestrel
