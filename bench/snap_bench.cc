@@ -12,7 +12,6 @@ namespace kestrel::bench {
 namespace {
 
 constexpr size_t kCallPins = 51;
-constexpr size_t kMatcherBatch = 32;
 
 struct Options {
   std::filesystem::path map;
@@ -32,7 +31,7 @@ class SnapBench {
     time("pair_ns", scattered_pins(10), 2, [this](auto pins) { return snap(pins); });
     time("100_m_off_road_ns", scattered_pins(100), kCallPins, [this](auto pins) { return snap(pins); });
     for (const float radius_m : {25.0F, 50.0F, 100.0F}) {
-      time(fmt::format("roads_within_{}_m_ns", radius_m), scattered_pins(5), kMatcherBatch,
+      time(fmt::format("roads_within_{}_m_ns", radius_m), scattered_pins(5), 1,
            [&](auto pins) { return find_roads(pins, radius_m); });
     }
     time("regions_ns", scattered_pins(5), 1,
@@ -72,12 +71,9 @@ class SnapBench {
   }
 
   size_t find_roads(std::span<const map::Pin> pins, float radius_m) const {
-    std::array<Coordinate, kMatcherBatch> places;
-    std::ranges::transform(pins, places.begin(), &map::Pin::place);
-    map::prefetch_roads_near(map_, places, radius_m);
     std::array<map::NearRoad, 6> nearest;
     size_t found = 0;
-    for (const Coordinate place : places) found += map::roads_near(map_, place, radius_m, nearest).size();
+    for (const map::Pin& pin : pins) found += map::roads_near(map_, pin.place, radius_m, nearest).size();
     return found;
   }
 

@@ -17,7 +17,6 @@ struct Report {
 
   // `reason` starts with the kind of OSM object, as in "ways closed to cars".
   void skip(std::string_view reason, int64_t osm_id);
-  void merge(const Report& other);
   // One indented line for each reason.
   std::string text() const;
 

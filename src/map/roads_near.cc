@@ -72,12 +72,6 @@ std::span<NearRoad> roads_near(const Map& map, Coordinate place, float radius_m,
   return roads.finish(vicinity.metres_per_x());
 }
 
-void prefetch_roads_near(const Map& map, std::span<const Coordinate> places, float radius_m) {
-  if (places.empty()) return;
-  places = places.first(std::min(places.size(), TilePrefetcher::kMaxPlaces));
-  TilePrefetcher{map.arrays().tiles, places, std::clamp(radius_m, 0.0F, Pin::kMaxRadiusM)}.load_through(places.size());
-}
-
 std::vector<SegmentId> segments_in_box(const Map& map, Coordinate south_west, Coordinate north_east) {
   const Tiles& tiles = map.arrays().tiles;
   std::vector<SegmentId> found;

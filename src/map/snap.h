@@ -68,9 +68,6 @@ struct NearRoad {
 // The work grows with the square of the radius.
 std::span<NearRoad> roads_near(const Map& map, Coordinate place, float radius_m, std::span<NearRoad> nearest);
 
-// Starts loading what roads_near will read for these places. Best with 8 to 32; any beyond 64 are left out.
-void prefetch_roads_near(const Map& map, std::span<const Coordinate> places, float radius_m);
-
 // The original segments, ascending, whose road touches a box. The box crosses the antimeridian if its west edge has
 // the greater longitude.
 std::vector<SegmentId> segments_in_box(const Map& map, Coordinate south_west, Coordinate north_east);

@@ -136,11 +136,4 @@ void World::end_jams(int64_t unix_ms) {
   for (Jam& jam : jams_) jam.until_ms = std::min(jam.until_ms, unix_ms);
 }
 
-std::vector<Jam> World::jams(int64_t unix_ms) const {
-  const std::shared_lock lock{mutex_};
-  std::vector<Jam> current;
-  std::ranges::copy_if(jams_, std::back_inserter(current), [&](const Jam& jam) { return jam.until_ms > unix_ms; });
-  return current;
-}
-
 }  // namespace kestrel::sim

@@ -47,8 +47,6 @@ class World {
   // Replaces any earlier jam on the same segments.
   void add_jam(const Jam& jam);
   void end_jams(int64_t unix_ms);
-  // The jams that have not ended by then.
-  std::vector<Jam> jams(int64_t unix_ms) const;
 
  private:
   double jam_share(SegmentId id, int64_t unix_ms) const;

@@ -52,7 +52,8 @@ TEST(World, AJamSlowsOneDirectionWhileItLasts) {
     ASSERT_EQ(world.speed_mps(id, kNoon + 1000), world.usual_speed_mps(id, kNoon + 1000));
   }
   world.end_jams(kNoon + 10);
-  EXPECT_TRUE(world.jams(kNoon + 10).empty());
+  const SegmentId jammed = stretch.segments.front();
+  EXPECT_EQ(world.speed_mps(jammed, kNoon + 10), world.usual_speed_mps(jammed, kNoon + 10));
 }
 
 TEST(World, AWeightHoldsTheMeanWaitAtTheLight) {
