@@ -69,6 +69,7 @@ class Directory::Link {
     *heartbeat.mutable_node() = options_.self;
     heartbeat.set_map(options_.map_id);
     for (const auto& reporter : reporters_) reporter(*heartbeat.mutable_report());
+    drop_known_shapes(*heartbeat.mutable_report(), *known);
     heartbeat.set_start(start_);
     heartbeat.set_sequence(++sequence_);
     heartbeat.set_term(allegiance_.term);
@@ -80,6 +81,16 @@ class Directory::Link {
                     response ? follow(url, std::move(*response), *known) : complain(response.error());
                   });
     }
+  }
+
+  // A controller has the shapes of the maps that it places. That of a wanted map also has its shares, and so stays.
+  void drop_known_shapes(pb::Report& report, const ClusterView& known) const {
+    if (allegiance_.is_orphaned(scope_.now()) || known.term() != allegiance_.term) return;
+    const auto is_known = [&](const pb::MapShape& shape) {
+      return shape.shares().empty() && known.region_count(key_of_map(shape.map())) > 0;
+    };
+    auto& shapes = *report.mutable_shapes();
+    shapes.erase(std::remove_if(shapes.begin(), shapes.end(), is_known), shapes.end());
   }
 
   // Ingest nodes always call each other, which is how two controllers find out.

@@ -18,9 +18,8 @@ struct DirectoryOptions {
   std::vector<std::string> etcd_urls;
   // See etcd::pass_for.
   std::string etcd_pass;
-  // A node whose map is not the controller's gets no regions.
+  // The map that the node was started with, and the number of segments in each of its regions. Reports tell of others.
   std::string map_id;
-  // The number of segments in each region.
   std::vector<uint32_t> region_segments;
 };
 
@@ -37,7 +36,7 @@ class Directory : public ViewSource {
 
   const pb::Node& self() const;
   const std::vector<std::string>& ingest_urls() const;
-  // view()->regions_of(self().name())
+  // Of the map being served.
   std::vector<RegionId> my_regions() const { return view()->regions_of(self().name()); }
 
   // `reporter` adds a role's part to each report. It runs on the directory's loop, must not block, and is never

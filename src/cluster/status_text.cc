@@ -67,6 +67,16 @@ std::string region_table(const pb::Status& status, size_t most_regions) {
   return table(rows) + (left_out > 0 ? fmt::format("and {} more; --regions lists all\n", left_out) : "");
 }
 
+std::vector<Row> map_rows(const pb::Status& status) {
+  const pb::Maps& maps = status.maps();
+  std::vector<Row> rows;
+  if (!maps.staged().empty()) rows.push_back({"Staged", maps.staged()});
+  if (!maps.previous().empty()) rows.push_back({"Previous", maps.previous()});
+  const bool switching = !maps.wanted().empty() || maps.committed() != status.map();
+  if (!status.map_progress().empty()) rows.push_back({switching ? "Switching" : "Staging", status.map_progress()});
+  return rows;
+}
+
 }  // namespace
 
 std::string status_text(const pb::Status& status, size_t most_regions) {
@@ -76,6 +86,7 @@ std::string status_text(const pb::Status& status, size_t most_regions) {
                                number_or_dash(status.committed_snapshot()))},
       {"Backlog", fmt::format("{} probes", status.backlog())},
       {"Controller", fmt::format("{} (etcd: {})", status.controller(), status.etcd())}};
+  std::ranges::copy(map_rows(status), std::inserter(summary, summary.begin() + 1));
   for (const std::string& problem : status.problems()) summary.push_back({"PROBLEM", problem});
   return fmt::format("{}\n{}\n{}", table(summary), node_table(status), region_table(status, most_regions));
 }

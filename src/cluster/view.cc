@@ -7,10 +7,13 @@ namespace {
 
 bool names_only_its_nodes(const pb::Layout& layout) {
   const auto is_node = [&](NodeIndex index) { return index < static_cast<NodeIndex>(layout.nodes_size()); };
-  return std::ranges::all_of(layout.regions(), [&](const pb::RegionPlacement& region) {
+  const auto is_sound = [&](const pb::RegionPlacement& region) {
     return std::ranges::all_of(region.holders(), is_node) && std::ranges::all_of(region.replicas(), is_node) &&
            (!region.has_owner() || is_node(region.owner()));
-  });
+  };
+  return std::ranges::all_of(layout.regions(), is_sound) &&
+         std::ranges::all_of(layout.other_maps(),
+                             [&](const pb::OtherMap& other) { return std::ranges::all_of(other.regions(), is_sound); });
 }
 
 }  // namespace
@@ -58,32 +61,55 @@ std::vector<std::string> ClusterView::urls_of(pb::Role role) const {
   return urls;
 }
 
-std::span<const NodeIndex> ClusterView::replicas(RegionId region) const {
-  const auto& replicas = placement(region).replicas();
+std::vector<std::string> ClusterView::placed_maps() const {
+  std::vector<std::string> ids;
+  if (!layout_->map().empty()) ids.push_back(layout_->map());
+  for (const pb::OtherMap& other : layout_->other_maps()) ids.push_back(other.map());
+  return ids;
+}
+
+bool ClusterView::is_ready_for(MapKey map) const {
+  return std::ranges::any_of(layout_->other_maps(), [&](const pb::OtherMap& other) {
+    return other.ready() && key_of_map(other.map()) == map;
+  });
+}
+
+std::span<const NodeIndex> ClusterView::replicas(RegionId region, MapKey map) const {
+  const auto& replicas = placement(region, map).replicas();
   return {replicas.data(), static_cast<size_t>(replicas.size())};
 }
 
-const pb::Node* ClusterView::owner(RegionId region) const {
-  return placement(region).has_owner() ? &node(placement(region).owner()) : nullptr;
+const pb::Node* ClusterView::owner(RegionId region, MapKey map) const {
+  const pb::RegionPlacement& placed = placement(region, map);
+  return placed.has_owner() ? &node(placed.owner()) : nullptr;
 }
 
-std::vector<RegionId> ClusterView::regions_of(std::string_view name) const {
+std::vector<RegionId> ClusterView::regions_of(std::string_view name, MapKey map) const {
   const pb::Node* wanted = find(name);
   std::vector<RegionId> regions;
   if (wanted == nullptr) return regions;
   const auto is_wanted = [&](NodeIndex index) { return &node(index) == wanted; };
-  for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId(layout_->regions_size())}) {
-    if (owner(region) == wanted || std::ranges::any_of(placement(region).holders(), is_wanted)) {
+  for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{region_count(map)}}) {
+    const pb::RegionPlacement& placed = placement(region, map);
+    if ((placed.has_owner() && is_wanted(placed.owner())) || std::ranges::any_of(placed.holders(), is_wanted)) {
       regions.push_back(region);
     }
   }
   return regions;
 }
 
-const pb::RegionPlacement& ClusterView::placement(RegionId region) const {
-  return region.value < static_cast<uint32_t>(layout_->regions_size())
-             ? layout_->regions(static_cast<int>(region.value))
-             : pb::RegionPlacement::default_instance();
+const ClusterView::Regions* ClusterView::regions(MapKey map) const {
+  if (!map.valid() || map == key_of_map(layout_->map())) return &layout_->regions();
+  for (const pb::OtherMap& other : layout_->other_maps()) {
+    if (map == key_of_map(other.map())) return &other.regions();
+  }
+  return nullptr;
+}
+
+const pb::RegionPlacement& ClusterView::placement(RegionId region, MapKey map) const {
+  const Regions* all = regions(map);
+  return all != nullptr && region.value < static_cast<uint32_t>(all->size()) ? all->Get(static_cast<int>(region.value))
+                                                                             : pb::RegionPlacement::default_instance();
 }
 
 }  // namespace kestrel::cluster

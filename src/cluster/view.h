@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/ids.h"
+#include "base/map_key.h"
 #include "cluster/cluster.pb.h"
 
 namespace kestrel::cluster {
@@ -39,19 +39,31 @@ class ClusterView {
   // The share of a node's threads that is busy.
   double load(NodeIndex index) const { return static_cast<uint8_t>(head_.loads()[index]) / 100.0; }
 
+  // During a switch two maps are placed. Below, a key that is not valid stands for the map being served.
+  bool places(MapKey map) const { return regions(map) != nullptr; }
+  // The ids of all that are, the one being served first.
+  std::vector<std::string> placed_maps() const;
+  // Whether the nodes are ready for the first snapshot of a map that is not being served.
+  bool is_ready_for(MapKey map) const;
+  size_t region_count(MapKey map = {}) const { return places(map) ? regions(map)->size() : 0; }
+
   // The query nodes to send a region's calls to: they hold it, are alive and keep up.
-  std::span<const NodeIndex> replicas(RegionId region) const;
+  std::span<const NodeIndex> replicas(RegionId region, MapKey map = {}) const;
   // The traffic node that should work on a region, or null.
-  const pb::Node* owner(RegionId region) const;
+  const pb::Node* owner(RegionId region, MapKey map = {}) const;
   // Ascending: what a query node should hold, or a traffic node own. A query node leaves replicas() a few seconds
   // before a region leaves this list, so it may drop the region at once.
-  std::vector<RegionId> regions_of(std::string_view name) const;
+  std::vector<RegionId> regions_of(std::string_view name, MapKey map = {}) const;
 
   // The newest snapshot that enough replicas of each region have staged, or 0.
   SnapshotId servable_snapshot() const { return head_.servable_snapshot(); }
 
  private:
-  const pb::RegionPlacement& placement(RegionId region) const;
+  using Regions = google::protobuf::RepeatedPtrField<pb::RegionPlacement>;
+
+  // Null if the map is not placed.
+  const Regions* regions(MapKey map) const;
+  const pb::RegionPlacement& placement(RegionId region, MapKey map) const;
 
   pb::View head_;  // Without its layout.
   std::shared_ptr<const pb::Layout> layout_ = std::make_shared<pb::Layout>();

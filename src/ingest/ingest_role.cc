@@ -17,13 +17,13 @@ store::ReplicaOptions replica_options(const cluster::Directory& directory, const
 }  // namespace
 
 struct IngestRole::Parts {
-  Parts(const map::Map& map, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
+  Parts(const map::Library& maps, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
       : replica_thread("replica", options.credentials),
         pipeline_thread("pipeline", options.credentials),
         disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store")),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
-        pipeline(pipeline_thread.loop(), router, map, replica, *workers, directory,
+        pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory,
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
   }
@@ -40,8 +40,9 @@ struct IngestRole::Parts {
   Pipeline pipeline;
 };
 
-IngestRole::IngestRole(map::Map map, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
-    : parts_(std::make_unique<Parts>(map, router, directory, options)) {}
+IngestRole::IngestRole(const map::Library& maps, net::Router& router, cluster::Directory& directory,
+                       const IngestOptions& options)
+    : parts_(std::make_unique<Parts>(maps, router, directory, options)) {}
 
 IngestRole::~IngestRole() = default;
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cluster/directory.h"
-#include "map/map.h"
+#include "map/library.h"
 #include "net/router.h"
 #include "snapshot/snapshot.h"
 #include "store/replica.h"
@@ -30,7 +30,8 @@ struct IngestOptions {
 class IngestRole {
  public:
   // Throws a Failure if the data folder cannot be used.
-  IngestRole(map::Map map, net::Router& router, cluster::Directory& directory, const IngestOptions& options);
+  IngestRole(const map::Library& maps, net::Router& router, cluster::Directory& directory,
+             const IngestOptions& options);
   ~IngestRole();
 
   // Null until one is known to be committed.

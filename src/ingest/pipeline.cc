@@ -18,18 +18,19 @@ std::vector<std::string> other_members(const snapshot::Peers& peers) {
 
 }  // namespace
 
-Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Map& map, store::Replica& replica, Workers& workers,
-                   const cluster::ViewSource& views, const PipelineOptions& options)
+Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
+                   Workers& workers, const cluster::ViewSource& views, const PipelineOptions& options)
     : replica_(replica),
       store_(loop, own_first(options)),
       peers_(loop, router, options.self_url, [&replica] { return replica.status()->members; }),
-      bulletin_(loop, map.id(), [this] { return other_members(peers_); }),
+      bulletin_(loop, [this] { return other_members(peers_); }),
       origin_(store_),
       relay_(loop, bulletin_, origin_),
-      publisher_(loop, store_, bulletin_, peers_, views, {map.id(), map.regions().size(), options.snapshot_period}),
-      adopted_(loop, router, map, store_, workers, options.self_url),
-      intake_(loop, router, map, replica, peers_, bulletin_),
-      overrides_(loop, router, map, replica, workers, peers_, bulletin_),
+      publisher_(loop, store_, bulletin_, peers_, views, maps, options.snapshot_period),
+      adopted_(loop, router, maps, store_, workers, options.self_url),
+      intake_(loop, router, maps, replica, peers_, bulletin_),
+      overrides_(loop, router, maps, replica, workers, peers_, bulletin_),
+      map_orders_(loop, router, maps, replica, peers_, bulletin_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);
@@ -55,7 +56,6 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
         to_seconds(*status->history_cut_to)));
   }
   if (!status->counts || !status->hears_majority) report.set_problem(status->state);
-  if (const Result<> same_map = intake_.check_map(); !same_map) report.set_problem(same_map.error().message);
 }
 
 }  // namespace kestrel::ingest

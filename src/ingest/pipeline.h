@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "ingest/intake/intake.h"
+#include "ingest/map_desk.h"
 #include "ingest/overrides/override_desk.h"
 #include "ingest/owner/owners.h"
 #include "snapshot/publisher.h"
@@ -20,7 +21,7 @@ struct PipelineOptions {
 // Borrows its arguments. Destroy it on its loop, or after that has stopped.
 class Pipeline {
  public:
-  Pipeline(net::Loop& loop, net::Router& router, const map::Map& map, store::Replica& replica, Workers& workers,
+  Pipeline(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica, Workers& workers,
            const cluster::ViewSource& views, const PipelineOptions& options);
 
   // Any thread may call these.
@@ -41,6 +42,7 @@ class Pipeline {
   Owners adopted_;
   Intake intake_;
   OverrideDesk overrides_;
+  MapDesk map_orders_;
   net::Scope scope_;
 };
 

@@ -7,12 +7,12 @@
 namespace kestrel::ingest {
 
 struct TrafficRole::Parts {
-  Parts(const map::Map& map, net::Router& router, cluster::Directory& directory, const TrafficOptions& options)
+  Parts(const map::Library& maps, net::Router& router, cluster::Directory& directory, const TrafficOptions& options)
       : thread("traffic", options.credentials),
         store(thread.loop(), directory.ingest_urls()),
         workers(make_worker_threads(options.threads)),
-        owners(thread.loop(), router, map, store, *workers, directory.self().url()),
-        feed(thread.loop(), map, {directory.ingest_urls(), &directory, directory.self().name()}),
+        owners(thread.loop(), router, maps, store, *workers, directory.self().url()),
+        feed(thread.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
         scope(thread.loop()) {
     feed.serve(router);
     directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
@@ -24,15 +24,17 @@ struct TrafficRole::Parts {
   store::Client store;
   std::unique_ptr<Workers> workers;
   Owners owners;
-  // Only for tools that ask this node for snapshots.
+  // For word of the maps, and for tools that ask this node for snapshots.
   snapshot::Feed feed;
   net::Scope scope;
 };
 
-TrafficRole::TrafficRole(map::Map map, net::Router& router, cluster::Directory& directory,
+TrafficRole::TrafficRole(const map::Library& maps, net::Router& router, cluster::Directory& directory,
                          const TrafficOptions& options)
-    : parts_(std::make_unique<Parts>(map, router, directory, options)) {}
+    : parts_(std::make_unique<Parts>(maps, router, directory, options)) {}
 
 TrafficRole::~TrafficRole() = default;
+
+snapshot::SnapshotPtr TrafficRole::newest_snapshot() const { return parts_->feed.newest(); }
 
 }  // namespace kestrel::ingest

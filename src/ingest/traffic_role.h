@@ -3,8 +3,9 @@
 #include <memory>
 
 #include "cluster/directory.h"
-#include "map/map.h"
+#include "map/library.h"
 #include "net/router.h"
+#include "snapshot/snapshot.h"
 
 namespace kestrel::ingest {
 
@@ -16,14 +17,18 @@ struct TrafficOptions {
 };
 
 // All that a traffic node does: it turns probes into seals for the regions that the publisher asks it for. It keeps
-// nothing on disk.
+// no traffic on disk.
 //
 // It runs on threads of its own. Make it before the server starts, and destroy it after the server and the directory's
 // loop have stopped.
 class TrafficRole {
  public:
-  TrafficRole(map::Map map, net::Router& router, cluster::Directory& directory, const TrafficOptions& options);
+  TrafficRole(const map::Library& maps, net::Router& router, cluster::Directory& directory,
+              const TrafficOptions& options);
   ~TrafficRole();
+
+  // Null until one is heard of.
+  snapshot::SnapshotPtr newest_snapshot() const;
 
  private:
   struct Parts;

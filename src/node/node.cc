@@ -105,9 +105,9 @@ void Node::start_role(NodeOptions& options) {
   if (options.role == cluster::pb::INGEST) {
     options.ingest.credentials = credentials;
     options.ingest.threads = options.threads;
-    ingest_.emplace(map_, router_, directory_, options.ingest);
+    ingest_.emplace(maps_, router_, directory_, options.ingest);
   } else if (options.role == cluster::pb::TRAFFIC) {
-    traffic_.emplace(map_, router_, directory_, ingest::TrafficOptions{credentials, options.threads});
+    traffic_.emplace(maps_, router_, directory_, ingest::TrafficOptions{credentials, options.threads});
   } else {
     options.query.credentials = credentials;
     options.query.express_loops = options.threads;

@@ -67,6 +67,7 @@ class Node {
   net::Server server_;
   std::vector<net::Loop*> loops_;
   const map::Map map_;
+  map::Library maps_{map_};
   MapServer map_server_;
   net::LoopThread directory_thread_;
   cluster::Directory directory_;

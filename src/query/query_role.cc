@@ -44,7 +44,7 @@ QueryRole::QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net
     : map_(std::move(map)),
       meter_(map_.regions().size()),
       feed_thread_("feed", options.credentials),
-      feed_(feed_thread_.loop(), map_, {directory.ingest_urls(), &directory, directory.self().name()}),
+      feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
       stager_(map_, feed_, shelf_, staging_threads(server_loops.size() - options.express_loops),
               [&directory] { directory.report_now(); }) {
   for (net::Loop* loop : server_loops) {

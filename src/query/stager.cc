@@ -72,7 +72,7 @@ void Stager::run(const std::stop_token& stop, int threads) {
 
 Result<> Stager::stage_newest(const std::vector<RegionId>& regions) {
   const snapshot::SnapshotPtr snapshot = feed_.newest();
-  if (!snapshot) return {};
+  if (!snapshot || snapshot->manifest.map() != map_.id()) return {};
   const StagedPtr last = shelf_.newest();
   if (last && last->id() != snapshot->id()) shelf_.make_room(BootClock::now());
   const auto top = top_costs(*snapshot, last.get());
@@ -117,7 +117,7 @@ Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const s
       last->snapshot->seal(region).speeds() == snapshot.seal(region).speeds()) {
     return last->costs.regions[region];
   }
-  const Result<std::vector<map::Speed>> speeds = feed_.speeds(snapshot, region);
+  const Result<std::vector<map::Speed>> speeds = feed_.speeds(map_, snapshot, region);
   if (!speeds) return error_of(speeds);
   if (!layouts_[region]) layouts_[region] = std::make_shared<const overlay::RegionLayout>(map_, region);
   return overlay::customize(layouts_[region], std::span<const map::Speed>{*speeds});

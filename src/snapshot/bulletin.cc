@@ -26,10 +26,26 @@ void inherit_ages(const Snapshot& earlier, Snapshot& later) {
   }
 }
 
+// Each region of a new map covers all that any region of the old one did.
+void inherit_ages_across_maps(const Snapshot& earlier, Snapshot& later) {
+  std::optional<Instant> complete_as_of;
+  std::map<int64_t, std::optional<Instant>> fixes_as_of;
+  for (const RegionId region : earlier.freshness.ids()) {
+    complete_as_of = std::max(complete_as_of, earlier.freshness[region].complete_as_of);
+    fixes_as_of.emplace(earlier.seal(region).fixes_unix_ms(), earlier.freshness[region].fixes_as_of);
+  }
+  for (const RegionId region : later.freshness.ids()) {
+    Freshness& is = later.freshness[region];
+    is.complete_as_of = std::max(is.complete_as_of, complete_as_of);
+    const auto same_fixes = fixes_as_of.find(later.seal(region).fixes_unix_ms());
+    if (same_fixes != fixes_as_of.end()) is.fixes_as_of = same_fixes->second;
+  }
+}
+
 }  // namespace
 
-Bulletin::Bulletin(net::Loop& loop, std::string map_id, std::function<std::vector<std::string>()> sources)
-    : map_id_(std::move(map_id)), find_sources_(std::move(sources)), scope_(loop) {
+Bulletin::Bulletin(net::Loop& loop, std::function<std::vector<std::string>()> sources)
+    : find_sources_(std::move(sources)), scope_(loop) {
   scope_.every(1s, [this] { update_sources(); });
 }
 
@@ -68,11 +84,11 @@ std::vector<std::string> Bulletin::sources(size_t turn) const {
 
 void Bulletin::post(Snapshot snapshot) {
   if (snapshot.id() <= newest_id()) return;
-  if (snapshot.manifest.map() != map_id_) {
-    if (std::exchange(other_map_, snapshot.manifest.map()) == snapshot.manifest.map()) return;
-    return spdlog::warn("ignoring snapshots of map {}: the map here is {}", other_map_, map_id_);
+  if (!recent_.empty()) {
+    const Snapshot& last = *recent_.back();
+    const bool same_map = last.manifest.map() == snapshot.manifest.map();
+    same_map ? inherit_ages(last, snapshot) : inherit_ages_across_maps(last, snapshot);
   }
-  if (!recent_.empty()) inherit_ages(*recent_.back(), snapshot);
   const auto posted = std::make_shared<const Snapshot>(std::move(snapshot));
 
   std::unique_lock lock{mutex_};

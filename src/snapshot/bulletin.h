@@ -12,14 +12,14 @@
 
 namespace kestrel::snapshot {
 
-// The recent snapshots of one map that this node has heard of. It watches every source at once, so one that is frozen
+// The recent snapshots that this node has heard of. It watches every source at once, so one that is frozen
 // or cut off costs no time. Ingest nodes watch each other, so the news gets round any one broken link.
 //
 // Belongs to its loop, apart from the constructor, serve(), newest() and on_newest().
 class Bulletin {
  public:
   // `sources` is asked on the loop, about once a second.
-  Bulletin(net::Loop& loop, std::string map_id, std::function<std::vector<std::string>()> sources);
+  Bulletin(net::Loop& loop, std::function<std::vector<std::string>()> sources);
 
   // Answers Watch.
   void serve(net::Router& router);
@@ -48,10 +48,8 @@ class Bulletin {
   void hold(const Watcher& watcher);
   void answer(const Watcher& watcher) const;
 
-  const std::string map_id_;
   const std::function<std::vector<std::string>()> find_sources_;
   std::map<std::string, Source> sources_;
-  std::string other_map_;
   std::map<uint64_t, Watcher> watchers_;
   uint64_t watchers_seen_ = 0;
 

@@ -43,9 +43,8 @@ net::Task<> fulfil(net::Task<T> task, std::promise<T> promise) {
 }  // namespace
 
 struct Feed::Parts {
-  Parts(net::Loop& loop, map::Map feed_map, const FeedOptions& options)
-      : map(std::move(feed_map)),
-        bulletin(loop, map.id(), [options] { return current_sources(options); }),
+  Parts(net::Loop& loop, const FeedOptions& options)
+      : bulletin(loop, [options] { return current_sources(options); }),
         origin(loop, bulletin, options.views, options.self_name),
         relay(loop, bulletin, origin),
         scope(loop) {}
@@ -65,7 +64,6 @@ struct Feed::Parts {
     return error(Code::kCanceled, "the node is shutting down");
   }
 
-  const map::Map map;
   std::atomic<bool> canceled{false};
   Bulletin bulletin;
   RemoteOrigin origin;
@@ -73,8 +71,7 @@ struct Feed::Parts {
   net::Scope scope;
 };
 
-Feed::Feed(net::Loop& loop, map::Map map, FeedOptions options)
-    : parts_(std::make_unique<Parts>(loop, std::move(map), options)) {}
+Feed::Feed(net::Loop& loop, const FeedOptions& options) : parts_(std::make_unique<Parts>(loop, options)) {}
 
 Feed::~Feed() = default;
 
@@ -91,12 +88,7 @@ void Feed::on_newest(std::function<void(const SnapshotPtr&)> listener) {
 
 void Feed::cancel() { parts_->canceled = true; }
 
-Result<SnapshotPtr> Feed::find(SnapshotId id) const {
-  Result<SnapshotPtr> found = parts_->wait_for(parts_->relay.snapshot(id));
-  if (!found || (*found)->manifest.map() == parts_->map.id()) return found;
-  return error(Code::kFailedPrecondition, "snapshot {} is of map {}, but the map given is {}", (*found)->id(),
-               (*found)->manifest.map(), parts_->map.id());
-}
+Result<SnapshotPtr> Feed::find(SnapshotId id) const { return parts_->wait_for(parts_->relay.snapshot(id)); }
 
 Result<std::vector<SnapshotId>> Feed::kept_ids() const {
   const Result<pb::SnapshotIds> kept = parts_->wait_for(list(parts_->origin));
@@ -104,13 +96,14 @@ Result<std::vector<SnapshotId>> Feed::kept_ids() const {
   return std::vector<SnapshotId>{kept->ids().begin(), kept->ids().end()};
 }
 
-Result<std::vector<map::Speed>> Feed::speeds(const Snapshot& snapshot, RegionId region) const {
+Result<std::vector<map::Speed>> Feed::speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const {
+  if (const Result<> same = check_map(snapshot.manifest, map.id()); !same) return error_of(same);
   pb::GetBlobRequest request;
   request.set_hash(snapshot.seal(region).speeds());
   request.set_region(region.value);
   const auto blobs = parts_->wait_for(fetch_all(parts_->relay, {request}));
   if (!blobs) return error_of(blobs);
-  return decode_speeds(parts_->map, region, *blobs->front());
+  return decode_speeds(map, region, *blobs->front());
 }
 
 Result<std::vector<std::string>> Feed::borders(const Snapshot& snapshot, std::span<const RegionId> regions) const {

@@ -21,11 +21,11 @@ struct FeedOptions {
   std::string self_name;
 };
 
-// Hears of each committed snapshot of its map within a round trip, and fetches its parts. Every method may be called
+// Hears of each committed snapshot within a round trip, and fetches its parts. Every method may be called
 // from any thread. Destroy it on its loop, or after that has stopped.
 class Feed {
  public:
-  Feed(net::Loop& loop, map::Map map, FeedOptions options);
+  Feed(net::Loop& loop, const FeedOptions& options);
   ~Feed();
 
   // Answers peers' and tools' calls for snapshots. Every query node must; TrafficRole and IngestRole do it themselves.
@@ -46,8 +46,8 @@ class Feed {
   Result<SnapshotPtr> find(SnapshotId id) const;
   // Every snapshot that the cluster still keeps, ascending.
   Result<std::vector<SnapshotId>> kept_ids() const;
-  // One for each of the region's segments, overrides included.
-  Result<std::vector<map::Speed>> speeds(const Snapshot& snapshot, RegionId region) const;
+  // One for each of the region's segments, overrides included. Fails as check_map does.
+  Result<std::vector<map::Speed>> speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const;
   // For overlay::BorderCosts::from_bytes: one for each of `regions`, all fetched at once.
   Result<std::vector<std::string>> borders(const Snapshot& snapshot, std::span<const RegionId> regions) const;
 

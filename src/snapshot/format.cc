@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "snapshot/map_history.h"
 #include "snapshot/packed_bytes.h"
 
 namespace kestrel::snapshot {
@@ -20,7 +21,7 @@ SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher) {
 }
 
 store::Manifest to_stored(const pb::Manifest& manifest) {
-  store::Manifest stored{.id = manifest.id(), .payload = manifest.SerializeAsString()};
+  store::Manifest stored{.id = manifest.id(), .payload = manifest.SerializeAsString(), .map = stored_key(manifest)};
   for (const pb::Seal& seal : manifest.seals()) {
     stored.coverage.emplace_back(seal.coverage());
     stored.blobs.insert(stored.blobs.end(), {seal.speeds(), seal.border()});
@@ -43,9 +44,7 @@ Result<pb::Manifest> from_stored(const store::Manifest& stored) {
 
 Result<> check_map(const pb::Manifest& manifest, const std::string& map_id) {
   if (manifest.map() == map_id) return {};
-  return error(Code::kFailedPrecondition,
-               "this cluster's data is of map {}, but this node has map {}; start it with that map, or start a new "
-               "cluster in empty data folders",
+  return error(Code::kFailedPrecondition, "snapshot {} is of map {}, but the map given is {}", manifest.id(),
                manifest.map(), map_id);
 }
 

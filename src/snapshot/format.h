@@ -14,9 +14,6 @@ namespace kestrel::snapshot {
 
 constexpr uint32_t kManifestVersion = 1;
 
-// Overrides travel through the store as the parts of one region more than the map has.
-constexpr RegionId overrides_region(size_t region_count) { return RegionId{region_count}; }
-
 // An id's low bits are its publisher's place among the ingest nodes.
 constexpr int kPublisherBits = 8;
 constexpr size_t publisher_of(SnapshotId id) { return id % (1U << kPublisherBits); }
@@ -27,7 +24,7 @@ SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher);
 
 store::Manifest to_stored(const pb::Manifest& manifest);
 Result<pb::Manifest> from_stored(const store::Manifest& stored);
-// Fails, with the remedy, unless the cluster's snapshot is of this node's map.
+// Fails with `failed_precondition` unless the snapshot is of that map.
 Result<> check_map(const pb::Manifest& manifest, const std::string& map_id);
 
 pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived);

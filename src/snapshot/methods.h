@@ -16,6 +16,10 @@ constexpr net::Method<pb::Empty, pb::SnapshotIds> kListSnapshots{"/kestrel.snaps
 constexpr net::Method<pb::GetBlobRequest, pb::GetBlobReply> kGetBlob{"/kestrel.snapshot.pb.Snapshots/GetBlob",
                                                                      net::Access::kAdmin, net::Lane::kBulk};
 
+// Any node passes it on to an ingest node. The reply means that the order is durable.
+constexpr net::Method<pb::OrderMapRequest, pb::Empty> kOrderMap{"/kestrel.snapshot.pb.Snapshots/OrderMap",
+                                                                net::Access::kAdmin};
+
 constexpr net::Method<pb::SealRequest, pb::SealReply> kSeal{"/kestrel.snapshot.pb.Snapshots/Seal"};
 constexpr net::Method<pb::Empty, pb::Empty> kPingOwner{"/kestrel.snapshot.pb.Snapshots/PingOwner"};
 constexpr net::Method<pb::Empty, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};

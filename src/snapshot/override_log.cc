@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "snapshot/format.h"
+#include "snapshot/map_history.h"
 #include "snapshot/overrides.h"
 
 namespace kestrel::snapshot {
@@ -13,7 +13,12 @@ constexpr int kMaxReads = 16;
 
 net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, pb::Manifest& manifest) {
   pb::OverrideChange change;
-  if (!change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) || change.map() != manifest.map()) {
+  const bool parsed = change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  if (parsed && change.has_map_order()) {
+    enter_map_order(manifest, change.map_order());
+    co_return Result<>{};
+  }
+  if (!parsed || change.map() != manifest.map()) {
     spdlog::error("passing over a change of overrides that is not for map {}", manifest.map());
     co_return Result<>{};
   }
@@ -30,7 +35,7 @@ net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, p
 net::Task<Result<>> read_override_changes(store::Client& store, pb::Manifest& manifest) {
   store::pb::Coverage& coverage = *manifest.mutable_overrides()->mutable_coverage();
   for (int reads = 0; reads < kMaxReads; ++reads) {
-    std::vector<store::Cursor> cursors{{overrides_region(manifest.seals_size()), store::Coverage{coverage}}};
+    std::vector<store::Cursor> cursors{{orders_region(manifest), store::Coverage{coverage}}};
     const Result<std::vector<store::RegionRead>> results = co_await store.read(std::move(cursors));
     if (!results) co_return error_of(results);
     const store::RegionRead& read = results->front();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "snapshot/format.h"
+#include "snapshot/map_history.h"
 #include "snapshot/override_log.h"
 #include "snapshot/overrides.h"
 
@@ -38,12 +39,15 @@ bool can_date_fixes(const Snapshot& earlier, const Snapshot& later, RegionId reg
 }  // namespace
 
 Publisher::Publisher(net::Loop& loop, store::Client& store, Bulletin& bulletin, const Peers& peers,
-                     const cluster::ViewSource& views, PublisherOptions options)
+                     const cluster::ViewSource& views, const map::Library& maps, Duration period)
     : store_(store),
       bulletin_(bulletin),
       peers_(peers),
-      options_(std::move(options)),
-      orders_(loop, views, peers, options_.period),
+      views_(views),
+      maps_(maps),
+      period_(period),
+      bridge_(maps),
+      orders_(std::make_unique<SealOrders>(loop, views, peers, period)),
       scope_(loop) {
   bulletin_.on_newest(scope_.guard([this](const SnapshotPtr& snapshot) { note_progress(snapshot->id()); }));
   scope_.spawn(run());
@@ -79,7 +83,7 @@ bool Publisher::is_my_turn() const {
   const std::vector<std::string> lively = peers_.lively();
   const auto is_lively = [&](const std::string& url) { return std::ranges::count(lively, url) != 0; };
   const int ahead = std::count_if(line.begin(), std::ranges::find(line, peers_.self_url()), is_lively);
-  const Duration usual_gap = options_.period + (is_lively(line.front()) ? seal_patience() : 0s);
+  const Duration usual_gap = period_ + (is_lively(line.front()) ? seal_patience() : 0s);
   return scope_.now() > *last_progress_ + (last_id_ == 0 ? kTurn : usual_gap) + kTurn * ahead;
 }
 
@@ -90,12 +94,15 @@ net::Task<> Publisher::run() {
     const std::optional<size_t> number = own_number();
     if (!number) continue;
     if (!last_progress_) last_progress_ = scope_.now();
-    if (!is_my_turn()) orders_.reset();
+    if (!is_my_turn()) {
+      orders_->reset();
+      next_orders_ = nullptr;
+    }
     if (!is_my_turn() || scope_.now() < next_round_) continue;
 
     const Instant started = scope_.now();
     const Result<> published = co_await publish(*number);
-    next_round_ = published ? started + options_.period - kTick : scope_.now() + kRetryPause;
+    next_round_ = published ? started + period_ - kTick : scope_.now() + kRetryPause;
     const std::string complaint = published ? "" : published.error().message;
     if (std::exchange(last_complaint, complaint) != complaint && !published) spdlog::info("no snapshot: {}", complaint);
   }
@@ -106,23 +113,109 @@ net::Task<Result<>> Publisher::publish(size_t number) {
   if (!accepted) co_return error_of(accepted);
   if (accepted->newest_committed) note_committed(accepted->newest_committed);
   if (!is_my_turn()) co_return error(Code::kAborted, "another node is publishing");
-  const Result<Base> base = base_from(*accepted);
-  if (!base) co_return error_of(base);
+  const Result<Basis> basis = Basis::from(*accepted, maps_.initial());
+  if (!basis) co_return error_of(basis);
 
   // The id is drawn first, so that a round that is paused from here on loses to any that began later.
-  Snapshot snapshot;
-  snapshot.manifest = base->committed;
-  snapshot.manifest.set_id(next_id(base->last_id, peers_.unix_ms(), number));
-  pb::OverrideTable& overrides = *snapshot.manifest.mutable_overrides();
+  pb::Manifest begun = basis->committed();
+  begun.set_id(next_id(basis->last_id(), peers_.unix_ms(), number));
+  const Result<pb::Manifest> manifest = co_await enter_orders(std::move(begun));
+  if (!manifest) co_return error_of(manifest);
+
+  const auto sealing = orders_->order(seal_requests(*basis, *manifest, next_map(*manifest)), seal_patience());
+  Result<std::optional<Snapshot>> switched = co_await prepare_switch(*basis, *manifest);
+  if (!switched) co_return error_of(switched);
+  if (*switched) {
+    const Result<> committed = co_await commit(std::move(**switched));
+    if (committed) orders_ = std::move(next_orders_);
+    co_return committed;
+  }
+  co_await sealing;
+  Result<Snapshot> snapshot = with_seals(*basis, *manifest, *orders_);
+  if (!snapshot) co_return error_of(snapshot);
+  co_return co_await commit(std::move(*snapshot));
+}
+
+net::Task<Result<pb::Manifest>> Publisher::enter_orders(pb::Manifest manifest) {
+  pb::OverrideTable& overrides = *manifest.mutable_overrides();
   if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
-  const Result<> read = co_await read_override_changes(store_, snapshot.manifest);
-  if (!read) co_return read;
+  const Result<> read = co_await read_override_changes(store_, manifest);
+  if (!read) co_return error_of(read);
   expire_overrides(overrides, peers_.unix_ms());
+  co_return manifest;
+}
 
-  std::vector<pb::SealRequest> requests = seal_requests(*base, overrides);
-  co_await orders_.order(std::move(requests), seal_patience());
-  if (const Result<> chosen = choose_seals(*base, snapshot); !chosen) co_return chosen;
+// Gives the next map's first snapshot if its time has come, and an error if this node must not publish the served map.
+net::Task<Result<std::optional<Snapshot>>> Publisher::prepare_switch(const Basis& basis, const pb::Manifest& served) {
+  const std::string next_id{next_map(served)};
+  const cluster::ViewPtr view = views_.view();
+  // An earlier publisher may have switched already, and nodes that have heard so should not have to go back.
+  const bool must_switch = basis.has_manifest_of(next_id);
+  if (next_id.empty() || (!must_switch && !view->places(key_of_map(next_id)))) {
+    next_orders_ = nullptr;
+    co_return std::nullopt;
+  }
+  const bool is_due = must_switch || view->is_ready_for(key_of_map(next_id));
+  const Result<map::Map> map = maps_.find(next_id);
+  if (!map && view->is_ready_for(key_of_map(next_id))) co_return error_of(map);  // Most others have it, and step in.
+  if (!map) co_return std::nullopt;
 
+  pb::Manifest manifest = switched_to(served, next_id, map->regions().size());
+  std::vector<pb::SealRequest> requests = seal_requests(basis, manifest, served.map());
+  for (pb::SealRequest& request : requests) {
+    if (!bridge_.inherit(served, request)) co_return std::nullopt;
+  }
+  if (!next_orders_) next_orders_ = std::make_unique<SealOrders>(scope_.loop(), views_, peers_, period_);
+  const bool is_warm = next_orders_->all_have_started();
+  const auto sealing = next_orders_->order(std::move(requests), seal_patience() * 3 / 2);
+  if (!must_switch && !(is_due && is_warm)) co_return std::nullopt;
+  co_await sealing;
+  if (!must_switch && !next_orders_->all_are_met()) co_return std::nullopt;
+  co_return with_seals(basis, std::move(manifest), *next_orders_);
+}
+
+std::vector<pb::SealRequest> Publisher::seal_requests(const Basis& basis, const pb::Manifest& manifest,
+                                                      std::string_view other_map) {
+  std::vector<pb::SealRequest> requests;
+  for (const pb::Seal& previous : manifest.seals()) {
+    const RegionId region{requests.size()};
+    pb::SealRequest& request = requests.emplace_back();
+    request.set_map(manifest.map());
+    request.set_region(region.value);
+    *request.mutable_previous() = previous;
+    basis.at_least(manifest.map(), region).save(*request.mutable_at_least());
+    for (const uint64_t blob : overrides_for(manifest.overrides(), region)) request.add_overrides(blob);
+    request.set_unix_ms(peers_.unix_ms());
+    request.set_rewrite(blobs_lost_.has_value());
+    request.set_hold_ms(to_ms(period_ + kOwnersHold));
+    *request.mutable_selection() = bridge_.selection(manifest, region);
+    request.set_other_map(std::string{other_map});
+  }
+  return requests;
+}
+
+// A region with no new seal keeps the furthest that it has, and holds nobody up.
+Result<Snapshot> Publisher::with_seals(const Basis& basis, pb::Manifest manifest, const SealOrders& orders) const {
+  IdVector<RegionId, Freshness> freshness(manifest.seals_size());
+  for (const RegionId region : freshness.ids()) {
+    const int index = static_cast<int>(region.value);
+    const std::optional<Offer> offer = orders.best(region, basis.at_least(manifest.map(), region));
+    const pb::Manifest* kept = basis.far_enough(manifest.map(), region);
+    // Only the committed manifest's blobs are sure to be there.
+    const bool can_keep = kept != nullptr && (!blobs_lost_ || kept->id() == basis.committed().id());
+    if (offer && offer->ordered >= blobs_lost_) {
+      *manifest.mutable_seals(index) = offer->seal;
+      freshness[region].complete_as_of = offer->complete_as_of;
+    } else if (can_keep) {
+      *manifest.mutable_seals(index) = kept->seals(index);
+    } else {
+      return error(Code::kUnavailable, "waiting for the regions' seals");
+    }
+  }
+  return Snapshot{std::move(manifest), std::move(freshness)};
+}
+
+net::Task<Result<>> Publisher::commit(Snapshot snapshot) {
   store::Manifest stored = to_stored(snapshot.manifest);
   const Result<> committed = co_await store_.commit(std::move(stored));
   if (committed) {
@@ -132,70 +225,6 @@ net::Task<Result<>> Publisher::publish(size_t number) {
     blobs_lost_ = scope_.now();
   }
   co_return committed;
-}
-
-Result<Publisher::Base> Publisher::base_from(const store::Accepted& accepted) const {
-  Base base;
-  base.at_least.resize(options_.region_count + 1);
-  base.committed.set_version(kManifestVersion);
-  base.committed.set_map(options_.map_id);
-  for (size_t region = 0; region < options_.region_count; ++region) base.committed.add_seals();
-
-  std::vector<store::ManifestPtr> known = accepted.furthest;
-  if (accepted.newest_committed) known.push_back(accepted.newest_committed);
-  for (const store::ManifestPtr& stored : known) {
-    Result<pb::Manifest> manifest = from_stored(*stored);
-    if (!manifest) return error_of(manifest);
-    if (const Result<> same = check_map(*manifest, options_.map_id); !same) return error_of(same);
-    base.last_id = std::max(base.last_id, stored->id);
-    for (const RegionId region : base.at_least.ids()) base.at_least[region].extend(stored->coverage[region]);
-    if (stored == accepted.newest_committed) base.committed = *manifest;
-    base.further.push_back(std::move(*manifest));
-  }
-  return base;
-}
-
-std::vector<pb::SealRequest> Publisher::seal_requests(const Base& base, const pb::OverrideTable& overrides) const {
-  std::vector<pb::SealRequest> requests;
-  for (const pb::Seal& previous : base.committed.seals()) {
-    const RegionId region{requests.size()};
-    pb::SealRequest& request = requests.emplace_back();
-    request.set_map(options_.map_id);
-    request.set_region(region.value);
-    *request.mutable_previous() = previous;
-    base.at_least[region].save(*request.mutable_at_least());
-    for (const uint64_t blob : overrides_for(overrides, region)) request.add_overrides(blob);
-    request.set_unix_ms(peers_.unix_ms());
-    request.set_rewrite(blobs_lost_.has_value());
-    request.set_hold_ms(to_ms(options_.period + kOwnersHold));
-  }
-  return requests;
-}
-
-// A region with no new seal keeps the furthest that it has, and holds nobody up.
-Result<> Publisher::choose_seals(const Base& base, Snapshot& snapshot) const {
-  snapshot.freshness.resize(options_.region_count);
-  for (const RegionId region : snapshot.freshness.ids()) {
-    const int index = static_cast<int>(region.value);
-    const store::Coverage& at_least = base.at_least[region];
-    const auto goes_far_enough = [&](const pb::Manifest& earlier) {
-      return store::Coverage{earlier.seals(index).coverage()}.covers(at_least);
-    };
-    // The committed manifest comes last, and only its blobs are sure to be there.
-    const auto kept = std::find_if(base.further.rbegin(), base.further.rend(), goes_far_enough);
-    const bool can_keep = kept != base.further.rend() && (!blobs_lost_ || kept->id() == base.committed.id());
-
-    const std::optional<Offer> offer = orders_.best(region, at_least);
-    if (offer && offer->ordered >= blobs_lost_) {
-      *snapshot.manifest.mutable_seals(index) = offer->seal;
-      snapshot.freshness[region].complete_as_of = offer->complete_as_of;
-    } else if (can_keep) {
-      *snapshot.manifest.mutable_seals(index) = kept->seals(index);
-    } else {
-      return error(Code::kUnavailable, "waiting for the regions' seals");
-    }
-  }
-  return {};
 }
 
 void Publisher::announce(Snapshot snapshot) {

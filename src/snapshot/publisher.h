@@ -1,64 +1,61 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "snapshot/basis.h"
 #include "snapshot/bulletin.h"
+#include "snapshot/map_bridge.h"
 #include "snapshot/seal_orders.h"
 #include "store/client.h"
 
 namespace kestrel::snapshot {
 
-struct PublisherOptions {
-  std::string map_id;
-  size_t region_count = 0;
-  Duration period = 5s;
-};
-
 // Makes snapshots. Every ingest node runs one, and none needs a lease: whoever committed the last snapshot goes on, and
 // the others step in one after another if no new one comes. Two at once are harmless, since the store commits only a
 // manifest that follows all earlier ones.
+//
+// While a switch is wanted it has the next map sealed as well, and commits those seals in place of the served map's
+// once the view says that the query nodes are ready.
 //
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class Publisher {
  public:
   Publisher(net::Loop& loop, store::Client& store, Bulletin& bulletin, const Peers& peers,
-            const cluster::ViewSource& views, PublisherOptions options);
+            const cluster::ViewSource& views, const map::Library& maps, Duration period);
 
   // Tells it of a commit that the local replica has learned of. Should the publisher have died before announcing the
   // snapshot, this one does.
   void note_committed(const store::ManifestPtr& stored);
 
  private:
-  // What the next manifest builds on.
-  struct Base {
-    SnapshotId last_id = 0;
-    // The newest committed manifest, or a blank one.
-    pb::Manifest committed;
-    // Accepted by some, and perhaps never committed.
-    std::vector<pb::Manifest> further;
-    // What each region, and then the overrides, must cover.
-    IdVector<RegionId, store::Coverage> at_least;
-  };
-
   void note_progress(SnapshotId id);
   std::optional<size_t> own_number() const;
   bool is_my_turn() const;
-  Duration seal_patience() const { return std::min<Duration>(options_.period * 3 / 5, 10s); }
+  Duration seal_patience() const { return std::min<Duration>(period_ * 3 / 5, 10s); }
 
   net::Task<> run();
   net::Task<Result<>> publish(size_t number);
-  Result<Base> base_from(const store::Accepted& accepted) const;
-  std::vector<pb::SealRequest> seal_requests(const Base& base, const pb::OverrideTable& overrides) const;
-  Result<> choose_seals(const Base& base, Snapshot& snapshot) const;
+  net::Task<Result<pb::Manifest>> enter_orders(pb::Manifest manifest);
+  net::Task<Result<std::optional<Snapshot>>> prepare_switch(const Basis& basis, const pb::Manifest& served);
+  std::vector<pb::SealRequest> seal_requests(const Basis& basis, const pb::Manifest& manifest,
+                                             std::string_view other_map);
+  Result<Snapshot> with_seals(const Basis& basis, pb::Manifest manifest, const SealOrders& orders) const;
+  net::Task<Result<>> commit(Snapshot snapshot);
   void announce(Snapshot snapshot);
 
   store::Client& store_;
   Bulletin& bulletin_;
   const Peers& peers_;
-  const PublisherOptions options_;
-  SealOrders orders_;
+  const cluster::ViewSource& views_;
+  const map::Library& maps_;
+  const Duration period_;
+  MapBridge bridge_;
+  std::unique_ptr<SealOrders> orders_;
+  // Null unless a switch is under way.
+  std::unique_ptr<SealOrders> next_orders_;
 
   // The newest snapshot known to be committed, and since when; at first, since when the node has known its peers.
   SnapshotId last_id_ = 0;

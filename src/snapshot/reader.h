@@ -19,7 +19,7 @@ class Reader {
   ~Reader();
 
   // Id 0 asks for the newest. Fails with `failed_precondition` for a snapshot of another map, and else as Feed does.
-  Result<SnapshotPtr> find(SnapshotId id) const { return feed_.find(id); }
+  Result<SnapshotPtr> find(SnapshotId id) const;
   Result<std::vector<SnapshotId>> kept_ids() const { return feed_.kept_ids(); }
   // The speed of every segment of the map, for Map::weight.
   Result<IdVector<SegmentId, map::Speed>> all_speeds(SnapshotId id) const;

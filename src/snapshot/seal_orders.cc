@@ -34,7 +34,8 @@ SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const 
   scope_.every(200ms, [this] { start_new_owners(); });
 }
 
-net::Task<> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience) {
+net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience) {
+  if (const MapKey map = key_of_map(requests.front().map()); std::exchange(map_, map) != map) reset();
   regions_.resize(requests.size(), Region{.advanced = scope_.now()});
   ++round_;
   round_done_ = {};
@@ -49,7 +50,7 @@ net::Task<> SealOrders::order(std::vector<pb::SealRequest> requests, Duration pa
   }
   scope_.after(patience, [done = round_done_] { done.set({}); });
   end_round_if_done();
-  co_await round_done_;
+  return round_done_;
 }
 
 std::optional<Offer> SealOrders::best(RegionId region, const store::Coverage& at_least) const {
@@ -57,6 +58,21 @@ std::optional<Offer> SealOrders::best(RegionId region, const store::Coverage& at
   const bool usable =
       offer && scope_.now() - offer->ordered < kOfferLasts && store::Coverage{offer->seal.coverage()}.covers(at_least);
   return usable ? offer : std::nullopt;
+}
+
+bool SealOrders::all_have_started() const {
+  return !regions_.empty() && std::ranges::all_of(regions_, [](const Region& one) { return one.offer.has_value(); });
+}
+
+bool SealOrders::all_are_met() const {
+  for (const RegionId id : regions_.ids()) {
+    const pb::SealRequest& request = regions_[id].request;
+    const std::optional<Offer> offer = best(id, store::Coverage{request.at_least()});
+    if (!offer || !offer->complete_as_of || !std::ranges::equal(offer->seal.overrides(), request.overrides())) {
+      return false;
+    }
+  }
+  return !regions_.empty();
 }
 
 // Also while another node publishes, so that a takeover does not have to find out who is dead.
@@ -91,7 +107,8 @@ SealOrders::Worker SealOrders::hire(std::string url) {
 }
 
 bool SealOrders::follow_view(RegionId id, const cluster::ClusterView& view) {
-  const std::string url = view.owner(id) != nullptr ? view.owner(id)->url() : "";
+  const cluster::pb::Node* owner = view.owner(id, map_);
+  const std::string url = owner != nullptr ? owner->url() : "";
   if (regions_[id].owner.url == url) return false;
   regions_[id].owner = hire(url);
   return true;
@@ -134,7 +151,7 @@ void SealOrders::ask(RegionId id, Worker Region::* role) {
 
   auto on_reply = [this, id, role, number = asked.number, round = round_, sent = scope_.now(),
                    at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply) {
-    if (regions_.empty() || (regions_[id].*role).number != number) return;
+    if (!regions_.ids().contains(id) || (regions_[id].*role).number != number) return;
     Region& region = regions_[id];
     Worker& worker = region.*role;
     worker.asking = false;

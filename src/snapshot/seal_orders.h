@@ -29,11 +29,14 @@ class SealOrders {
  public:
   SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period);
 
-  // Sends one request for each region, and ends when all have been met or have failed, or after `patience`. A seal
-  // that comes later is there for the next round.
-  net::Task<> order(std::vector<pb::SealRequest> requests, Duration patience);
+  // Sends one request for each region of one map. The result is set when all have been met or have failed, or after
+  // `patience`. A seal that comes later is there for the next round.
+  net::Future<std::monostate> order(std::vector<pb::SealRequest> requests, Duration patience);
   // The furthest new seal of a region, if one covers `at_least`. It stays until a later one comes, or it is too old.
   std::optional<Offer> best(RegionId region, const store::Coverage& at_least) const;
+  // Whether every region has been sealed at some time; and whether each has a seal that meets its latest request.
+  bool all_have_started() const;
+  bool all_are_met() const;
   // Forgets everything, as when another node has taken over publishing.
   void reset() { regions_.clear(); }
 
@@ -75,6 +78,7 @@ class SealOrders {
   const cluster::ViewSource& views_;
   const Peers& peers_;
   const Duration period_;
+  MapKey map_;
   IdVector<RegionId, Region> regions_;
   // When each owner in the view last answered, or first appeared.
   std::map<std::string, Instant> owners_heard_;

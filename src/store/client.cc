@@ -36,7 +36,7 @@ Result<RegionRead> unpack(const pb::RegionRead& read, RegionId region, const Byt
         return error(Code::kInternal, "an ingest node sent a malformed read");
       }
       const Receipt receipt{MemberId{run.writer()}, {run.epoch(), run.indexes(index)}};
-      result.items.push_back({receipt, std::string_view{*data}.substr(offset, run.sizes(index))});
+      result.items.push_back({receipt, std::string_view{*data}.substr(offset, run.sizes(index)), run.foreign()});
     }
   }
   return result;
@@ -136,6 +136,7 @@ net::Task<Result<std::vector<RegionRead>>> Client::read(std::vector<Cursor> curs
     pb::Cursor& sent = *request.add_cursors();
     sent.set_region(cursor.region.value);
     cursor.from.save(*sent.mutable_from());
+    *sent.mutable_selection() = cursor.selection;
   }
   const Nodes::Preference<pb::ReadReply> is_fresh_and_whole = [](const pb::ReadReply& reply) {
     return age_of(reply).value_or(Duration::max()) < kStaleRead &&

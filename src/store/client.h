@@ -8,12 +8,15 @@
 #include "net/scope.h"
 #include "store/disk.h"
 #include "store/manifest.h"
+#include "store/store.pb.h"
 
 namespace kestrel::store {
 
 struct Cursor {
   RegionId region;
   Coverage from;
+  // By default, the region of the first map and nothing else.
+  pb::Selection selection;
 };
 
 // Whoever has read up to `ends` has every batch that was acknowledged before `as_of`, on the reader's clock.
@@ -27,6 +30,8 @@ struct RegionRead {
   struct Item {
     Receipt receipt;
     std::string_view bytes;
+    // It is a part for a region of another map. One batch may have several.
+    bool foreign = false;
   };
 
   RegionId region;

@@ -9,13 +9,16 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/ids.h"
+#include "base/map_key.h"
 
 namespace kestrel::store {
 
 namespace pb {
 class Coverage;
 }
+
+// Batches and manifests say which map's regions they mean. The map that a cluster began with goes by this key.
+constexpr MapKey kFirstMap{0};
 
 // An ingest node, by a hash of its URL.
 using MemberId = Id<struct MemberTag>;

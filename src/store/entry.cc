@@ -15,7 +15,8 @@ static_assert(std::endian::native == std::endian::little, "entries are stored as
 struct Head {
   Position position;
   Position previous;
-  uint64_t part_count = 0;
+  uint32_t part_count = 0;
+  MapKey map;
 };
 
 struct Slot {
@@ -53,7 +54,7 @@ bool is_well_formed(const std::string& bytes) {
 
 }  // namespace
 
-Entry::Entry(std::span<const Part> parts) {
+Entry::Entry(std::span<const Part> parts, MapKey map) {
   std::vector<Part> ordered{parts.begin(), parts.end()};
   std::ranges::sort(ordered, {}, &Part::region);
   size_t size = slot_offset(parts.size());
@@ -61,7 +62,7 @@ Entry::Entry(std::span<const Part> parts) {
 
   bytes_.reserve(size);
   bytes_.resize(slot_offset(parts.size()));
-  store(bytes_, 0, Head{.part_count = parts.size()});
+  store(bytes_, 0, Head{.part_count = static_cast<uint32_t>(parts.size()), .map = map});
   for (size_t index = 0; index < ordered.size(); ++index) {
     bytes_.append(ordered[index].bytes);
     store(bytes_, slot_offset(index), Slot{ordered[index].region.value, static_cast<uint32_t>(bytes_.size())});
@@ -79,9 +80,13 @@ Result<Entry> Entry::parse(std::string bytes) {
 Position Entry::position() const { return load<Position>(bytes_, offsetof(Head, position)); }
 Position Entry::previous() const { return load<Position>(bytes_, offsetof(Head, previous)); }
 
-void Entry::place(Position position, Position previous) { store(bytes_, 0, Head{position, previous, part_count()}); }
+void Entry::place(Position position, Position previous) {
+  store(bytes_, offsetof(Head, position), position);
+  store(bytes_, offsetof(Head, previous), previous);
+}
 
-size_t Entry::part_count() const { return load<uint64_t>(bytes_, offsetof(Head, part_count)); }
+MapKey Entry::map() const { return load<MapKey>(bytes_, offsetof(Head, map)); }
+size_t Entry::part_count() const { return load<uint32_t>(bytes_, offsetof(Head, part_count)); }
 
 Part Entry::part(size_t index) const {
   const auto slot = load<Slot>(bytes_, slot_offset(index));

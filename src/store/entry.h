@@ -23,7 +23,7 @@ class Entry {
   static constexpr size_t kMaxRegions = size_t{1} << 16;
 
   // Copies the parts, which may come in any order, at most one for each region.
-  explicit Entry(std::span<const Part> parts);
+  explicit Entry(std::span<const Part> parts, MapKey map = kFirstMap);
   static Result<Entry> parse(std::string bytes);
   const std::string& bytes() const { return bytes_; }
 
@@ -32,6 +32,8 @@ class Entry {
   Position previous() const;
   void place(Position position, Position previous);
 
+  // The map whose regions the parts are of.
+  MapKey map() const;
   // Ordered by region.
   size_t part_count() const;
   Part part(size_t index) const;

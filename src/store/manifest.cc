@@ -11,7 +11,8 @@ Manifest Manifest::from(const pb::Manifest& stored) {
           .coverage = IdVector<RegionId, Coverage>(stored.coverage().begin(), stored.coverage().end()),
           .blobs = {stored.blobs().begin(), stored.blobs().end()},
           .recent_blobs = {stored.recent_blobs().begin(), stored.recent_blobs().end()},
-          .payload = stored.payload()};
+          .payload = stored.payload(),
+          .map = MapKey{stored.map()}};
 }
 
 void Manifest::save(pb::Manifest& stored) const {
@@ -21,11 +22,12 @@ void Manifest::save(pb::Manifest& stored) const {
   stored.mutable_blobs()->Add(blobs.begin(), blobs.end());
   stored.mutable_recent_blobs()->Add(recent_blobs.begin(), recent_blobs.end());
   stored.set_payload(payload);
+  stored.set_map(map.value);
 }
 
 bool Manifest::follows(const Manifest& earlier) const {
   if (id <= earlier.id) return false;
-  if (coverage.size() != earlier.coverage.size()) return covered_everywhere().covers(earlier.covered_everywhere());
+  if (map != earlier.map) return covered_everywhere().covers(earlier.covered_anywhere());
   return std::ranges::equal(coverage, earlier.coverage,
                             [](const Coverage& now, const Coverage& before) { return now.covers(before); });
 }
@@ -35,6 +37,12 @@ Coverage Manifest::covered_everywhere() const {
   Coverage common = coverage.front();
   for (const Coverage& region : coverage) common.intersect(region);
   return common;
+}
+
+Coverage Manifest::covered_anywhere() const {
+  Coverage any;
+  for (const Coverage& region : coverage) any.extend(region);
+  return any;
 }
 
 }  // namespace kestrel::store

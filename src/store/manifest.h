@@ -20,11 +20,13 @@ struct Manifest {
   static Manifest from(const pb::Manifest& stored);
   void save(pb::Manifest& stored) const;
 
-  // True if the id is higher and no region's coverage is lower. If the number of regions differs, the map has changed,
-  // and each region must then cover what all of the earlier ones did.
+  // True if the id is higher and no region's coverage is lower. If the map has changed, each region must cover
+  // what any of the earlier ones did.
   bool follows(const Manifest& earlier) const;
   // What every region covers. Batches within it are in the snapshot, and may be trimmed once it is committed.
   Coverage covered_everywhere() const;
+  // What at least one region covers.
+  Coverage covered_anywhere() const;
 
   bool operator==(const Manifest&) const = default;
 
@@ -35,6 +37,7 @@ struct Manifest {
   // Kept only while the manifest is among the newest few.
   std::vector<BlobHash> recent_blobs;
   std::string payload;
+  MapKey map = kFirstMap;
 };
 
 using ManifestPtr = std::shared_ptr<const Manifest>;

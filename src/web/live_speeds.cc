@@ -5,7 +5,7 @@ namespace kestrel::web {
 LiveSpeeds::LiveSpeeds(const map::Map& map, const std::string& node_url, const net::Credentials& credentials)
     : map_(map),
       thread_("web-speeds", credentials),
-      feed_(thread_.loop(), map, {.source_urls = {node_url}}),
+      feed_(thread_.loop(), {.source_urls = {node_url}}),
       snapshot_(feed_.find(0).value_or(nullptr)),
       regions_(map.regions().size()) {}
 
@@ -27,10 +27,11 @@ std::optional<map::Speed> LiveSpeeds::of(SegmentId id) {
 void LiveSpeeds::fetch(RegionId id) {
   Region& region = regions_[id];
   region.asked = true;
+  if (snapshot_->manifest.map() != map_.id()) return;
   const uint64_t hash = snapshot_->seal(id).speeds();
   if (hash == region.hash && !region.speeds.empty()) return;
   region.hash = hash;
-  region.speeds = feed_.speeds(*snapshot_, id).value_or(std::vector<map::Speed>{});
+  region.speeds = feed_.speeds(map_, *snapshot_, id).value_or(std::vector<map::Speed>{});
 }
 
 }  // namespace kestrel::web

@@ -136,7 +136,7 @@ TEST_P(PipelineTest, ANodeWithAnotherMapNeverAcknowledgesAndSendsCallersElsewher
     ASSERT_FALSE(reply);
     ASSERT_EQ(reply.error().code, Code::kUnavailable);
   }
-  EXPECT_THAT(cluster_.call(node, client::kPushProbes, {}).error().message, HasSubstr("start it with that map"));
+  EXPECT_THAT(cluster_.call(node, client::kPushProbes, {}).error().message, HasSubstr("does not have map"));
 }
 
 TEST_P(PipelineTest, ASilentFeedIsDegradedAfterTenMinutesEvenIfEveryClockStepsBack) {

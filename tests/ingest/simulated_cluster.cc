@@ -48,15 +48,16 @@ net::Task<> initialize(net::Scope& scope, std::vector<std::string> urls, bool& d
 
 struct SimulatedCluster::IngestNode {
   IngestNode(Machine& machine, SimulatedCluster& cluster, simulation::FaultyDisk& disk)
-      : replica(machine, machine.router(), (disk.attach(machine), disk),
+      : maps(cluster.wrong_maps.contains(machine.url()) ? cluster.wrong_maps.at(machine.url()) : map()),
+        replica(machine, machine.router(), (disk.attach(machine), disk),
                 {.url = machine.url(), .seeds = cluster.ingest_urls_, .random_seed = cluster.world.random()()}),
         workers(machine),
-        pipeline(machine, machine.router(),
-                 cluster.wrong_maps.contains(machine.url()) ? cluster.wrong_maps.at(machine.url()) : map(), replica,
-                 workers, cluster.views_, {machine.url(), cluster.ingest_urls_}) {
+        pipeline(machine, machine.router(), maps, replica, workers, cluster.views_,
+                 {machine.url(), cluster.ingest_urls_}) {
     pipeline.on_newest([&](const snapshot::SnapshotPtr& newest) { cluster.history.note_snapshot(*newest, machine); });
   }
 
+  map::Library maps;
   store::Replica replica;
   SimulatedWorkers workers;
   Pipeline pipeline;
@@ -66,8 +67,9 @@ struct SimulatedCluster::TrafficNode {
   TrafficNode(Machine& machine, SimulatedCluster& cluster)
       : store(machine, cluster.ingest_urls_),
         workers(machine),
-        owners(machine, machine.router(), map(), store, workers, machine.url()) {}
+        owners(machine, machine.router(), maps, store, workers, machine.url()) {}
 
+  map::Library maps{map()};
   store::Client store;
   SimulatedWorkers workers;
   Owners owners;
@@ -75,7 +77,7 @@ struct SimulatedCluster::TrafficNode {
 
 struct SimulatedCluster::QueryNode {
   QueryNode(Machine& machine, SimulatedCluster& cluster)
-      : bulletin(machine, map().id(), [&] { return cluster.ingest_urls_; }),
+      : bulletin(machine, [&] { return cluster.ingest_urls_; }),
         origin(machine, bulletin, nullptr, ""),
         relay(machine, bulletin, origin) {
     relay.serve(machine.router());
@@ -156,6 +158,7 @@ SegmentId SimulatedCluster::street(size_t block) {
 
 void SimulatedCluster::assign(const std::vector<Machine*>& owners) {
   cluster::pb::Layout layout;
+  layout.set_map(map().id());
   for (const Machine* owner : owners) {
     cluster::pb::Node& node = *layout.add_nodes();
     node.set_url(owner->url());

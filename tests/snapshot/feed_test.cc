@@ -6,7 +6,6 @@
 
 #include "net/loop_thread.h"
 #include "support/free_ports.h"
-#include "support/maps.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -14,9 +13,7 @@ namespace {
 // A node shuts down by canceling the feed and stopping its loop, which drops the work that a caller is waiting for.
 TEST(Feed, ACallThatWaitsThroughShutdownIsCanceled) {
   net::LoopThread thread{"feed"};
-  Feed feed{thread.loop(),
-            test::make_map(test::grid_network(2, 2)),
-            {.source_urls = {fmt::format("http://127.0.0.1:{}", test::free_ports(1))}}};
+  Feed feed{thread.loop(), {.source_urls = {fmt::format("http://127.0.0.1:{}", test::free_ports(1))}}};
   // Holds the loop up, so that the call is still in its queue when it stops.
   thread.loop().post([] { std::this_thread::sleep_for(20ms); });
   auto waiting = std::async(std::launch::async, [&] {

@@ -53,8 +53,11 @@ TEST(Manifest, OfAnotherMapMustCoverWhatEveryRegionDid) {
   const Coverage high = coverage_of({{kA, {1, 2}}});
   const Manifest earlier{.id = 1, .coverage = {low, high}};
   EXPECT_FALSE((Manifest{.id = 2, .coverage = {high, low}}.follows(earlier)));
-  EXPECT_TRUE((Manifest{.id = 2, .coverage = {low, low, low}}.follows(earlier)));
-  EXPECT_FALSE((Manifest{.id = 2, .coverage = {low, Coverage{}, low}}.follows(earlier)));
+  EXPECT_TRUE((Manifest{.id = 2, .coverage = {low, high}}.follows(earlier)));
+
+  const MapKey other = key_of_map("other");
+  EXPECT_TRUE((Manifest{.id = 2, .coverage = {high, high, high}, .map = other}.follows(earlier)));
+  EXPECT_FALSE((Manifest{.id = 2, .coverage = {low, high}, .map = other}.follows(earlier)));
 }
 
 TEST(Receipt, HasOneSpelling) {

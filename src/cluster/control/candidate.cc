@@ -24,7 +24,7 @@ Candidate::Candidate(net::Loop& loop, const DirectoryOptions& options, const All
       allegiance_(allegiance),
       views_(views),
       rank_(std::ranges::find(options.ingest_urls, options.self.url()) - options.ingest_urls.begin()),
-      roster_(options.map_id),
+      roster_(options.map_id, options.region_segments),
       wanted_since_(loop.now()),
       etcd_answers_(!options.etcd_urls.empty()),
       scope_(loop),
@@ -83,8 +83,7 @@ void Candidate::take_over(std::string_view why) {
   const auto& drained = (last->empty() ? stored_layout_ : last->layout()).drained();
   term_ = next_term();
   stored_hash_ = 0;
-  controller_.emplace(options_, roster_, last->servable_snapshot(),
-                      std::set<std::string>{drained.begin(), drained.end()}, scope_.now());
+  controller_.emplace(options_, roster_, *last, std::set<std::string>{drained.begin(), drained.end()}, scope_.now());
 }
 
 // No two nodes pick the same term. The calendar only helps terms to go on rising when every node has restarted.

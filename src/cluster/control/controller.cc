@@ -17,26 +17,18 @@ constexpr Duration kLongestGathering = 5s;
 constexpr Duration kPlanPeriod = 100ms;
 constexpr Duration kPlanPeriodForEachNode = 1ms;
 
-std::vector<const Member*> workers_among(Members living, pb::Role role) {
-  std::vector<const Member*> workers;
-  std::ranges::copy_if(living, std::back_inserter(workers),
-                       [&](const Member* member) { return member->node.role() == role && member->has_our_map; });
-  return workers;
-}
-
 }  // namespace
 
-Controller::Controller(const DirectoryOptions& options, Roster& roster, SnapshotId servable,
+Controller::Controller(const DirectoryOptions& options, Roster& roster, const ClusterView& last,
                        std::set<std::string> drained, Instant now)
     : options_(options),
       roster_(roster),
       drained_(std::move(drained)),
-      replicas_(options.region_segments, now),
-      owners_(options.region_segments, now),
-      rollout_(servable),
+      maps_(roster, last.layout().map()),
+      rollout_(last.servable_snapshot()),
       last_tick_(now),
       next_plan_(now + kSettle),
-      gather_until_(servable == 0 ? now + kLongestGathering : now) {
+      gather_until_(last.servable_snapshot() == 0 ? now + kLongestGathering : now) {
   roster_.forget_roll_calls();
 }
 
@@ -44,8 +36,9 @@ void Controller::tick(uint64_t term, Instant now) {
   const bool planning = is_ready_to_plan(now);
   if (planning) plan(now);
   if (!planning && view_.empty()) return;
-  rollout_.observe(replicas_.regions(), now);
-  update_view(term, planning);
+  if (const Placement* committed = maps_.find(roster_.maps().committed())) rollout_.observe(committed->replicas(), now);
+  const bool switched = maps_.follow_rollout(rollout_.servable());
+  update_view(term, planning || switched);
 }
 
 bool Controller::is_ready_to_plan(Instant now) {
@@ -72,24 +65,15 @@ void Controller::plan(Instant now) {
   for (const Member* member : living_) {
     if (member->newcomer) spdlog::info("{} is at {}", member->node.name(), member->node.url());
   }
-  replicas_.plan(workers_among(living_, pb::QUERY), rollout_.due(), now);
-  owners_.plan(workers_among(living_, pb::TRAFFIC), now);
+  maps_.plan(living_, rollout_, now);
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }
 
 pb::Layout Controller::layout() const {
   pb::Layout layout;
-  layout.set_map(options_.map_id);
   for (const Member* member : living_) *layout.add_nodes() = member->node;
   for (const std::string& name : drained_) layout.add_drained(name);
-  for (const ReplicaSet& set : replicas_.regions()) {
-    pb::RegionPlacement& placement = *layout.add_regions();
-    for (const Holder& holder : set.holders) {
-      placement.add_holders(holder.member->index);
-      if (holder.serving) placement.add_replicas(holder.member->index);
-    }
-    if (const Member* owner = owners_.regions()[set.region].owner) placement.set_owner(owner->index);
-  }
+  maps_.write(layout);
   return layout;
 }
 
@@ -121,7 +105,8 @@ Result<pb::DrainResponse> Controller::drain(const pb::DrainRequest& request) {
     return error(Code::kInvalidArgument,
                  "{} is an ingest node, which holds no regions; change the store's members instead", name);
   }
-  const bool has_successor = std::ranges::any_of(workers_among(living_, node->role()), [&](const Member* member) {
+  const std::vector<const Member*> workers = workers_among(living_, node->role(), key_of_map(maps_.served()));
+  const bool has_successor = std::ranges::any_of(workers, [&](const Member* member) {
     return member->node.name() != name && !drained_.contains(member->node.name());
   });
   if (!has_successor)
@@ -131,7 +116,9 @@ Result<pb::DrainResponse> Controller::drain(const pb::DrainRequest& request) {
 }
 
 pb::Status Controller::status(Instant now) const {
-  pb::Status status = describe(roster_, replicas_, owners_, options_.ingest_urls, now);
+  pb::Status status = describe(roster_, maps_.find(maps_.served()), options_.ingest_urls, now);
+  status.set_map(maps_.served());
+  status.set_map_progress(maps_.progress(living_));
   status.set_controller(options_.self.name());
   status.set_servable_snapshot(rollout_.servable());
   return status;

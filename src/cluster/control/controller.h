@@ -2,9 +2,7 @@
 
 #include <set>
 
-#include "cluster/control/owner_planner.h"
-#include "cluster/control/replica_planner.h"
-#include "cluster/control/rollout.h"
+#include "cluster/control/map_planner.h"
 #include "cluster/directory.h"
 
 namespace kestrel::cluster {
@@ -14,8 +12,9 @@ class Controller {
  public:
   static constexpr Duration kTick = 50ms;
 
-  // Borrows the options and the roster. Of the last controller's work it needs only `servable` and `drained`.
-  Controller(const DirectoryOptions& options, Roster& roster, SnapshotId servable, std::set<std::string> drained,
+  // Borrows the options and the roster. Of the last controller's work it needs only `drained`, and from
+  // `last` the snapshot and the map being served.
+  Controller(const DirectoryOptions& options, Roster& roster, const ClusterView& last, std::set<std::string> drained,
              Instant now);
 
   // Call it every kTick.
@@ -35,8 +34,7 @@ class Controller {
   const DirectoryOptions& options_;
   Roster& roster_;
   std::set<std::string> drained_;
-  ReplicaPlanner replicas_;
-  OwnerPlanner owners_;
+  MapPlanner maps_;
   Rollout rollout_;
 
   std::vector<const Member*> living_;

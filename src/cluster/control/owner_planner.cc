@@ -24,7 +24,7 @@ constexpr double kLoadOfSize = 0.5;
 double weight(const Ownership& one) { return one.load + kLoadOfSize * one.size; }
 
 void observe(Ownership& one, double blend, Instant now) {
-  const pb::RegionReport* report = one.owner->report_on(one.region);
+  const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
   if (report == nullptr) return;
   one.load += blend * (report->load() - one.load);
   const Instant complete_as_of =
@@ -131,20 +131,21 @@ class Round {
 
 }  // namespace
 
-OwnerPlanner::OwnerPlanner(std::span<const uint32_t> region_segments, Instant now) : last_planned_(now - 1h) {
+OwnerPlanner::OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now)
+    : last_planned_(now - 1h) {
   const double total = std::accumulate(region_segments.begin(), region_segments.end(), 1.0);
   for (const uint32_t segments : region_segments) {
-    regions_.add({.region = RegionId{regions_.size()}, .size = segments / total});
+    regions_.add({.map = map, .region = RegionId{regions_.size()}, .size = segments / total});
   }
 }
 
 void OwnerPlanner::plan(Members nodes, Instant now) {
   const double blend = 1 - std::exp(-to_seconds(now - std::exchange(last_planned_, now)) / to_seconds(kLoadSmoothing));
   for (Ownership& one : regions_) {
-    if (one.owner != nullptr && (!one.owner->alive || !one.owner->has_our_map)) one.owner = nullptr;
+    if (one.owner != nullptr && (!one.owner->alive || !one.owner->has(one.map))) one.owner = nullptr;
     if (one.owner == nullptr) {  // A node that is working on it anyway, as under an earlier controller, goes on.
-      const auto worker =
-          std::ranges::find_if(nodes, [&](const Member* member) { return member->report_on(one.region) != nullptr; });
+      const auto worker = std::ranges::find_if(
+          nodes, [&](const Member* member) { return member->report_on(one.map, one.region) != nullptr; });
       if (worker == nodes.end()) continue;
       one.owner = *worker;
       one.since = one.advanced = now;

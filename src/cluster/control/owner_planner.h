@@ -11,6 +11,7 @@ namespace kestrel::cluster {
 class OwnerPlanner {
  public:
   struct Ownership {
+    MapKey map;
     RegionId region;
     // Its part of the map's segments.
     double size = 0;
@@ -27,7 +28,7 @@ class OwnerPlanner {
   // Until when each start of a node is given no regions that others can keep.
   using Bench = std::map<uint64_t, Instant>;
 
-  OwnerPlanner(std::span<const uint32_t> region_segments, Instant now);
+  OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now);
 
   // One step. `nodes` are the live traffic nodes that have the map.
   void plan(Members nodes, Instant now);

@@ -133,7 +133,7 @@ class Round {
     for (const Member* member : takers_) {
       if (holds[member->index] || !has_room(member, share, urgency)) continue;
       // It is about to drop the region, and its report would pass for having loaded it again.
-      if (member->report_on(set.region) != nullptr) continue;
+      if (set.report_by(*member) != nullptr) continue;
       if (needs_new_machine && used.contains(member->node.machine())) continue;
       const std::pair price{burdens_[member].stuck > 0, burdens_.cost_of_adding(member, share)};
       if (price < best_price) std::tie(best, best_price) = std::pair{member, price};
@@ -208,28 +208,33 @@ class Round {
 double reported_load(const ReplicaSet& set) {
   double load = 0;
   for (const Holder& holder : set.holders) {
-    if (const pb::RegionReport* report = holder.member->report_on(set.region)) load += report->load();
+    if (const pb::RegionReport* report = set.report_by(*holder.member)) load += report->load();
   }
   return load;
 }
 
 }  // namespace
 
-ReplicaPlanner::ReplicaPlanner(std::span<const uint32_t> region_segments, Instant now) : last_planned_(now - 1h) {
+ReplicaPlanner::ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now)
+    : last_planned_(now - 1h) {
   for (const uint32_t segments : region_segments) {
-    regions_.add(
-        {.region = RegionId{regions_.size()}, .segments = static_cast<double>(segments), .last_needed_all = now});
+    regions_.add({.map = map,
+                  .region = RegionId{regions_.size()},
+                  .segments = static_cast<double>(segments),
+                  .last_needed_all = now});
   }
 }
 
-void ReplicaPlanner::plan(Members nodes, SnapshotId due, Instant now) {
+void ReplicaPlanner::plan(Members nodes, SnapshotId due, std::span<const double> coming_loads, Instant now) {
   for (const Member* member : nodes) {
-    if (member->newcomer) adopt_holdings(*member, now);
+    if (member->newcomer || !has_planned_) adopt_holdings(*member, now);
   }
+  has_planned_ = true;
   const double blend = 1 - std::exp(-to_seconds(now - std::exchange(last_planned_, now)) / to_seconds(kLoadSmoothing));
   for (ReplicaSet& set : regions_) {
     set.observe(due, now);
-    set.load += blend * (reported_load(set) - set.load);
+    const double coming = coming_loads.empty() ? 0 : coming_loads[set.region.value];
+    set.load += blend * (reported_load(set) + coming - set.load);
   }
 
   Round round{regions_, nodes, now};
@@ -245,7 +250,8 @@ void ReplicaPlanner::plan(Members nodes, SnapshotId due, Instant now) {
 void ReplicaPlanner::adopt_holdings(const Member& newcomer, Instant now) {
   for (const pb::RegionReport& report : newcomer.report.regions()) {
     const RegionId region{report.region()};
-    if (regions_.ids().contains(region)) regions_[region].holders.push_back({.member = &newcomer, .since = now});
+    if (!regions_.ids().contains(region) || regions_[region].map.value != report.map()) continue;
+    regions_[region].holders.push_back({.member = &newcomer, .since = now});
   }
 }
 

@@ -13,10 +13,11 @@ constexpr size_t kLeastReplicas = 3;
 // newcomer reports holding, it keeps.
 class ReplicaPlanner {
  public:
-  ReplicaPlanner(std::span<const uint32_t> region_segments, Instant now);
+  ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now);
 
-  // One step. `nodes` are the live query nodes that have the map.
-  void plan(Members nodes, SnapshotId due, Instant now);
+  // One step. `nodes` are the live query nodes that have the map. `coming_loads` is empty, or has for each region
+  // the load that it will get once its map is served.
+  void plan(Members nodes, SnapshotId due, std::span<const double> coming_loads, Instant now);
 
   const IdVector<RegionId, ReplicaSet>& regions() const { return regions_; }
 
@@ -24,6 +25,7 @@ class ReplicaPlanner {
   void adopt_holdings(const Member& newcomer, Instant now);
 
   IdVector<RegionId, ReplicaSet> regions_;
+  bool has_planned_ = false;
   Instant last_planned_;
   Instant next_tidy_;
 };

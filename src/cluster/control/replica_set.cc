@@ -15,15 +15,15 @@ constexpr Duration kDropDelay = 3s;
 
 void ReplicaSet::observe(SnapshotId due, Instant now) {
   std::erase_if(holders, [&](const Holder& holder) {
-    return !holder.member->alive || !holder.member->has_our_map || (holder.drop_at && now >= *holder.drop_at);
+    return !holder.member->alive || !holder.member->has(map) || (holder.drop_at && now >= *holder.drop_at);
   });
 
   std::vector<Holder*> laggards;
   size_t serving = 0;
   for (Holder& holder : holders) {
     if (holder.member->node.draining()) holder.outgoing = true;
-    const bool ready = !holder.drop_at && holder.member->report_on(region) != nullptr;
-    const bool behind = ready && holder.member->staged(region) < due;
+    const bool ready = !holder.drop_at && report_by(*holder.member) != nullptr;
+    const bool behind = ready && staged_by(holder) < due;
     if (behind && (holder.serving || now < holder.barred_until)) holder.barred_until = now + kBarredFor;
     holder.serving = ready && !behind && now >= holder.barred_until;
     serving += holder.serving;
@@ -31,8 +31,7 @@ void ReplicaSet::observe(SnapshotId due, Instant now) {
   }
 
   // When most lag the cause is load, and leaving it all to the few would only make it worse.
-  std::ranges::stable_sort(laggards, std::greater{},
-                           [&](const Holder* holder) { return holder->member->staged(region); });
+  std::ranges::stable_sort(laggards, std::greater{}, [&](const Holder* holder) { return staged_by(*holder); });
   const size_t half = (serving + laggards.size() + 1) / 2;
   for (size_t i = 0; serving < half; ++i, ++serving) laggards[i]->serving = true;
 

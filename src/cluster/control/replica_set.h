@@ -34,8 +34,11 @@ struct ReplicaSet {
   // Lets outgoing holders go, if at least `least` others serve and none is still loading.
   void retire_outgoing(size_t least, Instant now);
 
+  const pb::RegionReport* report_by(const Member& member) const { return member.report_on(map, region); }
+  SnapshotId staged_by(const Holder& holder) const { return holder.member->staged(map, region); }
   Holder* find(const Member* member);
   size_t counted() const;
+  size_t serving() const { return std::ranges::count_if(holders, &Holder::serving); }
   bool is_settled() const;
   // The machines of the holders that count, with a machine once for each.
   std::multiset<std::string_view> machines() const;
@@ -43,6 +46,7 @@ struct ReplicaSet {
     return {load / static_cast<double>(std::max<size_t>(1, replicas)), segments};
   }
 
+  MapKey map;
   RegionId region;
   double segments = 0;
   // Smoothed over a few seconds.

@@ -16,7 +16,7 @@ void Rollout::observe(std::span<const ReplicaSet> regions, Instant now) {
   for (const ReplicaSet& set : regions) {
     staged.clear();
     for (const Holder& holder : set.holders) {
-      if (holder.serving) staged.push_back(holder.member->staged(set.region));
+      if (holder.serving) staged.push_back(set.staged_by(holder));
     }
     if (staged.empty()) continue;
     std::ranges::sort(staged, std::greater{});

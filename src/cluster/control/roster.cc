@@ -9,17 +9,31 @@ namespace {
 // How long a dead node stays in the status.
 constexpr Duration kRemembered = 10min;
 
-}  // namespace
+std::pair<uint32_t, uint32_t> key_of(const pb::RegionReport& report) { return {report.map(), report.region()}; }
 
-const pb::RegionReport* Member::report_on(RegionId region) const {
-  const auto& regions = report.regions();
-  const auto found = std::partition_point(regions.begin(), regions.end(),
-                                          [&](const auto& one) { return one.region() < region.value; });
-  return found != regions.end() && found->region() == region.value ? &*found : nullptr;
+// Makes the regions' reports fit to be searched and averaged.
+void tidy_regions(pb::Report& report, MapKey usual_map) {
+  auto& regions = *report.mutable_regions();
+  for (pb::RegionReport& region : regions) {
+    if (region.map() == 0) region.set_map(usual_map.value);
+    if (!std::isfinite(region.load()) || region.load() < 0) region.set_load(0);  // An average would never recover.
+  }
+  std::sort(regions.pointer_begin(), regions.pointer_end(),
+            [](const auto* a, const auto* b) { return key_of(*a) < key_of(*b); });
 }
 
-SnapshotId Member::staged(RegionId region) const {
-  const pb::RegionReport* own = report_on(region);
+}  // namespace
+
+const pb::RegionReport* Member::report_on(MapKey map, RegionId region) const {
+  const std::pair key{map.value, region.value};
+  const auto& regions = report.regions();
+  const auto found =
+      std::partition_point(regions.begin(), regions.end(), [&](const auto& one) { return key_of(one) < key; });
+  return found != regions.end() && key_of(*found) == key ? &*found : nullptr;
+}
+
+SnapshotId Member::staged(MapKey map, RegionId region) const {
+  const pb::RegionReport* own = report_on(map, region);
   return own != nullptr && own->snapshot() != 0 ? own->snapshot() : report.snapshot();
 }
 
@@ -27,6 +41,12 @@ double Member::load() const {
   double busy = 0;
   for (const pb::RegionReport& region : report.regions()) busy += region.load();
   return busy / threads();
+}
+
+Roster::Roster(const std::string& map_id, std::span<const uint32_t> region_segments) {
+  maps_.set_committed(map_id);
+  shapes_[map_id].set_map(map_id);
+  shapes_[map_id].mutable_region_segments()->Add(region_segments.begin(), region_segments.end());
 }
 
 Result<> Roster::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
@@ -42,18 +62,31 @@ Result<> Roster::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
   member.node = heartbeat.node();
   member.node.set_draining(draining);
   member.report = heartbeat.report();
-  auto& regions = *member.report.mutable_regions();
-  std::sort(regions.pointer_begin(), regions.pointer_end(),
-            [](const auto* a, const auto* b) { return a->region() < b->region(); });
-  for (pb::RegionReport& region : regions) {
-    if (!std::isfinite(region.load()) || region.load() < 0) region.set_load(0);  // An average would never recover.
-  }
+  if (member.report.maps_held().empty()) member.report.add_maps_held(heartbeat.map());
+  for (const std::string& id : member.report.maps_held()) member.node.add_maps(key_of_map(id).value);
+  tidy_regions(member.report, key_of_map(heartbeat.map()));
+  note_maps(member.report);
   member.start = heartbeat.start();
   member.sequence = heartbeat.sequence();
   member.heard = now;
   member.orphaned = heartbeat.orphaned();
-  member.has_our_map = heartbeat.map() == map_id_;
   return {};
+}
+
+void Roster::note_maps(pb::Report& report) {
+  if (report.maps().as_of() > maps_.as_of()) {
+    maps_ = report.maps();
+    std::erase_if(shapes_, [this](const auto& entry) {
+      return entry.first != maps_.committed() && entry.first != maps_.wanted() && entry.first != maps_.previous();
+    });
+  }
+  for (pb::MapShape& shape : *report.mutable_shapes()) shapes_[shape.map()].Swap(&shape);
+  report.clear_shapes();
+}
+
+const pb::MapShape* Roster::shape_of(const std::string& map_id) const {
+  const auto found = shapes_.find(map_id);
+  return found == shapes_.end() ? nullptr : &found->second;
 }
 
 std::vector<const Member*> Roster::call_roll(Instant now, const std::set<std::string>& drained) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <span>
@@ -17,9 +18,10 @@ constexpr Duration kDeadAfter = 1500ms;
 // A node, as its last heartbeat showed it.
 struct Member {
   // Null if the node does not report the region.
-  const pb::RegionReport* report_on(RegionId region) const;
+  const pb::RegionReport* report_on(MapKey map, RegionId region) const;
   // The newest snapshot that a query node has staged for a region that it reports.
-  SnapshotId staged(RegionId region) const;
+  SnapshotId staged(MapKey map, RegionId region) const;
+  bool has(MapKey map) const { return std::ranges::count(node.maps(), map.value) != 0; }
   double threads() const { return std::max(1U, node.threads()); }
   double load() const;
 
@@ -29,7 +31,6 @@ struct Member {
   uint64_t sequence = 0;
   Instant heard;
   bool orphaned = false;
-  bool has_our_map = false;
 
   // As of the last roll call.
   bool alive = false;
@@ -43,7 +44,8 @@ using Members = std::span<const Member* const>;
 // dead, so planners may point to it.
 class Roster {
  public:
-  explicit Roster(std::string map_id) : map_id_(std::move(map_id)) {}
+  // Takes the map that this node was started with, which stands until some node has heard of a snapshot.
+  Roster(const std::string& map_id, std::span<const uint32_t> region_segments);
 
   // Refuses a node whose name another live node has.
   Result<> hear(const pb::HeartbeatRequest& heartbeat, Instant now);
@@ -53,10 +55,16 @@ class Roster {
   void forget_roll_calls();
 
   const std::map<std::string, Member>& members() const { return members_; }
-  const std::string& map_id() const { return map_id_; }
+  // As the newest snapshot that any node has heard of gives them.
+  const pb::Maps& maps() const { return maps_; }
+  // Null if no node has described that map.
+  const pb::MapShape* shape_of(const std::string& map_id) const;
 
  private:
-  std::string map_id_;
+  void note_maps(pb::Report& report);
+
+  pb::Maps maps_;
+  std::map<std::string, pb::MapShape> shapes_;
   std::map<std::string, Member> members_;
 };
 

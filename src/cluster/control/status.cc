@@ -15,8 +15,7 @@ pb::NodeStatus describe_node(const Member& member, Instant now) {
   status.set_load(status.alive() ? static_cast<float>(member.load()) : 0);
   *status.mutable_report() = member.report;
   status.mutable_report()->clear_regions();
-  if (!member.has_our_map)
-    status.mutable_report()->set_problem("its map is not the controller's, so it gets no regions");
+  status.mutable_report()->clear_maps();
   return status;
 }
 
@@ -36,11 +35,18 @@ pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, Nod
   }
   if (owner == nullptr) return status;
   status.set_owner(charge(owner));
-  if (const pb::RegionReport* report = owner->report_on(set.region)) {
+  if (const pb::RegionReport* report = owner->report_on(set.map, set.region)) {
     status.set_backlog(report->backlog());
     if (report->has_age_ms()) status.set_age_ms(report->age_ms());
   }
   return status;
+}
+
+void add_regions(pb::Status& status, const Placement& served, NodesByName& nodes) {
+  for (const ReplicaSet& set : served.replicas()) {
+    const auto& region = *status.add_regions() = describe_region(set, served.owners()[set.region].owner, nodes);
+    status.set_backlog(status.backlog() + region.backlog());
+  }
 }
 
 void add_node_problems(pb::Status& status, std::span<const std::string> ingest_urls) {
@@ -78,10 +84,10 @@ void add_region_problems(pb::Status& status) {
 
 }  // namespace
 
-pb::Status describe(const Roster& roster, const ReplicaPlanner& replicas, const OwnerPlanner& owners,
-                    std::span<const std::string> ingest_urls, Instant now) {
+pb::Status describe(const Roster& roster, const Placement* served, std::span<const std::string> ingest_urls,
+                    Instant now) {
   pb::Status status;
-  status.set_map(roster.map_id());
+  *status.mutable_maps() = roster.maps();
   NodesByName nodes;
   for (const auto& [name, member] : roster.members()) {
     *(nodes[name] = status.add_nodes()) = describe_node(member, now);
@@ -89,10 +95,7 @@ pb::Status describe(const Roster& roster, const ReplicaPlanner& replicas, const 
       status.set_committed_snapshot(std::max(status.committed_snapshot(), member.report.snapshot()));
     }
   }
-  for (const ReplicaSet& set : replicas.regions()) {
-    const auto& region = *status.add_regions() = describe_region(set, owners.regions()[set.region].owner, nodes);
-    status.set_backlog(status.backlog() + region.backlog());
-  }
+  if (served != nullptr) add_regions(status, *served, nodes);
   add_node_problems(status, ingest_urls);
   add_region_problems(status);
   return status;

@@ -1,12 +1,11 @@
 #pragma once
 
-#include "cluster/control/owner_planner.h"
-#include "cluster/control/replica_planner.h"
+#include "cluster/control/placement.h"
 
 namespace kestrel::cluster {
 
-// The nodes, the regions, and what is wrong with them.
-pb::Status describe(const Roster& roster, const ReplicaPlanner& replicas, const OwnerPlanner& owners,
-                    std::span<const std::string> ingest_urls, Instant now);
+// The nodes, the regions, and what is wrong with them. `served` may be null.
+pb::Status describe(const Roster& roster, const Placement* served, std::span<const std::string> ingest_urls,
+                    Instant now);
 
 }  // namespace kestrel::cluster

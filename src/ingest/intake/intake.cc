@@ -6,25 +6,35 @@
 
 namespace kestrel::ingest {
 
-Intake::Intake(net::Loop& loop, net::Router& router, map::Map map, store::Replica& replica,
+Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
                const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
-    : map_(std::move(map)), replica_(replica), peers_(peers), bulletin_(bulletin), scope_(loop) {
+    : maps_(maps), replica_(replica), peers_(peers), bulletin_(bulletin), scope_(loop) {
   router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
                      [this](const auto& exchange) { push(exchange); });
   router.handle(client::kCheckReceipt, [this](const auto& call) { call.reply(check(call.request())); });
   scope_.every(250ms, [this] { refresh(); });
 }
 
-// Not on a timer: a node that has just started knows the newest manifest only a moment before it counts.
-Result<> Intake::check_map() const {
+// It need not be the map of the newest snapshot, since an entry says what it was packed for. But only a node that has
+// caught up can know that there is no snapshot, and so that the map that it was started with is the first.
+Result<Intake::Packing> Intake::packing() const {
+  const auto status = replica_.status();
   const store::ManifestPtr committed = replica_.newest_committed();
-  const std::lock_guard lock{mutex_};
-  if (committed && std::exchange(checked_, committed) != committed) {
-    same_map_ = snapshot::from_stored(*committed).and_then([this](const snapshot::pb::Manifest& manifest) {
-      return snapshot::check_map(manifest, map_.id());
-    });
+  if (!committed && status->counts) return Packing{maps_.initial(), store::kFirstMap};
+  if (!committed) {
+    return tl::unexpected{Error{Code::kUnavailable, "this ingest node is not ready: " + status->state, 500ms}};
   }
-  return same_map_;
+
+  const std::lock_guard lock{mutex_};
+  if (committed != packing_for_) {
+    const Result<map::Map> map =
+        snapshot::from_stored(*committed).and_then([this](const auto& manifest) { return maps_.find(manifest.map()); });
+    // The fault is this node's, so the sender should try another.
+    if (!map) return tl::unexpected{Error{Code::kUnavailable, map.error().message, 500ms}};
+    packing_ = {*map, committed->map};
+    packing_for_ = committed;
+  }
+  return packing_;
 }
 
 void Intake::push(const net::ExchangePtr& exchange) {
@@ -32,10 +42,10 @@ void Intake::push(const net::ExchangePtr& exchange) {
   if (!batch) return exchange->fail(batch.error());
   if (const Result<> admitted = admit(batch->regions); !admitted) return exchange->fail(admitted.error());
 
-  auto acknowledge = [exchange, regions = std::move(batch->regions),
+  auto acknowledge = [exchange, regions = std::move(batch->regions), map = batch->entry.map(),
                       reply = std::move(batch->reply)](const Result<store::Receipt>& stored) mutable {
     if (!stored) return exchange->fail(stored.error());
-    reply.set_receipt(BatchReceipt{*stored, std::move(regions)}.text());
+    reply.set_receipt(BatchReceipt{*stored, std::move(regions), map}.text());
     // Encoding the reply and freeing the request are no work for the replica's loop.
     exchange->loop().post([exchange, reply = std::move(reply)] { exchange->respond(reply, {}); });
   };
@@ -49,7 +59,9 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
   v1::PushProbesRequest large;
   v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
   request.Clear();
-  return exchange.decode(request).and_then([&] { return pack_batch(map_, request, peers_.unix_ms()); });
+  return exchange.decode(request).and_then([this] { return packing(); }).and_then([&](const Packing& by) {
+    return pack_batch(by.map, request, peers_.unix_ms(), by.stored_key);
+  });
 }
 
 Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {
@@ -62,9 +74,6 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
 }
 
 Result<> Intake::admit(std::span<const RegionId> regions) const {
-  // The fault is this node's, so the sender should try another.
-  if (const Result<> same_map = check_map(); !same_map)
-    return error(Code::kUnavailable, "{}", same_map.error().message);
   const std::lock_guard lock{mutex_};
   return admission_.admit(regions);
 }

@@ -5,6 +5,7 @@
 
 #include "ingest/intake/admission.h"
 #include "ingest/intake/probes.h"
+#include "map/library.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/peers.h"
 #include "store/replica.h"
@@ -14,29 +15,33 @@ namespace kestrel::ingest {
 // Serves PushProbes and CheckReceipt, on the threads that they come in on. Borrows its arguments.
 class Intake {
  public:
-  Intake(net::Loop& loop, net::Router& router, map::Map map, store::Replica& replica, const snapshot::Peers& peers,
-         const snapshot::Bulletin& bulletin);
-
-  // Fails if the cluster's data is of another map, in which case no snapshot could ever cover a batch. Any thread.
-  Result<> check_map() const;
+  Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
+         const snapshot::Peers& peers, const snapshot::Bulletin& bulletin);
 
  private:
+  // The map by whose regions batches are packed.
+  struct Packing {
+    map::Map map;
+    MapKey stored_key;
+  };
+
+  Result<Packing> packing() const;
   void push(const net::ExchangePtr& exchange);
   Result<PackedBatch> decode_and_pack(net::Exchange& exchange) const;
   Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
   Result<> admit(std::span<const RegionId> regions) const;
   void refresh();
 
-  const map::Map map_;
+  const map::Library& maps_;
   store::Replica& replica_;
   const snapshot::Peers& peers_;
   const snapshot::Bulletin& bulletin_;
 
   mutable std::mutex mutex_;
   Admission admission_;
-  // The manifest that was last checked, and the verdict.
-  mutable store::ManifestPtr checked_;
-  mutable Result<> same_map_;
+  // The last manifest whose map was found, and that map.
+  mutable store::ManifestPtr packing_for_;
+  mutable Packing packing_;
   net::Scope scope_;
 };
 

@@ -68,7 +68,8 @@ std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& f
   return map.region_grid().near(fix.place);
 }
 
-Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms) {
+Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
+                               MapKey stored_key) {
   if (request.probes_size() > kMaxProbesInBatch) {
     return reject("{} probes exceed {}; split the batch", request.probes_size(), kMaxProbesInBatch);
   }
@@ -103,7 +104,7 @@ Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest&
   std::vector<store::Part> parts;
   parts.reserve(regions.size());
   for (const RegionId region : regions) parts.push_back({region, packed[region]});
-  store::Entry entry{parts};
+  store::Entry entry{parts, stored_key};
   for (const RegionId region : regions) packed[region].clear();
   return PackedBatch{std::move(entry), std::move(regions), std::move(reply)};
 }

@@ -37,6 +37,7 @@ struct PackedBatch {
 };
 
 // A bad probe costs the batch nothing but itself. Fails only if there are too many.
-Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms);
+Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
+                               MapKey stored_key = store::kFirstMap);
 
 }  // namespace kestrel::ingest

@@ -18,6 +18,8 @@ struct BatchReceipt {
   store::Receipt stored;
   // Ascending. If there are none, the receipt waits for all.
   std::vector<RegionId> regions;
+  // The stored key of their map. Under any other map, the receipt waits for all regions.
+  MapKey map = store::kFirstMap;
 };
 
 }  // namespace kestrel::ingest

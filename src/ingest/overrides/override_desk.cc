@@ -6,7 +6,6 @@
 
 #include "client/methods.h"
 #include "ingest/overrides/override_change.h"
-#include "snapshot/format.h"
 #include "snapshot/overrides.h"
 
 namespace kestrel::ingest {
@@ -16,9 +15,9 @@ constexpr int kMaxPlanning = 64;
 
 }  // namespace
 
-OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, map::Map map, store::Replica& replica,
+OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
                            Workers& workers, const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
-    : map_(std::move(map)), replica_(replica), workers_(workers), peers_(peers), bulletin_(bulletin), scope_(loop) {
+    : maps_(maps), replica_(replica), workers_(workers), peers_(peers), bulletin_(bulletin), scope_(loop) {
   scope_.serve(router, client::kSetOverride,
                [this](const auto& call) { scope_.spawn(answer(call, set(call.request()))); });
   scope_.serve(router, client::kRemoveOverride,
@@ -36,7 +35,9 @@ net::Task<> OverrideDesk::answer(net::Call<In, Out> call, net::Task<Result<Out>>
 
 net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverrideRequest& request) {
   if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
-  auto plan = [map = map_, request, now = peers_.unix_ms()] { return plan_override(map, request, now); };
+  const Result<map::Map> map = served_map();
+  if (!map) co_return error_of(map);
+  auto plan = [map = *map, request, now = peers_.unix_ms()] { return plan_override(map, request, now); };
   const auto planning = workers_.run(scope_.loop(), std::move(plan));
   ++planning_;
   Result<PlannedOverride> planned = co_await planning;
@@ -62,7 +63,8 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
 }
 
 net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::RemoveOverrideRequest& request) {
-  Result<snapshot::pb::OverrideChange> change = plan_removal(map_, request.name(), peers_.unix_ms());
+  Result<snapshot::pb::OverrideChange> change =
+      served_map().and_then([&](const map::Map& map) { return plan_removal(map, request.name(), peers_.unix_ms()); });
   if (!change) co_return error_of(change);
   const Result<snapshot::SnapshotPtr> known = newest();
   if (!known) co_return error_of(known);
@@ -81,22 +83,16 @@ Result<snapshot::SnapshotPtr> OverrideDesk::newest() const {
   return error(Code::kUnavailable, "this node has no snapshot yet");
 }
 
+Result<map::Map> OverrideDesk::served_map() const {
+  return newest().and_then([this](const snapshot::SnapshotPtr& known) { return maps_.find(known->manifest.map()); });
+}
+
 net::Future<Result<store::Receipt>> OverrideDesk::append(snapshot::pb::OverrideChange change,
                                                          const snapshot::Snapshot& known) {
-  // The calendar orders changes made through different nodes. Should it have stepped back, this one still wins.
   const snapshot::pb::Override* held =
       snapshot::find_override(known.manifest.overrides(), change.override().about().name());
-  last_version_ = std::max({last_version_ + 1, held != nullptr ? held->version() + 1 : 0,
-                            static_cast<uint64_t>(std::max<int64_t>(0, peers_.unix_ms()))});
-  change.mutable_override()->set_version(last_version_);
-
-  const std::string bytes = change.SerializeAsString();
-  const store::Part part{snapshot::overrides_region(map_.regions().size()), bytes};
-  const net::Future<Result<store::Receipt>> stored;
-  replica_.append(store::Entry{{&part, 1}}, [&loop = scope_.loop(), stored](Result<store::Receipt> receipt) {
-    loop.post([stored, receipt = std::move(receipt)] { stored.set(receipt); });
-  });
-  return stored;
+  change.mutable_override()->set_version(versions_.next(held != nullptr ? held->version() : 0, peers_.unix_ms()));
+  return append_order(scope_.loop(), replica_, known.manifest, change);
 }
 
 }  // namespace kestrel::ingest

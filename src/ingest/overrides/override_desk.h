@@ -1,7 +1,8 @@
 #pragma once
 
+#include "ingest/orders.h"
 #include "ingest/workers.h"
-#include "map/map.h"
+#include "map/library.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/peers.h"
 #include "store/replica.h"
@@ -16,8 +17,8 @@ constexpr int kMaxOverrides = 2'000;
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class OverrideDesk {
  public:
-  OverrideDesk(net::Loop& loop, net::Router& router, map::Map map, store::Replica& replica, Workers& workers,
-               const snapshot::Peers& peers, const snapshot::Bulletin& bulletin);
+  OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
+               Workers& workers, const snapshot::Peers& peers, const snapshot::Bulletin& bulletin);
 
  private:
   net::Task<Result<v1::SetOverrideResponse>> set(const v1::SetOverrideRequest& request);
@@ -26,14 +27,15 @@ class OverrideDesk {
   net::Task<> answer(net::Call<In, Out> call, net::Task<Result<Out>> work);
 
   Result<snapshot::SnapshotPtr> newest() const;
+  Result<map::Map> served_map() const;
   net::Future<Result<store::Receipt>> append(snapshot::pb::OverrideChange change, const snapshot::Snapshot& known);
 
-  const map::Map map_;
+  const map::Library& maps_;
   store::Replica& replica_;
   Workers& workers_;
   const snapshot::Peers& peers_;
   const snapshot::Bulletin& bulletin_;
-  uint64_t last_version_ = 0;
+  OrderVersions versions_;
   int planning_ = 0;
   net::Scope scope_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "snapshot/format.h"
+#include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -19,27 +20,39 @@ net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<
   done.set(std::move(stored));
 }
 
+Result<traffic::Estimate> decode_estimate(const map::Map& map, RegionId region, const Result<std::string>& speeds_blob,
+                                          const Result<std::string>& evidence_blob) {
+  if (!speeds_blob || !evidence_blob) return error_of(speeds_blob ? evidence_blob : speeds_blob);
+  Result<std::vector<map::Speed>> speeds = snapshot::decode_speeds(map, region, *speeds_blob);
+  if (!speeds) return error_of(speeds);
+  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, region, *evidence_blob);
+  if (!evidence) return error_of(evidence);
+  return traffic::Estimate{std::move(*speeds), std::move(*evidence)};
+}
+
 int64_t calendar_offset_ms(const SealCall& call) {
   return call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
 }
 
 }  // namespace
 
-Owner::Owner(Workshop& shop, const SealCall& first)
+Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
     : shop_(shop),
+      map_(std::move(map)),
       region_(first.request().region()),
       reader_(shop.loop, shop.lanes, region_, first.request().previous()),
-      sealer_(std::make_shared<Sealer>(shop.map, region_)),
+      sealer_(std::make_shared<Sealer>(map_, region_)),
       calendar_offset_ms_(calendar_offset_ms(first)),
       last_report_(shop.loop.now()),
       scope_(shop.loop) {
   ask(first);
-  scope_.spawn(run(first.request().previous()));
+  scope_.spawn(run(first.request()));
 }
 
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
+  reader_.select(call.request().selection());
   wanted_until_ = scope_.now() + std::chrono::milliseconds{call.request().hold_ms()};
   const int64_t offset_ms = calendar_offset_ms(call);
   calendar_step_ms_ += std::max<int64_t>(0, offset_ms - std::exchange(calendar_offset_ms_, offset_ms));
@@ -49,6 +62,7 @@ void Owner::ask(const SealCall& call) {
 cluster::pb::RegionReport Owner::report() {
   const Duration elapsed = scope_.now() - std::exchange(last_report_, scope_.now());
   cluster::pb::RegionReport report;
+  report.set_map(key_of_map(map_.id()).value);
   report.set_region(region_.value);
   report.set_load(static_cast<float>(busy_s_->exchange(0) / std::max(to_seconds(elapsed), 0.1)));
   report.set_backlog(reader_.backlog());
@@ -64,8 +78,17 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
   });
 }
 
-net::Task<> Owner::run(pb::Seal start) {
-  Result<> going = co_await restore(start);
+net::Task<> Owner::run(pb::SealRequest first) {
+  auto make = [map = map_, region = region_, threads = shop_.workers.threads(), start = first.previous()] {
+    return std::make_shared<Tracker>(map, region, threads, start);
+  };
+  tracker_ = co_await work(std::move(make));
+  Result<> going;
+  if (!snapshot::is_blank(first.previous())) {
+    going = co_await restore(first.previous());
+  } else if (first.has_inheritance()) {
+    going = co_await inherit(first.inheritance());
+  }
   while (going) {
     going = co_await match_next();
     if (going && can_seal()) co_await start_seal();
@@ -75,24 +98,40 @@ net::Task<> Owner::run(pb::Seal start) {
   gave_up_ = true;
 }
 
-net::Task<Result<>> Owner::restore(pb::Seal start) {
-  auto make = [map = shop_.map, region = region_, threads = shop_.workers.threads(), start] {
-    return std::make_shared<Tracker>(map, region, threads, start);
-  };
-  tracker_ = co_await work(std::move(make));
-  if (snapshot::is_blank(start)) co_return Result<>{};
-
+net::Task<Result<>> Owner::restore(const pb::Seal& start) {
   const Result<std::string> speeds = co_await shop_.store.get_blob(start.speeds());
   const Result<std::string> evidence = co_await shop_.store.get_blob(start.evidence());
-  auto job = [tracker = tracker_, speeds, evidence]() -> Result<> {
-    if (!speeds || !evidence) return error_of(speeds ? evidence : speeds);
-    return tracker->restore(*speeds, *evidence);
+  auto job = [map = map_, region = region_, tracker = tracker_, speeds, evidence] {
+    return decode_estimate(map, region, speeds, evidence).and_then([&](const auto& it) {
+      return tracker->restore(it);
+    });
   };
   const Result<> restored = co_await work(std::move(job));
   if (restored || is_silence(restored.error().code)) co_return restored;
   // New probes rebuild the speeds within a minute or two, which beats never sealing again.
   spdlog::warn("region {} starts from free flow: {}", region_, restored.error().message);
   co_return Result<>{};
+}
+
+// Unlike a restore it may fail for any reason: the map being served goes on, and the next request names newer seals.
+net::Task<Result<>> Owner::inherit(const pb::Inheritance& inheritance) {
+  const Result<map::Map> from = shop_.maps.find(inheritance.map());
+  if (!from) co_return error_of(from);
+  auto make = [from = *from, to = map_, region = region_] {
+    return std::make_shared<traffic::CarryOver>(from, to, region);
+  };
+  const std::shared_ptr<traffic::CarryOver> carry = co_await work(std::move(make));
+  for (const pb::Inheritance::Source& source : inheritance.sources()) {
+    const Result<std::string> speeds = co_await shop_.store.get_blob(source.speeds());
+    const Result<std::string> evidence = co_await shop_.store.get_blob(source.evidence());
+    auto add = [from = *from, region = RegionId{source.region()}, carry, speeds, evidence] {
+      return decode_estimate(from, region, speeds, evidence).map([&](const auto& it) { carry->add(region, it); });
+    };
+    const Result<> added = co_await work(std::move(add));
+    if (!added) co_return added;
+  }
+  auto finish = [tracker = tracker_, carry] { return tracker->restore(carry->estimate()); };
+  co_return co_await work(std::move(finish));
 }
 
 net::Task<Result<>> Owner::match_next() {

@@ -8,16 +8,16 @@
 #include "cluster/cluster.pb.h"
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
-
 #include "ingest/owner/throughput.h"
 #include "ingest/owner/tracker.h"
 #include "ingest/workers.h"
+#include "map/library.h"
 
 namespace kestrel::ingest {
 
 // What the owners on one node share.
 struct Workshop {
-  map::Map map;
+  const map::Library& maps;
   net::Loop& loop;
   store::Client& store;
   Workers& workers;
@@ -37,7 +37,7 @@ using SealCall = net::Call<snapshot::pb::SealRequest, snapshot::pb::SealReply>;
 // Belongs to the workshop's loop, and borrows the workshop.
 class Owner {
  public:
-  Owner(Workshop& shop, const SealCall& first);
+  Owner(Workshop& shop, map::Map map, const SealCall& first);
 
   // Answers once the seal's blobs are stored. A request that is still waiting is aborted.
   void ask(const SealCall& call);
@@ -51,8 +51,9 @@ class Owner {
   cluster::pb::RegionReport report();
 
  private:
-  net::Task<> run(snapshot::pb::Seal start);
-  net::Task<Result<>> restore(snapshot::pb::Seal start);
+  net::Task<> run(snapshot::pb::SealRequest first);
+  net::Task<Result<>> restore(const snapshot::pb::Seal& start);
+  net::Task<Result<>> inherit(const snapshot::pb::Inheritance& inheritance);
   net::Task<Result<>> match_next();
   bool can_seal() const;
   net::Task<> start_seal();
@@ -65,6 +66,7 @@ class Owner {
   net::Future<std::invoke_result_t<Job&>> work(Job job);
 
   Workshop& shop_;
+  const map::Map map_;
   const RegionId region_;
   RegionReader reader_;
   // Workers use these while a coroutine waits for them.

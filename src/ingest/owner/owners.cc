@@ -12,9 +12,9 @@ constexpr Duration kTidyEvery = 1s;
 
 }  // namespace
 
-Owners::Owners(net::Loop& loop, net::Router& router, const map::Map& map, store::Client& store, Workers& workers,
+Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::Client& store, Workers& workers,
                std::string_view self_url)
-    : shop_{map, loop, store, workers, static_cast<uint32_t>(hash64(self_url))}, scope_(loop) {
+    : shop_{maps, loop, store, workers, static_cast<uint32_t>(hash64(self_url))}, scope_(loop) {
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
   scope_.serve(router, snapshot::kPingOwner, [](const auto& call) { call.reply(call.request()); });
   scope_.every(kTidyEvery, [this] { tidy_and_report(); });
@@ -26,16 +26,23 @@ void Owners::add_to(cluster::pb::Report& report) const {
 }
 
 void Owners::on_request(const SealCall& call) {
-  const RegionId region{call.request().region()};
-  if (call.request().map() != shop_.map.id() || !shop_.map.regions().contains(region)) {
-    return call.reply(error(Code::kFailedPrecondition, "this node has map {}, and so no region {} of map {}",
-                            shop_.map.id(), region, call.request().map()));
+  const snapshot::pb::SealRequest& request = call.request();
+  const Result<map::Map> map = shop_.maps.find(request.map());
+  if (!map) return call.reply(error_of(map));
+  const std::pair key{request.map(), RegionId{request.region()}};
+  if (!map->regions().contains(key.second)) {
+    return call.reply(error(Code::kInvalidArgument, "map {} has no region {}", key.first, key.second));
   }
-  if (const auto owner = owners_.find(region); owner != owners_.end() && !owner->second.is_finished()) {
+  std::erase_if(owners_, [&](const auto& entry) {
+    const std::string& map_id = entry.first.first;
+    return map_id != request.map() && map_id != request.other_map();
+  });
+
+  if (const auto owner = owners_.find(key); owner != owners_.end() && !owner->second.is_finished()) {
     return owner->second.ask(call);
   }
-  owners_.erase(region);
-  owners_.try_emplace(region, shop_, call);
+  owners_.erase(key);
+  owners_.try_emplace(key, shop_, *map, call);
 }
 
 void Owners::tidy_and_report() {

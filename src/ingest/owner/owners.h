@@ -10,10 +10,10 @@ namespace kestrel::ingest {
 
 // The regions that one node works on: those that a publisher has lately asked it to seal.
 //
-// Belongs to its loop, apart from the constructor and add_to(). Borrows the store and the workers.
+// Belongs to its loop, apart from the constructor and add_to(). Borrows its arguments.
 class Owners {
  public:
-  Owners(net::Loop& loop, net::Router& router, const map::Map& map, store::Client& store, Workers& workers,
+  Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::Client& store, Workers& workers,
          std::string_view self_url);
 
   void add_to(cluster::pb::Report& report) const;
@@ -23,7 +23,8 @@ class Owners {
   void tidy_and_report();
 
   Workshop shop_;
-  std::map<RegionId, Owner> owners_;
+  // By map and region.
+  std::map<std::pair<std::string, RegionId>, Owner> owners_;
   mutable std::mutex reports_mutex_;
   std::vector<cluster::pb::RegionReport> reports_;
   net::Scope scope_;

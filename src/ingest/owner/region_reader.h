@@ -22,6 +22,8 @@ class RegionReader {
  public:
   RegionReader(net::Loop& loop, ReadLanes& lanes, RegionId region, const snapshot::pb::Seal& start);
 
+  // Which parts of the batches are the region's, from the next read on.
+  void select(const store::pb::Selection& selection) { selection_ = selection; }
   // Adds one read to the queue, or none if the store does not answer. Fails if probes that `start` does not cover have
   // been trimmed, after which it is of no use.
   net::Task<Result<>> read(bool urgent);
@@ -40,6 +42,7 @@ class RegionReader {
   const RegionId region_;
   const store::Coverage sealed_;
   store::Coverage cursor_;
+  store::pb::Selection selection_;
   std::vector<store::RegionRead> queue_;
   size_t queued_bytes_ = 0;
   uint64_t unread_bytes_ = 0;

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "snapshot/format.h"
+#include <algorithm>
 
 namespace kestrel::ingest {
 namespace {
@@ -39,14 +39,6 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
   checkpoints_.push_back({store::Coverage{start.replay_from()}});
 }
 
-Result<> Tracker::restore(std::string_view speeds_blob, std::string_view evidence_blob) {
-  Result<std::vector<map::Speed>> speeds = snapshot::decode_speeds(map_, region_, speeds_blob);
-  if (!speeds) return error_of(speeds);
-  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map_, region_, evidence_blob);
-  if (!evidence) return error_of(evidence);
-  return traffic_.restore({std::move(*speeds), std::move(*evidence)}, start_.made_unix_ms());
-}
-
 size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) {
   size_t new_fixes = 0;
 
@@ -72,6 +64,12 @@ size_t Tracker::add(const store::RegionRead::Item& item) {
   if (!received_ms) {
     spdlog::error("region {} passes over batch {}: {}", region_, item.receipt.text(), received_ms.error().message);
     return 0;
+  }
+  if (item.foreign) {
+    std::erase_if(unpacked_, [this](const traffic::Fix& fix) {
+      return std::ranges::count(map_.region_grid().near(fix.place), region_) == 0;
+    });
+    if (unpacked_.empty()) return 0;
   }
   const bool replayed = sealed_.covers(item.receipt);
   traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);

@@ -3,7 +3,6 @@
 #include <deque>
 #include <optional>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "snapshot/snapshot.h"
@@ -28,7 +27,7 @@ class Tracker {
   Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start);
 
   // Takes the speeds and evidence of `start`. Call it first, or not at all.
-  Result<> restore(std::string_view speeds_blob, std::string_view evidence_blob);
+  Result<> restore(const traffic::Estimate& estimate) { return traffic_.restore(estimate, start_.made_unix_ms()); }
 
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);

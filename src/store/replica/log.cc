@@ -150,8 +150,9 @@ void Log::drop_orphans(Position last_kept) {
 void Log::tally(const Entry& entry) {
   epoch_ends_[entry.position().epoch] = entry.position().index;
   const Instant now = scope_.now();
-  if (stretches_.empty() || now - stretches_.back().arrived > kStretchTime || stretches_.back().bytes > kStretchBytes) {
-    stretches_.push_back({.arrived = now});
+  if (stretches_.empty() || now - stretches_.back().arrived > kStretchTime || stretches_.back().bytes > kStretchBytes ||
+      stretches_.back().map != entry.map()) {
+    stretches_.push_back({.arrived = now, .map = entry.map()});
   }
   Stretch& stretch = stretches_.back();
   stretch.last = entry.position();

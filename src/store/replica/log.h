@@ -19,6 +19,8 @@ class Log {
     Position last;
     Instant arrived;
     uint64_t bytes = 0;
+    // Of all its entries.
+    MapKey map;
     IdVector<RegionId, uint32_t> region_bytes;
   };
 

@@ -73,7 +73,7 @@ void Logs::take(pb::Page& page) {
 
 void Logs::cover(ManifestPtr committed) {
   covered_ = committed->covered_everywhere();
-  for (const Coverage& region : committed->coverage) covered_anywhere_.extend(region);
+  covered_anywhere_.extend(committed->covered_anywhere());
   committed_ = std::move(committed);
 }
 
@@ -112,7 +112,7 @@ IdVector<RegionId, Backlog> Logs::backlog() const {
   for (const auto& [writer, log] : logs_) {
     for (const Log::Stretch& stretch : log.stretches()) {
       const Position last = roster_.cut_off({writer, stretch.last});
-      if (last <= covered_.of(writer)) continue;
+      if (last <= covered_.of(writer) || stretch.map != committed_map()) continue;
       backlog.resize(std::max(backlog.size(), stretch.region_bytes.size()));
       for (const RegionId region : stretch.region_bytes.ids()) {
         if (stretch.region_bytes[region] == 0 || last <= coverage_of(region).of(writer)) continue;
@@ -124,11 +124,11 @@ IdVector<RegionId, Backlog> Logs::backlog() const {
   return backlog;
 }
 
-uint64_t Logs::bytes_beyond(const Coverage& coverage, RegionId region) const {
+uint64_t Logs::bytes_beyond(const Coverage& coverage, MapKey map, RegionId region) const {
   uint64_t bytes = 0;
   for (const auto& [writer, log] : logs_) {
     for (const Log::Stretch& stretch : log.stretches()) {
-      if (stretch.last > coverage.of(writer) && stretch.region_bytes.ids().contains(region))
+      if (stretch.last > coverage.of(writer) && stretch.map == map && stretch.region_bytes.ids().contains(region))
         bytes += stretch.region_bytes[region];
     }
   }

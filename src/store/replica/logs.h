@@ -31,13 +31,15 @@ class Logs {
   void cover(ManifestPtr committed);
   // What that manifest has in any of its regions.
   const Coverage& covered_anywhere() const { return covered_anywhere_; }
+  // The map whose regions have a backlog().
+  MapKey committed_map() const { return committed_ ? committed_->map : kFirstMap; }
   // Drops covered entries that are out of time or room, oldest first.
   void trim(bool short_of_space);
   void shrink_caches();
 
   IdVector<RegionId, Backlog> backlog() const;
   // Rounded up to whole stretches.
-  uint64_t bytes_beyond(const Coverage& coverage, RegionId region) const;
+  uint64_t bytes_beyond(const Coverage& coverage, MapKey map, RegionId region) const;
   // What trimming cannot free.
   uint64_t uncovered_bytes() const;
 

@@ -283,6 +283,7 @@ Result<> Node::check_may_append(const Entry& batch) const {
   if (uncovered_bytes_ > budgets.probe_bytes) {
     return refusal(Code::kResourceExhausted, 2s, "{} MiB of probes are waiting for a snapshot", uncovered_bytes_ >> 20);
   }
+  if (batch.map() != logs_.committed_map()) return {};
   for (size_t index = 0; index < batch.part_count(); ++index) {
     const RegionId region = batch.part(index).region;
     if (status_->backlog.ids().contains(region) && status_->backlog[region].age > budgets.backlog_time) {

@@ -10,24 +10,43 @@ constexpr size_t kMaxBounds = 64;
 constexpr size_t kPageBytes = size_t{8} << 20;
 constexpr size_t kRegionBytes = size_t{1} << 20;
 
-// Copies a region's parts after `from` into the reply, and returns how far it got.
-Position copy_parts(const Log::Page& page, Receipt from, RegionId region, pb::RegionRead& read, std::string& data) {
+template <typename Visit>
+void for_each_selected(const Entry& entry, const pb::Cursor& cursor, Visit visit) {
+  const auto visit_region = [&](uint32_t region) {
+    if (const std::optional<std::string_view> part = entry.find(RegionId{region})) visit(*part);
+  };
+  const pb::Selection& selection = cursor.selection();
+  if (entry.map().value == selection.map()) return visit_region(cursor.region());
+  for (const pb::Overlap& overlap : selection.overlaps()) {
+    if (entry.map().value != overlap.map()) continue;
+    for (const uint32_t region : overlap.regions()) visit_region(region);
+    return;
+  }
+  if (!selection.all_of_other_maps()) return;
+  for (size_t index = 0; index < entry.part_count(); ++index) visit(entry.part(index).bytes);
+}
+
+// Copies the cursor's parts after `from` into the reply, and returns how far it got.
+Position copy_parts(const Log::Page& page, Receipt from, const pb::Cursor& cursor, pb::RegionRead& read,
+                    std::string& data) {
   const size_t start = data.size();
   pb::Run* run = nullptr;
   for (const EntryPtr& entry : page.entries) {
     const Position position = entry->position();
     if (position <= from.position) continue;
-    const std::optional<std::string_view> part = entry->find(region);
-    if (!part) continue;
-    if (run == nullptr || run->epoch() != position.epoch) {
-      run = read.add_runs();
-      run->set_writer(from.writer.value);
-      run->set_epoch(position.epoch);
-      run->set_offset(data.size());
-    }
-    run->add_indexes(position.index);
-    run->add_sizes(part->size());
-    data.append(*part);
+    const bool foreign = entry->map().value != cursor.selection().map();
+    for_each_selected(*entry, cursor, [&](std::string_view part) {
+      if (run == nullptr || run->epoch() != position.epoch || run->foreign() != foreign) {
+        run = read.add_runs();
+        run->set_writer(from.writer.value);
+        run->set_epoch(position.epoch);
+        run->set_offset(data.size());
+        run->set_foreign(foreign);
+      }
+      run->add_indexes(position.index);
+      run->add_sizes(part.size());
+      data.append(part);
+    });
     if (data.size() - start >= kRegionBytes) return position;
   }
   return page.through;
@@ -57,8 +76,10 @@ net::Task<Result<pb::ReadReply>> Reads::on_read(pb::ReadRequest& request) {
     pb::RegionRead& read = *reply.mutable_regions(index);
     cursors[index].save(*read.mutable_coverage());
     read.set_more(!cursors[index].covers(limits));
-    if (read.more())
-      read.set_unread_bytes(logs_.bytes_beyond(cursors[index], RegionId{request.cursors(index).region()}));
+    if (!read.more()) continue;
+    const pb::Cursor& asked = request.cursors(index);
+    read.set_unread_bytes(
+        logs_.bytes_beyond(cursors[index], MapKey{asked.selection().map()}, RegionId{asked.region()}));
   }
   if (complete_as_of)
     reply.set_complete_age_us(std::chrono::ceil<std::chrono::microseconds>(scope_.now() - *complete_as_of).count());
@@ -115,8 +136,8 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
       page = co_await logs_.of(limit.writer).read(from.position, limit.position, kPageBytes);
     pb::RegionRead& read = *reply.mutable_regions(index);
     if (from.position < page.after) read.set_skipped(true);
-    const RegionId region{request.cursors(index).region()};
-    cursors[index].extend(Receipt{limit.writer, copy_parts(page, from, region, read, *reply.mutable_data())});
+    const Position reached = copy_parts(page, from, request.cursors(index), read, *reply.mutable_data());
+    cursors[index].extend(Receipt{limit.writer, reached});
   }
 }
 

@@ -32,7 +32,7 @@ void History::read(const std::string& reader_name, const Coverage& from, const s
   Reader& reader = readers_.try_emplace(reader_name, Reader{.region = read.region}).first->second;
   expect(read.coverage.covers(from), "a read went backwards");
   reader.reached = read.coverage;
-  for (const auto& [receipt, bytes] : read.items) {
+  for (const auto& [receipt, bytes, foreign] : read.items) {
     size_t batch = batches_.size();
     std::from_chars(bytes.data(), bytes.data() + bytes.size(), batch);
     if (batch >= batches_.size() || !bytes.starts_with(fmt::format("{} {} ", batch, read.region)))

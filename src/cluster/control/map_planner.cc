@@ -1,0 +1,125 @@
+#include "cluster/control/map_planner.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace kestrel::cluster {
+namespace {
+
+// For calls that are under way, and callers whose view is a little old.
+constexpr Duration kLinger = 5s;
+// How long nodes that lack the map may hold up a switch.
+constexpr Duration kSpreadPatience = 20s;
+constexpr size_t kMostNamed = 5;
+
+std::vector<std::string> names_lacking(Members living, const std::string& map_id) {
+  std::vector<std::string> names;
+  for (const Member* member : living) {
+    if (!member->has(key_of_map(map_id))) names.push_back(member->node.name());
+  }
+  return names;
+}
+
+// Most ingest nodes, and half of each other role.
+bool have_enough(Members living, MapKey map) {
+  return std::ranges::all_of(std::array{pb::INGEST, pb::TRAFFIC, pb::QUERY}, [&](pb::Role role) {
+    const size_t all = std::ranges::count(living, role, [](const Member* member) { return member->node.role(); });
+    return 2 * workers_among(living, role, map).size() >= all + (role == pb::INGEST ? 1 : 0);
+  });
+}
+
+std::string spreading(Members living, const std::string& map_id) {
+  std::vector<std::string> names = names_lacking(living, map_id);
+  if (names.empty()) return {};
+  const size_t lacking = names.size();
+  names.resize(std::min(lacking, kMostNamed));
+  return fmt::format("map {} has reached {} of {} nodes; waiting for {}{}", map_id, living.size() - lacking,
+                     living.size(), fmt::join(names, ", "), lacking > kMostNamed ? " and more" : "");
+}
+
+}  // namespace
+
+void MapPlanner::plan(Members living, const Rollout& rollout, Instant now) {
+  const pb::Maps& maps = roster_.maps();
+  keep_placed(maps.committed(), now);
+  if (rollout.servable() > 0) keep_placed(served_, now);
+  if (rollout.servable() == 0 || !placed_.contains(served_)) served_ = maps.committed();
+  if (has_spread(living, now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
+  std::erase_if(placed_, [&](const auto& entry) { return now - entry.second.last_needed > kLinger; });
+  for (auto& [id, placed] : placed_) placed.placement.plan(living, rollout.due(), coming_loads(id), now);
+}
+
+bool MapPlanner::follow_rollout(SnapshotId servable) {
+  const pb::Maps& maps = roster_.maps();
+  if (served_ == maps.committed() || servable < maps.switched_at() || !placed_.contains(maps.committed())) return false;
+  served_ = maps.committed();
+  spdlog::info("calls now go to map {}", served_);
+  return true;
+}
+
+const Placement* MapPlanner::find(const std::string& map_id) const {
+  const auto found = placed_.find(map_id);
+  return found == placed_.end() ? nullptr : &found->second.placement;
+}
+
+void MapPlanner::keep_placed(const std::string& map_id, Instant now) {
+  if (const auto found = placed_.find(map_id); found != placed_.end()) {
+    found->second.last_needed = now;
+  } else if (const pb::MapShape* shape = roster_.shape_of(map_id)) {
+    placed_.emplace(map_id, Placed{{*shape, now}, now});
+  }
+}
+
+// Placing it sooner would give all its regions to the first few nodes.
+bool MapPlanner::has_spread(Members living, Instant now) {
+  const std::string& wanted = roster_.maps().wanted();
+  if (wanted.empty() || !have_enough(living, key_of_map(wanted))) {
+    enough_since_.reset();
+    return false;
+  }
+  enough_since_ = enough_since_.value_or(now);
+  return names_lacking(living, wanted).empty() || now - *enough_since_ > kSpreadPatience;
+}
+
+// So that a busy region has its replicas before the calls come.
+std::vector<double> MapPlanner::coming_loads(const std::string& map_id) const {
+  const Placement* served = find(served_);
+  const pb::MapShape* shape = roster_.shape_of(map_id);
+  if (map_id == served_ || served == nullptr || shape == nullptr) return {};
+  std::vector<double> loads(find(map_id)->replicas().size());
+  for (const pb::MapShape::Share& share : shape->shares()) {
+    const RegionId from{share.from()};
+    if (!served->replicas().ids().contains(from) || share.to() >= loads.size()) continue;
+    loads[share.to()] += share.share() * served->replicas()[from].load;
+  }
+  return loads;
+}
+
+void MapPlanner::write(pb::Layout& layout) const {
+  layout.set_map(served_);
+  for (const auto& [id, placed] : placed_) {
+    if (id == served_) {
+      placed.placement.write(*layout.mutable_regions());
+      continue;
+    }
+    pb::OtherMap& other = *layout.add_other_maps();
+    other.set_map(id);
+    other.set_ready(id == roster_.maps().wanted() && placed.placement.is_ready());
+    placed.placement.write(*other.mutable_regions());
+  }
+}
+
+std::string MapPlanner::progress(Members living) const {
+  const pb::Maps& maps = roster_.maps();
+  if (served_ != maps.committed()) return fmt::format("the first snapshot of map {} is spreading", maps.committed());
+  if (maps.wanted().empty()) return maps.staged().empty() ? "" : spreading(living, maps.staged());
+  const Placement* next = find(maps.wanted());
+  if (next == nullptr) return spreading(living, maps.wanted());
+  if (next->is_ready()) return fmt::format("traffic is being carried over to map {}", maps.wanted());
+  return fmt::format("query nodes are loading {} of the {} regions of map {}", next->unsettled(),
+                     next->replicas().size(), maps.wanted());
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/control/placement.h"
+#include "cluster/control/rollout.h"
+
+namespace kestrel::cluster {
+
+// Decides which maps are placed, and which of them gets the calls. Usually there is one. A map that is wanted is placed
+// beside it once enough nodes have the file, and takes the calls once its first snapshot is rolled out. It does no I/O.
+class MapPlanner {
+ public:
+  // Borrows the roster. `served` is the last controller's choice, or empty.
+  MapPlanner(const Roster& roster, std::string served) : roster_(roster), served_(std::move(served)) {}
+
+  // One step.
+  void plan(Members living, const Rollout& rollout, Instant now);
+  // Serves the committed map if `servable` is a snapshot of it. Returns whether that is a change.
+  bool follow_rollout(SnapshotId servable);
+
+  const std::string& served() const { return served_; }
+  // Null unless the map is placed.
+  const Placement* find(const std::string& map_id) const;
+
+  void write(pb::Layout& layout) const;
+  // For Status::map_progress.
+  std::string progress(Members living) const;
+
+ private:
+  struct Placed {
+    Placement placement;
+    Instant last_needed;
+  };
+
+  void keep_placed(const std::string& map_id, Instant now);
+  bool has_spread(Members living, Instant now);
+  std::vector<double> coming_loads(const std::string& map_id) const;
+
+  const Roster& roster_;
+  std::string served_;
+  std::map<std::string, Placed> placed_;
+  // Since when enough nodes have had the wanted map to go on without the rest.
+  std::optional<Instant> enough_since_;
+};
+
+}  // namespace kestrel::cluster

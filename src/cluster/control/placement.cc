@@ -1,0 +1,60 @@
+#include "cluster/control/placement.h"
+
+#include <algorithm>
+
+namespace kestrel::cluster {
+namespace {
+
+// How long slow replicas may hold up a switch once every region has one.
+constexpr Duration kReplicaPatience = 30s;
+
+std::span<const uint32_t> sizes_in(const pb::MapShape& shape) {
+  return {shape.region_segments().data(), static_cast<size_t>(shape.region_segments_size())};
+}
+
+}  // namespace
+
+std::vector<const Member*> workers_among(Members living, pb::Role role, MapKey map) {
+  std::vector<const Member*> workers;
+  std::ranges::copy_if(living, std::back_inserter(workers),
+                       [&](const Member* member) { return member->node.role() == role && member->has(map); });
+  return workers;
+}
+
+Placement::Placement(const pb::MapShape& shape, Instant now)
+    : map_(key_of_map(shape.map())), replicas_(map_, sizes_in(shape), now), owners_(map_, sizes_in(shape), now) {}
+
+void Placement::plan(Members living, SnapshotId due, std::span<const double> coming_loads, Instant now) {
+  const std::vector<const Member*> query_nodes = workers_among(living, pb::QUERY, map_);
+  replicas_.plan(query_nodes, due, coming_loads, now);
+  owners_.plan(workers_among(living, pb::TRAFFIC, map_), now);
+  judge_readiness(query_nodes, now);
+}
+
+void Placement::judge_readiness(Members query_nodes, Instant now) {
+  const size_t takers = std::ranges::count_if(query_nodes, [](const Member* one) { return !one->node.draining(); });
+  unsettled_ = std::ranges::count_if(replicas(), [&](const ReplicaSet& set) {
+    return !set.is_settled() || set.serving() < std::min(kLeastReplicas, takers);
+  });
+  if (std::ranges::any_of(replicas(), [](const ReplicaSet& set) { return set.serving() == 0; })) {
+    answerable_since_.reset();
+    ready_ = false;
+    return;
+  }
+  answerable_since_ = answerable_since_.value_or(now);
+  // Replicas go on moving for the sake of balance, which is no reason to wait again.
+  ready_ = ready_ || unsettled_ == 0 || now - *answerable_since_ > kReplicaPatience;
+}
+
+void Placement::write(google::protobuf::RepeatedPtrField<pb::RegionPlacement>& regions) const {
+  for (const ReplicaSet& set : replicas()) {
+    pb::RegionPlacement& region = *regions.Add();
+    for (const Holder& holder : set.holders) {
+      region.add_holders(holder.member->index);
+      if (holder.serving) region.add_replicas(holder.member->index);
+    }
+    if (const Member* owner = owners()[set.region].owner) region.set_owner(owner->index);
+  }
+}
+
+}  // namespace kestrel::cluster

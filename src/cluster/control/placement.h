@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/control/owner_planner.h"
+#include "cluster/control/replica_planner.h"
+
+namespace kestrel::cluster {
+
+// The live nodes of one role that have a map.
+std::vector<const Member*> workers_among(Members living, pb::Role role, MapKey map);
+
+// Who holds and who owns the regions of one map. It does no I/O.
+class Placement {
+ public:
+  Placement(const pb::MapShape& shape, Instant now);
+
+  // One step. See ReplicaPlanner::plan.
+  void plan(Members living, SnapshotId due, std::span<const double> coming_loads, Instant now);
+
+  const IdVector<RegionId, ReplicaSet>& replicas() const { return replicas_.regions(); }
+  const IdVector<RegionId, OwnerPlanner::Ownership>& owners() const { return owners_.regions(); }
+  // How many regions still lack a replica that they are meant to have.
+  size_t unsettled() const { return unsettled_; }
+  // Whether calls could move to this map: every region has all its replicas, or has had one for a good while.
+  bool is_ready() const { return ready_; }
+
+  void write(google::protobuf::RepeatedPtrField<pb::RegionPlacement>& regions) const;
+
+ private:
+  void judge_readiness(Members query_nodes, Instant now);
+
+  MapKey map_;
+  ReplicaPlanner replicas_;
+  OwnerPlanner owners_;
+  size_t unsettled_ = 0;
+  std::optional<Instant> answerable_since_;
+  bool ready_ = false;
+};
+
+}  // namespace kestrel::cluster

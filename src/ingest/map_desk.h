@@ -1,0 +1,32 @@
+#pragma once
+
+#include "ingest/orders.h"
+#include "map/library.h"
+#include "snapshot/bulletin.h"
+#include "snapshot/peers.h"
+
+namespace kestrel::ingest {
+
+// Serves OrderMap. Belongs to its loop, apart from the constructor. Borrows its arguments.
+class MapDesk {
+ public:
+  MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
+          const snapshot::Peers& peers, const snapshot::Bulletin& bulletin);
+
+ private:
+  using Call = net::Call<snapshot::pb::OrderMapRequest, snapshot::pb::Empty>;
+
+  net::Task<> answer(Call call);
+  Result<snapshot::pb::MapOrder> plan(const snapshot::pb::OrderMapRequest& request,
+                                      const snapshot::pb::Manifest& known);
+  Result<> check_switch(const snapshot::pb::OrderMapRequest& request, const snapshot::pb::Manifest& known) const;
+
+  const map::Library& maps_;
+  store::Replica& replica_;
+  const snapshot::Peers& peers_;
+  const snapshot::Bulletin& bulletin_;
+  OrderVersions versions_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,59 @@
+#include "snapshot/basis.h"
+
+#include <algorithm>
+
+#include "snapshot/format.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+pb::Manifest blank_manifest(const std::string& map_id, size_t region_count) {
+  pb::Manifest blank;
+  blank.set_version(kManifestVersion);
+  blank.set_map(map_id);
+  for (size_t region = 0; region < region_count; ++region) blank.add_seals();
+  return blank;
+}
+
+}  // namespace
+
+Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initial) {
+  std::vector<store::ManifestPtr> all = accepted.furthest;
+  if (accepted.newest_committed) all.insert(all.begin(), accepted.newest_committed);
+  Basis basis;
+  for (const store::ManifestPtr& stored : all) {
+    Result<pb::Manifest> manifest = from_stored(*stored);
+    if (!manifest) return error_of(manifest);
+    basis.last_id_ = std::max(basis.last_id_, stored->id);
+    basis.known_.push_back({std::move(*manifest), stored, stored->covered_anywhere()});
+  }
+  if (basis.known_.empty()) {
+    basis.committed_ = blank_manifest(initial.id(), initial.regions().size());
+  } else {
+    const pb::Manifest& first = basis.known_.front().manifest;
+    basis.committed_ = accepted.newest_committed ? first : blank_manifest(first.map(), first.seals_size());
+  }
+  return basis;
+}
+
+bool Basis::has_manifest_of(std::string_view map_id) const {
+  return std::ranges::any_of(known_, [&](const Known& known) { return known.manifest.map() == map_id; });
+}
+
+store::Coverage Basis::at_least(std::string_view map_id, RegionId region) const {
+  store::Coverage coverage;
+  for (const Known& known : known_) {
+    coverage.extend(known.manifest.map() == map_id ? known.stored->coverage[region] : known.covered_anywhere);
+  }
+  return coverage;
+}
+
+const pb::Manifest* Basis::far_enough(std::string_view map_id, RegionId region) const {
+  const store::Coverage needed = at_least(map_id, region);
+  const auto found = std::ranges::find_if(known_, [&](const Known& known) {
+    return known.manifest.map() == map_id && known.stored->coverage[region].covers(needed);
+  });
+  return found == known_.end() ? nullptr : &found->manifest;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "map/map.h"
+#include "snapshot/snapshot.pb.h"
+#include "store/client.h"
+
+namespace kestrel::snapshot {
+
+// What the next manifest builds on: all that a majority of the store has accepted.
+class Basis {
+ public:
+  // `initial` is the map for a cluster that has no manifest at all.
+  static Result<Basis> from(const store::Accepted& accepted, const map::Map& initial);
+
+  SnapshotId last_id() const { return last_id_; }
+  // The newest committed manifest, or a blank one.
+  const pb::Manifest& committed() const { return committed_; }
+  // Whether a manifest of this map has been accepted, and so may have been committed.
+  bool has_manifest_of(std::string_view map_id) const;
+
+  // What a region of a map must cover.
+  store::Coverage at_least(std::string_view map_id, RegionId region) const;
+  // An accepted manifest whose seal of that region covers as much, or null. If the committed one does, it is that.
+  const pb::Manifest* far_enough(std::string_view map_id, RegionId region) const;
+
+ private:
+  struct Known {
+    pb::Manifest manifest;
+    store::ManifestPtr stored;
+    store::Coverage covered_anywhere;
+  };
+
+  SnapshotId last_id_ = 0;
+  pb::Manifest committed_;
+  // The committed one comes first.
+  std::vector<Known> known_;
+};
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,95 @@
+#include "snapshot/map_bridge.h"
+
+#include <algorithm>
+
+#include "map/region_shares.h"
+#include "map/same_road.h"
+#include "snapshot/format.h"
+#include "snapshot/map_history.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr size_t kMostPairs = 4;
+
+// A seal with no blobs, from which reading misses nothing that any of `seals` lacks.
+pb::Seal earliest_of(const std::vector<const pb::Seal*>& seals) {
+  store::Coverage coverage{seals.front()->coverage()};
+  store::Coverage replay_from{seals.front()->replay_from()};
+  pb::Seal earliest;
+  for (const pb::Seal* seal : seals) {
+    coverage.intersect(store::Coverage{seal->coverage()});
+    replay_from.intersect(store::Coverage{seal->replay_from()});
+    earliest.set_made_unix_ms(std::max(earliest.made_unix_ms(), seal->made_unix_ms()));
+  }
+  coverage.save(*earliest.mutable_coverage());
+  replay_from.save(*earliest.mutable_replay_from());
+  return earliest;
+}
+
+}  // namespace
+
+// Reading all of a batch is always right, and naming the overlaps only saves work.
+store::pb::Selection MapBridge::selection(const pb::Manifest& manifest, RegionId region) {
+  store::pb::Selection selection;
+  selection.set_map(stored_key(manifest).value);
+  selection.set_all_of_other_maps(true);
+  const auto add_overlap = [&](MapKey map, const auto& regions) {
+    store::pb::Overlap& overlap = *selection.add_overlaps();
+    overlap.set_map(map.value);
+    for (const RegionId source : regions) overlap.add_regions(source.value);
+  };
+
+  const std::string other = next_map(manifest).empty() ? manifest.maps().previous() : std::string{next_map(manifest)};
+  const Result<const Sources*> found = sources(manifest.map(), region, other);
+  if (found) add_overlap(stored_key(manifest, other), (*found)->all);
+  // The first map's batches include the operators' orders, which are not for owners.
+  if (stored_key(manifest) != store::kFirstMap && !(found && other == manifest.maps().first())) {
+    add_overlap(store::kFirstMap, IdRange<RegionId>{RegionId{0}, orders_region(manifest)});
+  }
+  return selection;
+}
+
+Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request) {
+  const Result<const Sources*> found = sources(request.map(), RegionId{request.region()}, served.map());
+  if (!found) return error_of(found);
+  const auto seal_of = [&](RegionId region) -> const pb::Seal& { return served.seals(static_cast<int>(region.value)); };
+
+  pb::Inheritance& inheritance = *request.mutable_inheritance();
+  inheritance.set_map(served.map());
+  std::vector<const pb::Seal*> seals;
+  for (const RegionId region : (*found)->all) {
+    const pb::Seal& seal = *seals.emplace_back(&seal_of(region));
+    if (is_blank(seal)) continue;
+    pb::Inheritance::Source& source = *inheritance.add_sources();
+    source.set_region(region.value);
+    source.set_speeds(seal.speeds());
+    source.set_evidence(seal.evidence());
+  }
+  // No batch of the old map has anything for a region that lies off it, so any seal will do for a start.
+  if (seals.empty()) seals.push_back(&served.seals(0));
+  *request.mutable_previous() = earliest_of(seals);
+  if ((*found)->main.valid()) request.mutable_previous()->set_fixes_unix_ms(seal_of((*found)->main).fixes_unix_ms());
+  return {};
+}
+
+Result<const MapBridge::Sources*> MapBridge::sources(const std::string& map_id, RegionId region,
+                                                     const std::string& other_id) {
+  const std::pair ids{map_id, other_id};
+  if (const auto known = known_.find(ids); known != known_.end()) return &known->second[region];
+  const Result<map::Map> map = maps_.find(map_id);
+  const Result<map::Map> other = maps_.find(other_id);
+  if (!map || !other) return error_of(map ? other : map);
+
+  if (known_.size() == kMostPairs) known_.clear();
+  IdVector<RegionId, Sources>& table = known_[ids];
+  for (const RegionId each : map->regions()) {
+    const map::RegionShares shares = map::shares_of(*map, each, *other);
+    const auto largest = std::ranges::max_element(shares, {}, [](const auto& share) { return share.second; });
+    table.push_back(
+        {map::regions_overlapping(*other, *map, each), largest == shares.end() ? RegionId{} : largest->first});
+  }
+  return &table[region];
+}
+
+}  // namespace kestrel::snapshot
