@@ -23,26 +23,30 @@ trips on the two maps (200 random sources each, all targets within 15 minutes) w
 if it had started there, which reopened the shortcut. A drawn test found it. Public components under 1,000 segments now
 count as part of the zone, at the price of 654 more copies on Porto.
 
-**What remains.** On Porto 0.86% of those trips became more than a minute longer, the worst by 19 minutes; on Malta
+**The harm.** On Porto 0.86% of those trips became more than a minute longer, the worst by 19 minutes; on Malta
 0.05%. Porto's worst cases pass over ten ways tagged plainly `highway=service`, and the tags do not say whether those
 are real through roads.
 
-**Tried: opening the service roads that save a long way round** (`experiments/through_roads.patch`). From every gate it
-searches through the zone and round it, and makes a passage public where that saves more than a limit. Destination-only
-roads stay closed. Passages opened:
+**The cure: opening the service roads that save a long way round.** From every gate the import searches through the zone
+and round it, and makes a passage public where that saves more than a limit. Destination-only roads stay closed.
 
-| Saves over | Porto | Malta | Generated, 2 M | Generated, 20 M |
+Two samples on Porto, at free flow: 226,650 trips under 15 minutes between 1,000 random roads, against a map with no
+ban at all; and every stretch of 2 minutes or more in the first 15 minutes of 998 real taxi trips, against its real time.
+
+| Opens | Random trips over 1 minute longer | Over 3 minutes | Taxi trips whose stretches moved by 30 s | Those stretches' mean error |
 |---|---|---|---|---|
-| 2 minutes | 121 | 34 | 6,865 | |
-| 3 minutes | 65 | 17 | 2,054 | |
-| 5 minutes | 26 | 7 | 273 | |
-| 10 minutes | 11 | | 0 | 2 |
-| 15 minutes | 2 | | 0 | |
+| Nothing | 0.55% | 0.30% | | |
+| What saves 1 minute | 0.01% | 0 | 14 | 169 s to 135 s |
+| 2 minutes | 0.01% | 0 | 10 | 170 s to 116 s |
+| **3 minutes** | 0.01% | 0 | 6 | 225 s to 123 s |
+| 5 minutes | 0.02% | 0 | 2 | 359 s to 95 s |
+| 3 minutes, only ways with no `service` tag | | | 1 | 234 s to 171 s |
+| Everything | 0 | 0 | 21 | 133 s to 130 s |
 
-It is not shipped, because even a limit of 10 minutes changes a generated map, and all benchmarks are compared on those.
-Names cannot tell the two apart: generated service roads have none, and nor do 23 of Porto's worst 26 passages.
-The harm is real but local, as all 11 over ten minutes seem by their ids to be one group of ways (OSM way 293433676 and
-its neighbours). The way forward is to open only ways with no `service=*` tag, and to have the generator tag its own.
+The taxis are few, and cannot choose between 2 and 3 minutes. They did refute the guess that a `service` tag marks the
+rat runs: two drove in 75 and 105 s, by ways tagged `driveway`, where the ban gave 247 and 268 s. Leaving parking aisles
+closed changed no taxi figure. The generator tags its service roads as such, so generated maps keep their ids; without
+that, 2,054 passages would open in 2 M segments.
 
 **A consequence.** A zone's originals can only be left and its copies only entered, so neither is in the main strong
 component. Code that looks for islands has to take an original and its copies together.

@@ -165,6 +165,7 @@ class Neighbourhood {
     Random& random = downtown_ ? of_line : random_;
 
     Tags tags{{"highway", service ? "service" : "residential"}};
+    if (service) tags.emplace_back("service", "parking_aisle");
     if (!service) tags.emplace_back("name", road_name(random, ends_on_road || downtown_ ? "Street" : "Close"));
     if (!service && random.chance(0.3)) tags.emplace_back("maxspeed", random.chance(0.5) ? "30" : "40");
     if (ends_on_road && random.chance(style_.one_way)) {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "import/copies.h"
+#include "import/through_roads.h"
 #include "import/turns.h"
 #include "map/strong_components.h"
 
@@ -26,12 +27,19 @@ struct Gate {
   bool inward;
 };
 
+bool may_be_through_road(const Segment& segment) {
+  return !is_local(segment) || (segment.has(Segment::kAccessRoad) && !segment.has(Segment::kDestinationOnly));
+}
+
 class Zones {
  public:
-  explicit Zones(const RoadNetwork& network)
+  // `through_roads` is ascending, and they count as public.
+  Zones(const RoadNetwork& network, std::span<const SegmentId> through_roads)
       : network_(network),
         zones_(network.junctions.size()),
-        components_(map::strong_components(network, [&](SegmentId id) { return !is_local(network.segments[id]); })) {
+        components_(map::strong_components(network, [&](SegmentId id) {
+          return !is_local(network.segments[id]) || std::ranges::binary_search(through_roads, id);
+        })) {
     find_inside();
     for (const SegmentId id : network.segments.ids()) {
       if (inside_[id]) zones_.union_set(network.segments[id].tail.value, network.segments[id].head.value);
@@ -49,6 +57,16 @@ class Zones {
   // Whether `outside` is on the main network of the shortcut that holds `inside`.
   bool is_main(SegmentId outside, SegmentId inside) {
     return components_.of[outside] == main_component_.at(zone_at(network_.segments[inside].tail));
+  }
+
+  IdVector<SegmentId, Passage> passages() {
+    IdVector<SegmentId, Passage> passages;
+    for (const SegmentId id : network_.segments.ids()) {
+      const Segment& segment = network_.segments[id];
+      const bool may_open = is_in_shortcut(id) && may_be_through_road(segment);
+      passages.add(may_open ? Passage::kService : inside_[id] != 0 ? Passage::kBarred : Passage::kMain);
+    }
+    return passages;
   }
 
  private:
@@ -100,10 +118,16 @@ class Zones {
   std::unordered_map<uint32_t, uint32_t> main_component_;
 };
 
+Zones find_zones(const RoadNetwork& network) {
+  Zones zones{network, {}};
+  const std::vector<SegmentId> through_roads = find_through_roads(network, zones.passages());
+  return through_roads.empty() ? std::move(zones) : Zones{network, through_roads};
+}
+
 }  // namespace
 
 void block_rat_runs(RoadNetwork& network) {
-  Zones zones{network};
+  Zones zones = find_zones(network);
   const IdRange<SegmentId> before = network.segments.ids();
   IdVector<SegmentId, SegmentId> copy_of(before.size());
   SegmentId next_copy = before.last;

@@ -9,6 +9,7 @@ namespace kestrel::import {
 // A *zone* is a connected group of such roads, with any few public streets behind them. A car that enters one from the
 // main network drives on copies, which have no turns back onto that network; a car that starts inside drives on the
 // originals. A zone with one gate is no shortcut and gets no copies. Whatever could be reached before still can.
+// A service road that saves a long way round is taken for a through road, and is in no zone.
 void block_rat_runs(map::RoadNetwork& network);
 
 }  // namespace kestrel::import

@@ -121,7 +121,9 @@ bool goes_against(std::string_view oneway, size_t direction) {
 }
 
 uint16_t flags_of(const Tags& tags) {
-  return (tags.get("highway").ends_with("_link") ? Segment::kLink : 0) |
+  const bool is_access_road =
+      tags.get("highway") == "service" && !is_one_of(tags.get("service"), {"parking_aisle", "drive-through"});
+  return (is_access_road ? Segment::kAccessRoad : 0) | (tags.get("highway").ends_with("_link") ? Segment::kLink : 0) |
          (is_roundabout(tags) ? Segment::kRoundabout : 0) | (tags.says_yes("bridge") ? Segment::kBridge : 0) |
          (tags.says_yes("tunnel") && tags.get("tunnel") != "building_passage" ? Segment::kTunnel : 0);
 }

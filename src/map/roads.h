@@ -45,7 +45,8 @@ struct Segment {
     kTunnel = 1 << 5,
     kBridge = 1 << 6,
     kDestinationOnly = 1 << 7,
-    kIsland = 1 << 8,  // In a tiny strongly connected piece, which snapping avoids. Set when the map is prepared.
+    kIsland = 1 << 8,      // In a tiny strongly connected piece, which snapping avoids. Set when the map is prepared.
+    kAccessRoad = 1 << 9,  // A service road that is no parking aisle or drive-through, and so may be a through road.
   };
 
   bool has(Flag flag) const { return (flags & flag) != 0; }

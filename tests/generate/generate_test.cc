@@ -44,7 +44,7 @@ double connected_share(const map::RoadNetwork& network) {
 
 // Benchmarks of different versions are comparable only while these hold.
 TEST(Generate, TheMapsAreFrozen) {
-  EXPECT_EQ(hash_of_xml({.segments = 300'000, .metros = 3}), 1927049935934152259U);
+  EXPECT_EQ(hash_of_xml({.segments = 300'000, .metros = 3}), 13648147036166197491U);
   EXPECT_EQ(hash_of_xml({.segments = 10'000, .grid = true}), 279883819564768233U);
 }
 

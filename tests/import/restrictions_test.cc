@@ -126,11 +126,11 @@ TEST(Restrictions, ThatOverlapBanExactlyTheirPaths) {
   }
 }
 
-// The way round by P and Q is far longer than the shortcut from B to C.
+// The way round by P and Q is about two minutes longer than the shortcut from B to C.
 DrawnOsm shortcut(std::string_view tags) {
   return DrawnOsm{{"A B X Y C D",  //
                    "    Z      ",  //
-                   "", "", "", "", "", "  P     Q  "}}
+                   "", "", "  P     Q  "}}
       .way("AB")
       .way("BPQC")
       .way("CD")
@@ -148,6 +148,19 @@ TEST(RatRuns, LocalRoadsCarryNoThroughTrafficButCanBeReachedAndLeft) {
     EXPECT_EQ(streets.route('X', 'D'), "XYCD");
     EXPECT_EQ(streets.turning_s("ABXY"), 0);
   }
+}
+
+TEST(RatRuns, AServiceRoadThatSavesMinutesIsAThroughRoadUnlessItsTagsSayOtherwise) {
+  const auto route_with = [](std::string_view tags) {
+    std::vector<std::string> rows(20);
+    rows.front() = "A B C D";
+    rows.back() = "  P Q  ";
+    return DrawnOsm{rows}.way("AB").way("BPQ").way("QC").way("CD").way("BC", tags).import().route('A', 'D');
+  };
+  EXPECT_EQ(route_with("highway=service"), "ABCD");
+  EXPECT_EQ(route_with("highway=service,service=driveway"), "ABCD");
+  EXPECT_EQ(route_with("highway=service,service=parking_aisle"), "ABQCD");
+  EXPECT_EQ(route_with("highway=service,access=destination"), "ABQCD");
 }
 
 TEST(RatRuns, AStreetBehindLocalRoadsIsReachedThroughThem) {
