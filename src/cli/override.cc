@@ -74,6 +74,16 @@ std::string describe(const v1::Override& about) {
                      about.note().empty() ? "" : " (" + about.note() + ")");
 }
 
+void print_listed(const v1::Override& about) {
+  const bool has_roads = about.segments() > 0;
+  fmt::print("{}{}\n", describe(about), about.in_effect() ? "" : has_roads ? ", NOT YET IN EFFECT" : ", NOT IN EFFECT");
+  for (const v1::MissingRoads& missing : about.missing()) {
+    fmt::print("  {} map {} LACKS {} of its roads, wholly or in part{}\n",
+               missing.staged() ? "the staged" : "the served", missing.map(), missing.count(),
+               missing.ways().empty() ? "" : fmt::format(", as on OSM way {}", fmt::join(missing.ways(), ", ")));
+  }
+}
+
 int set(const Options& options, v1::SetOverrideRequest request) {
   request.set_name(options.name);
   request.set_duration_s(static_cast<uint32_t>(options.duration_s));
@@ -124,9 +134,7 @@ int remove_one(const Options& options) {
 int list(const Options& options) {
   return call(options, client::kListOverrides, {}, [](const v1::ListOverridesResponse& reply) {
     fmt::print("Overrides in snapshot {}: {}\n", reply.snapshot_id(), reply.overrides_size());
-    for (const v1::Override& about : reply.overrides()) {
-      fmt::print("{}{}\n", describe(about), about.in_effect() ? "" : ", NOT YET IN EFFECT");
-    }
+    for (const v1::Override& about : reply.overrides()) print_listed(about);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "ingest/intake/intake.h"
 #include "ingest/map_desk.h"
 #include "ingest/overrides/override_desk.h"
+#include "ingest/overrides/override_fitter.h"
 #include "ingest/owner/owners.h"
 #include "snapshot/publisher.h"
 #include "snapshot/store_origin.h"
@@ -38,6 +39,7 @@ class Pipeline {
   snapshot::Bulletin bulletin_;
   snapshot::StoreOrigin origin_;
   snapshot::Relay relay_;
+  OverrideFitter fitter_;
   snapshot::Publisher publisher_;
   Owners adopted_;
   Intake intake_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <optional>
 
 #include "map/common_stretch.h"
 #include "map/lines.h"
@@ -23,15 +22,16 @@ RoadId road_of(const Map& map, const NearRoad& near) {
 }
 
 // Nearly every road is the same from one extract to the next.
-std::optional<Overlap> find_unchanged(const Map& map, const OsmRoad& sought) {
+std::vector<Overlap> find_unchanged(const Map& map, const OsmRoad& sought) {
+  std::vector<Overlap> overlaps;
   std::array<NearRoad, kMaxRoadsAtOnePlace> slots;
   for (const NearRoad& near : roads_near(map, between(sought.points[0], sought.points[1], 0.5), kUnmovedM, slots)) {
     const OsmRoad road = OsmRoad::of(map, road_of(map, near));
     if (road.way == sought.way && std::ranges::equal(road.nodes, sought.nodes)) {
-      return Overlap{near.forward, near.backward};
+      overlaps.push_back({near.forward, near.backward});
     }
   }
-  return std::nullopt;
+  return overlaps;
 }
 
 // Each once.
@@ -95,9 +95,9 @@ void add_overlap(std::vector<Overlap>& overlaps, const Claim& claim, double shar
 }  // namespace
 
 std::vector<Overlap> find_road(const Map& map, const OsmRoad& sought) {
-  if (const std::optional<Overlap> unchanged = find_unchanged(map, sought)) return {*unchanged};
+  std::vector<Overlap> overlaps = find_unchanged(map, sought);
+  if (!overlaps.empty()) return overlaps;
 
-  std::vector<Overlap> overlaps;
   std::vector<CommonStretch> granted;
   for (const Claim& claim : claims_on(map, sought)) {
     const double left = share_left(claim.stretch, granted);

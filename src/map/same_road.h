@@ -34,7 +34,8 @@ struct Overlap {
   double share_of_found = 1;
 };
 
-// The roads of `map` that lie on `sought`. Their shares of it add up to at most 1. A road of `map` finds just itself.
+// The roads of `map` that lie on `sought`. A road of `map` finds just itself, and its twin if its way runs over the
+// same nodes twice. Twins apart, the shares of `sought` add up to at most 1.
 std::vector<Overlap> find_road(const Map& map, const OsmRoad& sought);
 
 // The regions of `from`, ascending, that may have roads in common with `region` of `to`. Neighbours are among them.

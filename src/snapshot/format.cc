@@ -30,6 +30,10 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
   stored.coverage.emplace_back(manifest.overrides().coverage());
   for (const pb::Override& entry : manifest.overrides().overrides()) {
     if (entry.blob() != 0) stored.recent_blobs.push_back(entry.blob());
+    stored.recent_blobs.insert(stored.recent_blobs.end(), entry.roads().begin(), entry.roads().end());
+    for (const pb::OverrideFit& fit : entry.fits()) {
+      if (fit.blob() != entry.blob()) stored.recent_blobs.push_back(fit.blob());
+    }
   }
   return stored;
 }

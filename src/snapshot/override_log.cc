@@ -11,6 +11,30 @@ namespace {
 // Whatever is left waits for the next snapshot.
 constexpr int kMaxReads = 16;
 
+// Well within what one call to the store can carry.
+constexpr size_t kMaxBlobBytes = size_t{16} << 20;
+
+// Version 0.1 wrote only the blob and the regions, for the one map that it knew.
+void add_first_fit(pb::Override& entry, const std::string& map_id) {
+  if (!is_active(entry) || !entry.fits().empty()) return;
+  pb::OverrideFit& fit = *entry.add_fits();
+  fit.set_map(map_id);
+  fit.set_blob(entry.blob());
+  *fit.mutable_regions() = entry.regions();
+  fit.set_segments(entry.about().segments());
+}
+
+// A change of version 0.1 can be read only with the map that it was made on.
+bool is_legible(const pb::OverrideChange& change, const pb::Manifest& manifest) {
+  return !is_active(change.override()) || !change.roads().empty() || change.map() == manifest.map() ||
+         change.map() == manifest.maps().previous();
+}
+
+net::Task<bool> is_lost(store::Client& store, store::BlobHash hash) {
+  const Result<std::string> blob = co_await store.get_blob(hash);
+  co_return !blob && blob.error().code == Code::kNotFound;
+}
+
 net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, pb::Manifest& manifest) {
   pb::OverrideChange change;
   const bool parsed = change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
@@ -18,13 +42,16 @@ net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, p
     enter_map_order(manifest, change.map_order());
     co_return Result<>{};
   }
-  if (!parsed || change.map() != manifest.map()) {
-    spdlog::error("passing over a change of overrides that is not for map {}", manifest.map());
+  if (!parsed || !is_legible(change, manifest)) {
+    spdlog::error("passing over a change of overrides that is damaged, or for a map that this cluster lacks");
     co_return Result<>{};
   }
   if (is_active(change.override())) {
     const Result<store::BlobHash> stored = co_await store.put_blob(change.speeds());
     if (!stored) co_return error_of(stored);
+    const Result<> named = co_await put_override_roads(store, change.roads(), *change.mutable_override());
+    if (!named) co_return named;
+    add_first_fit(*change.mutable_override(), change.map());
   }
   enter_override(*manifest.mutable_overrides(), change.override());
   co_return Result<>{};
@@ -33,6 +60,7 @@ net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, p
 }  // namespace
 
 net::Task<Result<>> read_override_changes(store::Client& store, pb::Manifest& manifest) {
+  for (pb::Override& entry : *manifest.mutable_overrides()->mutable_overrides()) add_first_fit(entry, manifest.map());
   store::pb::Coverage& coverage = *manifest.mutable_overrides()->mutable_coverage();
   for (int reads = 0; reads < kMaxReads; ++reads) {
     std::vector<store::Cursor> cursors{{orders_region(manifest), store::Coverage{coverage}}};
@@ -51,13 +79,44 @@ net::Task<Result<>> read_override_changes(store::Client& store, pb::Manifest& ma
   co_return Result<>{};
 }
 
+net::Task<Result<>> put_override_roads(store::Client& store, std::string_view roads, pb::Override& entry) {
+  std::vector<store::BlobHash> parts;
+  for (size_t first = 0; first < roads.size(); first += kMaxBlobBytes) {
+    std::string part{roads.substr(first, kMaxBlobBytes)};
+    const Result<store::BlobHash> stored = co_await store.put_blob(std::move(part));
+    if (!stored) co_return error_of(stored);
+    parts.push_back(*stored);
+  }
+  entry.mutable_roads()->Assign(parts.begin(), parts.end());
+  co_return Result<>{};
+}
+
+net::Task<Result<std::string>> get_override_roads(store::Client& store, const pb::Override& entry) {
+  if (entry.roads().empty()) co_return error(Code::kNotFound, "override '{}' names no roads", entry.about().name());
+  std::string roads;
+  for (const store::BlobHash hash : entry.roads()) {
+    const Result<std::string> part = co_await store.get_blob(hash);
+    if (!part) co_return part;
+    roads += *part;
+  }
+  co_return roads;
+}
+
 net::Task<> drop_lost_overrides(store::Client& store, pb::OverrideTable& table) {
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (!is_active(entry)) continue;
-    const Result<std::string> blob = co_await store.get_blob(entry.blob());
-    if (blob || blob.error().code != Code::kNotFound) continue;
-    spdlog::error("override '{}' is lost from every ingest node; set it again", entry.about().name());
-    entry.mutable_about()->set_expires_unix_ms(0);
+    const bool speeds_lost = co_await is_lost(store, entry.blob());
+    if (speeds_lost) {
+      spdlog::error("override '{}' is lost from every ingest node; set it again", entry.about().name());
+      entry.mutable_about()->set_expires_unix_ms(0);
+      continue;
+    }
+    const Result<std::string> roads = co_await get_override_roads(store, entry);
+    if (!roads && roads.error().code == Code::kNotFound) entry.clear_roads();
+    for (int fit = entry.fits_size() - 1; fit >= 0; --fit) {
+      const bool fit_lost = co_await is_lost(store, entry.fits(fit).blob());
+      if (fit_lost) entry.mutable_fits()->DeleteSubrange(fit, 1);
+    }
   }
 }
 

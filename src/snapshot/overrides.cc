@@ -8,10 +8,20 @@ namespace {
 constexpr std::string_view kMagic = "KOV1";
 constexpr int64_t kKeepNamesMs = to_ms(3min);
 
-template <typename Predicate>
-void erase_overrides(pb::OverrideTable& table, Predicate unwanted) {
-  auto& entries = *table.mutable_overrides();
-  entries.erase(std::remove_if(entries.begin(), entries.end(), unwanted), entries.end());
+template <typename T, typename Predicate>
+void erase_if(google::protobuf::RepeatedPtrField<T>& items, Predicate unwanted) {
+  items.erase(std::remove_if(items.begin(), items.end(), unwanted), items.end());
+}
+
+void list_missing_roads(const pb::Override& entry, const std::string& served_map, v1::Override& listed) {
+  for (const pb::OverrideFit& fit : entry.fits()) {
+    if (fit.missing_roads() == 0) continue;
+    v1::MissingRoads& missing = *listed.add_missing();
+    missing.set_map(fit.map());
+    missing.set_count(fit.missing_roads());
+    *missing.mutable_ways() = fit.missing_ways();
+    missing.set_staged(fit.map() != served_map);
+  }
 }
 
 }  // namespace
@@ -58,23 +68,48 @@ const pb::Override* find_override(const pb::OverrideTable& table, std::string_vi
   return found == table.overrides().end() ? nullptr : &*found;
 }
 
+const pb::OverrideFit* find_fit(const pb::Override& entry, std::string_view map_id) {
+  const auto is_for_map = [map_id](const pb::OverrideFit& fit) { return fit.map() == map_id; };
+  const auto found = std::find_if(entry.fits().begin(), entry.fits().end(), is_for_map);
+  return found == entry.fits().end() ? nullptr : &*found;
+}
+
+bool are_all_fitted(const pb::OverrideTable& table, std::string_view map_id) {
+  return std::ranges::all_of(table.overrides(), [map_id](const pb::Override& entry) {
+    return !is_active(entry) || find_fit(entry, map_id) != nullptr;
+  });
+}
+
+void use_fit(pb::Override& entry, std::string_view map_id, std::string_view next_map_id) {
+  erase_if(*entry.mutable_fits(),
+           [=](const pb::OverrideFit& fit) { return fit.map() != map_id && fit.map() != next_map_id; });
+  const pb::OverrideFit* fit = find_fit(entry, map_id);
+  KESTREL_CHECK(fit != nullptr);
+  entry.set_blob(fit->blob());
+  *entry.mutable_regions() = fit->regions();
+  entry.mutable_about()->set_segments(fit->segments());
+}
+
 void enter_override(pb::OverrideTable& table, const pb::Override& change) {
   const pb::Override* held = find_override(table, change.about().name());
   if (held != nullptr && held->version() > change.version()) return;
-  erase_overrides(table, [&](const pb::Override& entry) { return entry.about().name() == change.about().name(); });
+  erase_if(*table.mutable_overrides(),
+           [&](const pb::Override& entry) { return entry.about().name() == change.about().name(); });
   *table.add_overrides() = change;
   std::stable_sort(table.mutable_overrides()->pointer_begin(), table.mutable_overrides()->pointer_end(),
                    [](const pb::Override* a, const pb::Override* b) { return a->version() < b->version(); });
 }
 
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms) {
-  erase_overrides(table, [=](const pb::Override& entry) {
+  erase_if(*table.mutable_overrides(), [=](const pb::Override& entry) {
     return !is_active(entry) && entry.about().expires_unix_ms() + kKeepNamesMs < unix_ms;
   });
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (entry.about().expires_unix_ms() > unix_ms) continue;
     entry.clear_blob();
     entry.clear_regions();
+    entry.clear_roads();
+    entry.clear_fits();
   }
 }
 
@@ -101,7 +136,8 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
       return std::find(applied.begin(), applied.end(), entry.blob()) != applied.end();
     };
     v1::Override& listed = *list.add_overrides() = entry.about();
-    listed.set_in_effect(std::all_of(entry.regions().begin(), entry.regions().end(), sealed_in));
+    listed.set_in_effect(!entry.regions().empty() && std::ranges::all_of(entry.regions(), sealed_in));
+    list_missing_roads(entry, snapshot.manifest.map(), listed);
   }
   return list;
 }

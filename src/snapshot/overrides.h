@@ -37,6 +37,13 @@ void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region,
 inline bool is_active(const pb::Override& entry) { return entry.blob() != 0; }
 const pb::Override* find_override(const pb::OverrideTable& table, std::string_view name);
 
+// Null if the override has not been fitted to that map.
+const pb::OverrideFit* find_fit(const pb::Override& entry, std::string_view map_id);
+bool are_all_fitted(const pb::OverrideTable& table, std::string_view map_id);
+// Makes the override's blob, regions and count of segments those of a map that it has been fitted to. Of its other
+// fits only the one for `next_map_id` stays.
+void use_fit(pb::Override& entry, std::string_view map_id, std::string_view next_map_id = {});
+
 // Enters a change, unless the table has a later one of that name. Changes may come in any order.
 void enter_override(pb::OverrideTable& table, const pb::Override& change);
 // Ends the overrides whose time is up. Their names are kept a while longer, to outvote earlier changes that come late.

@@ -39,12 +39,14 @@ bool can_date_fixes(const Snapshot& earlier, const Snapshot& later, RegionId reg
 }  // namespace
 
 Publisher::Publisher(net::Loop& loop, store::Client& store, Bulletin& bulletin, const Peers& peers,
-                     const cluster::ViewSource& views, const map::Library& maps, Duration period)
+                     const cluster::ViewSource& views, const map::Library& maps, FitOverrides fit_overrides,
+                     Duration period)
     : store_(store),
       bulletin_(bulletin),
       peers_(peers),
       views_(views),
       maps_(maps),
+      fit_overrides_(std::move(fit_overrides)),
       period_(period),
       bridge_(maps),
       orders_(std::make_unique<SealOrders>(loop, views, peers, period)),
@@ -142,6 +144,8 @@ net::Task<Result<pb::Manifest>> Publisher::enter_orders(pb::Manifest manifest) {
   const Result<> read = co_await read_override_changes(store_, manifest);
   if (!read) co_return error_of(read);
   expire_overrides(overrides, peers_.unix_ms());
+  const Result<> fitted = co_await fit_overrides_(manifest);
+  if (!fitted) co_return error_of(fitted);
   co_return manifest;
 }
 
@@ -158,9 +162,11 @@ net::Task<Result<std::optional<Snapshot>>> Publisher::prepare_switch(const Basis
   const bool is_due = must_switch || view->is_ready_for(key_of_map(next_id));
   const Result<map::Map> map = maps_.find(next_id);
   if (!map && view->is_ready_for(key_of_map(next_id))) co_return error_of(map);  // Most others have it, and step in.
-  if (!map) co_return std::nullopt;
+  if (!map || (!must_switch && !are_all_fitted(served.overrides(), next_id))) co_return std::nullopt;
 
   pb::Manifest manifest = switched_to(served, next_id, map->regions().size());
+  const Result<> fitted = co_await fit_overrides_(manifest);
+  if (!fitted) co_return error_of(fitted);
   std::vector<pb::SealRequest> requests = seal_requests(basis, manifest, served.map());
   for (pb::SealRequest& request : requests) {
     if (!bridge_.inherit(served, request)) co_return std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,6 +14,9 @@
 
 namespace kestrel::snapshot {
 
+// Makes the overrides of a manifest those of its map, and works ahead on the next: see ingest::OverrideFitter.
+using FitOverrides = std::function<net::Task<Result<>>(pb::Manifest&)>;
+
 // Makes snapshots. Every ingest node runs one, and none needs a lease: whoever committed the last snapshot goes on, and
 // the others step in one after another if no new one comes. Two at once are harmless, since the store commits only a
 // manifest that follows all earlier ones.
@@ -24,7 +28,7 @@ namespace kestrel::snapshot {
 class Publisher {
  public:
   Publisher(net::Loop& loop, store::Client& store, Bulletin& bulletin, const Peers& peers,
-            const cluster::ViewSource& views, const map::Library& maps, Duration period);
+            const cluster::ViewSource& views, const map::Library& maps, FitOverrides fit_overrides, Duration period);
 
   // Tells it of a commit that the local replica has learned of. Should the publisher have died before announcing the
   // snapshot, this one does.
@@ -51,6 +55,7 @@ class Publisher {
   const Peers& peers_;
   const cluster::ViewSource& views_;
   const map::Library& maps_;
+  const FitOverrides fit_overrides_;
   const Duration period_;
   MapBridge bridge_;
   std::unique_ptr<SealOrders> orders_;

@@ -38,11 +38,9 @@ void CarryOver::carry(const map::Segment& segment, map::Speed speed, uint8_t evi
     const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
     if (!segments_.contains(found)) continue;
     const auto share = static_cast<float>(overlap.share_of_found);
-    const float hours_per_km = share / static_cast<float>(speed.kmh());
     Known& known = known_[segments_.index_of(found)];
-    known.share += share;
-    known.hours_per_km += hours_per_km;
-    if (evidence == kJamEvidence) known.jammed_hours_per_km += hours_per_km;
+    known.speed.add(share, speed);
+    if (evidence == kJamEvidence) known.jammed_hours_per_km += share / static_cast<float>(speed.kmh());
     known.evidence += share * static_cast<float>(evidence);
   }
 }
@@ -52,15 +50,13 @@ Estimate CarryOver::estimate() const {
   for (const SegmentId id : segments_) {
     const Known& known = known_[segments_.index_of(to_.original_of(id))];
     const map::Speed free_flow = to_.segment(id).free_flow;
-    // Where two old roads have become one, their shares add up to more than the whole.
-    const double whole = std::max(known.share, 1.F);
-    const double hours_per_km = known.hours_per_km + (whole - known.share) / free_flow.kmh();
-    const bool is_jammed = known.jammed_hours_per_km > hours_per_km / 2;
+    const double whole = known.speed.whole();
+    const bool is_jammed = known.jammed_hours_per_km / whole > known.speed.hours_per_km(free_flow) / 2;
     const auto evidence = static_cast<uint8_t>(std::min(std::round(known.evidence / whole), kJamEvidence - 1.0));
 
     const uint32_t index = segments_.index_of(id);
     estimate.evidence[index] = is_jammed ? kJamEvidence : evidence;
-    estimate.speeds[index] = estimate.evidence[index] == 0 ? free_flow : map::Speed::from_kmh(whole / hours_per_km);
+    estimate.speeds[index] = estimate.evidence[index] == 0 ? free_flow : known.speed.speed(free_flow);
   }
   return estimate;
 }

@@ -1,13 +1,14 @@
 // Brings live speeds from the regions of one map into one region of another, by OSM identity. It does no I/O.
 //
 //   CarryOver carry{old_map, new_map, region};
-//   for (const RegionId source : map::regions_overlapping(old_map, new_map, region)) carry.add(source,
-//   estimates[source]); traffic.restore(carry.estimate(), made_unix_ms);
+//   for (const RegionId old : map::regions_overlapping(old_map, new_map, region)) carry.add(old, estimates[old]);
+//   traffic.restore(carry.estimate(), made_unix_ms);
 #pragma once
 
 #include <vector>
 
 #include "map/map.h"
+#include "map/mixed_speed.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
@@ -29,8 +30,7 @@ class CarryOver {
  private:
   // Sums over the known parts of a segment, each weighed by its share of the length.
   struct Known {
-    float share = 0;
-    float hours_per_km = 0;
+    map::MixedSpeed speed;
     float jammed_hours_per_km = 0;
     float evidence = 0;
   };

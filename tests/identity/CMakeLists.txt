@@ -1,2 +1,2 @@
-kestrel_test(identity kestrel_generate kestrel_traffic kestrel_test_support)
+kestrel_test(identity kestrel_generate kestrel_ingest kestrel_test_support)
 target_sources(identity_test PRIVATE ../import/drawn_osm.cc)

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
-#include "base/hash.h"
-#include "ingest/overrides/road_choice.h"
+#include "ingest/overrides/named_roads.h"
 #include "ingest/overrides/speed_file.h"
 #include "store/entry.h"
 
@@ -12,12 +11,12 @@ namespace kestrel::ingest {
 namespace {
 
 using Request = v1::SetOverrideRequest;
-using Speeds = std::vector<snapshot::SetSpeed>;
+using Speeds = std::vector<RoadSpeed>;
 
 constexpr double kSlowestKmh = map::Speed{1}.kmh();
 constexpr double kFastestKmh = map::Speed{255}.kmh();
-// A segment takes about two bytes, and the whole change must fit one batch.
-constexpr size_t kMaxSegments = store::Entry::kMaxBytes / 3;
+// The whole change must fit one batch.
+constexpr size_t kMaxChangeBytes = store::Entry::kMaxBytes - (1 << 20);
 
 Result<> check_name(const std::string& name) {
   const auto is_control = [](unsigned char byte) { return std::iscntrl(byte) != 0; };
@@ -55,13 +54,23 @@ Result<> check_request(const Request& request) {
   return check_name(request.name());
 }
 
-Result<Speeds> speeds_of_roads(const map::Map& map, const Request& request) {
-  return choose_roads(map, request.roads()).map([&](const std::vector<bool>& chosen) {
-    return speeds_where(map, [&](const map::Segment& segment) -> std::optional<map::Speed> {
-      if (!chosen[DirectedRoad::of(segment).index()]) return std::nullopt;
-      if (request.close()) return map::Speed::closed();
-      return request.ignore_live() ? segment.free_flow : map::Speed::from_kmh(request.speed_kmh());
-    });
+v1::Override describe(const Request& request, int64_t unix_ms) {
+  v1::Override about;
+  about.set_name(request.name());
+  about.set_action(std::string{action_of(request)});
+  if (request.speed_kmh() > 0) about.set_speed_kmh(map::Speed::from_kmh(request.speed_kmh()).kmh());
+  about.set_set_unix_ms(unix_ms);
+  about.set_expires_unix_ms(unix_ms + int64_t{request.duration_s()} * 1000);
+  about.set_note(request.note());
+  return about;
+}
+
+Result<Speeds> speeds_of_roads(const map::Map& map, const v1::Roads& roads, map::Speed speed) {
+  return choose_roads(map, roads).map([&](const std::vector<DirectedRoad>& chosen) {
+    Speeds speeds;
+    speeds.reserve(chosen.size());
+    for (const DirectedRoad along : chosen) speeds.push_back({along, speed});
+    return speeds;
   });
 }
 
@@ -83,33 +92,27 @@ Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, v1::S
 Result<PlannedOverride> plan_override(const map::Map& map, const Request& request, int64_t unix_ms) {
   if (const Result<> sound = check_request(request); !sound) return error_of(sound);
   PlannedOverride planned;
-  const Result<Speeds> speeds = request.action_case() == Request::kSpeedFile
-                                    ? speeds_of_file(map, request, planned.reply)
-                                    : speeds_of_roads(map, request);
+  snapshot::pb::OverrideChange& change = planned.change;
+  snapshot::pb::Override& entry = *change.mutable_override();
+  *entry.mutable_about() = describe(request, unix_ms);
+  Result<Speeds> speeds = request.action_case() == Request::kSpeedFile
+                              ? speeds_of_file(map, request, planned.reply)
+                              : speeds_of_roads(map, request.roads(), speed_set_by(entry.about()));
   if (!speeds) return error_of(speeds);
-  if (speeds->size() > kMaxSegments) {
-    return error(Code::kInvalidArgument, "{} segments exceed {}; split the override", speeds->size(), kMaxSegments);
-  }
 
-  v1::Override& about = *planned.reply.mutable_override();
-  about.set_name(request.name());
-  about.set_action(std::string{action_of(request)});
-  if (request.speed_kmh() > 0) about.set_speed_kmh(map::Speed::from_kmh(request.speed_kmh()).kmh());
-  about.set_segments(speeds->size());
-  about.set_set_unix_ms(unix_ms);
-  about.set_expires_unix_ms(unix_ms + int64_t{request.duration_s()} * 1000);
-  about.set_note(request.note());
-
-  planned.change.set_map(map.id());
-  planned.change.set_speeds(snapshot::encode_override(*speeds));
-  snapshot::pb::Override& entry = *planned.change.mutable_override();
-  *entry.mutable_about() = about;
-  entry.set_blob(hash64(planned.change.speeds()));
-  for (const RegionId region : map.regions()) {
-    const IdRange<SegmentId> segments = map.region(region).segments;
-    const auto first = std::ranges::lower_bound(*speeds, segments.first, {}, &snapshot::SetSpeed::segment);
-    if (first != speeds->end() && segments.contains(first->segment)) entry.add_regions(region.value);
+  const std::vector<v1::Box> boxes{request.roads().boxes().begin(), request.roads().boxes().end()};
+  change.set_roads(name_roads(map, std::move(*speeds), boxes));
+  Result<Fitted> fitted = fit_override(map, entry.about(), change.roads());
+  if (!fitted) return error_of(fitted);
+  change.set_map(map.id());
+  change.set_speeds(std::move(fitted->speeds));
+  *entry.add_fits() = std::move(fitted->fit);
+  snapshot::use_fit(entry, map.id());
+  if (change.ByteSizeLong() > kMaxChangeBytes) {
+    return error(Code::kInvalidArgument, "{} segments take {} MiB, which is over {}; split the override, or use boxes",
+                 entry.about().segments(), change.ByteSizeLong() >> 20, kMaxChangeBytes >> 20);
   }
+  *planned.reply.mutable_override() = entry.about();
   return planned;
 }
 

@@ -15,7 +15,7 @@ namespace {
 constexpr float kPointRadiusM = 50;
 constexpr int kMaxBoxes = 100;
 
-using Chosen = std::vector<bool>;
+using Chosen = std::vector<DirectedRoad>;
 
 template <typename... Args>
 tl::unexpected<Error> no_match(fmt::format_string<Args...> format, Args&&... args) {
@@ -29,7 +29,7 @@ Result<> choose_ways(const map::Map& map, const v1::Roads& roads, Chosen& chosen
   for (const RoadId road : map.roads()) {
     if (!wanted.contains(map.road(road).osm_way)) continue;
     missing.erase(map.road(road).osm_way);
-    for (const bool reversed : {false, true}) chosen[DirectedRoad{road, reversed}.index()] = true;
+    for (const bool reversed : {false, true}) chosen.push_back({road, reversed});
   }
   if (!missing.empty()) return no_match("OSM way {} is no road for cars in this map", *missing.begin());
   return {};
@@ -47,7 +47,7 @@ Result<> choose_paths(const map::Map& map, const v1::Roads& roads, Chosen& chose
       if (!stretches) {
         return no_match("from OSM node {} to {}: {}", path.nodes(i - 1), path.nodes(i), stretches.error().message);
       }
-      for (const Stretch& stretch : *stretches) chosen[stretch.along.index()] = true;
+      for (const Stretch& stretch : *stretches) chosen.push_back(stretch.along);
     }
   }
   return {};
@@ -69,15 +69,17 @@ Result<> choose_point(const map::Map& map, const v1::Point& point, Chosen& chose
   std::set<RoadId> roads;
   for (const map::Position position : snap.positions()) {
     if (pin.heading && heading_difference(map::pose_at(map, position).heading, *pin.heading) >= 90) continue;
-    roads.insert(map.segment(position.segment).road);
-    chosen[DirectedRoad::of(map.segment(position.segment)).index()] = true;
+    const DirectedRoad along = DirectedRoad::of(map.segment(position.segment));
+    roads.insert(along.road);
+    chosen.push_back(along);
+    if (!pin.heading) chosen.push_back({along.road, !along.reversed});
   }
   if (roads.empty()) return no_match("the road at {} cannot be driven with heading {}", where, point.heading());
   if (roads.size() > 1) return no_match("{} is at a junction; move the point along the road that is meant", where);
   return {};
 }
 
-Result<> choose_box(const map::Map& map, const v1::Box& box, Chosen& chosen) {
+Result<> check_box(const map::Map& map, const v1::Box& box) {
   const std::string name = fmt::format("the box {},{},{},{}", box.west(), box.south(), box.east(), box.north());
   if (!Coordinate::in_range(box.west(), box.south()) || !Coordinate::in_range(box.east(), box.north()) ||
       box.south() > box.north()) {
@@ -85,10 +87,7 @@ Result<> choose_box(const map::Map& map, const v1::Box& box, Chosen& chosen) {
   }
   // Swapped edges would take in the rest of the world.
   if (box.west() > box.east() && box.west() - box.east() < 180) return no_match("{} has west and east swapped", name);
-  const std::vector<SegmentId> segments = map::segments_in_box(map, Coordinate::from_degrees(box.west(), box.south()),
-                                                               Coordinate::from_degrees(box.east(), box.north()));
-  if (segments.empty()) return no_match("no road touches {}", name);
-  for (const SegmentId segment : segments) chosen[DirectedRoad::of(map.segment(segment)).index()] = true;
+  if (segments_touching(map, box).empty()) return no_match("no road touches {}", name);
   return {};
 }
 
@@ -135,16 +134,23 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const
   return stretches;
 }
 
-Result<std::vector<bool>> choose_roads(const map::Map& map, const v1::Roads& roads) {
+Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads) {
   if (roads.ByteSizeLong() == 0) return no_match("no roads are named; give ways, paths, points or boxes");
   if (roads.boxes_size() > kMaxBoxes) return no_match("{} boxes exceed {}", roads.boxes_size(), kMaxBoxes);
-  Chosen chosen(map.roads().size() * 2);
+  Chosen chosen;
   Result<> matched = choose_ways(map, roads, chosen).and_then([&] { return choose_paths(map, roads, chosen); });
   for (const v1::Point& point : roads.points())
     matched = matched.and_then([&] { return choose_point(map, point, chosen); });
-  for (const v1::Box& box : roads.boxes()) matched = matched.and_then([&] { return choose_box(map, box, chosen); });
+  for (const v1::Box& box : roads.boxes()) matched = matched.and_then([&] { return check_box(map, box); });
   if (!matched) return error_of(matched);
+  std::ranges::sort(chosen, {}, &DirectedRoad::index);
+  chosen.erase(std::ranges::unique(chosen, {}, &DirectedRoad::index).begin(), chosen.end());
   return chosen;
+}
+
+std::vector<SegmentId> segments_touching(const map::Map& map, const v1::Box& box) {
+  return map::segments_in_box(map, Coordinate::from_degrees(box.west(), box.south()),
+                              Coordinate::from_degrees(box.east(), box.north()));
 }
 
 }  // namespace kestrel::ingest

@@ -21,6 +21,11 @@ struct DirectedRoad {
   bool reversed = false;
 };
 
+struct RoadSpeed {
+  DirectedRoad along;
+  map::Speed speed;
+};
+
 // The part of a road between two of its points, `first` being the earlier in the road's own order.
 struct Stretch {
   DirectedRoad along;
@@ -52,17 +57,16 @@ class NodeFinder {
   std::vector<bool> drivable_;
 };
 
-// The segments, ascending and copies included, for which `speed_of` gives a speed.
-template <typename SpeedOf>
-std::vector<snapshot::SetSpeed> speeds_where(const map::Map& map, SpeedOf speed_of) {
-  std::vector<snapshot::SetSpeed> speeds;
-  for (const SegmentId id : map.segments()) {
-    if (const std::optional<map::Speed> speed = speed_of(map.segment(id))) speeds.push_back({id, *speed});
-  }
-  return speeds;
+// The speed that a closure or a set speed gives its roads. For the other actions it means nothing.
+inline map::Speed speed_set_by(const v1::Override& about) {
+  return about.action() == snapshot::kCloseAction ? map::Speed::closed() : map::Speed::from_kmh(about.speed_kmh());
 }
 
-// Marks the chosen roads, by DirectedRoad::index. Fails, naming it, on any item that matches no road.
-Result<std::vector<bool>> choose_roads(const map::Map& map, const v1::Roads& roads);
+// The roads that the ways, paths and points name, each once. They include the barred direction of a one-way road that
+// is named for both. Fails, naming it, on any item that matches no road, boxes included.
+Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads);
+
+// Original segments, ascending. The box must have passed choose_roads.
+std::vector<SegmentId> segments_touching(const map::Map& map, const v1::Box& box);
 
 }  // namespace kestrel::ingest

@@ -4,7 +4,6 @@
 #include <unordered_map>
 
 #include "base/text_table.h"
-#include "ingest/overrides/road_choice.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -88,11 +87,12 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text) {
       std::fill(pieces.begin() + stretch.first, pieces.begin() + stretch.last, row.kmh);
     }
   }
-  file.speeds = speeds_where(map, [&](const map::Segment& segment) -> std::optional<map::Speed> {
-    const size_t road = DirectedRoad::of(segment).index();
-    if (!named[road]) return std::nullopt;
-    return speed_over(map, segment, roads.at(road));
-  });
+  for (const SegmentId id : map.segments()) {
+    const map::Segment& segment = map.segment(id);
+    const DirectedRoad along = DirectedRoad::of(segment);
+    if (!named[along.index()] || segment.has(map::Segment::kCopy)) continue;
+    file.speeds.push_back({along, speed_over(map, segment, roads.at(along.index()))});
+  }
   return file;
 }
 

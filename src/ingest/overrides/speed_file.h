@@ -3,14 +3,12 @@
 #include <string>
 #include <vector>
 
-#include "map/map.h"
-#include "snapshot/overrides.h"
+#include "ingest/overrides/road_choice.h"
 
 namespace kestrel::ingest {
 
 struct SpeedFile {
-  // Ascending.
-  std::vector<snapshot::SetSpeed> speeds;
+  std::vector<RoadSpeed> speeds;
   uint32_t rows_used = 0;
   std::vector<v1::SkippedRows> skipped;
 };

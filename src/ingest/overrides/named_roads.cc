@@ -1,0 +1,189 @@
+#include "ingest/overrides/named_roads.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/hash.h"
+#include "map/mixed_speed.h"
+#include "map/same_road.h"
+
+namespace kestrel::ingest {
+namespace {
+
+namespace pb = snapshot::pb;
+
+constexpr std::string_view kMagic = "KOR1";
+// A road counts as missing if less of it is found. Moving a junction changes its length a little.
+constexpr double kEnoughFound = 0.9;
+constexpr int kMaxWaysListed = 5;
+
+// Wraps round, so that any two ids have a step between them.
+int64_t step_to(int64_t value, int64_t& previous) {
+  return static_cast<int64_t>(static_cast<uint64_t>(value) - static_cast<uint64_t>(std::exchange(previous, value)));
+}
+int64_t take_step(int64_t step, int64_t& previous) {
+  return previous = static_cast<int64_t>(static_cast<uint64_t>(previous) + static_cast<uint64_t>(step));
+}
+
+// What the steps of an OverrideRoads have added up to.
+struct Cursor {
+  int64_t way = 0;
+  int64_t node = 0;
+  int64_t x = 0;
+  int64_t y = 0;
+};
+
+void add_road(pb::OverrideRoads& stored, const map::OsmRoad& road, Cursor& last) {
+  stored.add_way_steps(step_to(road.way, last.way));
+  stored.add_point_counts(road.points.size());
+  for (const int64_t node : road.nodes) stored.add_node_steps(step_to(node, last.node));
+  for (const Coordinate point : road.points) {
+    stored.add_x_steps(step_to(point.x, last.x));
+    stored.add_y_steps(step_to(point.y, last.y));
+  }
+  stored.add_speeds(0);
+  stored.add_speeds(0);
+}
+
+Result<pb::OverrideRoads> parse(std::string_view blob) {
+  pb::OverrideRoads stored;
+  const bool parsed = blob.starts_with(kMagic) &&
+                      stored.ParseFromArray(blob.data() + kMagic.size(), static_cast<int>(blob.size() - kMagic.size()));
+  const auto& counts = stored.point_counts();
+  const int64_t points = std::accumulate(counts.begin(), counts.end(), int64_t{0});
+  if (!parsed || std::ranges::any_of(counts, [](uint32_t count) { return count < 2; }) ||
+      stored.way_steps_size() != counts.size() || stored.speeds_size() != 2 * counts.size() ||
+      stored.node_steps_size() != points || stored.x_steps_size() != points || stored.y_steps_size() != points) {
+    return error(Code::kDataLoss, "an override's roads are not of the format {}", kMagic);
+  }
+  return stored;
+}
+
+// Calls visit(road, forward speed, backward speed).
+template <typename Visit>
+void for_each_road(const pb::OverrideRoads& stored, Visit visit) {
+  const auto speed_at = [&stored](int index) {
+    const uint32_t value = stored.speeds(index);
+    return value == 0 ? std::nullopt : std::optional{map::Speed{static_cast<uint8_t>(value - 1)}};
+  };
+  Cursor last;
+  std::vector<int64_t> nodes;
+  std::vector<Coordinate> points;
+  for (int road = 0, point = 0; road < stored.way_steps_size(); ++road) {
+    nodes.clear();
+    points.clear();
+    for (; nodes.size() < stored.point_counts(road); ++point) {
+      nodes.push_back(take_step(stored.node_steps(point), last.node));
+      points.push_back({static_cast<int32_t>(take_step(stored.x_steps(point), last.x)),
+                        static_cast<int32_t>(take_step(stored.y_steps(point), last.y))});
+    }
+    visit(map::OsmRoad{take_step(stored.way_steps(road), last.way), nodes, points}, speed_at(2 * road),
+          speed_at(2 * road + 1));
+  }
+}
+
+// Gathers the parts of segments that an override covers.
+class Fitting {
+ public:
+  Fitting(const map::Map& map, const v1::Override& about) : map_(map), about_(about) { fit_.set_map(map.id()); }
+
+  void add_road(const map::OsmRoad& road, std::optional<map::Speed> forward, std::optional<map::Speed> backward) {
+    double found = 0;
+    for (const map::Overlap& overlap : map::find_road(map_, road)) {
+      const size_t parts_before = parts_.size();
+      const auto share = static_cast<float>(overlap.share_of_found);
+      if (forward && overlap.forward.valid()) parts_.push_back({overlap.forward, share, *forward});
+      if (backward && overlap.backward.valid()) parts_.push_back({overlap.backward, share, *backward});
+      if (parts_.size() > parts_before) found += overlap.share_of_sought;
+    }
+    if (found >= kEnoughFound) return;
+    fit_.set_missing_roads(fit_.missing_roads() + 1);
+    if (fit_.missing_ways_size() < kMaxWaysListed && std::ranges::count(fit_.missing_ways(), road.way) == 0) {
+      fit_.add_missing_ways(road.way);
+    }
+  }
+
+  void add_box(const v1::Box& box) {
+    const std::vector<SegmentId> segments = segments_touching(map_, box);
+    for (const SegmentId segment : segments) parts_.push_back({segment, 1, speed_set_by(about_)});
+    if (segments.empty()) fit_.set_missing_roads(fit_.missing_roads() + 1);
+  }
+
+  Fitted finish() && {
+    const std::vector<snapshot::SetSpeed> speeds = segment_speeds();
+    for (const RegionId region : map_.regions()) {
+      const IdRange<SegmentId> segments = map_.region(region).segments;
+      const auto first = std::ranges::lower_bound(speeds, segments.first, {}, &snapshot::SetSpeed::segment);
+      if (first != speeds.end() && segments.contains(first->segment)) fit_.add_regions(region.value);
+    }
+    std::string blob = snapshot::encode_override(speeds);
+    fit_.set_segments(speeds.size());
+    fit_.set_blob(hash64(blob));
+    return {std::move(fit_), std::move(blob)};
+  }
+
+ private:
+  // Of an original segment.
+  struct Part {
+    SegmentId segment;
+    float share = 0;
+    map::Speed speed;
+  };
+
+  // Ascending, with copies.
+  std::vector<snapshot::SetSpeed> segment_speeds() {
+    std::ranges::stable_sort(parts_, {}, &Part::segment);
+    std::vector<snapshot::SetSpeed> speeds;
+    for (auto first = parts_.begin(); first != parts_.end();) {
+      const SegmentId original = first->segment;
+      const auto last = std::find_if(first, parts_.end(), [=](const Part& part) { return part.segment != original; });
+      const map::Speed speed = speed_over({first, last}, map_.segment(original).free_flow);
+      for (SegmentId id = original; map_.segments().contains(id) && map_.original_of(id) == original; id = id.next()) {
+        speeds.push_back({id, speed});
+      }
+      first = last;
+    }
+    return speeds;
+  }
+
+  map::Speed speed_over(std::span<const Part> parts, map::Speed free_flow) const {
+    if (about_.action() == snapshot::kIgnoreLiveAction) return free_flow;
+    map::MixedSpeed mixed;
+    for (const Part& part : parts) {
+      if (part.speed.is_closed()) return part.speed;
+      mixed.add(part.share, part.speed);
+    }
+    return mixed.speed(free_flow);
+  }
+
+  const map::Map& map_;
+  const v1::Override& about_;
+  std::vector<Part> parts_;
+  pb::OverrideFit fit_;
+};
+
+}  // namespace
+
+std::string name_roads(const map::Map& map, std::vector<RoadSpeed> roads, std::span<const v1::Box> boxes) {
+  std::ranges::sort(roads, {}, [](const RoadSpeed& road) { return road.along.index(); });
+  pb::OverrideRoads stored;
+  stored.mutable_boxes()->Add(boxes.begin(), boxes.end());
+  Cursor last;
+  RoadId last_road;
+  for (const auto& [along, speed] : roads) {
+    if (std::exchange(last_road, along.road) != along.road) add_road(stored, map::OsmRoad::of(map, along.road), last);
+    stored.set_speeds(stored.speeds_size() - (along.reversed ? 1 : 2), speed.code + 1);
+  }
+  return std::string{kMagic} + stored.SerializeAsString();
+}
+
+Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob) {
+  return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
+    Fitting fitting{map, about};
+    for_each_road(stored, [&](const auto&... road) { fitting.add_road(road...); });
+    for (const v1::Box& box : stored.boxes()) fitting.add_box(box);
+    return std::move(fitting).finish();
+  });
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,30 @@
+// An override's roads by OSM identity, which is how it outlasts the map that it was set on.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ingest/overrides/road_choice.h"
+#include "map/map.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::ingest {
+
+// The blob that names these roads of `map`, and these boxes. docs/snapshots.md gives its bytes.
+std::string name_roads(const map::Map& map, std::vector<RoadSpeed> roads, std::span<const v1::Box> boxes = {});
+
+// An override on one map.
+struct Fitted {
+  // Names `speeds` by their hash.
+  snapshot::pb::OverrideFit fit;
+  // See snapshot::encode_override.
+  std::string speeds;
+};
+
+// Finds the roads of a blob in any map. A segment is closed if any part of it was. Else its time is the sum over its
+// parts, with free flow for those that are not named. Boxes take whatever touches them in this map.
+Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob);
+
+}  // namespace kestrel::ingest
