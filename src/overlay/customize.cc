@@ -64,6 +64,7 @@ class Table {
     kernels::copy(cut_to_cut, times_, {cut, cut});
     for (uint32_t i = 0; i < cut; ++i) cut_to_cut[i][i] = 0;
     if (cell_.is_large) store_margins(out, arena);
+    if (cell_.has_floors) store_floors(out, arena);
   }
 
   kernels::Costs entries_to_exits() const { return times_.from(cell_.cut_size(), cell_.cut_size()); }
@@ -91,6 +92,23 @@ class Table {
     for_each_band({0, exits}, size_t{cut} * exits, [&](Run band) {
       kernels::find_margins(out.margins(), scratch, times_.from(0, cut), {cut, exits}, band);
     });
+  }
+
+  void store_floors(BasicCellCosts<uint32_t> out, Arena& arena) const {
+    auto* const zeros = arena.take<uint32_t>(cell_.cut_size());
+    std::fill_n(zeros, cell_.cut_size(), 0);
+    for (const Boundary by : {kExits, kEntries}) {
+      for (const Side side : kSides) {
+        for (uint32_t group = 0; group < kFloorGroups; ++group) {
+          const Run columns = floor_group(cell_.cut(by, side).size, group);
+          uint32_t* const least = take_times(cell_.boundary[by], arena);
+          kernels::relax_columns(least, zeros, out.with_boundary(by, side).from(0, columns.first),
+                                 {cell_.boundary[by], columns.size}, 0);
+          std::transform(least, least + cell_.boundary[by], out.floors(by, side)[group],
+                         [](uint32_t time) { return sooner(time >> kFloorShift, std::numeric_limits<Floor>::max()); });
+        }
+      }
+    }
   }
 
   void close(Run pivots) const {

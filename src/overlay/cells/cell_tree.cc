@@ -16,6 +16,8 @@ namespace {
 
 // A smaller matrix is read whole sooner than its margins and then a part of it.
 constexpr size_t kLargeWords = 1024;
+// Likewise for floors, which keep its rows from being loaded before the climb gets there.
+constexpr size_t kFloorWords = 2048;
 
 // A segment on a boundary.
 struct Link {
@@ -117,6 +119,7 @@ class TreeBuilder {
     for (const Boundary by : {kExits, kEntries})
       cell.boundary[by] = checked<uint16_t>(boundaries[by].size(), "roads around one cell");
     cell.is_large = size_t{cell.cut_size()} * cell.boundary[kExits] >= kLargeWords;
+    cell.has_floors = size_t{cell.cut_size()} * cell.boundary[kExits] >= kFloorWords;
     cell.first_word = checked<uint32_t>(words_, "times in one region");
     words_ += matrix_words(cell);
     return boundaries;

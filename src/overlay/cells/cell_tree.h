@@ -105,6 +105,8 @@ struct alignas(kCacheLine) Cell {
   Kind kind = kInner;
   // Whether the matrices are large enough to be worth reading only in part. Such a cell has margins.
   bool is_large = false;
+  // Whether they are so large that a climb should first see which rows it needs. Such a cell is large too.
+  bool has_floors = false;
 };
 static_assert(sizeof(Cell) == kCacheLine);
 
@@ -115,6 +117,17 @@ constexpr size_t whole_lines(size_t words) { return (words + kLineWords - 1) / k
 using Margin = uint8_t;
 constexpr int kMarginShift = 12;
 constexpr Margin kNoMargin = 255;
+
+// A time in units of 2^kFloorShift ms, rounded down and capped.
+using Floor = uint8_t;
+constexpr int kFloorShift = 13;
+constexpr uint32_t kFloorGroups = 4;
+
+// One of the groups that a row of so many columns is split into.
+constexpr Run floor_group(uint32_t columns, uint32_t group) {
+  const uint32_t first = columns * group / kFloorGroups;
+  return {first, columns * (group + 1) / kFloorGroups - first};
+}
 
 // Costs, row by row.
 template <typename Word>
@@ -149,6 +162,11 @@ struct BasicCellCosts {
     using Byte = std::conditional_t<std::is_const_v<Word>, const Margin, Margin>;
     return Rows<Byte>{reinterpret_cast<Byte*>(cut_to_cut()[cell->cut_size()]), cell->boundary[kExits]};
   }
+  // If the cell has them: for each group of the columns of with_boundary(by, side), each row's least time in it.
+  auto floors(Boundary by, Side side) const {
+    const size_t before = (by == kExits ? 0 : 2 * cell->boundary[kExits]) + side * cell->boundary[by];
+    return decltype(margins()){margins()[cell->boundary[kExits]] + before * kFloorGroups, cell->boundary[by]};
+  }
 
   // Of a leaf, with a row or a weight for each segment.
   Rows<Word> to_exits() const { return {matrices(), cell->boundary[kExits]}; }
@@ -165,8 +183,9 @@ using CellCosts = BasicCellCosts<const uint32_t>;
 inline size_t matrix_words(const Cell& cell) {
   if (cell.kind == Cell::kLeaf) return size_t{cell.segments.size()} * cell.boundary[kExits];
   const size_t exits = cell.boundary[kExits];
-  const size_t margins = cell.is_large ? (exits * exits + sizeof(uint32_t) - 1) / sizeof(uint32_t) : 0;
-  return cell.cut_size() * (cell.cut_size() + exits + cell.boundary[kEntries]) + margins;
+  const size_t boundaries = exits + cell.boundary[kEntries];
+  const size_t bytes = (cell.is_large ? exits * exits : 0) + (cell.has_floors ? 2 * kFloorGroups * boundaries : 0);
+  return cell.cut_size() * (cell.cut_size() + boundaries) + (bytes + sizeof(uint32_t) - 1) / sizeof(uint32_t);
 }
 
 struct CellTree {

@@ -8,6 +8,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "overlay/cells/kept_lanes.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
@@ -158,7 +160,7 @@ HWY_INLINE uint32_t place_lanes(Scratch rows, uint32_t column, Costs child, std:
   const uint32_t count = hn::CountTrue(kTag, kept);
   if (count == 0) return column;
   const auto first = hn::FirstN(kTag, count);
-  const auto order = hn::IndicesFromVec(kTag, hn::Compress(hn::Iota(kTag, 0), kept));
+  const auto order = hn::IndicesFromVec(kTag, kept_lanes(kTag, kept));
   const bool has_room = column + hn::Lanes(kTag) <= rows.stride;
   for (size_t i = 0; i < places.size(); ++i) {
     const Vector times = hn::TableLookupLanes(hn::LoadU(kTag, child[places[i]]), order);

@@ -38,6 +38,9 @@ void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, std::span<con
 
 // out[i] = min(out[i], costs[i][j] + times[j]) over all columns j with times[j] <= limit, and maybe others.
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit);
+// The same, but it leaves out the rows whose floors show that out[i] would not change, or would still exceed the limit.
+void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit,
+                   Rows<const Floor> floors);
 
 // best[i] = min(best[i], times[i]). Returns whether any of `times` is now the best and is a path. Touches exactly
 // `size` words of each.

@@ -9,6 +9,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "overlay/cells/kept_lanes.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
@@ -32,7 +34,7 @@ HWY_INLINE std::span<const uint32_t> pick(uint32_t* out, std::span<const uint32_
   for (uint32_t i = 0; i < times.size(); i += kLanes) {
     const Vector some = hn::Or(hn::LoadU(kTag, times.data() + i), beyond(times.size() - i));
     const auto picked = hn::And(hn::Lt(some, hn::Set(kTag, limit + 1)), keep(some, i));
-    hn::StoreU(hn::Compress(hn::Iota(kTag, i), picked), kTag, out + count);
+    hn::StoreU(kept_lanes(kTag, picked) + hn::Set(kTag, i), kTag, out + count);
     count += hn::CountTrue(kTag, picked);
   }
   return {out, count};
@@ -96,36 +98,96 @@ HWY_INLINE V fold_rows(const V* rows) {
   }
 }
 
-void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
-  // The last vector of a long row ends with the row, and overlaps the one before.
-  boost::container::small_vector<uint32_t, 64> picked(shape.columns / kLanes + 1, boost::container::default_init);
-  const Vector past_end = beyond(shape.columns);
+uint32_t least(const uint32_t* times, uint32_t size) {
+  Vector best = hn::Set(kTag, kNoPath);
+  for (uint32_t i = 0; i < size; i += kLanes)
+    best = hn::Min(best, hn::Or(hn::LoadU(kTag, times + i), beyond(size - i)));
+  return least_lane(best);
+}
+
+template <size_t kUsual>
+using Indices = boost::container::small_vector<uint32_t, kUsual>;
+
+// Where the vectors of `times` start that hold one within the limit. The last vector of a long row ends with the row,
+// and overlaps the one before.
+HWY_INLINE Indices<64> pick_vectors(const uint32_t* times, uint32_t size, uint32_t limit) {
+  Indices<64> picked(size / kLanes + 1, boost::container::default_init);
   uint32_t count = 0;
-  for (uint32_t j = 0; j < shape.columns; j += kLanes) {
-    picked[count] = std::min(j, std::max(shape.columns, kLanes) - kLanes);
-    const Vector some = hn::Or(hn::LoadU(kTag, times + picked[count]), past_end);
+  for (uint32_t j = 0; j < size; j += kLanes) {
+    picked[count] = std::min(j, std::max(size, kLanes) - kLanes);
+    const Vector some = hn::Or(hn::LoadU(kTag, times + picked[count]), beyond(size));
     count += hn::AllFalse(kTag, hn::Lt(some, hn::Set(kTag, limit + 1))) ? 0 : 1;
   }
-  if (count == 0) return;
+  picked.resize(count, boost::container::default_init);
+  return picked;
+}
+
+// For kLanes rows, the least of row[j] + times[j] over some vectors. `load` takes a row's number and a column.
+HWY_INLINE Vector least_sums(const uint32_t* times, uint32_t size, const Indices<64>& vectors, const auto& load) {
+  const Vector past_end = beyond(size);
+  Vector best[kLanes];
+#pragma GCC unroll 16
+  for (Vector& row : best) row = hn::Set(kTag, kNoPath);
+  for (const uint32_t j : vectors) {
+    const Vector some = hn::LoadU(kTag, times + j);
+#pragma GCC unroll 16
+    for (uint32_t r = 0; r < kLanes; ++r) best[r] = hn::Min(best[r], hn::Or(load(r, j) + some, past_end));
+  }
+  return fold_rows<kLanes>(best);
+}
+
+void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
+  const Indices<64> vectors = pick_vectors(times, shape.columns, limit);
+  if (vectors.empty()) return;
   for (uint32_t first = 0; first < shape.rows; first += kLanes) {
-    // Likewise the last square of a tall matrix. Rows past the end of a low one repeat its last.
+    // The last square of a tall matrix overlaps too. Rows past the end of a low one repeat its last.
     const uint32_t i = std::min(first, std::max(shape.rows, kLanes) - kLanes);
     constexpr uint32_t kRowsAhead = 32;
     const size_t ahead = first + kRowsAhead < shape.rows ? kRowsAhead * costs.stride : 0;
-    Vector best[kLanes];
-#pragma GCC unroll 16
-    for (Vector& row : best) row = hn::Set(kTag, kNoPath);
-    for (const uint32_t j : std::span{picked.data(), count}) {
-      const Vector some = hn::LoadU(kTag, times + j);
-      const uint32_t* row = costs[i] + j;
-#pragma GCC unroll 16
-      for (uint32_t r = 0; r < kLanes; ++r) {
-        best[r] = hn::Min(best[r], hn::Or(hn::LoadU(kTag, row) + some, past_end));
-        prefetch(row + ahead);
-        row += r + 1 < shape.rows ? costs.stride : 0;
-      }
+    const Vector best = least_sums(times, shape.columns, vectors, [&](uint32_t r, uint32_t j) HWY_ATTR {
+      const uint32_t* const at = costs[i + sooner(r, shape.rows - 1)] + j;
+      prefetch(at + ahead);
+      return hn::LoadU(kTag, at);
+    });
+    hn::StoreU(hn::Min(best, hn::LoadU(kTag, out + i)), kTag, out + i);
+  }
+}
+
+// Lists the rows that may get a time below their best and within the limit.
+HWY_INLINE std::span<const uint32_t> pick_hopeful(uint32_t* out, const uint32_t* best, const uint32_t* times,
+                                                  Shape shape, uint32_t limit, Rows<const Floor> floors) {
+  std::array<uint32_t, kFloorGroups> nearest{};
+  for (uint32_t group = 0; group < kFloorGroups; ++group) {
+    const Run columns = floor_group(shape.columns, group);
+    nearest[group] = least(times + columns.first, columns.size);
+  }
+  return pick(out, {best, shape.rows}, kNoPath, [&](Vector so_far, uint32_t i) HWY_ATTR {
+    Vector hope = hn::Set(kTag, kNoPath);
+    for (uint32_t group = 0; group < kFloorGroups; ++group) {
+      const Vector floor = hn::PromoteTo(kTag, hn::LoadU(hn::Rebind<Floor, Tag>{}, floors[group] + i));
+      hope = hn::Min(hope, hn::Set(kTag, nearest[group]) + hn::ShiftLeft<kFloorShift>(floor));
     }
-    hn::StoreU(hn::Min(fold_rows<kLanes>(best), hn::LoadU(kTag, out + i)), kTag, out + i);
+    return hn::Lt(hope, hn::Min(so_far, hn::Set(kTag, limit + 1)));
+  });
+}
+
+void relax_hopeful_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit,
+                        Rows<const Floor> floors) {
+  const Indices<64> vectors = pick_vectors(times, shape.columns, limit);
+  if (vectors.empty()) return;
+  Indices<1024> rows(shape.rows + kLanes, boost::container::default_init);
+  const uint32_t count = pick_hopeful(rows.data(), out, times, shape, limit, floors).size();
+  if (count == 0) return;
+  std::fill_n(&rows[count], kLanes, rows[count - 1]);
+  const size_t bytes = (vectors.back() - vectors.front() + sooner(kLanes, shape.columns)) * sizeof(uint32_t);
+  for (uint32_t k = 0; k < count; ++k) prefetch(costs[rows[k]] + vectors.front(), bytes - 1);
+
+  for (uint32_t first = 0; first < count; first += kLanes) {
+    const uint32_t* const square = &rows[first];
+    const auto load = [&](uint32_t r, uint32_t j) HWY_ATTR { return hn::LoadU(kTag, costs[square[r]] + j); };
+    std::array<uint32_t, kLanes> best;
+    hn::StoreU(least_sums(times, shape.columns, vectors, load), kTag, best.data());
+    for (uint32_t r = 0; r < kLanes; ++r) out[square[r]] = sooner(out[square[r]], best[r]);
   }
 }
 
@@ -149,13 +211,6 @@ uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint3
   uint32_t best = kNoPath;
   for (uint32_t i = 0; i < size; ++i) best = sooner(best, out[i] = in[places[i]]);
   return best;
-}
-
-uint32_t least(const uint32_t* times, uint32_t size) {
-  Vector best = hn::Set(kTag, kNoPath);
-  for (uint32_t i = 0; i < size; i += kLanes)
-    best = hn::Min(best, hn::Or(hn::LoadU(kTag, times + i), beyond(size - i)));
-  return least_lane(best);
 }
 
 uint32_t find_least(const uint32_t* times, uint32_t size) {
@@ -216,6 +271,12 @@ void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, std::span<con
 HWY_EXPORT(relax_columns);
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
   HWY_DYNAMIC_DISPATCH(relax_columns)(out, times, costs, shape, limit);
+}
+
+HWY_EXPORT(relax_hopeful_rows);
+void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit,
+                   Rows<const Floor> floors) {
+  HWY_DYNAMIC_DISPATCH(relax_hopeful_rows)(out, times, costs, shape, limit, floors);
 }
 
 HWY_EXPORT(find_least);

@@ -74,6 +74,7 @@ void prefetch_places(const Cell& cell, Boundary by, Side side) {
 
 void prefetch_step(CellCosts cell, Boundary by, Side side) {
   prefetch_places(*cell.cell, by, side);
+  if (cell->has_floors) return prefetch(cell.floors(by, side).first, size_t{kFloorGroups} * cell->boundary[by]);
   const Run cut = cell->cut(by, side);
   const size_t bytes = size_t{cut.size} * cell->boundary[by] * sizeof(uint32_t);
   prefetch(cell.with_boundary(by, side).first, std::min(bytes, kPrefetchBytes));
@@ -117,8 +118,13 @@ void Step::extend(uint32_t limit) const {
   for (const Side side : kSides) {
     if (children[side] == nullptr) continue;
     const Run cut = cell->cut(by, side);
-    kernels::relax_columns(boundary, inner + cut.first, cell.with_boundary(by, side), {cell->boundary[by], cut.size},
-                           limit);
+    const kernels::Costs costs = cell.with_boundary(by, side);
+    const kernels::Shape shape{cell->boundary[by], cut.size};
+    if (cell->has_floors) {
+      kernels::relax_columns(boundary, inner + cut.first, costs, shape, limit, cell.floors(by, side));
+    } else {
+      kernels::relax_columns(boundary, inner + cut.first, costs, shape, limit);
+    }
   }
 }
 

@@ -25,7 +25,7 @@ inline CellCosts child_of(CellCosts parent, Side side) { return {&parent->child(
 struct Step {
   // Collects the children's times, or starts from the positions or the label.
   void gather(Arena& arena);
-  // Carries on to the boundary. Only paths that reach the cut within `limit` are sure to be counted.
+  // Carries on to the boundary. Only times within `limit` are sure to be the fastest.
   void extend(uint32_t limit) const;
   // Does both, for this step and all below it.
   void run(Arena& arena, uint32_t limit);
