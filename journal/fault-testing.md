@@ -33,12 +33,12 @@ the dead one. With two of three disks lost the store refused pushes, as it shoul
 
 | False alarm | Cause | Change |
 |---|---|---|
-| A replaced node "fell silent" | It was stopped for good | Calls to it are left out from then on |
+| A replaced node "fell silent" | It was stopped for good | Its failed calls are left out from then on. At first its answers were too, which was [too loose](assumptions.md#two-relaxed-tests) |
 | Half a batch | One street in 50 is slow already, from a jam planted nearby | A region counts with two of three streets, up from one. Half a batch needs all three |
 | A lost batch | After a long outage its regions showed it under successive snapshots, and the first jam had ended | Each region must show it, in any answer |
 | Healthy nodes fell silent during a cut | The proxies searched `/proc` for every new connection, at first on their own loop | One search, on another thread, serves all that wait |
 | Three paused nodes died | SIGHUP, as the shell that started the run ended | Nodes get sessions of their own |
-| The JSON fuzzer's round trip | `-0` is read back as `0` | Allowed |
+| The JSON fuzzer's round trip | `-0` is read back as `0` | At first allowed. It was [the writer's fault](assumptions.md#two-relaxed-tests) |
 
 ## Planted bugs
 

@@ -111,6 +111,13 @@ class CheckerTest(unittest.TestCase):
         self.events["matching"][101].received += 0.4
         self.assertEqual(self.broken(), ["seamless"])
 
+    def test_a_replaced_node_may_be_silent_but_not_wrong(self) -> None:
+        self.faults = [Fault("members", 100, 130, MEMBERS[:1], "seen", MEMBERS[1:] + ["ingest-3"])]
+        self.events["watch"] = {t: answer("watch", t, node=MEMBERS[0], error="silent") for t in range(100, SECONDS)}
+        self.assertEqual(self.broken(), [])
+        self.events["fixed"][300] = answer("fixed", 300, node=MEMBERS[0], digest="other")
+        self.assertEqual(self.broken(), ["one_meaning"])
+
     def test_a_fault_that_did_not_fire(self) -> None:
         self.faults = [Fault("pause", 100, 130, ["query-0"])]
         self.assertEqual(self.broken(), ["meaningful"])

@@ -77,10 +77,10 @@ class History:
         self.faults = sorted(faults, key=lambda fault: fault.start)
         self.load = load
         self._by_kind: dict[str, list[Event]] = defaultdict(list)
-        # Nothing is promised of a node that has been replaced.
+        # A node that has been replaced need not answer. Whatever it does answer is checked.
         retired = {name: fault.end for fault in faults if fault.members for name in fault.impaired}
         for event in sorted(events, key=lambda event: event.sent):
-            if event.sent < retired.get(event.node, math.inf):
+            if not event.error or event.sent < retired.get(event.node, math.inf):
                 self._by_kind[event.kind].append(event)
         matching = self.of("matching")
         self.start, self.end = matching[0].sent, matching[-1].sent
