@@ -26,6 +26,7 @@ class WayCollector {
 
   void add(const osmium::Way& way) {
     if (!is_route(way.tags())) return;
+    if (has_timed_rules(way.tags())) report_.skip("ways' rules that hold only at times", way.id());
     const OrSkipped<WayRules> rules = way_rules(way.tags());
     if (!rules) return report_.skip(rules.error(), way.id());
     const size_t first = node_ids_.size();

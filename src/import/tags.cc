@@ -34,6 +34,14 @@ constexpr double kShareOfLimit = 0.85;
 constexpr double kLinkShareOfUsual = 0.6;
 constexpr double kUnpavedKmh = 25;
 
+// A large car, as in OSRM's profile.
+constexpr double kCarHeightM = 2;
+constexpr double kCarWidthM = 1.9;
+constexpr double kCarWeightT = 2;
+
+// The keys for a car's access, the most specific first.
+const Words kCarKeys = {"motorcar", "motor_vehicle", "vehicle", "access"};
+
 bool is_one_of(std::string_view word, Words words) { return std::ranges::find(words, word) != words.end(); }
 
 // An object's tags as views, measured once, since most look-ups are for keys that are absent.
@@ -50,9 +58,12 @@ class Tags {
     }
     return {};
   }
-  std::string_view first_of(Words keys) const {
+  // Of each key, the form for `direction` goes before the plain one.
+  std::string_view first_of(Words keys, std::string_view direction = "") const {
     for (const std::string_view key : keys) {
-      if (const std::string_view value = get(key); !value.empty()) return value;
+      for (const std::string_view suffix : {direction, std::string_view{}}) {
+        if (const std::string_view value = get(key, suffix); !value.empty()) return value;
+      }
     }
     return {};
   }
@@ -69,11 +80,12 @@ enum class Access { kUnstated, kNo, kDestination, kYes };
 
 Access access_named(std::string_view word) {
   if (is_one_of(word, {"yes", "permissive", "designated", "public", "official", "motorcar"})) return Access::kYes;
-  if (is_one_of(word, {"destination", "customers", "delivery", "residents", "discouraged"})) {
+  if (is_one_of(word, {"destination", "customers", "customer", "delivery", "residents", "discouraged", "hov"})) {
     return Access::kDestination;
   }
-  const bool closed = is_one_of(word, {"no", "private", "permit", "agricultural", "forestry", "emergency", "military",
-                                       "psv", "bus", "restricted", "employees"});
+  const bool closed = is_one_of(
+      word, {"no", "private", "permit", "agricultural", "forestry", "emergency", "military", "emergency_vehicle", "psv",
+             "bus", "minibus", "taxi", "share_taxi", "foot", "bicycle", "restricted", "employees"});
   return closed ? Access::kNo : Access::kUnstated;
 }
 
@@ -81,16 +93,30 @@ Access access_named(std::string_view word) {
 Access access_by(const Tags& tags, Words keys, std::string_view direction = "") {
   for (const std::string_view key : keys) {
     for (const std::string_view suffix : {direction, std::string_view{}}) {
+      const std::string_view value = tags.get(key, suffix);
+      if (value.empty()) continue;
       Access access = Access::kUnstated;
-      for (const std::string_view word : items_of(tags.get(key, suffix))) access = std::max(access, access_named(word));
+      for (const std::string_view word : items_of(value)) access = std::max(access, access_named(word));
       if (access != Access::kUnstated) return access;
     }
   }
   return Access::kUnstated;
 }
 
-Access car_access(const Tags& tags, std::string_view direction = "") {
-  return access_by(tags, {"motorcar", "motor_vehicle", "vehicle", "access"}, direction);
+Access car_access(const Tags& tags, std::string_view direction = "") { return access_by(tags, kCarKeys, direction); }
+
+bool car_fits(const Tags& tags, std::string_view direction = "") {
+  const auto height = length_m(tags.first_of({"maxheight:physical", "maxheight"}, direction));
+  const auto width = length_m(tags.first_of({"maxwidth:physical", "maxwidth"}, direction));
+  const auto weight = weight_t(tags.first_of({"maxweight"}, direction));
+  return height.value_or(kCarHeightM) >= kCarHeightM && width.value_or(kCarWidthM) >= kCarWidthM &&
+         weight.value_or(kCarWeightT) >= kCarWeightT;
+}
+
+bool is_for_carpools(const Tags& tags, std::string_view direction) {
+  const auto is_designated = [](std::string_view word) { return word == "designated"; };
+  const std::string_view lanes = tags.first_of({"hov:lanes"}, direction);
+  return is_designated(tags.get("hov")) || (!lanes.empty() && std::ranges::all_of(items_of(lanes, '|'), is_designated));
 }
 
 OrSkipped<Highway> highway_of(const Tags& tags) {
@@ -113,7 +139,8 @@ bool is_roundabout(const Tags& tags) { return is_one_of(tags.get("junction"), {"
 std::string_view oneway_of(const Tags& tags) {
   const auto stated = tags.first_of({"oneway:motorcar", "oneway:motor_vehicle", "oneway:vehicle", "oneway"});
   const bool implied = is_roundabout(tags) || is_one_of(tags.get("highway"), {"motorway", "motorway_link"});
-  return stated.empty() && implied ? "yes" : stated;
+  const bool overruled = is_one_of(stated, {"no", "false", "0", "-1", "reverse", "reversible", "alternating"});
+  return implied && !overruled ? "yes" : stated;
 }
 
 bool goes_against(std::string_view oneway, size_t direction) {
@@ -129,8 +156,9 @@ uint16_t flags_of(const Tags& tags) {
 }
 
 double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction) {
-  std::optional<double> limit = speed_limit_kmh(tags.get("maxspeed", kDirectionSuffixes[direction]));
-  if (!limit) limit = speed_limit_kmh(tags.first_of({"maxspeed:motorcar", "maxspeed", "maxspeed:type"}));
+  std::optional<double> limit =
+      speed_limit_kmh(tags.first_of({"maxspeed:motorcar", "maxspeed"}, kDirectionSuffixes[direction]));
+  if (!limit) limit = speed_limit_kmh(tags.first_of({"maxspeed", "maxspeed:type"}));
   const bool winding = (flags_of(tags) & (Segment::kLink | Segment::kRoundabout)) != 0;
   const double kmh = limit ? std::min(*limit * kShareOfLimit, highway.highest_kmh)
                            : highway.usual_kmh * (winding ? kLinkShareOfUsual : 1);
@@ -141,12 +169,13 @@ double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction)
 
 bool blocks_cars(const Tags& tags) {
   const std::string_view barrier = tags.get("barrier");
-  if (barrier.empty()) return false;
-  if (tags.get("locked") == "yes") return true;
+  // Only a plain "no", since a car park or a shop that is private may have its node on a public road.
+  if (barrier.empty()) return tags.first_of(kCarKeys) == "no";
+  if (tags.get("locked") == "yes" || !car_fits(tags)) return true;
   if (const Access access = car_access(tags); access != Access::kUnstated) return access == Access::kNo;
-  return !is_one_of(barrier,
-                    {"no", "gate", "lift_gate", "swing_gate", "sliding_gate", "bump_gate", "toll_booth", "kerb",
-                     "border_control", "cattle_grid", "entrance", "sally_port", "height_restrictor", "arch"});
+  if (barrier == "kerb") return tags.get("kerb") == "raised" && tags.get("highway") != "crossing";
+  return !is_one_of(barrier, {"no", "gate", "lift_gate", "swing_gate", "sliding_gate", "bump_gate", "toll_booth",
+                              "border_control", "cattle_grid", "entrance", "sally_port", "height_restrictor", "arch"});
 }
 
 RestrictionRules::Shape shape_named(std::string_view restriction) {
@@ -167,12 +196,23 @@ bool is_restriction(const osmium::TagList& relation) {
   return std::string_view{relation.get_value_by_key("type", "")}.starts_with("restriction");
 }
 
+bool has_timed_rules(const osmium::TagList& tags) {
+  const auto concerns_cars = [](std::string_view word) {
+    return is_one_of(word, kCarKeys) ||
+           is_one_of(word, {"oneway", "restriction", "forward", "backward", "conditional"});
+  };
+  return std::any_of(tags.begin(), tags.end(), [&](const osmium::Tag& tag) {
+    const std::string_view key = tag.key();
+    return key.ends_with(":conditional") && std::ranges::all_of(items_of(key, ':'), concerns_cars);
+  });
+}
+
 OrSkipped<WayRules> way_rules(const osmium::TagList& list) {
   const Tags tags{list};
   const OrSkipped<Highway> highway = highway_of(tags);
   if (!highway) return skipped(highway.error());
   if (tags.says_yes("area")) return skipped("ways that outline an area");
-  if (tags.says_yes("impassable") || tags.get("smoothness") == "impassable" ||
+  if (tags.says_yes("impassable") || tags.get("smoothness") == "impassable" || tags.get("status") == "impassable" ||
       tags.get("service") == "emergency_access") {
     return skipped("ways closed to cars");
   }
@@ -181,9 +221,10 @@ OrSkipped<WayRules> way_rules(const osmium::TagList& list) {
 
   WayRules rules{.road_class = highway->road_class};
   for (const size_t direction : {kForward, kBackward}) {
-    const Access access = car_access(tags, kDirectionSuffixes[direction]);
-    if (access == Access::kNo || goes_against(oneway, direction)) continue;
-    const int limits = access == Access::kDestination ? Segment::kDestinationOnly : 0;
+    const std::string_view suffix = kDirectionSuffixes[direction];
+    const Access access = car_access(tags, suffix);
+    if (access == Access::kNo || goes_against(oneway, direction) || !car_fits(tags, suffix)) continue;
+    const int limits = access == Access::kDestination || is_for_carpools(tags, suffix) ? Segment::kDestinationOnly : 0;
     rules.directions[direction] = {.open = true,
                                    .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
                                    .flags = static_cast<uint16_t>(flags_of(tags) | limits)};
@@ -206,7 +247,7 @@ OrSkipped<RestrictionRules> restriction_rules(const osmium::TagList& list) {
   const std::string_view value =
       tags.first_of({"restriction:motorcar", "restriction:motor_vehicle", "restriction:vehicle", "restriction"});
   if (tags.says_yes("hour_on") || tags.says_yes("day_on") || value.ends_with("_on_red") ||
-      (value.empty() && tags.says_yes("restriction:conditional"))) {
+      (value.empty() && has_timed_rules(list))) {
     return skipped("restrictions that hold only at times");
   }
   const auto names_cars = [](std::string_view word) {

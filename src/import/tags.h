@@ -53,6 +53,8 @@ struct RestrictionRules {
 // Whether the way is a road or a path of some kind, as opposed to a building, say.
 bool is_route(const osmium::TagList& way);
 bool is_restriction(const osmium::TagList& relation);
+// Whether a car's access, direction or turn depends on a condition such as the hour. No such rule is applied.
+bool has_timed_rules(const osmium::TagList& tags);
 
 OrSkipped<WayRules> way_rules(const osmium::TagList& tags);
 NodeRules node_rules(const osmium::TagList& tags);

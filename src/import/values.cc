@@ -4,6 +4,9 @@
 #include <charconv>
 #include <cmath>
 #include <span>
+#include <string>
+
+#include "base/text.h"
 
 namespace kestrel::import {
 namespace {
@@ -15,6 +18,8 @@ struct Named {
 
 constexpr double kKmPerMile = 1.609344;
 constexpr Named kSpeedUnits[] = {{"", 1}, {"km/h", 1}, {"kmh", 1}, {"kph", 1}, {"mph", kKmPerMile}, {"knots", 1.852}};
+constexpr Named kLengthUnits[] = {{"", 1}, {"m", 1}, {"ft", 0.3048}, {"'", 0.3048}, {"\"", 0.0254}};
+constexpr Named kWeightUnits[] = {{"", 1}, {"t", 1}, {"kg", 0.001}, {"st", 0.907}, {"lbs", 0.000454}};
 constexpr Named kTimeUnits[] = {{"H", 3600}, {"M", 60}, {"S", 1}};
 // The most common limit for each name. Countries differ by a step or so.
 constexpr Named kImpliedLimitsKmh[] = {{"none", 140},
@@ -34,12 +39,6 @@ std::optional<double> look_up(std::span<const Named> table, std::string_view nam
   return found == table.end() ? std::nullopt : std::optional{found->value};
 }
 
-std::string_view trim(std::string_view text) {
-  while (text.starts_with(' ')) text.remove_prefix(1);
-  while (text.ends_with(' ')) text.remove_suffix(1);
-  return text;
-}
-
 // Removes a number that is not negative from the front of `text`.
 std::optional<double> take_number(std::string_view& text) {
   double number = 0;
@@ -55,33 +54,39 @@ std::optional<double> one_limit_kmh(std::string_view text) {
   if (text.starts_with("zone")) text.remove_prefix(4);
   const std::optional<double> number = take_number(text);
   if (!number) return look_up(kImpliedLimitsKmh, text);
-  const std::optional<double> unit = in_miles ? kKmPerMile : look_up(kSpeedUnits, trim(text));
+  const std::optional<double> unit = in_miles ? kKmPerMile : look_up(kSpeedUnits, trimmed(text));
   return unit && *number > 0 ? std::optional{*number * *unit} : std::nullopt;
 }
 
-std::optional<double> iso_duration_s(std::string_view text) {
+// Adds up numbers that each have a unit, as in "1H30M". Nothing if the sum is 0, which mappers use for "unknown".
+std::optional<double> sum_of(std::string_view text, std::span<const Named> units) {
   double total = 0;
   while (!text.empty()) {
     const std::optional<double> number = take_number(text);
-    const std::optional<double> unit = look_up(kTimeUnits, text.substr(0, 1));
+    const std::string_view name = text.substr(0, text.find_first_of("0123456789"));
+    const std::optional<double> unit = look_up(units, trimmed(name));
     if (!number || !unit) return std::nullopt;
     total += *number * *unit;
-    text.remove_prefix(1);
+    text.remove_prefix(name.size());
   }
-  return total;
+  return total > 0 ? std::optional{total} : std::nullopt;
 }
 
 }  // namespace
 
 std::vector<std::string_view> items_of(std::string_view list, char separator) {
-  std::vector<std::string_view> parts;
-  while (!list.empty()) {
-    const size_t length = std::min(list.find(separator), list.size());
-    parts.push_back(trim(list.substr(0, length)));
-    list.remove_prefix(std::min(length + 1, list.size()));
-  }
+  std::vector<std::string_view> parts = split(list, separator);
+  std::ranges::transform(parts, parts.begin(), trimmed);
   return parts;
 }
+
+std::optional<double> length_m(std::string_view value) {
+  std::string text{value};
+  std::ranges::replace(text, ',', '.');
+  return sum_of(text, kLengthUnits);
+}
+
+std::optional<double> weight_t(std::string_view value) { return sum_of(value, kWeightUnits); }
 
 std::optional<double> speed_limit_kmh(std::string_view value) {
   std::optional<double> lowest;
@@ -93,9 +98,9 @@ std::optional<double> speed_limit_kmh(std::string_view value) {
 }
 
 std::optional<double> duration_s(std::string_view value) {
-  if (value.starts_with("PT")) return iso_duration_s(value.substr(2));
+  if (value.starts_with("PT")) return sum_of(value.substr(2), kTimeUnits);
   const std::vector<std::string_view> parts = items_of(value, ':');
-  if (parts.empty() || parts.size() > 3) return std::nullopt;
+  if (parts.size() > 3) return std::nullopt;
   double total = 0;
   for (std::string_view part : parts) {
     const std::optional<double> number = take_number(part);

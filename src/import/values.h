@@ -10,6 +10,12 @@ namespace kestrel::import {
 // The trimmed parts of a list such as "psv; bicycle".
 std::vector<std::string_view> items_of(std::string_view list, char separator = ';');
 
+// A `maxheight` or `maxwidth`: "2.1", "2,1 m" or 6'6".
+std::optional<double> length_m(std::string_view value);
+
+// A `maxweight`: "3.5", "3.5 t", "900 kg", "2 st" or "4000 lbs".
+std::optional<double> weight_t(std::string_view value);
+
 // A `maxspeed`: "50", "30 mph", "10 knots", "none", "walk", "PT:urban", "DE:zone30", or the lowest of a list.
 std::optional<double> speed_limit_kmh(std::string_view value);
 

@@ -17,6 +17,7 @@ using map::Segment;
 std::string tag_elements(std::string_view tags) {
   std::string elements;
   for (const std::string_view tag : items_of(tags, ',')) {
+    if (tag.empty()) continue;
     const size_t equals = tag.find('=');
     elements += fmt::format("<tag k='{}' v='{}'/>", tag.substr(0, equals), tag.substr(equals + 1));
   }

@@ -41,6 +41,9 @@ TEST(Ways, OneWaysAreStatedReversedOrImplied) {
   EXPECT_EQ(directions("highway=motorway"), ">");
   EXPECT_EQ(directions("highway=motorway_link"), ">");
   EXPECT_EQ(directions("highway=motorway,oneway=no"), "<>");
+  EXPECT_EQ(directions("highway=motorway,oneway=-1"), "<");
+  EXPECT_EQ(directions("highway=motorway,oneway=unknown"), ">");
+  EXPECT_EQ(directions("junction=roundabout,oneway=yes;no"), ">");
 }
 
 TEST(Ways, TheMostSpecificAccessTagDecides) {
@@ -55,6 +58,53 @@ TEST(Ways, TheMostSpecificAccessTagDecides) {
   EXPECT_EQ(directions("motor_vehicle=agricultural;forestry"), "");
   EXPECT_EQ(directions("motor_vehicle:backward=no"), ">");
   EXPECT_TRUE(with_way("motor_vehicle=agricultural; destination").segment("AB").has(Segment::kDestinationOnly));
+}
+
+TEST(Ways, ThoseKeptForOtherVehiclesAreClosed) {
+  for (const char* tags : {"access=taxi", "motor_vehicle=share_taxi", "vehicle=minibus;bus", "access=foot",
+                           "access=bicycle", "access=emergency_vehicle", "status=impassable"}) {
+    EXPECT_EQ(directions(tags), "") << tags;
+  }
+}
+
+TEST(Ways, CarpoolRoadsCarryNoThroughTraffic) {
+  for (const char* tags : {"hov=designated", "hov:lanes=designated|designated", "access=hov"}) {
+    EXPECT_TRUE(with_way(tags).segment("AB").has(Segment::kDestinationOnly)) << tags;
+  }
+  EXPECT_FALSE(with_way("hov:lanes=designated|").segment("AB").has(Segment::kDestinationOnly));
+  EXPECT_EQ(directions("hov=designated,access=no"), "");
+}
+
+TEST(Ways, ThoseThatACarDoesNotFitAreClosed) {
+  for (const char* tags : {"maxwidth=1.7 m", "maxheight=1.8", "maxheight:physical=6 ft", "maxweight=1.5"}) {
+    EXPECT_EQ(directions(tags), "") << tags;
+  }
+  for (const char* tags : {"maxwidth=2", "maxheight=2", "maxheight=default", "maxheight=0", "maxweight=3.5 t"}) {
+    EXPECT_EQ(directions(tags), "<>") << tags;
+  }
+  EXPECT_EQ(directions("maxheight:backward=1.8"), ">");
+}
+
+TEST(Ways, RulesThatHoldOnlyAtTimesAreReported) {
+  for (const char* tags : {"motor_vehicle:conditional=no @ (07:00-19:00)", "oneway:conditional=yes @ Su",
+                           "access:forward:conditional=no @ winter", "access=no,motorcar:conditional=yes @ Su"}) {
+    EXPECT_EQ(with_way(tags).skipped("ways' rules that hold only at times"), 1) << tags;
+  }
+  EXPECT_TRUE(with_way("hgv:conditional=no @ Su,oneway:bicycle:conditional=no @ Su").report.skipped.empty());
+}
+
+TEST(Nodes, StopCarsByTheirAccessTheirSizeOrTheirKerb) {
+  const auto stops = [](std::string_view tags) {
+    return DrawnOsm{{"A B C"}}.node('B', tags).way("AB").way("BC").import().route('A', 'C').empty();
+  };
+  for (const char* tags : {"motor_vehicle=no", "barrier=height_restrictor,maxheight=1.8", "barrier=kerb,kerb=raised",
+                           "barrier=bollard,motorcar=yes,maxwidth=1.5"}) {
+    EXPECT_TRUE(stops(tags)) << tags;
+  }
+  for (const char* tags : {"access=private", "access=no,motorcar=yes", "barrier=height_restrictor,maxheight=2.2",
+                           "barrier=kerb,kerb=raised,highway=crossing"}) {
+    EXPECT_FALSE(stops(tags)) << tags;
+  }
 }
 
 TEST(Ways, PathsAreForCarsOnlyIfSignedSo) {
@@ -84,6 +134,7 @@ TEST(Ways, CarsDriveSomewhatBelowTheLimitOfTheirDirection) {
   const Streets streets = with_way("highway=primary,maxspeed=100,maxspeed:backward=40");
   EXPECT_EQ(streets.kmh("AB"), 85);
   EXPECT_EQ(streets.kmh("BA"), 34);
+  EXPECT_EQ(with_way("highway=primary,maxspeed:forward=40,maxspeed:motorcar=100").kmh("AB"), 85);
 }
 
 TEST(Values, SpeedLimitsComeInAnyUnit) {
@@ -96,6 +147,12 @@ TEST(Values, SpeedLimitsComeInAnyUnit) {
   for (const char* nonsense : {"", "0", "-5", "nan", "inf", "fast", "50 furlongs", ":", ";"}) {
     EXPECT_EQ(speed_limit_kmh(nonsense), std::nullopt) << nonsense;
   }
+}
+
+TEST(Values, SizesComeInAnyUnit) {
+  for (const char* two : {"2", "2 m", "2,0", "6'7\"", "6' 7\"", "6.56 ft"}) EXPECT_NEAR(*length_m(two), 2, 0.01) << two;
+  for (const char* two : {"2", "2t", "2000 kg", "4410 lbs", "2.2 st"}) EXPECT_NEAR(*weight_t(two), 2, 0.01) << two;
+  for (const char* text : {"", "none", "0", "-2", "2 cubits", "1;2"}) EXPECT_EQ(length_m(text), std::nullopt) << text;
 }
 
 TEST(Values, DurationsComeInFourForms) {
