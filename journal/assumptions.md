@@ -95,7 +95,7 @@ combination of headings. OSRM's newest versions also take a `POST` with JSON, wh
 | `maxspeed:forward` went before `maxspeed:motorcar` | The vehicle goes first |
 | Ways' `:conditional` rules were ignored in silence | Reported, and still not applied |
 
-Porto loses 3 ways and 10 of its 153,580 segments. Malta's map and the generated one of 2 million segments are the same
+These took 3 ways and 10 segments from Porto. They left Malta's map and the generated one of 2 million segments the same
 to the byte. Restrictions via ways, `except`, `no_entry` and `no_exit` needed no change. Kestrel still differs from
 OSRM's profile on purpose: `private` roads are closed, not dear; a rising bollard stops cars; a motorway's link is
 one-way; and a leftover `construction` tag closes nothing.

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "api/floor.h"
+#include "api/osrm/nearest.h"
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
 #include "ingest/intake/probes.h"
