@@ -45,8 +45,10 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     regions_[id].awaited = 0;
     follow_view(id, *view);
     choose_adopter(id);
+    if (!needs_former_owner(regions_[id])) regions_[id].former = {};
     ask(id, &Region::owner);
     ask(id, &Region::adopter);
+    ask(id, &Region::former);
   }
   scope_.after(patience, [done = round_done_] { done.set({}); });
   end_round_if_done();
@@ -109,8 +111,10 @@ SealOrders::Worker SealOrders::hire(std::string url) {
 bool SealOrders::follow_view(RegionId id, const cluster::ClusterView& view) {
   const cluster::pb::Node* owner = view.owner(id, map_);
   const std::string url = owner != nullptr ? owner->url() : "";
-  if (regions_[id].owner.url == url) return false;
-  regions_[id].owner = hire(url);
+  Region& region = regions_[id];
+  if (region.owner.url == url) return false;
+  if (region.owner.has_been_current) region.former = hire(region.owner.url);
+  region.owner = hire(url);
   return true;
 }
 
@@ -142,6 +146,10 @@ bool SealOrders::needs_adopter(const Region& region) const {
          now - owner.caught_up > period_ + kFarBehind;
 }
 
+bool SealOrders::needs_former_owner(const Region& region) {
+  return !region.owner.has_been_current && !region.former.failed && region.former.url != region.owner.url;
+}
+
 void SealOrders::ask(RegionId id, Worker Region::* role) {
   const pb::SealRequest& request = regions_[id].request;
   Worker& asked = regions_[id].*role;
@@ -171,7 +179,9 @@ void SealOrders::ask(RegionId id, Worker Region::* role) {
 // Returns whether the offer shows progress.
 bool SealOrders::take_offer(Region& region, Worker& worker, Offer offer, const store::Coverage& at_least) {
   const store::Coverage coverage{offer.seal.coverage()};
-  const bool advanced = coverage != at_least || offer.complete_as_of > offer.ordered - kIdleButComplete;
+  const bool is_current = offer.complete_as_of > offer.ordered - kIdleButComplete;
+  const bool advanced = coverage != at_least || is_current;
+  worker.has_been_current |= is_current;
   if (advanced) {
     worker.has_advanced = true;
     worker.advanced = region.advanced = scope_.now();

@@ -22,7 +22,8 @@ struct Offer {
 };
 
 // The publisher's dealings with owners. Takeover follows progress: each region is ordered from the traffic node that
-// the view names, and also from an ingest node for as long as that one is missing, silent, stuck or far behind.
+// the view names, and also from an ingest node for as long as that one is missing, silent, stuck or far behind. The
+// owner before it is asked too, until it has caught up.
 //
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class SealOrders {
@@ -48,6 +49,8 @@ class SealOrders {
     bool asking = false;
     bool failed = false;
     bool has_advanced = false;
+    // It has once sealed all that there was.
+    bool has_been_current = false;
     // Both start at its hiring.
     Instant advanced;
     Instant caught_up;
@@ -57,6 +60,8 @@ class SealOrders {
     Worker owner;
     // Has no URL unless the region is adopted.
     Worker adopter;
+    // Has no URL unless the region is being handed over.
+    Worker former;
     size_t adoptions = 0;
     Instant advanced;
     std::optional<Offer> offer;
@@ -71,6 +76,7 @@ class SealOrders {
   bool follow_view(RegionId id, const cluster::ClusterView& view);
   void choose_adopter(RegionId id);
   bool needs_adopter(const Region& region) const;
+  static bool needs_former_owner(const Region& region);
   void ask(RegionId id, Worker Region::* role);
   bool take_offer(Region& region, Worker& worker, Offer offer, const store::Coverage& at_least);
   void end_round_if_done();

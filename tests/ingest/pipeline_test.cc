@@ -88,6 +88,23 @@ TEST_P(PipelineTest, ANewOwnerKeepsTheJamAndMissesNoBeat) {
   EXPECT_LT(wait_in_next_minute(), 9);
 }
 
+TEST_P(PipelineTest, AFormerOwnerSealsUntilTheNewOneHasCaughtUp) {
+  cluster_.assign({cluster_.traffic[0]});
+  run_for(1min);
+  const Instant moved = world_.now();
+  cluster_.assign({cluster_.traffic[1]});
+  // Awake often enough to answer pings, but not to get through a replay.
+  for (int nap = 0; nap < 8; ++nap) {
+    cluster_.traffic[1]->pause();
+    run_for(1900ms);
+    cluster_.traffic[1]->resume();
+    run_for(1ms);
+  }
+  run_for(20s);
+  EXPECT_LT(to_seconds(cluster_.longest_wait(moved)), 9);
+  EXPECT_EQ(cluster_.regions_sealed_by(*cluster_.traffic[1]), regions());
+}
+
 TEST_P(PipelineTest, IngestNodesAdoptWhatNoTrafficNodeAdvancesAndGiveItBack) {
   cluster_.traffic[0]->kill();
   cluster_.traffic[1]->pause();
