@@ -10,7 +10,7 @@ than once, in modules that were built at the same time.
 | Fault | Cause | Test |
 |---|---|---|
 | `evaluate` replayed bicycles, and fixes at 0,0, as cars | It turned probes into fixes by rules of its own. It now uses the intake's | `Trips.LeavesOutWhatAClusterWouldNotCount` |
-| `--degraded-after nan`, `--snapshot-period nan` and three other options passed their range checks | The tools had a check that refuses NaN, and the services used CLI11's, which does not | `test_options_that_would_break_a_promise` |
+| `--degraded-after nan`, `--snapshot-period nan` and other options in seconds passed their range checks | The tools had a check that refuses NaN, and the services used CLI11's, which does not | `test_options_that_would_break_a_promise` |
 | `kestrel_bench snap` timed `roads_near` with a prefetch that the matcher never makes | Only the benchmark still called it. The rows for nearby roads in [snapping](snapping.md) had its help | |
 
 ## What now stands once

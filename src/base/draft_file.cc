@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <system_error>
@@ -20,10 +21,15 @@ bool sync(const std::filesystem::path& file) {
   return ::fsync(descriptor) == 0;
 }
 
+std::filesystem::path draft_name(const std::filesystem::path& file) {
+  static std::atomic<uint64_t> drafts{0};
+  return fmt::format("{}.{}-{}.partial", file.string(), ::getpid(), ++drafts);
+}
+
 }  // namespace
 
 DraftFile::DraftFile(const std::filesystem::path& file)
-    : file_(std::filesystem::absolute(file)), draft_(fmt::format("{}.{}.partial", file_.string(), ::getpid())) {}
+    : file_(std::filesystem::absolute(file)), draft_(draft_name(file_)) {}
 
 DraftFile::~DraftFile() { ::unlink(draft_.c_str()); }
 

@@ -15,7 +15,7 @@ class DraftFile {
   // kSynced is whole after a power cut too. kUnsynced is for what is large, and only ever made again on request.
   enum Durability { kUnsynced, kSynced };
 
-  // Makes no file yet. Processes do not share drafts, but two drafts of one file in one process do.
+  // Makes no file yet. Of several drafts of one file, the last to be put in place stays.
   explicit DraftFile(const std::filesystem::path& file);
   DraftFile(const DraftFile&) = delete;
   ~DraftFile();

@@ -43,6 +43,14 @@ TEST_F(Drafts, LeaveNothingWhenGivenUp) {
   EXPECT_EQ(file_count(), 1);
 }
 
+TEST_F(Drafts, OfOneFileDoNotDisturbEachOther) {
+  const DraftFile kept{file_};
+  std::ofstream{kept.path()} << "new";
+  std::ofstream{DraftFile(file_).path()} << "half";
+  kept.put_in_place(DraftFile::kUnsynced);
+  EXPECT_EQ(content(), "new");
+}
+
 TEST_F(Drafts, FailIfNothingWasWritten) { EXPECT_THROW(DraftFile{file_}.put_in_place(DraftFile::kUnsynced), Failure); }
 
 }  // namespace
