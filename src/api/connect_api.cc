@@ -2,6 +2,7 @@
 
 #include "api/floor.h"
 #include "client/methods.h"
+#include "snapshot/methods.h"
 
 namespace kestrel::api {
 namespace {
@@ -12,6 +13,7 @@ constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
     {client::kSetOverride.path, client::kSetOverride.access},
     {client::kRemoveOverride.path, client::kRemoveOverride.access},
     {client::kListOverrides.path, client::kListOverrides.access},
+    {snapshot::kOrderMap.path, snapshot::kOrderMap.access},
 };
 
 template <typename In, typename Out>
@@ -24,6 +26,13 @@ void serve_query(net::Router& router, const net::Method<In, Out>& method, Front&
   });
 }
 
+client::pb::GetRegionGridResponse grid_of(const map::Map& map) {
+  client::pb::GetRegionGridResponse grid;
+  grid.set_map(map.id());
+  grid.set_grid(map.region_grid().to_bytes());
+  return grid;
+}
+
 }  // namespace
 
 void serve_connect_api(net::Router& router, Front& front) {
@@ -34,11 +43,10 @@ void serve_connect_api(net::Router& router, Front& front) {
     if (router.handles("POST", path)) continue;
     router.handle_call(path, access, [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); });
   }
-
-  client::pb::GetRegionGridResponse grid;
-  grid.set_map(front.map().id());
-  grid.set_grid(front.map().region_grid().to_bytes());
-  router.handle(client::kGetRegionGrid, [grid](const auto& call) { call.reply(grid); });
+  router.handle(client::kGetRegionGrid, [&front](const auto& call) {
+    const std::string& id = call.request().map();
+    call.reply((id.empty() ? front.served_map() : front.maps().find(id)).map(grid_of));
+  });
 }
 
 }  // namespace kestrel::api

@@ -3,6 +3,7 @@
 #include "api/floor.h"
 #include "client/methods.h"
 #include "query/limits.h"
+#include "snapshot/methods.h"
 
 namespace kestrel::api {
 namespace {
@@ -15,12 +16,28 @@ constexpr Duration kIngestPatience = 10s;
 
 }  // namespace
 
-Front::Front(map::Map map, std::span<net::Loop* const> server_loops, const cluster::Directory& directory,
+Front::Lane::Lane(net::Loop& loop, const cluster::Directory& directory)
+    : balancer(loop, directory, client::Seeds{.ingest = directory.ingest_urls()}) {}
+
+Front::Front(const map::Library& maps, std::span<net::Loop* const> server_loops, const cluster::Directory& directory,
              query::QueryRole* queries)
-    : map_(std::move(map)), queries_(queries) {
-  for (net::Loop* loop : server_loops) {
-    balancers_.try_emplace(loop, *loop, directory, client::Seeds{.ingest = directory.ingest_urls()});
+    : maps_(maps), directory_(directory), queries_(queries) {
+  for (net::Loop* loop : server_loops) lanes_.try_emplace(loop, *loop, directory);
+}
+
+std::string Front::served_id() const {
+  const cluster::ViewPtr view = directory_.view();
+  return view->empty() ? maps_.initial().id() : view->layout().map();
+}
+
+template <typename In>
+query::Home Front::home_of(Lane& lane, const In& request) const {
+  if (const uint64_t generation = directory_.generation(); std::exchange(lane.generation, generation) != generation) {
+    const std::string id = served_id();
+    lane.map_key = key_of_map(id);
+    lane.map = maps_.find(id);
   }
+  return {lane.map_key, lane.map ? client::home_region(lane.map->region_grid(), request) : RegionId{}};
 }
 
 template <typename In, typename Out>
@@ -28,9 +45,10 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
                    std::type_identity_t<query::Done<Out>> done) {
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
   const bool bulk = client::is_bulk(request);
+  Lane& lane = lanes_.at(&exchange.loop());
   const query::Terms terms{
       .floor = std::max(request.min_snapshot(), floor_of(exchange)),
-      .home = client::home_region(map_.region_grid(), request),
+      .home = home_of(lane, request),
       .deadline = std::min(exchange.deadline(), exchange.arrived() + (bulk ? kBulkPatience : kQuickPatience))};
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
@@ -40,7 +58,7 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   request.set_min_snapshot(terms.floor);
   if (bulk && queries_ != nullptr) return queries_->pass_on(exchange.loop(), method, request, terms, std::move(done));
   const client::Effort effort = bulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
-  balancers_.at(&exchange.loop()).call(client::Destination::near(terms.home), method, request, effort, std::move(done));
+  lane.balancer.call(terms.home.replicas(), method, request, effort, std::move(done));
 }
 
 template void Front::answer(decltype(client::kMatrix)&, const net::Exchange&, v1::MatrixRequest&,
@@ -62,10 +80,10 @@ void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
     exchange->respond(net::make_response(200, type, std::move(response->body)));
   };
   const Instant deadline = std::min(exchange->deadline(), exchange->arrived() + kIngestPatience);
-  const bool is_change =
-      original.path() == client::kSetOverride.path || original.path() == client::kRemoveOverride.path;
+  const bool is_change = original.path() == client::kSetOverride.path ||
+                         original.path() == client::kRemoveOverride.path || original.path() == snapshot::kOrderMap.path;
   const client::Effort effort = is_change ? client::Effort::unhedged(deadline) : client::Effort::bulk(deadline);
-  balancers_.at(&exchange->loop()).send(client::Destination::ingest(), std::move(request), effort, pass_back);
+  lanes_.at(&exchange->loop()).balancer.send(client::Destination::ingest(), std::move(request), effort, pass_back);
 }
 
 }  // namespace kestrel::api

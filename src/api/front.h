@@ -13,11 +13,13 @@ namespace kestrel::api {
 // is a thin layer over this. Call it on the loop that the exchange came in on.
 class Front {
  public:
-  // `queries` is null unless this is a query node.
-  Front(map::Map map, std::span<net::Loop* const> server_loops, const cluster::Directory& directory,
+  // Borrows its arguments. `queries` is null unless this is a query node.
+  Front(const map::Library& maps, std::span<net::Loop* const> server_loops, const cluster::Directory& directory,
         query::QueryRole* queries);
 
-  const map::Map& map() const { return map_; }
+  // These two may be called from any thread. An answer's map is the one that its snapshot names.
+  const map::Library& maps() const { return maps_; }
+  Result<map::Map> served_map() const { return maps_.find(served_id()); }
 
   // Checks the request, and answers it under a snapshot no older than the caller's floor. The request must live as
   // long as `done` does, which may be called on another thread and should pass the answer's id to raise_floor.
@@ -29,9 +31,25 @@ class Front {
   void forward_to_ingest(const net::ExchangePtr& exchange);
 
  private:
-  const map::Map map_;
+  // What one loop's calls share.
+  struct Lane {
+    Lane(net::Loop& loop, const cluster::Directory& directory);
+
+    client::Balancer balancer;
+    // The map being served, as of this generation of the view. Its file may be missing.
+    std::optional<uint64_t> generation;
+    MapKey map_key;
+    Result<map::Map> map;
+  };
+
+  std::string served_id() const;
+  template <typename In>
+  query::Home home_of(Lane& lane, const In& request) const;
+
+  const map::Library& maps_;
+  const cluster::Directory& directory_;
   query::QueryRole* const queries_;
-  std::map<const net::Loop*, client::Balancer> balancers_;
+  std::map<const net::Loop*, Lane> lanes_;
 };
 
 }  // namespace kestrel::api

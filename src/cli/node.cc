@@ -39,8 +39,8 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
       ->required()
       ->check(CLI::IsMember(roles));
   app.add_option("--name", node.name, "A name that no other node has")->required();
-  app.add_option("--map", node.map, "The map; if there is no such file, it is fetched from the cluster")->required();
-  app.add_option("--data", node.ingest.data, "The node's own folder; only an ingest node keeps anything there")
+  app.add_option("--map", node.map, "The map to start from; a node fetches what it lacks from the cluster")->required();
+  app.add_option("--data", node.ingest.data, "The node's own folder, for staged maps and an ingest node's store")
       ->required();
   app.add_option("--listen", node.server.listen, "HOST:PORT to listen on")->default_val("127.0.0.1:8470");
   app.add_option("--advertise", node.advertise, "The URL that others reach it at, if not the one that it listens on");

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/balancer.h"
+#include "client/grids.h"
 #include "client/methods.h"
 #include "cluster/view_follower.h"
 #include "net/json.h"
@@ -58,7 +59,7 @@ struct Worker {
   net::LoopThread thread;
   std::thread::id id;
   std::optional<Balancer> balancer;
-  map::RegionGrid grid;
+  Grids grids;
 };
 
 }  // namespace
@@ -72,26 +73,38 @@ struct Client::State {
     for (Worker& worker : workers)
       worker.balancer.emplace(worker.thread.loop(), *views, Seeds{options.urls, options.urls});
     scope.emplace(workers[0].thread.loop());
-    scope->every(50ms, [this] { fetch_grid_if_old(); });
+    scope->every(50ms, [this] { follow_maps(); });
   }
 
   ~State() {
     for (Worker& worker : workers) worker.thread.stop();
   }
 
-  void fetch_grid_if_old() {
-    const cluster::ViewPtr view = views->view();
-    if (fetching_grid || view->empty() || view->layout().map() == grid_map) return;
-    fetching_grid = true;
-    const auto spread = [this](const Result<pb::GetRegionGridResponse>& reply) {
+  // Gives the workers the grid of each map that is placed, so that they have a new map's before it is served.
+  void follow_maps() {
+    const std::vector<std::string> map_ids = views->view()->placed_maps();
+    std::vector<MapGridPtr> placed;
+    for (const std::string& id : map_ids) grids.contains(id) ? placed.push_back(grids[id]) : fetch_grid(id);
+    if (placed.empty() || placed == spread_grids) return;
+    spread_grids = placed;
+    std::erase_if(grids, [&](const auto& entry) { return std::ranges::count(map_ids, entry.first) == 0; });
+    for (Worker& worker : workers) worker.thread.loop().post([&worker, placed] { worker.grids.set(placed); });
+    connected = true;
+  }
+
+  void fetch_grid(const std::string& map_id) {
+    if (std::exchange(fetching_grid, true)) return;
+    const auto keep = [this](const Result<pb::GetRegionGridResponse>& reply) {
       fetching_grid = false;
       const auto grid = reply.and_then([](const auto& got) { return map::RegionGrid::from_bytes(got.grid()); });
       if (!grid) return;
-      grid_map = reply->map();
-      for (Worker& worker : workers) worker.thread.loop().post([&worker, grid = *grid] { worker.grid = grid; });
-      connected = true;
+      const std::string& id = reply->map();
+      grids.emplace(id, std::make_shared<MapGrid>(MapGrid{id, key_of_map(id), *grid}));
     };
-    workers[0].balancer->call(Destination::near({}), kGetRegionGrid, {}, Effort::bulk(BootClock::now() + 5s), spread);
+    pb::GetRegionGridRequest request;
+    request.set_map(map_id);
+    workers[0].balancer->call(Destination::near({}), kGetRegionGrid, request, Effort::bulk(BootClock::now() + 5s),
+                              keep);
   }
 
   // Runs `work(worker)` on this thread if it is a worker's, and else on the next worker's.
@@ -117,11 +130,14 @@ struct Client::State {
         is_bulk(request) ? Effort::bulk(now + options.bulk_deadline) : Effort::quick(now + options.query_deadline);
     effort.yields = urgency_of(request) == Urgency::kOrdinary;
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
-      auto accept = [this, least = request.min_snapshot(),
+      auto accept = [this, &worker, least = request.min_snapshot(),
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
-        reply(past_floor(decode<Out>(response, options.json), least));
+        Result<Out> answer = past_floor(decode<Out>(response, options.json), least);
+        if (answer) worker.grids.note_answer(answer->snapshot());
+        reply(std::move(answer));
       };
-      const auto replicas = Destination::near(home_region(worker.grid, request), far_region(worker.grid, request));
+      const MapGrid& by = worker.grids.current();
+      const auto replicas = Destination::near(home_region(by.grid, request), far_region(by.grid, request)).on(by.map);
       net::Request encoded = encode(method.path, request);
       encoded.express = urgency_of(request) == Urgency::kMatching;
       worker.balancer->send(replicas, std::move(encoded), effort, std::move(accept));
@@ -161,7 +177,8 @@ struct Client::State {
   std::deque<Worker> workers;
   // These belong to the first worker's thread.
   std::optional<cluster::ViewFollower> views;
-  std::string grid_map;
+  std::map<std::string, MapGridPtr> grids;
+  std::vector<MapGridPtr> spread_grids;
   bool fetching_grid = false;
   std::optional<net::Scope> scope;
 };

@@ -30,30 +30,47 @@ void Peers::follow_view() {
       if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(nodes_.back());
       if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(nodes_.back());
     }
-    replicas_.assign(view->layout().regions_size(), {});
+    maps_.clear();
+    replicas_.clear();
+    for (const std::string& map_id : view->placed_maps()) add_replicas(*view, key_of_map(map_id));
     streaks_.assign(replicas_.size(), {});
-    for (size_t region = 0; region < replicas_.size(); ++region) {
-      for (const cluster::NodeIndex node : view->replicas(RegionId{region})) {
-        replicas_[region].push_back(nodes_[node]);
-        nodes_[node]->regions.emplace_back(region);
-      }
-    }
   }
   for (cluster::NodeIndex node = 0; node < nodes_.size(); ++node) nodes_[node]->load = view->load(node);
+}
+
+void Peers::add_replicas(const cluster::ClusterView& view, MapKey map) {
+  const IdRange<RegionId> numbers{RegionId{replicas_.size()}, RegionId{replicas_.size() + view.region_count(map)}};
+  maps_.emplace_back(map, numbers);
+  for (const RegionId number : numbers) {
+    List& replicas = replicas_.emplace_back();
+    for (const cluster::NodeIndex node : view.replicas(RegionId{numbers.index_of(number)}, map)) {
+      replicas.push_back(nodes_[node]);
+      nodes_[node]->regions.push_back(number);
+    }
+  }
+}
+
+RegionId Peers::number_of(MapKey map, RegionId region) const {
+  for (const auto& [placed, numbers] : maps_) {
+    if (placed == map || !map.valid()) return region.value < numbers.size() ? numbers[region.value] : RegionId{};
+  }
+  return {};
 }
 
 Peer* Peers::choose(const Destination& destination, std::span<Peer* const> tried, Instant now) {
   if (views_.generation() != generation_) follow_view();
   static const List kNone;
   const bool ingest = destination.role == cluster::pb::INGEST;
-  const List& replicas = destination.region.value < replicas_.size() ? replicas_[destination.region.value] : kNone;
+  const RegionId region = number_of(destination.map, destination.region);
+  const List& replicas = region.valid() ? replicas_[region.value] : kNone;
   if (destination.holders_only) return best_of_two(replicas, tried, now);
 
   const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
-  const RegionId also = destination.also == destination.region ? RegionId{} : destination.also;
+  const RegionId also =
+      destination.also == destination.region ? RegionId{} : number_of(destination.map, destination.also);
   Peer* chosen = best_of_two(first, tried, now, also);
   if (!replicas.empty() && tried.empty() && !also.valid()) {
-    chosen = keep_or_replace(streaks_[destination.region.value], chosen, now);
+    chosen = keep_or_replace(streaks_[region.value], chosen, now);
   }
   if (chosen != nullptr && chosen->shunned_until <= now) return chosen;
   Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, tried, now);

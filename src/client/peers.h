@@ -18,17 +18,20 @@ struct Destination {
   static Destination near(RegionId region, RegionId also = {}) { return {cluster::pb::QUERY, region, false, also}; }
   // The region's replicas only.
   static Destination holder_of(RegionId region) { return {cluster::pb::QUERY, region, true}; }
+  // Says which map's regions are meant. By default they are those of the map that the view calls served.
+  Destination on(MapKey regions_map) const { return {role, region, holders_only, also, regions_map}; }
 
   cluster::pb::Role role;
   RegionId region;
   bool holders_only;
   RegionId also;
+  MapKey map;
 };
 
 // What one thread has seen of one node.
 struct Peer {
   std::string url;
-  // Those that it is a replica of, ascending.
+  // Those that it is a replica of, ascending, as Peers numbers them.
   std::vector<RegionId> regions;
   uint32_t in_flight = 0;
   // The share of its threads that the node says is busy.
@@ -67,6 +70,9 @@ class Peers {
   };
 
   void follow_view();
+  void add_replicas(const cluster::ClusterView& view, MapKey map);
+  // The regions of all the maps that are placed are numbered in one row. Not valid for any other.
+  RegionId number_of(MapKey map, RegionId region) const;
   Peer* keep_or_replace(Streak& streak, Peer* rival, Instant now);
   Peer* peer_at(const std::string& url);
   Peer* best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now, RegionId also = {});
@@ -77,6 +83,8 @@ class Peers {
   Random random_;
   std::map<std::string, Peer> by_url_;
   List nodes_;
+  // The one being served comes first.
+  std::vector<std::pair<MapKey, IdRange<RegionId>>> maps_;
   std::vector<List> replicas_;
   std::vector<Streak> streaks_;  // As `replicas_`.
   List query_nodes_;

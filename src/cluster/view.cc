@@ -62,8 +62,8 @@ std::vector<std::string> ClusterView::urls_of(pb::Role role) const {
 }
 
 std::vector<std::string> ClusterView::placed_maps() const {
-  std::vector<std::string> ids;
-  if (!layout_->map().empty()) ids.push_back(layout_->map());
+  if (empty()) return {};
+  std::vector<std::string> ids{layout_->map()};
   for (const pb::OtherMap& other : layout_->other_maps()) ids.push_back(other.map());
   return ids;
 }

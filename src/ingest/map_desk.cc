@@ -14,6 +14,10 @@ namespace pb = snapshot::pb;
 // A newer extract of the same area loses next to nothing, so more than this points to the wrong file.
 constexpr double kMostAreaLost = 0.1;
 
+const std::string& map_in(const pb::OrderMapRequest& request) {
+  return request.has_stage() ? request.stage() : request.has_switch_to() ? request.switch_to() : request.roll_back_to();
+}
+
 // The part of the first map's segments that lie off the second.
 double share_lost(const map::Map& served, const map::Map& next) {
   double kept = 0;
@@ -49,21 +53,22 @@ net::Task<> MapDesk::answer(Call call) {
 }
 
 Result<pb::MapOrder> MapDesk::plan(const pb::OrderMapRequest& request, const pb::Manifest& known) {
-  const std::string& id = request.has_stage() ? request.stage() : request.switch_to();
+  const std::string& id = map_in(request);
   if (!map::is_map_id(id)) return error(Code::kInvalidArgument, "a map's id is 16 hexadecimal digits");
-  if (request.has_switch_to()) {
+  if (!request.has_stage()) {
     if (const Result<> sound = check_switch(request, known); !sound) return error_of(sound);
   }
   pb::MapOrder order;
   const pb::MapOrder& held = known.maps().order();
   pb::MapChoice& choice = request.has_stage() ? *order.mutable_staged() : *order.mutable_wanted();
   choice.set_map(id);
+  choice.set_is_rollback(request.has_roll_back_to());
   choice.set_version(versions_.next((request.has_stage() ? held.staged() : held.wanted()).version(), peers_.unix_ms()));
   return order;
 }
 
 Result<> MapDesk::check_switch(const pb::OrderMapRequest& request, const pb::Manifest& known) const {
-  const std::string& id = request.switch_to();
+  const std::string& id = map_in(request);
   if (id == known.map() || id == known.maps().previous() || id == snapshot::next_map(known)) return {};
   if (id != known.maps().order().staged().map()) {
     return error(Code::kFailedPrecondition, "map {} is not staged; run `kestrel map stage` first", id);

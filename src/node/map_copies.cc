@@ -1,120 +1,135 @@
 #include "node/map_copies.h"
 
-#include <spdlog/spdlog.h>
-#include <unistd.h>
+#include <algorithm>
+#include <optional>
+#include <random>
+#include <thread>
 
-#include "base/hash.h"
-#include "base/scope_exit.h"
-#include "client/balancer.h"
-#include "cluster/view_follower.h"
-#include "map/map.h"
-#include "node/map_copies.pb.h"
+#include "cluster/methods.h"
+#include "node/map_chunks.h"
 
 namespace kestrel::node {
 namespace {
 
-constexpr net::Method<pb::MapChunkRequest, pb::MapChunk> kMapChunk{"/kestrel.node.pb.Maps/Chunk", net::Access::kNode,
-                                                                   net::Lane::kBulk};
-constexpr uint64_t kChunkBytes = 1 << 20;
-// Few, so that many nodes can join at once without swamping those that serve calls.
-constexpr int kChunksInFlight = 3;
-constexpr Duration kChunkPatience = 120s;
+constexpr Duration kChunkTimeout = 10s;
+// After the last chunk a node checks the whole file.
+constexpr Duration kUploadTimeout = 5min;
+// How long a download goes on while no source answers.
+constexpr Duration kPatience = 60s;
+constexpr Duration kPause = 250ms;
+constexpr size_t kSourcesInRound = 8;
 
-std::string cluster_map_id(const std::filesystem::path& file, const std::vector<std::string>& ingest_urls,
-                           const net::LoopThread& thread) {
-  std::string problem;
-  for (const std::string& url : ingest_urls) {
-    const auto view = thread.call(url, cluster::kGetView, {}, 5s).and_then([](const cluster::pb::View& wire) {
+Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls) {
+  Result<cluster::ClusterView> view = error(Code::kInvalidArgument, "no node is given");
+  for (auto url = urls.begin(); url != urls.end() && !view; ++url) {
+    view = caller.call(*url, cluster::kGetView, {}, 5s).and_then([](const cluster::pb::View& wire) {
       return cluster::ClusterView::from(wire, {});
     });
-    if (view) return view->layout().map();
-    problem = view.error().message;
   }
-  fail(Code::kInvalidArgument, "there is no map {}, and no cluster to fetch it from: {}", file.string(), problem);
+  return view;
 }
 
-// Runs on one loop until `done` is set.
-class Download {
+// Stays with one source for as long as that gives it chunks.
+class Downloader {
  public:
-  Download(net::Loop& loop, const std::vector<std::string>& ingest_urls, std::string map_id, std::ofstream& out)
-      : views_(loop, ingest_urls), nodes_(loop, views_, {.query = ingest_urls}), map_id_(std::move(map_id)), out_(out) {
-    loop.post([this] { fetch_next(); });
+  Downloader(const net::LoopThread& caller, const Download& download) : caller_(caller), download_(download) {
+    request_.set_map(download.map_id);
+    request_.set_reader(random_());
   }
 
-  std::promise<Result<>> done;
+  map::Map run() {
+    while (true) {
+      const Result<> whole = try_sources();
+      if (whole) return writer_->finish();
+      if (whole.error().code == Code::kNotFound) fail(Code::kNotFound, "no node has map {}", download_.map_id);
+      if (BootClock::now() - last_answer_ > kPatience) throw Failure{whole.error()};
+      std::this_thread::sleep_for(kPause);
+    }
+  }
 
  private:
-  void fetch_next() {
-    pb::MapChunkRequest request;
-    request.set_map(map_id_);
-    request.set_index(asked_++);
-    nodes_.call(client::Destination::near({}), kMapChunk, request,
-                client::Effort::bulk(BootClock::now() + kChunkPatience),
-                [this, index = request.index()](const Result<pb::MapChunk>& chunk) {
-                  if (finished_) return;
-                  const Result<> kept = chunk.and_then([&](const pb::MapChunk& got) { return keep(index, got); });
-                  finished_ = !kept || kept_ == chunks_;
-                  if (finished_) return done.set_value(kept);
-                  while (asked_ < std::min(chunks_, kept_ + kChunksInFlight)) fetch_next();
-                });
+  // Fails with `not_found` only if all of them do.
+  Result<> try_sources() {
+    std::vector<std::string> urls = download_.sources();
+    std::ranges::shuffle(urls, random_);
+    urls.resize(std::min(urls.size(), kSourcesInRound));
+    Error failure{Code::kNotFound};
+    for (const std::string& url : urls) {
+      const Result<> whole = read_from(url);
+      if (whole) return whole;
+      const Code code = whole.error().code;
+      if (code == Code::kUnauthenticated || code == Code::kPermissionDenied) throw Failure{whole.error()};
+      if (code == Code::kResourceExhausted) last_answer_ = BootClock::now();
+      if (code != Code::kNotFound) failure = whole.error();
+    }
+    return tl::unexpected{failure};
   }
 
-  Result<> keep(uint64_t index, const pb::MapChunk& chunk) {
-    if (hash64(chunk.content()) != chunk.hash()) return error(Code::kDataLoss, "chunk {} arrived damaged", index);
-    chunks_ = (chunk.file_bytes() + kChunkBytes - 1) / kChunkBytes;
-    ++kept_;
-    out_.seekp(static_cast<std::streamoff>(index * kChunkBytes)) << chunk.content() << std::flush;
-    return out_ ? Result<>{} : error(Code::kFailedPrecondition, "cannot write it: {}", std::strerror(errno));
+  Result<> read_from(const std::string& url) {
+    while (!writer_ || !writer_->is_whole()) {
+      if (!download_.go_on(writer_ ? writer_->share_done() : 0)) fail(Code::kCanceled, "the download was given up");
+      request_.set_index(writer_ ? writer_->next_index() : 0);
+      const Result<pb::MapChunk> chunk = caller_.call(url, kMapChunk, request_, kChunkTimeout);
+      if (!chunk) return error_of(chunk);
+      if (!writer_) writer_.emplace(download_.file, download_.map_id, chunk->file_bytes());
+      if (const Result<> appended = writer_->append(*chunk); !appended) return appended;
+      last_answer_ = BootClock::now();
+    }
+    return {};
   }
 
-  cluster::ViewFollower views_;
-  client::Balancer nodes_;
-  std::string map_id_;
-  std::ofstream& out_;
-  uint64_t chunks_ = 0;
-  uint64_t asked_ = 0;
-  uint64_t kept_ = 0;
-  bool finished_ = false;
+  const net::LoopThread& caller_;
+  const Download& download_;
+  std::mt19937_64 random_{std::random_device{}()};
+  pb::MapChunkRequest request_;
+  std::optional<ChunkWriter> writer_;
+  Instant last_answer_ = BootClock::now();
 };
 
 }  // namespace
 
-MapServer::MapServer(const std::filesystem::path& file, std::string map_id, net::Router& router)
-    : file_(file, std::ios::binary), file_bytes_(std::filesystem::file_size(file)), map_id_(std::move(map_id)) {
-  scope_.serve(router, kMapChunk, [this](const net::Call<pb::MapChunkRequest, pb::MapChunk>& call) {
-    if (call.request().map() != map_id_) return call.reply(error(Code::kUnavailable, "this node's map is {}", map_id_));
-    const uint64_t start = std::min(file_bytes_, call.request().index() * kChunkBytes);
-    pb::MapChunk chunk;
-    std::string& content = *chunk.mutable_content();
-    content.resize(std::min(kChunkBytes, file_bytes_ - start));
-    file_.clear();
-    if (!file_.seekg(static_cast<std::streamoff>(start)).read(content.data(), std::ssize(content))) {
-      return call.reply(error(Code::kUnavailable, "this node cannot read its map"));
-    }
-    chunk.set_file_bytes(file_bytes_);
-    chunk.set_hash(hash64(content));
-    call.reply(chunk);
-  });
+map::Map download_map(const net::LoopThread& caller, const Download& download) {
+  return Downloader{caller, download}.run();
 }
 
-void fetch_map(const std::filesystem::path& file, const std::vector<std::string>& ingest_urls,
-               const net::Credentials& credentials) {
-  net::LoopThread thread{"map-fetch", credentials};
-  const std::string map_id = cluster_map_id(file, ingest_urls, thread);
-  spdlog::info("there is no {}: fetching map {} from the cluster", file.string(), map_id);
+std::vector<std::string> holders_of(const cluster::ClusterView& view, const std::string& map_id,
+                                    std::vector<std::string> fallback) {
+  std::vector<std::string> urls;
+  for (const cluster::pb::Node& node : view.nodes()) {
+    if (std::ranges::count(node.maps(), key_of_map(map_id).value) != 0) urls.push_back(node.url());
+  }
+  return urls.empty() ? std::move(fallback) : std::move(urls);
+}
 
-  const std::filesystem::path aside = fmt::format("{}.{}.part", file.string(), getpid());
-  const ScopeExit remove_aside{[&] { unlink(aside.c_str()); }};
-  std::ofstream out{aside, std::ios::binary};
-  Download download{thread.loop(), ingest_urls, map_id, out};
-  const Result<> fetched = download.done.get_future().get();
-  thread.stop();
-  if (!fetched) fail(fetched.error().code, "cannot fetch the map to {}: {}", file.string(), fetched.error().message);
-  if (map::Map::open(aside).id() != map_id) fail(Code::kDataLoss, "the map that was fetched is not {}", map_id);
-  // Or a power cut could leave a damaged map under the final name, which a node would not replace by itself.
-  const std::unique_ptr<FILE, int (*)(FILE*)> written{std::fopen(aside.c_str(), "r"), std::fclose};
-  if (fsync(fileno(written.get())) != 0) fail(Code::kFailedPrecondition, "cannot sync {}", aside.string());
-  std::filesystem::rename(aside, file);
+void fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
+               const net::Credentials& credentials) {
+  const net::LoopThread caller{"map-fetch", credentials};
+  const Result<cluster::ClusterView> first = view_from(caller, urls);
+  if (map_id.empty() && !first) {
+    fail(Code::kInvalidArgument, "there is no map {}, and no cluster to fetch it from: {}", file.string(),
+         first.error().message);
+  }
+  const std::string id = map_id.empty() ? first->layout().map() : map_id;
+  // The caller may be able to reach no other nodes than those that it was given.
+  const auto sources = [&] {
+    std::vector<std::string> all = holders_of(view_from(caller, urls).value_or(cluster::ClusterView{}), id, {});
+    all.insert(all.end(), urls.begin(), urls.end());
+    return all;
+  };
+  download_map(caller, {file, id, sources});
+}
+
+void upload_map(const net::LoopThread& caller, const std::string& url, const std::filesystem::path& file,
+                const std::string& map_id, const std::function<void(double)>& on_progress) {
+  ChunkReader reader{file};
+  pb::UploadMapRequest request;
+  request.set_map(map_id);
+  for (uint64_t index = 0;; ++index) {
+    on_progress(static_cast<double>(index) / static_cast<double>(reader.chunk_count()));
+    request.set_index(index);
+    *request.mutable_chunk() = value_or_fail(reader.read(index));
+    if (value_or_fail(caller.call(url, kUploadMap, request, kUploadTimeout)).complete()) return;
+  }
 }
 
 }  // namespace kestrel::node

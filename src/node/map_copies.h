@@ -1,32 +1,38 @@
-// Passing the map file from node to node.
+// Getting a map file from a cluster, and giving one to it. All of these block, and throw Failures.
 #pragma once
 
 #include <filesystem>
-#include <fstream>
+#include <functional>
 
+#include "cluster/view.h"
+#include "map/map.h"
 #include "net/loop_thread.h"
-#include "net/scope.h"
 
 namespace kestrel::node {
 
-// Gives peers this node's map file in hashed chunks, from a thread of its own. It keeps the file open, so replacing
-// it on disk changes nothing.
-class MapServer {
- public:
-  MapServer(const std::filesystem::path& file, std::string map_id, net::Router& router);
-  ~MapServer() { thread_.stop(); }
-
- private:
-  std::ifstream file_;
-  uint64_t file_bytes_;
-  std::string map_id_;
-  net::LoopThread thread_{"map-server"};
-  net::Scope scope_{thread_.loop()};
+struct Download {
+  std::filesystem::path file;
+  std::string map_id;
+  // The URLs of the nodes that may have the map. It is asked again whenever one has failed.
+  std::function<std::vector<std::string>()> sources;
+  // Hears the share that is done. If it returns false, the download ends with `canceled`.
+  std::function<bool(double)> go_on = [](double) { return true; };
 };
 
-// Writes the cluster's map to `file`, taking chunks from all of its nodes at once. The file appears only once it is
-// whole and checked. Throws a Failure if no node at `ingest_urls` knows the cluster, or if the nodes stop answering.
-void fetch_map(const std::filesystem::path& file, const std::vector<std::string>& ingest_urls,
+// The file appears only once it is whole and checked. Fails with `not_found` if no source has the map.
+map::Map download_map(const net::LoopThread& caller, const Download& download);
+
+// The live nodes that have a map, or if the view knows of none, `fallback`.
+std::vector<std::string> holders_of(const cluster::ClusterView& view, const std::string& map_id,
+                                    std::vector<std::string> fallback);
+
+// Downloads a map from the cluster of the nodes at `urls`, which takes the admin's token. An empty id asks for the map
+// being served.
+void fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
                const net::Credentials& credentials);
+
+// Gives a map to one node, which keeps it for some minutes unless it is staged meanwhile.
+void upload_map(const net::LoopThread& caller, const std::string& url, const std::filesystem::path& file,
+                const std::string& map_id, const std::function<void(double)>& on_progress);
 
 }  // namespace kestrel::node

@@ -7,6 +7,7 @@
 #include "api/osrm/services.h"
 #include "cluster/cpu_reporter.h"
 #include "cluster/etcd/pass.h"
+#include "node/map_copies.h"
 #include "node/metrics.h"
 
 namespace kestrel::node {
@@ -36,11 +37,12 @@ std::vector<std::string> normal_urls(std::vector<std::string> urls) {
   return urls;
 }
 
-map::Map open_map(const NodeOptions& options) {
+const std::filesystem::path& initial_map(const NodeOptions& options) {
   if (!std::filesystem::exists(options.map)) {
-    fetch_map(options.map, normal_urls(options.ingest_urls), options.server.credentials);
+    spdlog::info("there is no {}: fetching the cluster's map", options.map.string());
+    fetch_map(options.map, {}, normal_urls(options.ingest_urls), options.server.credentials);
   }
-  return map::Map::open(options.map);
+  return options.map;
 }
 
 net::ServerOptions server_options(const NodeOptions& options) {
@@ -71,10 +73,11 @@ Node::Node(NodeOptions options)
     : stop_delay_(options.stop_delay),
       degraded_after_(options.query.degraded_after),
       server_(server_options(options)),
-      map_(open_map(options)),
-      map_server_(options.map, map_.id(), router_),
+      map_folder_(initial_map(options), options.ingest.data / "maps"),
+      map_server_(map_folder_, router_),
       directory_thread_("directory", options.server.credentials),
-      directory_(directory_thread_.loop(), router_, directory_options(options, map_, server_.url())) {
+      directory_(directory_thread_.loop(), router_,
+                 directory_options(options, map_folder_.library().initial(), server_.url())) {
   for (size_t i = 0; i < server_.loop_count(); ++i) loops_.push_back(&server_.loop(i));
   try {
     start_role(options);
@@ -82,17 +85,19 @@ Node::Node(NodeOptions options)
     directory_thread_.stop();  // The destructor will not run, and the directory must not outlive a running loop.
     throw;
   }
-  front_.emplace(map_, loops_, directory_, query_ ? &*query_ : nullptr);
+  map_keeper_.emplace(map_folder_, directory_, [this] { return newest_heard(); }, options.server.credentials);
+  front_.emplace(map_folder_.library(), loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_);
   api::osrm::serve(router_, *front_);
-  live_map_.emplace(map_, router_,
+  live_map_.emplace(map_folder_.library().initial(), router_,
                     web::LiveMapOptions{directory_.self().url(), options.server.credentials, options.simulator_url});
 
   serve_monitoring();
   directory_.add_reporter(cluster::CpuReporter{});
   directory_.add_reporter([this](cluster::pb::Report& report) { complete_report(report); });
   server_.start(router_);
-  spdlog::info("{} serves map {} at {}", options.name, map_.id(), directory_.self().url());
+  spdlog::info("{} has map {}, and serves at {}", options.name, map_folder_.library().initial().id(),
+               directory_.self().url());
 }
 
 Node::~Node() {
@@ -102,17 +107,22 @@ Node::~Node() {
 
 void Node::start_role(NodeOptions& options) {
   const net::Credentials& credentials = options.server.credentials;
+  const map::Library& maps = map_folder_.library();
   if (options.role == cluster::pb::INGEST) {
     options.ingest.credentials = credentials;
     options.ingest.threads = options.threads;
-    ingest_.emplace(maps_, router_, directory_, options.ingest);
+    ingest_.emplace(maps, router_, directory_, options.ingest);
   } else if (options.role == cluster::pb::TRAFFIC) {
-    traffic_.emplace(maps_, router_, directory_, ingest::TrafficOptions{credentials, options.threads});
+    traffic_.emplace(maps, router_, directory_, ingest::TrafficOptions{credentials, options.threads});
   } else {
     options.query.credentials = credentials;
     options.query.express_loops = options.threads;
-    query_.emplace(map_, loops_, router_, directory_, options.query);
+    query_.emplace(maps, loops_, router_, directory_, options.query);
   }
+}
+
+snapshot::SnapshotPtr Node::newest_heard() const {
+  return query_ ? query_->newest_heard() : ingest_ ? ingest_->newest_snapshot() : traffic_->newest_snapshot();
 }
 
 void Node::serve_monitoring() {
@@ -132,16 +142,14 @@ void Node::serve_monitoring() {
 
 void Node::complete_report(cluster::pb::Report& report) {
   report.set_stopping(stopping_);
+  map_keeper_->add_to(report);
   const std::lock_guard lock{report_mutex_};
   last_report_ = report;
 }
 
 Vitals Node::vitals() const {
-  Vitals vitals{.self = directory_.self(),
-                .map_id = std::string{map_.id()},
-                .stopping = stopping_,
-                .view = directory_.view(),
-                .degraded_after = degraded_after_};
+  Vitals vitals{
+      .self = directory_.self(), .stopping = stopping_, .view = directory_.view(), .degraded_after = degraded_after_};
   if (query_) vitals.snapshot = query_->newest_snapshot();
   if (ingest_) {
     vitals.snapshot = ingest_->newest_snapshot();
@@ -149,6 +157,8 @@ Vitals Node::vitals() const {
   }
   const std::lock_guard lock{report_mutex_};
   vitals.report = last_report_;
+  const bool has_cluster_map = last_report_ && map_folder_.library().find(last_report_->maps().committed());
+  vitals.map_id = has_cluster_map ? last_report_->maps().committed() : map_folder_.library().initial().id();
   return vitals;
 }
 

@@ -9,7 +9,8 @@
 #include "ingest/ingest_role.h"
 #include "ingest/traffic_role.h"
 #include "net/server.h"
-#include "node/map_copies.h"
+#include "node/map_keeper.h"
+#include "node/map_server.h"
 #include "node/vitals.h"
 #include "web/live_map.h"
 
@@ -19,7 +20,8 @@ struct NodeOptions {
   cluster::pb::Role role = cluster::pb::QUERY;
   std::string name;
   std::string machine;
-  // If there is no such file, it is fetched from the cluster.
+  // The map of a new cluster. Any other says which map it has, and the node fetches that. If there is no such file, the
+  // cluster's map is fetched to it.
   std::filesystem::path map;
   // The URL that others reach this node at. If empty, the one that it listens on.
   std::string advertise;
@@ -52,6 +54,7 @@ class Node {
 
  private:
   void start_role(NodeOptions& options);
+  snapshot::SnapshotPtr newest_heard() const;
   void serve_monitoring();
   void complete_report(cluster::pb::Report& report);
   Vitals vitals() const;
@@ -66,14 +69,14 @@ class Node {
   net::Router router_;
   net::Server server_;
   std::vector<net::Loop*> loops_;
-  const map::Map map_;
-  map::Library maps_{map_};
+  MapFolder map_folder_;
   MapServer map_server_;
   net::LoopThread directory_thread_;
   cluster::Directory directory_;
   std::optional<ingest::IngestRole> ingest_;
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
+  std::optional<MapKeeper> map_keeper_;
   std::optional<api::Front> front_;
   std::optional<web::LiveMap> live_map_;
 };

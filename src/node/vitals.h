@@ -18,6 +18,7 @@ struct Vitals {
   std::vector<std::string> reasons_not_ready() const;
 
   cluster::pb::Node self;
+  // The newest snapshot's, or while the node lacks that, the one that it was started with.
   std::string map_id;
   bool stopping = false;
   // The last that went to the controller. Empty until one has.

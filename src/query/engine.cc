@@ -25,32 +25,39 @@ Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
 
 }  // namespace
 
-Engine::Engine(net::Loop& loop, map::Map map, const Shelf& shelf, const cluster::ViewSource& views,
-               Duration degraded_after)
-    : map_(std::move(map)), shelf_(shelf), degraded_after_(degraded_after), replicas_(loop, views, {}), scope_(loop) {}
+Engine::Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after)
+    : shelf_(shelf), degraded_after_(degraded_after), replicas_(loop, views, {}), scope_(loop) {}
 
 template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choices(terms.floor, terms.home, scope_.now())[0];
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  auto job = job_for(map_, request);
+  auto job = job_for(staged->costs.map(), request);
   if (job.solve_here(staged->costs, search_)) return done(reply(job, *staged, request.refuse_degraded()));
-  scope_.spawn(run_across_regions(std::move(job), request.refuse_degraded(), terms, std::move(done)));
+  scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
 }
 
 template <typename Job>
-net::Task<> Engine::run_across_regions(Job job, bool refuse_degraded, Terms terms, Done<typename Job::Response> done) {
+net::Task<> Engine::run_across_regions(const typename Job::Request& request, Job first, StagedPtr pinned, Terms terms,
+                                       Done<typename Job::Response> done) {
+  std::optional<Job> job{std::move(first)};
   Error failure = no_snapshot(shelf_, terms.floor);
   for (int restart = 0; restart <= kMaxRestarts && scope_.now() < terms.deadline; ++restart) {
     if (restart > 0) co_await scope_.sleep(kRestartPause);
     const std::array<StagedPtr, 2> choices = shelf_.choices(terms.floor, terms.home, scope_.now());
     for (const StagedPtr& staged : choices) {
       if (!staged) continue;
+      if (staged->map != pinned->map) {
+        job.emplace(job_for(staged->costs.map(), request));
+        pinned = staged;
+        if (job->solve_here(staged->costs, search_)) co_return done(reply(*job, *staged, request.refuse_degraded()));
+      }
       AcrossRegions regions{*staged, search_, replicas_, terms.deadline};
-      const Result<> solved = co_await job.solve(regions);
-      if (solved) co_return done(reply(job, *staged, refuse_degraded));
+      const Result<> solved = co_await job->solve(regions);
+      if (solved) co_return done(reply(*job, *staged, request.refuse_degraded()));
       failure = solved.error();
-      if (failure.code != Code::kAborted) break;
+      const bool can_try_other_map = choices[1] && choices[1]->map != staged->map;
+      if (failure.code != Code::kAborted && !can_try_other_map) break;
     }
     if (failure.code != Code::kAborted) break;
   }

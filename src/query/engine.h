@@ -11,8 +11,7 @@ namespace kestrel::query {
 struct Terms {
   // No older snapshot may be used.
   SnapshotId floor = 0;
-  // client::home_region of the call.
-  RegionId home;
+  Home home;
   Instant deadline;
 };
 
@@ -23,7 +22,7 @@ using Done = Callback<void(Result<Response>)>;
 // any other waits for the replicas of the regions that it lacks, and starts again whole if they lack its snapshot.
 class Engine {
  public:
-  Engine(net::Loop& loop, map::Map map, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after);
+  Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after);
 
   // For Matrix, Route and Navigate. The request has passed check_request, and lives as long as `done` does.
   template <typename In, typename Out>
@@ -34,12 +33,13 @@ class Engine {
   client::Balancer& replicas() { return replicas_; }
 
  private:
+  // `first` was made for the map of `pinned`.
   template <typename Job>
-  net::Task<> run_across_regions(Job job, bool refuse_degraded, Terms terms, Done<typename Job::Response> done);
+  net::Task<> run_across_regions(const typename Job::Request& request, Job first, StagedPtr pinned, Terms terms,
+                                 Done<typename Job::Response> done);
   template <typename Job>
   Result<typename Job::Response> reply(Job& job, const Staged& staged, bool refuse_degraded) const;
 
-  const map::Map map_;
   const Shelf& shelf_;
   const Duration degraded_after_;
   overlay::Search search_;

@@ -17,7 +17,7 @@ int staging_threads(size_t server_threads) { return static_cast<int>((server_thr
 
 struct QueryRole::Worker {
   Worker(net::Loop& loop, const QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
-      : engine(loop, role.map_, role.shelf_, views, degraded_after) {}
+      : engine(loop, role.shelf_, views, degraded_after) {}
 
   Result<> admit(Urgency urgency, Instant deadline) {
     if (!shedder.is_in_turn()) time_turn();
@@ -39,13 +39,11 @@ struct QueryRole::Worker {
   std::atomic<uint32_t> queued{0};
 };
 
-QueryRole::QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net::Router& router,
+QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> server_loops, net::Router& router,
                      cluster::Directory& directory, const QueryOptions& options)
-    : map_(std::move(map)),
-      meter_(map_.regions().size()),
-      feed_thread_("feed", options.credentials),
+    : feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
-      stager_(map_, feed_, shelf_, staging_threads(server_loops.size() - options.express_loops),
+      stager_(maps, feed_, shelf_, staging_threads(server_loops.size() - options.express_loops),
               [&directory] { directory.report_now(); }) {
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
@@ -65,13 +63,10 @@ QueryRole::QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net
 
   feed_.on_newest([this](const snapshot::SnapshotPtr&) { stager_.notice_snapshot(); });
   stager_.notice_snapshot();
-  const auto follow = [this, &directory](const cluster::ViewPtr&) {
-    shelf_.set_servable(directory.view()->servable_snapshot());
-    stager_.hold(directory.my_regions());
-  };
-  directory.on_change(follow);
-  follow(directory.view());
-  directory.add_reporter([this](cluster::pb::Report& into) { report(into); });
+  directory.on_change(
+      [this, &directory](const cluster::ViewPtr&) { follow(*directory.view(), directory.self().name()); });
+  follow(*directory.view(), directory.self().name());
+  directory.add_reporter([this, &directory](cluster::pb::Report& into) { report(*directory.view(), into); });
 }
 
 QueryRole::~QueryRole() {
@@ -80,18 +75,13 @@ QueryRole::~QueryRole() {
   for (net::LoopThread& thread : bulk_threads_) thread.stop();
 }
 
-bool QueryRole::is_at_home(const Terms& terms) const {
-  const StagedPtr newest = shelf_.newest();
-  return newest && newest->id() >= terms.floor && (!terms.home.valid() || newest->holds(terms.home));
-}
-
 void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, Work work) {
   Worker& here = **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
   if (const Result<> admitted = here.admit(urgency, terms.deadline); !admitted) {
-    meter_.add(terms.home, here.usual_cost);
+    meter_.add(terms.home.region, here.usual_cost);
     return work(error_of(admitted));
   }
-  if (urgency != Urgency::kBulk) return run(here, terms.home, work);
+  if (urgency != Urgency::kBulk) return run(here, terms.home.region, work);
 
   Worker& bulk =
       **std::ranges::min_element(bulk_workers_, {}, [](const auto& worker) { return worker->queued.load(); });
@@ -101,7 +91,7 @@ void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, W
   ++bulk.queued;
   bulk.engine.loop().post([this, &bulk, terms, work = std::move(work)] {
     if (BootClock::now() < terms.deadline) {
-      run(bulk, terms.home, work);
+      run(bulk, terms.home.region, work);
     } else {
       work(error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
     }
@@ -121,29 +111,47 @@ void QueryRole::run(Worker& worker, RegionId region, const Work& work) {
 template <typename In, typename Out>
 void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& method) {
   router.handle(method, [this](net::Call<In, Out> call) {
-    const Terms terms{0, region_of(map_, call.request()), call.deadline()};
+    const StagedPtr staged = shelf_.find(call.request().snapshot());
+    if (!staged) return call.reply(error(Code::kAborted, "a replica lacks snapshot {}", call.request().snapshot()));
+    const Terms terms{0, {staged->map, region_of(staged->costs.map(), call.request())}, call.deadline()};
     const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
-    schedule(call.loop(), urgency, terms, [this, call](const Result<Engine*>& engine) {
+    schedule(call.loop(), urgency, terms, [call, staged](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));
-      const StagedPtr staged = shelf_.find(call.request().snapshot());
-      if (!staged) return call.reply(error(Code::kAborted, "a replica lacks snapshot {}", call.request().snapshot()));
       call.reply(work_on(call.request(), *staged, (*engine)->search()));
     });
   });
 }
 
-void QueryRole::report(cluster::pb::Report& report) {
+void QueryRole::follow(const cluster::ClusterView& view, const std::string& self_name) {
+  shelf_.set_servable(view.servable_snapshot());
+  Holdings holdings;
+  for (const std::string& map_id : view.placed_maps())
+    holdings[map_id] = view.regions_of(self_name, key_of_map(map_id));
+  stager_.hold(std::move(holdings));
+}
+
+// A region of any other map than the newest snapshot's is ready once its layout is.
+void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& report) {
   const Instant now = BootClock::now();
-  const IdVector<RegionId, double>& loads = meter_.sample(now);
+  const MapKey served = key_of_map(view.layout().map());
+  const IdVector<RegionId, double>& loads = meter_.sample(served, view.region_count(), now);
   const StagedPtr newest = shelf_.newest();
   if (!newest) return;
   report.set_snapshot(newest->id());
   if (const std::optional<Instant> as_of = newest->snapshot->as_of()) report.set_snapshot_age_ms(to_ms(now - *as_of));
-  for (const RegionId region : map_.regions()) {
-    if (!shelf_.is_ready_for(region, now)) continue;
+
+  const auto add = [&](MapKey map, RegionId region) {
     cluster::pb::RegionReport& held = *report.add_regions();
+    held.set_map(map.value);
     held.set_region(region.value);
-    held.set_load(static_cast<float>(loads[region]));
+    if (map == served && loads.ids().contains(region)) held.set_load(static_cast<float>(loads[region]));
+  };
+  for (const RegionId region : newest->costs.regions.ids()) {
+    if (shelf_.is_ready_for(region, now)) add(newest->map, region);
+  }
+  for (const std::string& map_id : view.placed_maps()) {
+    if (key_of_map(map_id) == newest->map) continue;
+    for (const RegionId region : stager_.prepared(map_id)) add(key_of_map(map_id), region);
   }
 }
 

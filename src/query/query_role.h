@@ -26,12 +26,14 @@ struct QueryOptions {
 // have stopped.
 class QueryRole {
  public:
-  QueryRole(map::Map map, std::span<net::Loop* const> server_loops, net::Router& router, cluster::Directory& directory,
-            const QueryOptions& options);
+  QueryRole(const map::Library& maps, std::span<net::Loop* const> server_loops, net::Router& router,
+            cluster::Directory& directory, const QueryOptions& options);
   ~QueryRole();
 
   // Whether this node has the call's home region under a snapshot that is new enough.
-  bool is_at_home(const Terms& terms) const;
+  bool is_at_home(const Terms& terms) const { return shelf_.is_at_home(terms.floor, terms.home, BootClock::now()); }
+  // Null until one is heard of.
+  snapshot::SnapshotPtr newest_heard() const { return feed_.newest(); }
   // Null until one is staged.
   snapshot::SnapshotPtr newest_snapshot() const {
     const StagedPtr newest = shelf_.newest();
@@ -56,8 +58,8 @@ class QueryRole {
     schedule(loop, Urgency::kBulk, terms,
              [&method, &request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
                if (!engine) return done(error_of(engine));
-               (*engine)->replicas().call(client::Destination::near(terms.home), method, request,
-                                          client::Effort::bulk(terms.deadline), std::move(done));
+               (*engine)->replicas().call(terms.home.replicas(), method, request, client::Effort::bulk(terms.deadline),
+                                          std::move(done));
              });
   }
 
@@ -70,9 +72,9 @@ class QueryRole {
   void run(Worker& worker, RegionId region, const Work& work);
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
-  void report(cluster::pb::Report& report);
+  void follow(const cluster::ClusterView& view, const std::string& self_name);
+  void report(const cluster::ClusterView& view, cluster::pb::Report& report);
 
-  const map::Map map_;
   Shelf shelf_;
   LoadMeter meter_;
   net::LoopThread feed_thread_;

@@ -25,20 +25,29 @@ void Shelf::set_servable(SnapshotId id) {
   servable_ = id;
 }
 
-std::array<StagedPtr, 2> Shelf::choices(SnapshotId floor, RegionId home, Instant now) const {
+std::array<StagedPtr, 2> Shelf::choices(SnapshotId floor, Home home, Instant now) const {
   const std::scoped_lock lock{mutex_};
   if (!newer_ || newer_->id() < floor) return {};
   if (!older_ || older_->id() < floor) return {newer_, nullptr};
-  const bool only_newer_holds = home.valid() && newer_->holds(home) && !older_->holds(home);
+  const bool only_newer_holds = newer_->holds(home) && !older_->holds(home);
   if (is_rolled_out(now) || only_newer_holds) return {newer_, older_};
   return {older_, newer_};
 }
 
+bool Shelf::is_at_home(SnapshotId floor, Home home, Instant now) const {
+  const std::scoped_lock lock{mutex_};
+  if (!newer_ || newer_->id() < floor) return false;
+  if (newer_->map == home.map) return !home.region.valid() || newer_->holds(home);
+  // Either a switch has left this node behind, or the view does not show one yet.
+  if (newer_->id() < servable_) return false;
+  return is_rolled_out(now) || !older_ || older_->id() < floor || older_->holds(home);
+}
+
 bool Shelf::is_ready_for(RegionId region, Instant now) const {
   const std::scoped_lock lock{mutex_};
-  if (!newer_ || !newer_->holds(region)) return false;
+  if (!newer_ || !newer_->costs.regions.ids().contains(region) || !newer_->holds(region)) return false;
   const bool is_first_ever = servable_ == 0;
-  return (older_ && older_->holds(region)) || is_first_ever || is_rolled_out(now);
+  return (older_ && (older_->map != newer_->map || older_->holds(region))) || is_first_ever || is_rolled_out(now);
 }
 
 bool Shelf::is_rolled_out(Instant now) const {

@@ -5,18 +5,30 @@
 #include <memory>
 #include <mutex>
 
+#include "client/peers.h"
 #include "overlay/costs.h"
 #include "snapshot/snapshot.h"
 
 namespace kestrel::query {
 
-// One snapshot with its costs. Immutable: a call pins one and sees nothing else.
+// The region whose replicas can best answer a call, and the map that it is a region of. Only a guess: the call may be
+// answered under another map. The region is not valid if the call is far from any road.
+struct Home {
+  client::Destination replicas() const { return client::Destination::near(region).on(map); }
+
+  MapKey map;
+  RegionId region;
+};
+
+// One snapshot with its map and its costs. Immutable: a call pins one and sees nothing else.
 struct Staged {
   SnapshotId id() const { return snapshot->id(); }
   bool holds(RegionId region) const { return costs.regions[region] != nullptr; }
+  bool holds(Home home) const { return home.map == map && home.region.valid() && holds(home.region); }
 
   snapshot::SnapshotPtr snapshot;
   overlay::Costs costs;
+  MapKey map;
 };
 
 using StagedPtr = std::shared_ptr<const Staged>;
@@ -37,8 +49,11 @@ class Shelf {
 
   // The snapshots no older than `floor`, the one to try first in front and nulls last. One that holds `home` goes
   // before one that does not.
-  std::array<StagedPtr, 2> choices(SnapshotId floor, RegionId home, Instant now) const;
-  // Whether the region's calls can be answered without giving away a snapshot that is still being rolled out.
+  std::array<StagedPtr, 2> choices(SnapshotId floor, Home home, Instant now) const;
+  // Whether no other node is better placed to answer such a call.
+  bool is_at_home(SnapshotId floor, Home home, Instant now) const;
+  // Whether the calls of a region of the newest snapshot's map can be answered without giving away a snapshot that is
+  // still being rolled out.
   bool is_ready_for(RegionId region, Instant now) const;
   // Null if there is none.
   StagedPtr find(SnapshotId id) const;

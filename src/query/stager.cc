@@ -21,106 +21,129 @@ struct YieldingThreads : tbb::task_scheduler_observer {
 
 }  // namespace
 
-Stager::Stager(map::Map map, const snapshot::Feed& feed, Shelf& shelf, int threads, std::function<void()> on_staged)
-    : map_(std::move(map)),
+Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads,
+               std::function<void()> on_progress)
+    : maps_(maps),
       feed_(feed),
       shelf_(shelf),
-      on_staged_(std::move(on_staged)),
-      layouts_(map_.regions().size()),
-      borders_(map_.regions().size()),
-      border_hashes_(map_.regions().size()),
-      thread_([this, threads](const std::stop_token& stop) { run(stop, threads); }) {}
+      threads_(threads),
+      on_progress_(std::move(on_progress)),
+      staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_newest); }),
+      preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_other_maps); }) {}
 
-void Stager::hold(std::vector<RegionId> regions) {
+void Stager::hold(Holdings holdings) {
   const std::scoped_lock lock{mutex_};
-  if (regions == wanted_) return;
-  wanted_ = std::move(regions);
-  has_work_ = true;
-  wake_.notify_one();
+  if (holdings == holdings_) return;
+  holdings_ = std::move(holdings);
+  ++news_;
+  wake_.notify_all();
 }
 
 void Stager::notice_snapshot() {
   const std::scoped_lock lock{mutex_};
-  has_work_ = true;
-  wake_.notify_one();
+  ++news_;
+  wake_.notify_all();
 }
 
-void Stager::run(const std::stop_token& stop, int threads) {
-  pthread_setname_np(pthread_self(), "stager");
+void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step step) {
+  pthread_setname_np(pthread_self(), thread_name);
   yield_to_calls();
-  tbb::task_arena arena{threads};
+  tbb::task_arena arena{threads_};
   const YieldingThreads yielding{arena};
-  top_layout_ = arena.execute([&] { return std::make_shared<const overlay::TopLayout>(map_); });
 
   std::string last_problem;
+  uint64_t handled = 0;
+  const auto has_news = [&] { return news_ != handled; };
   std::unique_lock lock{mutex_};
-  while (wake_.wait(lock, stop, [&] { return has_work_; }) && !stop.stop_requested()) {
-    has_work_ = false;
-    const std::vector<RegionId> regions = wanted_;
+  while (!stop.stop_requested()) {
+    handled = news_;
+    Holdings holdings = holdings_;
     lock.unlock();
-    const Result<> staged = arena.execute([&] { return stage_newest(regions); });
-    const std::string problem = staged ? "" : staged.error().message;
-    if (!staged && problem != last_problem) spdlog::warn("cannot stage the newest snapshot: {}", problem);
+    const Result<> done = arena.execute([&] { return (this->*step)(std::move(holdings)); });
+    const std::string problem = done ? "" : done.error().message;
+    if (!done && problem != last_problem) spdlog::warn("the {} cannot go on: {}", thread_name, problem);
     last_problem = problem;
     lock.lock();
-    if (!staged) {
-      wake_.wait_for(lock, stop, kRetryPause, [&] { return has_work_; });
-      has_work_ = true;
-    }
+    done ? wake_.wait(lock, stop, has_news) : wake_.wait_for(lock, stop, kRetryPause, has_news);
   }
 }
 
-Result<> Stager::stage_newest(const std::vector<RegionId>& regions) {
-  const snapshot::SnapshotPtr snapshot = feed_.newest();
-  if (!snapshot || snapshot->manifest.map() != map_.id()) return {};
-  const StagedPtr last = shelf_.newest();
-  if (last && last->id() != snapshot->id()) shelf_.make_room(BootClock::now());
-  const auto top = top_costs(*snapshot, last.get());
-  if (!top) return error_of(top);
-
-  IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map_.regions().size());
-  tbb::parallel_for_each(regions,
-                         [&](RegionId region) { costs[region] = region_costs(*snapshot, region, last.get()); });
-
-  Staged next{snapshot, {.top = *top}};
-  for (const RegionId region : map_.regions()) {
-    if (!costs[region]) return error_of(costs[region]);
-    next.costs.regions.add(*costs[region]);
-    if (!next.holds(region)) layouts_[region] = nullptr;
+Result<> Stager::prepare_other_maps(Holdings holdings) {
+  const snapshot::SnapshotPtr newest = feed_.newest();
+  if (!newest) return {};
+  holdings.erase(newest->manifest.map());
+  for (const auto& [map_id, regions] : holdings) {
+    if (regions.empty()) continue;
+    const Result<map::Map> map = maps_.find(map_id);
+    if (!map) return error_of(map);
+    layouts_.top(*map);
+    tbb::parallel_for_each(regions, [&](RegionId region) { layouts_.region(*map, region); });
+    on_progress_();
   }
-  shelf_.put(std::make_shared<const Staged>(std::move(next)), BootClock::now());
-  on_staged_();
   return {};
 }
 
-Result<std::shared_ptr<const overlay::TopCosts>> Stager::top_costs(const snapshot::Snapshot& snapshot,
+Result<> Stager::stage_newest(Holdings holdings) {
+  const snapshot::SnapshotPtr snapshot = feed_.newest();
+  if (!snapshot) return {};
+  const Result<map::Map> map = maps_.find(snapshot->manifest.map());
+  if (!map) return error_of(map);
+  const std::vector<RegionId>& regions = holdings[map->id()];
+  layouts_.keep_only(holdings);
+
+  Staged next{.snapshot = snapshot, .map = key_of_map(map->id())};
+  const StagedPtr newest = shelf_.newest();
+  if (newest && newest->id() != snapshot->id()) shelf_.make_room(BootClock::now());
+  const Staged* last = newest && newest->map == next.map ? newest.get() : nullptr;
+  const auto top = top_costs(*map, *snapshot, last);
+  if (!top) return error_of(top);
+  next.costs.top = *top;
+
+  IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map->regions().size());
+  tbb::parallel_for_each(regions,
+                         [&](RegionId region) { costs[region] = region_costs(*map, *snapshot, region, last); });
+  for (const auto& region : costs) {
+    if (!region) return error_of(region);
+    next.costs.regions.add(*region);
+  }
+  shelf_.put(std::make_shared<const Staged>(std::move(next)), BootClock::now());
+  on_progress_();
+  return {};
+}
+
+Result<std::shared_ptr<const overlay::TopCosts>> Stager::top_costs(const map::Map& map,
+                                                                   const snapshot::Snapshot& snapshot,
                                                                    const Staged* last) {
   if (last != nullptr && last->id() == snapshot.id()) return last->costs.top;
+  if (std::exchange(borders_map_, map.id()) != map.id()) {
+    borders_.assign(map.regions().size(), nullptr);
+    border_hashes_.assign(map.regions().size(), 0);
+  }
   std::vector<RegionId> changed;
-  for (const RegionId region : map_.regions()) {
+  for (const RegionId region : map.regions()) {
     if (!borders_[region] || border_hashes_[region] != snapshot.seal(region).border()) changed.push_back(region);
   }
   const Result<std::vector<std::string>> fetched = feed_.borders(snapshot, changed);
   if (!fetched) return error_of(fetched);
   for (size_t i = 0; i < changed.size(); ++i) {
-    Result<overlay::BorderCosts> border = overlay::BorderCosts::from_bytes(map_, changed[i], (*fetched)[i]);
+    Result<overlay::BorderCosts> border = overlay::BorderCosts::from_bytes(map, changed[i], (*fetched)[i]);
     if (!border) return error_of(border);
     borders_[changed[i]] = std::make_shared<const overlay::BorderCosts>(std::move(*border));
     border_hashes_[changed[i]] = snapshot.seal(changed[i]).border();
   }
-  return overlay::customize(top_layout_, borders_);
+  return overlay::customize(layouts_.top(map), borders_);
 }
 
-Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const snapshot::Snapshot& snapshot,
+Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const map::Map& map,
+                                                                         const snapshot::Snapshot& snapshot,
                                                                          RegionId region, const Staged* last) {
   if (last != nullptr && last->holds(region) &&
       last->snapshot->seal(region).speeds() == snapshot.seal(region).speeds()) {
     return last->costs.regions[region];
   }
-  const Result<std::vector<map::Speed>> speeds = feed_.speeds(map_, snapshot, region);
+  const Result<std::vector<map::Speed>> speeds = feed_.speeds(map, snapshot, region);
   if (!speeds) return error_of(speeds);
-  if (!layouts_[region]) layouts_[region] = std::make_shared<const overlay::RegionLayout>(map_, region);
-  return overlay::customize(layouts_[region], std::span<const map::Speed>{*speeds});
+  return overlay::customize(layouts_.region(map, region), std::span<const map::Speed>{*speeds});
 }
 
 }  // namespace kestrel::query

@@ -4,6 +4,8 @@
 #include <functional>
 #include <thread>
 
+#include "map/library.h"
+#include "query/layouts.h"
 #include "query/shelf.h"
 #include "snapshot/feed.h"
 
@@ -11,37 +13,50 @@ namespace kestrel::query {
 
 // Turns the feed's newest snapshot into costs for the regions that this node should hold, and puts it on the shelf.
 // It works on threads of its own, beside the snapshots in use, and skips any that it is too slow for.
+//
+// For the regions of a map that has no snapshot yet it builds the layouts, on further threads. That map's first
+// snapshot then takes no longer to stage than any other.
 class Stager {
  public:
-  // `on_staged` runs on the stager's thread.
-  Stager(map::Map map, const snapshot::Feed& feed, Shelf& shelf, int threads, std::function<void()> on_staged);
+  // Borrows its arguments. `on_progress` runs on the stager's threads.
+  Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads,
+         std::function<void()> on_progress);
 
   // These may be called from any thread.
-  void hold(std::vector<RegionId> regions);
+  void hold(Holdings holdings);
   void notice_snapshot();
+  std::vector<RegionId> prepared(const std::string& map_id) const { return layouts_.built(map_id); }
 
  private:
-  void run(const std::stop_token& stop, int threads);
-  Result<> stage_newest(const std::vector<RegionId>& regions);
-  Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const snapshot::Snapshot& snapshot, const Staged* last);
-  Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const snapshot::Snapshot& snapshot, RegionId region,
+  using Step = Result<> (Stager::*)(Holdings holdings);
+
+  // Does `step` whenever there is news, and again after it has failed.
+  void repeat(const std::stop_token& stop, const char* thread_name, Step step);
+  Result<> prepare_other_maps(Holdings holdings);
+  Result<> stage_newest(Holdings holdings);
+  Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
+                                                             const Staged* last);
+  Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map,
+                                                                   const snapshot::Snapshot& snapshot, RegionId region,
                                                                    const Staged* last);
 
-  const map::Map map_;
+  const map::Library& maps_;
   const snapshot::Feed& feed_;
   Shelf& shelf_;
-  const std::function<void()> on_staged_;
-  // Only the stager's threads touch these.
-  std::shared_ptr<const overlay::TopLayout> top_layout_;
-  IdVector<RegionId, std::shared_ptr<const overlay::RegionLayout>> layouts_;
+  const int threads_;
+  const std::function<void()> on_progress_;
+  Layouts layouts_;
+  // Only stage_newest touches these.
+  std::string borders_map_;
   overlay::Borders borders_;
   IdVector<RegionId, uint64_t> border_hashes_;
 
   std::mutex mutex_;
   std::condition_variable_any wake_;
-  bool has_work_ = true;
-  std::vector<RegionId> wanted_;
-  std::jthread thread_;
+  uint64_t news_ = 1;
+  Holdings holdings_;
+  std::jthread staging_;
+  std::jthread preparing_;
 };
 
 }  // namespace kestrel::query

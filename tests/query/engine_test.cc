@@ -39,7 +39,7 @@ Staged stage(const map::Map& map, SnapshotId id, const std::function<map::Speed(
 
 // A query node whose snapshots the test puts on its shelf.
 struct TestNode {
-  TestNode(const map::Map& map, const cluster::ViewSource& views) : engine(server.loop(0), map, shelf, views, 10min) {
+  explicit TestNode(const cluster::ViewSource& views) : engine(server.loop(0), shelf, views, 10min) {
     serve(kLabel);
     serve(kBlock);
     serve(kLeg);
@@ -90,7 +90,7 @@ struct TestCluster {
 
   explicit TestCluster(const map::Map& map) {
     std::vector<std::string> urls;
-    for (uint32_t i = 0; i <= kShards; ++i) urls.push_back(nodes.emplace_back(map, views).server.url());
+    for (uint32_t i = 0; i <= kShards; ++i) urls.push_back(nodes.emplace_back(views).server.url());
     std::vector<std::vector<uint32_t>> replicas;
     for (const RegionId region : map.regions()) replicas.push_back({region.value % kShards});
     views.publish(test::query_view(urls, replicas));

@@ -55,8 +55,9 @@ void start(const net::ExchangePtr& exchange, Front& front) {
   service->request.set_refuse_degraded(refuse_degraded);
   front.answer(Service::kMethod, *exchange, service->request, [service, exchange, &front](const auto& answer) {
     try {
-      exchange->respond(answer ? answer_response(*service, front.map(), *answer, *exchange)
-                               : failure_response(answer.error()));
+      const Result<map::Map> map =
+          answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });
+      exchange->respond(map ? answer_response(*service, *map, *answer, *exchange) : failure_response(map.error()));
     } catch (const Refusal& refusal) {
       exchange->respond(refusal_response(refusal));
     }

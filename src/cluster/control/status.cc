@@ -15,7 +15,6 @@ pb::NodeStatus describe_node(const Member& member, Instant now) {
   status.set_load(status.alive() ? static_cast<float>(member.load()) : 0);
   *status.mutable_report() = member.report;
   status.mutable_report()->clear_regions();
-  status.mutable_report()->clear_maps();
   return status;
 }
 

@@ -1,8 +1,8 @@
 #include "ingest/intake/receipt.h"
 
 #include <algorithm>
-#include <charconv>
 
+#include "base/text.h"
 #include "snapshot/map_history.h"
 #include "store/entry.h"
 
@@ -20,8 +20,9 @@ Result<BatchReceipt> BatchReceipt::parse(std::string_view text) {
   const auto malformed = [] { return error(Code::kInvalidArgument, "this is not a receipt that PushProbes gave"); };
   MapKey map = store::kFirstMap;
   if (const size_t before_map = text.rfind(kBeforeMap); before_map != std::string_view::npos) {
-    const auto [end, problem] = std::from_chars(text.begin() + before_map + 1, text.end(), map.value, 16);
-    if (problem != std::errc{} || end != text.end()) return malformed();
+    const std::optional<uint32_t> key = parse_number<uint32_t>(text.substr(before_map + 1));
+    if (!key) return malformed();
+    map = MapKey{*key};
     text = text.substr(0, before_map);
   }
   const size_t separator = text.rfind(kSeparator);
@@ -44,7 +45,7 @@ std::string BatchReceipt::text() const {
   for (const RegionId region : regions) nibbles[region.value / 4] |= 1U << (region.value % 4);
   std::string text = stored.text() + kSeparator;
   for (const uint8_t bits : nibbles) text += kDigits[bits];
-  return map == store::kFirstMap ? text : fmt::format("{}{}{:x}", text, kBeforeMap, map.value);
+  return map == store::kFirstMap ? text : fmt::format("{}{}{}", text, kBeforeMap, map.value);
 }
 
 bool BatchReceipt::is_covered_by(const snapshot::Snapshot& snapshot) const {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/scope_exit.h"
+#include "ingest/owner/stored_estimate.h"
 #include "snapshot/format.h"
-#include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -18,16 +18,6 @@ constexpr Duration kFirstCatchUp = 1500ms;
 net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
   Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
   done.set(std::move(stored));
-}
-
-Result<traffic::Estimate> decode_estimate(const map::Map& map, RegionId region, const Result<std::string>& speeds_blob,
-                                          const Result<std::string>& evidence_blob) {
-  if (!speeds_blob || !evidence_blob) return error_of(speeds_blob ? evidence_blob : speeds_blob);
-  Result<std::vector<map::Speed>> speeds = snapshot::decode_speeds(map, region, *speeds_blob);
-  if (!speeds) return error_of(speeds);
-  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, region, *evidence_blob);
-  if (!evidence) return error_of(evidence);
-  return traffic::Estimate{std::move(*speeds), std::move(*evidence)};
 }
 
 int64_t calendar_offset_ms(const SealCall& call) {
@@ -79,16 +69,7 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
 }
 
 net::Task<> Owner::run(pb::SealRequest first) {
-  auto make = [map = map_, region = region_, threads = shop_.workers.threads(), start = first.previous()] {
-    return std::make_shared<Tracker>(map, region, threads, start);
-  };
-  tracker_ = co_await work(std::move(make));
-  Result<> going;
-  if (!snapshot::is_blank(first.previous())) {
-    going = co_await restore(first.previous());
-  } else if (first.has_inheritance()) {
-    going = co_await inherit(first.inheritance());
-  }
+  Result<> going = co_await start_from(first);
   while (going) {
     going = co_await match_next();
     if (going && can_seal()) co_await start_seal();
@@ -98,40 +79,27 @@ net::Task<> Owner::run(pb::SealRequest first) {
   gave_up_ = true;
 }
 
-net::Task<Result<>> Owner::restore(const pb::Seal& start) {
-  const Result<std::string> speeds = co_await shop_.store.get_blob(start.speeds());
-  const Result<std::string> evidence = co_await shop_.store.get_blob(start.evidence());
-  auto job = [map = map_, region = region_, tracker = tracker_, speeds, evidence] {
-    return decode_estimate(map, region, speeds, evidence).and_then([&](const auto& it) {
-      return tracker->restore(it);
-    });
-  };
-  const Result<> restored = co_await work(std::move(job));
-  if (restored || is_silence(restored.error().code)) co_return restored;
-  // New probes rebuild the speeds within a minute or two, which beats never sealing again.
-  spdlog::warn("region {} starts from free flow: {}", region_, restored.error().message);
-  co_return Result<>{};
-}
-
-// Unlike a restore it may fail for any reason: the map being served goes on, and the next request names newer seals.
-net::Task<Result<>> Owner::inherit(const pb::Inheritance& inheritance) {
-  const Result<map::Map> from = shop_.maps.find(inheritance.map());
+// The blobs are fetched before any work, which may have to queue: evidence is kept for only a few snapshots.
+net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
+  const bool inherits = snapshot::is_blank(first.previous()) && first.has_inheritance();
+  const Result<map::Map> from = inherits ? shop_.maps.find(first.inheritance().map()) : map_;
   if (!from) co_return error_of(from);
-  auto make = [from = *from, to = map_, region = region_] {
-    return std::make_shared<traffic::CarryOver>(from, to, region);
+  Result<std::vector<StoredEstimate>> stored = co_await fetch_estimates(shop_.store, sources_for(first));
+  if (!stored && (inherits || is_silence(stored.error().code))) co_return error_of(stored);
+
+  auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(), start = first.previous(),
+              stored = std::move(stored)] {
+    auto tracker = std::make_shared<Tracker>(map, region, threads, start);
+    if (stored && stored->empty()) return tracker;
+    const Result<> restored =
+        stored.and_then([&](const auto& all) { return estimate_from(from, all, map, region); })
+            .and_then([&](const traffic::Estimate& estimate) { return tracker->restore(estimate); });
+    // New probes rebuild the speeds within a minute or two, which beats never sealing again.
+    if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
+    return tracker;
   };
-  const std::shared_ptr<traffic::CarryOver> carry = co_await work(std::move(make));
-  for (const pb::Inheritance::Source& source : inheritance.sources()) {
-    const Result<std::string> speeds = co_await shop_.store.get_blob(source.speeds());
-    const Result<std::string> evidence = co_await shop_.store.get_blob(source.evidence());
-    auto add = [from = *from, region = RegionId{source.region()}, carry, speeds, evidence] {
-      return decode_estimate(from, region, speeds, evidence).map([&](const auto& it) { carry->add(region, it); });
-    };
-    const Result<> added = co_await work(std::move(add));
-    if (!added) co_return added;
-  }
-  auto finish = [tracker = tracker_, carry] { return tracker->restore(carry->estimate()); };
-  co_return co_await work(std::move(finish));
+  tracker_ = co_await work(std::move(job));
+  co_return Result<>{};
 }
 
 net::Task<Result<>> Owner::match_next() {

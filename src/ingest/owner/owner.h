@@ -31,8 +31,8 @@ struct Workshop {
 
 using SealCall = net::Call<snapshot::pb::SealRequest, snapshot::pb::SealReply>;
 
-// Works on one region: restores the last seal, then reads and matches without pause, and seals when asked. Any number
-// of nodes may own a region at once, since a seal states what it covers.
+// Works on one region: restores the last seal or inherits from another map's, then reads and matches without pause, and
+// seals when asked. Any number of nodes may own a region at once, since a seal states what it covers.
 //
 // Belongs to the workshop's loop, and borrows the workshop.
 class Owner {
@@ -52,8 +52,7 @@ class Owner {
 
  private:
   net::Task<> run(snapshot::pb::SealRequest first);
-  net::Task<Result<>> restore(const snapshot::pb::Seal& start);
-  net::Task<Result<>> inherit(const snapshot::pb::Inheritance& inheritance);
+  net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
   net::Task<Result<>> match_next();
   bool can_seal() const;
   net::Task<> start_seal();

@@ -1,0 +1,201 @@
+// The three commands that give a running cluster a new map. Each orders a step, and then only watches the status.
+#include <thread>
+
+#include "cli/cluster_options.h"
+#include "cli/output.h"
+#include "cli/progress_bar.h"
+#include "cluster/methods.h"
+#include "node/map_copies.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::cli {
+namespace {
+
+using cluster::pb::Maps;
+using cluster::pb::NodeStatus;
+using cluster::pb::Status;
+using snapshot::pb::OrderMapRequest;
+
+constexpr Duration kPollPeriod = 250ms;
+// Outlasts a change of controller, or the restart of the node that is called.
+constexpr Duration kCallPatience = 15s;
+
+struct Options {
+  NodeUrlOptions any;
+  std::filesystem::path file;
+  bool force = false;
+  bool json = false;
+  double timeout_s = 600;
+};
+
+bool is_held(const Status& status, const std::string& map_id) {
+  return std::ranges::any_of(status.nodes(), [&](const NodeStatus& node) {
+    return node.alive() && std::ranges::count(node.report().maps_held(), map_id) != 0;
+  });
+}
+
+// With the troubles of the nodes that lack the map, such as a full disk.
+std::string progress_in(const Status& status, const std::string& map_id) {
+  std::string text = status.map_progress();
+  for (const NodeStatus& node : status.nodes()) {
+    const std::string& warning = node.report().warning();
+    if (!node.alive() || warning.empty() || std::ranges::count(node.report().maps_held(), map_id) != 0) continue;
+    text += fmt::format("\n  {}: {}", node.node().name(), warning);
+  }
+  return text;
+}
+
+class Session {
+ public:
+  explicit Session(const Options& options) : options_(options), caller_("map", options.any.credentials.read()) {}
+
+  Status status() const {
+    Status status = call(cluster::kStatus, {});
+    for (const NodeStatus& node : status.nodes()) {
+      if (!node.alive() || node.report().has_maps()) continue;
+      fail(Code::kFailedPrecondition, "{} is only starting, or runs a Kestrel that cannot change maps",
+           node.node().name());
+    }
+    if (status.maps().as_of() == 0) fail(Code::kUnavailable, "the cluster has no snapshot yet");
+    return status;
+  }
+
+  void upload(const std::string& map_id) const {
+    ProgressBar bar;
+    node::upload_map(caller_, options_.any.url, options_.file, map_id, [&](double done) { bar.show("Upload", done); });
+    bar.finish();
+  }
+
+  void order(const OrderMapRequest& request) const { call(snapshot::kOrderMap, request); }
+
+  // Waits for the order to show in a snapshot, and then for it to be carried out. Both are judged by the status.
+  template <typename IsOrdered, typename IsDone>
+  Status watch(const std::string& map_id, IsOrdered is_ordered, IsDone is_done) const {
+    const Instant deadline = BootClock::now() + from_seconds(options_.timeout_s);
+    std::string shown = "the order is stored, and waits for the next snapshot";
+    for (uint64_t ordered_as_of = 0;; std::this_thread::sleep_for(kPollPeriod)) {
+      Status status = call(cluster::kStatus, {});
+      if (is_ordered(status.maps())) {
+        if (is_done(status)) return status;
+        ordered_as_of = status.maps().as_of();
+        const std::string progress = progress_in(status, map_id);
+        if (!progress.empty() && std::exchange(shown, progress) != progress) fmt::print(stderr, "{}\n", progress);
+      } else if (ordered_as_of != 0 && status.maps().as_of() > ordered_as_of) {
+        fail(Code::kAborted, "a later order has taken the place of this one; see `kestrel status`");
+      }
+      if (BootClock::now() > deadline) fail(Code::kAborted, "not done yet, but the cluster goes on: {}", shown);
+    }
+  }
+
+  int finish(const Status& status, const std::string& words) const {
+    options_.json ? print_json(status.maps()) : fmt::print("{}\n", words);
+    return kExitOk;
+  }
+
+ private:
+  template <typename In, typename Out>
+  Out call(const net::Method<In, Out>& method, const In& request) const {
+    for (const Instant deadline = BootClock::now() + kCallPatience;; std::this_thread::sleep_for(kPollPeriod)) {
+      Result<Out> reply = caller_.call(options_.any.url, method, request, kCallPatience);
+      const bool try_again = !reply && has_answered_ && is_transient(reply.error().code) && BootClock::now() < deadline;
+      has_answered_ = has_answered_ || reply;
+      if (!try_again) return value_or_fail(std::move(reply));
+    }
+  }
+
+  const Options& options_;
+  net::LoopThread caller_;
+  // A wrong URL should fail at once.
+  mutable bool has_answered_ = false;
+};
+
+int stage(const Options& options) {
+  const std::string id = map::Map::open(options.file).id();
+  const Session session{options};
+  const Status before = session.status();
+  if (!is_held(before, id)) session.upload(id);
+  OrderMapRequest request;
+  request.set_stage(id);
+  session.order(request);
+
+  const auto is_staged = [&](const Maps& maps) {
+    return id == (maps.staged().empty() ? maps.committed() : maps.staged());
+  };
+  const auto has_spread = [&](const Status& status) {
+    return std::ranges::all_of(status.nodes(), [&](const NodeStatus& node) {
+      return !node.alive() || std::ranges::count(node.report().maps_held(), id) != 0;
+    });
+  };
+  const Status after = session.watch(id, is_staged, has_spread);
+  return session.finish(after, id == after.maps().committed()
+                                   ? fmt::format("Map {} is the one being served, so nothing is staged.", id)
+                                   : fmt::format("Map {} is on every live node. `kestrel map switch` serves it.", id));
+}
+
+int serve(const Session& session, const Status& before, const std::string& id, const OrderMapRequest& request) {
+  if (!is_held(before, id)) {
+    fail(Code::kFailedPrecondition, "no live node has map {}; give its file to `kestrel map stage`, and then switch",
+         id);
+  }
+  session.order(request);
+  const auto is_wanted = [&](const Maps& maps) {
+    return id == (maps.wanted().empty() ? maps.committed() : maps.wanted());
+  };
+  const auto is_served = [&](const Status& status) { return status.maps().committed() == id && status.map() == id; };
+  const Status after = session.watch(id, is_wanted, is_served);
+  const uint64_t since = after.maps().switched_at();
+  return session.finish(
+      after, fmt::format("Map {} is being served{}.", id, since == 0 ? "" : fmt::format(", since snapshot {}", since)));
+}
+
+int switch_map(const Options& options) {
+  const Session session{options};
+  const Status status = session.status();
+  const Maps& maps = status.maps();
+  if (maps.staged().empty() && maps.previous().empty()) {
+    fail(Code::kFailedPrecondition, "no map is staged; run `kestrel map stage FILE` first");
+  }
+  OrderMapRequest request;
+  request.set_switch_to(maps.staged().empty() ? maps.committed() : maps.staged());
+  request.set_force(options.force);
+  return serve(session, status, request.switch_to(), request);
+}
+
+// Empty if there has been no switch.
+const std::string& map_before_last_switch(const Maps& maps) {
+  if (maps.rolled_back()) return maps.wanted().empty() ? maps.committed() : maps.wanted();
+  return maps.wanted().empty() ? maps.previous() : maps.committed();
+}
+
+int roll_back(const Options& options) {
+  const Session session{options};
+  const Status status = session.status();
+  OrderMapRequest request;
+  request.set_roll_back_to(map_before_last_switch(status.maps()));
+  if (request.roll_back_to().empty()) fail(Code::kFailedPrecondition, "this cluster has never had another map");
+  return serve(session, status, request.roll_back_to(), request);
+}
+
+void add_options(CLI::App& app, Options& options) {
+  options.any.add_to(app);
+  app.add_option("--timeout", options.timeout_s, "Seconds to wait")->check(between(0, 86'400))->capture_default_str();
+  app.add_flag("--json", options.json, "Print JSON");
+}
+
+void add_stage_options(CLI::App& app, Options& options) {
+  app.add_option("file", options.file, "A map from `kestrel map build`")->required()->check(CLI::ExistingFile);
+  add_options(app, options);
+}
+
+void add_switch_options(CLI::App& app, Options& options) {
+  add_options(app, options);
+  app.add_flag("--force", options.force, "Switch even if the new map lacks much of the area that is served now");
+}
+
+const Command kStage{"map stage", "Copy a new map to every node of a running cluster", add_stage_options, stage};
+const Command kSwitch{"map switch", "Serve the staged map, with no downtime", add_switch_options, switch_map};
+const Command kRollback{"map rollback", "Undo the last switch, or cancel one that is under way", add_options,
+                        roll_back};
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,75 @@
+#include "node/map_chunks.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/hash.h"
+
+namespace kestrel::node {
+namespace {
+
+constexpr uint64_t kChunkBytes = 1 << 20;
+// One sync of the whole file would hold up the acknowledgements of an ingest node on the same disk.
+constexpr uint64_t kChunksInSync = 16;
+// Below this an ingest node gives up history, and then refuses probes.
+constexpr uint64_t kSpareBytes = uint64_t{1} << 30;
+
+}  // namespace
+
+ChunkReader::ChunkReader(const std::filesystem::path& file)
+    : file_(file, std::ios::binary), file_bytes_(std::filesystem::file_size(file)) {}
+
+uint64_t ChunkReader::chunk_count() const { return (file_bytes_ + kChunkBytes - 1) / kChunkBytes; }
+
+Result<pb::MapChunk> ChunkReader::read(uint64_t index) {
+  if (index >= chunk_count()) return error(Code::kOutOfRange, "the map has no chunk {}", index);
+  const uint64_t start = index * kChunkBytes;
+  pb::MapChunk chunk;
+  std::string& content = *chunk.mutable_content();
+  content.resize(std::min(kChunkBytes, file_bytes_ - start));
+  file_.clear();
+  if (!file_.seekg(static_cast<std::streamoff>(start)).read(content.data(), std::ssize(content))) {
+    return error(Code::kUnavailable, "the map file cannot be read");
+  }
+  chunk.set_file_bytes(file_bytes_);
+  chunk.set_hash(hash64(content));
+  return chunk;
+}
+
+ChunkWriter::ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes)
+    : draft_(file),
+      out_(std::fopen(draft_.path().c_str(), "we"), std::fclose),
+      map_id_(std::move(map_id)),
+      file_bytes_(file_bytes) {
+  if (!out_) draft_.fail_to_write();
+  const uint64_t free_bytes = std::filesystem::space(draft_.path()).available;
+  const uint64_t spare_bytes = std::min(file_bytes, kSpareBytes);
+  if (free_bytes < file_bytes || free_bytes - file_bytes < spare_bytes) {
+    fail(Code::kFailedPrecondition, "map {} needs {} MiB and {} to spare, but {} has only {} free", map_id_,
+         file_bytes >> 20, spare_bytes >> 20, draft_.path().parent_path().string(), free_bytes >> 20);
+  }
+  errno = posix_fallocate(fileno(out_.get()), 0, static_cast<off_t>(file_bytes));
+  if (errno != 0) draft_.fail_to_write();
+}
+
+Result<> ChunkWriter::append(const pb::MapChunk& chunk) {
+  const std::string& content = chunk.content();
+  if (hash64(content) != chunk.hash() || content.size() != std::min(kChunkBytes, file_bytes_ - written_bytes_)) {
+    return error(Code::kDataLoss, "chunk {} of map {} arrived damaged", next_index_, map_id_);
+  }
+  written_bytes_ += content.size();
+  if (std::fwrite(content.data(), 1, content.size(), out_.get()) != content.size() || std::fflush(out_.get()) != 0 ||
+      (++next_index_ % kChunksInSync == 0 && fdatasync(fileno(out_.get())) != 0)) {
+    draft_.fail_to_write();
+  }
+  return {};
+}
+
+map::Map ChunkWriter::finish() const {
+  map::Map map = map::Map::open(draft_.path());
+  if (map.id() != map_id_) fail(Code::kDataLoss, "the map that has arrived is {}, not {}", map.id(), map_id_);
+  draft_.put_in_place(DraftFile::kSynced);
+  return map;
+}
+
+}  // namespace kestrel::node

@@ -1,0 +1,58 @@
+// A map file as hashed chunks, which is how it travels.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/draft_file.h"
+#include "map/map.h"
+#include "net/method.h"
+#include "node/map_copies.pb.h"
+
+namespace kestrel::node {
+
+// Every node serves both. The first fails with `not_found` on a node that lacks the map, and with `resource_exhausted`
+// on one that is giving it to others.
+constexpr net::Method<pb::MapChunkRequest, pb::MapChunk> kMapChunk{"/kestrel.node.pb.Maps/Chunk", net::Access::kAdmin,
+                                                                   net::Lane::kBulk};
+constexpr net::Method<pb::UploadMapRequest, pb::UploadMapResponse> kUploadMap{"/kestrel.node.pb.Maps/Upload",
+                                                                              net::Access::kAdmin, net::Lane::kBulk};
+
+// Keeps the file open, so replacing or removing it on disk changes nothing. For one thread.
+class ChunkReader {
+ public:
+  explicit ChunkReader(const std::filesystem::path& file);
+
+  uint64_t chunk_count() const;
+  Result<pb::MapChunk> read(uint64_t index);
+
+ private:
+  std::ifstream file_;
+  uint64_t file_bytes_;
+};
+
+// Puts a map together. The file appears only once it is whole, checked and synced. Throws Failures.
+class ChunkWriter {
+ public:
+  // Claims the room for the file at once, and only if some is left for others.
+  ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes);
+
+  const std::string& map_id() const { return map_id_; }
+  uint64_t next_index() const { return next_index_; }
+  double share_done() const { return static_cast<double>(written_bytes_) / static_cast<double>(file_bytes_); }
+  bool is_whole() const { return written_bytes_ == file_bytes_; }
+
+  // Fails, and can go on, if the chunk is damaged.
+  Result<> append(const pb::MapChunk& chunk);
+  map::Map finish() const;
+
+ private:
+  DraftFile draft_;
+  std::unique_ptr<FILE, int (*)(FILE*)> out_;
+  std::string map_id_;
+  uint64_t file_bytes_;
+  uint64_t written_bytes_ = 0;
+  uint64_t next_index_ = 0;
+};
+
+}  // namespace kestrel::node

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "map/library.h"
+#include "node/map_chunks.h"
+
+namespace kestrel::node {
+
+// A node's map files: the one that it was started with, and in a folder of its own, ID.map for each that came later.
+// Every method may be called from any thread.
+class MapFolder {
+ public:
+  // Throws a Failure if the initial map is not sound. Makes the folder only when it is needed.
+  MapFolder(const std::filesystem::path& initial, std::filesystem::path folder);
+
+  const map::Library& library() const { return library_; }
+  // Null unless the library has the map.
+  std::shared_ptr<ChunkReader> reader_of(const std::string& map_id) const;
+
+  // Where to write a map that is arriving. Pass it to add() once it is there.
+  std::filesystem::path place_for(const std::string& map_id) const;
+  void add(const map::Map& map);
+  // Opens a map that an earlier start has left, if there is one. A damaged file is removed.
+  void reopen(const std::string& map_id);
+  // Removes all other maps, except those that have arrived so lately that they may be about to be staged.
+  void keep_only(const std::set<std::string>& map_ids);
+
+ private:
+  std::filesystem::path file_of(const std::string& map_id) const { return folder_ / (map_id + ".map"); }
+
+  const std::filesystem::path folder_;
+  map::Library library_;
+  mutable std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<ChunkReader>> readers_;
+};
+
+}  // namespace kestrel::node

@@ -1,0 +1,150 @@
+#include "node/map_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "map/region_shares.h"
+#include "node/map_copies.h"
+#include "snapshot/map_history.h"
+
+namespace kestrel::node {
+namespace {
+
+constexpr Duration kPeriod = 100ms;
+constexpr Duration kPauseAfterFailure = 1s;
+
+cluster::pb::MapShape shape_of(const map::Map& map) {
+  cluster::pb::MapShape shape;
+  shape.set_map(map.id());
+  for (const RegionId region : map.regions()) shape.add_region_segments(map.region(region).segments.size());
+  return shape;
+}
+
+void add_shares(const map::Map& from, const map::Map& to, cluster::pb::MapShape& shape) {
+  for (const RegionId region : from.regions()) {
+    for (const auto& [there, part] : map::shares_of(from, region, to)) {
+      cluster::pb::MapShape::Share& share = *shape.add_shares();
+      share.set_from(region.value);
+      share.set_to(there.value);
+      share.set_share(static_cast<float>(part));
+    }
+  }
+}
+
+}  // namespace
+
+MapKeeper::MapKeeper(MapFolder& folder, const cluster::Directory& directory,
+                     std::function<snapshot::SnapshotPtr()> newest, const net::Credentials& credentials)
+    : folder_(folder),
+      directory_(directory),
+      newest_(std::move(newest)),
+      caller_("map-fetch", credentials),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void MapKeeper::add_to(cluster::pb::Report& report) const {
+  const cluster::pb::Maps& maps = *report.mutable_maps() = known_maps();
+  for (const std::string& id : folder_.library().ids()) report.add_maps_held(id);
+  const std::lock_guard lock{mutex_};
+  report.mutable_shapes()->Add(shapes_.begin(), shapes_.end());
+  report.set_fetching(fetching_);
+  if (!folder_.library().find(maps.committed())) {
+    report.set_problem(failure_.empty() ? fmt::format("it is getting map {}", maps.committed()) : failure_);
+  } else if (!failure_.empty()) {
+    report.set_warning(failure_);
+  }
+}
+
+cluster::pb::Maps MapKeeper::known_maps() const {
+  cluster::pb::Maps maps;
+  const snapshot::SnapshotPtr newest = newest_();
+  maps.set_committed(newest ? newest->manifest.map() : folder_.library().initial().id());
+  if (!newest) return maps;
+  const snapshot::pb::MapHistory& history = newest->manifest.maps();
+  maps.set_as_of(newest->id());
+  maps.set_switched_at(history.switched_at());
+  maps.set_wanted(std::string{snapshot::next_map(newest->manifest)});
+  maps.set_previous(history.previous());
+  maps.set_rolled_back(history.order().wanted().is_rollback());
+  if (history.order().staged().map() != maps.committed()) maps.set_staged(history.order().staged().map());
+  return maps;
+}
+
+// The previous map is fetched only once it is wanted again.
+std::string MapKeeper::first_missing(const cluster::pb::Maps& maps) const {
+  for (const std::string& id : {maps.committed(), maps.wanted(), maps.staged()}) {
+    if (!id.empty() && !folder_.library().find(id)) return id;
+  }
+  return {};
+}
+
+void MapKeeper::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "map-keeper");
+  while (!stop.stop_requested()) {
+    Duration pause = kPeriod;
+    try {
+      tend(stop);
+    } catch (const std::exception& problem) {
+      set_state({}, fmt::format("it cannot get a map: {}", problem.what()));
+      pause = kPauseAfterFailure;
+    }
+    std::unique_lock lock{mutex_};
+    never_.wait_for(lock, stop, pause, [] { return false; });
+  }
+}
+
+void MapKeeper::tend(const std::stop_token& stop) {
+  const cluster::pb::Maps maps = known_maps();
+  describe_shapes(maps);
+  if (maps.as_of() == 0) return;
+  const std::string served = directory_.view()->layout().map();
+  folder_.keep_only({maps.committed(), maps.wanted(), maps.staged(), maps.previous(), served});
+  if (const std::string missing = first_missing(maps); !missing.empty()) {
+    folder_.reopen(missing);
+    if (!folder_.library().find(missing)) fetch(missing, stop);
+  } else if (!maps.previous().empty()) {
+    folder_.reopen(maps.previous());
+  }
+  set_state({}, {});
+}
+
+void MapKeeper::describe_shapes(const cluster::pb::Maps& maps) {
+  const map::Library& library = folder_.library();
+  const std::string served = directory_.view()->layout().map();
+  std::vector<std::string> basis = library.ids();
+  basis.insert(basis.end(), {maps.committed(), maps.wanted(), served});
+  if (std::exchange(shapes_basis_, basis) == basis) return;
+
+  std::vector<cluster::pb::MapShape> shapes;
+  const Result<map::Map> committed = library.find(maps.committed());
+  for (const std::string& id : std::set{maps.committed(), maps.wanted(), served}) {
+    const Result<map::Map> map = library.find(id);
+    if (map) shapes.push_back(shape_of(*map));
+    if (map && committed && id == maps.wanted()) add_shares(*committed, *map, shapes.back());
+  }
+  const std::lock_guard lock{mutex_};
+  shapes_ = std::move(shapes);
+}
+
+void MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop) {
+  const auto sources = [&] { return holders_of(*directory_.view(), map_id, directory_.ingest_urls()); };
+  const auto go_on = [&](double done) {
+    if (done > 0) set_state(fmt::format("{:.0f}% of map {}", done * 100, map_id), {});
+    const cluster::pb::Maps maps = known_maps();
+    describe_shapes(maps);
+    return !stop.stop_requested() && first_missing(maps) == map_id;
+  };
+  try {
+    folder_.add(download_map(caller_, {folder_.place_for(map_id), map_id, sources, go_on}));
+    spdlog::info("map {} has been fetched", map_id);
+  } catch (const Failure& failure) {
+    if (failure.code() != Code::kCanceled) throw;
+  }
+}
+
+void MapKeeper::set_state(std::string fetching, std::string failure) {
+  const std::lock_guard lock{mutex_};
+  if (!failure.empty() && failure != failure_) spdlog::warn("{}: {}", directory_.self().name(), failure);
+  fetching_ = std::move(fetching);
+  failure_ = std::move(failure);
+}
+
+}  // namespace kestrel::node

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "cluster/directory.h"
+#include "net/loop_thread.h"
+#include "node/map_folder.h"
+#include "snapshot/snapshot.h"
+
+namespace kestrel::node {
+
+// Sees to it that this node has the maps that the newest snapshot names, and no others, and tells the controller of
+// them. It fetches on a thread of its own. Borrows its arguments.
+class MapKeeper {
+ public:
+  // `newest` gives the newest snapshot that the node has heard of, or null, on any thread.
+  MapKeeper(MapFolder& folder, const cluster::Directory& directory, std::function<snapshot::SnapshotPtr()> newest,
+            const net::Credentials& credentials);
+
+  // Call it after the role has added its part, so that no snapshot in the report is newer than its word on the maps.
+  void add_to(cluster::pb::Report& report) const;
+
+ private:
+  cluster::pb::Maps known_maps() const;
+  // The one that is needed most, or empty.
+  std::string first_missing(const cluster::pb::Maps& maps) const;
+
+  void run(const std::stop_token& stop);
+  void tend(const std::stop_token& stop);
+  void describe_shapes(const cluster::pb::Maps& maps);
+  void fetch(const std::string& map_id, const std::stop_token& stop);
+  void set_state(std::string fetching, std::string failure);
+
+  MapFolder& folder_;
+  const cluster::Directory& directory_;
+  const std::function<snapshot::SnapshotPtr()> newest_;
+  net::LoopThread caller_;
+  // What `shapes_` was made from.
+  std::vector<std::string> shapes_basis_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any never_;
+  std::vector<cluster::pb::MapShape> shapes_;
+  std::string fetching_;
+  std::string failure_;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::node

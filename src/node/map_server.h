@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "net/loop_thread.h"
+#include "net/scope.h"
+#include "node/map_folder.h"
+
+namespace kestrel::node {
+
+// Gives out this node's maps, and takes an operator's upload, on a thread of its own. Borrows the folder.
+//
+// It serves only a few downloads at once. The nodes that it turns away find those that it has served, so a map reaches
+// any number of nodes in a few rounds, and no node's link is swamped.
+class MapServer {
+ public:
+  MapServer(MapFolder& folder, net::Router& router);
+  ~MapServer() { thread_.stop(); }
+
+ private:
+  Result<pb::MapChunk> give(const pb::MapChunkRequest& request);
+  Result<pb::UploadMapResponse> take(const pb::UploadMapRequest& request);
+  void append_to_upload(const pb::UploadMapRequest& request);
+  void forget_the_silent();
+
+  MapFolder& folder_;
+  // When each download, and the one upload, last called.
+  std::map<uint64_t, Instant> readers_;
+  Instant uploader_heard_;
+  std::optional<ChunkWriter> upload_;
+  net::LoopThread thread_{"map-server"};
+  net::Scope scope_{thread_.loop()};
+};
+
+}  // namespace kestrel::node

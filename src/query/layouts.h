@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "overlay/layout.h"
+
+namespace kestrel::query {
+
+// The regions that a node should hold, ascending, by the id of their map.
+using Holdings = std::map<std::string, std::vector<RegionId>>;
+
+// The part of staging that depends on the map alone, kept from one snapshot to the next. Every method may be called
+// from any thread.
+class Layouts {
+ public:
+  // These build what is not there yet, which takes up to seconds.
+  std::shared_ptr<const overlay::TopLayout> top(const map::Map& map);
+  std::shared_ptr<const overlay::RegionLayout> region(const map::Map& map, RegionId id);
+
+  // The regions of a map that have their layouts, ascending.
+  std::vector<RegionId> built(const std::string& map_id) const;
+  void keep_only(const Holdings& holdings);
+
+ private:
+  struct OfMap {
+    std::shared_ptr<const overlay::TopLayout> top;
+    std::map<RegionId, std::shared_ptr<const overlay::RegionLayout>> regions;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, OfMap> maps_;
+};
+
+}  // namespace kestrel::query
