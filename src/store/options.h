@@ -8,7 +8,8 @@
 
 namespace kestrel::store {
 
-// The defaults carry the mission load on a disk of 8 GiB at 20 M segments, and of 12 GiB at 60 M.
+// The defaults carry the mission load on a disk of 8 GiB at 20 M segments, and of 12 GiB at 60 M. A smaller disk
+// keeps a shorter history.
 struct Budgets {
   // Probes are kept this long, for owners to replay, unless they take more room than this. Either way they stay until
   // a committed snapshot covers them.
@@ -24,7 +25,7 @@ struct Budgets {
   // How long a blob that no manifest has named yet is kept.
   Duration unnamed_blob_time = 60s;
 
-  // With less free space than this, history is given up early and batches are refused.
+  // With less free space than this, batches are refused. History is given up early to keep well clear of it.
   uint64_t reserve_bytes = uint64_t{512} << 20;
   // The newest probes are also held in memory, for peers and readers.
   uint64_t cache_bytes = uint64_t{128} << 20;

@@ -224,9 +224,12 @@ void Node::tick() {
 }
 
 void Node::trim() {
-  const bool short_of_space = free_bytes_ < 2 * options_.budgets.reserve_bytes;
-  logs_.trim(short_of_space);
-  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); }, short_of_space);
+  // Old snapshots go first: they grow until they fill a small disk, which must not cost a new owner its replay.
+  const auto has_less_than = [this](uint64_t reserves) {
+    return free_bytes_ < reserves * options_.budgets.reserve_bytes;
+  };
+  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); }, has_less_than(3));
+  logs_.trim(has_less_than(2));
   blobs_.trim(catalog_.named_blobs());
 }
 

@@ -303,6 +303,20 @@ TEST_F(StoreStory, ASmallDiskGivesUpOldSnapshotsAndRefusesNoBatch) {
   EXPECT_TRUE(history > 4min && history < 7min) << to_seconds(history);
 }
 
+TEST_F(StoreStory, OnASmallDiskOldSnapshotsGiveWayToTheProbesOfAReplay) {
+  begin(3, 0, {.reserve_bytes = 10'000});
+  for (const size_t node : {kA, kB, kC}) cluster_->node(node).disk.set_capacity(100'000);
+  store::Coverage sealed;
+  for (SnapshotId id = 1; id <= 100; ++id) {
+    append(kA);
+    const Manifest manifest = seal(id);
+    ASSERT_TRUE(commit(manifest));
+    wait(5s);
+    ASSERT_FALSE(read({{kNorth, std::exchange(sealed, manifest.coverage[kNorth])}}).front().skipped) << id;
+  }
+  EXPECT_TRUE(cluster_->node(kA).replica().status()->history_cut_to);
+}
+
 TEST_F(StoreStory, AWipedNodeFetchesTheHistoryAgain) {
   const Manifest first = seal(1);
   ASSERT_TRUE(commit(first));
