@@ -3,6 +3,7 @@
 #include <tbb/info.h>
 #include <unistd.h>
 
+#include "base/memory.h"
 #include "base/process.h"
 #include "cli/command.h"
 #include "cli/daemon_options.h"
@@ -11,6 +12,9 @@
 
 namespace kestrel::cli {
 namespace {
+
+// A held segment takes about 180, and the rest is for the pages of the map that calls read.
+constexpr uint64_t kBytesForEachSegment = 300;
 
 struct Options {
   node::NodeOptions node;
@@ -50,7 +54,9 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--threads", node.threads, "Threads for the role's work")
       ->default_val(tbb::info::default_concurrency())
       ->check(CLI::Range(1, 1024));
-  app.add_option("--max-segments", node.max_segments, "Query: the most segments to hold, which bounds its memory");
+  app.add_option("--max-segments", node.max_segments,
+                 "Query: the most segments to hold; by default what fits in memory")
+      ->default_val(usable_memory_bytes() / kBytesForEachSegment);
   app.add_option_function<std::string>(
       "--demo-simulator",
       [&node](const std::string& url) { node.simulator_url = value_or_fail(net::Address::parse(url)).url(); },

@@ -69,6 +69,13 @@ TEST(Placement, GivesNoNodeMoreSegmentsThanItsLimit) {
   }
 }
 
+TEST(Placement, ServesEveryRegionWhereThereIsNoRoomForThreeCopies) {
+  SimulatedCluster cluster{1, {.query = 4, .max_segments = 7'000'000}};
+  cluster.world.run_for(30s);
+  ASSERT_EQ(cluster.view().layout().regions_size(), 40);
+  for (const pb::RegionPlacement& region : cluster.view().layout().regions()) EXPECT_GE(region.replicas_size(), 1);
+}
+
 TEST(Placement, ALightlyLoadedClusterDoesNotCopyItsHotRegionEverywhere) {
   SimulatedCluster cluster{1, {.query = 16}};
   cluster.offer_load(0.25, 0.35);  // Half of all calls, with the region's share by size.

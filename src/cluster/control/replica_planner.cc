@@ -44,6 +44,7 @@ class Round {
     for (ReplicaSet& set : regions_) order.push_back(&set);
     std::ranges::stable_sort(order, std::greater{},
                              [](const ReplicaSet* set) { return std::pair{set->load, set->segments}; });
+    for (ReplicaSet* set : order) give_first_copy(*set);
     for (ReplicaSet* set : order) grow(*set);
   }
 
@@ -100,6 +101,13 @@ class Round {
   size_t replicas_for(double load) const {
     const double by_load = std::ceil(load / (kLargestShare * burdens_.usual_load()));
     return std::max(least_replicas(), static_cast<size_t>(std::min(by_load, static_cast<double>(takers_.size()))));
+  }
+
+  // Where memory is short, no region may go unserved for the sake of another's spare copies.
+  void give_first_copy(ReplicaSet& set) {
+    if (!set.holders.empty()) return;
+    const Share share = set.share_among(replicas_for(set.load));
+    if (const Member* taker = cheapest_taker(set, share, {}, Urgency::kShortOfCopies)) give(set, taker, share);
   }
 
   void grow(ReplicaSet& set) {
