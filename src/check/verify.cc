@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "check/answers.h"
+#include "check/snapshot_checker.h"
 #include "sim/record.h"
 
 namespace kestrel::check {
@@ -23,11 +23,11 @@ constexpr int kMostDifferencesListed = 10;
 constexpr size_t kSnapshotsKept = 16;
 
 // A record runs through snapshots in order, so the oldest are dropped.
-class SpeedCache {
+class SnapshotCache {
  public:
-  explicit SpeedCache(const SpeedSource& source) : source_(source) {}
+  explicit SnapshotCache(const SnapshotSource& source) : source_(source) {}
 
-  std::shared_future<Result<Speeds>> get(SnapshotId id) {
+  std::shared_future<Result<snapshot::WholeSnapshot>> get(SnapshotId id) {
     const std::lock_guard lock{mutex_};
     if (const auto found = kept_.find(id); found != kept_.end()) return found->second;
     if (kept_.size() == kSnapshotsKept) kept_.erase(kept_.begin());
@@ -35,9 +35,9 @@ class SpeedCache {
   }
 
  private:
-  const SpeedSource& source_;
+  const SnapshotSource& source_;
   std::mutex mutex_;
-  std::map<SnapshotId, std::shared_future<Result<Speeds>>> kept_;
+  std::map<SnapshotId, std::shared_future<Result<snapshot::WholeSnapshot>>> kept_;
 };
 
 struct NumberedCall {
@@ -47,8 +47,8 @@ struct NumberedCall {
 
 class Verifier {
  public:
-  Verifier(const map::Map& map, const SpeedSource& source, const VerifyOptions& options)
-      : map_(map), follow_(options.follow), record_(options.record), arrivals_(map), speeds_(source) {
+  Verifier(const SnapshotSource& source, const VerifyOptions& options)
+      : follow_(options.follow), record_(options.record), cache_(source) {
     verdict_.set_checked(0);
     verdict_.set_different(0);
     verdict_.set_unchecked(0);
@@ -56,21 +56,16 @@ class Verifier {
   }
 
   void work() {
-    Dijkstra dijkstra{arrivals_};
+    SnapshotChecker checker{arrivals_};
     while (const std::optional<NumberedCall> next = next_call()) {
       const SnapshotId id = snapshot_of(next->call);
       if (id == 0) {
         note_checked(*next, error(Code::kDataLoss, "the answer names no snapshot"));
         continue;
       }
-      const std::shared_future<Result<Speeds>> fetched = speeds_.get(id);
-      const Result<Speeds>& speeds = fetched.get();
-      if (!speeds) {
-        note_unchecked(speeds.error());
-        continue;
-      }
-      const Weights weights = [&](SegmentId segment) { return map_.weight(segment, (*speeds)[segment]); };
-      note_checked(*next, check_answer(map_, weights, dijkstra, next->call));
+      const auto fetched = cache_.get(id);
+      const Result<snapshot::WholeSnapshot>& snapshot = fetched.get();
+      snapshot ? note_checked(*next, checker.check(*snapshot, next->call)) : note_unchecked(snapshot.error());
     }
   }
 
@@ -89,19 +84,10 @@ class Verifier {
   std::optional<NumberedCall> await_call() {
     for (;; std::this_thread::sleep_for(kPollPeriod)) {
       if (std::optional<sim::pb::RecordLine> call = record_.next()) {
-        require_same_map(*call);
         last_line_ = BootClock::now();
         return NumberedCall{std::move(*call), record_.line_number()};
       }
       if (!follow_ || record_.ended() || BootClock::now() - last_line_ > kLongestSilence) return std::nullopt;
-    }
-  }
-
-  void require_same_map(const sim::pb::RecordLine& call) const {
-    const std::string& id =
-        (call.has_matrix() ? call.matrix().answer().snapshot() : call.route().answer().snapshot()).map();
-    if (!id.empty() && id != map_.id()) {
-      fail(Code::kInvalidArgument, "the record is of map {}, but --map is {}", id, map_.id());
     }
   }
 
@@ -133,13 +119,12 @@ class Verifier {
     spdlog::info("{} calls checked, {} different", verdict_.checked(), verdict_.different());
   }
 
-  const map::Map& map_;
   bool follow_;
   std::mutex record_mutex_;
   sim::RecordReader record_;
   bool finished_ = false;
-  Arrivals arrivals_;
-  SpeedCache speeds_;
+  SharedArrivals arrivals_;
+  SnapshotCache cache_;
   Instant last_line_ = BootClock::now();
 
   std::mutex verdict_mutex_;
@@ -150,11 +135,11 @@ class Verifier {
 
 }  // namespace
 
-pb::Verdict verify(const map::Map& map, const SpeedSource& source, const VerifyOptions& options) {
+pb::Verdict verify(const SnapshotSource& source, const VerifyOptions& options) {
   const Instant give_up = BootClock::now() + kLongestSilence;
   while (options.follow && !exists(options.record) && BootClock::now() < give_up)
     std::this_thread::sleep_for(kPollPeriod);
-  Verifier verifier{map, source, options};
+  Verifier verifier{source, options};
   std::vector<std::future<void>> workers(options.threads);
   for (std::future<void>& worker : workers) worker = std::async(std::launch::async, [&] { verifier.work(); });
   for (std::future<void>& worker : workers) worker.get();

@@ -7,13 +7,12 @@
 
 #include "base/error.h"
 #include "check/results.pb.h"
-#include "map/map.h"
+#include "snapshot/reader.h"
 
 namespace kestrel::check {
 
-using Speeds = IdVector<SegmentId, map::Speed>;
 // Called from several threads, and seldom twice for one snapshot.
-using SpeedSource = std::function<Result<Speeds>(SnapshotId)>;
+using SnapshotSource = std::function<Result<snapshot::WholeSnapshot>(SnapshotId)>;
 
 struct VerifyOptions {
   std::filesystem::path record;
@@ -22,8 +21,8 @@ struct VerifyOptions {
   unsigned threads = 8;
 };
 
-// Throws a Failure if the record cannot be read or is of another map.
-pb::Verdict verify(const map::Map& map, const SpeedSource& source, const VerifyOptions& options);
+// Throws a Failure if the record cannot be read. Its answers may be of several maps.
+pb::Verdict verify(const SnapshotSource& source, const VerifyOptions& options);
 
 // Something was checked, and nothing differed.
 inline bool passed(const pb::Verdict& verdict) { return verdict.checked() > 0 && verdict.different() == 0; }

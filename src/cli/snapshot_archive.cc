@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/process.h"
-#include "cli/cluster_options.h"
+#include "cli/cluster_maps.h"
 #include "snapshot/archive.h"
 #include "snapshot/reader.h"
 
@@ -10,7 +10,7 @@ namespace {
 
 struct Options {
   ClusterOptions cluster;
-  std::filesystem::path map;
+  std::vector<std::filesystem::path> maps;
   std::filesystem::path out;
   int keep_days = 0;
   bool once = false;
@@ -28,9 +28,8 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
   if (!ids) return error_of(ids);
   for (const SnapshotId id : *ids) {
     if (archive.holds(id) || stop.wait(0s)) continue;
-    const Result<> copied = reader.find(id).and_then([&](const snapshot::SnapshotPtr& found) {
-      return reader.all_speeds(id).map([&](auto speeds) { totals.bytes += archive.add(*found, std::move(speeds)); });
-    });
+    const Result<> copied =
+        reader.read(id).map([&](snapshot::WholeSnapshot whole) { totals.bytes += archive.add(std::move(whole)); });
     if (copied) {
       ++totals.snapshots;
     } else if (copied.error().code == Code::kNotFound) {
@@ -45,10 +44,11 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
 
 int follow(const Options& options) {
   StopSignals stop;
-  const map::Map map = map::Map::open(options.map);
-  const snapshot::Reader reader{map, options.cluster.urls, options.cluster.credentials.read()};
-  value_or_fail(reader.find(0));  // A wrong address, token or map ends the command now. Later faults are waited out.
-  snapshot::ArchiveWriter archive{options.out, map, options.map};
+  const ClusterMaps maps{options.maps, options.cluster};
+  snapshot::ArchiveWriter archive{options.out, std::bind_front(&ClusterMaps::copy, &maps)};
+  const snapshot::Reader reader{std::bind_front(&snapshot::ArchiveWriter::keep_map, &archive), options.cluster.urls,
+                                options.cluster.credentials.read()};
+  value_or_fail(reader.find(0));  // A wrong address or token ends the command now. Later faults are waited out.
   Totals totals;
   do {
     const Result<> copied = copy_new(options, reader, archive, stop, totals);
@@ -65,7 +65,7 @@ int follow(const Options& options) {
 
 void add_options(CLI::App& app, Options& options) {
   options.cluster.add_to(app)->default_val(kLocalUrl);
-  add_map_option(app, options.map);
+  add_maps_option(app, options.maps);
   app.add_option("--out", options.out, "The archive's folder")->required();
   app.add_option("--keep-days", options.keep_days, "Remove older snapshots; by default all stay")
       ->check(CLI::Range(1, 10'000));

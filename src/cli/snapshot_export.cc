@@ -1,5 +1,5 @@
 #include "cli/arguments.h"
-#include "cli/cluster_options.h"
+#include "cli/cluster_maps.h"
 #include "snapshot/export.h"
 #include "snapshot/reader.h"
 
@@ -9,21 +9,24 @@ namespace {
 struct Options {
   std::string id;
   ClusterOptions cluster;
-  std::filesystem::path map;
+  std::vector<std::filesystem::path> maps;
   std::filesystem::path out;
   bool json = false;
 };
 
 int export_snapshot(const Options& options) {
   const SnapshotId wanted = options.id == "newest" ? 0 : parse_snapshot_id(options.id);
-  const map::Map map = map::Map::open(options.map);
-  const snapshot::Reader reader{map, options.cluster.urls, options.cluster.credentials.read()};
-  const SnapshotId id = value_or_fail(reader.find(wanted))->id();
-  const snapshot::ExportedRows rows = snapshot::export_graph(map, value_or_fail(reader.all_speeds(id)), options.out);
+  ClusterMaps maps{options.maps, options.cluster};
+  const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls,
+                                options.cluster.credentials.read()};
+  const auto [snapshot, map, speeds] = value_or_fail(reader.read(wanted));
+  const snapshot::ExportedRows rows = snapshot::export_graph(map, speeds, options.out);
   if (options.json) {
-    fmt::print("{{\"snapshot\":\"{}\",\"segments\":{},\"turns\":{}}}\n", id, rows.segments, rows.turns);
+    fmt::print("{{\"snapshot\":\"{}\",\"map\":\"{}\",\"segments\":{},\"turns\":{}}}\n", snapshot->id(), map.id(),
+               rows.segments, rows.turns);
   } else {
-    fmt::print("Snapshot {}: {} segments and {} turns in {}\n", id, rows.segments, rows.turns, options.out.string());
+    fmt::print("Snapshot {}: {} segments and {} turns in {}, of map {}\n", snapshot->id(), rows.segments, rows.turns,
+               options.out.string(), map.id());
   }
   return kExitOk;
 }
@@ -31,7 +34,7 @@ int export_snapshot(const Options& options) {
 void add_options(CLI::App& app, Options& options) {
   app.add_option("ID", options.id, "The snapshot that an answer names, or 'newest'")->required();
   options.cluster.add_to(app)->default_val(kLocalUrl);
-  add_map_option(app, options.map);
+  add_maps_option(app, options.maps);
   app.add_option("--out", options.out, "The folder for segments.csv and turns.csv")->required();
   app.add_flag("--json", options.json, "Print the summary as JSON");
 }

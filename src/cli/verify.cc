@@ -1,6 +1,6 @@
 #include "check/verify.h"
 
-#include "cli/cluster_options.h"
+#include "cli/cluster_maps.h"
 #include "net/json.h"
 #include "snapshot/reader.h"
 
@@ -8,24 +8,24 @@ namespace kestrel::cli {
 namespace {
 
 struct Options {
-  std::filesystem::path map;
+  std::vector<std::filesystem::path> maps;
   ClusterOptions cluster;
   check::VerifyOptions verify{.threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U)};
   bool json = false;
 };
 
 int verify(const Options& options) {
-  const map::Map map = map::Map::open(options.map);
-  const snapshot::Reader reader{map, options.cluster.urls, options.cluster.credentials.read()};
-  value_or_fail(reader.find(0));  // Fails at once for a cluster that is down or has another map.
-  const check::pb::Verdict verdict =
-      check::verify(map, [&](SnapshotId id) { return reader.all_speeds(id); }, options.verify);
+  const net::Credentials credentials = options.cluster.credentials.read();
+  ClusterMaps maps{options.maps, options.cluster};
+  const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls, credentials};
+  value_or_fail(reader.find(0));  // Fails at once for a cluster that is down.
+  const check::pb::Verdict verdict = check::verify(std::bind_front(&snapshot::Reader::read, &reader), options.verify);
   fmt::print("{}", options.json ? net::to_json(verdict) + '\n' : check::to_text(verdict));
   return check::passed(verdict) ? kExitOk : kExitFailed;
 }
 
 void add_options(CLI::App& app, Options& options) {
-  add_map_option(app, options.map);
+  add_maps_option(app, options.maps);
   options.cluster.add_to(app)->required();
   app.add_option("--record", options.verify.record, "What `load --record` wrote")->required();
   app.add_flag("--follow", options.verify.follow, "Keep up with a load that is still running");

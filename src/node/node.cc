@@ -89,7 +89,7 @@ Node::Node(NodeOptions options)
   front_.emplace(map_folder_.library(), loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_);
   api::osrm::serve(router_, *front_);
-  live_map_.emplace(map_folder_.library().initial(), router_,
+  live_map_.emplace([this] { return front_->served_map(); }, router_,
                     web::LiveMapOptions{directory_.self().url(), options.server.credentials, options.simulator_url});
 
   serve_monitoring();

@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kChangesMagic = "KAR1";
+constexpr std::string_view kMapsFolder = "maps";
 // Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
 constexpr int kMaxChainLength = 60;
 
@@ -27,7 +28,9 @@ fs::path snapshot_file(const fs::path& folder, SnapshotId id) {
   return folder / day_of(rough_unix_ms_of(id)) / fmt::format("{}.speeds", id);
 }
 
-fs::path map_file_of(const fs::path& folder, const std::string& map_id) { return folder / "maps" / (map_id + ".map"); }
+fs::path map_file_of(const fs::path& folder, const std::string& map_id) {
+  return folder / kMapsFolder / (map_id + ".map");
+}
 
 AllSpeeds free_flow(const map::Map& map) {
   AllSpeeds speeds;
@@ -41,11 +44,11 @@ uint64_t hash_of(const AllSpeeds& speeds) {
 }
 
 // The file appears whole and synced, or not at all.
-template <typename Write>
-void put_in_place(const fs::path& file, Write write) {
+void write_file(const fs::path& file, const pb::ArchivedSnapshot& stored) {
   fs::create_directories(file.parent_path());
   const DraftFile draft{file};
-  if (!write(draft.path())) draft.fail_to_write();
+  std::ofstream out{draft.path(), std::ios::binary};
+  if (!stored.SerializeToOstream(&out) || !out.flush()) draft.fail_to_write();
   draft.put_in_place(DraftFile::kSynced);
 }
 
@@ -60,23 +63,33 @@ pb::ArchivedSnapshot read_file(const fs::path& folder, SnapshotId id) {
 
 }  // namespace
 
-ArchiveWriter::ArchiveWriter(fs::path folder, map::Map map, const fs::path& map_file)
-    : folder_(std::move(folder)), map_(std::move(map)) {
+ArchiveWriter::ArchiveWriter(fs::path folder, CopyMap copy_map)
+    : folder_(std::move(folder)), copy_map_(std::move(copy_map)) {
   // On quiet streets, one snapshot after another shows where a single car went.
   if (fs::create_directories(folder_)) fs::permissions(folder_, fs::perms::owner_all);
-  if (const fs::path copy = map_file_of(folder_, map_.id()); !fs::exists(copy)) {
-    put_in_place(copy, [&](const fs::path& aside) { return fs::copy_file(map_file, aside); });
+  fs::create_directories(folder_ / kMapsFolder);
+}
+
+Result<map::Map> ArchiveWriter::keep_map(const std::string& map_id) {
+  const fs::path file = map_file_of(folder_, map_id);
+  if (!fs::exists(file)) {
+    if (const Result<> copied = copy_map_(map_id, file); !copied) return error_of(copied);
   }
+  if (!open_map_ || open_map_->id() != map_id) open_map_ = map::Map::open(file);
+  return *open_map_;
 }
 
 bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file(folder_, id)); }
 
-size_t ArchiveWriter::add(const Snapshot& snapshot, AllSpeeds speeds) {
+size_t ArchiveWriter::add(WholeSnapshot whole) {
+  const Snapshot& snapshot = *whole.snapshot;
+  AllSpeeds& speeds = whole.speeds;
   const fs::path file = snapshot_file(folder_, snapshot.id());
-  if (chain_length_ == kMaxChainLength || !holds(last_id_) ||
+  if (chain_length_ == kMaxChainLength || last_map_id_ != whole.map.id() || !holds(last_id_) ||
       snapshot_file(folder_, last_id_).parent_path() != file.parent_path()) {
     last_id_ = 0;
-    last_speeds_ = free_flow(map_);
+    last_map_id_ = whole.map.id();
+    last_speeds_ = free_flow(whole.map);
     chain_length_ = 0;
   }
   std::vector<uint8_t> changes(speeds.size());
@@ -84,15 +97,12 @@ size_t ArchiveWriter::add(const Snapshot& snapshot, AllSpeeds speeds) {
 
   pb::ArchivedSnapshot stored;
   stored.set_id(snapshot.id());
-  stored.set_map(map_.id());
+  stored.set_map(last_map_id_);
   stored.set_base(last_id_);
   stored.set_changes(pack_bytes(kChangesMagic, changes));
   stored.set_hash(hash_of(speeds));
   *stored.mutable_overrides() = list_overrides(snapshot);
-  put_in_place(file, [&](const fs::path& aside) {
-    std::ofstream out{aside, std::ios::binary};
-    return stored.SerializeToOstream(&out) && out.flush().good();
-  });
+  write_file(file, stored);
 
   last_id_ = snapshot.id();
   last_speeds_ = std::move(speeds);

@@ -3,32 +3,40 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
 
 #include "map/map.h"
-#include "snapshot/snapshot.h"
+#include "snapshot/reader.h"
 
 namespace kestrel::snapshot {
-
-using AllSpeeds = IdVector<SegmentId, map::Speed>;
 
 // Every call throws a Failure if the folder cannot be written.
 class ArchiveWriter {
  public:
-  // Copies `map_file`, which `map` was opened from, unless the archive has it.
-  ArchiveWriter(std::filesystem::path folder, map::Map map, const std::filesystem::path& map_file);
+  // Puts the map with an id into a file, whole or not at all.
+  using CopyMap = std::function<Result<>(const std::string& map_id, const std::filesystem::path& file)>;
+
+  ArchiveWriter(std::filesystem::path folder, CopyMap copy_map);
+
+  // Opens the archive's copy of a map, which is made if need be. Fails as `copy_map` does.
+  Result<map::Map> keep_map(const std::string& map_id);
 
   bool holds(SnapshotId id) const;
-  // Snapshots may come in any order. Returns the bytes written.
-  size_t add(const Snapshot& snapshot, AllSpeeds speeds);
+  // Snapshots may come in any order, and be of any maps that are kept. Returns the bytes written.
+  size_t add(WholeSnapshot whole);
   // Removes the snapshots of every day that ended `days` or more before both snapshot `newest` and `now_unix_ms`, so
   // that no one clock can empty the archive. Maps stay.
   void remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const;
 
  private:
   const std::filesystem::path folder_;
-  const map::Map map_;
+  const CopyMap copy_map_;
+  std::optional<map::Map> open_map_;
   // The last that was added, and how many files it takes to read it.
   SnapshotId last_id_ = 0;
+  std::string last_map_id_;
   AllSpeeds last_speeds_;
   int chain_length_ = 0;
 };

@@ -1,7 +1,7 @@
 // How tools get snapshots.
 #pragma once
 
-#include <memory>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,21 +11,33 @@
 
 namespace kestrel::snapshot {
 
+// The speed of every segment of a map, for Map::weight.
+using AllSpeeds = IdVector<SegmentId, map::Speed>;
+
+// A snapshot with all that it takes to recompute its answers.
+struct WholeSnapshot {
+  SnapshotPtr snapshot;
+  map::Map map;
+  AllSpeeds speeds;
+};
+
+// Gives the map with an id.
+using MapSource = std::function<Result<map::Map>(const std::string& map_id)>;
+
 // Reads whole snapshots through any of a cluster's nodes. Every call blocks, and may be made from any thread.
 class Reader {
  public:
   // Where the cluster asks for a token, this needs the admin's.
-  Reader(map::Map map, std::vector<std::string> urls, const net::Credentials& credentials = {});
+  Reader(MapSource maps, std::vector<std::string> urls, const net::Credentials& credentials = {});
   ~Reader();
 
-  // Id 0 asks for the newest. Fails with `failed_precondition` for a snapshot of another map, and else as Feed does.
-  Result<SnapshotPtr> find(SnapshotId id) const;
+  // Id 0 asks for the newest. These fail as Feed does, and `read` also as the source of maps does.
+  Result<SnapshotPtr> find(SnapshotId id) const { return feed_.find(id); }
+  Result<WholeSnapshot> read(SnapshotId id) const;
   Result<std::vector<SnapshotId>> kept_ids() const { return feed_.kept_ids(); }
-  // The speed of every segment of the map, for Map::weight.
-  Result<IdVector<SegmentId, map::Speed>> all_speeds(SnapshotId id) const;
 
  private:
-  map::Map map_;
+  MapSource maps_;
   net::LoopThread thread_;
   Feed feed_;
 };

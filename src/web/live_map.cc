@@ -61,8 +61,10 @@ void pass_orders_on(net::Router& router, const std::string& simulator_url) {
 
 }  // namespace
 
-LiveMap::LiveMap(const map::Map& map, net::Router& router, LiveMapOptions options)
-    : map_(map), options_(std::move(options)), thread_(kMostWaiting, kRestAfter, [this] { speeds_.reset(); }) {
+LiveMap::LiveMap(ServedMap served_map, net::Router& router, LiveMapOptions options)
+    : served_map_(std::move(served_map)),
+      options_(std::move(options)),
+      thread_(kMostWaiting, kRestAfter, [this] { speeds_.reset(); }) {
   serve_page(router);
   router.handle("GET", fmt::format("{}*", kTilePath), net::Access::kQuery, std::bind_front(&LiveMap::serve_tile, this));
   router.handle_call(kOverview.path, kOverview.access, [this](const net::ExchangePtr& exchange) {
@@ -79,13 +81,24 @@ void LiveMap::when_spare(const net::ExchangePtr& exchange, std::function<void()>
       return exchange->fail({Code::kDeadlineExceeded, "this node had no time to spare for drawing"});
     }
     try {
-      if (!atlas_) atlas_.emplace(map_, stop);
+      follow_served_map(stop);
       if (!stop.stop_requested()) answer();
+    } catch (const Failure& failure) {
+      exchange->fail({failure.code(), failure.what()});
     } catch (const std::exception& problem) {
       exchange->fail({Code::kInternal, problem.what()});
     }
   });
   if (!added) exchange->fail({Code::kResourceExhausted, "too many tiles are waiting to be drawn", 1s});
+}
+
+void LiveMap::follow_served_map(const std::stop_token& stop) {
+  map::Map served = value_or_fail(served_map_());
+  if (atlas_ && served.id() == map_.id()) return;
+  speeds_.reset();
+  atlas_.reset();
+  map_ = std::move(served);
+  atlas_.emplace(map_, stop);
 }
 
 void LiveMap::serve_tile(const net::ExchangePtr& exchange) {
@@ -108,6 +121,7 @@ pb::Overview LiveMap::overview() const {
   *overview.mutable_north_east() = to_place(atlas_->bounds().north_east);
   *overview.mutable_downtown() = to_place(atlas_->downtown());
   for (const RegionId region : map_.regions()) *overview.add_regions() = to_place(atlas_->downtown(region));
+  overview.set_map(map_.id());
   overview.set_demo(!options_.simulator_url.empty());
   return overview;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -19,22 +20,27 @@ struct LiveMapOptions {
   std::string simulator_url;
 };
 
-// Serves the page and its tiles. Until a tile is asked for it has no thread and holds nothing. Borrows the map.
+// The map that the cluster serves now. Called from any thread.
+using ServedMap = std::function<Result<map::Map>()>;
+
+// Serves the page and its tiles. Until a tile is asked for it has no thread and holds nothing.
 // Destroy it after the server has stopped.
 class LiveMap {
  public:
-  LiveMap(const map::Map& map, net::Router& router, LiveMapOptions options);
+  LiveMap(ServedMap served_map, net::Router& router, LiveMapOptions options);
 
  private:
   // Runs `answer` on the spare thread, with the atlas made, or refuses the exchange.
   void when_spare(const net::ExchangePtr& exchange, std::function<void()> answer);
+  void follow_served_map(const std::stop_token& stop);
   void serve_tile(const net::ExchangePtr& exchange);
   std::string speed_tile(TileId tile);
   pb::Overview overview() const;
 
-  const map::Map& map_;
+  const ServedMap served_map_;
   const LiveMapOptions options_;
-  // Only the spare thread touches these.
+  // Only the spare thread touches these. The last two borrow the first.
+  map::Map map_;
   std::optional<Atlas> atlas_;
   std::optional<LiveSpeeds> speeds_;
   SpareThread thread_;

@@ -18,6 +18,7 @@ using testing::HasSubstr;
 
 constexpr SnapshotId kFree = 7;
 constexpr SnapshotId kJammed = 8;
+constexpr SnapshotId kOfNextMap = 9;
 
 void write_position(map::Position position, v1::Position& out) {
   out.set_segment(position.segment.value);
@@ -78,16 +79,15 @@ class VerifyTest : public testing::Test {
 
   RecordLine right_route() const { return route({"AB", "BC", "CD"}, 20'000, 200); }
 
-  Result<Speeds> speeds(SnapshotId id) const {
-    if (id != kFree && id != kJammed) return error(Code::kNotFound, "no snapshot {}", id);
-    Speeds all(town_.map().segments().size(), map::Speed::from_kmh(36));
-    if (id == kJammed) all[town_.segment("BC")] = map::Speed::from_kmh(18);
-    return all;
+  Result<snapshot::WholeSnapshot> read(SnapshotId id) const {
+    if (id != kFree && id != kJammed && id != kOfNextMap) return error(Code::kNotFound, "no snapshot {}", id);
+    const map::Map& map = id == kOfNextMap ? next_town_.map() : town_.map();
+    snapshot::AllSpeeds speeds(map.segments().size(), map::Speed::from_kmh(36));
+    if (id == kJammed) speeds[town_.segment("BC")] = map::Speed::from_kmh(18);
+    return snapshot::WholeSnapshot{.map = map, .speeds = speeds};
   }
 
-  pb::Verdict verify_file() const {
-    return verify(town_.map(), std::bind_front(&VerifyTest::speeds, this), {file_, false, 2});
-  }
+  pb::Verdict verify_file() const { return verify(std::bind_front(&VerifyTest::read, this), {file_, false, 2}); }
 
   pb::Verdict verify_lines(const std::vector<RecordLine>& lines) const {
     sim::RecordWriter record{file_};
@@ -103,6 +103,10 @@ class VerifyTest : public testing::Test {
   // Each side takes 10 s.
   test::Town town_{R"(
     A>B>C>D
+      v ^
+      E>F)"};
+  test::Town next_town_{R"(
+    A>B C>D
       v ^
       E>F)"};
   test::TempDir dir_;
@@ -130,6 +134,21 @@ TEST_F(VerifyTest, CatchesAnAnswerThatNamesTheWrongSnapshot) {
   EXPECT_THAT(difference_in(line), HasSubstr("Dijkstra finds 30000"));
   line.mutable_matrix()->mutable_answer()->clear_snapshot();
   EXPECT_THAT(difference_in(line), HasSubstr("names no snapshot"));
+}
+
+TEST_F(VerifyTest, ChecksEachAnswerOnTheMapOfItsSnapshot) {
+  RecordLine detour = matrix(40'000);
+  v1::MatrixResponse& answer = *detour.mutable_matrix()->mutable_answer();
+  answer.mutable_snapshot()->set_id(kOfNextMap);
+  answer.mutable_snapshot()->set_map(next_town_.map().id());
+  answer.mutable_source_positions(0)->mutable_positions(0)->set_segment(next_town_.segment("AB").value);
+  answer.mutable_target_positions(0)->mutable_positions(0)->set_segment(next_town_.segment("CD").value);
+  const pb::Verdict verdict = verify_lines({matrix(), detour, matrix(), detour, detour, matrix()});
+  EXPECT_TRUE(passed(verdict)) << to_text(verdict);
+  EXPECT_EQ(verdict.checked(), 6);
+
+  answer.mutable_snapshot()->set_map(town_.map().id());
+  EXPECT_THAT(difference_in(detour), HasSubstr("but its snapshot is of map " + next_town_.map().id()));
 }
 
 TEST_F(VerifyTest, CatchesAMisplacedPoint) {

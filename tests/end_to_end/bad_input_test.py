@@ -1,5 +1,6 @@
 """Bad input gets an error that names the cause, and takes no node down."""
 
+import json
 import socket
 import time
 import unittest
@@ -82,7 +83,11 @@ class BadInput(ClusterTest):
         osm, other = self.folder / "other.osm.pbf", self.folder / "other.map"
         succeed("map", "generate", "--segments", 10000, "--out", osm)
         succeed("map", "build", osm, "--out", other)
-        self.assert_fails(("verify", "--map", other, "--url", self.url, "--record", osm), "map")
+        self.assert_fails(("verify", "--map", other, "--url", self.url, "--record", osm), "not a record")
+        exported = succeed(
+            "snapshot", "export", "newest", "--map", other, "--url", self.url, "--out", self.folder / "csv"
+        )
+        self.assertIn(json.loads(succeed("map", "info", self.map, "--json"))["id"], exported)
 
     def test_a_port_in_use(self):
         port = free_ports()

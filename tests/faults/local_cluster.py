@@ -135,6 +135,10 @@ class LocalCluster:
         listed = self.command("members", "list", "--json", "--url", self.urls(self.members))
         return list(json.loads(listed.stdout)["members"]) if listed.returncode == 0 else []
 
+    def serves(self, map_id: str) -> bool:
+        status = self.command("status", "--json", "--url", self.urls(self.members[:1]))
+        return status.returncode == 0 and json.loads(status.stdout).get("map") == map_id
+
     def wait_until_counts(self, name: str) -> None:
         url = self.nodes[name].url
         wait_until(f"{name} to catch up", lambda: any(m["url"] == url and m["counts"] for m in self.member_states()))

@@ -1,11 +1,13 @@
 """The faults of a run on one machine. Each is a context: in force while it is entered, and mended on leaving."""
 
 import dataclasses
+import itertools
 import json
 import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
@@ -17,14 +19,20 @@ from links import OUTSIDE
 from local_cluster import LocalCluster, wait_until
 
 Span = Iterator[None]
+# With no other fault, on a small map.
+LONGEST_SWITCH_S = 20
 
 
 class Nemesis:
-    def __init__(self, cluster: LocalCluster, log: Path, foreign_disk: Path, random: Random) -> None:
+    def __init__(
+        self, cluster: LocalCluster, log: Path, foreign_disk: Path, next_map: Path | None, random: Random
+    ) -> None:
         self.cluster = cluster
         self.random = random
         self._log = log.open("w", buffering=1)
         self._foreign_disk = foreign_disk
+        self._next_map = next_map
+        self._switches = 0
         # Nodes in the hands of a fault, which another must leave alone.
         self._busy: set[str] = set()
 
@@ -68,6 +76,9 @@ class Nemesis:
             "replace": lambda: self.change_members(add=1, remove=self.some("ingest")),
             "grow": lambda: self.change_members(add=5 - len(self.cluster.members), remove=[]),
         }
+
+    def map_faults(self) -> dict[str, Callable[[], AbstractContextManager[None]]]:
+        return {"switch-map": self.switch_map} if self._next_map else {}
 
     def all(self, *roles: str) -> list[str]:
         return [name for role in roles for name in self.cluster.named(role) if name not in self._busy]
@@ -152,6 +163,34 @@ class Nemesis:
                     load.terminate()
                 timings = json.loads(load.stdout.readlines()[-1])["timings"]
             fault.evidence = f"{sum(timing['failed'] for timing in timings)} of its calls failed"
+
+    @contextmanager
+    def switch_map(self) -> Span:
+        """Goes to the next map, or from there back. The round's other faults strike while that is under way."""
+        cluster, goes_back = self.cluster, self._switches % 2
+        self._switches += 1
+        steps = [["rollback"]] if goes_back else [["stage", str(self._next_map)], ["switch"]]
+        info = [cluster.kestrel, "map", "info", "--json", cluster.map_file if goes_back else str(self._next_map)]
+        map_id = json.loads(subprocess.check_output(info))["id"]
+        abandoned = threading.Event()
+
+        def take_steps() -> None:
+            urls = itertools.cycle([cluster.nodes[name].url for name in cluster.named("query")])
+            for words in steps:
+                while cluster.command("map", *words, "--url", next(urls)).returncode != 0:
+                    if abandoned.wait(1):
+                        return
+
+        with self.logged("switch-map", []) as fault:
+            operator = threading.Thread(target=take_steps, daemon=True)
+            operator.start()
+            try:
+                time.sleep(self.random.uniform(0, LONGEST_SWITCH_S))
+                yield
+                wait_until(f"map {map_id}", lambda: not operator.is_alive() and cluster.serves(map_id))
+            finally:
+                abandoned.set()
+            fault.evidence = f"map {map_id} was served"
 
     @contextmanager
     def spoil(self, kind: str, names: list[str], change: Callable[[Path], object]) -> Span:

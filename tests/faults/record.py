@@ -17,6 +17,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--programs", type=Path, required=True, help="the folder with kestrel and fault_recorder")
     parser.add_argument("--map", type=Path, required=True)
+    parser.add_argument("--next-map", type=Path, help="a map that the cluster may switch to")
     parser.add_argument("--secret-file", type=Path, required=True)
     parser.add_argument("--out", type=Path, required=True, help="the history's folder, which holds nodes.json")
     parser.add_argument("--rate", type=float, default=100, help="recorded queries a second")
@@ -35,7 +36,8 @@ def start_programs(options: argparse.Namespace, nodes: dict[str, str]) -> list[s
     kestrel = options.programs / "kestrel"
     commands = {
         "recorder": [options.programs / "fault_recorder", "--out", options.out, "--rate", options.rate]
-        + ["--audited-share", options.audited_share, "--deadline", options.deadline],
+        + ["--audited-share", options.audited_share, "--deadline", options.deadline]
+        + ["--next-map", options.next_map or options.map],
         "simulate": [kestrel, "simulate", "--json", "--drivers", options.drivers],
         "load": [kestrel, "load", "--json", "--window", 1, "--scale", options.scale]
         + ["--deadline-ms", 1000 * options.deadline],

@@ -22,12 +22,15 @@ from nemesis import Nemesis
 
 # A driver's id, or the report of a sanitizer or of a failed check.
 NOT_FOR_LOGS = re.compile(r"planted-driver|Sanitizer|runtime error:|kestrel: bug at")
+# Of random rounds.
+SWITCH_SHARE = 0.25
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--programs", type=Path, default="build/release", help="has kestrel, etcd and fault_recorder")
     parser.add_argument("--map", type=Path, help="by default a small one is generated")
+    parser.add_argument("--next-map", type=Path, help="what switch-map goes to, if --map is given")
     parser.add_argument("--out", type=Path, help="a new folder; by default a temporary one, kept if the run fails")
     parser.add_argument("--port", type=int, default=18000, help="the first of up to 1,000")
     parser.add_argument("--ingest", type=int, default=3, choices=(3, 5))
@@ -43,11 +46,15 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def generate_map(kestrel: Path, folder: Path) -> Path:
-    roads, map_file = folder / "roads.osm.pbf", folder / "roads.map"
+def generate_maps(kestrel: Path, folder: Path) -> tuple[Path, Path]:
+    """This week's, and next week's with other regions."""
+    roads, next_roads = folder / "roads.osm.pbf", folder / "next.osm.pbf"
+    maps = folder / "roads.map", folder / "next.map"
     subprocess.run([kestrel, "map", "generate", "--segments", "100000", "--out", roads], check=True)
-    subprocess.run([kestrel, "map", "build", roads, "--out", map_file], check=True)
-    return map_file
+    subprocess.run([kestrel, "map", "revise", roads, "--out", next_roads], check=True)
+    subprocess.run([kestrel, "map", "build", roads, "--out", maps[0]], check=True)
+    subprocess.run([kestrel, "map", "build", next_roads, "--region-segments", "30000", "--out", maps[1]], check=True)
+    return maps
 
 
 def make_foreign_disk(options: argparse.Namespace, folder: Path, ports: Iterator[int]) -> Path:
@@ -68,6 +75,7 @@ def recording(options: argparse.Namespace, cluster: LocalCluster, history: Path)
     argv = [sys.executable, Path(__file__).with_name("record.py"), "--programs", options.programs, "--out", history]
     argv += ["--map", options.map, "--secret-file", cluster.secret_file, "--seed", options.seed, "--rate", options.rate]
     argv += ["--audited-share", options.audited_share, "--deadline", 0.3 if options.timed else 5]
+    argv += ["--next-map", options.next_map or options.map]
     with subprocess.Popen(list(map(str, argv))) as recorder:
         try:
             wait_until("the recorder to start", (history / "plain.jsonl").exists)
@@ -79,16 +87,18 @@ def recording(options: argparse.Namespace, cluster: LocalCluster, history: Path)
 
 
 def random_rounds(nemesis: Nemesis, seconds: float) -> Iterator[list[str]]:
-    """A disk fault comes first in its round, and so is mended last, when the nodes that it needs are back."""
+    """A switch or a disk fault comes first in its round, and so ends last, when the nodes that it needs are back."""
     random, end = nemesis.random, time.monotonic() + seconds
     while time.monotonic() < end:
         disk = random.sample(sorted(nemesis.disk_faults()), random.choice((0, 0, 1)))
         plain = random.sample(sorted(nemesis.plain_faults()), random.choice((1, 1, 2, 3)) - len(disk))
-        yield disk + sorted(plain, key=lambda name: name != "overload")  # Its load needs a cluster to start on.
+        switch = list(nemesis.map_faults()) if random.random() < SWITCH_SHARE else []
+        # The overload's load needs a cluster to start on.
+        yield switch + disk + sorted(plain, key=lambda name: name != "overload")
 
 
 def inflict(options: argparse.Namespace, nemesis: Nemesis) -> None:
-    faults, random = nemesis.plain_faults() | nemesis.disk_faults(), nemesis.random
+    faults, random = nemesis.plain_faults() | nemesis.disk_faults() | nemesis.map_faults(), nemesis.random
     listed = [names.split("+") for names in options.faults.split(",")] if options.faults else None
     for names in listed or random_rounds(nemesis, options.seconds):
         hold_s = options.hold or random.choice((3, 6, 12, 25, 45))
@@ -102,14 +112,15 @@ def inflict(options: argparse.Namespace, nemesis: Nemesis) -> None:
 
 def run(options: argparse.Namespace, folder: Path) -> list[str]:
     """Returns the names of the checks that failed."""
-    options.map = options.map or generate_map(options.programs / "kestrel", folder)
+    if not options.map:
+        options.map, options.next_map = generate_maps(options.programs / "kestrel", folder)
     history = folder / "history"
     history.mkdir()
     ports = free_ports(options.port)
     foreign_disk = make_foreign_disk(options, folder, ports)
     flags = ["--degraded-after", str(options.degraded_after)]
     cluster = LocalCluster(options.programs, options.map, folder / "cluster", ports, flags)
-    nemesis = Nemesis(cluster, history / "faults.log", foreign_disk, Random(options.seed))
+    nemesis = Nemesis(cluster, history / "faults.log", foreign_disk, options.next_map, Random(options.seed))
     try:
         cluster.bring_up({"ingest": options.ingest, "etcd": 3, "traffic": 2, "query": 3})
         with recording(options, cluster, history):

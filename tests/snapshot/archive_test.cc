@@ -19,18 +19,22 @@ constexpr int64_t kMorningMs = 1'800'000'000'000;
 
 class Archive : public testing::Test {
  protected:
-  static map::Map build(const fs::path& file) {
-    prepare::build_map(test::grid_network(6, 6), {}, file);
-    return map::Map::open(file);
+  // Returns its id.
+  std::string build(uint32_t columns) {
+    prepare::build_map(test::grid_network(columns, 6), {}, temp_ / "new.map");
+    std::string id = map::Map::open(temp_ / "new.map").id();
+    fs::rename(temp_ / "new.map", temp_ / id);
+    return id;
   }
 
   SnapshotId add(Duration after_morning) {
-    Snapshot snapshot;
-    snapshot.manifest.set_id(next_id(0, kMorningMs + to_ms(after_morning), 1));
-    AllSpeeds& speeds = added_[snapshot.id()] = AllSpeeds(map_.segments().size());
+    const auto snapshot = std::make_shared<Snapshot>();
+    snapshot->manifest.set_id(next_id(0, kMorningMs + to_ms(after_morning), 1));
+    const map::Map map = value_or_fail(writer_.keep_map(served_));
+    AllSpeeds& speeds = added_[snapshot->id()] = AllSpeeds(map.segments().size());
     for (map::Speed& speed : speeds) speed.code = random_.below(256);
-    writer_.add(snapshot, speeds);
-    return snapshot.id();
+    writer_.add({snapshot, map, speeds});
+    return snapshot->id();
   }
   void expect_failure(SnapshotId id, const std::string& cause) const {
     EXPECT_THAT([&] { read_archived(folder_, id); }, testing::ThrowsMessage<Failure>(testing::HasSubstr(cause)));
@@ -38,8 +42,12 @@ class Archive : public testing::Test {
 
   test::TempDir temp_;
   fs::path folder_ = temp_ / "archive";
-  map::Map map_ = build(temp_ / "town.map");
-  ArchiveWriter writer_{folder_, map_, temp_ / "town.map"};
+  std::string served_ = build(6);
+  // Each map can be had only once.
+  ArchiveWriter writer_{folder_, [this](const std::string& id, const fs::path& file) {
+                          fs::rename(temp_ / id, file);
+                          return Result<>{};
+                        }};
   Random random_{1};
   std::map<SnapshotId, AllSpeeds> added_;
 };
@@ -47,12 +55,25 @@ class Archive : public testing::Test {
 TEST_F(Archive, GivesBackEverySnapshotWithNothingButItsFolder) {
   for (int i = 0; i < 130; ++i) add(5s * i);
   add(-5s);
-  fs::remove(temp_ / "town.map");
   for (const auto& [id, speeds] : added_) EXPECT_EQ(read_archived(folder_, id).speeds, speeds);
   expect_failure(added_.begin()->first + 1, "cannot read snapshot");
 }
 
 TEST_F(Archive, IsClosedToOtherUsers) { EXPECT_EQ(fs::status(folder_).permissions(), fs::perms::owner_all); }
+
+TEST_F(Archive, KeepsEachSnapshotsMapThroughASwitchAndARollBack) {
+  const std::array<std::string, 2> maps{served_, build(7)};
+  std::map<SnapshotId, std::string> map_of;
+  for (int i = 0; i < 9; ++i) {
+    served_ = maps[i / 3 % 2];
+    map_of[add(5s * i)] = served_;
+  }
+  for (const auto& [id, speeds] : added_) {
+    const Archived archived = read_archived(folder_, id);
+    EXPECT_EQ(archived.map.id(), map_of[id]);
+    EXPECT_EQ(archived.speeds, speeds);
+  }
+}
 
 TEST_F(Archive, EachDayStandsAlone) {
   const SnapshotId first = add(0h);

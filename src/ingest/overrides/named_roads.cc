@@ -15,7 +15,7 @@ namespace pb = snapshot::pb;
 constexpr std::string_view kMagic = "KOR1";
 // A road counts as missing if less of it is found. Moving a junction changes its length a little.
 constexpr double kEnoughFound = 0.9;
-constexpr int kMaxWaysListed = 5;
+constexpr int kMaxWaysListed = 20;
 
 // Wraps round, so that any two ids have a step between them.
 int64_t step_to(int64_t value, int64_t& previous) {

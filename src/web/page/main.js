@@ -52,6 +52,15 @@ async function followCluster(refresh) {
   }
 }
 
+/**
+ * The address keeps the view through a reload. The node may switch a moment after the status says so.
+ * @param {string} drawn
+ */
+async function reloadOnceMapChanges(drawn) {
+  const overview = await call('Overview').catch(() => undefined);
+  if (overview && overview.map !== drawn) location.reload();
+}
+
 async function start() {
   show('hint', 'Reading the map…');
   const overview = await call('Overview');
@@ -61,6 +70,7 @@ async function start() {
   const tools = {match: matchTool(view, question), route: routeTool(view, question)};
   offerTools(view, overview.demo ? {...tools, ...demoTools(view)} : tools);
   followCluster((status) => {
+    if (status.map !== overview.map) reloadOnceMapChanges(overview.map);
     view.draw('regions', regionLabels(status, overview.regions));
     view.refreshSpeeds();
     question.refresh();

@@ -24,13 +24,14 @@ interface Replies {
   Matrix: {snapshot: Snapshot; durationsMs: number[]; distancesM: number[]; sourcePositions: Place[]};
   Route: {snapshot: Snapshot; durationMs?: number; distanceM?: number; polyline: string};
   Status: {
+    map?: string;
     servableSnapshot?: string;
     backlog?: string;
     nodes: NodeStatus[];
     regions: {segments?: number; replicas?: string[]; owner?: string; backlog?: string}[];
     problems?: string[];
   };
-  Overview: {southWest: Place; northEast: Place; downtown: Place; regions: Place[]; demo?: boolean};
+  Overview: {map: string; southWest: Place; northEast: Place; downtown: Place; regions: Place[]; demo?: boolean};
   Order: {line?: Place[]};
 }
 

@@ -13,15 +13,16 @@ constexpr Duration kPause = 2s;
 constexpr Duration kSecondExportAfter = 30s;
 constexpr Duration kPatienceAtEnd = 60s;
 
-std::string digest_of(const check::Speeds& speeds) {
+std::string digest_of(const snapshot::AllSpeeds& speeds) {
   const auto bytes = std::as_bytes(std::span{speeds.data(), speeds.size()});
   return fmt::format("{:016x}", hash64({reinterpret_cast<const char*>(bytes.data()), bytes.size()}));
 }
 
 }  // namespace
 
-Auditor::Auditor(const map::Map& map, std::vector<std::string> urls, net::Credentials credentials, History& history)
-    : map_(map), urls_(std::move(urls)), credentials_(std::move(credentials)), history_(history) {}
+Auditor::Auditor(std::vector<map::Map> maps, std::vector<std::string> urls, net::Credentials credentials,
+                 History& history)
+    : maps_(std::move(maps)), urls_(std::move(urls)), credentials_(std::move(credentials)), history_(history) {}
 
 void Auditor::add(sim::pb::RecordLine call) {
   const std::lock_guard lock{mutex_};
@@ -44,11 +45,11 @@ bool Auditor::audit_waiting(bool is_last_try) {
     taken.swap(waiting_);
   }
   for (auto& [id, calls] : taken) {
-    const Result<check::Speeds> speeds = export_through_next_node(id);
-    if (speeds && (exported_once_.empty() || exported_once_.back().id < id))
+    const Result<snapshot::WholeSnapshot> whole = export_through_next_node(id);
+    if (whole && (exported_once_.empty() || exported_once_.back().id < id))
       exported_once_.push_back({id, BootClock::now()});
-    if (speeds || is_last_try) {
-      audit(calls, speeds);
+    if (whole || is_last_try) {
+      audit(calls, whole);
     } else {
       for (sim::pb::RecordLine& call : calls) add(std::move(call));
     }
@@ -56,13 +57,12 @@ bool Auditor::audit_waiting(bool is_last_try) {
   return !taken.empty();
 }
 
-void Auditor::audit(const std::vector<sim::pb::RecordLine>& calls, const Result<check::Speeds>& speeds) {
-  const check::Weights weights = [&](SegmentId id) { return map_.weight(id, (*speeds)[id]); };
+void Auditor::audit(const std::vector<sim::pb::RecordLine>& calls, const Result<snapshot::WholeSnapshot>& whole) {
   for (const sim::pb::RecordLine& call : calls) {
     pb::Event event = history_.begin("exact");
     event.set_snapshot(check::snapshot_of(call));
     const auto verdict =
-        speeds.and_then([&](const auto&) { return check::check_answer(map_, weights, dijkstra_, call); });
+        whole.and_then([&](const snapshot::WholeSnapshot& snapshot) { return checker_.check(snapshot, call); });
     history_.note_outcome(verdict, event);
     if (!verdict) event.set_subject(net::to_json(call));
     history_.write(event);
@@ -76,18 +76,25 @@ void Auditor::export_again() {
   }
 }
 
+Result<map::Map> Auditor::find_map(const std::string& id) const {
+  const auto found = std::ranges::find(maps_, id, &map::Map::id);
+  if (found == maps_.end()) return error(Code::kDataLoss, "the run has no such map");
+  return *found;
+}
+
 // A new reader each time, so that nothing comes from its memory.
-Result<check::Speeds> Auditor::export_through_next_node(SnapshotId id) {
+Result<snapshot::WholeSnapshot> Auditor::export_through_next_node(SnapshotId id) {
   std::ranges::rotate(urls_, urls_.begin() + 1);
   pb::Event event = history_.begin("export");
   event.set_node(urls_.front());
   event.set_snapshot(id);
   event.set_subject("speeds");
-  Result<check::Speeds> speeds = snapshot::Reader{map_, {urls_.front()}, credentials_}.all_speeds(id);
-  history_.note_outcome(speeds, event);
-  if (speeds) event.set_digest(digest_of(*speeds));
+  Result<snapshot::WholeSnapshot> whole =
+      snapshot::Reader{std::bind_front(&Auditor::find_map, this), {urls_.front()}, credentials_}.read(id);
+  history_.note_outcome(whole, event);
+  if (whole) event.set_digest(digest_of(whole->speeds));
   history_.write(event);
-  return speeds;
+  return whole;
 }
 
 }  // namespace kestrel::faults

@@ -6,18 +6,17 @@
 #include <mutex>
 #include <thread>
 
-#include "check/answers.h"
-#include "check/verify.h"
+#include "check/snapshot_checker.h"
 #include "faults/recorder/history.h"
 #include "net/security.h"
 
 namespace kestrel::faults {
 
 // Writes an "exact" event for each answer that it is given. It exports each of their snapshots twice, a while apart and
-// through different nodes, and writes an "export" event each time. Borrows the map and the history.
+// through different nodes, and writes an "export" event each time. Borrows the history.
 class Auditor {
  public:
-  Auditor(const map::Map& map, std::vector<std::string> urls, net::Credentials credentials, History& history);
+  Auditor(std::vector<map::Map> maps, std::vector<std::string> urls, net::Credentials credentials, History& history);
   // Works off what is left. An answer whose snapshot cannot be had in time is written with that error.
   ~Auditor() = default;
 
@@ -33,16 +32,17 @@ class Auditor {
   void run(const std::stop_token& stop);
   // Returns false if no answer waits.
   bool audit_waiting(bool is_last_try);
-  void audit(const std::vector<sim::pb::RecordLine>& calls, const Result<check::Speeds>& speeds);
+  void audit(const std::vector<sim::pb::RecordLine>& calls, const Result<snapshot::WholeSnapshot>& whole);
   void export_again();
-  Result<check::Speeds> export_through_next_node(SnapshotId id);
+  Result<map::Map> find_map(const std::string& id) const;
+  Result<snapshot::WholeSnapshot> export_through_next_node(SnapshotId id);
 
-  const map::Map& map_;
+  std::vector<map::Map> maps_;
   std::vector<std::string> urls_;
   net::Credentials credentials_;
   History& history_;
-  check::Arrivals arrivals_{map_};
-  check::Dijkstra dijkstra_{arrivals_};
+  check::SharedArrivals arrivals_;
+  check::SnapshotChecker checker_{arrivals_};
   std::deque<Exported> exported_once_;
 
   std::mutex mutex_;

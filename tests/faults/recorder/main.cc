@@ -16,6 +16,7 @@ constexpr Duration kLongestFollowUp = 130s;
 
 struct Options {
   std::filesystem::path map;
+  std::filesystem::path next_map;
   std::filesystem::path out;
   std::filesystem::path secret_file;
   std::vector<std::string> urls;
@@ -38,9 +39,10 @@ void record(const Options& options) {
   const sim::Places places{map};
   const std::string secret = net::read_token(options.secret_file);
   History history{options.out / "library.jsonl"};
-  Auditor auditor{map, options.urls, {.token = secret}, history};
+  const map::Map next_map = options.next_map.empty() ? map : map::Map::open(options.next_map);
+  Auditor auditor{{map, next_map}, options.urls, {.token = secret}, history};
   Asker asker{places, history, auditor, options.seed};
-  Planter planter{map, history, options.seed};
+  Planter planter{map, next_map, history, options.seed};
   const Duration deadline = from_seconds(options.deadline_s);
   client::Client client{{.urls = options.urls, .token = secret, .query_deadline = deadline, .threads = 2}};
   value_or_fail(client.connect(60s));
@@ -69,6 +71,7 @@ int main(int argc, char** argv) try {
   kestrel::faults::Options options;
   CLI::App app{"Record calls through the client library, until SIGTERM"};
   app.add_option("--map", options.map, "The cluster's map")->required();
+  app.add_option("--next-map", options.next_map, "A map that the cluster may switch to");
   app.add_option("--out", options.out, "The history's folder")->required();
   app.add_option("--secret-file", options.secret_file, "The cluster's secret")->required();
   app.add_option("--url", options.urls, "Every node")->delimiter(',')->required();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/same_road.h"
 #include "sim/points.h"
 
 namespace kestrel::faults {
@@ -35,6 +36,15 @@ bool is_side_street(const map::Segment& segment) {
          segment.length_cm >= kShortestStreetCm;
 }
 
+bool is_unchanged(const map::Map& map, SegmentId id, const map::Map& next_map) {
+  const map::Segment& segment = map.segment(id);
+  const std::vector<map::Overlap> found = map::find_road(next_map, map::OsmRoad::of(map, segment.road));
+  if (found.size() != 1) return false;
+  const SegmentId next = segment.has(map::Segment::kReversed) ? found.front().backward : found.front().forward;
+  return next.valid() && is_side_street(next_map.segment(next)) &&
+         next_map.segment(next).length_cm == segment.length_cm;
+}
+
 }  // namespace
 
 struct Planter::Batch {
@@ -56,12 +66,13 @@ struct Planter::Batch {
   std::atomic<bool> shown = false;
 };
 
-Planter::Planter(const map::Map& map, History& history, uint64_t seed) : map_(map), history_(history), random_(seed) {
+Planter::Planter(const map::Map& map, const map::Map& next_map, History& history, uint64_t seed)
+    : map_(map), history_(history), random_(seed) {
   streets_.resize(map.regions().size());
   used_.resize(map.regions().size());
   for (const RegionId region : map.regions()) {
     for (const SegmentId id : map.region(region).segments) {
-      if (is_side_street(map.segment(id))) streets_[region].push_back(id);
+      if (is_side_street(map.segment(id)) && is_unchanged(map, id, next_map)) streets_[region].push_back(id);
     }
     std::ranges::shuffle(streets_[region], random_);
     if (streets_[region].size() >= kLeastStreets) regions_.push_back(region);

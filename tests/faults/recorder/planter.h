@@ -18,7 +18,8 @@ namespace kestrel::faults {
 // client's calls. For one thread.
 class Planter {
  public:
-  Planter(const map::Map& map, History& history, uint64_t seed);
+  // It uses only streets that are the same in `next_map`.
+  Planter(const map::Map& map, const map::Map& next_map, History& history, uint64_t seed);
 
   void plant(client::Client& client);
   // Asks after each batch that is not yet known to be covered and to show.

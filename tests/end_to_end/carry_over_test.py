@@ -1,0 +1,85 @@
+"""Through a map update and a roll-back, closures stay on their roads and every answer can still be audited."""
+
+import csv
+import json
+import subprocess
+import unittest
+
+from harness import PATIENCE_S, ClusterTest, command, stop, succeed, wait_for
+
+
+class CarryOverTest(ClusterTest):
+    def tool(self, *words):
+        return succeed(*words, "--url", self.url)
+
+    def background(self, *words):
+        argv = command(*words, "--url", self.url)
+        process = self.enterContext(subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE))
+        self.addCleanup(process.kill)
+        return process
+
+    def build_next_map(self):
+        osm, built = self.folder / "next.osm.pbf", self.folder / "next.map"
+        succeed("map", "revise", self.osm, "--share", 0.1, "--out", osm)
+        succeed("map", "build", osm, "--out", built, "--region-segments", 14000)
+        return built
+
+    def export(self, snapshot="newest"):
+        """The OSM ways of a snapshot, and those of them that a car can enter. It is given no map."""
+        folder = self.folder / "export"
+        self.tool("snapshot", "export", snapshot, "--out", folder)
+        with open(folder / "segments.csv") as segments, open(folder / "turns.csv") as turns:
+            way_of = {row["segment"]: int(row["osm_way"]) for row in csv.DictReader(segments)}
+            return set(way_of.values()), {way_of[row["to_segment"]] for row in csv.DictReader(turns)}
+
+    def overrides(self):
+        return {listed["name"]: listed for listed in json.loads(self.tool("override", "list", "--json"))["overrides"]}
+
+    def close(self, name, ways):
+        self.tool("override", "close", name, "--way", ",".join(map(str, ways)), "--for", "1h")
+
+    def answer_on(self, map_file):
+        wanted = json.loads(succeed("map", "info", map_file, "--json"))["id"]
+        trip = {"points": self.middles[:2]}
+        return wait_for("the map", lambda: (route := self.call("Route", trip))["snapshot"]["map"] == wanted and route)
+
+    def test_a_switch_and_a_roll_back(self):
+        next_map, archive, record = self.build_next_map(), self.folder / "archive", self.folder / "calls.jsonl"
+        archiver = self.background("snapshot", "archive", "--out", archive)
+        load = self.background("load", "--map", self.map, "--scale", 0.0002, "--deadline-ms", 30000, "--record", record)
+        verifier = self.background("verify", "--map", self.map, "--record", record, "--follow", "--json")
+        answers = [self.answer_on(self.map)]
+        old_ways, open_before = self.export()
+        early, late = set(sorted(open_before)[::40]), set(sorted(open_before)[20::40])
+
+        self.close("early", early)
+        self.tool("map", "stage", next_map)
+        self.close("late", late)
+        wait_for("the warning", lambda: self.tool("override", "list").count("the staged map") == 2)
+        self.tool("map", "switch")
+
+        answers.append(self.answer_on(next_map))
+        new_ways, open_after = self.export(answers[-1]["snapshot"]["id"])
+        self.assertFalse(open_after & (early | late))
+        self.assertLess(len((new_ways & old_ways) - open_after - early - late), len(early) / 2)
+        self.assertLessEqual(early - new_ways, set(map(int, self.overrides()["early"]["missing"][0]["ways"])))
+
+        self.tool("map", "rollback")
+
+        answers.append(self.answer_on(self.map))
+        self.assertEqual(self.export(answers[-1]["snapshot"]["id"]), (old_ways, open_before - early - late))
+
+        stop(load)
+        verdict = json.loads(verifier.communicate(timeout=PATIENCE_S)[0])
+        self.assertEqual((verdict["different"], verdict["unchecked"]), (0, 0), verdict)
+        wait_for("the archive", lambda: list(archive.glob(f"*/{answers[-1]['snapshot']['id']}.speeds")))
+        stop(archiver)
+        ends = ["--from", json.dumps(self.middles[0]), "--to", json.dumps(self.middles[1]), "--json"]
+        for answer in answers:
+            explained = json.loads(succeed("explain", answer["snapshot"]["id"], "--archive", archive, *ends))
+            self.assertEqual(explained["map"], answer["snapshot"]["map"])
+            self.assertEqual(explained["durationMs"], answer["durationMs"])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,184 @@
+// The table of overrides through stage, switch and roll-back, on a real store.
+#include "ingest/overrides/override_fitter.h"
+
+#include <gmock/gmock.h>
+
+#include "base/hash.h"
+#include "identity/extracts.h"
+#include "ingest/overrides/override_change.h"
+#include "snapshot/format.h"
+#include "snapshot/map_history.h"
+#include "snapshot/override_log.h"
+#include "snapshot/overrides.h"
+#include "store/local_store.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::ingest {
+namespace {
+
+namespace pb = snapshot::pb;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The OSM nodes are A = 65, B = 66 and so on.
+import::DrawnOsm town() { return import::DrawnOsm{{"A B C", "D E F"}}; }
+
+class OverrideFitterTest : public testing::Test {
+ protected:
+  OverrideFitterTest() {
+    maps_.add(after_);
+    manifest_.set_map(before_.id());
+    manifest_.add_seals();
+  }
+
+  pb::OverrideChange closure(const std::string& name, std::array<char, 2> nodes) const {
+    v1::SetOverrideRequest request;
+    request.set_name(name);
+    request.set_duration_s(60);
+    request.set_close(true);
+    request.mutable_roads()->add_paths()->mutable_nodes()->Add(nodes.begin(), nodes.end());
+    return value_or_fail(plan_override(before_, request, 0)).change;
+  }
+
+  // All that version 0.1 wrote, with its blob spelt out.
+  pb::OverrideChange closure_of_version_0_1(const std::string& segment) const {
+    pb::OverrideChange change;
+    change.set_map(before_.id());
+    const auto id = static_cast<char>(test::segment_named(before_, segment).value);
+    change.set_speeds(std::string{"KOV1\x0a\x01"} + id + "\x12\x01" + '\0');
+    pb::Override& entry = *change.mutable_override();
+    entry.mutable_about()->set_name(segment);
+    entry.mutable_about()->set_action("close");
+    entry.mutable_about()->set_segments(1);
+    entry.set_blob(hash64(change.speeds()));
+    entry.add_regions(0);
+    return change;
+  }
+
+  void append(const pb::OverrideChange& change) {
+    const std::string bytes = change.SerializeAsString();
+    value_or_fail(store_.append(0, {{snapshot::orders_region(manifest_), bytes}}));
+  }
+
+  Result<> publish() {
+    value_or_fail(store_.run(snapshot::read_override_changes(store_.client(), manifest_)));
+    return store_.run(fitter_.fit(manifest_));
+  }
+  void stage() { manifest_.mutable_maps()->mutable_order()->mutable_staged()->set_map(after_.id()); }
+  Result<> switch_to(const map::Map& map) {
+    manifest_ = snapshot::switched_to(manifest_, map.id(), 1);
+    return store_.run(fitter_.fit(manifest_));
+  }
+
+  std::set<std::string> closed() {
+    const map::Map map = value_or_fail(maps_.find(manifest_.map()));
+    std::set<std::string> names;
+    for (const uint64_t blob : snapshot::overrides_for(manifest_.overrides(), RegionId{0})) {
+      const auto speeds = store_.run(store_.client().get_blob(blob)).and_then(snapshot::decode_override);
+      for (const snapshot::SetSpeed& set : speeds.value()) names.insert(test::name_of(map, set.segment));
+    }
+    return names;
+  }
+
+  std::vector<std::string> missing() const {
+    std::vector<std::string> lines;
+    const v1::ListOverridesResponse list = snapshot::list_overrides({.manifest = manifest_});
+    for (const v1::Override& listed : list.overrides()) {
+      for (const v1::MissingRoads& roads : listed.missing()) {
+        lines.push_back(fmt::format("{}: {} map lacks way {}", listed.name(), roads.staged() ? "staged" : "served",
+                                    fmt::join(roads.ways(), ",")));
+      }
+    }
+    return lines;
+  }
+
+  const map::Map before_ = test::map_of(town().way("ABC").way("CF").way("DE"));
+  const map::Map after_ = test::map_of(town().way("CBA").way("CF").way("BE"));
+  map::Library maps_{before_};
+  pb::Manifest manifest_;
+  test::TempDir folder_;
+  store::LocalStore store_{folder_ / "store", 1};
+  std::unique_ptr<Workers> workers_ = make_worker_threads(1);
+  OverrideFitter fitter_{store_.scope().loop(), store_.client(), maps_, *workers_};
+};
+
+TEST_F(OverrideFitterTest, ReportsWhatAStagedMapLacksAndHasItBackAfterARollBack) {
+  append(closure("kept", {'A', 'B'}));
+  stage();
+  append(closure("gone", {'D', 'E'}));
+  ASSERT_TRUE(publish());
+  EXPECT_THAT(closed(), ElementsAre("ABC", "DE"));
+  EXPECT_THAT(missing(), ElementsAre("gone: staged map lacks way 3"));
+  EXPECT_TRUE(snapshot::are_all_fitted(manifest_.overrides(), after_.id()));
+
+  ASSERT_TRUE(switch_to(after_));
+  EXPECT_THAT(closed(), ElementsAre("AB", "BC"));
+  EXPECT_THAT(missing(), ElementsAre("gone: served map lacks way 3"));
+
+  ASSERT_TRUE(switch_to(before_));
+  EXPECT_THAT(closed(), ElementsAre("ABC", "DE"));
+}
+
+TEST_F(OverrideFitterTest, AChangeThatComesAfterItsMapHasGoneStillHolds) {
+  ASSERT_TRUE(switch_to(after_));
+  manifest_.mutable_maps()->clear_previous();
+  append(closure("late", {'C', 'B'}));
+  ASSERT_TRUE(publish());
+  EXPECT_THAT(closed(), ElementsAre("BA", "CB"));
+}
+
+TEST_F(OverrideFitterTest, RecordsOfVersion01HoldWhetherPublishedOrStillInTheLog) {
+  const pb::OverrideChange published = closure_of_version_0_1("ABC");
+  value_or_fail(store_.run(store_.client().put_blob(published.speeds())));
+  *manifest_.mutable_overrides()->add_overrides() = published.override();
+  append(closure_of_version_0_1("DE"));
+  ASSERT_TRUE(publish());
+  EXPECT_THAT(closed(), ElementsAre("ABC", "DE"));
+
+  ASSERT_TRUE(switch_to(after_));
+  append(closure_of_version_0_1("FC"));
+  ASSERT_TRUE(publish());
+  EXPECT_THAT(closed(), ElementsAre("AB", "BC", "FC"));
+
+  ASSERT_TRUE(switch_to(before_));
+  EXPECT_THAT(closed(), ElementsAre("ABC", "DE", "FC"));
+}
+
+TEST_F(OverrideFitterTest, AMissingMapFileHoldsUpOnlyTheSwitch) {
+  maps_.remove(after_.id());
+  append(closure("kept", {'A', 'B'}));
+  stage();
+  ASSERT_TRUE(publish());
+  EXPECT_THAT(closed(), ElementsAre("ABC"));
+  EXPECT_THAT(missing(), IsEmpty());
+  EXPECT_FALSE(snapshot::are_all_fitted(manifest_.overrides(), after_.id()));
+  EXPECT_FALSE(switch_to(after_));
+}
+
+TEST_F(OverrideFitterTest, TheStoredManifestKeepsEveryBlobThatASwitchNeeds) {
+  append(closure("kept", {'A', 'B'}));
+  stage();
+  ASSERT_TRUE(publish());
+  const pb::Override& entry = manifest_.overrides().overrides(0);
+  EXPECT_THAT(snapshot::to_stored(manifest_).recent_blobs,
+              testing::IsSupersetOf({entry.blob(), entry.roads(0), snapshot::find_fit(entry, after_.id())->blob()}));
+}
+
+TEST_F(OverrideFitterTest, LostRoadsAndFitsAreMadeAgainFromTheServedSegments) {
+  append(closure("kept", {'A', 'B'}));
+  stage();
+  ASSERT_TRUE(publish());
+  pb::Override& entry = *manifest_.mutable_overrides()->mutable_overrides(0);
+  entry.set_roads(0, 404);
+  entry.mutable_fits(1)->set_blob(404);
+  const auto forget_lost = [](store::Client& store, pb::OverrideTable& table) -> net::Task<bool> {
+    co_await snapshot::drop_lost_overrides(store, table);
+    co_return true;
+  };
+  store_.run(forget_lost(store_.client(), *manifest_.mutable_overrides()));
+  ASSERT_TRUE(switch_to(after_));
+  EXPECT_THAT(closed(), ElementsAre("AB", "BC"));
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
