@@ -94,6 +94,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
 
+      - alert: KestrelMapMissing
+        expr: kestrel_map_held{state!="previous"} == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot get the {{ $labels.state }} map, {{ $labels.map }}"
+
+      - alert: KestrelMapSwitchStuck
+        expr: count by (map) (kestrel_map_held{state="wanted"})
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The switch to map {{ $labels.map }} is not finishing"
+
       - alert: KestrelShedding
         expr: |
           sum by (method) (rate(kestrel_calls_total{status="429"}[2m]))

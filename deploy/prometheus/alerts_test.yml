@@ -22,6 +22,23 @@ tests:
         expr: *firing
         exp_samples: [{labels: '{alertname="KestrelMapsDiffer"}', value: 1}]
 
+  - name: a node has no room for a staged map, and the switch to it never ends
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_map_held{instance="a", state="previous", map="old"}', values: 0x25}
+      - {series: 'kestrel_map_held{instance="a", state="staged", map="new"}', values: _x6 0x19}
+      - {series: 'kestrel_map_held{instance="b", state="wanted", map="new"}', values: _x10 1x15}
+    promql_expr_test:
+      - {eval_time: 15m, expr: *firing}
+      - eval_time: 17m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="KestrelMapMissing"}', value: 1}]
+      - eval_time: 21m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KestrelMapMissing"}', value: 1}
+          - {labels: '{alertname="KestrelMapSwitchStuck"}', value: 1}
+
   - name: one ingest node of three fills its disk and dies, and later a second dies
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@
 #include <ctime>
 #include <fstream>
 #include <limits>
+#include <map>
 
 namespace kestrel::node {
 namespace {
@@ -108,12 +109,30 @@ void add_snapshot(Page& page, const Vitals& vitals, Instant now) {
   page.gauge("kestrel_degraded_regions", "Its regions whose answers are marked degraded").add(degraded);
 }
 
+void add_maps(Page& page, const cluster::pb::Report& report) {
+  page.gauge("kestrel_map_held", "1 if the node has a map that the newest snapshot names");
+  const auto add = [&](const char* state, const std::string& map) {
+    if (!map.empty()) page.add(std::ranges::count(report.maps_held(), map), {{"state", state}, {"map", map}});
+  };
+  add("served", report.maps().committed());
+  add("staged", report.maps().staged());
+  add("wanted", report.maps().wanted());
+  add("previous", report.maps().previous());
+}
+
 void add_own_regions(Page& page, const cluster::pb::Report& report, cluster::pb::Role role) {
+  // During a switch two maps' regions share the numbers, and a series may stand only once.
+  std::map<uint32_t, float> loads;
+  std::map<uint32_t, uint64_t> backlogs;
+  for (const auto& region : report.regions()) {
+    loads[region.region()] += region.load();
+    backlogs[region.region()] += region.backlog();
+  }
   page.gauge("kestrel_region_busy_threads", "Threads that a region keeps busy on this node");
-  for (const auto& region : report.regions()) page.add(region.load(), of_region(region.region()));
+  for (const auto& [region, load] : loads) page.add(load, of_region(region));
   if (role == cluster::pb::QUERY) return;
   page.gauge("kestrel_region_backlog_probes", "Probes stored but not yet matched, in a region that this node owns");
-  for (const auto& region : report.regions()) page.add(region.backlog(), of_region(region.region()));
+  for (const auto& [region, backlog] : backlogs) page.add(backlog, of_region(region));
 }
 
 void add_placement(Page& page, const Vitals& vitals) {
@@ -150,7 +169,10 @@ std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& cal
   add_process(page, vitals);
   add_calls(page, calls);
   if (vitals.snapshot) add_snapshot(page, vitals, now);
-  if (vitals.report) add_own_regions(page, *vitals.report, vitals.self.role());
+  if (vitals.report) {
+    add_maps(page, *vitals.report);
+    add_own_regions(page, *vitals.report, vitals.self.role());
+  }
   if (vitals.store) {  // Every node knows the placement, but a few telling it are enough.
     add_placement(page, vitals);
     add_store(page, *vitals.store);
