@@ -16,13 +16,13 @@ constexpr Duration kIngestPatience = 10s;
 
 }  // namespace
 
-Front::Lane::Lane(net::Loop& loop, const cluster::Directory& directory)
+Front::PerLoop::PerLoop(net::Loop& loop, const cluster::Directory& directory)
     : balancer(loop, directory, client::Seeds{.ingest = directory.ingest_urls()}) {}
 
 Front::Front(const map::Library& maps, std::span<net::Loop* const> server_loops, const cluster::Directory& directory,
              query::QueryRole* queries)
     : maps_(maps), directory_(directory), queries_(queries) {
-  for (net::Loop* loop : server_loops) lanes_.try_emplace(loop, *loop, directory);
+  for (net::Loop* loop : server_loops) per_loop_.try_emplace(loop, *loop, directory);
 }
 
 std::string Front::served_id() const {
@@ -31,13 +31,13 @@ std::string Front::served_id() const {
 }
 
 template <typename In>
-query::Home Front::home_of(Lane& lane, const In& request) const {
-  if (const uint64_t generation = directory_.generation(); std::exchange(lane.generation, generation) != generation) {
+query::Home Front::home_of(PerLoop& own, const In& request) const {
+  if (const uint64_t generation = directory_.generation(); std::exchange(own.generation, generation) != generation) {
     const std::string id = served_id();
-    lane.map_key = key_of_map(id);
-    lane.map = maps_.find(id);
+    own.map_key = key_of_map(id);
+    own.map = maps_.find(id);
   }
-  return {lane.map_key, lane.map ? client::home_region(lane.map->region_grid(), request) : RegionId{}};
+  return {own.map_key, own.map ? client::home_region(own.map->region_grid(), request) : RegionId{}};
 }
 
 template <typename In, typename Out>
@@ -45,10 +45,10 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
                    std::type_identity_t<query::Done<Out>> done) {
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
   const bool bulk = client::is_bulk(request);
-  Lane& lane = lanes_.at(&exchange.loop());
+  PerLoop& own = per_loop_.at(&exchange.loop());
   const query::Terms terms{
       .floor = std::max(request.min_snapshot(), floor_of(exchange)),
-      .home = home_of(lane, request),
+      .home = home_of(own, request),
       .deadline = std::min(exchange.deadline(), exchange.arrived() + (bulk ? kBulkPatience : kQuickPatience))};
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
@@ -58,7 +58,7 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   request.set_min_snapshot(terms.floor);
   if (bulk && queries_ != nullptr) return queries_->pass_on(exchange.loop(), method, request, terms, std::move(done));
   const client::Effort effort = bulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
-  lane.balancer.call(terms.home.replicas(), method, request, effort, std::move(done));
+  own.balancer.call(terms.home.replicas(), method, request, effort, std::move(done));
 }
 
 template void Front::answer(decltype(client::kMatrix)&, const net::Exchange&, v1::MatrixRequest&,
@@ -83,7 +83,7 @@ void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
   const bool is_change = original.path() == client::kSetOverride.path ||
                          original.path() == client::kRemoveOverride.path || original.path() == snapshot::kOrderMap.path;
   const client::Effort effort = is_change ? client::Effort::unhedged(deadline) : client::Effort::bulk(deadline);
-  lanes_.at(&exchange->loop()).balancer.send(client::Destination::ingest(), std::move(request), effort, pass_back);
+  per_loop_.at(&exchange->loop()).balancer.send(client::Destination::ingest(), std::move(request), effort, pass_back);
 }
 
 }  // namespace kestrel::api

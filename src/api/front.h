@@ -32,8 +32,8 @@ class Front {
 
  private:
   // What one loop's calls share.
-  struct Lane {
-    Lane(net::Loop& loop, const cluster::Directory& directory);
+  struct PerLoop {
+    PerLoop(net::Loop& loop, const cluster::Directory& directory);
 
     client::Balancer balancer;
     // The map being served, as of this generation of the view. Its file may be missing.
@@ -44,12 +44,12 @@ class Front {
 
   std::string served_id() const;
   template <typename In>
-  query::Home home_of(Lane& lane, const In& request) const;
+  query::Home home_of(PerLoop& own, const In& request) const;
 
   const map::Library& maps_;
   const cluster::Directory& directory_;
   query::QueryRole* const queries_;
-  std::map<const net::Loop*, Lane> lanes_;
+  std::map<const net::Loop*, PerLoop> per_loop_;
 };
 
 }  // namespace kestrel::api

@@ -28,10 +28,27 @@ struct Options {
   double timeout_s = 600;
 };
 
+bool has(const NodeStatus& node, const std::string& map_id) {
+  return std::ranges::count(node.report().maps_held(), map_id) != 0;
+}
+
 bool is_held(const Status& status, const std::string& map_id) {
-  return std::ranges::any_of(status.nodes(), [&](const NodeStatus& node) {
-    return node.alive() && std::ranges::count(node.report().maps_held(), map_id) != 0;
-  });
+  return std::ranges::any_of(status.nodes(), [&](const NodeStatus& node) { return node.alive() && has(node, map_id); });
+}
+
+void check_held(const Status& status, const std::string& map_id) {
+  if (is_held(status, map_id)) return;
+  fail(Code::kFailedPrecondition, "no live node has map {}; give its file to `kestrel map stage`, and then switch",
+       map_id);
+}
+
+// An older node would read and seal the wrong regions.
+void check_versions(const Status& status) {
+  for (const NodeStatus& node : status.nodes()) {
+    if (!node.alive() || node.report().has_maps()) continue;
+    fail(Code::kFailedPrecondition, "{} is only starting, or runs Kestrel 0.1 and must be upgraded first",
+         node.node().name());
+  }
 }
 
 // With the troubles of the nodes that lack the map, such as a full disk.
@@ -39,7 +56,7 @@ std::string progress_in(const Status& status, const std::string& map_id) {
   std::string text = status.map_progress();
   for (const NodeStatus& node : status.nodes()) {
     const std::string& warning = node.report().warning();
-    if (!node.alive() || warning.empty() || std::ranges::count(node.report().maps_held(), map_id) != 0) continue;
+    if (!node.alive() || warning.empty() || has(node, map_id)) continue;
     text += fmt::format("\n  {}: {}", node.node().name(), warning);
   }
   return text;
@@ -51,12 +68,7 @@ class Session {
 
   Status status() const {
     Status status = call(cluster::kStatus, {});
-    for (const NodeStatus& node : status.nodes()) {
-      if (!node.alive() || node.report().has_maps()) continue;
-      fail(Code::kFailedPrecondition, "{} is only starting, or runs a Kestrel that cannot change maps",
-           node.node().name());
-    }
-    if (status.maps().as_of() == 0) fail(Code::kUnavailable, "the cluster has no snapshot yet");
+    if (status.maps().as_of() == 0) fail(Code::kUnavailable, "the cluster has no snapshot yet, or runs Kestrel 0.1");
     return status;
   }
 
@@ -113,6 +125,7 @@ int stage(const Options& options) {
   const std::string id = map::Map::open(options.file).id();
   const Session session{options};
   const Status before = session.status();
+  check_versions(before);
   if (!is_held(before, id)) session.upload(id);
   OrderMapRequest request;
   request.set_stage(id);
@@ -122,9 +135,7 @@ int stage(const Options& options) {
     return id == (maps.staged().empty() ? maps.committed() : maps.staged());
   };
   const auto has_spread = [&](const Status& status) {
-    return std::ranges::all_of(status.nodes(), [&](const NodeStatus& node) {
-      return !node.alive() || std::ranges::count(node.report().maps_held(), id) != 0;
-    });
+    return std::ranges::all_of(status.nodes(), [&](const NodeStatus& node) { return !node.alive() || has(node, id); });
   };
   const Status after = session.watch(id, is_staged, has_spread);
   return session.finish(after, id == after.maps().committed()
@@ -132,48 +143,46 @@ int stage(const Options& options) {
                                    : fmt::format("Map {} is on every live node. `kestrel map switch` serves it.", id));
 }
 
-int serve(const Session& session, const Status& before, const std::string& id, const OrderMapRequest& request) {
-  if (!is_held(before, id)) {
-    fail(Code::kFailedPrecondition, "no live node has map {}; give its file to `kestrel map stage`, and then switch",
-         id);
-  }
-  session.order(request);
-  const auto is_wanted = [&](const Maps& maps) {
-    return id == (maps.wanted().empty() ? maps.committed() : maps.wanted());
-  };
-  const auto is_served = [&](const Status& status) { return status.maps().committed() == id && status.map() == id; };
-  const Status after = session.watch(id, is_wanted, is_served);
-  const uint64_t since = after.maps().switched_at();
-  return session.finish(
-      after, fmt::format("Map {} is being served{}.", id, since == 0 ? "" : fmt::format(", since snapshot {}", since)));
+// Waits until the map that the orders ask for is served.
+template <typename IsOrdered>
+int wait_until_served(const Session& session, const std::string& map_id, IsOrdered is_ordered) {
+  const Status after = session.watch(map_id, is_ordered, [](const Status& status) {
+    return status.maps().wanted().empty() && status.maps().committed() == status.map();
+  });
+  const uint64_t first = after.maps().switched_at();
+  const std::string since = first == 0 ? "" : fmt::format(", since snapshot {}", first);
+  return session.finish(after, fmt::format("Map {} is being served{}.", after.map(), since));
 }
 
 int switch_map(const Options& options) {
   const Session session{options};
-  const Status status = session.status();
-  const Maps& maps = status.maps();
-  if (maps.staged().empty() && maps.previous().empty()) {
+  const Status before = session.status();
+  if (before.maps().staged().empty() && before.maps().previous().empty()) {
     fail(Code::kFailedPrecondition, "no map is staged; run `kestrel map stage FILE` first");
   }
+  const std::string& id = before.maps().staged().empty() ? before.maps().committed() : before.maps().staged();
+  check_versions(before);
+  check_held(before, id);
   OrderMapRequest request;
-  request.set_switch_to(maps.staged().empty() ? maps.committed() : maps.staged());
+  request.set_switch_to(id);
   request.set_force(options.force);
-  return serve(session, status, request.switch_to(), request);
+  session.order(request);
+  return wait_until_served(session, id, [&](const Maps& maps) {
+    return !maps.rolled_back() && id == (maps.wanted().empty() ? maps.committed() : maps.wanted());
+  });
 }
 
-// Empty if there has been no switch.
-const std::string& map_before_last_switch(const Maps& maps) {
-  if (maps.rolled_back()) return maps.wanted().empty() ? maps.committed() : maps.wanted();
-  return maps.wanted().empty() ? maps.previous() : maps.committed();
-}
-
+// The order names no map, so it also cancels a switch that the status does not show yet.
 int roll_back(const Options& options) {
   const Session session{options};
-  const Status status = session.status();
+  const Status before = session.status();
+  const std::string& id = before.maps().rollback_to();
+  if (!id.empty()) check_held(before, id);
   OrderMapRequest request;
-  request.set_roll_back_to(map_before_last_switch(status.maps()));
-  if (request.roll_back_to().empty()) fail(Code::kFailedPrecondition, "this cluster has never had another map");
-  return serve(session, status, request.roll_back_to(), request);
+  request.set_roll_back(true);
+  session.order(request);
+  if (id.empty()) fail(Code::kFailedPrecondition, "this cluster has never had another map, and keeps {}", before.map());
+  return wait_until_served(session, id, std::mem_fn(&Maps::rolled_back));
 }
 
 void add_options(CLI::App& app, Options& options) {
@@ -189,7 +198,7 @@ void add_stage_options(CLI::App& app, Options& options) {
 
 void add_switch_options(CLI::App& app, Options& options) {
   add_options(app, options);
-  app.add_flag("--force", options.force, "Switch even if the new map lacks much of the area that is served now");
+  app.add_flag("--force", options.force, "Switch even if the new map lacks much of the area, or the old map is lost");
 }
 
 const Command kStage{"map stage", "Copy a new map to every node of a running cluster", add_stage_options, stage};

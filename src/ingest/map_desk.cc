@@ -14,10 +14,6 @@ namespace pb = snapshot::pb;
 // A newer extract of the same area loses next to nothing, so more than this points to the wrong file.
 constexpr double kMostAreaLost = 0.1;
 
-const std::string& map_in(const pb::OrderMapRequest& request) {
-  return request.has_stage() ? request.stage() : request.has_switch_to() ? request.switch_to() : request.roll_back_to();
-}
-
 // The part of the first map's segments that lie off the second.
 double share_lost(const map::Map& served, const map::Map& next) {
   double kept = 0;
@@ -47,28 +43,35 @@ net::Task<> MapDesk::answer(Call call) {
   *change.mutable_map_order() = *order;
   const auto appending = append_order(scope_.loop(), replica_, known->manifest, change);
   const Result<store::Receipt> stored = co_await appending;
-  if (stored && order->has_staged()) spdlog::info("map {} is staged", order->staged().map());
-  if (stored && order->has_wanted()) spdlog::info("map {} is to be served", order->wanted().map());
+  if (stored) spdlog::info("an order about maps is stored: {}", call.request().ShortDebugString());
   call.reply(stored.map([](const store::Receipt&) { return pb::Empty{}; }));
 }
 
 Result<pb::MapOrder> MapDesk::plan(const pb::OrderMapRequest& request, const pb::Manifest& known) {
-  const std::string& id = map_in(request);
-  if (!map::is_map_id(id)) return error(Code::kInvalidArgument, "a map's id is 16 hexadecimal digits");
-  if (!request.has_stage()) {
-    if (const Result<> sound = check_switch(request, known); !sound) return error_of(sound);
-  }
-  pb::MapOrder order;
   const pb::MapOrder& held = known.maps().order();
-  pb::MapChoice& choice = request.has_stage() ? *order.mutable_staged() : *order.mutable_wanted();
-  choice.set_map(id);
-  choice.set_is_rollback(request.has_roll_back_to());
-  choice.set_version(versions_.next((request.has_stage() ? held.staged() : held.wanted()).version(), peers_.unix_ms()));
+  const uint64_t highest = std::max({held.staged().version(), held.last_switch().version(), held.rollback_version()});
+  const uint64_t version = versions_.next(highest, peers_.unix_ms());
+  pb::MapOrder order;
+  if (request.roll_back()) {
+    order.set_rollback_version(version);
+  } else if (!map::is_map_id(request.has_stage() ? request.stage() : request.switch_to())) {
+    return error(Code::kInvalidArgument, "a map's id is 16 hexadecimal digits");
+  } else if (request.has_stage()) {
+    order.mutable_staged()->set_map(request.stage());
+    order.mutable_staged()->set_version(version);
+  } else {
+    if (const Result<> sound = check_switch(request, known); !sound) return error_of(sound);
+    pb::MapOrder::Switch& change = *order.mutable_last_switch();
+    change.set_to(request.switch_to());
+    change.set_from(request.switch_to() == known.map() ? known.maps().previous() : known.map());
+    change.set_forced(request.force());
+    change.set_version(version);
+  }
   return order;
 }
 
 Result<> MapDesk::check_switch(const pb::OrderMapRequest& request, const pb::Manifest& known) const {
-  const std::string& id = map_in(request);
+  const std::string& id = request.switch_to();
   if (id == known.map() || id == known.maps().previous() || id == snapshot::next_map(known)) return {};
   if (id != known.maps().order().staged().map()) {
     return error(Code::kFailedPrecondition, "map {} is not staged; run `kestrel map stage` first", id);
@@ -76,7 +79,8 @@ Result<> MapDesk::check_switch(const pb::OrderMapRequest& request, const pb::Man
   if (request.force()) return {};
   const Result<map::Map> served = maps_.find(known.map());
   const Result<map::Map> next = maps_.find(id);
-  if (!served || !next) return error_of(served ? next : served);
+  if (!next) return error_of(next);
+  if (!served) return error(Code::kUnavailable, "{}; if no node has, add --force", served.error().message);
   if (const double lost = share_lost(*served, *next); lost > kMostAreaLost) {
     return error(Code::kFailedPrecondition,
                  "{:.0f}% of the roads that are served now lie off map {}; if that is meant, add --force", lost * 100,

@@ -20,12 +20,36 @@ std::vector<fs::path> files_in(const fs::path& folder, std::string_view extensio
   return files;
 }
 
+std::optional<map::Map> open_or_remove(const fs::path& file) {
+  try {
+    map::Map map = map::Map::open(file);
+    if (map.id() != file.stem()) fail(Code::kDataLoss, "{} holds map {}", file.string(), map.id());
+    return map;
+  } catch (const Failure& failure) {
+    spdlog::warn("removing a damaged map: {}", failure.what());
+    fs::remove(file);
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 MapFolder::MapFolder(const fs::path& initial, fs::path folder)
     : folder_(std::move(folder)), library_(map::Map::open(initial)) {
   readers_[library_.initial().id()] = std::make_shared<ChunkReader>(initial);
   for (const fs::path& draft : files_in(folder_, ".partial")) fs::remove(draft);
+  // So that the map outlasts its file's being replaced or removed. A copy would cost every node the map's size, and the
+  // node works without either.
+  std::error_code on_another_disk;
+  fs::create_directories(folder_, on_another_disk);
+  fs::create_hard_link(fs::canonical(initial), file_of(library_.initial().id()), on_another_disk);
+}
+
+std::optional<fs::path> MapFolder::any_map_in(const fs::path& folder) {
+  for (const fs::path& file : files_in(folder, ".map")) {
+    if (open_or_remove(file)) return file;
+  }
+  return std::nullopt;
 }
 
 std::shared_ptr<ChunkReader> MapFolder::reader_of(const std::string& map_id) const {
@@ -45,26 +69,23 @@ void MapFolder::add(const map::Map& map) {
   library_.add(map);
 }
 
-void MapFolder::reopen(const std::string& map_id) {
-  if (reader_of(map_id) || !fs::exists(file_of(map_id))) return;
-  try {
-    const map::Map map = map::Map::open(file_of(map_id));
-    if (map.id() != map_id) fail(Code::kDataLoss, "{} holds map {}", file_of(map_id).string(), map.id());
-    add(map);
-  } catch (const Failure& failure) {
-    spdlog::warn("removing a damaged map: {}", failure.what());
-    fs::remove(file_of(map_id));
-  }
+bool MapFolder::reopen(const std::string& map_id) {
+  if (reader_of(map_id)) return true;
+  if (!map::is_map_id(map_id) || !fs::exists(file_of(map_id))) return false;
+  const std::optional<map::Map> map = open_or_remove(file_of(map_id));
+  if (map) add(*map);
+  return map.has_value();
 }
 
 void MapFolder::keep_only(const std::set<std::string>& map_ids) {
   for (const fs::path& file : files_in(folder_, ".map")) {
     const std::string id = file.stem();
     const bool is_new = fs::file_time_type::clock::now() - fs::last_write_time(file) < kTimeToStage;
-    if (map_ids.contains(id) || id == library_.initial().id() || is_new) continue;
-    spdlog::info("removing map {}, which the cluster no longer needs", id);
-    library_.remove(id);
+    if (map_ids.contains(id) || is_new) continue;
+    spdlog::info("removing {}, which the cluster no longer needs", file.string());
     fs::remove(file);
+    if (id == library_.initial().id()) continue;
+    library_.remove(id);
     const std::lock_guard lock{mutex_};
     readers_.erase(id);
   }

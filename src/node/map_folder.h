@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "map/library.h"
@@ -15,8 +16,10 @@ namespace kestrel::node {
 // Every method may be called from any thread.
 class MapFolder {
  public:
-  // Throws a Failure if the initial map is not sound. Makes the folder only when it is needed.
+  // Throws a Failure if the initial map is not sound.
   MapFolder(const std::filesystem::path& initial, std::filesystem::path folder);
+  // A sound map that an earlier start has left, to start from if the initial one is gone.
+  static std::optional<std::filesystem::path> any_map_in(const std::filesystem::path& folder);
 
   const map::Library& library() const { return library_; }
   // Null unless the library has the map.
@@ -25,8 +28,9 @@ class MapFolder {
   // Where to write a map that is arriving. Pass it to add() once it is there.
   std::filesystem::path place_for(const std::string& map_id) const;
   void add(const map::Map& map);
-  // Opens a map that an earlier start has left, if there is one. A damaged file is removed.
-  void reopen(const std::string& map_id);
+  // Opens a map that an earlier start has left, if there is one. A damaged file is removed. Returns whether the
+  // library has the map.
+  bool reopen(const std::string& map_id);
   // Removes all other maps, except those that have arrived so lately that they may be about to be staged.
   void keep_only(const std::set<std::string>& map_ids);
 

@@ -63,47 +63,51 @@ cluster::pb::Maps MapKeeper::known_maps() const {
   maps.set_switched_at(history.switched_at());
   maps.set_wanted(std::string{snapshot::next_map(newest->manifest)});
   maps.set_previous(history.previous());
-  maps.set_rolled_back(history.order().wanted().is_rollback());
+  maps.set_rollback_to(history.order().last_switch().from());
+  maps.set_rolled_back(snapshot::is_rolled_back(newest->manifest));
   if (history.order().staged().map() != maps.committed()) maps.set_staged(history.order().staged().map());
   return maps;
 }
 
 // The previous map is fetched only once it is wanted again.
-std::string MapKeeper::first_missing(const cluster::pb::Maps& maps) const {
-  for (const std::string& id : {maps.committed(), maps.wanted(), maps.staged()}) {
-    if (!id.empty() && !folder_.library().find(id)) return id;
-  }
-  return {};
+std::vector<std::string> MapKeeper::missing(const cluster::pb::Maps& maps) const {
+  std::vector<std::string> ids{maps.committed(), maps.wanted(), maps.staged()};
+  std::erase_if(ids, [this](const std::string& id) { return id.empty() || folder_.library().find(id); });
+  return ids;
 }
 
 void MapKeeper::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "map-keeper");
   while (!stop.stop_requested()) {
-    Duration pause = kPeriod;
+    Result<> tended;
     try {
-      tend(stop);
-    } catch (const std::exception& problem) {
-      set_state({}, fmt::format("it cannot get a map: {}", problem.what()));
-      pause = kPauseAfterFailure;
+      tended = tend(stop);
+    } catch (const std::filesystem::filesystem_error& problem) {
+      tended = error(Code::kFailedPrecondition, "{}", problem.what());
     }
+    set_state({}, tended ? "" : "it cannot get a map: " + tended.error().message);
     std::unique_lock lock{mutex_};
-    never_.wait_for(lock, stop, pause, [] { return false; });
+    never_.wait_for(lock, stop, tended ? kPeriod : kPauseAfterFailure, [] { return false; });
   }
 }
 
-void MapKeeper::tend(const std::stop_token& stop) {
+// Gets at most one map. One that cannot be had holds up no other.
+Result<> MapKeeper::tend(const std::stop_token& stop) {
   const cluster::pb::Maps maps = known_maps();
   describe_shapes(maps);
-  if (maps.as_of() == 0) return;
+  if (maps.as_of() == 0) return {};
   const std::string served = directory_.view()->layout().map();
-  folder_.keep_only({maps.committed(), maps.wanted(), maps.staged(), maps.previous(), served});
-  if (const std::string missing = first_missing(maps); !missing.empty()) {
-    folder_.reopen(missing);
-    if (!folder_.library().find(missing)) fetch(missing, stop);
-  } else if (!maps.previous().empty()) {
-    folder_.reopen(maps.previous());
+  folder_.keep_only({maps.committed(), maps.wanted(), maps.staged(), maps.previous(), maps.rollback_to(), served});
+
+  Result<> outcome;
+  for (const std::string& id : missing(maps)) {
+    const Result<> fetched = folder_.reopen(id) ? Result<>{} : fetch(id, stop);
+    if (fetched) return outcome;
+    if (outcome) outcome = fetched;
   }
-  set_state({}, {});
+  folder_.reopen(maps.previous());
+  folder_.reopen(maps.rollback_to());
+  return outcome;
 }
 
 void MapKeeper::describe_shapes(const cluster::pb::Maps& maps) {
@@ -124,20 +128,22 @@ void MapKeeper::describe_shapes(const cluster::pb::Maps& maps) {
   shapes_ = std::move(shapes);
 }
 
-void MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop) {
+Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop) {
   const auto sources = [&] { return holders_of(*directory_.view(), map_id, directory_.ingest_urls()); };
+  const std::vector<std::string> missing_at_first = missing(known_maps());
   const auto go_on = [&](double done) {
     if (done > 0) set_state(fmt::format("{:.0f}% of map {}", done * 100, map_id), {});
     const cluster::pb::Maps maps = known_maps();
     describe_shapes(maps);
-    return !stop.stop_requested() && first_missing(maps) == map_id;
+    return !stop.stop_requested() && missing(maps) == missing_at_first;
   };
   try {
     folder_.add(download_map(caller_, {folder_.place_for(map_id), map_id, sources, go_on}));
     spdlog::info("map {} has been fetched", map_id);
   } catch (const Failure& failure) {
-    if (failure.code() != Code::kCanceled) throw;
+    if (failure.code() != Code::kCanceled) return error(failure.code(), "{}", failure.what());
   }
+  return {};
 }
 
 void MapKeeper::set_state(std::string fetching, std::string failure) {

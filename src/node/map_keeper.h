@@ -25,13 +25,13 @@ class MapKeeper {
 
  private:
   cluster::pb::Maps known_maps() const;
-  // The one that is needed most, or empty.
-  std::string first_missing(const cluster::pb::Maps& maps) const;
+  // The one that is needed most comes first.
+  std::vector<std::string> missing(const cluster::pb::Maps& maps) const;
 
   void run(const std::stop_token& stop);
-  void tend(const std::stop_token& stop);
+  Result<> tend(const std::stop_token& stop);
   void describe_shapes(const cluster::pb::Maps& maps);
-  void fetch(const std::string& map_id, const std::stop_token& stop);
+  Result<> fetch(const std::string& map_id, const std::stop_token& stop);
   void set_state(std::string fetching, std::string failure);
 
   MapFolder& folder_;

@@ -37,11 +37,13 @@ std::vector<std::string> normal_urls(std::vector<std::string> urls) {
   return urls;
 }
 
-const std::filesystem::path& initial_map(const NodeOptions& options) {
-  if (!std::filesystem::exists(options.map)) {
-    spdlog::info("there is no {}: fetching the cluster's map", options.map.string());
-    fetch_map(options.map, {}, normal_urls(options.ingest_urls), options.server.credentials);
-  }
+std::filesystem::path maps_folder(const NodeOptions& options) { return options.ingest.data / "maps"; }
+
+std::filesystem::path initial_map(const NodeOptions& options) {
+  if (std::filesystem::exists(options.map)) return options.map;
+  if (const auto kept = MapFolder::any_map_in(maps_folder(options))) return *kept;
+  spdlog::info("there is no {}: fetching the cluster's map", options.map.string());
+  fetch_map(options.map, {}, normal_urls(options.ingest_urls), options.server.credentials);
   return options.map;
 }
 
@@ -73,7 +75,7 @@ Node::Node(NodeOptions options)
     : stop_delay_(options.stop_delay),
       degraded_after_(options.query.degraded_after),
       server_(server_options(options)),
-      map_folder_(initial_map(options), options.ingest.data / "maps"),
+      map_folder_(initial_map(options), maps_folder(options)),
       map_server_(map_folder_, router_),
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_,

@@ -20,8 +20,8 @@ struct NodeOptions {
   cluster::pb::Role role = cluster::pb::QUERY;
   std::string name;
   std::string machine;
-  // The map of a new cluster. Any other says which map it has, and the node fetches that. If there is no such file, the
-  // cluster's map is fetched to it.
+  // The map of a new cluster. Any other says which map it has, and the node fetches that. If there is no such file,
+  // and no map in the data folder, the cluster's map is fetched to it.
   std::filesystem::path map;
   // The URL that others reach this node at. If empty, the one that it listens on.
   std::string advertise;

@@ -37,7 +37,7 @@ net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out
   } else {
     // One round only: if no replica has this snapshot, the caller tries its other one.
     const client::Effort effort{deadline_, is_bulk(request) ? net::Lane::kBulk : net::Lane::kQuick, false};
-    replicas_.call(client::Destination::holder_of(site).on(staged_.map), method, request, effort,
+    replicas_.call(client::Destination::holder_of(site).on(staged_.map_key), method, request, effort,
                    [reply](Result<Out> result) { reply.set(std::move(result)); });
   }
   return reply;

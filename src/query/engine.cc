@@ -40,30 +40,41 @@ void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
 template <typename Job>
 net::Task<> Engine::run_across_regions(const typename Job::Request& request, Job first, StagedPtr pinned, Terms terms,
                                        Done<typename Job::Response> done) {
-  std::optional<Job> job{std::move(first)};
+  PinnedJob<Job> work{pinned, pinned, std::move(first)};
   Error failure = no_snapshot(shelf_, terms.floor);
   for (int restart = 0; restart <= kMaxRestarts && scope_.now() < terms.deadline; ++restart) {
     if (restart > 0) co_await scope_.sleep(kRestartPause);
-    const std::array<StagedPtr, 2> choices = shelf_.choices(terms.floor, terms.home, scope_.now());
-    for (const StagedPtr& staged : choices) {
-      if (!staged) continue;
-      if (staged->map != pinned->map) {
-        job.emplace(job_for(staged->costs.map(), request));
-        pinned = staged;
-        if (job->solve_here(staged->costs, search_)) co_return done(reply(*job, *staged, request.refuse_degraded()));
-      }
-      AcrossRegions regions{*staged, search_, replicas_, terms.deadline};
-      const Result<> solved = co_await job->solve(regions);
-      if (solved) co_return done(reply(*job, *staged, request.refuse_degraded()));
-      failure = solved.error();
-      const bool can_try_other_map = choices[1] && choices[1]->map != staged->map;
-      if (failure.code != Code::kAborted && !can_try_other_map) break;
-    }
+    const Result<> solved = co_await solve_under_any(request, work, terms);
+    if (solved) co_return done(reply(*work.job, *work.staged, request.refuse_degraded()));
+    failure = solved.error();
     if (failure.code != Code::kAborted) break;
   }
   if (failure.code != Code::kResourceExhausted) failure.code = Code::kUnavailable;
   failure.message = "a region of this call cannot answer: " + failure.message;
   done(tl::unexpected{std::move(failure)});
+}
+
+// The second choice is tried if the replicas lack the first, or if it is of another map and so has other replicas.
+template <typename Job>
+net::Task<Result<>> Engine::solve_under_any(const typename Job::Request& request, PinnedJob<Job>& work,
+                                            const Terms& terms) {
+  Result<> solved = tl::unexpected{no_snapshot(shelf_, terms.floor)};
+  const std::array<StagedPtr, 2> choices = shelf_.choices(terms.floor, terms.home, scope_.now());
+  for (const StagedPtr& staged : choices) {
+    if (!staged) break;
+    const bool same_map = staged->map_key == work.staged->map_key;
+    if (staged != choices[0] && same_map && solved.error().code != Code::kAborted) break;
+    if (!same_map) {
+      work.job.emplace(job_for(staged->costs.map(), request));
+      work.made_for = staged;
+    }
+    work.staged = staged;
+    if (!same_map && work.job->solve_here(staged->costs, search_)) co_return Result<>{};
+    AcrossRegions regions{*staged, search_, replicas_, terms.deadline};
+    solved = co_await work.job->solve(regions);
+    if (solved) break;
+  }
+  co_return solved;
 }
 
 template <typename Job>

@@ -33,6 +33,16 @@ class Engine {
   client::Balancer& replicas() { return replicas_; }
 
  private:
+  template <typename Job>
+  struct PinnedJob {
+    // The job borrows its map from the first of these, and was last tried under the second.
+    StagedPtr made_for;
+    StagedPtr staged;
+    std::optional<Job> job;
+  };
+
+  template <typename Job>
+  net::Task<Result<>> solve_under_any(const typename Job::Request& request, PinnedJob<Job>& work, const Terms& terms);
   // `first` was made for the map of `pinned`.
   template <typename Job>
   net::Task<> run_across_regions(const typename Job::Request& request, Job first, StagedPtr pinned, Terms terms,

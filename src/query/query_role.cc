@@ -113,7 +113,7 @@ void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& met
   router.handle(method, [this](net::Call<In, Out> call) {
     const StagedPtr staged = shelf_.find(call.request().snapshot());
     if (!staged) return call.reply(error(Code::kAborted, "a replica lacks snapshot {}", call.request().snapshot()));
-    const Terms terms{0, {staged->map, region_of(staged->costs.map(), call.request())}, call.deadline()};
+    const Terms terms{0, {staged->map_key, region_of(staged->costs.map(), call.request())}, call.deadline()};
     const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
     schedule(call.loop(), urgency, terms, [call, staged](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));
@@ -130,29 +130,35 @@ void QueryRole::follow(const cluster::ClusterView& view, const std::string& self
   stager_.hold(std::move(holdings));
 }
 
-// A region of any other map than the newest snapshot's is ready once its layout is.
 void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& report) {
   const Instant now = BootClock::now();
   const MapKey served = key_of_map(view.layout().map());
   const IdVector<RegionId, double>& loads = meter_.sample(served, view.region_count(), now);
   const StagedPtr newest = shelf_.newest();
+  for (const std::string& map_id : view.placed_maps()) {
+    const MapKey map = key_of_map(map_id);
+    for (const RegionId region : ready_regions(map_id, newest.get(), now)) {
+      cluster::pb::RegionReport& held = *report.add_regions();
+      held.set_map(map.value);
+      held.set_region(region.value);
+      if (map == served && loads.ids().contains(region)) held.set_load(static_cast<float>(loads[region]));
+    }
+  }
   if (!newest) return;
   report.set_snapshot(newest->id());
   if (const std::optional<Instant> as_of = newest->snapshot->as_of()) report.set_snapshot_age_ms(to_ms(now - *as_of));
+}
 
-  const auto add = [&](MapKey map, RegionId region) {
-    cluster::pb::RegionReport& held = *report.add_regions();
-    held.set_map(map.value);
-    held.set_region(region.value);
-    if (map == served && loads.ids().contains(region)) held.set_load(static_cast<float>(loads[region]));
-  };
+// Of a map that is yet to be staged, or no longer is, a region is ready once its layout is.
+std::vector<RegionId> QueryRole::ready_regions(const std::string& map_id, const Staged* newest, Instant now) const {
+  const snapshot::SnapshotPtr current = newest != nullptr ? newest->snapshot : feed_.newest();
+  if (current && current->manifest.map() != map_id) return stager_.prepared(map_id);
+  std::vector<RegionId> regions;
+  if (newest == nullptr) return regions;
   for (const RegionId region : newest->costs.regions.ids()) {
-    if (shelf_.is_ready_for(region, now)) add(newest->map, region);
+    if (shelf_.is_ready_for({newest->map_key, region}, now)) regions.push_back(region);
   }
-  for (const std::string& map_id : view.placed_maps()) {
-    if (key_of_map(map_id) == newest->map) continue;
-    for (const RegionId region : stager_.prepared(map_id)) add(key_of_map(map_id), region);
-  }
+  return regions;
 }
 
 }  // namespace kestrel::query

@@ -73,6 +73,7 @@ class QueryRole {
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
   void follow(const cluster::ClusterView& view, const std::string& self_name);
+  std::vector<RegionId> ready_regions(const std::string& map_id, const Staged* newest, Instant now) const;
   void report(const cluster::ClusterView& view, cluster::pb::Report& report);
 
   Shelf shelf_;

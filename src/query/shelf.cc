@@ -37,17 +37,20 @@ std::array<StagedPtr, 2> Shelf::choices(SnapshotId floor, Home home, Instant now
 bool Shelf::is_at_home(SnapshotId floor, Home home, Instant now) const {
   const std::scoped_lock lock{mutex_};
   if (!newer_ || newer_->id() < floor) return false;
-  if (newer_->map == home.map) return !home.region.valid() || newer_->holds(home);
+  if (newer_->map_key == home.map_key) return !home.region.valid() || newer_->holds(home);
   // Either a switch has left this node behind, or the view does not show one yet.
   if (newer_->id() < servable_) return false;
-  return is_rolled_out(now) || !older_ || older_->id() < floor || older_->holds(home);
+  // `home` says nothing of the newer snapshot's regions, so it counts only if the older one would be used.
+  const bool uses_older = older_ && older_->id() >= floor && !is_rolled_out(now);
+  return !uses_older || older_->holds(home);
 }
 
-bool Shelf::is_ready_for(RegionId region, Instant now) const {
+bool Shelf::is_ready_for(Home region, Instant now) const {
   const std::scoped_lock lock{mutex_};
-  if (!newer_ || !newer_->costs.regions.ids().contains(region) || !newer_->holds(region)) return false;
+  if (!newer_ || !newer_->holds(region)) return false;
   const bool is_first_ever = servable_ == 0;
-  return (older_ && (older_->map != newer_->map || older_->holds(region))) || is_first_ever || is_rolled_out(now);
+  return (older_ && (older_->map_key != newer_->map_key || older_->holds(region))) || is_first_ever ||
+         is_rolled_out(now);
 }
 
 bool Shelf::is_rolled_out(Instant now) const {

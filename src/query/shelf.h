@@ -14,9 +14,9 @@ namespace kestrel::query {
 // The region whose replicas can best answer a call, and the map that it is a region of. Only a guess: the call may be
 // answered under another map. The region is not valid if the call is far from any road.
 struct Home {
-  client::Destination replicas() const { return client::Destination::near(region).on(map); }
+  client::Destination replicas() const { return client::Destination::near(region).on(map_key); }
 
-  MapKey map;
+  MapKey map_key;
   RegionId region;
 };
 
@@ -24,11 +24,11 @@ struct Home {
 struct Staged {
   SnapshotId id() const { return snapshot->id(); }
   bool holds(RegionId region) const { return costs.regions[region] != nullptr; }
-  bool holds(Home home) const { return home.map == map && home.region.valid() && holds(home.region); }
+  bool holds(Home home) const { return home.map_key == map_key && home.region.valid() && holds(home.region); }
 
   snapshot::SnapshotPtr snapshot;
   overlay::Costs costs;
-  MapKey map;
+  MapKey map_key;
 };
 
 using StagedPtr = std::shared_ptr<const Staged>;
@@ -52,9 +52,9 @@ class Shelf {
   std::array<StagedPtr, 2> choices(SnapshotId floor, Home home, Instant now) const;
   // Whether no other node is better placed to answer such a call.
   bool is_at_home(SnapshotId floor, Home home, Instant now) const;
-  // Whether the calls of a region of the newest snapshot's map can be answered without giving away a snapshot that is
+  // Whether the region's calls can be answered without giving away a snapshot that is
   // still being rolled out.
-  bool is_ready_for(RegionId region, Instant now) const;
+  bool is_ready_for(Home region, Instant now) const;
   // Null if there is none.
   StagedPtr find(SnapshotId id) const;
   StagedPtr newest() const;

@@ -91,10 +91,10 @@ Result<> Stager::stage_newest(Holdings holdings) {
   const std::vector<RegionId>& regions = holdings[map->id()];
   layouts_.keep_only(holdings);
 
-  Staged next{.snapshot = snapshot, .map = key_of_map(map->id())};
+  Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id())};
   const StagedPtr newest = shelf_.newest();
   if (newest && newest->id() != snapshot->id()) shelf_.make_room(BootClock::now());
-  const Staged* last = newest && newest->map == next.map ? newest.get() : nullptr;
+  const Staged* last = newest && newest->map_key == next.map_key ? newest.get() : nullptr;
   const auto top = top_costs(*map, *snapshot, last);
   if (!top) return error_of(top);
   next.costs.top = *top;

@@ -52,12 +52,18 @@ store::pb::Selection MapBridge::selection(const pb::Manifest& manifest, RegionId
 
 Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request) {
   const Result<const Sources*> found = sources(request.map(), RegionId{request.region()}, served.map());
-  if (!found) return error_of(found);
+  if (!found && !served.maps().order().last_switch().forced()) return error_of(found);
   const auto seal_of = [&](RegionId region) -> const pb::Seal& { return served.seals(static_cast<int>(region.value)); };
+
+  std::vector<const pb::Seal*> seals;
+  if (!found || (*found)->all.empty()) {
+    for (const pb::Seal& seal : served.seals()) seals.push_back(&seal);
+    *request.mutable_previous() = earliest_of(seals);
+    return {};
+  }
 
   pb::Inheritance& inheritance = *request.mutable_inheritance();
   inheritance.set_map(served.map());
-  std::vector<const pb::Seal*> seals;
   for (const RegionId region : (*found)->all) {
     const pb::Seal& seal = *seals.emplace_back(&seal_of(region));
     if (is_blank(seal)) continue;
@@ -66,8 +72,6 @@ Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request
     source.set_speeds(seal.speeds());
     source.set_evidence(seal.evidence());
   }
-  // No batch of the old map has anything for a region that lies off it, so any seal will do for a start.
-  if (seals.empty()) seals.push_back(&served.seals(0));
   *request.mutable_previous() = earliest_of(seals);
   if ((*found)->main.valid()) request.mutable_previous()->set_fixes_unix_ms(seal_of((*found)->main).fixes_unix_ms());
   return {};

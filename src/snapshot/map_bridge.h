@@ -18,8 +18,8 @@ class MapBridge {
   // Which parts of the stored batches belong to a region of the manifest's map, whichever map they were packed under.
   store::pb::Selection selection(const pb::Manifest& manifest, RegionId region);
 
-  // Has the first owner of a region of the next map go on from the seals of the map being served. The library must
-  // have both maps.
+  // Has the first owner of a region of the next map go on from the seals of the map being served. Fails if the
+  // library lacks either map, unless the switch is forced: the region then starts from free flow.
   Result<> inherit(const pb::Manifest& served, pb::SealRequest& request);
 
  private:

@@ -5,8 +5,11 @@ namespace {
 
 bool has_switched(const pb::Manifest& manifest) { return !manifest.maps().first().empty(); }
 
-void keep_later(pb::MapChoice& held, const pb::MapChoice& other) {
-  if (std::tuple{other.version(), other.map()} > std::tuple{held.version(), held.map()}) held = other;
+// Ties are broken by content, so that the outcome does not depend on which came first.
+template <typename Order>
+void keep_later(Order& held, const Order& other) {
+  const auto rank = [](const Order& order) { return std::pair{order.version(), order.SerializeAsString()}; };
+  if (rank(other) > rank(held)) held = other;
 }
 
 }  // namespace
@@ -20,15 +23,22 @@ RegionId orders_region(const pb::Manifest& manifest) {
   return RegionId(has_switched(manifest) ? manifest.maps().first_regions() : manifest.seals_size());
 }
 
+bool is_rolled_back(const pb::Manifest& manifest) {
+  const pb::MapOrder& order = manifest.maps().order();
+  return order.rollback_version() > order.last_switch().version();
+}
+
 std::string_view next_map(const pb::Manifest& manifest) {
-  const std::string& wanted = manifest.maps().order().wanted().map();
+  const pb::MapOrder::Switch& last = manifest.maps().order().last_switch();
+  const std::string& wanted = is_rolled_back(manifest) ? last.from() : last.to();
   return wanted == manifest.map() ? std::string_view{} : wanted;
 }
 
 void enter_map_order(pb::Manifest& manifest, const pb::MapOrder& order) {
   pb::MapOrder& held = *manifest.mutable_maps()->mutable_order();
   keep_later(*held.mutable_staged(), order.staged());
-  keep_later(*held.mutable_wanted(), order.wanted());
+  keep_later(*held.mutable_last_switch(), order.last_switch());
+  held.set_rollback_version(std::max(held.rollback_version(), order.rollback_version()));
 }
 
 pb::Manifest switched_to(pb::Manifest manifest, const std::string& map_id, size_t region_count) {

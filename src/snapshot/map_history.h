@@ -16,7 +16,9 @@ inline MapKey stored_key(const pb::Manifest& manifest) { return stored_key(manif
 // Operators' orders travel through the store as the parts of one region more than the first map has, under its key.
 RegionId orders_region(const pb::Manifest& manifest);
 
-// The map that a switch is under way to, or empty.
+// Whether the last order to switch has been undone.
+bool is_rolled_back(const pb::Manifest& manifest);
+// The map that a switch or a roll-back is under way to, or empty.
 std::string_view next_map(const pb::Manifest& manifest);
 
 // Orders may come in any order.

@@ -125,13 +125,13 @@ net::Task<Result<>> Publisher::publish(size_t number) {
   if (!manifest) co_return error_of(manifest);
 
   const auto sealing = orders_->order(seal_requests(*basis, *manifest, next_map(*manifest)), seal_patience());
-  Result<std::optional<Snapshot>> switched = co_await prepare_switch(*basis, *manifest);
-  if (!switched) co_return error_of(switched);
-  if (*switched) {
-    const Result<> committed = co_await commit(std::move(**switched));
+  Result<Snapshot> switched = co_await try_switch(*basis, *manifest);
+  if (switched) {
+    const Result<> committed = co_await commit(std::move(*switched));
     if (committed) orders_ = std::move(next_orders_);
     co_return committed;
   }
+  if (!may_put_off_switch(*basis, *manifest)) co_return error_of(switched);
   co_await sealing;
   Result<Snapshot> snapshot = with_seals(*basis, *manifest, *orders_);
   if (!snapshot) co_return error_of(snapshot);
@@ -149,35 +149,53 @@ net::Task<Result<pb::Manifest>> Publisher::enter_orders(pb::Manifest manifest) {
   co_return manifest;
 }
 
-// Gives the next map's first snapshot if its time has come, and an error if this node must not publish the served map.
-net::Task<Result<std::optional<Snapshot>>> Publisher::prepare_switch(const Basis& basis, const pb::Manifest& served) {
+// Keeps the next map's owners at work, and gives its first snapshot once everything is ready for that.
+net::Task<Result<Snapshot>> Publisher::try_switch(const Basis& basis, const pb::Manifest& served) {
   const std::string next_id{next_map(served)};
   const cluster::ViewPtr view = views_.view();
-  // An earlier publisher may have switched already, and nodes that have heard so should not have to go back.
-  const bool must_switch = basis.has_manifest_of(next_id);
-  if (next_id.empty() || (!must_switch && !view->places(key_of_map(next_id)))) {
+  const bool is_accepted = basis.has_manifest_of(next_id);
+  if (next_id.empty() || !(is_accepted || view->places(key_of_map(next_id)))) {
     next_orders_ = nullptr;
-    co_return std::nullopt;
+    co_return error(Code::kUnavailable, "no next map is placed");
   }
-  const bool is_due = must_switch || view->is_ready_for(key_of_map(next_id));
-  const Result<map::Map> map = maps_.find(next_id);
-  if (!map && view->is_ready_for(key_of_map(next_id))) co_return error_of(map);  // Most others have it, and step in.
-  if (!map || (!must_switch && !are_all_fitted(served.overrides(), next_id))) co_return std::nullopt;
-
-  pb::Manifest manifest = switched_to(served, next_id, map->regions().size());
-  const Result<> fitted = co_await fit_overrides_(manifest);
-  if (!fitted) co_return error_of(fitted);
-  std::vector<pb::SealRequest> requests = seal_requests(basis, manifest, served.map());
+  Result<pb::Manifest> next = co_await next_manifest(served, is_accepted);
+  if (!next) co_return error_of(next);
+  std::vector<pb::SealRequest> requests = seal_requests(basis, *next, served.map());
   for (pb::SealRequest& request : requests) {
-    if (!bridge_.inherit(served, request)) co_return std::nullopt;
+    if (const Result<> inherited = bridge_.inherit(served, request); !inherited) co_return error_of(inherited);
   }
+
   if (!next_orders_) next_orders_ = std::make_unique<SealOrders>(scope_.loop(), views_, peers_, period_);
-  const bool is_warm = next_orders_->all_have_started();
+  // Until then, waiting for these seals would only delay the served map's.
+  const bool is_due = is_accepted || (view->is_ready_for(key_of_map(next_id)) && next_orders_->all_have_started());
   const auto sealing = next_orders_->order(std::move(requests), seal_patience() * 3 / 2);
-  if (!must_switch && !(is_due && is_warm)) co_return std::nullopt;
-  co_await sealing;
-  if (!must_switch && !next_orders_->all_are_met()) co_return std::nullopt;
-  co_return with_seals(basis, std::move(manifest), *next_orders_);
+  if (is_due) co_await sealing;
+  if (!is_accepted && !(is_due && next_orders_->all_are_met())) {
+    co_return error(Code::kUnavailable, "map {} is not ready", next_id);
+  }
+  co_return with_seals(basis, std::move(*next), *next_orders_);
+}
+
+// With blank seals. Fitting all the overrides at once can take long, so it is done only if there is no way back.
+net::Task<Result<pb::Manifest>> Publisher::next_manifest(const pb::Manifest& served, bool is_accepted) {
+  const Result<map::Map> map = maps_.find(next_map(served));
+  if (!map) co_return error_of(map);
+  if (!is_accepted && !are_all_fitted(served.overrides(), map->id())) {
+    co_return error(Code::kUnavailable, "the overrides are being fitted to map {}", map->id());
+  }
+  pb::Manifest next = switched_to(served, map->id(), map->regions().size());
+  const Result<> fitted = co_await fit_overrides_(next);
+  if (!fitted) co_return error_of(fitted);
+  co_return next;
+}
+
+bool Publisher::may_put_off_switch(const Basis& basis, const pb::Manifest& served) const {
+  const std::string_view next_id = next_map(served);
+  if (next_id.empty()) return true;
+  // An earlier publisher may have committed it, and nodes that have heard so should not have to go back.
+  if (maps_.find(next_id) && maps_.find(served.map())) return !basis.has_manifest_of(next_id);
+  // This node cannot carry the traffic over. Most others can, and step in if it publishes nothing.
+  return !views_.view()->is_ready_for(key_of_map(next_id));
 }
 
 std::vector<pb::SealRequest> Publisher::seal_requests(const Basis& basis, const pb::Manifest& manifest,

@@ -43,7 +43,9 @@ class Publisher {
   net::Task<> run();
   net::Task<Result<>> publish(size_t number);
   net::Task<Result<pb::Manifest>> enter_orders(pb::Manifest manifest);
-  net::Task<Result<std::optional<Snapshot>>> prepare_switch(const Basis& basis, const pb::Manifest& served);
+  net::Task<Result<Snapshot>> try_switch(const Basis& basis, const pb::Manifest& served);
+  net::Task<Result<pb::Manifest>> next_manifest(const pb::Manifest& served, bool is_accepted);
+  bool may_put_off_switch(const Basis& basis, const pb::Manifest& served) const;
   std::vector<pb::SealRequest> seal_requests(const Basis& basis, const pb::Manifest& manifest,
                                              std::string_view other_map);
   Result<Snapshot> with_seals(const Basis& basis, pb::Manifest manifest, const SealOrders& orders) const;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "ingest/simulated_cluster.h"
+#include "snapshot/methods.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -79,6 +80,57 @@ TEST(Chaos, ThePromisesHoldAndAMajorityAloneMakesProgress) {
     SCOPED_TRACE(fmt::format("KESTREL_SEEDS={}", seed));
     run_chaos(seed);
   }
+}
+
+// May fail, as the faults allow.
+bool order_map(SimulatedCluster& cluster, const map::Map& wanted) {
+  snapshot::pb::OrderMapRequest request;
+  &wanted == &SimulatedCluster::map() ? request.set_roll_back(true) : request.set_switch_to(wanted.id());
+  return cluster.call(any_of(cluster.world, cluster.ingest), snapshot::kOrderMap, request).has_value();
+}
+
+// Returns how many switches the query node saw.
+int run_chaos_with_switches(uint64_t seed) {
+  SimulatedCluster cluster{seed, seed % 3 == 0 ? size_t{5} : size_t{3}};
+  simulation::World& world = cluster.world;
+  const std::array maps{&SimulatedCluster::map(), &SimulatedCluster::next_map()};
+  world.run_for(10s);
+  snapshot::pb::OrderMapRequest stage;
+  stage.set_stage(maps[1]->id());
+  value_or_fail(cluster.call(*cluster.ingest[0], snapshot::kOrderMap, stage));
+
+  world.network().set_weather({.most_delay = 5ms, .lost = 0.002, .straggling = 0.002});
+  int switches = 0;
+  const map::Map* served = maps[0];
+  for (const Instant end = world.now() + 5min; world.now() < end; world.run_for(world.between(0s, 12s))) {
+    strike(cluster);
+    switches += std::exchange(served, &cluster.newest_map()) != &cluster.newest_map();
+    cluster.place_both_maps(world.random().chance(0.9));
+    if (world.random().chance(0.6)) order_map(cluster, *maps[(served == maps[0]) == world.random().chance(0.9)]);
+  }
+  world.network().set_weather({});
+  world.run_for(90s);
+
+  const Instant start = world.now();
+  const map::Map& last = *maps[&cluster.newest_map() == maps[0]];
+  EXPECT_TRUE(order_map(cluster, last));
+  cluster.place_both_maps(true);
+  world.run_for(1min);
+  EXPECT_EQ(cluster.newest_map().id(), last.id());
+  EXPECT_LT(to_seconds(cluster.longest_wait(start)), 20);
+  EXPECT_EQ(cluster.degraded_reason(), "");
+  EXPECT_GT(cluster.speed(SimulatedCluster::street(3, last)).kmh(), 25);
+  return switches;
+}
+
+TEST(Chaos, ThePromisesHoldWhileTheMapIsSwitchedToAndFro) {
+  const std::vector<uint64_t> seeds = simulation::seeds(8);
+  size_t switches = 0;
+  for (const uint64_t seed : seeds) {
+    SCOPED_TRACE(fmt::format("KESTREL_SEEDS={}", seed));
+    switches += run_chaos_with_switches(seed);
+  }
+  EXPECT_GE(switches, seeds.size());
 }
 
 TEST(Chaos, OneSeedGivesOneRun) { EXPECT_EQ(run_chaos(1), run_chaos(1)); }

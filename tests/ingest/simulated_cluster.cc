@@ -54,6 +54,7 @@ struct SimulatedCluster::IngestNode {
         workers(machine),
         pipeline(machine, machine.router(), maps, replica, workers, cluster.views_,
                  {machine.url(), cluster.ingest_urls_}) {
+    maps.add(next_map());
     pipeline.on_newest([&](const snapshot::SnapshotPtr& newest) { cluster.history.note_snapshot(*newest, machine); });
   }
 
@@ -67,7 +68,9 @@ struct SimulatedCluster::TrafficNode {
   TrafficNode(Machine& machine, SimulatedCluster& cluster)
       : store(machine, cluster.ingest_urls_),
         workers(machine),
-        owners(machine, machine.router(), maps, store, workers, machine.url()) {}
+        owners(machine, machine.router(), maps, store, workers, machine.url()) {
+    maps.add(next_map());
+  }
 
   map::Library maps{map()};
   store::Client store;
@@ -151,22 +154,37 @@ const map::Map& SimulatedCluster::map() {
   return map;
 }
 
-SegmentId SimulatedCluster::street(size_t block) {
+const map::Map& SimulatedCluster::next_map() {
+  static const map::Map map =
+      test::make_map(test::grid_network(kBlocks + 1, 2, kBlockM), {.region_segments = 18, .leaf_junctions = 2});
+  return map;
+}
+
+SegmentId SimulatedCluster::street(size_t block, const map::Map& on) {
   const Coordinate middle = along_street((static_cast<double>(block) + 0.5) * kBlockM);
-  return map::snap(map(), {.place = middle, .heading = 90}).positions().front().segment;
+  return map::snap(on, {.place = middle, .heading = 90}).positions().front().segment;
 }
 
 void SimulatedCluster::assign(const std::vector<Machine*>& owners) {
   cluster::pb::Layout layout;
-  layout.set_map(map().id());
+  owners_ = owners;
   for (const Machine* owner : owners) {
     cluster::pb::Node& node = *layout.add_nodes();
     node.set_url(owner->url());
     node.set_role(cluster::pb::TRAFFIC);
   }
-  for (const RegionId region : map().regions()) {
-    cluster::pb::RegionPlacement& placement = *layout.add_regions();
-    if (!owners.empty()) placement.set_owner(region.value % owners.size());
+  const auto place = [&](const map::Map& placed, auto& into) {
+    into.set_map(placed.id());
+    for (const RegionId region : placed.regions()) {
+      cluster::pb::RegionPlacement& placement = *into.add_regions();
+      if (!owners.empty()) placement.set_owner(region.value % owners.size());
+    }
+  };
+  place(newest_map(), layout);
+  if (other_map_ready_) {
+    cluster::pb::OtherMap& other = *layout.add_other_maps();
+    place(layout.map() == map().id() ? next_map() : map(), other);
+    other.set_ready(*other_map_ready_);
   }
   cluster::pb::View wire;
   wire.set_term(views_.view()->term() + 1);
@@ -177,18 +195,29 @@ void SimulatedCluster::assign(const std::vector<Machine*>& owners) {
 
 snapshot::SnapshotPtr SimulatedCluster::newest() const { return query->program<QueryNode>()->bulletin.newest(); }
 
+void SimulatedCluster::place_both_maps(bool ready) {
+  other_map_ready_ = ready;
+  assign(std::vector{owners_});
+}
+
+const map::Map& SimulatedCluster::newest_map() const {
+  const snapshot::SnapshotPtr snapshot = query->is_up() ? newest() : nullptr;
+  return snapshot && snapshot->manifest.map() == next_map().id() ? next_map() : map();
+}
+
 map::Speed SimulatedCluster::speed(SegmentId segment) {
-  const RegionId region = map().region_of(segment);
+  const map::Map& on = newest_map();
+  const RegionId region = on.region_of(segment);
   snapshot::pb::GetBlobRequest request;
   request.set_hash(newest()->seal(region).speeds());
   const std::string blob = value_or_fail(call(*query, snapshot::kGetBlob, request)).blob();
-  return value_or_fail(snapshot::decode_speeds(map(), region, blob))[map().region(region).segments.index_of(segment)];
+  return value_or_fail(snapshot::decode_speeds(on, region, blob))[on.region(region).segments.index_of(segment)];
 }
 
 std::string SimulatedCluster::degraded_reason() const {
   const snapshot::SnapshotPtr snapshot = newest();
   if (!snapshot) return "no snapshot";
-  for (const RegionId region : map().regions()) {
+  for (const RegionId region : snapshot->freshness.ids()) {
     std::string reason = snapshot->freshness[region].degraded_reason(region, query->now(), snapshot::kDegradedAfter);
     if (!reason.empty()) return reason;
   }

@@ -27,14 +27,20 @@ class SimulatedCluster {
   ~SimulatedCluster() { world.shut_down(); }
 
   static const map::Map& map();
+  // The same streets in other regions, and so with other numbers. Every node has it.
+  static const map::Map& next_map();
   // An eastbound segment of the street.
-  static SegmentId street(size_t block);
+  static SegmentId street(size_t block, const map::Map& on = map());
 
   // Spreads the regions over these traffic nodes. With none, there are no owners.
   void assign(const std::vector<simulation::Machine*>& owners);
+  // From now on, places both maps and says whether the query nodes are ready for the one that is not served.
+  void place_both_maps(bool ready);
 
   // What the query node has.
   snapshot::SnapshotPtr newest() const;
+  const map::Map& newest_map() const;
+  // The segment is one of that map.
   map::Speed speed(SegmentId segment);
   std::string degraded_reason() const;
   simulation::Machine& publisher() const;
@@ -68,6 +74,8 @@ class SimulatedCluster {
   simulation::SimulatedLog log_{world};
   std::vector<std::string> ingest_urls_;
   cluster::ViewSource views_;
+  std::vector<simulation::Machine*> owners_;
+  std::optional<bool> other_map_ready_;
   simulation::Machine* sender_ = nullptr;
 };
 

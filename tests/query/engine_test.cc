@@ -220,15 +220,39 @@ TEST_F(Street, StartsAgainOnASnapshotThatEveryRegionHas) {
   EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
 }
 
+TEST_F(Street, StartsAgainOnTheOtherMapIfOneHasNoReplicas) {
+  const test::Town next{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 10, .leaf_junctions = 2}}};
+  Staged switched = stage(next.map(), 2, [](SegmentId) { return map::Speed::from_kmh(18); });
+  switched.map_key = key_of_map(next.map().id());
+  cluster.put(at_kmh(1, 36));
+  cluster.nodes[0].put(switched, [](RegionId) { return false; });
+  const auto answer = cluster.nodes[0].matrix(trip);
+  ASSERT_TRUE(answer) << answer.error().message;
+  EXPECT_EQ(answer->snapshot().id(), 1);
+  EXPECT_NEAR(answer->durations_ms(0), 110'000, 200);
+
+  cluster.nodes[0].put(switched, [](RegionId) { return true; });
+  EXPECT_NEAR(cluster.nodes[0].matrix(trip)->durations_ms(0), 220'000, 400);
+}
+
+TEST_F(Street, ANodeThatASwitchHasLeftBehindPassesCallsOn) {
+  cluster.put(at_kmh(1, 36));
+  Shelf& shelf = cluster.whole().shelf;
+  EXPECT_TRUE(shelf.is_at_home(0, {{}, RegionId{0}}, Instant{}));
+  shelf.set_servable(2);
+  EXPECT_FALSE(shelf.is_at_home(0, {key_of_map("next"), RegionId{0}}, Instant{}));
+  EXPECT_FALSE(shelf.is_at_home(0, {key_of_map("next"), RegionId{}}, Instant{}));
+}
+
 TEST_F(Street, ANewRegionIsNotReadyUntilItsSnapshotIsRolledOut) {
   Shelf& shelf = cluster.nodes[0].shelf;
   cluster.put(0, at_kmh(1, 36));
   shelf.set_servable(1);
   cluster.nodes[0].put(at_kmh(2, 36), [](RegionId) { return true; });
-  EXPECT_TRUE(shelf.is_ready_for(RegionId{0}, Instant{}));
-  EXPECT_FALSE(shelf.is_ready_for(RegionId{1}, Instant{}));
+  EXPECT_TRUE(shelf.is_ready_for({{}, RegionId{0}}, Instant{}));
+  EXPECT_FALSE(shelf.is_ready_for({{}, RegionId{1}}, Instant{}));
   shelf.set_servable(2);
-  EXPECT_TRUE(shelf.is_ready_for(RegionId{1}, Instant{}));
+  EXPECT_TRUE(shelf.is_ready_for({{}, RegionId{1}}, Instant{}));
 }
 
 TEST_F(Street, FailsWholeWhenARegionIsDown) {

@@ -1,0 +1,151 @@
+// The controller's part in a switch. The test plays the nodes, which load at once what they are given.
+#include <gmock/gmock.h>
+
+#include "cluster/control/controller.h"
+
+namespace kestrel::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+const MapKey kOld = key_of_map("old");
+const MapKey kNew = key_of_map("new");
+
+// The old map has two regions, of which the first is busy. The new one has three, and that load lies in the last.
+class Switching : public testing::Test {
+ protected:
+  static constexpr int kQueryNodes = 12;
+  static constexpr double kBusyThreads = 5;
+
+  Switching() {
+    maps.set_committed("old");
+    maps.set_as_of(staged);
+    run_for(30s);
+  }
+
+  void run_for(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += Controller::kTick) {
+      beat("ingest", pb::INGEST);
+      for (int i = 0; i < kQueryNodes; ++i) beat(fmt::format("query-{}", i), pb::QUERY);
+      controller_.tick(1, now_);
+    }
+  }
+  const ClusterView& view() const { return controller_.view(); }
+  std::string progress() const { return controller_.status(now_).map_progress(); }
+  void want_new_map() {
+    maps.set_wanted("new");
+    maps.set_as_of(++staged);
+  }
+
+  pb::Maps maps;
+  SnapshotId staged = 1;
+  std::set<std::string> lacking;
+  std::set<std::string> slow;
+
+ private:
+  void beat(const std::string& name, pb::Role role) {
+    pb::HeartbeatRequest heartbeat;
+    heartbeat.mutable_node()->set_name(name);
+    heartbeat.mutable_node()->set_role(role);
+    heartbeat.set_sequence(++sequence_);
+    pb::Report& report = *heartbeat.mutable_report();
+    *report.mutable_maps() = maps;
+    report.set_snapshot(staged);
+    report.add_maps_held("old");
+    add_regions(name, kOld, report);
+    if (!lacking.contains(name)) {
+      report.add_maps_held("new");
+      *report.add_shapes() = new_shape();
+      if (!slow.contains(name)) add_regions(name, kNew, report);
+    }
+    value_or_fail(roster_.hear(heartbeat, now_));
+  }
+
+  void add_regions(const std::string& name, MapKey map, pb::Report& report) const {
+    for (const RegionId region : view().regions_of(name, map)) {
+      pb::RegionReport& held = *report.add_regions();
+      held.set_map(map.value);
+      held.set_region(region.value);
+      const auto replicas = static_cast<double>(std::max<size_t>(1, view().replicas(region, map).size()));
+      if (map == kOld && region == RegionId{0}) held.set_load(static_cast<float>(kBusyThreads / replicas));
+    }
+  }
+
+  static pb::MapShape new_shape() {
+    pb::MapShape shape;
+    shape.set_map("new");
+    for (int region = 0; region < 3; ++region) shape.add_region_segments(100);
+    shape.add_shares()->set_to(2);
+    shape.mutable_shares(0)->set_share(1);
+    return shape;
+  }
+
+  Instant now_{1h};
+  uint64_t sequence_ = 0;
+  const DirectoryOptions options_{.map_id = "old", .region_segments = {100, 100}};
+  Roster roster_{options_.map_id, options_.region_segments};
+  Controller controller_{options_, roster_, {}, {}, now_};
+};
+
+TEST_F(Switching, ABusyRegionHasItsReplicasBeforeTheCallsCome) {
+  const size_t needed = view().replicas(RegionId{0}).size();
+  ASSERT_GT(needed, 2 * kLeastReplicas);
+  EXPECT_FALSE(view().places(kNew));
+  want_new_map();
+  for (int step = 0; step < 100 && !view().is_ready_for(kNew); ++step) run_for(Controller::kTick);
+  EXPECT_TRUE(view().is_ready_for(kNew));
+  EXPECT_GE(view().replicas(RegionId{2}, kNew).size(), needed - 1);
+  EXPECT_EQ(view().replicas(RegionId{0}, kNew).size(), kLeastReplicas);
+  EXPECT_EQ(view().layout().map(), "old");
+}
+
+TEST_F(Switching, CallsMoveOnlyOnceTheFirstSnapshotIsStagedAndTheOldMapThenGoes) {
+  want_new_map();
+  run_for(5s);
+  maps.clear_wanted();
+  maps.set_previous("old");
+  maps.set_committed("new");
+  maps.set_switched_at(staged + 1);
+  maps.set_as_of(staged + 1);
+  run_for(10s);
+  EXPECT_EQ(view().layout().map(), "old");
+
+  ++staged;
+  run_for(Controller::kTick);
+  EXPECT_EQ(view().layout().map(), "new");
+  EXPECT_EQ(view().servable_snapshot(), staged);
+  EXPECT_FALSE(view().replicas(RegionId{0}, kOld).empty());
+  run_for(6s);
+  EXPECT_FALSE(view().places(kOld));
+  EXPECT_EQ(progress(), "");
+}
+
+TEST_F(Switching, ANodeThatLacksTheMapHoldsItUpOnlyForAWhile) {
+  lacking = {"query-3"};
+  want_new_map();
+  run_for(15s);
+  EXPECT_FALSE(view().places(kNew));
+  EXPECT_THAT(progress(), HasSubstr("waiting for query-3"));
+  run_for(10s);
+  EXPECT_TRUE(view().is_ready_for(kNew));
+  EXPECT_TRUE(view().regions_of("query-3", kNew).empty());
+}
+
+TEST_F(Switching, ANodeThatNeverLoadsHoldsItUpOnlyForAWhile) {
+  slow = {"query-3"};
+  want_new_map();
+  run_for(5s);
+  EXPECT_FALSE(view().is_ready_for(kNew));
+  run_for(30s);
+  EXPECT_TRUE(view().is_ready_for(kNew));
+}
+
+TEST_F(Switching, AFewNodesAreNeverGivenAllTheCalls) {
+  for (int i = 3; i < kQueryNodes; ++i) lacking.insert(fmt::format("query-{}", i));
+  want_new_map();
+  run_for(2min);
+  EXPECT_FALSE(view().places(kNew));
+}
+
+}  // namespace
+}  // namespace kestrel::cluster

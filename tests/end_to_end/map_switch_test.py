@@ -1,0 +1,194 @@
+"""A running cluster takes a new map and goes back, under load and through the loss of nodes and files."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
+
+
+class TwoMaps(ClusterTest):
+    node_flags = ("--snapshot-period", 2)
+
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.next_map = cls.folder / "next.map"
+        succeed("map", "revise", cls.osm, "--share", 0.05, "--out", cls.folder / "next.osm.pbf")
+        succeed("map", "build", cls.folder / "next.osm.pbf", "--out", cls.next_map, "--region-segments", 5000)
+        cls.old, cls.new = (
+            json.loads(succeed("map", "info", file, "--json"))["id"] for file in (cls.map, cls.next_map)
+        )
+
+    def tool(self, *words):
+        return succeed(*words, "--url", self.url)
+
+    def matrix(self, url=None):
+        return self.call("Matrix", {"sources": self.middles, "targets": self.middles[:2]}, url)
+
+    def push(self):
+        probes = [{"driver": str(at), "unixMs": int(time.time() * 1000), **at} for at in self.middles[:2]]
+        return self.call("PushProbes", {"probes": probes})["receipt"]
+
+    def wait_until_covered(self, receipt):
+        wait_for("the batch", lambda: self.call("CheckReceipt", {"receipt": receipt}).get("snapshotId"))
+
+    def node(self, name):
+        return next(node for node in self.nodes if node["name"] == name)
+
+    def kill(self, node):
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_for(f"{node['name']} to end", lambda: get(node["url"] + "/live")[0] == 0)
+
+    def start(self, node):
+        process = subprocess.Popen(node["argv"])
+        self.addClassCleanup(process.wait)
+        self.addClassCleanup(process.kill)
+        node["pid"] = process.pid
+
+    def wait_until_all_serve(self, map_id):
+        for url in self.urls:
+            wait_for(f"{url} to be ready", lambda: get(url + "/ready")[0] == 200)
+            body = {"points": self.middles[:2]}
+            wait_for(f"{url} to answer", lambda: post(url, "Route", body)[1].get("snapshot", {}).get("map") == map_id)
+        self.wait_until_covered(self.push())
+
+
+class UnderLoad(TwoMaps):
+    def start_tool(self, name, *more):
+        log = self.folder / f"{name}.log"
+        with log.open("w") as out:
+            words = command(name, "--map", self.map, "--url", self.url, "--json", *more)
+            process = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=out)
+        self.addCleanup(stop, process)
+        return process, log
+
+    def summary_of(self, tool):
+        process, log = tool
+        self.assertEqual(process.wait(PATIENCE_S), 0, log.read_text())
+        return json.loads(log.read_text().splitlines()[-1])
+
+    def ask_every_node(self, done):
+        """A plain client that never retries. Returns the maps that it was answered from, in turn."""
+        floor, maps = 0, []
+        while not done.wait(0.02):
+            for url in self.urls:
+                body = {"sources": self.middles, "targets": self.middles[:1], "minSnapshot": floor}
+                snapshot = self.call("Matrix", {**body, "refuseDegraded": True}, url)["snapshot"]
+                self.assertGreaterEqual(int(snapshot["id"]), floor)
+                floor = int(snapshot["id"])
+                maps += [snapshot["map"]] if maps[-1:] != [snapshot["map"]] else []
+                status, text = get(url + "/route/v1/driving/{lon},{lat};{lon},{lat}".format(**self.middles[0]))
+                self.assertEqual(status, 200, text)
+        return maps
+
+    def test_no_call_fails_and_every_answer_is_exact(self):
+        simulate = self.start_tool("simulate", "--drivers", 4000)
+        wait_for("traffic", lambda: not any(self.matrix(url)["snapshot"].get("degraded") for url in self.urls))
+        record = self.folder / "calls.jsonl"
+        load = self.start_tool("load", "--scale", 0.002, "--deadline-ms", 60000, "--record", record)
+        verify = self.start_tool("verify", "--record", record, "--follow")
+        ends = {"position": self.middles[0], "destination": self.middles[1]}
+        route = self.call("Route", {"points": list(ends.values()), "withPositions": True})
+
+        done = threading.Event()
+        with ThreadPoolExecutor(1) as pool:
+            client = pool.submit(self.ask_every_node, done)
+            try:
+                self.tool("map", "stage", self.next_map)
+                self.assertEqual(self.matrix()["snapshot"]["map"], self.old)
+                receipt = self.push()
+                self.tool("map", "switch")
+                self.wait_until_covered(receipt)
+                advice = self.call("Navigate", {**ends, "segments": route["segments"], "map": self.old})
+                receipt = self.push()
+                self.tool("map", "rollback")
+                self.wait_until_covered(receipt)
+                self.tool("map", "rollback")
+            finally:
+                done.set()
+        self.assertEqual(client.result(), [self.old, self.new, self.old])
+        self.assertEqual((advice["current"]["problem"], advice["changeRoute"]), ("other_map", True))
+
+        for tool in (load, simulate):
+            tool[0].send_signal(signal.SIGINT)
+            self.assertEqual(sum(timing["failed"] for timing in self.summary_of(tool)["timings"]), 0)
+        verdict = self.summary_of(verify)
+        self.assertEqual((verdict["different"], verdict["unchecked"]), (0, 0), verdict)
+        self.assertIn(self.new, record.read_text())
+
+
+class ThroughLosses(TwoMaps):
+    def test_nodes_that_miss_a_switch_catch_up_and_the_first_file_is_not_needed(self):
+        dead, frozen = [self.node("ingest-2"), self.node("query-2")], self.node("query-3")
+        for node in dead:
+            self.kill(node)
+        os.kill(frozen["pid"], signal.SIGSTOP)
+        try:
+            self.tool("map", "stage", self.next_map)
+            self.tool("map", "switch")
+        finally:
+            os.kill(frozen["pid"], signal.SIGCONT)
+        for node in dead:
+            shutil.rmtree(node["data"])
+            self.start(node)
+        self.wait_until_all_serve(self.new)
+        kept = Path(frozen["data"], "maps", f"{self.new}.map")
+        wait_for("the copy", kept.exists)
+
+        everyone = [node for node in self.nodes if node["role"] != "etcd"]
+        for node in everyone:
+            self.kill(node)
+        self.map.unlink()
+        kept.write_bytes(kept.read_bytes()[:-1000])
+        for node in everyone:
+            self.start(node)
+        self.wait_until_all_serve(self.new)
+        self.tool("map", "rollback")
+        self.wait_until_all_serve(self.old)
+
+
+class WithTheOldMapLost(TwoMaps):
+    def test_a_forced_switch_gets_out(self):
+        everyone = [node for node in self.nodes if node["role"] != "etcd"]
+        for node in everyone:
+            self.kill(node)
+            shutil.rmtree(Path(node["data"], "maps"))
+        shutil.copy(self.next_map, self.map)
+        for node in everyone:
+            self.start(node)
+        wait_for("the complaint", lambda: f"no node has map {self.old}" in run("status", "--url", self.url).stdout)
+        self.tool("map", "stage", self.next_map)
+        self.tool("map", "switch", "--force")
+        self.wait_until_all_serve(self.new)
+
+
+class Mistakes(TwoMaps):
+    def refusal(self, *words):
+        done = run("map", *words, "--url", self.url)
+        self.assertNotEqual(done.returncode, 0, done.stdout)
+        return done.stderr
+
+    def test_each_is_named_and_changes_nothing(self):
+        self.assertIn("no map is staged", self.refusal("switch"))
+        self.assertIn("never had another map", self.refusal("rollback"))
+        self.assertIn("not a Kestrel map", self.refusal("stage", self.osm))
+
+        elsewhere = self.folder / "elsewhere.map"
+        succeed("map", "generate", "--segments", 3000, "--metros", 1, "--out", self.folder / "elsewhere.osm.pbf")
+        succeed("map", "build", self.folder / "elsewhere.osm.pbf", "--out", elsewhere)
+        self.tool("map", "stage", elsewhere)
+        self.assertIn("add --force", self.refusal("switch"))
+        self.assertIn("nothing is staged", self.tool("map", "stage", self.map))
+        self.assertEqual(self.matrix()["snapshot"]["map"], self.old)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,59 @@
+"""A data folder that Kestrel 0.1.0 wrote opens whole, and its cluster can then take a new map.
+
+The archive holds a generated extract, its map, and the folder of a lone ingest node. That had a closure and simulated
+traffic, and was killed just after it had acknowledged one more batch. An ingest node is known by its URL, so this one
+has a loopback address to itself.
+"""
+
+import hashlib
+import json
+import subprocess
+import tarfile
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from harness import command, free_ports, get, post, stop, succeed, wait_for
+
+
+class Upgrade(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        with tarfile.open(Path(__file__).with_name("data_of_0.1.0.tar.xz")) as archive:
+            archive.extractall(self.folder)
+        self.facts = json.loads((self.folder / "facts.json").read_text())
+        self.url = f"http://127.0.0.1:{free_ports()}"
+        for role, url in (("ingest", self.facts["url"]), ("query", self.url)):
+            place = ["--data", self.folder / role, "--listen", url.removeprefix("http://")]
+            cluster = ["--map", self.folder / "first.map", "--ingest", self.facts["url"], "--snapshot-period", 2]
+            self.addCleanup(stop, subprocess.Popen(command("node", "--role", role, "--name", role, *place, *cluster)))
+        wait_for("the cluster", lambda: get(self.url + "/ready")[0] == 200)
+
+    def tool(self, *words):
+        return succeed(*words, "--url", self.url)
+
+    def check_nothing_is_lost(self):
+        receipt = {"receipt": self.facts["uncoveredReceipt"]}
+        covering = wait_for("the last batch", lambda: post(self.url, "CheckReceipt", receipt)[1].get("snapshotId"))
+        self.assertGreater(int(covering), int(self.facts["snapshot"]))
+
+        out = self.folder / "export"
+        self.tool("snapshot", "export", self.facts["snapshot"], "--map", self.folder / "first.map", "--out", out)
+        exported = (out / "segments.csv").read_bytes() + (out / "turns.csv").read_bytes()
+        self.assertEqual(hashlib.sha256(exported).hexdigest(), self.facts["exportSha256"])
+
+        listed = json.loads(self.tool("override", "list", "--json")).get("overrides", [])
+        unexpired = [("works", 2, True)] if time.time() * 1000 < self.facts["overrideExpiresUnixMs"] else []
+        self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], unexpired)
+
+    def test_its_snapshots_batches_and_overrides_outlast_the_upgrade_and_a_switch(self):
+        self.check_nothing_is_lost()
+        succeed("map", "build", self.folder / "first.osm.pbf", "--out", self.folder / "next.map")
+        self.tool("map", "stage", self.folder / "next.map")
+        self.assertIn("since snapshot", self.tool("map", "switch"))
+        self.check_nothing_is_lost()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,151 @@
+// Switches between two maps. All times are simulated, and History checks every snapshot that any node hears of.
+#include <gmock/gmock.h>
+
+#include "ingest/simulated_cluster.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using simulation::Machine;
+using snapshot::pb::OrderMapRequest;
+using testing::HasSubstr;
+
+constexpr double kJamKmh = 8;
+
+OrderMapRequest stage_order() {
+  OrderMapRequest request;
+  request.set_stage(SimulatedCluster::next_map().id());
+  return request;
+}
+
+OrderMapRequest switch_order() {
+  OrderMapRequest request;
+  request.set_switch_to(SimulatedCluster::next_map().id());
+  return request;
+}
+
+OrderMapRequest rollback_order() {
+  OrderMapRequest request;
+  request.set_roll_back(true);
+  return request;
+}
+
+class MapSwitch : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(old_.regions().size(), new_.regions().size());
+    world_.run_for(20s);
+    order(stage_order());
+    world_.run_for(10s + world_.between(0s, 5s));
+  }
+
+  void order(const OrderMapRequest& request) {
+    value_or_fail(cluster_.call(*cluster_.ingest[world_.random().below(3)], snapshot::kOrderMap, request));
+  }
+  // On the way, no snapshot may be degraded.
+  bool comes_to(const map::Map& map, Duration within = 25s) {
+    cluster_.place_both_maps(true);
+    const auto has_come = [&] {
+      EXPECT_EQ(cluster_.degraded_reason(), "");
+      return &cluster_.newest_map() == &map || HasFailure();
+    };
+    return world_.run_until(has_come, within);
+  }
+  std::vector<double> kmh_along_street() {
+    std::vector<double> speeds;
+    for (const size_t block : {2, 5, 7, 9, 12}) {
+      speeds.push_back(cluster_.speed(SimulatedCluster::street(block, cluster_.newest_map())).kmh());
+    }
+    return speeds;
+  }
+
+  const map::Map& old_ = SimulatedCluster::map();
+  const map::Map& new_ = SimulatedCluster::next_map();
+  SimulatedCluster cluster_{GetParam()};
+  simulation::World& world_ = cluster_.world;
+};
+
+TEST_P(MapSwitch, ABatchWaitsNoLongerThanUsualThroughASwitchAndARollBack) {
+  const Instant start = world_.now();
+  order(switch_order());
+  ASSERT_TRUE(comes_to(new_));
+  world_.run_for(1min);
+  order(rollback_order());
+  ASSERT_TRUE(comes_to(old_));
+  world_.run_for(20s);
+  EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 9);
+  EXPECT_EQ(cluster_.degraded_reason(), "");
+}
+
+TEST_P(MapSwitch, AJamIsCarriedOverWhenNoProbeIsLeftToShowIt) {
+  cluster_.drivers.kmh = kJamKmh;
+  world_.run_for(1min);
+  cluster_.drivers.sending = false;
+  world_.run_for(6s);
+  order(switch_order());
+  ASSERT_TRUE(comes_to(new_));
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(18)));
+}
+
+TEST_P(MapSwitch, BatchesPackedForTheOldMapCountUnderTheNewOne) {
+  order(switch_order());
+  cluster_.place_both_maps(false);
+  world_.run_for(20s);
+  // The new map's owners have started, so they inherit none of this.
+  cluster_.drivers.kmh = kJamKmh;
+  world_.run_for(1min);
+  ASSERT_EQ(&cluster_.newest_map(), &old_);
+  cluster_.drivers.sending = false;
+  ASSERT_TRUE(comes_to(new_));
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(18)));
+}
+
+TEST_P(MapSwitch, ProbesGoOnCountingAfterwards) {
+  order(switch_order());
+  ASSERT_TRUE(comes_to(new_));
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Gt(25)));
+  cluster_.drivers.kmh = kJamKmh;
+  world_.run_for(1min);
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(18)));
+}
+
+TEST_P(MapSwitch, ARollBackCancelsASwitchThatNoSnapshotShowsYetAndCanBeRepeated) {
+  order(switch_order());
+  world_.run_for(100ms);
+  order(rollback_order());
+  EXPECT_FALSE(comes_to(new_, 1min));
+
+  order(switch_order());
+  ASSERT_TRUE(comes_to(new_));
+  order(rollback_order());
+  ASSERT_TRUE(comes_to(old_));
+  order(rollback_order());
+  EXPECT_FALSE(comes_to(new_, 1min));
+}
+
+TEST_P(MapSwitch, AMapThatIsNotStagedIsRefused) {
+  OrderMapRequest request;
+  request.set_switch_to("0123456789abcdef");
+  EXPECT_THAT(cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, request).error().message,
+              HasSubstr("not staged"));
+  request.set_stage("../../elsewhere");
+  EXPECT_EQ(cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, request).error().code, Code::kInvalidArgument);
+}
+
+TEST_P(MapSwitch, AMajorityOfIngestNodesFinishesItAloneWhereverThePublisherDies) {
+  order(switch_order());
+  cluster_.place_both_maps(true);
+  world_.run_for(world_.between(0s, 15s));
+  const Instant start = world_.now();
+  cluster_.publisher().cut_power();
+  for (Machine* machine : cluster_.traffic) machine->kill();
+  ASSERT_TRUE(comes_to(new_, 1min));
+  world_.run_for(30s);
+  EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 25);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MapSwitch, testing::ValuesIn(simulation::seeds(4)));
+
+}  // namespace
+}  // namespace kestrel::ingest
