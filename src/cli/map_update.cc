@@ -17,6 +17,8 @@ using cluster::pb::Status;
 using snapshot::pb::OrderMapRequest;
 
 constexpr Duration kPollPeriod = 250ms;
+// The status is the controller's, and so a little ahead of the other nodes.
+constexpr Duration kViewsArriveWithin = 1s;
 // Outlasts a change of controller, or the restart of the node that is called.
 constexpr Duration kCallPatience = 15s;
 
@@ -149,6 +151,7 @@ int wait_until_served(const Session& session, const std::string& map_id, IsOrder
   const Status after = session.watch(map_id, is_ordered, [](const Status& status) {
     return status.maps().wanted().empty() && status.maps().committed() == status.map();
   });
+  std::this_thread::sleep_for(kViewsArriveWithin);
   const uint64_t first = after.maps().switched_at();
   const std::string since = first == 0 ? "" : fmt::format(", since snapshot {}", first);
   return session.finish(after, fmt::format("Map {} is being served{}.", after.map(), since));
