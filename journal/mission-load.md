@@ -86,4 +86,4 @@ them, and these are hardware threads.
 
 ## Still open
 
-- A region's new owner takes about 10 s to catch up, and does so again when the region is given back.
+- A region's new owner takes about 10 s to catch up when the old one is lost: [see why](probe-backlog.md#where-a-takeovers-time-goes).

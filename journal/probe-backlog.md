@@ -48,6 +48,25 @@ regions, so the result follows the CPU that it gets:
 | They start at once | 32 to 45 | 12 s | 15.7 s |
 | The same | 80 | Not within 32 s; some batches were refused | 37.6 s |
 
+## Where a takeover's time goes
+
+`kestrel up --traffic 2 --query 1 -- --threads 3` on 2 M segments, with `simulate --drivers 4000000`, on a 32-core shared
+VM with a load average of 13 to 19. One traffic node was killed, and each node's CPU was read every second.
+
+| Seconds | Spent on |
+|---|---|
+| Up to 5 | The batch's wait for a seal before the kill |
+| 2 | Finding that the owner is gone |
+| 5 to 6 | The replay, with the survivor on up to 6 cores. Reading the log took one ingest node about 3 s of CPU |
+| Up to 5 | Waiting for the next round |
+
+So the longest wait of a batch depends on where in the period the kill falls, and the part that can shrink is the replay.
+
+- **Giving a region back** used to cost a second replay with no seals. The former owner is now asked too until the new one
+  is current. When the killed node returned, no batch waited over 5.5 s, which is as long as they always do.
+- **Tried: starting a round as soon as the new owners have sealed.** With kills at four points of the period, the longest
+  waits were 15.4, 12.9, 15.4 and 10.3 s without it, and 10.5, 13.8, 16.5 and 12.2 s with it. It was left out.
+
 ## Ingest
 
 Decoding a batch made a string for each driver, and `malloc` and `free` were the largest cost in the profile. Each thread now
