@@ -76,6 +76,14 @@ TEST(Placement, ServesEveryRegionWhereThereIsNoRoomForThreeCopies) {
   for (const pb::RegionPlacement& region : cluster.view().layout().regions()) EXPECT_GE(region.replicas_size(), 1);
 }
 
+TEST(Placement, WaitsForTheFirstQueryNode) {
+  SimulatedCluster cluster{1, {.query = 0}};
+  cluster.world.run_for(15s);
+  cluster.add_node(pb::QUERY, 0);
+  cluster.world.run_for(15s);
+  EXPECT_EQ(cluster.view().regions_of("query-0").size(), 40);
+}
+
 TEST(Placement, ALightlyLoadedClusterDoesNotCopyItsHotRegionEverywhere) {
   SimulatedCluster cluster{1, {.query = 16}};
   cluster.offer_load(0.25, 0.35);  // Half of all calls, with the region's share by size.

@@ -105,7 +105,7 @@ class Round {
 
   // Where memory is short, no region may go unserved for the sake of another's spare copies.
   void give_first_copy(ReplicaSet& set) {
-    if (!set.holders.empty()) return;
+    if (!set.holders.empty() || takers_.empty()) return;
     const Share share = set.share_among(replicas_for(set.load));
     if (const Member* taker = cheapest_taker(set, share, {}, Urgency::kShortOfCopies)) give(set, taker, share);
   }
