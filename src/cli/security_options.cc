@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 
 namespace kestrel::cli {
 namespace {
@@ -46,15 +47,17 @@ std::string token_in(const std::string& file) { return file.empty() ? "" : net::
 void CredentialOptions::add_to(CLI::App& app) {
   app.add_option("--token-file,--secret-file", token_file, "A token, or the cluster's secret, to present")
       ->envname("KESTREL_TOKEN_FILE")
-      ->check(CLI::ExistingFile)
       ->group(kGroup);
   app.add_option("--ca-file", ca_file, "PEM certificates to check https nodes against; the system's by default")
       ->envname("KESTREL_CA_FILE")
-      ->check(CLI::ExistingFile)
       ->group(kGroup);
 }
 
-net::Credentials CredentialOptions::read() const { return {.token = token_in(token_file), .ca_file = ca_file}; }
+// The files are checked only here, because CLI11 checks the environment even for commands that are not being run.
+net::Credentials CredentialOptions::read() const {
+  if (!ca_file.empty() && !std::ifstream{ca_file}) fail(Code::kInvalidArgument, "cannot read {}", ca_file);
+  return {.token = token_in(token_file), .ca_file = ca_file};
+}
 
 void SecurityOptions::add_to(CLI::App& app) {
   for (const FileOption& option : kFileOptions) {

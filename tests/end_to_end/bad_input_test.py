@@ -1,9 +1,11 @@
 """Bad input gets an error that names the cause, and takes no node down."""
 
 import json
+import os
 import socket
 import time
 import unittest
+from unittest import mock
 
 from harness import ClusterTest, free_ports, post, run, succeed, wait_for
 
@@ -88,6 +90,12 @@ class BadInput(ClusterTest):
             "snapshot", "export", "newest", "--map", other, "--url", self.url, "--out", self.folder / "csv"
         )
         self.assertIn(json.loads(succeed("map", "info", self.map, "--json"))["id"], exported)
+
+    def test_a_missing_file_in_the_environment_stops_only_commands_that_need_it(self):
+        for name in ("KESTREL_TOKEN_FILE", "KESTREL_CA_FILE"):
+            with mock.patch.dict(os.environ, {name: "/no/such/file"}):
+                succeed("map", "info", self.map)
+                self.assert_fails(["status", "--url", self.url], "/no/such/file")
 
     def test_a_port_in_use(self):
         port = free_ports()
