@@ -18,6 +18,12 @@ constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
 
+Throttle::Outcome outcome_of(const Result<net::Response>& result, bool answered_late) {
+  if (!result && result.error().code == Code::kResourceExhausted) return Throttle::Outcome::kRefused;
+  const bool late = result ? answered_late : result.error().code == Code::kDeadlineExceeded;
+  return late ? Throttle::Outcome::kLate : Throttle::Outcome::kInTime;
+}
+
 }  // namespace
 
 struct Balancer::Call {
@@ -34,13 +40,12 @@ struct Balancer::Call {
   net::TimerId timer;
   std::optional<Error> failure;
   bool failure_from_server = false;
+  bool answered_late = false;
+  Throttle* throttle = nullptr;  // Its region's.
 };
 
 Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds)
-    : random_(loop.now().time_since_epoch().count()),
-      peers_(views, seeds, random_.below(UINT32_MAX)),
-      budget_(kMaxBudget),
-      scope_(loop) {}
+    : peers_(views, seeds, loop.now().time_since_epoch().count()), budget_(kMaxBudget), scope_(loop) {}
 
 void Balancer::send(const Destination& destination, net::Request request, const Effort& effort,
                     Callback<void(Result<net::Response>)> done) {
@@ -50,18 +55,14 @@ void Balancer::send(const Destination& destination, net::Request request, const 
                                    : std::max((effort.deadline - now) / 8, kMaxHedgeDelay);
   const auto call =
       std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), now, hedge_delay});
-  if (effort.yields && random_.uniform() >= share_sent(*call)) {
+  call->throttle = &throttles_[destination.region];
+  if (effort.yields && !call->throttle->admit(now)) {
     const Error refusal{Code::kResourceExhausted, "the region's nodes are overloaded; slow down or add query nodes",
                         1s};
-    return scope_.post([this, call, refusal] { finish(*call, tl::unexpected{refusal}); });
+    return scope_.post([call, refusal] { call->done(tl::unexpected{refusal}); });
   }
   budget_ = std::min(kMaxBudget, budget_ + kBudgetPerCall);
   if (!attempt(call)) start_round_later(call, 0ms);
-}
-
-double Balancer::share_sent(const Call& call) const {
-  const auto throttle = throttles_.find(call.destination.region);
-  return throttle == throttles_.end() ? 1 : throttle->second.share(scope_.now());
 }
 
 bool Balancer::attempt(const CallPtr& call) {
@@ -87,7 +88,9 @@ void Balancer::hedge_later(const CallPtr& call) {
     const bool lost =
         call->in_flight == 1 && scope_.now() - call->started >= kLostAfter && call->effort.lane == net::Lane::kQuick;
     // In an overload every call is slow, and a hedge would only have it answered twice.
-    if (call->in_flight < kMaxInFlight && (lost || (budget_ >= 1 && share_sent(*call) == 1))) {
+    const bool may_hedge =
+        call->throttle->is_holding_back(scope_.now()) ? lost && !call->effort.yields : lost || budget_ >= 1;
+    if (call->in_flight < kMaxInFlight && may_hedge) {
       if (attempt(call)) {
         spend_budget();
         hedges_.fetch_add(1, std::memory_order_relaxed);
@@ -112,6 +115,8 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
   if (call->effort.lane == net::Lane::kQuick) usual_latency_ += (now - sent - usual_latency_) / 64;
+  least_latency_ = std::min(least_latency_, now - sent);
+  call->answered_late = now - sent - least_latency_ > (call->effort.deadline - call->started) / 4;
   finish(*call, std::move(reply));
 }
 
@@ -124,13 +129,13 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
   if (!is_transient(failure.code) || (refused && failure.retry_after == 0ms)) {
     return finish(*call, tl::unexpected{failure});
   }
-  const bool may_retry = !refused || ((!call->effort.yields || share_sent(*call) == 1) && spend_budget());
+  const bool gives_way = call->effort.yields && call->throttle->is_holding_back(scope_.now());
+  const bool may_retry = !refused || (!gives_way && spend_budget());
   if (may_retry && attempt(call)) {
     retries_.fetch_add(1, std::memory_order_relaxed);
     return;
   }
   if (call->in_flight > 0) return;
-  if (refused && call->effort.yields) throttles_[call->destination.region].note_refusal(call->started, scope_.now());
   may_retry ? start_round_later(call, failure.retry_after) : finish(*call, tl::unexpected{failure});
 }
 
@@ -155,6 +160,7 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
 void Balancer::finish(Call& call, Result<net::Response> result) {
   scope_.cancel(call.timer);
   call.request = {};
+  if (call.effort.yields) call.throttle->end(outcome_of(result, call.answered_late), call.started, scope_.now());
   std::exchange(call.done, nullptr)(std::move(result));
 }
 

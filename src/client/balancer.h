@@ -22,7 +22,7 @@ struct Effort {
   // Whether to go round again once every candidate has failed.
   bool persist;
   bool hedge = true;
-  // Whether it may fail unsent while its region's replicas are refusing calls.
+  // Whether it may fail unsent while its region's replicas are overloaded.
   bool yields = false;
 };
 
@@ -54,7 +54,6 @@ class Balancer {
   struct Call;
   using CallPtr = std::shared_ptr<Call>;
 
-  double share_sent(const Call& call) const;
   bool attempt(const CallPtr& call);
   void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
   void on_failure(const CallPtr& call, const Error& failure, bool from_server);
@@ -63,12 +62,11 @@ class Balancer {
   void finish(Call& call, Result<net::Response> result);
   bool spend_budget();
 
-  Random random_;
   Peers peers_;
-  // Of the regions that have ever refused a call.
   std::map<RegionId, Throttle> throttles_;
   double budget_;
   Duration usual_latency_ = 1ms;
+  Duration least_latency_ = Duration::max();
   std::atomic<uint64_t> hedges_{0};
   std::atomic<uint64_t> retries_{0};
   net::Scope scope_;

@@ -1,21 +1,39 @@
 #pragma once
 
+#include <cstdint>
+
 #include "base/clock.h"
 
 namespace kestrel::client {
 
-// The share of its calls that a client sends to nodes that are overloaded. It fails the rest itself, since a refusal
-// costs a node a good part of what an answer does.
+// Limits the calls that one thread has in flight to overloaded replicas. The caller fails the rest itself, since a
+// refusal costs a node a good part of what an answer does, and calls that queue in the network cannot be refused at
+// all.
+//
+// It is a window, as in TCP, and not a rate: it then sends less as answers slow down, without waiting for bad news.
 class Throttle {
  public:
-  // From 0 to 1. It is 1 unless there was a refusal within the last second.
-  double share(Instant now) const;
-  // No replica would take a call that was made at `made`.
-  void note_refusal(Instant made, Instant now);
+  // The limit is lifted once nothing has shown an overload for this long.
+  static constexpr Duration kCalmAfter = 1s;
+
+  enum class Outcome { kInTime, kLate, kRefused };
+
+  // Whether another call may be sent. If so, end() must follow.
+  bool admit(Instant now);
+  void end(Outcome outcome, Instant made, Instant now);
+
+  bool is_holding_back(Instant now) const { return now < last_held_back_ + kCalmAfter; }
 
  private:
-  double share_after_cut_ = 1;
-  Instant last_cut_;
+  bool has_limit(Instant now) const { return now < last_cut_ + kCalmAfter || is_holding_back(now); }
+  void cut(double least, Instant now);
+
+  uint32_t in_flight_ = 0;
+  double limit_ = 1;
+  // Of the last few dozen calls, those that were late or refused.
+  double bad_share_ = 0;
+  Instant last_cut_ = Instant::min();
+  Instant last_held_back_ = Instant::min();
 };
 
 }  // namespace kestrel::client

@@ -5,28 +5,68 @@
 namespace kestrel::client {
 namespace {
 
-constexpr Instant kStart = Instant{} + 1h;
+using Outcome = Throttle::Outcome;
 
-TEST(Throttle, TakesARunOfRefusalsForOne) {
-  Throttle one;
-  Throttle many;
-  one.note_refusal(kStart, kStart + 20ms);
-  for (int i = 0; i < 500; ++i) many.note_refusal(kStart, kStart + 20ms);
-  EXPECT_LT(one.share(kStart + 20ms), 1);
-  EXPECT_EQ(many.share(kStart + 20ms), one.share(kStart + 20ms));
+class Throttling : public testing::Test {
+ protected:
+  int admitted_of(int calls) {
+    int admitted = 0;
+    while (calls-- > 0) admitted += static_cast<int>(throttle.admit(now));
+    return admitted;
+  }
+  // Ends calls that were made just now, after `wait`.
+  void end(int calls, Outcome outcome, Duration wait) {
+    const Instant made = std::exchange(now, now + wait);
+    while (calls-- > 0) throttle.end(outcome, made, now);
+    now += 1ms;
+  }
+
+  Throttle throttle;
+  Instant now = Instant{} + 1h;
+};
+
+TEST_F(Throttling, TakesARunOfBadNewsForOne) {
+  ASSERT_EQ(admitted_of(1000), 1000);
+  end(1000, Outcome::kRefused, 20ms);
+  EXPECT_NEAR(admitted_of(1000), 700, 20);
 }
 
-TEST(Throttle, SettlesNearWhatTheNodesTakeAndOpensOnceTheyTakeAll) {
-  constexpr double kTaken = 0.5;
-  Throttle throttle;
-  Instant now = kStart;
-  EXPECT_EQ(throttle.share(now), 1);
-  for (; now < kStart + 5s; now += 20ms) {
-    if (throttle.share(now) > kTaken) throttle.note_refusal(now - 10ms, now);
-    if (now < kStart + 1s) continue;
-    ASSERT_NEAR(throttle.share(now), kTaken, 0.1);
+TEST_F(Throttling, IgnoresAFewRefusals) {
+  for (int turn = 0; turn < 100; ++turn) {
+    ASSERT_EQ(admitted_of(100), 100);
+    end(90, Outcome::kInTime, 5ms);
+    end(10, Outcome::kRefused, 0ms);
   }
-  EXPECT_EQ(throttle.share(now + 1s), 1);
+}
+
+TEST_F(Throttling, CostsNoCallAfterASingleStall) {
+  ASSERT_EQ(admitted_of(1000), 1000);
+  end(1000, Outcome::kLate, 200ms);
+  for (int turn = 0; turn < 100; ++turn) {
+    ASSERT_EQ(admitted_of(50), 50);
+    end(50, Outcome::kInTime, 20ms);
+  }
+}
+
+TEST_F(Throttling, CostsAModestClientNoCallHoweverLateItsAnswersAre) {
+  for (int turn = 0; turn < 100; ++turn) {
+    ASSERT_EQ(admitted_of(30), 30);
+    end(30, Outcome::kLate, 200ms);
+  }
+}
+
+TEST_F(Throttling, SettlesNearWhatTheNodesTakeHoweverSlowTheNewsIs) {
+  constexpr int kTaken = 100;
+  for (int turn = 0; turn < 200; ++turn) {
+    const int admitted = admitted_of(1000);
+    if (turn > 10) {
+      ASSERT_NEAR(admitted, 0.85 * kTaken, 0.2 * kTaken);
+    }
+    end(std::min(admitted, kTaken), Outcome::kInTime, 0ms);
+    end(admitted - kTaken, Outcome::kRefused, 300ms);
+  }
+  now += Throttle::kCalmAfter;
+  EXPECT_EQ(admitted_of(1000), 1000);
 }
 
 }  // namespace
