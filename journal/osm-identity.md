@@ -71,3 +71,22 @@ road takes some 30 bytes where a segment took 2, which is why boxes, the only wa
 The publisher fits, and not the owners, because the result belongs in the manifest: it is done once, while the map is
 only staged, and the operator sees what the new map lacks before switching. An override of version 0.1 has only segments,
 and gets its roads from them when a second map first appears.
+
+## False jams after a switch
+
+On Porto, the first snapshot of a new map had 50 to 70 segments over three times slower than a snapshot earlier, against
+about 10 at other times. We suspected the carrying, but any new owner did the same on an unchanged map. It has heard
+nothing against a jam yet: cars at a rank counted only after standing for 15 s, and by then a few seemed to creep.
+
+The table sums the jammed segments of a new owner's first eight estimates, in a simulated world with no jams: three seeds
+on a generated metro of 60,000 segments, and two on Porto. An owner that has been there all along has about 340.
+
+| Option | False jams | Verdict |
+|---|---|---|
+| As it was | 1,549 | |
+| **A car that is first heard standing counts at once** | 978 | Chosen. It costs nothing |
+| That, and replaying three fixes of each driver in place of two | 1,022 | Looked best on Porto's first seed alone, and was nearly chosen |
+| That, and replaying eight, with their passages as a defence | 709 | Up to four times the work before a new owner's first seal |
+| That, and asking for one or two more witnesses in the first minute | 595, 439 | A real jam with few drivers would wait |
+
+So for its first minute a new owner still sees about three times the usual false jams.

@@ -9,4 +9,7 @@ add_test(NAME faults.checker COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOU
 add_test(NAME faults.short_run
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --programs ${PROJECT_BINARY_DIR} --rate 20
                  --hold 6 --faults kill-query+cut-minority,wipe+pause-traffic,mute-zone,rollback+lose-etcd,kill-all)
-set_tests_properties(faults.short_run PROPERTIES RUN_SERIAL TRUE)
+add_test(NAME faults.map_switch
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --programs ${PROJECT_BINARY_DIR} --rate 20
+                 --hold 6 --faults switch-map+wipe+pause-traffic,switch-map+kill-all)
+set_tests_properties(faults.map_switch faults.short_run PROPERTIES RUN_SERIAL TRUE)

@@ -35,6 +35,7 @@ constexpr float kStandingWeight = 0.52F;
 constexpr float kOvertakenWithinS = 30;
 constexpr float kComplainEveryS = 3;
 constexpr float kCountWaitEveryS = 15;
+constexpr float kLongestWaitS = 2 * kCountWaitEveryS;
 constexpr float kSpeedMemoryS = 30;
 // Between a crawl and this, a driver keeps quiet: in a crowded centre that is everyday traffic.
 constexpr float kJamPace = 3.7F;
@@ -74,10 +75,18 @@ void JamSense::speak(const Piece& piece, const Leg& leg, Observations& out) {
     complain(kStandingWeight, kSlowestPace, spell_.standing_s);
   } else if (spell_.complained_at_s > 0) {
     complain(0, 0, 0);
-  } else if (spell_.odds < 0 && spell_.lasted_s - spell_.counted_s >= kCountWaitEveryS && leg.is_current) {
-    out.waits.push_back({piece.segment, std::min(spell_.lasted_s - spell_.counted_s, 2 * kCountWaitEveryS)});
-    spell_.counted_s = spell_.lasted_s;
+  } else if (spell_.odds < 0 && leg.is_current) {
+    count_wait(piece, out);
   }
+}
+
+// A car that is first heard standing may have stood for long. So a new owner knows a rank before it seems to creep.
+void JamSense::count_wait(const Piece& piece, Observations& out) {
+  const bool is_new = !has_driven_ && spell_.counted_s == 0;
+  const float waited_s = is_new ? kLongestWaitS : std::min(spell_.lasted_s - spell_.counted_s, kLongestWaitS);
+  if (waited_s < kCountWaitEveryS) return;
+  out.waits.push_back({piece.segment, waited_s});
+  spell_.counted_s = spell_.lasted_s;
 }
 
 void JamSense::Spell::add(const Leg& leg) {

@@ -39,6 +39,7 @@ class JamSense {
   };
 
   void speak(const Piece& piece, const Leg& leg, Observations& out);
+  void count_wait(const Piece& piece, Observations& out);
 
   Spell spell_;
   bool has_driven_ = false;
