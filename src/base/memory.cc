@@ -1,5 +1,6 @@
 #include "base/memory.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,5 +17,7 @@ uint64_t usable_memory_bytes() {
   std::ifstream{"/sys/fs/cgroup" + group.substr(group.rfind(':') + 1) + "/memory.max"} >> limit;
   return limit == 0 ? machine : std::min(machine, limit);
 }
+
+void release_free_memory() { malloc_trim(0); }
 
 }  // namespace kestrel

@@ -39,7 +39,7 @@ net::Task<> MapDesk::answer(Call call) {
   const Result<pb::MapOrder> order = plan(call.request(), known->manifest);
   if (!order) co_return call.reply(error_of(order));
 
-  pb::OverrideChange change;
+  pb::Order change;
   *change.mutable_map_order() = *order;
   const auto appending = append_order(scope_.loop(), replica_, known->manifest, change);
   const Result<store::Receipt> stored = co_await appending;

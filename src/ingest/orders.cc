@@ -6,7 +6,7 @@ namespace kestrel::ingest {
 
 net::Future<Result<store::Receipt>> append_order(net::Loop& loop, store::Replica& replica,
                                                  const snapshot::pb::Manifest& known,
-                                                 const snapshot::pb::OverrideChange& order) {
+                                                 const snapshot::pb::Order& order) {
   const std::string bytes = order.SerializeAsString();
   const store::Part part{snapshot::orders_region(known), bytes};
   const net::Future<Result<store::Receipt>> stored;

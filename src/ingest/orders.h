@@ -9,8 +9,7 @@ namespace kestrel::ingest {
 
 // `known` is any of the cluster's manifests. The result is set on `loop`.
 net::Future<Result<store::Receipt>> append_order(net::Loop& loop, store::Replica& replica,
-                                                 const snapshot::pb::Manifest& known,
-                                                 const snapshot::pb::OverrideChange& order);
+                                                 const snapshot::pb::Manifest& known, const snapshot::pb::Order& order);
 
 // Numbers one node's orders. The calendar orders those that are given through different nodes.
 class OrderVersions {

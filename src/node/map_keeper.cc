@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/memory.h"
 #include "map/region_shares.h"
 #include "node/map_copies.h"
 #include "snapshot/map_history.h"
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Duration kPeriod = 100ms;
 constexpr Duration kPauseAfterFailure = 1s;
+// Owners let go of a map at the next round of seals, and query nodes at the next snapshot.
+constexpr Duration kOldMapGoneAfter = 15s;
 
 cluster::pb::MapShape shape_of(const map::Map& map) {
   cluster::pb::MapShape shape;
@@ -85,6 +88,7 @@ void MapKeeper::run(const std::stop_token& stop) {
     } catch (const std::filesystem::filesystem_error& problem) {
       tended = error(Code::kFailedPrecondition, "{}", problem.what());
     }
+    release_memory_after_switch();
     set_state({}, tended ? "" : "it cannot get a map: " + tended.error().message);
     std::unique_lock lock{mutex_};
     never_.wait_for(lock, stop, tended ? kPeriod : kPauseAfterFailure, [] { return false; });
@@ -108,6 +112,17 @@ Result<> MapKeeper::tend(const std::stop_token& stop) {
   folder_.reopen(maps.previous());
   folder_.reopen(maps.rollback_to());
   return outcome;
+}
+
+// The holes that one map's arrays leave in the heap seldom fit the next one's, so every switch would add to the
+// process.
+void MapKeeper::release_memory_after_switch() {
+  const Instant now = BootClock::now();
+  if (directory_.view()->placed_maps().size() > 1) switching_at_ = now;
+  if (!switching_at_ || now - *switching_at_ < kOldMapGoneAfter) return;
+  switching_at_.reset();
+  release_free_memory();
+  spdlog::info("released the memory of the other map in {} ms", to_ms(BootClock::now() - now));
 }
 
 void MapKeeper::describe_shapes(const cluster::pb::Maps& maps) {

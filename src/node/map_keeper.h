@@ -30,6 +30,7 @@ class MapKeeper {
 
   void run(const std::stop_token& stop);
   Result<> tend(const std::stop_token& stop);
+  void release_memory_after_switch();
   void describe_shapes(const cluster::pb::Maps& maps);
   Result<> fetch(const std::string& map_id, const std::stop_token& stop);
   void set_state(std::string fetching, std::string failure);
@@ -40,6 +41,8 @@ class MapKeeper {
   net::LoopThread caller_;
   // What `shapes_` was made from.
   std::vector<std::string> shapes_basis_;
+  // When two maps were last placed, until their memory has been released.
+  std::optional<Instant> switching_at_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any never_;

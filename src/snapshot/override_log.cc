@@ -25,7 +25,7 @@ void add_first_fit(pb::Override& entry, const std::string& map_id) {
 }
 
 // A change of version 0.1 can be read only with the map that it was made on.
-bool is_legible(const pb::OverrideChange& change, const pb::Manifest& manifest) {
+bool is_legible(const pb::Order& change, const pb::Manifest& manifest) {
   return !is_active(change.override()) || !change.roads().empty() || change.map() == manifest.map() ||
          change.map() == manifest.maps().previous();
 }
@@ -36,7 +36,7 @@ net::Task<bool> is_lost(store::Client& store, store::BlobHash hash) {
 }
 
 net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, pb::Manifest& manifest) {
-  pb::OverrideChange change;
+  pb::Order change;
   const bool parsed = change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   if (parsed && change.has_map_order()) {
     enter_map_order(manifest, change.map_order());

@@ -31,7 +31,7 @@ class OverrideFitterTest : public testing::Test {
     manifest_.add_seals();
   }
 
-  pb::OverrideChange closure(const std::string& name, std::array<char, 2> nodes) const {
+  pb::Order closure(const std::string& name, std::array<char, 2> nodes) const {
     v1::SetOverrideRequest request;
     request.set_name(name);
     request.set_duration_s(60);
@@ -41,8 +41,8 @@ class OverrideFitterTest : public testing::Test {
   }
 
   // All that version 0.1 wrote, with its blob spelt out.
-  pb::OverrideChange closure_of_version_0_1(const std::string& segment) const {
-    pb::OverrideChange change;
+  pb::Order closure_of_version_0_1(const std::string& segment) const {
+    pb::Order change;
     change.set_map(before_.id());
     const auto id = static_cast<char>(test::segment_named(before_, segment).value);
     change.set_speeds(std::string{"KOV1\x0a\x01"} + id + "\x12\x01" + '\0');
@@ -55,7 +55,7 @@ class OverrideFitterTest : public testing::Test {
     return change;
   }
 
-  void append(const pb::OverrideChange& change) {
+  void append(const pb::Order& change) {
     const std::string bytes = change.SerializeAsString();
     value_or_fail(store_.append(0, {{snapshot::orders_region(manifest_), bytes}}));
   }
@@ -128,7 +128,7 @@ TEST_F(OverrideFitterTest, AChangeThatComesAfterItsMapHasGoneStillHolds) {
 }
 
 TEST_F(OverrideFitterTest, RecordsOfVersion01HoldWhetherPublishedOrStillInTheLog) {
-  const pb::OverrideChange published = closure_of_version_0_1("ABC");
+  const pb::Order published = closure_of_version_0_1("ABC");
   value_or_fail(store_.run(store_.client().put_blob(published.speeds())));
   *manifest_.mutable_overrides()->add_overrides() = published.override();
   append(closure_of_version_0_1("DE"));

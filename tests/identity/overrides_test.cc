@@ -14,7 +14,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
-snapshot::pb::OverrideChange plan(const map::Map& map, const std::string& json) {
+snapshot::pb::Order plan(const map::Map& map, const std::string& json) {
   v1::SetOverrideRequest request;
   request.set_name("works");
   request.set_duration_s(60);
@@ -22,7 +22,7 @@ snapshot::pb::OverrideChange plan(const map::Map& map, const std::string& json) 
   return value_or_fail(plan_override(map, request, 0)).change;
 }
 
-Fitted fit(const snapshot::pb::OverrideChange& change, const map::Map& map) {
+Fitted fit(const snapshot::pb::Order& change, const map::Map& map) {
   return value_or_fail(fit_override(map, change.override().about(), change.roads()));
 }
 
@@ -101,7 +101,7 @@ TEST(OverrideOnNextMap, ABoxTakesRoadsThatAreNewInItAndReportsHavingNone) {
 
 TEST(OverrideOnNextMap, DamagedRoadsAreRefused) {
   const map::Map map = test::map_of(town().way("ABCD"));
-  const snapshot::pb::OverrideChange change = plan(map, kCloseAb);
+  const snapshot::pb::Order change = plan(map, kCloseAb);
   EXPECT_FALSE(fit_override(map, change.override().about(), change.roads().substr(0, change.roads().size() - 1)));
   EXPECT_FALSE(fit_override(map, change.override().about(), change.speeds()));
 }

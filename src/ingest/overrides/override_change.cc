@@ -92,7 +92,7 @@ Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, v1::S
 Result<PlannedOverride> plan_override(const map::Map& map, const Request& request, int64_t unix_ms) {
   if (const Result<> sound = check_request(request); !sound) return error_of(sound);
   PlannedOverride planned;
-  snapshot::pb::OverrideChange& change = planned.change;
+  snapshot::pb::Order& change = planned.change;
   snapshot::pb::Override& entry = *change.mutable_override();
   *entry.mutable_about() = describe(request, unix_ms);
   Result<Speeds> speeds = request.action_case() == Request::kSpeedFile
@@ -116,9 +116,9 @@ Result<PlannedOverride> plan_override(const map::Map& map, const Request& reques
   return planned;
 }
 
-Result<snapshot::pb::OverrideChange> plan_removal(const map::Map& map, const std::string& name, int64_t unix_ms) {
+Result<snapshot::pb::Order> plan_removal(const map::Map& map, const std::string& name, int64_t unix_ms) {
   return check_name(name).map([&] {
-    snapshot::pb::OverrideChange change;
+    snapshot::pb::Order change;
     change.set_map(map.id());
     v1::Override& about = *change.mutable_override()->mutable_about();
     about.set_name(name);

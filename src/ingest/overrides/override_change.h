@@ -12,7 +12,7 @@ constexpr Duration kMaxOverrideDuration = 24h * 366;
 
 struct PlannedOverride {
   // Without its version.
-  snapshot::pb::OverrideChange change;
+  snapshot::pb::Order change;
   v1::SetOverrideResponse reply;
 };
 
@@ -20,6 +20,6 @@ struct PlannedOverride {
 Result<PlannedOverride> plan_override(const map::Map& map, const v1::SetOverrideRequest& request, int64_t unix_ms);
 
 // Likewise without its version.
-Result<snapshot::pb::OverrideChange> plan_removal(const map::Map& map, const std::string& name, int64_t unix_ms);
+Result<snapshot::pb::Order> plan_removal(const map::Map& map, const std::string& name, int64_t unix_ms);
 
 }  // namespace kestrel::ingest

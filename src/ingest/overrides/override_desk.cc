@@ -63,7 +63,7 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
 }
 
 net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::RemoveOverrideRequest& request) {
-  Result<snapshot::pb::OverrideChange> change =
+  Result<snapshot::pb::Order> change =
       served_map().and_then([&](const map::Map& map) { return plan_removal(map, request.name(), peers_.unix_ms()); });
   if (!change) co_return error_of(change);
   const Result<snapshot::SnapshotPtr> known = newest();
@@ -87,8 +87,7 @@ Result<map::Map> OverrideDesk::served_map() const {
   return newest().and_then([this](const snapshot::SnapshotPtr& known) { return maps_.find(known->manifest.map()); });
 }
 
-net::Future<Result<store::Receipt>> OverrideDesk::append(snapshot::pb::OverrideChange change,
-                                                         const snapshot::Snapshot& known) {
+net::Future<Result<store::Receipt>> OverrideDesk::append(snapshot::pb::Order change, const snapshot::Snapshot& known) {
   const snapshot::pb::Override* held =
       snapshot::find_override(known.manifest.overrides(), change.override().about().name());
   change.mutable_override()->set_version(versions_.next(held != nullptr ? held->version() : 0, peers_.unix_ms()));

@@ -28,7 +28,7 @@ class OverrideDesk {
 
   Result<snapshot::SnapshotPtr> newest() const;
   Result<map::Map> served_map() const;
-  net::Future<Result<store::Receipt>> append(snapshot::pb::OverrideChange change, const snapshot::Snapshot& known);
+  net::Future<Result<store::Receipt>> append(snapshot::pb::Order change, const snapshot::Snapshot& known);
 
   const map::Library& maps_;
   store::Replica& replica_;
