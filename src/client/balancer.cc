@@ -7,7 +7,9 @@ namespace kestrel::client {
 namespace {
 
 constexpr double kBudgetPerCall = 0.1;
-constexpr double kMaxBudget = 500;
+constexpr double kMaxBudget = 600;
+// A hedge only saves time, where a retry saves a call, so hedges leave this much.
+constexpr double kKeptForRetries = 100;
 constexpr Duration kMinHedgeDelay = 4ms;
 // A silent node is first waited for no longer than this, which leaves room for two more hedges within 300 ms.
 constexpr Duration kMaxHedgeDelay = 25ms;
@@ -85,12 +87,7 @@ void Balancer::hedge_later(const CallPtr& call) {
   scope_.cancel(call->timer);
   call->timer = scope_.after(call->hedge_delay, [this, call] {
     call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
-    const bool lost =
-        call->in_flight == 1 && scope_.now() - call->started >= kLostAfter && call->effort.lane == net::Lane::kQuick;
-    // In an overload every call is slow, and a hedge would only have it answered twice.
-    const bool may_hedge =
-        call->throttle->is_holding_back(scope_.now()) ? lost && !call->effort.yields : lost || budget_ >= 1;
-    if (call->in_flight < kMaxInFlight && may_hedge) {
+    if (may_hedge(*call)) {
       if (attempt(call)) {
         spend_budget();
         hedges_.fetch_add(1, std::memory_order_relaxed);
@@ -104,6 +101,14 @@ void Balancer::hedge_later(const CallPtr& call) {
     }
     hedge_later(call);
   });
+}
+
+bool Balancer::may_hedge(const Call& call) const {
+  const Instant now = scope_.now();
+  const bool lost = call.in_flight == 1 && now - call.started >= kLostAfter && call.effort.lane == net::Lane::kQuick;
+  // In an overload every call is slow, and a hedge would only have it answered twice.
+  if (call.throttle->is_holding_back(now)) return lost && !call.effort.yields;
+  return lost || (call.in_flight < kMaxInFlight && budget_ > kKeptForRetries);
 }
 
 void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply) {

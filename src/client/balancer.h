@@ -28,7 +28,7 @@ struct Effort {
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
 // within one deadline. Extra attempts that add to the servers' work draw on one budget, a tenth of the calls, so that
-// they cannot keep an overload going. Belongs to one loop.
+// they cannot keep an overload going, and calls that yield are throttled. Belongs to one loop.
 class Balancer {
  public:
   Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds);
@@ -58,6 +58,7 @@ class Balancer {
   void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
   void on_failure(const CallPtr& call, const Error& failure, bool from_server);
   void hedge_later(const CallPtr& call);
+  bool may_hedge(const Call& call) const;
   void start_round_later(const CallPtr& call, Duration at_least);
   void finish(Call& call, Result<net::Response> result);
   bool spend_budget();
