@@ -10,24 +10,9 @@ machine's network tunnel was at 82% of a core, carrying 100 MB/s of routes. From
 that, on a shared box with a load average of 130, the load tool itself had fallen a second behind. Its `own lateness` row
 told the two apart from a slow cluster.
 
-## Shedding that never shed
+## Why 60 M was overloaded
 
-At 60 M segments the query nodes ran at 95% and answered as few as a tenth of the calls, all the rest timing out and none
-being refused.
-
-| Signal of overload | Result |
-|---|---|
-| The time since a request was read | Never fired. The queue is in the socket, and each read of 256 kB starts the clock again |
-| The kernel's receive timestamp | Not built. It is on the calendar clock, which steps, and it dates only the last packet of a read |
-| The length of a turn of the loop | Chosen. A call waits about one turn, and refusing late in a turn keeps the next one short |
-
-With the last, four small nodes offered 87,000 calls a second refused 53% of them, failed no matching call, and were back
-to normal within a window of 5 s. The first unit test had passed, because it fed the shedder the waits that it could never
-see.
-
-## Why 60 M was overloaded at all
-
-There the largest metros exceed the cap on a region, so many short trips cross a border of about 300 segments. A route's
+At 60 M segments the query nodes ran at 95%, which also showed that they [shed nothing](overload.md). There the largest metros exceed the cap on a region, so many short trips cross a border of about 300 segments. A route's
 label carried a length for each of them, and a length means tracing a path: a third of all CPU in a profile on a map cut
 the same way.
 
@@ -67,8 +52,7 @@ Offered ten times the mission's rate in open loop, the 200 nodes answered 585,00
 times because matching calls go last, and refused most of the rest. Calls for each core of the query process fell from
 17,000 at 4 nodes to 7,600 at 200, as calls stopped sharing packets and wake-ups.
 
-Not built, and the next thing to try: each client keeps to a stable subset of a region's replicas. That restores batching
-with many clients, but balances badly with few, so it has to yield to the reported loads.
+[Balancing](balancing.md) has what was tried against that.
 
 ## Memory
 
