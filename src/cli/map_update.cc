@@ -184,7 +184,10 @@ int roll_back(const Options& options) {
   OrderMapRequest request;
   request.set_roll_back(true);
   session.order(request);
-  if (id.empty()) fail(Code::kFailedPrecondition, "this cluster has never had another map, and keeps {}", before.map());
+  const auto any_state = [](const Status&) { return true; };
+  if (id.empty() && session.watch(id, std::mem_fn(&Maps::rolled_back), any_state).maps().rollback_to().empty()) {
+    fail(Code::kFailedPrecondition, "this cluster has never had another map, and keeps {}", before.map());
+  }
   return wait_until_served(session, id, std::mem_fn(&Maps::rolled_back));
 }
 

@@ -29,9 +29,10 @@ std::string age(bool known, uint64_t age_ms) {
   return known ? fmt::format("{:.1f} s", static_cast<double>(age_ms) / 1000) : "-";
 }
 
-std::string_view state_of(const pb::NodeStatus& one) {
+std::string state_of(const pb::NodeStatus& one) {
   if (!one.alive()) return "down";
   if (one.node().draining()) return one.regions() == 0 ? "drained" : "draining";
+  if (!one.report().fetching().empty()) return "fetching " + one.report().fetching();
   return one.report().problem().empty() ? "up" : "not ready";
 }
 
@@ -39,7 +40,7 @@ std::string node_table(const pb::Status& status) {
   std::vector<Row> rows{{"NODE", "URL", "MACHINE", "STATE", "CORES", "LOAD", "REGIONS", "SEGMENTS", "SNAPSHOT", "AGE"}};
   for (const pb::NodeStatus& one : status.nodes()) {
     const pb::Report& report = one.report();
-    rows.push_back({one.node().name(), one.node().url(), one.node().machine(), std::string{state_of(one)},
+    rows.push_back({one.node().name(), one.node().url(), one.node().machine(), state_of(one),
                     one.alive() ? fmt::format("{:.2f}", report.cores()) : "-",
                     one.regions() > 0 ? fmt::format("{:.0f}%", one.load() * 100) : "-", number_or_dash(one.regions()),
                     number_or_dash(one.segments()), number_or_dash(report.snapshot()),

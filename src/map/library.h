@@ -22,6 +22,7 @@ class Library {
   const Map& initial() const { return initial_; }
   // Fails with `unavailable`, since another node may have it and this one soon will.
   Result<Map> find(std::string_view id) const;
+  // The initial one comes first.
   std::vector<std::string> ids() const;
 
   void add(Map map);

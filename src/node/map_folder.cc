@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace kestrel::node {
 namespace {
 
@@ -46,7 +48,9 @@ MapFolder::MapFolder(const fs::path& initial, fs::path folder)
 }
 
 std::optional<fs::path> MapFolder::any_map_in(const fs::path& folder) {
-  for (const fs::path& file : files_in(folder, ".map")) {
+  std::vector<fs::path> files = files_in(folder, ".map");
+  std::ranges::sort(files, std::greater{}, [](const fs::path& file) { return fs::last_write_time(file); });
+  for (const fs::path& file : files) {
     if (open_or_remove(file)) return file;
   }
   return std::nullopt;
@@ -81,10 +85,9 @@ void MapFolder::keep_only(const std::set<std::string>& map_ids) {
   for (const fs::path& file : files_in(folder_, ".map")) {
     const std::string id = file.stem();
     const bool is_new = fs::file_time_type::clock::now() - fs::last_write_time(file) < kTimeToStage;
-    if (map_ids.contains(id) || is_new) continue;
+    if (map_ids.contains(id) || id == library_.initial().id() || is_new) continue;
     spdlog::info("removing {}, which the cluster no longer needs", file.string());
     fs::remove(file);
-    if (id == library_.initial().id()) continue;
     library_.remove(id);
     const std::lock_guard lock{mutex_};
     readers_.erase(id);

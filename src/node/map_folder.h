@@ -18,7 +18,7 @@ class MapFolder {
  public:
   // Throws a Failure if the initial map is not sound.
   MapFolder(const std::filesystem::path& initial, std::filesystem::path folder);
-  // A sound map that an earlier start has left, to start from if the initial one is gone.
+  // The newest sound map that an earlier start has left, to start from if the initial one is gone.
   static std::optional<std::filesystem::path> any_map_in(const std::filesystem::path& folder);
 
   const map::Library& library() const { return library_; }
@@ -31,7 +31,8 @@ class MapFolder {
   // Opens a map that an earlier start has left, if there is one. A damaged file is removed. Returns whether the
   // library has the map.
   bool reopen(const std::string& map_id);
-  // Removes all other maps, except those that have arrived so lately that they may be about to be staged.
+  // Removes all other maps, except the initial one and any that has arrived so lately that it may be about to be
+  // staged.
   void keep_only(const std::set<std::string>& map_ids);
 
  private:

@@ -100,6 +100,9 @@ Result<> MapKeeper::tend(const std::stop_token& stop) {
   const cluster::pb::Maps maps = known_maps();
   describe_shapes(maps);
   if (maps.as_of() == 0) return {};
+  if (!std::exchange(has_heard_, true) && maps.committed() != folder_.library().initial().id()) {
+    spdlog::info("the cluster's map is {}, not that of --map; only `kestrel map stage` changes it", maps.committed());
+  }
   const std::string served = directory_.view()->layout().map();
   folder_.keep_only({maps.committed(), maps.wanted(), maps.staged(), maps.previous(), maps.rollback_to(), served});
 
@@ -119,7 +122,9 @@ Result<> MapKeeper::tend(const std::stop_token& stop) {
 void MapKeeper::release_memory_after_switch() {
   const Instant now = BootClock::now();
   if (directory_.view()->placed_maps().size() > 1) switching_at_ = now;
-  if (!switching_at_ || now - *switching_at_ < kOldMapGoneAfter) return;
+  // It can hold calls up for a moment, so the replicas of a region take turns.
+  const Duration own_turn = 100ms * static_cast<int64_t>(hash64(directory_.self().name()) % 100);
+  if (!switching_at_ || now - *switching_at_ < kOldMapGoneAfter + own_turn) return;
   switching_at_.reset();
   release_free_memory();
   spdlog::info("released the memory of the other map in {} ms", to_ms(BootClock::now() - now));
@@ -147,7 +152,7 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
   const auto sources = [&] { return holders_of(*directory_.view(), map_id, directory_.ingest_urls()); };
   const std::vector<std::string> missing_at_first = missing(known_maps());
   const auto go_on = [&](double done) {
-    if (done > 0) set_state(fmt::format("{:.0f}% of map {}", done * 100, map_id), {});
+    if (done > 0) set_state(fmt::format("{:.0f}%", done * 100), {});
     const cluster::pb::Maps maps = known_maps();
     describe_shapes(maps);
     return !stop.stop_requested() && missing(maps) == missing_at_first;

@@ -39,6 +39,7 @@ class MapKeeper {
   const cluster::Directory& directory_;
   const std::function<snapshot::SnapshotPtr()> newest_;
   net::LoopThread caller_;
+  bool has_heard_ = false;
   // What `shapes_` was made from.
   std::vector<std::string> shapes_basis_;
   // When two maps were last placed, until their memory has been released.

@@ -138,13 +138,19 @@ class Start {
     return false;
   }
 
-  Result<> check_placement() const {
+  Result<> check_placement() {
     const Result<pb::Status> status = thread_.call(cluster_.nodes(0).url(), kStatus, {}, kCallTimeout);
     if (!status) return error_of(status);
     const int least = std::min<int>(kLeastReplicas, options_.query);
     const auto is_placed = [&](const pb::RegionStatus& region) { return region.replicas_size() >= least; };
-    if (std::ranges::all_of(status->regions(), is_placed)) return {};
-    return error(Code::kUnavailable, "{}", fmt::join(status->problems(), "; "));
+    if (status->regions().empty() || !std::ranges::all_of(status->regions(), is_placed)) {
+      return error(Code::kUnavailable, "{}", fmt::join(status->problems(), "; "));
+    }
+    if (status->map() != status->nodes(0).report().maps_held(0) && !std::exchange(warned_of_map_, true)) {
+      spdlog::warn("this folder's cluster serves map {}, not {}; `kestrel map stage` and `map switch` change that",
+                   status->map(), options_.map.string());
+    }
+    return {};
   }
 
   Result<> check_nodes_ready() const {
@@ -163,6 +169,7 @@ class Start {
   Processes& processes_;
   StopSignals& signals_;
   net::LoopThread thread_;
+  bool warned_of_map_ = false;
   net::Scope scope_{thread_.loop()};
 };
 
