@@ -179,8 +179,8 @@ void relax_hopeful_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape
   const uint32_t count = pick_hopeful(rows.data(), out, times, shape, limit, floors).size();
   if (count == 0) return;
   std::fill_n(&rows[count], kLanes, rows[count - 1]);
-  const size_t bytes = (vectors.back() - vectors.front() + sooner(kLanes, shape.columns)) * sizeof(uint32_t);
-  for (uint32_t k = 0; k < count; ++k) prefetch(costs[rows[k]] + vectors.front(), bytes - 1);
+  const size_t bytes = (vectors.back() - vectors.front()) * sizeof(uint32_t);
+  for (uint32_t k = 0; k < count; ++k) prefetch(costs[rows[k]] + vectors.front(), bytes);
 
   for (uint32_t first = 0; first < count; first += kLanes) {
     const uint32_t* const square = &rows[first];
