@@ -13,8 +13,8 @@
 namespace kestrel::cli {
 namespace {
 
-// A held segment takes about 180, and the rest is for the pages of the map that calls read.
-constexpr uint64_t kBytesForEachSegment = 300;
+// A held segment takes about 180, and up to 300 during a map switch. The rest is for the pages of the map.
+constexpr uint64_t kBytesForEachSegment = 360;
 
 struct Options {
   node::NodeOptions node;
