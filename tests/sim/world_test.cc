@@ -52,8 +52,8 @@ TEST(World, AJamSlowsOneDirectionWhileItLasts) {
     ASSERT_EQ(world.speed_mps(id, kNoon + 1000), world.usual_speed_mps(id, kNoon + 1000));
   }
   world.end_jams(kNoon + 10);
-  const SegmentId jammed = stretch.segments.front();
-  EXPECT_EQ(world.speed_mps(jammed, kNoon + 10), world.usual_speed_mps(jammed, kNoon + 10));
+  for (const SegmentId id : stretch.segments)
+    EXPECT_EQ(world.speed_mps(id, kNoon + 10), world.usual_speed_mps(id, kNoon + 10));
 }
 
 TEST(World, AWeightHoldsTheMeanWaitAtTheLight) {

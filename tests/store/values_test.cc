@@ -58,6 +58,7 @@ TEST(Manifest, OfAnotherMapMustCoverWhatEveryRegionDid) {
   const MapKey other = key_of_map("other");
   EXPECT_TRUE((Manifest{.id = 2, .coverage = {high, high, high}, .map = other}.follows(earlier)));
   EXPECT_FALSE((Manifest{.id = 2, .coverage = {low, high}, .map = other}.follows(earlier)));
+  EXPECT_FALSE((Manifest{.id = 2, .coverage = {high, Coverage{}, high}, .map = other}.follows(earlier)));
 }
 
 TEST(Receipt, HasOneSpelling) {
