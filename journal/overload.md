@@ -45,6 +45,8 @@ packets of both, took all the CPU.
   refusals while they staged, with no retry since hedges had spent the budget. Hedges now leave a reserve.
 - Lateness counts from the quickest answer ever seen, and never cuts the window below 32. Otherwise a distant client
   would be throttled for its distance.
+- The window ends 10 s after its last cut. At first it lasted for as long as it held calls back, so a client that sent
+  500 calls in each burst needed 500 bursts to get out of it.
 
 A plain HTTP client needs none of this: it has one call in flight on each connection, which is a window already.
 

@@ -13,8 +13,10 @@ namespace kestrel::client {
 // It is a window, as in TCP, and not a rate: it then sends less as answers slow down, without waiting for bad news.
 class Throttle {
  public:
-  // The limit is lifted once nothing has shown an overload for this long.
+  // The limit is lifted once it has neither been cut nor held a call back for this long.
   static constexpr Duration kCalmAfter = 1s;
+  // Or this long after its last cut. Calls that come in bursts meet it every time, and widen it by only one a burst.
+  static constexpr Duration kLongestLimit = 10s;
 
   enum class Outcome { kInTime, kLate, kRefused };
 
@@ -25,7 +27,7 @@ class Throttle {
   bool is_holding_back(Instant now) const { return now < last_held_back_ + kCalmAfter; }
 
  private:
-  bool has_limit(Instant now) const { return now < last_cut_ + kCalmAfter || is_holding_back(now); }
+  bool has_limit(Instant now) const { return now < last_cut_ + (is_holding_back(now) ? kLongestLimit : kCalmAfter); }
   void cut(double least, Instant now);
 
   uint32_t in_flight_ = 0;

@@ -69,5 +69,13 @@ TEST_F(Throttling, SettlesNearWhatTheNodesTakeHoweverSlowTheNewsIs) {
   EXPECT_EQ(admitted_of(1000), 1000);
 }
 
+TEST_F(Throttling, LetsBurstsThroughAgainSoonAfterAnOverload) {
+  for (int turn = 0; turn < 20; ++turn) end(admitted_of(500), Outcome::kRefused, 200ms);
+  ASSERT_EQ(admitted_of(500), 2);
+  end(2, Outcome::kInTime, 0ms);
+  for (const Instant promised = now + 20s; now < promised;) end(admitted_of(500), Outcome::kInTime, 200ms);
+  EXPECT_EQ(admitted_of(500), 500);
+}
+
 }  // namespace
 }  // namespace kestrel::client
