@@ -15,7 +15,7 @@ These figures are a prototype's.
 | libraft | 60 MB/s, and a pause of 2 s when the leader is lost |
 | NATS, as Debian has it | Cannot sync before it acknowledges; paused 5 to 8 s |
 | etcd | Dropped an acknowledged write after a member came back with an old disk |
-| Kafka | In neither Debian nor conda-forge |
+| Kafka | Debian has no package |
 
 ## Where it departs from the first design
 
