@@ -41,7 +41,7 @@ by a third, and at first suggested that the searches had slowed. Cachegrind, on 
 
 ## What was dead
 
-Little was: `Report::merge`, `World::jams`, `prefetch_roads_near` and three includes. They were found by listing, with `nm`,
+Little was: `Report::merge`, `World::jams`, `prefetch_roads_near`, `Directory::my_regions` and three includes. They were found by listing, with `nm`,
 the functions that no object of the program refers to, and with `clang-include-cleaner`. A count of each protobuf
 field's readers and writers, and a search for each option in the docs and tests, found nothing to remove.
 
@@ -55,5 +55,6 @@ field's readers and writers, and a search for each option in the docs and tests,
 | `traffic` has its own flat frame, and its own prefetch of a range | They are in the matcher's innermost loop, in `float`, and touch fewer cache lines |
 | `import` has its own splitter | It trims each item, and only spaces. The common one would read some tags differently, and so change maps |
 | `prepare` joins towns without Boost's disjoint sets | Which of two towns absorbs the other matters, and each carries sums |
+| `ok ? this() : that();` as a statement, in about twenty short handlers | One line that reads aloud is clearer than five. The long and the nested ones became `if` |
 | `Client::counters`, which nothing here calls | It is in a released header |
 | The store's `Node` builds twelve parts and takes them through its phases | The order of those phases is the safety argument, and is best read in one file |

@@ -26,13 +26,16 @@ struct Command {
           add_options(app, *options);
           return [=] { return run(*options); };
         }) {}
-  Command(std::string words, std::string summary, std::function<Action(CLI::App&)> define);
 
   static std::vector<const Command*>& all();
 
   std::string words;
   std::string summary;
+  // Adds the options to the command's part of the command line.
   std::function<Action(CLI::App&)> define;
+
+ private:
+  Command(std::string words, std::string summary, std::function<Action(CLI::App&)> define);
 };
 
 // For options that take fractions. Unlike CLI::Range, this refuses NaN.

@@ -36,8 +36,6 @@ class Directory : public ViewSource {
 
   const pb::Node& self() const;
   const std::vector<std::string>& ingest_urls() const;
-  // Of the map being served.
-  std::vector<RegionId> my_regions() const { return view()->regions_of(self().name()); }
 
   // `reporter` adds a role's part to each report. It runs on the directory's loop, must not block, and is never
   // removed.

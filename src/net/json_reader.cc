@@ -1,11 +1,11 @@
 #include <simdjson.h>
 
-#include <charconv>
 #include <cmath>
 #include <limits>
 #include <optional>
 #include <utility>
 
+#include "base/text.h"
 #include "net/base64.h"
 #include "net/json.h"
 
@@ -27,10 +27,7 @@ std::optional<T> as(Json json) {
 // The mapping lets any number be quoted.
 template <typename T>
 std::optional<T> as_quoted(Json json) {
-  const std::string_view text = as<std::string_view>(json).value_or("");
-  T value{};
-  const auto [end, problem] = std::from_chars(text.data(), text.data() + text.size(), value);
-  return problem == std::errc{} && end == text.data() + text.size() ? std::optional{value} : std::nullopt;
+  return parse_number<T>(as<std::string_view>(json).value_or(""));
 }
 
 template <std::floating_point T>

@@ -37,10 +37,10 @@ void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
 }
 
-template <typename Job>
-net::Task<> Engine::run_across_regions(const typename Job::Request& request, Job first, StagedPtr pinned, Terms terms,
-                                       Done<typename Job::Response> done) {
-  PinnedJob<Job> work{pinned, pinned, std::move(first)};
+template <Job J>
+net::Task<> Engine::run_across_regions(const typename J::Request& request, J first, StagedPtr pinned, Terms terms,
+                                       Done<typename J::Response> done) {
+  PinnedJob<J> work{pinned, pinned, std::move(first)};
   Error failure = no_snapshot(shelf_, terms.floor);
   for (int restart = 0; restart <= kMaxRestarts && scope_.now() < terms.deadline; ++restart) {
     if (restart > 0) co_await scope_.sleep(kRestartPause);
@@ -55,8 +55,8 @@ net::Task<> Engine::run_across_regions(const typename Job::Request& request, Job
 }
 
 // The second choice is tried if the replicas lack the first, or if it is of another map and so has other replicas.
-template <typename Job>
-net::Task<Result<>> Engine::solve_under_any(const typename Job::Request& request, PinnedJob<Job>& work,
+template <Job J>
+net::Task<Result<>> Engine::solve_under_any(const typename J::Request& request, PinnedJob<J>& work,
                                             const Terms& terms) {
   Result<> solved = tl::unexpected{no_snapshot(shelf_, terms.floor)};
   const std::array<StagedPtr, 2> choices = shelf_.choices(terms.floor, terms.home, scope_.now());
@@ -77,9 +77,9 @@ net::Task<Result<>> Engine::solve_under_any(const typename Job::Request& request
   co_return solved;
 }
 
-template <typename Job>
-Result<typename Job::Response> Engine::reply(Job& job, const Staged& staged, bool refuse_degraded) const {
-  Result<typename Job::Response> response = job.reply();
+template <Job J>
+Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool refuse_degraded) const {
+  Result<typename J::Response> response = job.reply();
   // "No route" is an answer too, and rests on every region.
   v1::Snapshot of_error;
   v1::Snapshot& citation = response ? *response->mutable_snapshot() : of_error;

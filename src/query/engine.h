@@ -2,7 +2,7 @@
 
 #include "client/balancer.h"
 #include "kestrel/v1/kestrel.pb.h"
-#include "overlay/search.h"
+#include "query/job.h"
 #include "query/shelf.h"
 
 namespace kestrel::query {
@@ -33,22 +33,22 @@ class Engine {
   client::Balancer& replicas() { return replicas_; }
 
  private:
-  template <typename Job>
+  template <Job J>
   struct PinnedJob {
     // The job borrows its map from the first of these, and was last tried under the second.
     StagedPtr made_for;
     StagedPtr staged;
-    std::optional<Job> job;
+    std::optional<J> job;
   };
 
-  template <typename Job>
-  net::Task<Result<>> solve_under_any(const typename Job::Request& request, PinnedJob<Job>& work, const Terms& terms);
+  template <Job J>
+  net::Task<Result<>> solve_under_any(const typename J::Request& request, PinnedJob<J>& work, const Terms& terms);
   // `first` was made for the map of `pinned`.
-  template <typename Job>
-  net::Task<> run_across_regions(const typename Job::Request& request, Job first, StagedPtr pinned, Terms terms,
-                                 Done<typename Job::Response> done);
-  template <typename Job>
-  Result<typename Job::Response> reply(Job& job, const Staged& staged, bool refuse_degraded) const;
+  template <Job J>
+  net::Task<> run_across_regions(const typename J::Request& request, J first, StagedPtr pinned, Terms terms,
+                                 Done<typename J::Response> done);
+  template <Job J>
+  Result<typename J::Response> reply(J& job, const Staged& staged, bool refuse_degraded) const;
 
   const Shelf& shelf_;
   const Duration degraded_after_;

@@ -100,7 +100,11 @@ std::optional<std::string_view> Entry::find(RegionId region) const {
     const size_t middle = (low + high) / 2;
     const Part found = part(middle);
     if (found.region == region) return found.bytes;
-    found.region < region ? low = middle + 1 : high = middle;
+    if (found.region < region) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
   }
   return std::nullopt;
 }

@@ -2,8 +2,7 @@
 
 #include <zlib.h>
 
-#include <ranges>
-
+#include "base/text.h"
 #include "web/methods.h"
 #include "web/page.h"
 #include "web/road_tile.h"
@@ -24,10 +23,7 @@ struct TileRequest {
 };
 
 Result<TileRequest> parse_tile_path(std::string_view path) {
-  std::vector<std::string_view> parts;
-  for (const auto part : path.substr(kTilePath.size()) | std::views::split('/')) {
-    parts.emplace_back(part.begin(), part.end());
-  }
+  const std::vector<std::string_view> parts = split(path.substr(kTilePath.size()), '/');
   if (parts.size() == 4 && (parts[0] == "speeds" || parts[0] == "cells")) {
     const auto number = [&](size_t index) {
       constexpr uint64_t kTooLarge = 1U << TileId::kMaxZoom;

@@ -40,7 +40,7 @@ class SimulatedCluster::Program {
  private:
   void follow(const ClusterView& view) {
     if (std::exchange(followed_, view.layout_hash()) == view.layout_hash()) return;
-    const std::vector<RegionId> mine = directory.my_regions();
+    const std::vector<RegionId> mine = directory.view()->regions_of(directory.self().name());
     std::erase_if(ready_at_, [&](const auto& entry) { return !std::ranges::binary_search(mine, entry.first); });
     for (const RegionId region : mine)
       cluster_.moves += ready_at_.emplace(region, cluster_.world.now() + kLoadingTime).second;
