@@ -110,9 +110,11 @@ class Session {
   template <typename In, typename Out>
   Out call(const net::Method<In, Out>& method, const In& request) const {
     for (const Instant deadline = BootClock::now() + kCallPatience;; std::this_thread::sleep_for(kPollPeriod)) {
-      Result<Out> reply = caller_.call(options_.any.url, method, request, kCallPatience);
+      const Result<net::Response> response =
+          caller_.send(options_.any.url, net::encode_request(method.path, request), kCallPatience);
+      has_answered_ = has_answered_ || response;
+      Result<Out> reply = net::decode_response<Out>(response);
       const bool try_again = !reply && has_answered_ && is_transient(reply.error().code) && BootClock::now() < deadline;
-      has_answered_ = has_answered_ || reply;
       if (!try_again) return value_or_fail(std::move(reply));
     }
   }

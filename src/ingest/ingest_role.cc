@@ -7,10 +7,20 @@
 namespace kestrel::ingest {
 namespace {
 
+// The nodes of one machine usually share a disk.
+uint64_t room_wanted_on(const std::string& machine, const cluster::ClusterView& view) {
+  uint64_t bytes = 0;
+  for (const cluster::pb::Node& node : view.nodes()) {
+    if (node.machine() == machine) bytes = std::max(bytes, node.room_wanted());
+  }
+  return bytes;
+}
+
 store::ReplicaOptions replica_options(const cluster::Directory& directory, const IngestOptions& options) {
   store::ReplicaOptions replica{
       .url = directory.self().url(), .seeds = directory.ingest_urls(), .budgets = options.budgets};
   replica.budgets.backlog_time += options.snapshot_period;
+  replica.room_wanted = [&directory] { return room_wanted_on(directory.self().machine(), *directory.view()); };
   return replica;
 }
 

@@ -45,8 +45,9 @@ ChunkWriter::ChunkWriter(const std::filesystem::path& file, std::string map_id, 
   const uint64_t free_bytes = std::filesystem::space(draft_.path()).available;
   const uint64_t spare_bytes = std::min(file_bytes, kSpareBytes);
   if (free_bytes < file_bytes || free_bytes - file_bytes < spare_bytes) {
-    fail(Code::kFailedPrecondition, "map {} needs {} MiB and {} to spare, but {} has only {} free", map_id_,
-         file_bytes >> 20, spare_bytes >> 20, draft_.path().parent_path().string(), free_bytes >> 20);
+    throw NoRoom{fmt::format("map {} needs {} MiB and {} to spare, but {} has too little free", map_id_,
+                             file_bytes >> 20, spare_bytes >> 20, draft_.path().parent_path().string()),
+                 file_bytes + spare_bytes};
   }
   errno = posix_fallocate(fileno(out_.get()), 0, static_cast<off_t>(file_bytes));
   if (errno != 0) draft_.fail_to_write();

@@ -31,10 +31,18 @@ class ChunkReader {
   uint64_t file_bytes_;
 };
 
+struct NoRoom : Failure {
+  NoRoom(std::string message, uint64_t wanted)
+      : Failure({Code::kResourceExhausted, std::move(message)}), bytes(wanted) {}
+
+  // The free space that would do.
+  uint64_t bytes;
+};
+
 // Puts a map together. The file appears only once it is whole, checked and synced. Throws Failures.
 class ChunkWriter {
  public:
-  // Claims the room for the file at once, and only if some is left for others.
+  // Claims the room for the file at once. Throws NoRoom unless some would be left for others.
   ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes);
 
   const std::string& map_id() const { return map_id_; }

@@ -16,6 +16,7 @@ constexpr Duration kChunkTimeout = 10s;
 constexpr Duration kUploadTimeout = 5min;
 // How long a download goes on while no source answers.
 constexpr Duration kPatience = 60s;
+constexpr Duration kTimeToMakeRoom = 45s;
 constexpr Duration kPause = 250ms;
 constexpr size_t kSourcesInRound = 8;
 
@@ -27,6 +28,15 @@ Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std:
     });
   }
   return view;
+}
+
+// A node that lacks the room asks the ingest nodes on its machine to give up old snapshots, which takes a moment.
+Result<pb::UploadMapResponse> upload_chunk(const net::LoopThread& caller, const std::string& url,
+                                           const pb::UploadMapRequest& request) {
+  for (const Instant deadline = BootClock::now() + kTimeToMakeRoom;; std::this_thread::sleep_for(kPause)) {
+    Result<pb::UploadMapResponse> reply = caller.call(url, kUploadMap, request, kUploadTimeout);
+    if (reply || reply.error().code != Code::kResourceExhausted || BootClock::now() > deadline) return reply;
+  }
 }
 
 // Stays with one source for as long as that gives it chunks.
@@ -128,7 +138,7 @@ void upload_map(const net::LoopThread& caller, const std::string& url, const std
     on_progress(static_cast<double>(index) / static_cast<double>(reader.chunk_count()));
     request.set_index(index);
     *request.mutable_chunk() = value_or_fail(reader.read(index));
-    if (value_or_fail(caller.call(url, kUploadMap, request, kUploadTimeout)).complete()) return;
+    if (value_or_fail(upload_chunk(caller, url, request)).complete()) return;
   }
 }
 

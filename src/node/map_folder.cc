@@ -10,6 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kTimeToStage = 5min;
+constexpr Duration kWantLasts = 3s;
 
 // The files that are named after a map and have this extension.
 std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
@@ -71,6 +72,17 @@ void MapFolder::add(const map::Map& map) {
   const std::lock_guard lock{mutex_};
   readers_[map.id()] = std::make_shared<ChunkReader>(file_of(map.id()));
   library_.add(map);
+}
+
+void MapFolder::note_want(const NoRoom& want) {
+  const std::lock_guard lock{mutex_};
+  room_wanted_ = want.bytes;
+  wanted_until_ = BootClock::now() + kWantLasts;
+}
+
+uint64_t MapFolder::room_wanted() const {
+  const std::lock_guard lock{mutex_};
+  return BootClock::now() < wanted_until_ ? room_wanted_ : 0;
 }
 
 bool MapFolder::reopen(const std::string& map_id) {

@@ -28,6 +28,9 @@ class MapFolder {
   // Where to write a map that is arriving. Pass it to add() once it is there.
   std::filesystem::path place_for(const std::string& map_id) const;
   void add(const map::Map& map);
+  // A map could not be written. The want lapses within seconds, unless it is noted again.
+  void note_want(const NoRoom& want);
+  uint64_t room_wanted() const;
   // Opens a map that an earlier start has left, if there is one. A damaged file is removed. Returns whether the
   // library has the map.
   bool reopen(const std::string& map_id);
@@ -42,6 +45,8 @@ class MapFolder {
   map::Library library_;
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<ChunkReader>> readers_;
+  uint64_t room_wanted_ = 0;
+  Instant wanted_until_;
 };
 
 }  // namespace kestrel::node

@@ -46,6 +46,7 @@ MapKeeper::MapKeeper(MapFolder& folder, const cluster::Directory& directory,
 void MapKeeper::add_to(cluster::pb::Report& report) const {
   const cluster::pb::Maps& maps = *report.mutable_maps() = known_maps();
   for (const std::string& id : folder_.library().ids()) report.add_maps_held(id);
+  report.set_room_wanted(folder_.room_wanted());
   const std::lock_guard lock{mutex_};
   report.mutable_shapes()->Add(shapes_.begin(), shapes_.end());
   report.set_fetching(fetching_);
@@ -160,6 +161,9 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
   try {
     folder_.add(download_map(caller_, {folder_.place_for(map_id), map_id, sources, go_on}));
     spdlog::info("map {} has been fetched", map_id);
+  } catch (const NoRoom& want) {
+    folder_.note_want(want);
+    return error(want.code(), "{}", want.what());
   } catch (const Failure& failure) {
     if (failure.code() != Code::kCanceled) return error(failure.code(), "{}", failure.what());
   }

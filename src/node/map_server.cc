@@ -34,6 +34,9 @@ Result<pb::UploadMapResponse> MapServer::take(const pb::UploadMapRequest& reques
   uploader_heard_ = scope_.now();
   try {
     if (!folder_.reader_of(request.map())) append_to_upload(request);
+  } catch (const NoRoom& want) {
+    folder_.note_want(want);
+    return error(want.code(), "{}", want.what());
   } catch (const Failure& failure) {
     return error(failure.code(), "{}", failure.what());
   } catch (const std::filesystem::filesystem_error& failure) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,9 @@ struct ReplicaOptions {
   Budgets budgets;
   // Tells one start from another. 0 draws one; a simulation sets it.
   uint64_t random_seed = 0;
+  // The free space that something else on this disk is waiting for. Old snapshots give way to it, if that is enough.
+  // It is asked on the replica's loop.
+  std::function<uint64_t()> room_wanted = [] { return uint64_t{0}; };
 };
 
 }  // namespace kestrel::store

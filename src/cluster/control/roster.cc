@@ -64,6 +64,7 @@ Result<> Roster::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
   member.report = heartbeat.report();
   if (member.report.maps_held().empty()) member.report.add_maps_held(heartbeat.map());
   for (const std::string& id : member.report.maps_held()) member.node.add_maps(key_of_map(id).value);
+  member.node.set_room_wanted(member.report.room_wanted());
   tidy_regions(member.report, key_of_map(heartbeat.map()));
   note_maps(member.report);
   member.start = heartbeat.start();

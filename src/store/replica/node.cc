@@ -228,7 +228,9 @@ void Node::trim() {
   const auto has_less_than = [this](uint64_t reserves) {
     return free_bytes_ < reserves * options_.budgets.reserve_bytes;
   };
-  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); }, has_less_than(3));
+  const uint64_t wanted = options_.room_wanted();
+  const bool can_make_room = free_bytes_ < wanted && wanted <= free_bytes_ + blobs_.bytes();
+  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); }, has_less_than(3) || can_make_room);
   logs_.trim(has_less_than(2));
   blobs_.trim(catalog_.named_blobs());
 }

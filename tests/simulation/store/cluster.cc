@@ -109,7 +109,8 @@ void StoreCluster::add_node(size_t seed_count) {
   Node& node = nodes_.emplace_back(Node{FaultyDisk{world_}});
   node.machine = &world_.add_machine(url_of(nodes_.size() - 1), [this, &node, seed_count](Machine& machine) {
     node.disk.attach(machine);
-    const store::ReplicaOptions options{machine.url(), urls(first_nodes(seed_count)), budgets_, world_.random()() | 1};
+    const store::ReplicaOptions options{machine.url(), urls(first_nodes(seed_count)), budgets_, world_.random()() | 1,
+                                        [&node] { return node.room_wanted; }};
     auto replica = std::make_shared<store::Replica>(machine, machine.router(), node.disk, options);
     replica->on_committed([this](const store::ManifestPtr& manifest) { history_.saw_committed(*manifest); });
     return replica;

@@ -24,6 +24,7 @@ class StoreCluster {
     // Its disk has been harmed, and it has not counted since.
     bool lost = false;
     bool has_counted = false;
+    uint64_t room_wanted = 0;
   };
 
   // Makes a cluster of the first `members` nodes. The spares stay blank.

@@ -303,6 +303,22 @@ TEST_F(StoreStory, ASmallDiskGivesUpOldSnapshotsAndRefusesNoBatch) {
   EXPECT_TRUE(history > 4min && history < 7min) << to_seconds(history);
 }
 
+TEST_F(StoreStory, OldSnapshotsGiveWayToAMapButOnlyIfThatIsEnough) {
+  begin(3, 0, {.reserve_bytes = 10'000});
+  auto& node = cluster_->node(kA);
+  node.disk.set_capacity(100'000);
+  for (SnapshotId id = 1; id <= 120; ++id, wait(5s)) ASSERT_TRUE(commit(seal(id)));
+  const auto full = node.replica().status();
+  ASSERT_GT(full->blob_bytes, 1'000);
+
+  node.room_wanted = 200'000;
+  wait(30s);
+  EXPECT_GT(node.replica().status()->blob_bytes, full->blob_bytes * 3 / 4);
+  node.room_wanted = full->free_bytes + full->blob_bytes * 3 / 4;
+  wait(30s);
+  EXPECT_GE(node.replica().status()->free_bytes, node.room_wanted);
+}
+
 TEST_F(StoreStory, OnASmallDiskOldSnapshotsGiveWayToTheProbesOfAReplay) {
   begin(3, 0, {.reserve_bytes = 10'000});
   for (const size_t node : {kA, kB, kC}) cluster_->node(node).disk.set_capacity(100'000);
