@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "overlay/all_costs.h"
+#include "overlay/cells/cell_tree.h"
 #include "overlay/search.h"
 #include "support/maps.h"
 
@@ -221,6 +222,14 @@ TEST_P(EveryWidth, GridsWithWideCutsAndManyTies) {
     const prepare::BuildOptions options{.region_segments = 600U << seed % 5, .leaf_junctions = 4U << seed % 4};
     Trial{test::make_map(test::grid_network(36, 40), options), seed, 24}.run();
   });
+}
+
+TEST_P(EveryWidth, AGridWhoseCellsHaveFloors) {
+  static const map::Map map = test::make_map(test::grid_network(72, 80), {});
+  const RegionLayout layout{map, RegionId{0}};
+  const std::span<const Cell> cells{layout.tree().cells.get(), layout.tree().cell_count};
+  ASSERT_GE(std::ranges::count_if(cells, &Cell::has_floors), 4);
+  for_each_seed(6, [](uint64_t seed) { Trial{map, seed, 10}.run(); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Overlay, EveryWidth, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
