@@ -35,13 +35,17 @@ client::pb::GetRegionGridResponse grid_of(const map::Map& map) {
 
 }  // namespace
 
-void serve_connect_api(net::Router& router, Front& front) {
+void serve_connect_api(net::Router& router, Front& front, const std::function<bool()>& is_unfit) {
   serve_query(router, client::kMatrix, front);
   serve_query(router, client::kRoute, front);
   serve_query(router, client::kNavigate, front);
+  const auto forward = [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); };
+  // A node or the client library tries the others itself, so no call goes round in a circle.
+  const auto needs_help = [is_unfit](const net::Exchange& exchange) {
+    return !exchange.session().multiplexed && is_unfit();
+  };
   for (const auto& [path, access] : kIngestNodeMethods) {
-    if (router.handles("POST", path)) continue;
-    router.handle_call(path, access, [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); });
+    router.handles("POST", path) ? router.divert(path, needs_help, forward) : router.handle_call(path, access, forward);
   }
   router.handle(client::kGetRegionGrid, [&front](const auto& call) {
     const std::string& id = call.request().map();

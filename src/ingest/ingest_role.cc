@@ -28,7 +28,8 @@ store::ReplicaOptions replica_options(const cluster::Directory& directory, const
 
 struct IngestRole::Parts {
   Parts(const map::Library& maps, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
-      : replica_thread("replica", options.credentials),
+      : reserve_bytes(options.budgets.reserve_bytes),
+        replica_thread("replica", options.credentials),
         pipeline_thread("pipeline", options.credentials),
         disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store")),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
@@ -42,6 +43,7 @@ struct IngestRole::Parts {
     replica_thread.stop();
   }
 
+  const uint64_t reserve_bytes;
   net::LoopThread replica_thread;
   net::LoopThread pipeline_thread;
   std::unique_ptr<store::Disk> disk;
@@ -59,5 +61,10 @@ IngestRole::~IngestRole() = default;
 snapshot::SnapshotPtr IngestRole::newest_snapshot() const { return parts_->pipeline.newest(); }
 
 std::shared_ptr<const store::ReplicaStatus> IngestRole::store_status() const { return parts_->replica.status(); }
+
+bool IngestRole::is_unfit() const {
+  const auto status = store_status();
+  return !status->counts || status->free_bytes < parts_->reserve_bytes || !parts_->pipeline.has_map();
+}
 
 }  // namespace kestrel::ingest

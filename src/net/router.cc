@@ -27,6 +27,12 @@ void Router::handle_call(std::string_view path, Access access, Handler handler) 
   });
 }
 
+void Router::divert(std::string_view path, std::function<bool(const Exchange&)> when, Handler other) {
+  Handler& handler = exact_.at(std::string{path}).front().handler;
+  handler = [usual = std::move(handler), when = std::move(when),
+             other = std::move(other)](const ExchangePtr& exchange) { (when(*exchange) ? other : usual)(exchange); };
+}
+
 bool Router::handles(std::string_view verb, std::string_view path) const { return find(verb, path).has_value(); }
 
 std::optional<Access> Router::access_of(std::string_view verb, std::string_view path) const {

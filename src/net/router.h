@@ -44,6 +44,9 @@ class Router {
     });
   }
 
+  // Gives `other` those calls of a method, which has a handler already, for which `when` holds.
+  void divert(std::string_view path, std::function<bool(const Exchange&)> when, Handler other);
+
   bool handles(std::string_view verb, std::string_view path) const;
   std::optional<Access> access_of(std::string_view verb, std::string_view path) const;
 

@@ -89,7 +89,7 @@ Node::Node(NodeOptions options)
   }
   map_keeper_.emplace(map_folder_, directory_, [this] { return newest_heard(); }, options.server.credentials);
   front_.emplace(map_folder_.library(), loops_, directory_, query_ ? &*query_ : nullptr);
-  api::serve_connect_api(router_, *front_);
+  api::serve_connect_api(router_, *front_, [this] { return ingest_->is_unfit(); });
   api::osrm::serve(router_, *front_);
   live_map_.emplace([this] { return front_->served_map(); }, router_,
                     web::LiveMapOptions{directory_.self().url(), options.server.credentials, options.simulator_url});

@@ -33,9 +33,9 @@ class TwoMaps(ClusterTest):
     def matrix(self, url=None):
         return self.call("Matrix", {"sources": self.middles, "targets": self.middles[:2]}, url)
 
-    def push(self):
+    def push(self, url=None):
         probes = [{"driver": str(at), "unixMs": int(time.time() * 1000), **at} for at in self.middles[:2]]
-        return self.call("PushProbes", {"probes": probes})["receipt"]
+        return self.call("PushProbes", {"probes": probes}, url)["receipt"]
 
     def wait_until_covered(self, receipt):
         wait_for("the batch", lambda: self.call("CheckReceipt", {"receipt": receipt}).get("snapshotId"))
@@ -167,6 +167,23 @@ class WithTheOldMapLost(TwoMaps):
         wait_for("the complaint", lambda: f"no node has map {self.old}" in run("status", "--url", self.url).stdout)
         self.tool("map", "stage", self.next_map)
         self.tool("map", "switch", "--force")
+        self.wait_until_all_serve(self.new)
+
+
+class WithOneNodeUnfit(TwoMaps):
+    def test_an_ingest_node_that_cannot_get_the_map_says_why_and_passes_pushes_on(self):
+        unfit = self.node("ingest-2")
+        folder = Path(unfit["data"], "maps")
+        shutil.rmtree(folder)
+        folder.write_text("not a folder")
+        done = run("map", "stage", self.next_map, "--url", self.url, "--timeout", 0)
+        self.assertIn("the cluster goes on", done.stderr)
+        wait_for("the complaint", lambda: "ingest-2: it cannot get a map" in self.tool("status"))
+        self.tool("map", "switch")
+        wait_for("it to hear of the switch", lambda: get(unfit["url"] + "/ready")[0] == 503)
+        self.wait_until_covered(self.push(unfit["url"]))
+
+        folder.unlink()
         self.wait_until_all_serve(self.new)
 
 

@@ -18,6 +18,9 @@ class Intake {
   Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
          const snapshot::Peers& peers, const snapshot::Bulletin& bulletin);
 
+  // Whether it knows and has the map to pack batches by. Any thread.
+  bool has_map() const { return packing().has_value(); }
+
  private:
   // The map by whose regions batches are packed.
   struct Packing {
