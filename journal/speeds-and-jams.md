@@ -57,7 +57,21 @@ Downtown a reported speed is off by 1 m/s, which is the creep itself, and a minu
 A test on the pooled speeds of all cars in a street might do better, and was not built. With fixes 30 s apart, the third
 driver has sent one fix from inside the jam when the 30 s are up, and one slow fix is also what a red light gives.
 
-On Malta, 0.28 of the 0.74% of false jams are there with no live traffic too, so they are not the estimator's.
+## Five seeds are too few for false jams
+
+When the importer changed which service roads are open, Malta's false jams rose by two thirds. We suspected a change to
+the estimator that was made at the same time. But the estimator changed nothing, and over more seeds nor did the
+importer: a map with other segment ids draws other drivers and other jams from the same seed, and a run's figure lies
+anywhere from 0 to 2.3%.
+
+| False jams on Malta | Map built by 0.1.0 | By 0.2.0 |
+|---|---|---|
+| Seeds 200 to 204, the estimator of 0.1.0 | 0.74% | 1.25% |
+| The same, that of 0.2.0 | 0.73% | 1.25% |
+| Seeds 205 to 219, that of 0.2.0 | 0.77% | 0.63% |
+
+Porto moved across two targets, probably for the same reason: from 0.41% false jams to 0.52%, and from 99.5% of jams shown within 120 s to all.
+On Malta's first five seeds, 0.27% are there with no live traffic too, so those are not the estimator's.
 
 ## What was learned from the simulator
 
