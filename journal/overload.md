@@ -45,6 +45,9 @@ packets of both, took all the CPU.
   refusals while they staged, with no retry since hedges had spent the budget. Hedges now leave a reserve.
 - Lateness counts from the quickest answer ever seen, and never cuts the window below 32. Otherwise a distant client
   would be throttled for its distance.
+- Lateness must last 400 ms before it makes the first cut. At first it cut at once, and a client that was opening its TLS
+  connections, or had itself stalled, failed calls on an idle cluster: 153 and 212 after three pauses of 80 ms, and now
+  none. The figures above are from before this change.
 - The window ends 10 s after its last cut. At first it lasted for as long as it held calls back, so a client that sent
   500 calls in each burst needed 500 bursts to get out of it.
 

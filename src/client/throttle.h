@@ -34,6 +34,7 @@ class Throttle {
   double limit_ = 1;
   // Of the last few dozen calls, those that were late or refused.
   double bad_share_ = 0;
+  Instant last_well_ = Instant::min();  // When that share was last small.
   Instant last_cut_ = Instant::min();
   Instant last_held_back_ = Instant::min();
 };

@@ -48,6 +48,15 @@ TEST_F(Throttling, CostsNoCallAfterASingleStall) {
   }
 }
 
+TEST_F(Throttling, LimitsForLatenessOnlyOnceItLasts) {
+  for (int turn = 0; turn < 4; ++turn) {
+    ASSERT_EQ(admitted_of(300), 300);
+    end(300, Outcome::kLate, 100ms);
+  }
+  end(admitted_of(300), Outcome::kLate, 100ms);
+  EXPECT_LT(admitted_of(300), 300);
+}
+
 TEST_F(Throttling, CostsAModestClientNoCallHoweverLateItsAnswersAre) {
   for (int turn = 0; turn < 100; ++turn) {
     ASSERT_EQ(admitted_of(30), 30);
