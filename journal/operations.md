@@ -55,3 +55,31 @@ is derived from the secret, in a header that a plain etcd ignores.
 
 CLI11 2.1, as in Debian 12, reads files only for the top command. toml++ parses the file, and its values go through
 CLI11's own options, so there is one list of names, defaults and checks.
+
+## Following the docs as a new operator
+
+We ran the guide's commands, cut from the page, in five `systemd-nspawn` containers with systemd 252 and a network
+namespace each, and then on five VMs. The VMs had no systemd, so a shell function ran the units' `ExecStart` lines.
+
+| What got in the way | What we did |
+|---|---|
+| The recipe had no TLS, and no page said how to make certificates | It now has both, with the three tokens |
+| `systemctl restart` returns before the node is ready, and nothing said how to upgrade | The guide has the loop. `Type=notify` was no answer: a blank ingest node is not ready until `init`, which comes after it starts |
+| Changing `http` to `https` left all ingest nodes waiting, since each is known by its URL | The guide has a way by `members set`. It kept the overrides, but a client with an `http` URL failed once that host had changed |
+| `systemd-analyze security` scored the units 8.3, "exposed" | No capabilities, devices or rare system calls: 3.2 |
+| `listen = 8470` meant host 8470, port 80 | A port alone is refused |
+| A stale `KESTREL_TOKEN_FILE` stopped every command, even `node`. CLI11 checks the environment for all subcommands | The file is checked when it is read |
+| A .deb made on Debian 13 would have claimed to run on 12 | It asks for the builder's C library |
+| A node that held two maps would have given its regions' series twice | It adds them up |
+| The limit on connections had been tried only without TLS. With it each takes 70 kB | Stated. 16,384 of them do not fit the tests' cap of 1.5 GiB |
+| The first snapshot after a switch had 49 to 70 of 144,000 segments over three times slower than the one before, against 3 to 11 otherwise | It comes with any new owner: see [traffic](../docs/traffic.md). After the fix there, 17 and 18 |
+| On the VMs, `kestrel load` failed 170 to 353 calls as it started | The client's [window](overload.md) took its own TLS handshakes for an overload. We first blamed the tools that started beside it, but starting them apart changed nothing. On one machine it never showed |
+
+With two of three ingest nodes stopped, Prometheus fired `KestrelNoMajority` after 33 s and `KestrelSnapshotOld` after
+114 s. They cleared 8 s and 18 s after the nodes were started again.
+
+Grafana was not to be had. The dashboard was checked against the types of `@grafana/schema` 13, which found that its panels
+lacked `overrides`, and its queries were run over that outage.
+
+Two things are left. With no token, `kestrel map stage` asks for the query token, which its first call needs, and only then
+for the admin's. And a client that starts cold under TLS and load has taken up to 280 ms for its first calls.
