@@ -124,7 +124,8 @@ net::Task<Result<>> Publisher::publish(size_t number) {
   const Result<pb::Manifest> manifest = co_await enter_orders(std::move(begun));
   if (!manifest) co_return error_of(manifest);
 
-  const auto sealing = orders_->order(seal_requests(*basis, *manifest, next_map(*manifest)), seal_patience());
+  const auto sealing = orders_->order(seal_requests(*basis, *manifest, next_map(*manifest)), seal_patience(),
+                                      SealOrders::Haste::kPromised);
   Result<Snapshot> switched = co_await try_switch(*basis, *manifest);
   if (switched) {
     const Result<> committed = co_await commit(std::move(*switched));
@@ -168,7 +169,8 @@ net::Task<Result<Snapshot>> Publisher::try_switch(const Basis& basis, const pb::
   if (!next_orders_) next_orders_ = std::make_unique<SealOrders>(scope_.loop(), views_, peers_, period_);
   // Until then, waiting for these seals would only delay the served map's.
   const bool is_due = is_accepted || (view->is_ready_for(key_of_map(next_id)) && next_orders_->all_have_started());
-  const auto sealing = next_orders_->order(std::move(requests), seal_patience() * 3 / 2);
+  const auto sealing = next_orders_->order(std::move(requests), seal_patience() * 3 / 2,
+                                           is_accepted ? SealOrders::Haste::kPromised : SealOrders::Haste::kCanWait);
   if (is_due) co_await sealing;
   if (!is_accepted && !(is_due && next_orders_->all_are_met())) {
     co_return error(Code::kUnavailable, "map {} is not ready", next_id);

@@ -21,6 +21,9 @@ constexpr Duration kOwnerPatience = 7s;
 constexpr Duration kRegionPatience = 15s;
 // An owner that advances but is this far behind gets help too.
 constexpr Duration kFarBehind = 30s;
+// The regions that are adopted at once from owners that answer, before any adopter has caught up.
+constexpr int kFirstAdopters = 3;
+constexpr int kMostBackOff = 2;
 // At the start the first view is usually only a moment away.
 constexpr Duration kWaitForFirstView = 1500ms;
 // With nothing new to cover, an owner shows progress by having been complete this recently.
@@ -34,7 +37,7 @@ SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const 
   scope_.every(200ms, [this] { start_new_owners(); });
 }
 
-net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience) {
+net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste) {
   if (const MapKey map = key_of_map(requests.front().map()); std::exchange(map_, map) != map) reset();
   regions_.resize(requests.size(), Region{.advanced = scope_.now()});
   ++round_;
@@ -44,7 +47,7 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     regions_[id].request = std::move(requests[id.value]);
     regions_[id].awaited = 0;
     follow_view(id, *view);
-    choose_adopter(id);
+    choose_adopter(id, haste);
     if (!needs_former_owner(regions_[id])) regions_[id].former = {};
     ask(id, &Region::owner);
     ask(id, &Region::adopter);
@@ -118,32 +121,58 @@ bool SealOrders::follow_view(RegionId id, const cluster::ClusterView& view) {
   return true;
 }
 
-void SealOrders::choose_adopter(RegionId id) {
+void SealOrders::choose_adopter(RegionId id, Haste haste) {
   Region& region = regions_[id];
-  Worker& adopter = region.adopter;
-  if (!needs_adopter(region)) {
-    if (!adopter.url.empty()) spdlog::info("region {} goes back to {}", id, region.owner.url);
-    adopter = {};
+  const bool adopted = !region.adopter.url.empty();
+  const bool is_lost = is_owner_lost(region);
+  if (!is_lost && !is_owner_slow(region)) {
+    if (adopted) spdlog::info("region {} goes back to {}", id, region.owner.url);
+    region.adopter = {};
+    region.failed_adoptions = 0;
     return;
   }
   const std::vector<std::string> lively = peers_.lively();
-  const bool adopter_works = std::ranges::count(lively, adopter.url) != 0 && !adopter.failed &&
-                             scope_.now() - adopter.advanced < period_ + kRegionPatience;
-  if (adopter_works || lively.empty()) return;
-  adopter = hire(lively[(id.value + region.adoptions++) % lively.size()]);
-  spdlog::info("region {} is adopted by {}", id, adopter.url);
+  const bool hires =
+      adopted ? should_replace_adopter(region, lively) : is_lost || (haste == Haste::kPromised && can_start_adopter());
+  if (!hires || lively.empty()) return;
+  region.failed_adoptions = adopted && !region.adopter.has_been_current ? region.failed_adoptions + 1 : 0;
+  region.adopter = hire(lively[(id.value + region.adoptions++) % lively.size()]);
+  spdlog::info("region {} is adopted by {}", id, region.adopter.url);
 }
 
-bool SealOrders::needs_adopter(const Region& region) const {
+bool SealOrders::is_owner_lost(const Region& region) const {
+  const Instant now = scope_.now();
+  if (region.owner.url.empty()) {
+    return !region.adopter.url.empty() || region.offer || now - region.advanced > kWaitForFirstView;
+  }
+  const auto heard = owners_heard_.find(region.owner.url);
+  return heard != owners_heard_.end() && now - heard->second > kOwnerSilent;
+}
+
+bool SealOrders::is_owner_slow(const Region& region) const {
   const Instant now = scope_.now();
   const Worker& owner = region.owner;
-  const bool adopted = !region.adopter.url.empty();
-  if (owner.url.empty()) return adopted || region.offer || now - region.advanced > kWaitForFirstView;
-  if (adopted && !owner.has_advanced) return true;
-  const auto heard = owners_heard_.find(owner.url);
-  if (heard != owners_heard_.end() && now - heard->second > kOwnerSilent) return true;
+  if (owner.url.empty()) return false;
+  if (!region.adopter.url.empty() && !owner.has_advanced) return true;
   return now - owner.advanced > period_ + kOwnerPatience || now - region.advanced > period_ + kRegionPatience ||
          now - owner.caught_up > period_ + kFarBehind;
+}
+
+// Each adopter that has caught up lets another start, so their number doubles for as long as they do.
+bool SealOrders::can_start_adopter() const {
+  int room = kFirstAdopters;
+  for (const Region& region : regions_) {
+    if (!region.adopter.url.empty()) room += region.adopter.has_been_current ? 1 : -1;
+  }
+  return room > 0;
+}
+
+// The next one starts from nothing, so one that is only slow gets more time with each that was.
+bool SealOrders::should_replace_adopter(const Region& region, const std::vector<std::string>& lively) const {
+  const Worker& adopter = region.adopter;
+  const Duration patience = (period_ + kRegionPatience) * (1 + std::min(region.failed_adoptions, kMostBackOff));
+  return std::ranges::count(lively, adopter.url) == 0 || (adopter.failed && !adopter.timed_out) ||
+         scope_.now() - adopter.advanced >= patience;
 }
 
 bool SealOrders::needs_former_owner(const Region& region) {
@@ -166,6 +195,7 @@ void SealOrders::ask(RegionId id, Worker Region::* role) {
     if (!reply && !worker.failed && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failed = !reply;
+    worker.timed_out = !reply && reply.error().code == Code::kDeadlineExceeded;
     const bool advanced =
         reply && take_offer(region, worker, {reply->seal(), from_ages(reply->ages(), sent).complete_as_of, sent, round},
                             at_least);

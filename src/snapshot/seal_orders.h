@@ -25,14 +25,20 @@ struct Offer {
 // the view names, and also from an ingest node for as long as that one is missing, silent, stuck or far behind. The
 // owner before it is asked too, until it has caught up.
 //
+// An adopter replays the logs, which loads the store. If that is why the owner is slow, adopting makes more owners
+// slow. So regions are taken from owners that answer only a few at a time, and faster as that is seen to help.
+//
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class SealOrders {
  public:
+  // Seals of a map that is not served yet are under no promise, so a slow owner is simply waited for.
+  enum class Haste { kPromised, kCanWait };
+
   SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period);
 
   // Sends one request for each region of one map. The result is set when all have been met or have failed, or after
   // `patience`. A seal that comes later is there for the next round.
-  net::Future<std::monostate> order(std::vector<pb::SealRequest> requests, Duration patience);
+  net::Future<std::monostate> order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste);
   // The furthest new seal of a region, if one covers `at_least`. It stays until a later one comes, or it is too old.
   std::optional<Offer> best(RegionId region, const store::Coverage& at_least) const;
   // Whether every region has been sealed at some time; and whether each has a seal that meets its latest request.
@@ -48,6 +54,7 @@ class SealOrders {
     uint64_t number = 0;
     bool asking = false;
     bool failed = false;
+    bool timed_out = false;
     bool has_advanced = false;
     // It has once sealed all that there was.
     bool has_been_current = false;
@@ -63,6 +70,8 @@ class SealOrders {
     // Has no URL unless the region is being handed over.
     Worker former;
     size_t adoptions = 0;
+    // Adopters in a row that were given up on.
+    int failed_adoptions = 0;
     Instant advanced;
     std::optional<Offer> offer;
     // The round waits for this many of its calls, or for one that advances.
@@ -74,8 +83,11 @@ class SealOrders {
   Worker hire(std::string url);
   // Returns whether the owner has changed.
   bool follow_view(RegionId id, const cluster::ClusterView& view);
-  void choose_adopter(RegionId id);
-  bool needs_adopter(const Region& region) const;
+  void choose_adopter(RegionId id, Haste haste);
+  bool is_owner_lost(const Region& region) const;
+  bool is_owner_slow(const Region& region) const;
+  bool can_start_adopter() const;
+  bool should_replace_adopter(const Region& region, const std::vector<std::string>& lively) const;
   static bool needs_former_owner(const Region& region);
   void ask(RegionId id, Worker Region::* role);
   bool take_offer(Region& region, Worker& worker, Offer offer, const store::Coverage& at_least);

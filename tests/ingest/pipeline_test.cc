@@ -116,6 +116,25 @@ TEST_P(PipelineTest, IngestNodesAdoptWhatNoTrafficNodeAdvancesAndGiveItBack) {
   EXPECT_EQ(sealed_by_traffic_nodes(), regions());
 }
 
+TEST_P(PipelineTest, IngestNodesAdoptFromOwnersThatAnswerButAreStuck) {
+  for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].delay = 1h;
+  EXPECT_LT(wait_in_next_minute(), 40);
+  EXPECT_EQ(sealed_by_traffic_nodes(), 0);
+}
+
+TEST_P(PipelineTest, AdoptionDoesNotPileOnWhenEveryNodeIsSlow) {
+  ASSERT_GT(regions(), 3);
+  for (auto& [machine, jobs] : cluster_.jobs) jobs = {.delay = 50s};
+  run_for(50s);
+  size_t replays = 0;
+  for (const Machine* node : cluster_.ingest) replays += cluster_.jobs[node].started;
+  EXPECT_LE(replays, 6) << "three adopters, each replaced once";
+  for (auto& [machine, jobs] : cluster_.jobs) jobs.delay = 0s;
+  run_for(1min);
+  EXPECT_LT(wait_in_next_minute(), 9);
+  EXPECT_EQ(sealed_by_traffic_nodes(), regions());
+}
+
 TEST_P(PipelineTest, AnotherNodePublishesWhileThePublisherIsPaused) {
   Machine& paused = cluster_.publisher();
   paused.pause();

@@ -26,12 +26,16 @@ Coordinate along_street(double metres) { return Plane{Coordinate::from_degrees(1
 
 class SimulatedWorkers final : public Workers {
  public:
-  explicit SimulatedWorkers(Machine& machine) : machine_(machine) {}
+  SimulatedWorkers(Machine& machine, SimulatedCluster& cluster) : machine_(machine), jobs_(cluster.jobs[&machine]) {}
   int threads() const override { return 1; }
-  void start(Callback<void()> job) override { machine_.after(machine_.world().between(1ms, 50ms), std::move(job)); }
+  void start(Callback<void()> job) override {
+    ++jobs_.started;
+    machine_.after(jobs_.delay + machine_.world().between(1ms, 50ms), std::move(job));
+  }
 
  private:
   Machine& machine_;
+  SimulatedCluster::Jobs& jobs_;
 };
 
 template <typename Program, typename... Args>
@@ -51,7 +55,7 @@ struct SimulatedCluster::IngestNode {
       : maps(cluster.wrong_maps.contains(machine.url()) ? cluster.wrong_maps.at(machine.url()) : map()),
         replica(machine, machine.router(), (disk.attach(machine), disk),
                 {.url = machine.url(), .seeds = cluster.ingest_urls_, .random_seed = cluster.world.random()()}),
-        workers(machine),
+        workers(machine, cluster),
         pipeline(machine, machine.router(), maps, replica, workers, cluster.views_,
                  {machine.url(), cluster.ingest_urls_}) {
     maps.add(next_map());
@@ -67,7 +71,7 @@ struct SimulatedCluster::IngestNode {
 struct SimulatedCluster::TrafficNode {
   TrafficNode(Machine& machine, SimulatedCluster& cluster)
       : store(machine, cluster.ingest_urls_),
-        workers(machine),
+        workers(machine, cluster),
         owners(machine, machine.router(), maps, store, workers, machine.url()) {
     maps.add(next_map());
   }

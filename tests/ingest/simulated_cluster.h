@@ -22,6 +22,12 @@ class SimulatedCluster {
     Duration lateness{0};
   };
 
+  // One node's workers.
+  struct Jobs {
+    Duration delay{0};
+    size_t started = 0;
+  };
+
   // Returns once the cluster is initialized.
   explicit SimulatedCluster(uint64_t seed, size_t ingest_count = 3);
   ~SimulatedCluster() { world.shut_down(); }
@@ -62,6 +68,7 @@ class SimulatedCluster {
   simulation::Machine* query = nullptr;
   // By URL: the ingest nodes that have been given the wrong map for their next start.
   std::map<std::string, map::Map> wrong_maps;
+  std::map<const simulation::Machine*, Jobs> jobs;
   Traffic drivers;
   History history;
 
