@@ -3,6 +3,7 @@
 import http.client
 import itertools
 import json
+import select
 import time
 from http.cookies import SimpleCookie
 from urllib.parse import urlsplit
@@ -11,6 +12,8 @@ from record import Call
 
 # A node gives up on a call after 3 s.
 TIMEOUT_S = 4
+# A connection that has been idle for longer is not used again: its node may have lost power and started anew.
+IDLE_S = 10
 
 call_ids = itertools.count()
 # Nodes whose latest call got no reply. Clients that choose their node pass them over, or a frozen one would stall all.
@@ -27,7 +30,7 @@ class Caller:
     def __init__(self, name, nodes, log, token, random, carrier=None):
         self.name, self.nodes, self.random = name, nodes, random
         self._log, self._token, self._carrier = log, token, carrier
-        self._connections, self._connection_ids = {}, {}
+        self._connections, self._connection_ids, self._last_used = {}, {}, {}
         self._cookies = SimpleCookie()
         self._newest = 0
 
@@ -46,6 +49,7 @@ class Caller:
         node = node or self.any_node()
         if self._carrier == "minSnapshot":
             request = {**request, "minSnapshot": str(self._newest)}
+        self._drop_stale_connection(node)
         call_id, sent = next(call_ids), time.time()
         floor = self.name if self._carrier else f"connection {self._connection_ids.setdefault(node, call_id)}"
         code, reply, header = self._exchange(node, method, request)
@@ -57,6 +61,15 @@ class Caller:
         if self._log:
             self._log.add(call)
         return call
+
+    def _drop_stale_connection(self, node):
+        """As HTTP libraries do, so that a restart which is long over does not fail the next call."""
+        if connection := self._connections.get(node):
+            closed = select.poll()
+            closed.register(connection.sock, select.POLLIN)
+            if closed.poll(0) or time.time() > self._last_used[node] + IDLE_S:
+                self._hang_up(node)
+        self._last_used[node] = time.time()
 
     def _headers(self):
         headers = {"Content-Type": "application/json"}
