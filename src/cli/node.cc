@@ -73,6 +73,8 @@ void add_timing(CLI::App& app, node::NodeOptions& node) {
 }
 
 void add_budgets(CLI::App& app, store::Budgets& budgets) {
+  // Each region that replays walks all the batches, and from the disk a few dozen of those overload the node.
+  budgets.cache_bytes = std::max(budgets.cache_bytes, usable_memory_bytes() / 8);
   const auto add_size = [&app](const std::string& name, uint64_t& bytes, const std::string& help) {
     app.add_option(name, bytes, help)
         ->transform(CLI::AsSizeValue{/*kb_is_1000=*/true})
