@@ -44,7 +44,9 @@ then went to last week's map. Now it is only a version that outvotes the last sw
 ## What went wrong
 
 - **The first map had one copy.** Replacing or deleting the `--map` file and restarting everything left no node with the
-  served map. It is now hard-linked into the data folder, and a forced switch can start from free flow.
+  served map. A hard link into the data folder seemed free, until the fault that damages one node's folder garbled the
+  link, and with it the map of every node on the machine. Now the file can be staged again, a node starts from any map
+  that it has fetched, and a forced switch starts from free flow.
 - **Evidence is kept for three snapshots.** An owner fetched it after its set-up had queued for a worker, and on a busy
   node could have missed it every time. It now fetches first.
 - **Every switch added to the heap.** Anonymous memory in MB at 2 M segments and 300,000 drivers, at rest:

@@ -41,11 +41,6 @@ MapFolder::MapFolder(const fs::path& initial, fs::path folder)
     : folder_(std::move(folder)), library_(map::Map::open(initial)) {
   readers_[library_.initial().id()] = std::make_shared<ChunkReader>(initial);
   for (const fs::path& draft : files_in(folder_, ".partial")) fs::remove(draft);
-  // So that the map outlasts its file's being replaced or removed. A copy would cost every node the map's size, and the
-  // node works without either.
-  std::error_code on_another_disk;
-  fs::create_directories(folder_, on_another_disk);
-  fs::create_hard_link(fs::canonical(initial), file_of(library_.initial().id()), on_another_disk);
 }
 
 std::optional<fs::path> MapFolder::any_map_in(const fs::path& folder) {

@@ -140,18 +140,24 @@ class ThroughLosses(TwoMaps):
             shutil.rmtree(node["data"])
             self.start(node)
         self.wait_until_all_serve(self.new)
-        kept = Path(frozen["data"], "maps", f"{self.new}.map")
-        wait_for("the copy", kept.exists)
-
         everyone = [node for node in self.nodes if node["role"] != "etcd"]
+        copies = {node["name"]: Path(node["data"], "maps", f"{self.new}.map") for node in everyone}
+        wait_for("the copies", lambda: all(copy.exists() for copy in copies.values()))
+
         for node in everyone:
             self.kill(node)
-        self.map.unlink()
-        kept.write_bytes(kept.read_bytes()[:-1000])
+        put_away = self.map.rename(self.folder / "put-away.map")
+        os.truncate(copies[frozen["name"]], 1000)
         for node in everyone:
-            self.start(node)
+            if node is not frozen:
+                self.start(node)
+        # With no sound map at all, it needs a cluster to start from.
+        wait_for("the others", lambda: get(self.url + "/ready")[0] == 200)
+        self.start(frozen)
         self.wait_until_all_serve(self.new)
-        self.tool("map", "rollback")
+        self.assertIn(f"no live node has map {self.old}", run("map", "rollback", "--url", self.url).stderr)
+        self.tool("map", "stage", put_away)
+        self.tool("map", "switch")
         self.wait_until_all_serve(self.old)
 
 
@@ -160,7 +166,6 @@ class WithTheOldMapLost(TwoMaps):
         everyone = [node for node in self.nodes if node["role"] != "etcd"]
         for node in everyone:
             self.kill(node)
-            shutil.rmtree(Path(node["data"], "maps"))
         shutil.copy(self.next_map, self.map)
         for node in everyone:
             self.start(node)
@@ -174,7 +179,6 @@ class WithOneNodeUnfit(TwoMaps):
     def test_an_ingest_node_that_cannot_get_the_map_says_why_and_passes_pushes_on(self):
         unfit = self.node("ingest-2")
         folder = Path(unfit["data"], "maps")
-        shutil.rmtree(folder)
         folder.write_text("not a folder")
         done = run("map", "stage", self.next_map, "--url", self.url, "--timeout", 0)
         self.assertIn("the cluster goes on", done.stderr)
