@@ -75,15 +75,31 @@ std::span<const RegionId> RegionGrid::near(Coordinate place) const {
 
 std::vector<RegionId> RegionGrid::overlapping(const RegionGrid& other, RegionId region) const {
   std::set<RegionId> found;
+  for (const std::span<const RegionId> near : regions_around(other, region)) found.insert(near.begin(), near.end());
+  return {found.begin(), found.end()};
+}
+
+// Places with the fewest regions to choose from decide first.
+std::vector<RegionId> RegionGrid::covering(const RegionGrid& other, RegionId region) const {
+  std::vector<std::span<const RegionId>> places = regions_around(other, region);
+  std::ranges::stable_sort(places, {}, [](std::span<const RegionId> near) { return near.size(); });
+  std::set<RegionId> chosen;
+  for (const std::span<const RegionId> near : places) {
+    const bool is_covered = std::ranges::any_of(near, [&](RegionId one) { return chosen.contains(one); });
+    if (!is_covered && !near.empty()) chosen.insert(near.front());
+  }
+  return {chosen.begin(), chosen.end()};
+}
+
+std::vector<std::span<const RegionId>> RegionGrid::regions_around(const RegionGrid& other, RegionId region) const {
+  std::vector<std::span<const RegionId>> places;
   for (const Run& wanted : other.runs_) {
     if (std::ranges::count(other.regions_of(wanted), region) == 0) continue;
     const std::span<const Run> runs = runs_in(wanted.row);
     auto run = std::ranges::lower_bound(runs, wanted.first_column, {}, &Run::last_column);
-    for (; run != runs.end() && run->first_column <= wanted.last_column; ++run) {
-      found.insert(regions_of(*run).begin(), regions_of(*run).end());
-    }
+    for (; run != runs.end() && run->first_column <= wanted.last_column; ++run) places.push_back(regions_of(*run));
   }
-  return {found.begin(), found.end()};
+  return places;
 }
 
 std::span<const RegionGrid::Run> RegionGrid::runs_in(int row) const {

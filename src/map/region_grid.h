@@ -48,8 +48,12 @@ class RegionGrid {
 
   // The regions of this grid, ascending, that are near some place that `region` of another map's grid is near too.
   std::vector<RegionId> overlapping(const RegionGrid& other, RegionId region) const;
+  // Few of those, but at least one near each such place. Together they get every probe that `region` would.
+  std::vector<RegionId> covering(const RegionGrid& other, RegionId region) const;
 
  private:
+  // What near() gives at the places that `region` of the other grid is near.
+  std::vector<std::span<const RegionId>> regions_around(const RegionGrid& other, RegionId region) const;
   std::span<const Run> runs_in(int row) const;
   std::span<const RegionId> regions_of(const Run& run) const {
     return std::span{regions_}.subspan(run.first_region, run.region_count);

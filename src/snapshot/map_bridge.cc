@@ -42,7 +42,7 @@ store::pb::Selection MapBridge::selection(const pb::Manifest& manifest, RegionId
 
   const std::string other = next_map(manifest).empty() ? manifest.maps().previous() : std::string{next_map(manifest)};
   const Result<const Sources*> found = sources(manifest.map(), region, other);
-  if (found) add_overlap(stored_key(manifest, other), (*found)->all);
+  if (found) add_overlap(stored_key(manifest, other), (*found)->for_probes);
   // The first map's batches include the operators' orders, which are not for owners.
   if (stored_key(manifest) != store::kFirstMap && !(found && other == manifest.maps().first())) {
     add_overlap(store::kFirstMap, IdRange<RegionId>{RegionId{0}, orders_region(manifest)});
@@ -90,8 +90,9 @@ Result<const MapBridge::Sources*> MapBridge::sources(const std::string& map_id, 
   for (const RegionId each : map->regions()) {
     const map::RegionShares shares = map::shares_of(*map, each, *other);
     const auto largest = std::ranges::max_element(shares, {}, [](const auto& share) { return share.second; });
-    table.push_back(
-        {map::regions_overlapping(*other, *map, each), largest == shares.end() ? RegionId{} : largest->first});
+    table.push_back({map::regions_overlapping(*other, *map, each),
+                     other->region_grid().covering(map->region_grid(), each),
+                     largest == shares.end() ? RegionId{} : largest->first});
   }
   return &table[region];
 }

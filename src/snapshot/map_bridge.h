@@ -26,6 +26,8 @@ class MapBridge {
   // The regions of the other map where one region lies.
   struct Sources {
     std::vector<RegionId> all;
+    // Enough of them to have all its probes. A neighbour that only touches it would cost a whole region's reading.
+    std::vector<RegionId> for_probes;
     // The one with most of its roads. Not valid if they all lie off that map.
     RegionId main;
   };
