@@ -47,6 +47,11 @@ then went to last week's map. Now it is only a version that outvotes the last sw
   served map. A hard link into the data folder seemed free, until the fault that damages one node's folder garbled the
   link, and with it the map of every node on the machine. Now the file can be staged again, a node starts from any map
   that it has fetched, and a forced switch starts from free flow.
+- **Owners read their neighbours.** Regions that overlap on the grid include every neighbour, so a village beside the
+  largest metro read all of that metro's probes. On one machine it went unnoticed. On separate machines at 20 M segments
+  the next map's owners asked for 6.15 times the stream, counted by segments, which is more than an ingest node's link
+  carried. The served map's owners fell behind, their regions were adopted, and the adopters' replays kept it so. A fix
+  near a border is stored for both sides, so it is enough to read one region for each square: 1.38 times the stream.
 - **Evidence is kept for three snapshots.** An owner fetched it after its set-up had queued for a worker, and on a busy
   node could have missed it every time. It now fetches first.
 - **Every switch added to the heap.** Anonymous memory in MB at 2 M segments and 300,000 drivers, at rest:

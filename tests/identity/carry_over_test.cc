@@ -102,6 +102,26 @@ TEST(CarryOver, OverlappingRegionsGiveAllThatTheWholeMapWould) {
   EXPECT_GT(carried, maps.after.segments().size() * 9 / 10);
 }
 
+TEST(CarryOver, FewOfTheOldRegionsHaveAllOfANewOnesProbes) {
+  const test::TwoWeeks maps = test::revised_country(1);
+  const map::RegionGrid& old_grid = maps.before.region_grid();
+  const map::RegionGrid& new_grid = maps.after.region_grid();
+  IdVector<RegionId, std::vector<RegionId>> read;
+  size_t saved = 0;
+  for (const RegionId region : maps.after.regions()) {
+    read.push_back(old_grid.covering(new_grid, region));
+    saved += old_grid.overlapping(new_grid, region).size() - read.back().size();
+  }
+  EXPECT_GT(saved, 0);
+
+  for (const JunctionId junction : maps.before.junctions()) {
+    const Coordinate place = maps.before.junction(junction);
+    for (const RegionId region : new_grid.near(place)) {
+      ASSERT_NE(std::ranges::find_first_of(read[region], old_grid.near(place)), read[region].end()) << junction.value;
+    }
+  }
+}
+
 // Times the map files that KESTREL_OLD_MAP and KESTREL_NEW_MAP name, with evidence on every segment.
 TEST(CarryOver, DISABLED_Measure) {
   ASSERT_TRUE(std::getenv("KESTREL_OLD_MAP") != nullptr && std::getenv("KESTREL_NEW_MAP") != nullptr);
