@@ -188,3 +188,5 @@ class Clients:
                     break
             for _ in self._ticks(0.5, watch_s):
                 caller.call("Matrix", trips_along([stretch]), about=about)
+                if caller.random.random() < 0.2:
+                    caller.call("ListOverrides", {}, about=about)

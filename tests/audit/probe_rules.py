@@ -146,16 +146,25 @@ def ages_count_from_a_batch_that_is_lacking(record, _):
                     )
 
 
+def maps_that_lack_roads(name, lists):
+    """An override need not hold on a map that lacks its road, provided that the cluster says so."""
+    listed = (override for call in lists for override in call.reply.get("overrides", []) if override["name"] == name)
+    return {missing["map"] for override in listed for missing in override.get("missing", [])}
+
+
 class Override:
     """The life of one override: its changes, and the looks at its road while it was set and after it was removed."""
 
     def __init__(self, calls):
-        self.settings, self.removals, looks = (
-            [call for call in calls if call.method == method] for method in ("SetOverride", "RemoveOverride", "Matrix")
+        self.settings, self.removals, lists, looks = (
+            [call for call in calls if call.method == method]
+            for method in ("SetOverride", "RemoveOverride", "ListOverrides", "Matrix")
         )
+        lacking = maps_that_lack_roads(calls[0].about["override"], lists)
+        looks = [look for look in looks if look.ok and look.reply["snapshot"].get("map") not in lacking]
         lifted = self.removals[0].sent if self.removals else math.inf
-        self.while_set = [look for look in looks if look.ok and look.received < lifted]
-        self.after_removal = [look for look in looks if look.ok and look.sent > lifted]
+        self.while_set = [look for look in looks if look.received < lifted]
+        self.after_removal = [look for look in looks if look.sent > lifted]
 
     def shows_in(self, look):
         expected_ms = WATCHED_M * 3600 / self.settings[0].request["speedKmh"]
