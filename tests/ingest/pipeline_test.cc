@@ -161,6 +161,20 @@ TEST_P(PipelineTest, AfterAPowerLossIdsRiseAndAgesBecomeKnownAgain) {
   EXPECT_EQ(cluster_.degraded_reason(), "");
 }
 
+TEST_P(PipelineTest, ARestartedNodeNeverCallsACoveredBatchUncovered) {
+  Machine& node = *cluster_.ingest[0];
+  v1::CheckReceiptRequest request;
+  request.set_receipt(value_or_fail(cluster_.call(node, client::kPushProbes, {})).receipt());
+  run_for(20s);
+  restart_everything(1s);
+  Result<v1::CheckReceiptResponse> reply = cluster_.call(node, client::kCheckReceipt, request);
+  for (int tries = 0; !reply && tries < 2000; ++tries, run_for(5ms)) {
+    ASSERT_EQ(reply.error().code, Code::kUnavailable);
+    reply = cluster_.call(node, client::kCheckReceipt, request);
+  }
+  EXPECT_GT(value_or_fail(std::move(reply)).snapshot_id(), 0);
+}
+
 TEST_P(PipelineTest, ANodeWithAnotherMapNeverAcknowledgesAndSendsCallersElsewhere) {
   Machine& node = *cluster_.ingest[0];
   cluster_.wrong_maps.emplace(node.url(), test::make_map(test::grid_network(3, 3, 100), {}));

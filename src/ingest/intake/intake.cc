@@ -65,12 +65,16 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
 }
 
 Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {
-  return BatchReceipt::parse(request.receipt()).map([this](const BatchReceipt& receipt) {
-    v1::CheckReceiptResponse response;
-    const snapshot::SnapshotPtr newest = bulletin_.newest();
-    if (newest && receipt.is_covered_by(*newest)) response.set_snapshot_id(newest->id());
-    return response;
-  });
+  const Result<BatchReceipt> receipt = BatchReceipt::parse(request.receipt());
+  if (!receipt) return error_of(receipt);
+  const snapshot::SnapshotPtr newest = bulletin_.newest();
+  // Only a node that has caught up can know that there is none.
+  if (!newest && (!replica_.status()->counts || replica_.newest_committed())) {
+    return tl::unexpected{Error{Code::kUnavailable, "this ingest node has not heard of a snapshot yet", 500ms}};
+  }
+  v1::CheckReceiptResponse response;
+  if (newest && receipt->is_covered_by(*newest)) response.set_snapshot_id(newest->id());
+  return response;
 }
 
 Result<> Intake::admit(std::span<const RegionId> regions) const {
