@@ -48,6 +48,23 @@ TEST_F(InStep, AReadThatIsCompleteStaysWhole) {
   EXPECT_EQ(read_.items.size(), 2);
 }
 
+TEST_F(InStep, ALogWaitsAtTheGapThatItsWritersOutageLeft) {
+  add_log(kBusy, {0, 1, 2});
+  add_log(kQuiet, {0, 180, 181});
+  keep_logs_in_step(read_, {});
+  EXPECT_EQ(read_.items.size(), 4);
+  EXPECT_EQ(read_.coverage.of(kQuiet).index, 1);
+}
+
+TEST_F(InStep, NoLogWaitsForOneThatHasBeenReadToItsEnd) {
+  add_log(kQuiet, {0});
+  read_.horizon = store::Horizon{.ends = read_.coverage};
+  add_log(kBusy, {60, 61});
+  read_.horizon->ends.extend(store::Receipt{kBusy, {1, 100}});
+  keep_logs_in_step(read_, {});
+  EXPECT_EQ(read_.items.size(), 3);
+}
+
 TEST_F(InStep, AStepOfTheCalendarHoldsNothingBack) {
   add_log(kBusy, {-3600});
   add_log(kQuiet, {0, -3600});

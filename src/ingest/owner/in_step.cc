@@ -12,22 +12,31 @@ namespace {
 
 // Less than the time between two fixes of one driver.
 constexpr int64_t kHarmlessLeadMs = 500;
-// A lead this long comes from a step of the calendar, and waiting would not end it.
-constexpr int64_t kImpossibleLeadMs = 30'000;
+// A log leads by as long as its writer was down. A lead longer than any backlog comes from a step of the calendar.
+constexpr int64_t kImpossibleLeadMs = 600'000;
 
 int64_t received_ms(const store::RegionRead::Item& item) {
   std::vector<traffic::Fix> none;
   return traffic::unpack_fixes(item.bytes.substr(0, traffic::kPartHeaderBytes), none).value_or(0);
 }
 
+// How far in time the read gets in each log that has more to read.
+std::map<store::MemberId, int64_t> times_reached_ms(const store::RegionRead& read) {
+  std::map<store::MemberId, int64_t> reached_ms;
+  for (const auto& item : read.items) {
+    const store::MemberId writer = item.receipt.writer;
+    if (read.horizon && read.coverage.of(writer) >= read.horizon->ends.of(writer)) continue;
+    reached_ms[writer] = std::max(reached_ms[writer], received_ms(item));
+  }
+  return reached_ms;
+}
+
 }  // namespace
 
 void keep_logs_in_step(store::RegionRead& read, const store::Coverage& from) {
-  if (!read.more || read.items.empty()) return;
-  std::map<store::MemberId, int64_t> reached_ms;
-  for (const auto& item : read.items) {
-    reached_ms[item.receipt.writer] = std::max(reached_ms[item.receipt.writer], received_ms(item));
-  }
+  if (!read.more) return;
+  const std::map<store::MemberId, int64_t> reached_ms = times_reached_ms(read);
+  if (reached_ms.empty()) return;
   const int64_t slowest_ms = std::ranges::min(reached_ms | std::views::values);
 
   std::vector<store::RegionRead::Item> kept;
