@@ -66,7 +66,7 @@ Twice we tried for a p99 with no network in it, and twice the load tool was the 
 load threads, its own lateness was 26 to 205 ms at p99, the matching p99 31 to 218 ms, and 0, 101 and 20,374 calls
 failed in three runs; the baseline failed so many that its percentiles were infinite. On a Zen 5 shared with other work,
 with six load threads, it was up to a second late. The cluster, the simulator and the load need about 25 cores between
-them, and these are hardware threads.
+them, and these are hardware threads. [The third try](tail-latency.md) worked.
 
 ## Still open
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "net/loop_thread.h"
 #include "sim/city.h"
 #include "support/temp_dir.h"
@@ -78,6 +80,30 @@ TEST(Load, AClosedLoopHoldsItsCallsInFlight) {
   service.wait_for_calls(50);
   load.finish();
   EXPECT_EQ(service.most_in_flight, 7);
+}
+
+TEST(Demand, TripsDrawnInBulkAreLikeThoseDrawnAlone) {
+  const Demand demand{city()};
+  Random random{1};
+  constexpr size_t kTrips = 6400;
+  std::vector<Trip> alone;
+  std::vector<Trip> first_of_bulk;
+  std::vector<Trip> last_of_bulk;
+  while (alone.size() < kTrips) {
+    alone.push_back(demand.trips(1, random).front());
+    const std::vector<Trip> bulk = demand.trips(8, random);
+    first_of_bulk.push_back(bulk.front());
+    last_of_bulk.push_back(bulk.back());
+  }
+  const auto mean = [](const std::vector<Trip>& trips, const auto& measure) {
+    return std::transform_reduce(trips.begin(), trips.end(), 0.0, std::plus{}, measure) / kTrips;
+  };
+  const auto length_m = [](const Trip& trip) { return distance_m(trip.driver.place, trip.pin); };
+  const auto is_hot = [](const Trip& trip) { return city().is_downtown(trip.driver.place) ? 1.0 : 0.0; };
+  for (const std::vector<Trip>& trips : {first_of_bulk, last_of_bulk}) {
+    EXPECT_NEAR(mean(trips, length_m) / mean(alone, length_m), 1, 0.05);
+    EXPECT_NEAR(mean(trips, is_hot), mean(alone, is_hot), 0.03);
+  }
 }
 
 TEST(Demand, CallsHaveTheMissionsShapeAndFollowTheHotSpot) {

@@ -1,0 +1,83 @@
+# The matching call's tail
+
+## The problem
+
+On separate machines the matching p99 was 9.3 ms in the median window, against a target of 5, and the network hid why. On
+one machine the load tool fell behind. [Scale](../docs/scale.md#on-one-machine) has the closing figures. Unless marked,
+those here are from 32-thread Zen 3 VMs under the mission load at 20 M segments.
+
+## Getting a figure at all
+
+| Cause | How we knew | Remedy |
+|---|---|---|
+| The tool waited for a core, though a quarter of the machine was idle | Its own lateness was half of the p99, and fell from 4.0 to 0.3 ms when it had 6 threads to itself | `bench/one_machine` pins it |
+| The first second was always 80 to 200 ms late | The lateness was the tool's own. A loop of `dup` in a threaded program stalled for 17 ms at file 256 and 32 ms at file 512, where Linux doubles its table | Every loop grows the table first. Nodes accept connections the same way. The first second's p99 is now 6 to 15 ms |
+| The host took our cores | One variant had 8 ms in windows with no steal time, and 28 ms over all windows. One whole comparison was lost to it | Variants take turns of 6 s on one cluster, and steal is reported |
+| Drawing a place is a chain of cache misses | A third of the tool's profile | Places are drawn in bulk, a step at a time for all, which halved that share |
+
+The tool's threads also shared each gauge's lock, and wrote the record themselves. We changed both without having seen
+either stall.
+
+The tool did not become much cheaper: 4.6 cores fell to 4.2, and the simulator's 2.0 to 1.8. Two fifths of what is left
+is the kernel, for a wake-up every 100 µs and packets of a call or two, and waking less often would add to every time
+measured. Eight threads cost 5.6 cores where five cost 4.2. mimalloc saved nothing that showed, in the tool or the nodes.
+
+## What was in the tail
+
+A server thread is 60% busy, and reads up to 16 trips and routes from a connection at once, at 75 µs each. A matching call
+waited behind them, and then for a core: the server threads spent a sixth as long runnable as running.
+
+Our wrong guess was the staging of snapshots: fresh pages, the mmap lock, freeing the old one. A stager's thread mostly
+showed no page faults at all, and the server threads about ten a second. So we did not build paced staging. It did cost
+twice the CPU that it should have, [below](#the-cpu-of-a-call), and whether it explains the swaps' p99 on separate
+machines is still unproven.
+
+## Designs
+
+Each had 25 windows of 1 s, in five turns on one cluster, at commit 4b93668 with `experiments/tail_designs.patch`.
+
+| Design | Matching p99 in the median window, ms | In the 9th decile | Routes' p99, ms | Query nodes' cores |
+|---|---|---|---|---|
+| One connection and one loop for all calls | 4.7 | 8.5 | 4.0 | 11.3 |
+| The loop queues trips and routes, and polls its sockets after each 100 µs of them | 3.6 | 5.6 | 5.0 | 11.9 |
+| **Express threads:** matching calls have their own connections, served by a twin of each loop | 2.7 | 3.7 | 3.8 | 11.8 |
+| Express, and hedges after 2 ms in place of 4 | 2.7 | 4.2 | 4.2 | 11.7 |
+| Express, and other calls hedge after 12 ms | 2.8 | 4.6 | 3.9 | 11.8 |
+| Express, and traffic and ingest nodes at nice 10 | 2.3 | 4.3 | 3.1 | 11.9 |
+| The same, and the other loops at nice 4 and staging at 10 | 2.0 | 3.2 | 3.4 | 12.0 |
+| Express, but the load tool shares the cluster's cores | 8.0 | 24 | 8.3 | 11.8 |
+
+Express threads were chosen. They are mostly asleep and have the shortest slice, so the kernel runs them first, which
+no ordering within a busy thread can arrange. Queueing within the loop needs nothing of the client, but it hides the long
+turns by which a node knows that it is overloaded.
+
+The nice levels were faster still, and were left out. They would let any neighbour on the machine starve staging and
+acknowledgements, which carry promises, for 0.7 ms below a target that the median window already meets.
+
+A connection changes threads before it is read from, because a TLS session cannot move. So the server peeks at the first
+bytes for a mark, which is a header or an ALPN offer. A second port would have needed configuring everywhere.
+
+## The CPU of a call
+
+Fewer busy cores shorten every queue. These were timed on a busy Zen 5, the searches with the variants alternating call by
+call, and with AVX-512 turned off for the AVX2 figures.
+
+| Change | AVX-512 | AVX2 | Kept |
+|---|---|---|---|
+| Floors: a climb skips rows by four lower bounds each | Trip 29.6 to 22.7 µs, route 64 to 55 | 26.4 to 21.8, and 56 to 50 | Yes |
+| Prefetch the line that a row's last vector reaches into | Route 69 to 60 µs | 50 to 48 | Yes |
+| Customize without masked stores, which AMD's AVX2 has in microcode | No change | 113 to 81 ns a segment | Yes |
+| Avoid Highway 1.0's `Compress`, which under g++ copied a table of 1 KB in every call | Not affected | To about 50 ns | Yes |
+| The two climbs bound each other (`experiments/tighter_limits.patch`) | Trip 23.9 to 22.7 µs, route no change | 31.5 to 29.2 | No: 2% of a node, for a subtler proof |
+| Prefetch a small subtree's cells whole | No change | No change | No |
+
+We counted before building the floors. A trip's climbs read 67,000 words. One bound a row would leave 29,000, four 23,000
+and sixteen 19,000, and an oracle 17,000. A bound for each cache line, read best first, would leave 11,000, but at a second
+dependent miss in every cell.
+
+## Still open
+
+- Some windows still miss, and we have not shown why. In those runs the load tool is late too, on cores of its own. One
+  of the two had much steal time, and the other hardly any.
+- In one closing run 1,371 trips and routes failed. Their error was not kept.
+- A plain HTTP client gets an express thread only if it asks, and not when a node passes its call on.
