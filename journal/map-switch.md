@@ -52,6 +52,7 @@ then went to last week's map. Now it is only a version that outvotes the last sw
   the next map's owners asked for 6.15 times the stream, counted by segments, which is more than an ingest node's link
   carried. The served map's owners fell behind, their regions were adopted, and the adopters' replays kept it so. A fix
   near a border is stored for both sides, so it is enough to read one region for each square: 1.38 times the stream.
+  A switch with no faults then took 29 s in place of 170.
 - **Evidence is kept for three snapshots.** An owner fetched it after its set-up had queued for a worker, and on a busy
   node could have missed it every time. It now fetches first.
 - **Every switch added to the heap.** Anonymous memory in MB at 2 M segments and 300,000 drivers, at rest:
