@@ -121,6 +121,24 @@ TEST_F(RealStore, KeepsEverythingThroughARestartOfAll) {
   EXPECT_FALSE(value_or_fail(store_.run(init(store_.scope(), store_.urls(), 10s))));
 }
 
+TEST_F(RealStore, AStartKeepsOnlyTheProbesThatMayBeNeeded) {
+  Manifest manifest;
+  manifest.coverage.resize(2);
+  for (manifest.id = 1; manifest.id <= 9; ++manifest.id) {
+    const Receipt receipt = append(0, {{kNorth, std::to_string(manifest.id)}});
+    for (Coverage& region : manifest.coverage) region.extend(receipt);
+    value_or_fail(store_.run(store_.client().commit(manifest)));
+  }
+  append(0, {{kNorth, "in no snapshot"}});
+  for (size_t node = 0; node < 3; ++node) store_.stop(node);
+  for (size_t node = 0; node < 3; ++node) store_.start(node);
+
+  append(0, {{kNorth, "new"}});
+  const std::vector<std::string> kept = read_all(kNorth);
+  EXPECT_THAT(kept, testing::IsSupersetOf({"7", "8", "9", "in no snapshot", "new"}));
+  EXPECT_THAT(kept, testing::Not(testing::Contains("1")));
+}
+
 TEST_F(RealStore, RefusesWithoutAMajority) {
   store_.stop(1);
   store_.stop(2);

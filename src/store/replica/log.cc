@@ -15,12 +15,13 @@ Position position_of(const EntryPtr& entry) { return entry->position(); }
 
 }  // namespace
 
-net::Task<> Log::load(std::string bounds) {
+net::Task<> Log::load(std::string bounds, Position unneeded) {
   pb::LogBounds stored;
   bool whole = stored.ParseFromString(bounds);
   floor_ = wire::position_in(stored.floor());
   unchained_ = wire::position_in(stored.unchained());
   end_ = synced_end_ = uncached_ = wire::position_in(stored.end());
+  if (whole && unneeded <= end_) trim(unneeded);
 
   Position last = floor_;
   while (whole && last < end_) {

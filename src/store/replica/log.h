@@ -33,8 +33,8 @@ class Log {
 
   Log(net::Scope& scope, Storage& storage, MemberId writer) : scope_(scope), storage_(storage), writer_(writer) {}
 
-  // Reads every entry, so that damage is found before the node counts.
-  net::Task<> load(std::string bounds);
+  // Trims the entries up to `unneeded`, and reads all the others, so that damage is found before the node counts.
+  net::Task<> load(std::string bounds, Position unneeded);
 
   Position floor() const { return floor_; }
   Position end() const { return end_; }

@@ -9,11 +9,11 @@ constexpr size_t kPeerPageBytes = size_t{2} << 20;
 
 }  // namespace
 
-net::Task<> Logs::load() {
+net::Task<> Logs::load(Coverage unneeded) {
   const Storage::Rows rows = co_await storage_.scan_all(keys::kLogBounds);
   for (const Disk::Row& row : rows) {
-    Log& log = of(MemberId{keys::number_in(row.key, 0)});
-    co_await log.load(row.value);
+    const MemberId writer{keys::number_in(row.key, 0)};
+    co_await of(writer).load(row.value, unneeded.of(writer));
   }
 }
 

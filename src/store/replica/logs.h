@@ -14,7 +14,8 @@ class Logs {
   Logs(net::Scope& scope, Storage& storage, const Roster& roster, const Budgets& budgets)
       : scope_(scope), storage_(storage), roster_(roster), budgets_(budgets) {}
 
-  net::Task<> load();
+  // Published snapshots must cover `unneeded`, which is dropped unread.
+  net::Task<> load(Coverage unneeded);
 
   // An empty one if the writer is new. It stays where it is.
   Log& of(MemberId writer);

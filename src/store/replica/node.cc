@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTickPeriod = 50ms;
 constexpr Duration kStatusPeriod = 250ms;
 constexpr Duration kTrimPeriod = 2s;
+// A start keeps the probes of this many snapshots for new owners to replay. Checking all would take a cold disk 20 s.
+constexpr size_t kSnapshotsReplayable = 3;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
 
@@ -119,8 +121,8 @@ net::Task<> Node::open(const Start& start) {
     roster_.distrust();
   }
   blobs_.load(opened.files);
-  co_await logs_.load();
   co_await catalog_.load();
+  co_await logs_.load(catalog_.covered_before(kSnapshotsReplayable));
   co_await storage_.synced();
   phase_ = Phase::kSurveying;
 }
@@ -230,7 +232,10 @@ void Node::trim() {
   };
   const uint64_t wanted = options_.room_wanted();
   const bool can_make_room = free_bytes_ < wanted && wanted <= free_bytes_ + blobs_.bytes();
-  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); }, has_less_than(3) || can_make_room);
+  // History cannot be made again, so it is not given up where even all of it would leave no room for a new blob.
+  const bool would_help = free_bytes_ + blobs_.bytes() >= options_.budgets.reserve_bytes / 2;
+  catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); },
+                (has_less_than(3) && would_help) || can_make_room);
   logs_.trim(has_less_than(2));
   blobs_.trim(catalog_.named_blobs());
 }
