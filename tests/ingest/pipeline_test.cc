@@ -135,6 +135,20 @@ TEST_P(PipelineTest, AdoptionDoesNotPileOnWhenEveryNodeIsSlow) {
   EXPECT_EQ(sealed_by_traffic_nodes(), regions());
 }
 
+TEST_P(PipelineTest, OwnersWaitOutAnOutageOfTheStore) {
+  cluster_.ingest[0]->kill();
+  cluster_.ingest[1]->kill();
+  run_for(2min);
+  EXPECT_EQ(SimulatedCluster::regions_owned_by(*cluster_.traffic[0]) +
+                SimulatedCluster::regions_owned_by(*cluster_.traffic[1]),
+            regions());
+  cluster_.ingest[0]->start();
+  cluster_.ingest[1]->start();
+  cluster_.assign({cluster_.traffic[0]});
+  run_for(1min);
+  EXPECT_EQ(SimulatedCluster::regions_owned_by(*cluster_.traffic[1]), 0);
+}
+
 TEST_P(PipelineTest, AnotherNodePublishesWhileThePublisherIsPaused) {
   Machine& paused = cluster_.publisher();
   paused.pause();

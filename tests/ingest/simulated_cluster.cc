@@ -230,6 +230,12 @@ std::string SimulatedCluster::degraded_reason() const {
 
 Machine& SimulatedCluster::publisher() const { return *ingest[snapshot::publisher_of(newest()->id())]; }
 
+size_t SimulatedCluster::regions_owned_by(Machine& traffic_node) {
+  cluster::pb::Report report;
+  traffic_node.program<TrafficNode>()->owners.add_to(report);
+  return report.regions_size();
+}
+
 size_t SimulatedCluster::regions_sealed_by(const Machine& machine) const {
   const snapshot::SnapshotPtr snapshot = newest();
   return std::count_if(snapshot->manifest.seals().begin(), snapshot->manifest.seals().end(),

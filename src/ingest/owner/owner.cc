@@ -14,6 +14,8 @@ namespace pb = snapshot::pb;
 // How long a seal waits for the owner to catch up. The first waits longer, for the replay.
 constexpr Duration kCatchUp = 300ms;
 constexpr Duration kFirstCatchUp = 1500ms;
+// With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
+constexpr Duration kOutageAfter = 10s;
 
 net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
   Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
@@ -37,13 +39,15 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       scope_(shop.loop) {
   ask(first);
   scope_.spawn(run(first.request()));
+  scope_.every(1s, [this] { wait_out_outage(); });
 }
 
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
   reader_.select(call.request().selection());
-  wanted_until_ = scope_.now() + std::chrono::milliseconds{call.request().hold_ms()};
+  hold_ = std::chrono::milliseconds{call.request().hold_ms()};
+  wanted_until_ = scope_.now() + hold_;
   const int64_t offset_ms = calendar_offset_ms(call);
   calendar_step_ms_ += std::max<int64_t>(0, offset_ms - std::exchange(calendar_offset_ms_, offset_ms));
   shop_.lanes.live.hurry();
@@ -117,6 +121,13 @@ net::Task<Result<>> Owner::match_next() {
   shop_.throughput.count(fixes);
   complete_as_of_ = tracker_->complete_as_of();
   co_return going;
+}
+
+// Nobody can ask while the store is down. If every owner left then, all would replay at once when it is back.
+void Owner::wait_out_outage() {
+  const bool store_is_down =
+      reader_.backlog() == 0 && complete_as_of_ && scope_.now() - *complete_as_of_ > kOutageAfter;
+  if (store_is_down && !is_finished()) wanted_until_ = scope_.now() + hold_;
 }
 
 bool Owner::can_seal() const {

@@ -41,7 +41,8 @@ class Owner {
 
   // Answers once the seal's blobs are stored. A request that is still waiting is aborted.
   void ask(const SealCall& call);
-  // True once nobody has asked for a while, or once it has fallen so far behind that it must start again.
+  // True once nobody has asked for a while although the store was up, or once it has fallen so far behind that it must
+  // start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
   // Whether every read for so long has left more to read.
   bool is_behind_for(Duration time) const {
@@ -54,6 +55,7 @@ class Owner {
   net::Task<> run(snapshot::pb::SealRequest first);
   net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
   net::Task<Result<>> match_next();
+  void wait_out_outage();
   bool can_seal() const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft);
@@ -74,6 +76,7 @@ class Owner {
   std::vector<OverrideSpeeds> overrides_;
 
   std::optional<SealCall> waiting_;
+  Duration hold_{};
   Instant wanted_until_;
   int64_t calendar_offset_ms_;
   // How far the calendar has stepped forward since the tracker last heard the time.
