@@ -18,7 +18,7 @@ untuned study that came before this code.
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |
 | **Traffic** | |
 | [Map matching](map-matching.md), [speeds and jams](speeds-and-jams.md) | From fixes to roads; quick jams against false ones |
-| [Probe backlog](probe-backlog.md) | Bursts, and taking over a region |
+| [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md) | Bursts, and taking over a region without overloading the store |
 | **Cluster** | |
 | [Majority store](majority-store.md), [publishing](publishing.md) | Durable probes with no leader; who makes a snapshot, and how old it is |
 | [Placement](placement.md), [etcd](etcd.md) | Which node holds a region; why nothing waits for etcd |
