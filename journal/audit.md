@@ -30,8 +30,8 @@ No run gave a wrong time, a snapshot below a floor, or too low an age. The fault
 | b35af9d | A map switch with faults in it never ended, and took the served map down with it: ages reached 184 s, pushes were refused, and only `map rollback` ended it | Each new region's owner read all probes of its old neighbours, six times the stream. That filled the ingest nodes' links, owners fell behind, ingest nodes adopted their regions, and each change of owner read more | 3eba204, 8f47387, a4b5977 |
 | b35af9d | In that state, 2 of 703 marked batches counted in one of their two regions, although their receipts were covered | Under a backlog, the log of a writer that had been away ran minutes ahead of the others, and the matcher aged the jam away. This was found by reading, and not reproduced | 965479f |
 | b35af9d | A node that had no snapshot yet said that a batch was not covered, 90 s after it had been | It answered where it should have been `unavailable` | 965479f |
-| b35af9d | After all machines lost power, nothing was answered for about 28 s, against the promised 20 | Each ingest node first read 2 GB of probes from a cold disk | POWERFIX |
-| b35af9d | After 40 s without a majority, the oldest region kept ageing for another 35 s | Owners replay and catch up at once | See the [last result](../docs/audit.md#the-last-result) |
+| b35af9d | After all machines lost power, nothing was answered for about 28 s, against the promised 20 | Each ingest node first read 2 GB of probes from a cold disk | 07061bd |
+| b35af9d | After 40 s without a majority, the oldest region kept ageing for another 35 s | Owners gave up their regions while the store was down, and then all replayed at once | 9a40246: 12 s |
 
 A rehearsal of the same switch on one machine, at 2 M segments, had found nothing: loopback has no link to fill. With
 8f47387 alone a quiet switch took about 170 s, with a4b5977 87 s, and with 3eba204 29 s.
