@@ -79,6 +79,10 @@ std::span<const NodeIndex> ClusterView::replicas(RegionId region, MapKey map) co
   return {replicas.data(), static_cast<size_t>(replicas.size())};
 }
 
+bool ClusterView::is_replica(std::string_view name, RegionId region) const {
+  return std::ranges::any_of(replicas(region), [&](NodeIndex index) { return node(index).name() == name; });
+}
+
 const pb::Node* ClusterView::owner(RegionId region, MapKey map) const {
   const pb::RegionPlacement& placed = placement(region, map);
   return placed.has_owner() ? &node(placed.owner()) : nullptr;

@@ -49,6 +49,7 @@ class ClusterView {
 
   // The query nodes to send a region's calls to: they hold it, are alive and keep up.
   std::span<const NodeIndex> replicas(RegionId region, MapKey map = {}) const;
+  bool is_replica(std::string_view name, RegionId region) const;
   // The traffic node that should work on a region, or null.
   const pb::Node* owner(RegionId region, MapKey map = {}) const;
   // Ascending: what a query node should hold, or a traffic node own. A query node leaves replicas() a few seconds

@@ -25,8 +25,7 @@ bool should_hand_over(const cluster::ClusterView& view, const cluster::pb::Node&
     return node.role() == self.role() && node.name() != self.name() && !node.draining();
   };
   const auto is_served_here = [&](RegionId region) {
-    const auto is_self = [&](cluster::NodeIndex node) { return view.node(node).name() == self.name(); };
-    return self.role() != cluster::pb::QUERY || std::ranges::any_of(view.replicas(region), is_self);
+    return self.role() != cluster::pb::QUERY || view.is_replica(self.name(), region);
   };
   return std::ranges::any_of(view.nodes(), could_take_over) &&
          std::ranges::any_of(view.regions_of(self.name()), is_served_here);
@@ -147,6 +146,7 @@ void Node::complete_report(cluster::pb::Report& report) {
   map_keeper_->add_to(report);
   const std::lock_guard lock{report_mutex_};
   last_report_ = report;
+  if (query_) arrival_.observe(*directory_.view(), directory_.self().name(), BootClock::now());
 }
 
 Vitals Node::vitals() const {
@@ -159,6 +159,7 @@ Vitals Node::vitals() const {
   }
   const std::lock_guard lock{report_mutex_};
   vitals.report = last_report_;
+  vitals.arriving = query_ && !arrival_.is_over();
   const bool has_cluster_map = last_report_ && map_folder_.library().find(last_report_->maps().committed());
   vitals.map_id = has_cluster_map ? last_report_->maps().committed() : map_folder_.library().initial().id();
   return vitals;

@@ -9,6 +9,7 @@
 #include "ingest/ingest_role.h"
 #include "ingest/traffic_role.h"
 #include "net/server.h"
+#include "node/arrival.h"
 #include "node/map_keeper.h"
 #include "node/map_server.h"
 #include "node/vitals.h"
@@ -65,6 +66,7 @@ class Node {
   std::atomic<bool> stopping_{false};
   mutable std::mutex report_mutex_;
   std::optional<cluster::pb::Report> last_report_;
+  Arrival arrival_;
 
   net::Router router_;
   net::Server server_;

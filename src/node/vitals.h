@@ -20,6 +20,7 @@ struct Vitals {
   cluster::pb::Node self;
   // The newest snapshot's, or while the node lacks that, the one that it was started with.
   std::string map_id;
+  bool arriving = false;
   bool stopping = false;
   // The last that went to the controller. Empty until one has.
   std::optional<cluster::pb::Report> report;

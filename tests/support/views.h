@@ -18,8 +18,11 @@ inline cluster::ClusterView query_view(const std::vector<std::string>& urls,
     node.set_url(url);
     node.set_role(cluster::pb::QUERY);
   }
-  for (const std::vector<uint32_t>& nodes : replicas)
-    layout.add_regions()->mutable_replicas()->Add(nodes.begin(), nodes.end());
+  for (const std::vector<uint32_t>& nodes : replicas) {
+    cluster::pb::RegionPlacement& region = *layout.add_regions();
+    region.mutable_replicas()->Add(nodes.begin(), nodes.end());
+    *region.mutable_holders() = region.replicas();
+  }
   cluster::pb::View view;
   view.set_term(1);
   view.set_layout(layout.SerializeAsString());

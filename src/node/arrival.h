@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "cluster/view.h"
+
+namespace kestrel::node {
+
+// Tells when a query node that has started carries its share. The controller gives it regions a few at a time, and a
+// rolling restart that went on meanwhile would take several nodes' capacity away at once.
+class Arrival {
+ public:
+  // Longer than the controller's pause between two moves.
+  static constexpr Duration kQuiet = 1500ms;
+  static constexpr Duration kLongest = 30s;
+
+  void observe(const cluster::ClusterView& view, std::string_view name, Instant now);
+  // Stays true once it is.
+  bool is_over() const { return over_; }
+
+ private:
+  std::optional<Instant> began_;
+  Instant changed_;
+  std::vector<RegionId> regions_;
+  bool over_ = false;
+};
+
+}  // namespace kestrel::node

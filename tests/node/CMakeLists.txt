@@ -1,0 +1,1 @@
+kestrel_test(node kestrel_node)
