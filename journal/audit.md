@@ -43,5 +43,7 @@ A rehearsal of the same switch on one machine, at 2 M segments, had found nothin
 | On a small map, planted jams landed on each other, and refused batches seemed to have been stored | Sites of different jams keep 450 m apart |
 | A connection that a restart had closed failed its next call, long after | Closed and long idle connections are dropped before use, and nothing is retried |
 | An override was expected on a map that lacks its road | That is accepted only if the cluster lists the road as missing |
-| Recovery was counted from the fault alone | It counts from the fault or the overload, as the promise says. That excused none of the findings |
 | The load's first seconds were judged, before any fault could be recorded | Only the record's time is. Going from no calls to the whole load at once had 4,400 trips and routes refused in 4 s |
+
+Counting recovery from the last batch that senders had held back, and not from the end of the fault, was tried and
+withdrawn. It was looser, and it excused none of the findings.

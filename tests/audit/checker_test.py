@@ -175,16 +175,6 @@ class CheckerTest(unittest.TestCase):
                 story.fail("last trip")
                 self.assertEqual(story.broken_rules(), set() if is_excused else {"recorded_calls_succeed_in_calm"})
 
-    def test_recovery_counts_from_the_last_batch_that_was_held_back(self):
-        for acknowledged, is_excused in [((100, 300, 100, 100), False), ((100, 100, 100, 300), True)]:
-            with self.subTest(acknowledged):
-                story = Story()
-                story.record.faults.append(Fault("kill", ["query-1"], 1, 4))
-                for n, count in enumerate(acknowledged):
-                    story.record.windows.append(Window("simulate", "probes ack", 2 * n, 2 * n + 2, count, 0, 20))
-                story.fail("last trip")
-                self.assertEqual(story.broken_rules(), set() if is_excused else {"recorded_calls_succeed_in_calm"})
-
 
 class DijkstraTest(unittest.TestCase):
     """A ring 0 > 1 > 2 > 0, a slow way 0 > 3 > 2 beside it, and a segment 4 that nothing enters."""

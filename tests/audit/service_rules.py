@@ -44,18 +44,15 @@ def matching_calls_survive_the_loss_of_a_query_node(record, timeline):
 @rule("recovers")
 def recorded_calls_succeed_in_calm(record, timeline):
     for call in record.calls:
-        span = call.sent, call.received
-        if timeline.must_answer(call.node, *span) and not timeline.follows_overload(*span):
+        if timeline.must_answer(call.node, call.sent, call.received):
             yield case(call.ok and not call.degraded, call.sent, call, call.reply.get("snapshot", ""))
 
 
 @rule("recovers")
 def the_load_succeeds_in_calm(record, timeline):
     for window in record.windows:
-        span = window.begin, window.end
-        if window.stream in (*LOAD_STREAMS, "probes ack"):
-            if timeline.is_calm(*span) and not timeline.follows_overload(*span):
-                yield case(window.failed == 0, window.end, window)
+        if window.stream in (*LOAD_STREAMS, "probes ack") and timeline.is_calm(window.begin, window.end):
+            yield case(window.failed == 0, window.end, window)
 
 
 @rule("fresh")

@@ -1,32 +1,13 @@
 """Says, from the recorded faults, when the conditions of the conditional promises held."""
 
-import statistics
-
 RECOVERY_S = 20
-# The simulator's rate varies by a few percent from window to window.
-SURGE_FACTOR = 1.15
 # These are routine work and no failures. They excuse nothing but a call to the very node that is away.
 PLANNED = ("restart", "switch")
-
-
-def surges(record):
-    """The windows in which senders had the batches acknowledged that they had held back during a failure."""
-    pushes = [window for window in record.windows if window.stream == "probes ack"]
-    rates = [(window.count - window.failed) / (window.end - window.begin) for window in pushes]
-    usual = statistics.median(rates or [0])
-    failures = [fault for fault in record.faults if fault.kind not in PLANNED]
-    return [
-        window
-        for window, rate in zip(pushes, rates)
-        if rate > SURGE_FACTOR * usual
-        and any(fault.begin <= window.end and window.begin <= fault.end + RECOVERY_S for fault in failures)
-    ]
 
 
 class Timeline:
     def __init__(self, record):
         self._faults = record.faults
-        self._surges = surges(record)
         self._roles = {name: node["role"] for name, node in record.setup.nodes.items()}
         self._ingest_nodes = list(self._roles.values()).count("ingest")
 
@@ -40,9 +21,6 @@ class Timeline:
 
     def is_calm(self, begin, end):
         return all(fault.kind in PLANNED for fault in self.during(begin, end))
-
-    def follows_overload(self, begin, end):
-        return any(surge.begin <= end and begin <= surge.end + RECOVERY_S for surge in self._surges)
 
     def struck(self, begin, end, role=None):
         nodes = {node for fault in self.during(begin, end) for node in fault.nodes}
