@@ -18,6 +18,8 @@ constexpr Duration kRetryPause = 250ms;
 constexpr Duration kTurn = 1500ms;
 // Time for the publisher's own announcement, which alone has the new ages.
 constexpr Duration kAnnounceWithin = 1s;
+// A region that has just become complete after a restart stays degraded until the next snapshot, so that comes early.
+constexpr Duration kDateAfter = 1s;
 // Owners keep working through a change of publisher.
 constexpr Duration kOwnersHold = 20s;
 // The ingest nodes' calendars differ by less, unless most of them have stepped.
@@ -105,6 +107,7 @@ net::Task<> Publisher::run() {
     const Instant started = scope_.now();
     const Result<> published = co_await publish(*number);
     next_round_ = published ? started + period_ - kTick : scope_.now() + kRetryPause;
+    if (std::exchange(awaits_dating_, false)) next_round_ = std::min(next_round_, scope_.now() + kDateAfter);
     const std::string complaint = published ? "" : published.error().message;
     if (std::exchange(last_complaint, complaint) != complaint && !published) spdlog::info("no snapshot: {}", complaint);
   }
@@ -257,7 +260,10 @@ void Publisher::announce(Snapshot snapshot) {
   snapshot.freshness.resize(snapshot.manifest.seals_size());
   const SnapshotPtr earlier = bulletin_.newest();
   for (const RegionId region : snapshot.freshness.ids()) {
-    if (!earlier || !can_date_fixes(*earlier, snapshot, region)) continue;
+    if (!earlier || !can_date_fixes(*earlier, snapshot, region)) {
+      awaits_dating_ |= snapshot.freshness[region].complete_as_of && snapshot.seal(region).fixes_unix_ms() != 0;
+      continue;
+    }
     snapshot.freshness[region].fixes_as_of =
         instant_of(snapshot.seal(region).fixes_unix_ms(), peers_.unix_ms(), scope_.now());
   }

@@ -68,6 +68,7 @@ class Publisher {
   SnapshotId last_id_ = 0;
   std::optional<Instant> last_progress_;
   Instant next_round_;
+  bool awaits_dating_ = false;
   // The last commit named a blob that is gone, so only seals stored since then will do.
   std::optional<Instant> blobs_lost_;
   net::Scope scope_;

@@ -189,6 +189,17 @@ TEST_P(PipelineTest, ARestartedNodeNeverCallsACoveredBatchUncovered) {
   EXPECT_GT(value_or_fail(std::move(reply)).snapshot_id(), 0);
 }
 
+TEST_P(PipelineTest, AfterAPowerLossAnswersAreFreshAgainWithoutWaitingOutAPeriod) {
+  restart_everything(30s);
+  const auto is_complete = [&] {
+    const snapshot::SnapshotPtr newest = cluster_.newest();
+    return newest &&
+           std::ranges::all_of(newest->freshness, [](const auto& one) { return one.complete_as_of.has_value(); });
+  };
+  ASSERT_TRUE(world_.run_until(is_complete, 20s));
+  EXPECT_TRUE(world_.run_until([&] { return cluster_.degraded_reason().empty(); }, 3s));
+}
+
 TEST_P(PipelineTest, ANodeWithAnotherMapNeverAcknowledgesAndSendsCallersElsewhere) {
   Machine& node = *cluster_.ingest[0];
   cluster_.wrong_maps.emplace(node.url(), test::make_map(test::grid_network(3, 3, 100), {}));
