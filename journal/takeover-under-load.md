@@ -17,10 +17,14 @@ adopter that had not sealed in 20 s was replaced by one that began from nothing.
 |---|---|
 | Regions are adopted from an owner that answers three at a time, and more only as adopters catch up. A map that is not served yet is never adopted for slowness. A slow adopter gets more time with each replacement | The served map stayed at most 19 s old during a switch, but the switch took 170 s |
 | The next map's owners read [1.4 times the stream of probes, not 6 times](map-switch.md), and an ingest node keeps the probes that owners replay in memory, not only 128 MB | The switch took 29 s, with ages of at most 12 s |
-| An ingest node that starts drops the probes that old snapshots cover, unread | Reading 2 GB from a cold disk had taken 20 to 25 s after a power cut |
-| Owners stay while the store is down. They had left after 25 s, and all replayed at once when it came back | After 40 s without a majority, the oldest region had been stale for 35 s more |
+| An ingest node that starts drops the probes that old snapshots cover, unread | Reading 2 GB from a cold disk had taken 20 to 25 s after a power cut. Pushes are now taken after 3 s |
+| Owners stay while the store is down. They had left after 25 s, and all replayed at once when it came back | After 40 s without a majority, the oldest region had been stale for 35 s more, and now 12 s |
 
 The [audit's last run](../docs/audit.md) has the result of all four.
+
+With the third change, one seed in 960 of the store's simulation lost an old snapshot. The change had only shifted that seed's
+timing: three disks were full in turn, and each gave up history although that freed next to nothing. History now stays
+unless giving it up would make room.
 
 ## Wrong guesses
 
