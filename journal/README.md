@@ -24,7 +24,7 @@ untuned study that came before this code.
 | [Placement](placement.md), [etcd](etcd.md) | Which node holds a region; why nothing waits for etcd |
 | [Transport](transport.md) | The HTTP server and its cost |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md) | What a client does with a call, and what is refused first |
-| [Mission load](mission-load.md) | What only the whole cluster showed |
+| [Mission load](mission-load.md), [tail latency](tail-latency.md) | What only the whole cluster showed; why matching calls have threads of their own |
 | **Operating** | |
 | [Defaults](defaults.md) | Which caveats became safe defaults |
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |
