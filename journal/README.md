@@ -30,5 +30,5 @@ untuned study that came before this code.
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |
 | **Checking** | |
 | [Simulated world](simulated-world.md), [load and verify](load-and-verify.md) | A truth to score against; latencies and answers that can be trusted |
-| [Store simulation](store-simulation.md), [fault testing](fault-testing.md) | Seeded faults in one process; faults on real ones |
+| [Store simulation](store-simulation.md), [fault testing](fault-testing.md), [audit](audit.md) | Seeded faults in one process; faults on real ones; the promises checked from outside, under the mission load |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |
