@@ -52,7 +52,10 @@ Offered ten times the mission's rate in open loop, the 200 nodes answered 585,00
 times because matching calls go last, and refused most of the rest. Calls for each core of the query process fell from
 17,000 at 4 nodes to 7,600 at 200, as calls stopped sharing packets and wake-ups.
 
-[Balancing](balancing.md) has what was tried against that.
+[Balancing](balancing.md) has what was tried against that. With it, and with 128 calls in flight for each node from
+fewer load machines, 16 nodes reached 91% of linear and 64 reached 73%. Part of that gain is the fewer clients: the old
+balancing also reached 14,000 calls a node at 16 nodes, from 8 client threads. A second run on 200 nodes was planned, and
+the machines could not be had.
 
 ## Memory
 
