@@ -11,6 +11,8 @@ namespace {
 // The longest that a call is worked on, whatever its caller allows. A small call outlasts the loss of every replica of
 // a region, or of the view.
 constexpr Duration kQuickPatience = 3s;
+// A receipt can name a snapshot before any replica has staged it, and busy nodes take seconds over that.
+constexpr Duration kStagingPatience = 10s;
 constexpr Duration kBulkPatience = 30s;
 constexpr Duration kIngestPatience = 10s;
 
@@ -36,6 +38,7 @@ query::Home Front::home_of(PerLoop& own, const In& request) const {
     const std::string id = served_id();
     own.map_key = key_of_map(id);
     own.map = maps_.find(id);
+    own.servable = directory_.view()->servable_snapshot();
   }
   return {own.map_key, own.map ? client::home_region(own.map->region_grid(), request) : RegionId{}};
 }
@@ -46,10 +49,11 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
   const bool bulk = client::is_bulk(request);
   PerLoop& own = per_loop_.at(&exchange.loop());
+  const query::Home home = home_of(own, request);
+  const SnapshotId floor = std::max(request.min_snapshot(), floor_of(exchange));
+  const Duration patience = bulk ? kBulkPatience : floor > own.servable ? kStagingPatience : kQuickPatience;
   const query::Terms terms{
-      .floor = std::max(request.min_snapshot(), floor_of(exchange)),
-      .home = home_of(own, request),
-      .deadline = std::min(exchange.deadline(), exchange.arrived() + (bulk ? kBulkPatience : kQuickPatience))};
+      .floor = floor, .home = home, .deadline = std::min(exchange.deadline(), exchange.arrived() + patience)};
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
   if (queries_ != nullptr && (exchange.session().multiplexed || queries_->is_at_home(terms))) {

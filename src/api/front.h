@@ -39,6 +39,7 @@ class Front {
     // The map being served, as of this generation of the view. Its file may be missing.
     std::optional<uint64_t> generation;
     MapKey map_key;
+    SnapshotId servable = 0;
     Result<map::Map> map;
   };
 

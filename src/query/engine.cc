@@ -10,7 +10,10 @@ namespace {
 
 // Between tries at finding a snapshot that every region's replicas have.
 constexpr Duration kRestartPause = 15ms;
-constexpr int kMaxRestarts = 8;
+constexpr int kQuickRestarts = 8;
+// After those, a caller with little time left does better on another node. Others wait for the replicas to stage.
+constexpr Duration kLeastTimeToWait = 500ms;
+constexpr Duration kWaitPause = 100ms;
 
 MatrixJob job_for(const map::Map& map, const v1::MatrixRequest& request) { return {map, request}; }
 RouteJob job_for(const map::Map& map, const v1::RouteRequest& request) { return {map, request}; }
@@ -42,8 +45,9 @@ net::Task<> Engine::run_across_regions(const typename J::Request& request, J fir
                                        Done<typename J::Response> done) {
   PinnedJob<J> work{pinned, pinned, std::move(first)};
   Error failure = no_snapshot(shelf_, terms.floor);
-  for (int restart = 0; restart <= kMaxRestarts && scope_.now() < terms.deadline; ++restart) {
-    if (restart > 0) co_await scope_.sleep(kRestartPause);
+  for (int restart = 0; scope_.now() + (restart > kQuickRestarts ? kLeastTimeToWait : 0ms) < terms.deadline;
+       ++restart) {
+    if (restart > 0) co_await scope_.sleep(restart > kQuickRestarts ? kWaitPause : kRestartPause);
     const Result<> solved = co_await solve_under_any(request, work, terms);
     if (solved) co_return done(reply(*work.job, *work.staged, request.refuse_degraded()));
     failure = solved.error();

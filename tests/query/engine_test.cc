@@ -68,7 +68,7 @@ struct TestNode {
   template <typename Response, typename Request>
   Result<Response> ask(const Request& request) {
     const auto answer = std::make_shared<std::promise<Result<Response>>>();
-    const Terms terms{request.min_snapshot(), {}, BootClock::now() + net::kPatience};
+    const Terms terms{request.min_snapshot(), {}, BootClock::now() + patience};
     server.loop(0).post([&] {
       engine.answer(request, terms,
                     Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
@@ -78,6 +78,7 @@ struct TestNode {
   Result<v1::MatrixResponse> matrix(const v1::MatrixRequest& request) { return ask<v1::MatrixResponse>(request); }
   Result<v1::RouteResponse> route(const v1::RouteRequest& request) { return ask<v1::RouteResponse>(request); }
 
+  Duration patience = net::kPatience;
   Shelf shelf;
   net::Router router;
   net::Server server{{}};
@@ -217,7 +218,22 @@ TEST_F(Street, StartsAgainOnASnapshotThatEveryRegionHas) {
   EXPECT_NEAR(answer->durations_ms(0), 110'000, 200);
 
   trip.set_min_snapshot(2);
+  cluster.nodes[0].patience = 2s;
   EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
+}
+
+TEST_F(Street, APatientCallWaitsForReplicasToStageItsFloor) {
+  cluster.put(at_kmh(1, 36));
+  cluster.put(0, at_kmh(2, 18));
+  for (const char mark : std::string{"EH"}) *trip.add_targets() = point_at(town.place(mark));
+  trip.set_min_snapshot(2);
+  const std::jthread slow_replicas{[&] {
+    std::this_thread::sleep_for(1s);
+    for (size_t node = 1; node < cluster.nodes.size(); ++node) cluster.put(node, at_kmh(2, 18));
+  }};
+  const auto answer = cluster.nodes[0].matrix(trip);
+  ASSERT_TRUE(answer) << answer.error().message;
+  EXPECT_EQ(answer->snapshot().id(), 2);
 }
 
 TEST_F(Street, StartsAgainOnTheOtherMapIfOneHasNoReplicas) {
