@@ -47,7 +47,9 @@ packets of both, took all the CPU.
   would be throttled for its distance.
 - Lateness must last 400 ms before it makes the first cut. At first it cut at once, and a client that was opening its TLS
   connections, or had itself stalled, failed calls on an idle cluster: 153 and 212 after three pauses of 80 ms, and now
-  none. The figures above are from before this change.
+  none. The figures above are from before this change. After it, 96,000 calls a second on a capacity of 48,000 left 37,000 to
+  39,000 served, and no matching call failed. But a load that starts at once on three replicas of a hot region cost 9 matching
+  calls in one of two runs, and none in one run before. The 400 ms are the suspect, unproven.
 - The window ends 10 s after its last cut. At first it lasted for as long as it held calls back, so a client that sent
   500 calls in each burst needed 500 bursts to get out of it.
 
