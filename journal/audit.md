@@ -18,11 +18,11 @@ batch carries a jam that nothing else reports. Under the simulator's traffic, pa
 | 24, likewise | 91% | 72% |
 
 Those are about 50 sites a row on a map of 200 k segments. With ten sites to an area, a batch that counts showed at three
-or more in all of 1,400 areas of the first run, and one that was lost at none, so the line at two is clear.
+or more in over 1,400 areas of the first run, and in three areas at none, so the line at two is clear.
 
 ## What it found
 
-No run gave a wrong time, a snapshot below a floor, or too low an age. The faults were all in keeping up.
+No run gave a wrong time, a snapshot below a floor, or too low an age. All findings but two were about keeping up.
 
 | At | Finding | Cause | Mended in |
 |---|---|---|---|
@@ -31,7 +31,11 @@ No run gave a wrong time, a snapshot below a floor, or too low an age. The fault
 | b35af9d | In that state, 2 of 703 marked batches counted in one of their two regions, although their receipts were covered | Under a backlog, the log of a writer that had been away ran minutes ahead of the others, and the matcher aged the jam away. This was found by reading, and not reproduced | 965479f |
 | b35af9d | A node that had no snapshot yet said that a batch was not covered, 90 s after it had been | It answered where it should have been `unavailable` | 965479f |
 | b35af9d | After all machines lost power, nothing was answered for about 28 s, against the promised 20 | Each ingest node first read 2 GB of probes from a cold disk | 07061bd |
-| b35af9d | After 40 s without a majority, the oldest region kept ageing for another 35 s | Owners gave up their regions while the store was down, and then all replayed at once | 9a40246: 12 s |
+| b35af9d | After 40 s without a majority, the oldest region kept ageing for another 35 s | Owners gave up their regions while the store was down, and then all replayed at once | 9a40246: 12 s in one run, and 23 s in the next |
+| 044657f | One call of 117 M was refused in a rolling restart | A query node was ready before it held any region, so several were out at once | 309f0ad |
+| 309f0ad | Two calls whose floor was a snapshot only just committed failed, in a quiet switch and a rolling restart | They did not wait for replicas to stage it | 98b2c76 |
+| 309f0ad | After all machines lost power, calls failed for 53 s and were degraded for 62 s | Not found. The first answers came within 10 s, and then nodes were overloaded and probes backed up. Cold disks and the whole load at once are the suspects | Open |
+| 309f0ad | With an ingest node killed during a switch, 16 pushes to the other two timed out | Not found. Owners of both maps were replaying from those two | Open |
 
 A rehearsal of the same switch on one machine, at 2 M segments, had found nothing: loopback has no link to fill. With
 8f47387 alone a quiet switch took about 170 s, with a4b5977 87 s, and with 3eba204 29 s.
