@@ -36,6 +36,7 @@ No run gave a wrong time, a snapshot below a floor, or too low an age. All findi
 | 309f0ad | Two calls whose floor was a snapshot only just committed failed, in a quiet switch and a rolling restart | They did not wait for replicas to stage it | 98b2c76 |
 | 309f0ad | After all machines lost power, calls failed for 53 s and were degraded for 62 s | Not found. The first answers came within 10 s, and then nodes were overloaded and probes backed up. Cold disks and the whole load at once are the suspects | Open |
 | 309f0ad | With an ingest node killed during a switch, 16 pushes to the other two timed out | Not found. Owners of both maps were replaying from those two | Open |
+| 98b2c76 | In a rolling upgrade from 309f0ad, two matching calls timed out, and a removed override stayed for 13 s | Not found for the calls. The road's region was 22 s old, as its owner had just restarted | Open |
 
 A rehearsal of the same switch on one machine, at 2 M segments, had found nothing: loopback has no link to fill. With
 8f47387 alone a quiet switch took about 170 s, with a4b5977 87 s, and with 3eba204 29 s.
