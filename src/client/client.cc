@@ -126,9 +126,10 @@ struct Client::State {
   void query(const net::Method<In, Out>& method, In request, Done<Out> done) {
     request.set_min_snapshot(std::max(request.min_snapshot(), floor.load()));
     const Instant now = BootClock::now();
-    Effort effort =
-        is_bulk(request) ? Effort::bulk(now + options.bulk_deadline) : Effort::quick(now + options.query_deadline);
-    effort.yields = urgency_of(request) == Urgency::kOrdinary;
+    const Urgency urgency = urgency_of(request);
+    Effort effort = urgency == Urgency::kBulk ? Effort::bulk(now + options.bulk_deadline)
+                                              : Effort::quick(now + options.query_deadline);
+    effort.yields = urgency == Urgency::kOrdinary;
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
       auto accept = [this, &worker, least = request.min_snapshot(),
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
@@ -139,7 +140,7 @@ struct Client::State {
       const MapGrid& by = worker.grids.current();
       const auto replicas = Destination::near(home_region(by.grid, request), far_region(by.grid, request)).on(by.map);
       net::Request encoded = encode(method.path, request);
-      encoded.express = urgency_of(request) == Urgency::kMatching;
+      encoded.express = urgency == Urgency::kMatching;
       worker.balancer->send(replicas, std::move(encoded), effort, std::move(accept));
     });
   }

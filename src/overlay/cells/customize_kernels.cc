@@ -8,15 +8,10 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "overlay/cells/kept_lanes.h"
+#include "overlay/cells/lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
-
-namespace hn = hwy::HWY_NAMESPACE;
-using Tag = hn::CappedTag<uint32_t, kLineWords>;
-using Vector = hn::Vec<Tag>;
-constexpr Tag kTag;
 
 // The two products: the least sum a[i][k] + b[k][j], and the most by which a[k][i] exceeds b[k][j].
 struct LeastSum {

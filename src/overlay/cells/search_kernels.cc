@@ -9,15 +9,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "overlay/cells/kept_lanes.h"
+#include "overlay/cells/lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
-namespace hn = hwy::HWY_NAMESPACE;
-using Tag = hn::CappedTag<uint32_t, kLineWords>;
-using Vector = hn::Vec<Tag>;
-constexpr Tag kTag;
 constexpr uint32_t kLanes = hn::MaxLanes(kTag);
 
 // All ones in the lanes from `size` on.

@@ -1,9 +1,9 @@
-// For the kernels' files, which Highway includes once for each vector width.
-#if defined(KESTREL_KEPT_LANES_H) == defined(HWY_TARGET_TOGGLE)
-#ifdef KESTREL_KEPT_LANES_H
-#undef KESTREL_KEPT_LANES_H
+// The vectors that the kernels' files share. Highway includes those files, and so this one, once for each vector width.
+#if defined(KESTREL_LANES_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef KESTREL_LANES_H
+#undef KESTREL_LANES_H
 #else
-#define KESTREL_KEPT_LANES_H
+#define KESTREL_LANES_H
 #endif
 
 #include <hwy/highway.h>
@@ -11,8 +11,16 @@
 #include <array>
 #include <cstdint>
 
+#include "overlay/cells/kernels.h"
+#include "overlay/costs.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+using Tag = hn::CappedTag<uint32_t, kLineWords>;
+using Vector = hn::Vec<Tag>;
+constexpr Tag kTag;
 
 // For each byte, the places of its set bits.
 inline constexpr auto kSetBits = [] {
@@ -27,15 +35,14 @@ inline constexpr auto kSetBits = [] {
 
 // The numbers of a mask's true lanes, at the front of a vector. Below AVX-512, g++ compiles the Compress of Highway
 // 1.0 to copy a table of 1 KB in every call.
-template <typename Tag>
-HWY_INLINE auto kept_lanes(Tag tag, decltype(hwy::HWY_NAMESPACE::FirstN(tag, 0)) kept) {
-  namespace hn = hwy::HWY_NAMESPACE;
-  if constexpr (hn::MaxLanes(Tag{}) > 8) {
+template <typename D>
+HWY_INLINE auto kept_lanes(D tag, decltype(hn::FirstN(tag, 0)) kept) {
+  if constexpr (hn::MaxLanes(D{}) > 8) {
     return hn::Compress(hn::Iota(tag, 0), kept);
   } else {
     std::array<uint8_t, 8> bits{};
     hn::StoreMaskBits(tag, kept, bits.data());
-    return hn::PromoteTo(tag, hn::LoadU(hn::Rebind<uint8_t, Tag>{}, kSetBits[bits[0]].data()));
+    return hn::PromoteTo(tag, hn::LoadU(hn::Rebind<uint8_t, D>{}, kSetBits[bits[0]].data()));
   }
 }
 
