@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "ingest/overrides/road_choice.h"
 #include "net/json.h"
 #include "snapshot/overrides.h"
 #include "support/maps.h"
@@ -94,6 +95,35 @@ TEST_F(Overrides, WhatMatchesNothingOrTooMuchIsRefusedByName) {
       {close_at('2', R"(,"heading":270)"), "cannot be driven"},
   };
   for (const auto& [json, reason] : cases) EXPECT_THAT(refusal(request_of(json)), HasSubstr(reason)) << json;
+}
+
+TEST(OverrideAtAPoint, NeverTakesAStreetInPlaceOfANearerMotorwayOrTunnel) {
+  const auto make_motorway = [](map::Segment& segment) { segment.road_class = map::RoadClass::kMotorway; };
+  const auto make_tunnel = [](map::Segment& segment) { segment.flags |= map::Segment::kTunnel; };
+  for (const auto change : {+make_motorway, +make_tunnel}) {
+    const auto edit = [&](std::string_view name, map::Segment& segment) {
+      if (name == "AB" || name == "BA") change(segment);
+    };
+    const test::Town town{R"(
+      A-1-B
+      |   |
+      C-2-D)",
+                          {.row_m = 2, .edit = edit}};
+    const auto closed = [&](char mark, std::optional<double> heading) {
+      v1::Roads roads;
+      v1::Point& point = *roads.add_points();
+      point.set_lon(town.place(mark).lon());
+      point.set_lat(town.place(mark).lat());
+      if (heading) point.set_heading(*heading);
+      const auto chosen = choose_roads(town.map(), roads);
+      if (!chosen) return chosen.error().message;
+      return std::string{chosen->front().road == town.map().segment(town.segment("AB")).road ? "AB" : "CD"};
+    };
+    EXPECT_THAT(closed('1', {}), HasSubstr("could mean OSM way"));
+    EXPECT_THAT(closed('1', 90), HasSubstr(change == +make_tunnel ? "could mean OSM way" : "AB"));
+    EXPECT_EQ(closed('2', {}), "CD");
+    EXPECT_EQ(closed('2', 90), "CD");
+  }
 }
 
 TEST_F(Overrides, ASpeedFileMeansTheSameHoweverItWasSaved) {

@@ -1,6 +1,7 @@
 #include "ingest/overrides/road_choice.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <set>
@@ -13,6 +14,9 @@ namespace {
 
 // Far tighter than for a query: closing the wrong road is worse than being asked again.
 constexpr float kPointRadiusM = 50;
+// Another road makes a point unclear if it is nearer by this much, and runs within this angle of any heading.
+constexpr float kNearerM = 0.5;
+constexpr double kSameWayDegrees = 45;
 constexpr int kMaxBoxes = 100;
 
 using Chosen = std::vector<DirectedRoad>;
@@ -53,6 +57,24 @@ Result<> choose_paths(const map::Map& map, const v1::Roads& roads, Chosen& chose
   return {};
 }
 
+// Snapping looks for an address, so it passes over motorways, tunnels and islands, which an operator may well mean.
+Result<> check_no_nearer_road(const map::Map& map, const map::Pin& pin, const map::Snap& snap, std::string_view where) {
+  if (snap.distance_m <= kNearerM) return {};
+  const auto way_at = [&](map::Position position) { return map.road(map.segment(position.segment).road).osm_way; };
+  std::array<map::NearRoad, map::Snap::kMaxPositions> nearest;
+  for (const map::NearRoad& road : map::roads_near(map, pin.place, snap.distance_m - kNearerM, nearest)) {
+    for (const map::Position position : {road.forward_position(), road.backward_position()}) {
+      if (!position.segment.valid() || way_at(position) == way_at(snap.positions().front())) continue;
+      if (pin.heading && heading_difference(map::pose_at(map, position).heading, *pin.heading) > kSameWayDegrees) {
+        continue;
+      }
+      return no_match("{} could mean OSM way {} or {}; name the way or its nodes{}", where, way_at(position),
+                      way_at(snap.positions().front()), pin.heading ? "" : ", or give a heading");
+    }
+  }
+  return {};
+}
+
 Result<> choose_point(const map::Map& map, const v1::Point& point, Chosen& chosen) {
   const std::string where = fmt::format("lon {}, lat {}", point.lon(), point.lat());
   if (!Coordinate::in_range(point.lon(), point.lat()) || !(std::abs(point.heading()) <= 360) ||
@@ -76,7 +98,7 @@ Result<> choose_point(const map::Map& map, const v1::Point& point, Chosen& chose
   }
   if (roads.empty()) return no_match("the road at {} cannot be driven with heading {}", where, point.heading());
   if (roads.size() > 1) return no_match("{} is at a junction; move the point along the road that is meant", where);
-  return {};
+  return check_no_nearer_road(map, pin, snap, where);
 }
 
 Result<> check_box(const map::Map& map, const v1::Box& box) {
