@@ -47,6 +47,23 @@ bool has_shape(const RoadNetwork& network, const Path& path, Shape shape) {
   }
 }
 
+// Whether the path goes quite another way than the named turn.
+bool belies_shape(const RoadNetwork& network, const Path& path, Shape shape) {
+  if (shape == Shape::kLeft) return has_shape(network, path, Shape::kRight);
+  if (shape == Shape::kRight) return has_shape(network, path, Shape::kLeft);
+  return shape == Shape::kBack && has_shape(network, path, Shape::kStraight);
+}
+
+// Whether the way of `member` has another road at `junction`, and so does not end there.
+bool runs_through(const RoadNetwork& network, SegmentId member, JunctionId junction) {
+  const RoadId road = network.segments[member].road;
+  for (const SegmentId id : segments_of_way(network, network.roads[road].osm_way)) {
+    const Segment& other = network.segments[id];
+    if (other.road != road && (other.tail == junction || other.head == junction)) return true;
+  }
+  return false;
+}
+
 // Finds the ways to drive from one `from` way, over the relation's via, onto one `to` way.
 class PathFinder {
  public:
@@ -64,11 +81,20 @@ class PathFinder {
     // Ways ought to end at the via. Where one runs through it, the named turn tells which half is meant.
     if (found_.size() > 1) {
       std::erase_if(found_, [&](const Path& path) { return !has_shape(network_, path, relation_.rules.shape); });
+    } else if (found_.size() == 1 && takes_other_half(found_.front())) {
+      found_.clear();
     }
     return std::move(found_);
   }
 
  private:
+  // Of a one-way street that runs through the via, only one half can be driven, and it may not be the one meant.
+  bool takes_other_half(const Path& path) const {
+    return belies_shape(network_, path, relation_.rules.shape) &&
+           (runs_through(network_, path.front(), network_.segments[path.front()].head) ||
+            runs_through(network_, path.back(), network_.segments[path.back()].tail));
+  }
+
   void extend() {
     if (++steps_ > kMaxSearchSteps) return;
     const auto is_driven = [&](IdRange<SegmentId> way) {

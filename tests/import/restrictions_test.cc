@@ -56,6 +56,22 @@ TEST(Restrictions, OnWaysThatRunThroughTheViaGoByTheNamedTurn) {
   EXPECT_TRUE(streets.allow("WXE"));
 }
 
+TEST(Restrictions, OnAOneWayThatRunsThroughTheViaSpareTheOtherHalf) {
+  DrawnOsm osm{{"  N  ", "W X E", "  S  "}};
+  osm.way("WX").way("XE").way("NXS", "oneway=yes");
+  osm.restriction("restriction=no_left_turn", {"WX", "X", "NXS"});
+  osm.restriction("restriction=no_u_turn", {"NXS", "X", "NXS"});
+  const Streets streets = osm.restriction("restriction=no_left_turn", {"XE", "X", "NXS"}).import();
+  EXPECT_TRUE(streets.allow("WXS"));
+  EXPECT_TRUE(streets.allow("NXS"));
+  EXPECT_FALSE(streets.allow("EXS"));
+  EXPECT_EQ(streets.skipped("restrictions whose members cannot be driven in turn"), 2);
+}
+
+TEST(Restrictions, OnWaysThatEndAtTheViaGoByTheMembersWhateverTheTurnIsCalled) {
+  EXPECT_FALSE(blocks().restriction("restriction=no_right_turn", {"EF", "F", "BF"}).import().allow("EFB"));
+}
+
 TEST(Restrictions, ViaWaysBindOnlyCarsThatCameAllTheWay) {
   const Streets streets = blocks().restriction("restriction=no_u_turn", {"BF", "FG", "CG"}).import();
   EXPECT_FALSE(streets.allow("BFGC"));
