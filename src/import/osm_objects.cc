@@ -34,6 +34,11 @@ void for_each_object(const std::filesystem::path& file, osmium::osm_entity_bits:
   const osmium::io::File source{std::filesystem::absolute(file).string(), format_of(file)};
   try {
     osmium::io::Reader reader{source, kinds, osmium::io::read_meta::no};
+    // Roads that were deleted or closed long ago would come back.
+    if (reader.header().has_multiple_object_versions()) {
+      fail(Code::kInvalidArgument, "{} is a history or a list of changes; give an extract of the map at one time",
+           file.string());
+    }
     while (const osmium::memory::Buffer buffer = reader.read()) {
       for (const osmium::OSMObject& object : buffer.select<osmium::OSMObject>()) {
         if (object.visible()) visit(object);
@@ -41,6 +46,8 @@ void for_each_object(const std::filesystem::path& file, osmium::osm_entity_bits:
       progress(static_cast<double>(reader.offset()) / static_cast<double>(reader.file_size()));
     }
     reader.close();
+  } catch (const Failure&) {
+    throw;
   } catch (const std::bad_alloc&) {
     throw;
   } catch (const std::exception& problem) {

@@ -1,8 +1,12 @@
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <fstream>
+#include <osmium/io/pbf_output.hpp>
+#include <osmium/io/xml_input.hpp>
+#include <osmium/osm/segment.hpp>
 #include <sstream>
 
 #include "base/error.h"
@@ -100,6 +104,20 @@ TEST(Files, ForeignOrEmptyOnesAreRefusedByName) {
   }
   EXPECT_THAT(error_for(DrawnOsm::xml({})), HasSubstr("holds no roads"));
   EXPECT_THAT(error_of([] { DrawnOsm{{"A B"}}.way("AB", "access=no").import(); }), HasSubstr("1 ways closed to cars"));
+}
+
+TEST(Files, HistoriesAndChangesAreRefused) {
+  const test::TempDir folder;
+  std::ofstream{folder / "a.osm"} << DrawnOsm::xml(town().objects());
+  osmium::io::Reader reader{folder / "a.osm"};
+  osmium::io::Writer history{folder / "a.osh.pbf"};
+  history(reader.read());
+  history.close();
+  EXPECT_THAT(error_of([&] { read_osm(folder / "a.osh.pbf"); }), HasSubstr("is a history or a list of changes"));
+
+  const std::string change =
+      fmt::format("<osmChange version='0.6'><create>{}</create></osmChange>", fmt::join(town().objects(), ""));
+  EXPECT_THAT(error_for(change), HasSubstr("is a history or a list of changes"));
 }
 
 TEST(Files, TruncatedOnesAreRefused) {
