@@ -1,7 +1,9 @@
 """Connect calls over HTTP, retried on other nodes within one deadline."""
 
+import contextlib
 import http.client
 import json
+import os
 import random
 import ssl
 import threading
@@ -12,6 +14,12 @@ from urllib.parse import urlsplit
 
 Json = dict[str, Any]
 
+CODES = """canceled unknown invalid_argument deadline_exceeded not_found already_exists permission_denied
+    resource_exhausted failed_precondition aborted out_of_range unimplemented internal unavailable data_loss
+    unauthenticated""".split()
+# What Connect makes of an error that has none of those, as from a proxy.
+CODE_OF_STATUS = {400: "internal", 401: "unauthenticated", 403: "permission_denied", 404: "unimplemented"}
+CODE_OF_STATUS |= dict.fromkeys((429, 502, 503, 504), "unavailable")
 RETRIED_CODES = {"unavailable", "deadline_exceeded", "aborted"}
 FIRST_PAUSE_S = 0.01
 # Retries after a refusal may add a tenth to the calls, so that they cannot keep an overload going.
@@ -29,8 +37,19 @@ class KestrelError(Exception):
         self.retry_after = retry_after
 
 
+def _error_in(response: http.client.HTTPResponse, body: bytes) -> KestrelError:
+    wait = response.getheader("Retry-After", "")
+    retry_after = float(wait) if wait.isdigit() else None
+    with contextlib.suppress(ValueError):
+        reply = json.loads(body)
+        if isinstance(reply, dict) and reply.get("code") in CODES:
+            return KestrelError(reply["code"], reply.get("message", response.reason), retry_after)
+    message = f"HTTP {response.status}: {body[:200].decode(errors='replace') or response.reason}"
+    return KestrelError(CODE_OF_STATUS.get(response.status, "unknown"), message, retry_after)
+
+
 class Transport:
-    """Keeps idle connections to each node. Safe to share between threads."""
+    """Keeps idle connections to each node. Safe to share between threads, and to inherit through a fork."""
 
     def __init__(self, urls: Sequence[str], token: str | None, ca_file: str | None) -> None:
         self._nodes = [urlsplit(url if "://" in url else f"http://{url}") for url in urls]
@@ -41,6 +60,7 @@ class Transport:
         self._tls = ssl.create_default_context(cafile=ca_file) if uses_tls else None
         self._lock = threading.Lock()
         self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._nodes]
+        self._process = os.getpid()
         self._preferred = random.randrange(len(self._nodes))
         self._budget = MAX_BUDGET
 
@@ -67,10 +87,13 @@ class Transport:
                 time.sleep(wait)
 
     def close(self) -> None:
+        for node in range(len(self._nodes)):
+            self._close_idle(node)
+
+    def _close_idle(self, node: int) -> None:
         with self._lock:
-            for connections in self._idle:
-                while connections:
-                    connections.pop().close()
+            while self._idle[node]:
+                self._idle[node].pop().close()
 
     def _may_retry(self, failure: KestrelError) -> bool:
         if failure.retry_after is None:
@@ -81,6 +104,10 @@ class Transport:
             return allowed
 
     def _connection(self, node: int) -> http.client.HTTPConnection:
+        # Two processes on one connection would read each other's answers.
+        if self._process != os.getpid():
+            self.close()
+            self._process = os.getpid()
         with self._lock:
             if self._idle[node]:
                 return self._idle[node].pop()
@@ -99,15 +126,18 @@ class Transport:
         try:
             connection.request("POST", f"/kestrel.v1.Kestrel/{method}", body, headers)
             response = connection.getresponse()
-            reply: Json = json.loads(response.read())
+            content = response.read()
+            reply: Json | None = json.loads(content) if response.status == 200 else None
         except (OSError, http.client.HTTPException, ValueError) as cause:
             connection.close()
-            code = "deadline_exceeded" if isinstance(cause, TimeoutError) else "unavailable"
+            timed_out = isinstance(cause, TimeoutError)
+            # After a restart or a long silence the node has closed the others too, and each would cost a retry.
+            if not timed_out:
+                self._close_idle(node)
+            code = "deadline_exceeded" if timed_out else "unavailable"
             raise KestrelError(code, f"no answer from {self._nodes[node].geturl()}: {cause}") from cause
         with self._lock:
             self._idle[node].append(connection)
-        if response.status == 200:
-            return reply
-        wait = response.getheader("Retry-After", "")
-        code, message = reply.get("code", "unknown"), reply.get("message", response.reason)
-        raise KestrelError(code, message, float(wait) if wait.isdigit() else None)
+        if reply is None:
+            raise _error_in(response, content)
+        return reply
