@@ -11,7 +11,8 @@ namespace {
 constexpr uint64_t kChunkBytes = 1 << 20;
 // One sync of the whole file would hold up the acknowledgements of an ingest node on the same disk.
 constexpr uint64_t kChunksInSync = 16;
-// Below this an ingest node gives up history, and then refuses probes.
+// An ingest node can spare old snapshots, which go from 1.5 GiB. Below this it also gives up the probes that a region's
+// new owner would replay.
 constexpr uint64_t kSpareBytes = uint64_t{1} << 30;
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 
 namespace kestrel::node {
 namespace {
@@ -29,6 +30,8 @@ std::optional<map::Map> open_or_remove(const fs::path& file) {
     if (map.id() != file.stem()) fail(Code::kDataLoss, "{} holds map {}", file.string(), map.id());
     return map;
   } catch (const Failure& failure) {
+    // A lack of memory, descriptors or rights says nothing of the file, which may be the cluster's last copy.
+    if (failure.code() == Code::kResourceExhausted || !std::ifstream{file}) throw;
     spdlog::warn("removing a damaged map: {}", failure.what());
     fs::remove(file);
     return std::nullopt;

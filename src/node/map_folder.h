@@ -31,8 +31,8 @@ class MapFolder {
   // A map could not be written. The want lapses within seconds, unless it is noted again.
   void note_want(const NoRoom& want);
   uint64_t room_wanted() const;
-  // Opens a map that an earlier start has left, if there is one. A damaged file is removed. Returns whether the
-  // library has the map.
+  // Opens a map that an earlier start has left, if there is one. A damaged file is removed, and one that cannot be read
+  // throws a Failure. Returns whether the library has the map.
   bool reopen(const std::string& map_id);
   // Removes all other maps, except the initial one and any that has arrived so lately that it may be about to be
   // staged.

@@ -86,7 +86,7 @@ void MapKeeper::run(const std::stop_token& stop) {
     Result<> tended;
     try {
       tended = tend(stop);
-    } catch (const std::filesystem::filesystem_error& problem) {
+    } catch (const std::runtime_error& problem) {
       tended = error(Code::kFailedPrecondition, "{}", problem.what());
     }
     release_memory_after_switch();

@@ -1,1 +1,1 @@
-kestrel_test(node kestrel_node)
+kestrel_test(node kestrel_node kestrel_test_support)

@@ -1,0 +1,51 @@
+#include "node/map_folder.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "base/scope_exit.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A node that has started with one map, and has another in its folder from before.
+class MapFolderTest : public testing::Test {
+ protected:
+  fs::path build(std::string_view name, uint32_t columns) const {
+    prepare::build_map(test::grid_network(columns, 2), {}, data_ / name);
+    return data_ / name;
+  }
+  void SetUp() override { fs::rename(data_ / "later.map", folder_.place_for(later_)); }
+
+  const test::TempDir data_;
+  MapFolder folder_{build("first.map", 2), data_ / "maps"};
+  const std::string later_ = map::Map::open(build("later.map", 3)).id();
+};
+
+TEST_F(MapFolderTest, RemovesADamagedMap) {
+  fs::resize_file(folder_.place_for(later_), 100);
+  EXPECT_FALSE(folder_.reopen(later_));
+  EXPECT_FALSE(fs::exists(folder_.place_for(later_)));
+}
+
+TEST_F(MapFolderTest, KeepsAMapThatItMayNotRead) {
+  const fs::path file = folder_.place_for(later_);
+  for (const fs::path& folder : {data_.path(), file.parent_path()}) fs::permissions(folder, fs::perms::all);
+  fs::permissions(file, fs::perms::none);
+  {
+    constexpr uid_t kNobody = 65534;
+    const uid_t user = geteuid();
+    if (user == 0 && seteuid(kNobody) != 0) GTEST_SKIP() << "root may read anything, and there is no other user";
+    const ScopeExit restore{[user] { EXPECT_EQ(seteuid(user), 0); }};
+    EXPECT_THROW(folder_.reopen(later_), Failure);
+  }
+  fs::permissions(file, fs::perms::owner_read);
+  EXPECT_TRUE(folder_.reopen(later_));
+}
+
+}  // namespace
+}  // namespace kestrel::node
