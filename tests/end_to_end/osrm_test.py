@@ -1,6 +1,7 @@
 """OSRM's API, on a cluster with no probes, whose times therefore do not change."""
 
 import json
+import math
 import socket
 import unittest
 from urllib.parse import urlsplit
@@ -74,6 +75,27 @@ class Osrm(ClusterTest):
             self.assertEqual("hint" in reply["waypoints"][0], hints)
         precise = self.call("Route", {"points": self.points})["polyline"]
         self.assertEqual(route("overview=full&geometries=polyline6")["geometry"], precise)
+
+    def test_points_that_are_only_passed_through_add_no_steps(self):
+        def route(places, options=""):
+            target = f"/route/v1/car/{';'.join(places)}?steps=true&overview=full&geometries=geojson&{options}"
+            return self.get(target)["routes"][0]
+
+        def maneuvers(route):
+            return [(step["maneuver"]["type"], step["maneuver"].get("exit")) for step in route["legs"][0]["steps"]]
+
+        def heading(a, b):
+            return math.degrees(math.atan2((b[0] - a[0]) * math.cos(math.radians(a[1])), b[1] - a[1])) % 360
+
+        for point in self.middles[1:]:
+            start, end = ("{lon},{lat}".format(**place) for place in (self.middles[0], point))
+            direct = route([start, end])
+            line = direct["geometry"]["coordinates"]
+            pieces = [(a, b) for a, b in zip(line, line[1:]) if math.dist(a, b) > 1e-4][:400]
+            passed = [f"{(a[0] + b[0]) / 2:.6f},{(a[1] + b[1]) / 2:.6f}" for a, b in pieces]
+            bearings = ";".join(f"{heading(*piece):.0f},20" for piece in pieces)
+            through = route([start, *passed, end], f"waypoints=0;{len(passed) + 1}&bearings=;{bearings};")
+            self.assertEqual((through["duration"], maneuvers(through)), (direct["duration"], maneuvers(direct)))
 
     def test_continue_straight_leaves_a_waypoint_as_it_arrived(self):
         home, away = self.places.split(";")[:2]

@@ -47,6 +47,20 @@ std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route) {
   return legs;
 }
 
+void extend(const map::Map& map, Leg& leg, const Leg& next) {
+  auto rest = next.begin();
+  if (!leg.empty() && map.original_of(leg.back().segment) == map.original_of(rest->segment)) {
+    Drive& drive = leg.back();
+    drive.segment = rest->segment;
+    drive.pieces.insert(drive.pieces.end(), rest->pieces.begin(), rest->pieces.end());
+    drive.length_m += rest->length_m;
+    drive.driving_ms += rest->driving_ms;
+    drive.turn_ms += rest->turn_ms;
+    ++rest;
+  }
+  leg.insert(leg.end(), rest, next.end());
+}
+
 std::vector<Coordinate> line_of(std::span<const Drive> drives) {
   std::vector<Coordinate> line{drives.front().pieces.front().from};
   for (const Drive& drive : drives) {

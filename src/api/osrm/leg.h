@@ -35,6 +35,9 @@ using Leg = std::vector<Drive>;
 // Takes a route with its segment times. Parts of no length at either end of a leg are left out, unless it has no other.
 std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route);
 
+// Goes on past a point that is only passed through. A segment that the point lies on stays one drive.
+void extend(const map::Map& map, Leg& leg, const Leg& next);
+
 // The points of consecutive drives: the start of their first piece, and then each piece's end.
 std::vector<Coordinate> line_of(std::span<const Drive> drives);
 

@@ -102,7 +102,7 @@ void Route::write_route(Writer& json, const map::Map& map, const v1::RouteRespon
     for (size_t i = first; i < last; ++i) {
       time_ms += answer.legs(static_cast<int>(i)).duration_ms();
       length_m += answer.legs(static_cast<int>(i)).distance_m();
-      if (!details.empty()) leg.insert(leg.end(), details[i].begin(), details[i].end());
+      if (!details.empty()) extend(map, leg, details[i]);
     }
     write_totals(json, time_ms, length_m);
     json.key("summary").text(steps_ ? summary_of(map, leg) : "");

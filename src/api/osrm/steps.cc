@@ -87,7 +87,7 @@ std::optional<Maneuver> maneuver_onto(const map::Map& map, const Leg& leg, size_
   if (from.has(Segment::kLink) && !onto.has(Segment::kLink) && is_fast(onto)) return Maneuver{"merge", modifier};
 
   std::vector<SegmentId> others = choices_after(map, leg[at - 1].segment);
-  std::erase(others, leg[at].segment);
+  std::erase_if(others, [&](SegmentId id) { return map.original_of(id) == map.original_of(leg[at].segment); });
   if (!others.empty()) {
     const SegmentId rival = std::ranges::min(others, {}, [&](SegmentId id) { return std::abs(bend(id)); });
     const std::string_view side = degrees > bend(rival) ? "slight right" : "slight left";
