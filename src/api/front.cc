@@ -27,20 +27,21 @@ Front::Front(const map::Library& maps, std::span<net::Loop* const> server_loops,
   for (net::Loop* loop : server_loops) per_loop_.try_emplace(loop, *loop, directory);
 }
 
-std::string Front::served_id() const {
-  const cluster::ViewPtr view = directory_.view();
-  return view->empty() ? maps_.initial().id() : view->layout().map();
+template <typename In>
+query::Home Front::Served::home_of(const In& request) const {
+  return {map_key, map ? client::home_region(map->region_grid(), request) : RegionId{}};
 }
 
-template <typename In>
-query::Home Front::home_of(PerLoop& own, const In& request) const {
-  if (const uint64_t generation = directory_.generation(); std::exchange(own.generation, generation) != generation) {
-    const std::string id = served_id();
-    own.map_key = key_of_map(id);
-    own.map = maps_.find(id);
-    own.servable = directory_.view()->servable_snapshot();
-  }
-  return {own.map_key, own.map ? client::home_region(own.map->region_grid(), request) : RegionId{}};
+std::string Front::served_id(const cluster::ClusterView& view) const {
+  return view.empty() ? maps_.initial().id() : view.layout().map();
+}
+
+const Front::Served& Front::served_now(PerLoop& own) const {
+  const uint64_t generation = directory_.generation();
+  if (own.served && own.served->generation == generation) return *own.served;
+  const cluster::ViewPtr view = directory_.view();
+  const std::string id = served_id(*view);
+  return own.served.emplace(Served{generation, key_of_map(id), maps_.find(id), view->servable_snapshot()});
 }
 
 template <typename In, typename Out>
@@ -49,11 +50,12 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
   const bool bulk = client::is_bulk(request);
   PerLoop& own = per_loop_.at(&exchange.loop());
-  const query::Home home = home_of(own, request);
+  const Served& served = served_now(own);
   const SnapshotId floor = std::max(request.min_snapshot(), floor_of(exchange));
-  const Duration patience = bulk ? kBulkPatience : floor > own.servable ? kStagingPatience : kQuickPatience;
-  const query::Terms terms{
-      .floor = floor, .home = home, .deadline = std::min(exchange.deadline(), exchange.arrived() + patience)};
+  const Duration patience = bulk ? kBulkPatience : floor > served.snapshot ? kStagingPatience : kQuickPatience;
+  const query::Terms terms{.floor = floor,
+                           .home = served.home_of(request),
+                           .deadline = std::min(exchange.deadline(), exchange.arrived() + patience)};
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
   if (queries_ != nullptr && (exchange.session().multiplexed || queries_->is_at_home(terms))) {

@@ -19,7 +19,7 @@ class Front {
 
   // These two may be called from any thread. An answer's map is the one that its snapshot names.
   const map::Library& maps() const { return maps_; }
-  Result<map::Map> served_map() const { return maps_.find(served_id()); }
+  Result<map::Map> served_map() const { return maps_.find(served_id(*directory_.view())); }
 
   // Checks the request, and answers it under a snapshot no older than the caller's floor. The request must live as
   // long as `done` does, which may be called on another thread and should pass the answer's id to raise_floor.
@@ -31,21 +31,29 @@ class Front {
   void forward_to_ingest(const net::ExchangePtr& exchange);
 
  private:
+  // What the cluster serves, as of one generation of the view.
+  struct Served {
+    template <typename In>
+    query::Home home_of(const In& request) const;
+
+    uint64_t generation = 0;
+    MapKey map_key;
+    // Its file may be missing.
+    Result<map::Map> map;
+    SnapshotId snapshot = 0;
+  };
+
   // What one loop's calls share.
   struct PerLoop {
     PerLoop(net::Loop& loop, const cluster::Directory& directory);
 
     client::Balancer balancer;
-    // The map being served, as of this generation of the view. Its file may be missing.
-    std::optional<uint64_t> generation;
-    MapKey map_key;
-    SnapshotId servable = 0;
-    Result<map::Map> map;
+    std::optional<Served> served;
   };
 
-  std::string served_id() const;
-  template <typename In>
-  query::Home home_of(PerLoop& own, const In& request) const;
+  std::string served_id(const cluster::ClusterView& view) const;
+  // Takes no lock unless the view has changed since this loop last asked.
+  const Served& served_now(PerLoop& own) const;
 
   const map::Library& maps_;
   const cluster::Directory& directory_;
