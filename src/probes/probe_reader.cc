@@ -2,6 +2,8 @@
 
 #include <simdjson.h>
 
+#include <cmath>
+
 #include "base/text.h"
 #include "net/json.h"
 #include "probes/timestamp.h"
@@ -74,13 +76,12 @@ std::optional<Result<v1::Probe>> next_in(TextTable& table) {
   }
 }
 
-// JSON leaves out what is zero, so a field that is missing or misspelt looks like that.
 Result<> check_complete(const v1::Probe& probe) {
-  const char* missing = probe.driver().empty() ? "driver"
-                        : probe.unix_ms() == 0 ? "unixMs"
-                        : probe.lon() == 0     ? "lon"
-                        : probe.lat() == 0     ? "lat"
-                                               : nullptr;
+  const char* missing = probe.driver().empty()    ? "driver"
+                        : probe.unix_ms() == 0    ? "unixMs"
+                        : std::isnan(probe.lon()) ? "lon"
+                        : std::isnan(probe.lat()) ? "lat"
+                                                  : nullptr;
   if (missing != nullptr) return error(Code::kInvalidArgument, "{} is missing or empty", missing);
   return {};
 }
@@ -89,6 +90,9 @@ std::optional<Result<v1::Probe>> next_in(LineReader& lines) {
   const std::optional<std::string_view> line = next_filled(lines);
   if (!line) return std::nullopt;
   v1::Probe probe;
+  // A coordinate that is missing or misspelt must not pass for 0, which is a real one.
+  probe.set_lon(NAN);
+  probe.set_lat(NAN);
   const Result<> read =
       net::from_json(*line, probe, net::UnknownFields::kSkip).and_then([&] { return check_complete(probe); });
   if (!read)
@@ -96,9 +100,32 @@ std::optional<Result<v1::Probe>> next_in(LineReader& lines) {
   return probe;
 }
 
+std::vector<std::string> ignored_in(const TextTable& table) { return {table.ignored().begin(), table.ignored().end()}; }
+
+// The first object stands for all, as a header does. It is left to be read again.
+std::vector<std::string> ignored_in(LineReader& lines) {
+  const std::optional<std::string_view> line = next_filled(lines);
+  if (!line) return {};
+  lines.put_back();
+  simdjson::dom::parser parser;
+  simdjson::dom::object object;
+  if (parser.parse(line->data(), line->size()).get(object) != simdjson::SUCCESS) return {};
+  const auto& fields = *v1::Probe::descriptor();
+  std::vector<std::string> ignored;
+  for (const auto member : object) {
+    const std::string name{member.key};
+    if (fields.FindFieldByName(name) == nullptr && fields.FindFieldByCamelcaseName(name) == nullptr) {
+      ignored.push_back(name);
+    }
+  }
+  return ignored;
+}
+
 }  // namespace
 
-ProbeReader::ProbeReader(LineReader lines) : source_(recognize(std::move(lines))) {}
+ProbeReader::ProbeReader(LineReader lines)
+    : source_(recognize(std::move(lines))),
+      ignored_(std::visit([](auto& source) { return ignored_in(source); }, source_)) {}
 
 std::optional<Result<v1::Probe>> ProbeReader::next() {
   return std::visit([](auto& source) { return next_in(source); }, source_);
@@ -106,11 +133,6 @@ std::optional<Result<v1::Probe>> ProbeReader::next() {
 
 size_t ProbeReader::line_number() const {
   return std::visit([](const auto& source) { return source.line_number(); }, source_);
-}
-
-std::span<const std::string> ProbeReader::ignored_columns() const {
-  const auto* table = std::get_if<TextTable>(&source_);
-  return table == nullptr ? std::span<const std::string>{} : table->ignored();
 }
 
 }  // namespace kestrel::probes

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "base/line_reader.h"
 #include "base/text_table.h"
@@ -23,11 +24,12 @@ class ProbeReader {
 
   // Of the row last given.
   size_t line_number() const;
-  // The header's cells that name no field.
-  std::span<const std::string> ignored_columns() const;
+  // The header's cells, or the first object's keys, that name no field.
+  std::span<const std::string> ignored_columns() const { return ignored_; }
 
  private:
   std::variant<LineReader, TextTable> source_;
+  std::vector<std::string> ignored_;
 };
 
 }  // namespace kestrel::probes

@@ -1,5 +1,6 @@
 #include "probes/probe_reader.h"
 
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include "net/json.h"
@@ -38,6 +39,20 @@ TEST(ProbeReader, ABadRowCostsOnlyItself) {
 
   EXPECT_EQ(read(R"({"driver":"a","unixMs":5,"lng":1,"lat":2})").at(0), "p line 1: lon is missing or empty");
   EXPECT_THROW(read("[{}]"), Failure);
+}
+
+TEST(ProbeReader, JsonMayLieOnThePrimeMeridianOrTheEquator) {
+  EXPECT_EQ(read(R"({"driver":"a","unixMs":5,"lon":0,"lat":51.5})").at(0), R"({"driver":"a","unixMs":"5","lat":51.5})");
+  EXPECT_EQ(read(R"({"driver":"a","unixMs":5,"lon":32,"lat":0.0})").at(0), R"({"driver":"a","unixMs":"5","lon":32})");
+  EXPECT_EQ(read(R"({"driver":"a","unixMs":5,"lon":32,"lat":null})").at(0), "p line 1: lat is missing or empty");
+}
+
+TEST(ProbeReader, NamesWhatItIgnoresInEitherForm) {
+  for (const char* text : {"driver,unix_ms,lon,lat,mode\na,1800000000,1,2,bicycle",
+                           R"({"driver":"a","unixMs":5,"unix_ms":5,"lon":1,"lat":2,"mode":"bicycle"})"}) {
+    const ProbeReader reader{LineReader::of_text(text, "p")};
+    EXPECT_EQ(fmt::to_string(fmt::join(reader.ignored_columns(), ",")), "mode") << text;
+  }
 }
 
 TEST(Timestamp, ReadsWhatIsUnambiguous) {
