@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 
-#include <memory>
-
+#include "base/error.h"
 #include "cli/command.h"
 #include "generate/revise.h"
 
@@ -16,6 +15,9 @@ struct Options {
 };
 
 int run(const Options& options) {
+  if (std::error_code missing; std::filesystem::equivalent(options.osm, options.out, missing)) {
+    fail(Code::kInvalidArgument, "--out {} is the input; name a new file", options.out.string());
+  }
   const generate::Revisions ways = generate::revise_map(options.osm, options.edits, options.out);
   if (options.json) {
     fmt::print("{{\"removed\":{},\"reversed\":{},\"split\":{},\"branched\":{},\"moved\":{}}}\n", ways.removed,

@@ -81,6 +81,12 @@ class BadInput(ClusterTest):
         cut.write_bytes(self.osm.read_bytes()[:20000])
         self.assert_fails(("map", "build", cut, "--out", self.folder / "never.map"), "cut.osm.pbf")
 
+    def test_an_extract_is_never_overwritten_with_what_is_made_of_it(self):
+        before = self.osm.read_bytes()
+        for verb in ("build", "revise"):
+            self.assert_fails(("map", verb, self.osm, "--out", f"{self.folder}/./{self.osm.name}"), "is the input")
+        self.assertEqual(self.osm.read_bytes(), before)
+
     def test_another_map(self):
         osm, other = self.folder / "other.osm.pbf", self.folder / "other.map"
         succeed("map", "generate", "--segments", 10000, "--out", osm)
