@@ -71,7 +71,7 @@ groups:
 
       - alert: KestrelBatchesFailing
         expr: |
-          sum by (method) (rate(kestrel_calls_total{method=~"Kestrel/(Matrix|PushProbes)", status=~"409|5.."}[2m]))
+          sum by (method) (rate(kestrel_calls_total{method=~"Kestrel/(Matrix|PushProbes)|/table/.*", status=~"409|5.."}[2m]))
             / sum by (method) (rate(kestrel_calls_total[2m])) > 0.01
         for: 2m
         labels: {severity: page, promise: whole}
@@ -119,9 +119,9 @@ groups:
 
       - alert: KestrelMatrixSlow
         expr: |
-          sum(rate(kestrel_call_seconds_bucket{method="Kestrel/Matrix", le="0.3"}[2m]))
-            / sum(rate(kestrel_call_seconds_count{method="Kestrel/Matrix"}[2m])) < 0.99
+          sum(rate(kestrel_call_seconds_bucket{method=~"Kestrel/Matrix|/table/.*", le="0.3"}[2m]))
+            / sum(rate(kestrel_call_seconds_count{method=~"Kestrel/Matrix|/table/.*"}[2m])) < 0.99
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Only {{ $value | humanizePercentage }} of Matrix calls take under 300 ms"
+          summary: "Only {{ $value | humanizePercentage }} of Matrix and table calls take under 300 ms"

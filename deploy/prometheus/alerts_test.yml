@@ -122,3 +122,18 @@ tests:
           - {labels: '{alertname="KestrelShedding"}', value: 1}
           - {labels: '{alertname="KestrelMatrixSlow"}', value: 1}
           - {labels: '{alertname="KestrelRegionUnserved"}', value: 1}
+
+  - name: all callers use OSRM's table, and its calls fail or come late
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_calls_total{method="/table/*", status="200"}', values: 0+1000x15}
+      - {series: 'kestrel_calls_total{method="/table/*", status="504"}', values: 0x5 100+100x9}
+      - {series: 'kestrel_call_seconds_count{method="/table/*"}', values: 0+1000x15}
+      - {series: 'kestrel_call_seconds_bucket{method="/table/*", le="0.3"}', values: 0+1000x5 5900+900x9}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 10m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KestrelBatchesFailing"}', value: 1}
+          - {labels: '{alertname="KestrelMatrixSlow"}', value: 1}

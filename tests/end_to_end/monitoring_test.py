@@ -64,9 +64,11 @@ class Scraped(ClusterTest):
         for _ in range(7):
             self.call("Route", {"points": self.middles[:2]})
         get(f"{self.url}/no/such/page")
+        get(f"{self.url}/table/v1/driving/nowhere")
         text = get(f"{self.url}/metrics")[1]
         self.assertIn('kestrel_calls_total{method="Kestrel/Route",status="200"} 7\n', text)
         self.assertIn('kestrel_call_seconds_bucket{method="Kestrel/Route",le="+Inf"} 7\n', text)
+        self.assertIn('kestrel_calls_total{method="/table/*",status="400"} 1\n', text)
         self.assertIn('kestrel_calls_total{method="other",status="404"} 1\n', text)
 
     def test_every_metric_is_well_formed_and_documented(self):
