@@ -5,13 +5,14 @@ from collections import Counter
 from dataclasses import dataclass
 
 import answer_rules
+import override_rules
 import probe_rules
 import service_rules
 from rule import RULES
 from timeline import RECOVERY_S, Timeline
 
 # Importing a module enters its rules.
-RULE_MODULES = (answer_rules, probe_rules, service_rules)
+RULE_MODULES = (answer_rules, override_rules, probe_rules, service_rules)
 
 
 @dataclass

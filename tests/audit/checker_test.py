@@ -85,6 +85,10 @@ class Story:
             reply = self.calls[name].reply
             reply["durationsMs"] = [ms] * len(reply["durationsMs"])
 
+    def jam_sites(self, count, name):
+        for site in range(count):
+            self.calls[name].reply["durationsMs"][11 * site] = 20_000
+
     def fail(self, *names, code="unavailable"):
         for name in names:
             self.calls[name].code = code
@@ -128,7 +132,7 @@ PLANTED = {
     "a_batch_counts_in_all_its_areas": lambda s: s.set_times(1000, "jam covering 1"),
     "pushes_reject_the_bad_probes_and_no_other": lambda s: s.calls["jam"].reply.update(accepted=8),
     "acknowledged_jams_reach_answers": lambda s: s.set_times(1000, *COVERING),
-    "refused_batches_are_not_stored": lambda s: s.set_times(20_000, "refused after 0"),
+    "refused_batches_are_not_stored": lambda s: s.jam_sites(2, "refused after 0"),
     "covered_batches_stay_covered": lambda s: s.calls["receipt again"].reply.clear(),
     "batches_are_in_a_snapshot_within_two_minutes": lambda s: s.delay(115, "receipt", "receipt again"),
     "answers_follow_within_two_minutes": lambda s: s.delay(115, *COVERING),
@@ -174,6 +178,41 @@ class CheckerTest(unittest.TestCase):
                 story.record.faults.append(fault)
                 story.fail("last trip")
                 self.assertEqual(story.broken_rules(), set() if is_excused else {"recorded_calls_succeed_in_calm"})
+
+    def test_a_lost_override_is_excused_only_if_its_road_is_both_reported_and_seen_to_be_gone(self):
+        for is_reported, metres, end_offset, is_excused in [
+            (True, 40, 900, True),
+            (True, 0, 100, True),
+            (True, 4, 900, False),
+            (False, 40, 900, False),
+        ]:
+            with self.subTest(is_reported=is_reported, metres=metres, end_offset=end_offset):
+                story = Story()
+                listed = {"name": "slow", "missing": [{"map": "town"}] * is_reported}
+                story.call("list", 317, "ListOverrides", {}, {"overrides": [listed]}, override="slow")
+                snapshot_of(story, "override stays").update(map="town")
+                story.calls["override stays"].reply.update(
+                    durationsMs=[1500],
+                    sourcePositions=[{"positions": [{"segment": 1, "offset": 500}], "distanceM": metres}],
+                    targetPositions=[{"positions": [{"segment": 1, "offset": end_offset}], "distanceM": metres}],
+                )
+                self.assertEqual("overrides_are_in_every_later_snapshot" not in story.broken_rules(), is_excused)
+
+    def test_the_loads_start_excuses_only_its_first_trips_and_routes(self):
+        for stream, begin, is_excused in [("route", -30, True), ("matching", -30, False), ("route", -8, False)]:
+            with self.subTest(stream=stream, begin=begin):
+                story = Story()
+                story.record.windows.append(Window("early", "route", -32, -30, 1000, 0, 20))
+                story.record.windows.append(Window("early", stream, begin, begin + 2, 1000, 1, 20))
+                self.assertEqual("the_load_succeeds_in_calm" not in story.broken_rules(), is_excused)
+
+    def test_restarts_do_not_excuse_a_slow_matching_call(self):
+        for kind, is_excused in [("kill", True), ("restart", False)]:
+            with self.subTest(kind):
+                story = Story()
+                story.record.faults += [Fault(kind, ["query-0"], 200, 204), Fault(kind, ["query-1"], 205, 209)]
+                edit(story.record.windows[0], slowest_ms=301)
+                self.assertEqual(story.broken_rules() == set(), is_excused)
 
 
 class DijkstraTest(unittest.TestCase):

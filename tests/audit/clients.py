@@ -187,6 +187,6 @@ class Clients:
                 if caller.call(method, {"name": name, **request}, about=about).ok:
                     break
             for _ in self._ticks(0.5, watch_s):
-                caller.call("Matrix", trips_along([stretch]), about=about)
+                caller.call("Matrix", {**trips_along([stretch]), "withPositions": True}, about=about)
                 if caller.random.random() < 0.2:
                     caller.call("ListOverrides", {}, about=about)

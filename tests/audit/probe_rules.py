@@ -1,6 +1,4 @@
-"""The promises about what is written: batches of probes, the jams planted in them, and overrides."""
-
-import math
+"""The promises about what is written: batches of probes, and the jams planted in them."""
 
 from answer_rules import CLOCK_SLACK_S, Floor, durations_ms
 from rule import case, rule
@@ -8,14 +6,11 @@ from rule import case, rule
 FRESH_S = 120
 # Planted cars creep at 1 m/s, which takes ten or more times as long as the traffic around them.
 JAM_FACTOR = 4
-# Passing cars rightly clear some sites, and another planted jam may reach one. So two of an area's ten are proof that a
-# batch counts, and it takes most of them to prove that a refused one does.
+# Passing cars rightly clear some sites, and other traffic may jam one. So two of an area's ten are proof that a batch
+# counts, whether it was acknowledged or refused.
 SITES_TO_SHOW = 2
-SITES_TO_CONVICT = 6
 # The traffic model forgets a jam that nobody has reported for about a minute.
 JAM_MEMORY_S = 60
-OVERRIDE_S = 10
-WATCHED_M = 20
 
 
 class Batch:
@@ -83,7 +78,7 @@ def refused_batches_are_not_stored(record, _):
         is_direct = record.setup.nodes[push.node]["role"] == "ingest"
         if is_direct and push.code not in ("ok", "deadline_exceeded", "no_reply"):
             most = max((area.jammed_sites(look) for area in areas for look in area.looks), default=0)
-            yield case(most < SITES_TO_CONVICT, push.received, push, "jammed", most, "sites")
+            yield case(most < SITES_TO_SHOW, push.received, push, "jammed", most, "sites")
 
 
 @rule("durable")
@@ -144,62 +139,3 @@ def ages_count_from_a_batch_that_is_lacking(record, _):
                     yield case(
                         look.age_s + CLOCK_SLACK_S >= lacked_s, look.sent, look, "claims", look.age_s, "s of", lacked_s
                     )
-
-
-def maps_that_lack_roads(name, lists):
-    """An override need not hold on a map that lacks its road, provided that the cluster says so."""
-    listed = (override for call in lists for override in call.reply.get("overrides", []) if override["name"] == name)
-    return {missing["map"] for override in listed for missing in override.get("missing", [])}
-
-
-class Override:
-    """The life of one override: its changes, and the looks at its road while it was set and after it was removed."""
-
-    def __init__(self, calls):
-        self.settings, self.removals, lists, looks = (
-            [call for call in calls if call.method == method]
-            for method in ("SetOverride", "RemoveOverride", "ListOverrides", "Matrix")
-        )
-        lacking = maps_that_lack_roads(calls[0].about["override"], lists)
-        looks = [look for look in looks if look.ok and look.reply["snapshot"].get("map") not in lacking]
-        lifted = self.removals[0].sent if self.removals else math.inf
-        self.while_set = [look for look in looks if look.received < lifted]
-        self.after_removal = [look for look in looks if look.sent > lifted]
-
-    def shows_in(self, look):
-        expected_ms = WATCHED_M * 3600 / self.settings[0].request["speedKmh"]
-        return math.isclose(durations_ms(look)[0], expected_ms, rel_tol=0.05)
-
-
-def overrides(record):
-    return [Override(calls) for calls in record.grouped("override").values()]
-
-
-def is_due(change, look, timeline):
-    return look.sent > change.received + OVERRIDE_S and timeline.is_calm(look.sent - OVERRIDE_S, look.received)
-
-
-@rule("overrides")
-def overrides_show_within_ten_seconds(record, timeline):
-    for override in overrides(record):
-        for look in override.while_set:
-            if is_due(override.settings[-1], look, timeline):
-                yield case(override.shows_in(look), look.sent, look, "lacks", look.about)
-
-
-@rule("overrides")
-def overrides_are_in_every_later_snapshot(record, _):
-    for override in overrides(record):
-        first = min((look.snapshot for look in override.while_set if override.shows_in(look)), default=math.inf)
-        for look in override.while_set:
-            if look.snapshot > first:
-                yield case(override.shows_in(look), look.sent, look, "has lost", look.about)
-
-
-@rule("overrides")
-def removed_overrides_are_gone_within_ten_seconds(record, timeline):
-    for override in overrides(record):
-        # A setting whose outcome was unknown may still be made after the removal.
-        for look in override.after_removal if len(override.settings) == 1 else []:
-            if is_due(override.removals[-1], look, timeline):
-                yield case(not override.shows_in(look), look.sent, look, "still has", look.about)

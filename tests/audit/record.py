@@ -8,7 +8,7 @@ import threading
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-VERSION = 1
+VERSION = 2
 
 
 @dataclass
@@ -168,9 +168,7 @@ class Record:
         calls = sorted(read(folder, Call), key=lambda call: call.sent)
         if not calls:
             raise SystemExit(f"{folder} holds no calls yet")
-        # Faults are known only for the time of the record, so the load's reports from before or after cannot be judged.
         windows = [window for path in reports for window in read_windows(path)]
-        windows = [window for window in windows if calls[0].sent <= window.end and window.begin <= calls[-1].sent]
         return Record(
             read_setup(folder), calls, read(folder, Fault), read(folder, Export), read(folder, Truth), windows
         )

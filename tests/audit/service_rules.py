@@ -1,6 +1,7 @@
 """The promises that calls succeed, each under its own conditions."""
 
 from rule import case, rule
+from timeline import RECOVERY_S
 
 MATCHING_MS = 300
 REPLICAS = 3
@@ -37,7 +38,7 @@ def queries_are_answered_while_a_replica_is_up(record, timeline):
 @rule("seamless")
 def matching_calls_survive_the_loss_of_a_query_node(record, timeline):
     for window in record.windows:
-        if window.stream == "matching" and len(timeline.struck(window.begin, window.end, "query")) <= 1:
+        if window.stream == "matching" and len(timeline.failed(window.begin, window.end, "query")) <= 1:
             yield case(window.failed == 0 and window.slowest_ms <= MATCHING_MS, window.end, window)
 
 
@@ -50,9 +51,14 @@ def recorded_calls_succeed_in_calm(record, timeline):
 
 @rule("recovers")
 def the_load_succeeds_in_calm(record, timeline):
+    """The promise is for an unchanged load, so a start before the record's may cost single trips and routes."""
+    started = {}
     for window in record.windows:
+        settled = min(started.setdefault(window.source, window.begin) + RECOVERY_S, record.calls[0].sent)
+        is_starting = window.stream in ("travel time", "route") and window.end < settled
         if window.stream in (*LOAD_STREAMS, "probes ack") and timeline.is_calm(window.begin, window.end):
-            yield case(window.failed == 0, window.end, window)
+            if not is_starting:
+                yield case(window.failed == 0, window.end, window)
 
 
 @rule("fresh")

@@ -26,6 +26,11 @@ class Timeline:
         nodes = {node for fault in self.during(begin, end) for node in fault.nodes}
         return {node for node in nodes if role in (None, self._roles.get(node))}
 
+    def failed(self, begin, end, role):
+        """Those of the struck nodes that are not away for routine work."""
+        nodes = {node for fault in self.during(begin, end) if fault.kind not in PLANNED for node in fault.nodes}
+        return nodes & self.struck(begin, end, role)
+
     def must_answer(self, node, begin, end):
         return self.is_calm(begin, end) and node not in self.struck(begin, end)
 
