@@ -3,6 +3,7 @@
 import bisect
 import itertools
 
+from record import CONNECT_QUERIES
 from roads import Stretch, decode_polyline
 from rule import case, rule
 
@@ -16,6 +17,10 @@ UNSEEN_S = 60
 def durations_ms(call):
     if call.method == "Matrix":
         return call.reply.get("durationsMs", [])
+    if call.method == "table":
+        return [-1 if seconds is None else round(seconds * 1000) for row in call.reply["durations"] for seconds in row]
+    if call.method == "route":
+        return [round(route["duration"] * 1000) for route in call.reply["routes"]]
     return [call.reply.get("best", call.reply).get("durationMs", 0)]
 
 
@@ -41,17 +46,21 @@ class Floor:
 @rule("exact")
 def answers_name_their_snapshot(record, _):
     for call in record.calls:
-        if call.ok and call.method in ("Matrix", "Route", "Navigate"):
+        if call.ok and call.method in CONNECT_QUERIES:
             yield case(call.snapshot and call.snapshot == call.header, call.sent, call, "has the header", call.header)
+
+
+def time_cases(record, truths):
+    calls = {call.id: call for call in record.calls}
+    for truth in truths:
+        call = calls[truth.call]
+        for pair, (answered, least) in enumerate(itertools.zip_longest(durations_ms(call), truth.durations_ms)):
+            yield case(answered == least, call.sent, call, "gives pair", pair, answered, "ms, and Dijkstra", least)
 
 
 @rule("exact")
 def times_equal_dijkstra(record, _):
-    calls = {call.id: call for call in record.calls}
-    for truth in record.truths:
-        call = calls[truth.call]
-        for pair, (answered, least) in enumerate(itertools.zip_longest(durations_ms(call), truth.durations_ms)):
-            yield case(answered == least, call.sent, call, "gives pair", pair, answered, "ms, and Dijkstra", least)
+    return time_cases(record, record.truths)
 
 
 @rule("exact")
@@ -61,13 +70,6 @@ def routes_can_be_driven_in_their_time(record, _):
         if truth.path_ms is not None:
             call = calls[truth.call]
             yield case([truth.path_ms] == durations_ms(call), call.sent, call, "has a path of", truth.path_ms, "ms")
-
-
-@rule("exact")
-def connected_places_have_routes(record, _):
-    for call in record.calls:
-        if call.method in ("Route", "Navigate"):
-            yield case(call.code != "not_found", call.sent, call)
 
 
 @rule("exact")
@@ -84,7 +86,11 @@ def a_trip_has_one_time_under_a_snapshot(record, _):
     for calls in record.grouped("trip").values():
         first = {}
         for call in calls:
-            if call.ok and (other := first.setdefault(call.snapshot, call)) is not call:
+            if (
+                call.ok
+                and call.method in CONNECT_QUERIES
+                and (other := first.setdefault(call.snapshot, call)) is not call
+            ):
                 times = durations_ms(call), durations_ms(other)
                 yield case(times[0] == times[1], call.sent, call, "and", other, "give", times)
 
@@ -105,16 +111,21 @@ def a_snapshot_exports_the_same_each_time(record, _):
             yield case(export.digest == other.digest, export.begin, export, "differs from", other)
 
 
-@rule("monotonic")
-def clients_never_go_back(record, _):
+def floor_cases(record, methods):
+    """Judges the answers by these methods, against all that their client had seen by any."""
     clients = {}
     for call in record.answers():
         clients.setdefault(call.floor, []).append(call)
     for answers in clients.values():
         floors = Floor(answers)
-        for call in answers:
+        for call in (call for call in answers if call.method in methods):
             floor = max(floors.at(call.sent), int(call.request.get("minSnapshot", 0)))
             yield case(call.snapshot >= floor, call.sent, call, "is below its floor of", floor)
+
+
+@rule("monotonic")
+def clients_never_go_back(record, _):
+    return floor_cases(record, CONNECT_QUERIES)
 
 
 @rule("honest")
@@ -144,7 +155,7 @@ def degraded_answers_are_refused_on_request(record, _):
 @rule("whole")
 def matrices_have_every_pair(record, _):
     for call in record.answers():
-        if call.method == "Matrix":
+        if call.method in ("Matrix", "table"):
             pairs = len(call.request["sources"]) * len(call.request["targets"])
             yield case(len(durations_ms(call)) == pairs, call.sent, call, "does not have", pairs, "times")
 

@@ -8,7 +8,8 @@ import time
 from http.cookies import SimpleCookie
 from urllib.parse import urlsplit
 
-from record import Call
+from osrm import path_for
+from record import OSRM_QUERIES, Call
 
 # A node gives up on a call after 3 s.
 TIMEOUT_S = 4
@@ -18,6 +19,8 @@ IDLE_S = 10
 call_ids = itertools.count()
 # Nodes whose latest call got no reply. Clients that choose their node pass them over, or a frozen one would stall all.
 silent_nodes = set()
+# Nodes that are no longer members.
+left_nodes = set()
 
 
 class Caller:
@@ -28,7 +31,7 @@ class Caller:
     """
 
     def __init__(self, name, nodes, log, token, random, carrier=None):
-        self.name, self.nodes, self.random = name, nodes, random
+        self.name, self._nodes, self.random = name, nodes, random
         self._log, self._token, self._carrier = log, token, carrier
         self._connections, self._connection_ids, self._last_used = {}, {}, {}
         self._cookies = SimpleCookie()
@@ -42,10 +45,13 @@ class Caller:
             self._hang_up(node)
 
     def any_node(self, role=None):
-        names = [name for name, node in self.nodes.items() if role in (None, node["role"])]
+        names = [
+            name for name, node in self._nodes.copy().items() if role in (None, node["role"]) and name not in left_nodes
+        ]
         return self.random.choice([name for name in names if name not in silent_nodes] or names)
 
     def call(self, method, request, node=None, about=None, recorded_request=None):
+        """`method` is a Connect method, or an OSRM service to put a Matrix or Route request to."""
         node = node or self.any_node()
         if self._carrier == "minSnapshot":
             request = {**request, "minSnapshot": str(self._newest)}
@@ -81,14 +87,19 @@ class Caller:
             headers["Cookie"] = "; ".join(f"{name}={cookie.value}" for name, cookie in self._cookies.items())
         return headers
 
+    def _send(self, connection, method, request):
+        if method in OSRM_QUERIES:
+            floor = {"Kestrel-Snapshot": request["minSnapshot"]} if int(request.get("minSnapshot", 0)) else {}
+            connection.request("GET", path_for(method, request), headers=self._headers() | floor)
+        else:
+            connection.request("POST", f"/kestrel.v1.Kestrel/{method}", json.dumps(request).encode(), self._headers())
+
     def _exchange(self, node, method, request):
         if node not in self._connections:
-            address = urlsplit(self.nodes[node]["url"]).netloc
+            address = urlsplit(self._nodes[node]["url"]).netloc
             self._connections[node] = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
         try:
-            self._connections[node].request(
-                "POST", f"/kestrel.v1.Kestrel/{method}", json.dumps(request).encode(), self._headers()
-            )
+            self._send(self._connections[node], method, request)
             response = self._connections[node].getresponse()
             reply = json.loads(response.read())
         except (OSError, http.client.HTTPException) as error:

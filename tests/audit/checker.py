@@ -5,14 +5,17 @@ from collections import Counter
 from dataclasses import dataclass
 
 import answer_rules
+import closure_rules
+import front_rules
 import override_rules
 import probe_rules
 import service_rules
+import snap_rules
 from rule import RULES
 from timeline import RECOVERY_S, Timeline
 
 # Importing a module enters its rules.
-RULE_MODULES = (answer_rules, override_rules, probe_rules, service_rules)
+RULE_MODULES = (answer_rules, closure_rules, front_rules, override_rules, probe_rules, service_rules, snap_rules)
 
 
 @dataclass
@@ -43,7 +46,7 @@ def print_faults(record):
         print(
             f"{fault.begin - sent[0]:6.0f} {fault.end - fault.begin:4.0f} {len(calls):6}",
             f"{sum(not call.ok for call in calls):6} {sum(call.degraded for call in calls):8} {oldest_s:8.1f}",
-            f"{load_failed:11}  {fault.kind} {' '.join(fault.nodes)}",
+            f"{load_failed:11}  {fault.kind} {' '.join([*fault.nodes, *fault.left, *fault.joined])}",
         )
 
 

@@ -1,19 +1,24 @@
 """The checker passes a faultless record, and each of its rules catches a violation that is planted in that record."""
 
-import os
-import tempfile
 import unittest
-from pathlib import Path
 
 from checker import judge
-from recompute import solve
-from record import Call, Export, Fault, Record, Setup, Truth, Window
+from record import LIBRARY, Call, Export, Fault, Record, Scores, Setup, Truth, Window
+from snap_rules import Candidate
+from timeline import Timeline
 
 NODES = {f"{role}-{n}": {"role": role} for role in ("ingest", "query") for n in range(3)}
 SITES = {"sources": [{}] * 10, "targets": [{}] * 10}
 ONE_PAIR = {"sources": [{}], "targets": [{}], "refuseDegraded": False}
 # From (0, 0) to 0.001 degrees north, which is 111 m.
 POLYLINE = "??o}@?"
+HERE = {"lon": 0, "lat": 0}
+# A two-way road of 100 m that is 8 m from the point, with the point on the right of segment 1. Segment 3 is its copy.
+CANDIDATES = [
+    Candidate(segment, 0, 0, segment == 2, segment == 3, 100, share, 8, 8, right_m)
+    for segment, share, right_m in [(1, 0.2, 8), (2, 0.8, -8), (3, 0.2, 8)]
+]
+FORWARD, BACKWARD, COPY = ({"segment": each.segment, "offset": round(each.share * 65535)} for each in CANDIDATES)
 
 
 class Story:
@@ -26,6 +31,10 @@ class Story:
         self._jams()
         self._override()
         self._outage()
+        self._other_fronts()
+        self._closure()
+        self._snapping()
+        self.record.faults.append(Fault("switch", [], 400, 410))
         self.record.exports += [Export(10, "query-0", second, second + 5, "digest") for second in (20, 300)]
         for stream in ("matching", "route", "probes to snap"):
             self.record.windows.append(Window("load", stream, 200, 210, 1000, 0, 20))
@@ -48,7 +57,11 @@ class Story:
         self.answer("last trip", 27, 25, [710]).floor = "client"
         reply = {"snapshot": {"id": 10, "ageMs": 9000, "map": "city"}, "durationMs": 700}
         route = self.call(
-            "route", 14, "Route", {"withPositions": True}, {**reply, "polyline": POLYLINE, "distanceM": 111}
+            "route",
+            14,
+            "Route",
+            {"points": [HERE] * 2, "withPositions": True},
+            {**reply, "polyline": POLYLINE, "distanceM": 111},
         )
         self.record.truths += [Truth(route.id, [700], 700), Truth(self.calls["trip 0"].id, [700])]
 
@@ -76,6 +89,43 @@ class Story:
     def _outage(self):
         self._jam("refused", 510, {"before": (509, 495, 1000), "after": (520, 495, 1000)}, code="unavailable")
         self.answer("stale", 1150, 495, [700]).reply["snapshot"].update(degraded=True, degradedReason="old")
+
+    def _other_fronts(self):
+        for name, method, answer in [
+            ("table", "table", {"durations": [[0.7]], "data_version": "10"}),
+            ("osrm route", "route", {"routes": [{"duration": 0.7}], "data_version": "10"}),
+            ("library", LIBRARY, {"durationMs": 700, "floor": 10}),
+        ]:
+            named = {"id": 10, "ageMs": 15_000, "map": "city"}
+            self.call(name, 21, method, ONE_PAIR, {"snapshot": named, **answer}, trip=0)
+
+    def _closure(self):
+        about = {"override": "shut", "map": "city"}
+        self.call("close", 340, "SetOverride", {"close": True, "roads": {"points": [HERE]}}, {}, **about)
+        self.call("reopen", 360, "RemoveOverride", {}, {}, **about)
+        for name, snapshot, entering_ms, enterable in [("closed", 350, -1, 99), ("reopened", 370, 5000, 100)]:
+            pairs = {"sources": [{}] * 2, "targets": [{}] * 2}
+            look = self.answer(name, snapshot + 1, snapshot, [900, 4000, entering_ms, 9000], pairs, **about)
+            look.reply["targetPositions"] = [{"positions": [{"segment": 5}]}]
+            self.record.truths.append(Truth(look.id, list(look.reply["durationsMs"])))
+            self.record.exports.append(Export(snapshot, "query-0", 380, 385, name, enterable=enterable))
+        reply = {"snapshot": snapshot_of(self, "closed"), "current": {"problem": "closed"}, "changeRoute": True}
+        self.call("detour", 352, "Navigate", {}, {**reply, "best": {"segments": [4, 7, 6]}}, **about)
+        cut_off = self.call("cut off", 353, "Route", {"points": [HERE] * 2}, {}, code="not_found")
+        self.answer("witness", 354, 350, [-1], {"sources": [dict(HERE)], "targets": [dict(HERE)]}, noRoute=cut_off.id)
+
+    def _snapping(self):
+        request = {"sources": [dict(HERE), HERE], "targets": [{**HERE, "curb": True}]}
+        call = self.answer("placed", 30, 25, [700, -1], request)
+        call.reply.update(
+            sourcePositions=[{"positions": [FORWARD, BACKWARD], "distanceM": 8}, {}],
+            targetPositions=[{"positions": [FORWARD, COPY], "distanceM": 8}],
+            unplaced=[{"side": "source", "index": 1}],
+        )
+        self.record.scores.append(Scores(call.id, False, [list(CANDIDATES), [], CANDIDATES]))
+
+    def place(self, side, **fields):
+        self.calls["placed"].reply[f"{side}Positions"][0].update(fields)
 
     def name_snapshot(self, name, snapshot):
         self.calls[name].reply["snapshot"]["id"] = self.calls[name].header = snapshot
@@ -117,10 +167,10 @@ PLANTED = {
     "times_equal_dijkstra": lambda s: s.set_times(701, "trip 0"),
     "routes_can_be_driven_in_their_time": lambda s: edit(s.record.truths[0], path_ms=-1),
     "connected_places_have_routes": lambda s: s.fail("route", code="not_found"),
-    "snapshots_stay_exportable": lambda s: edit(s.record.exports[1], digest="", error="gone"),
+    "snapshots_stay_exportable": lambda s: edit(s.record.exports[-1], digest="", error="gone"),
     "a_trip_has_one_time_under_a_snapshot": lambda s: s.set_times(699, "trip 2"),
     "a_snapshot_has_one_map": lambda s: snapshot_of(s, "trip 2").update(map="town"),
-    "a_snapshot_exports_the_same_each_time": lambda s: edit(s.record.exports[1], digest="other"),
+    "a_snapshot_exports_the_same_each_time": lambda s: edit(s.record.exports[-1], digest="other"),
     "later_batches_get_later_snapshots": lambda s: s.calls["receipt"].reply.update(snapshotId="95"),
     "clients_never_go_back": lambda s: s.name_snapshot("last trip", 24),
     "ages_are_no_less_than_the_snapshot_has_been_known": lambda s: snapshot_of(s, "trip 2").update(ageMs=1800),
@@ -145,6 +195,24 @@ PLANTED = {
     "matching_calls_survive_the_loss_of_a_query_node": lambda s: edit(s.record.windows[0], slowest_ms=301),
     "recorded_calls_succeed_in_calm": lambda s: s.fail("last trip", code="no_reply"),
     "the_load_succeeds_in_calm": lambda s: edit(s.record.windows[1], failed=1),
+    "routine_work_completes_in_calm": lambda s: edit(s.record.faults[1], failed=True),
+    "no_route_enters_a_closed_road": lambda s: s.calls["detour"].reply["best"].update(segments=[4, 5, 6]),
+    "times_round_a_closed_road_equal_dijkstra": lambda s: s.calls["closed"].reply.update(
+        durationsMs=[900, 4000, -1, 8]
+    ),
+    "a_closure_takes_no_other_road": lambda s: edit(s.record.exports[0], enterable=98),
+    "a_driver_may_leave_a_closed_road": lambda s: s.set_times(-1, "closed"),
+    "navigation_reports_a_closed_road_ahead": lambda s: s.calls["detour"].reply["current"].clear(),
+    "osrm_times_equal_the_native_ones": lambda s: s.calls["table"].reply.update(durations=[[0.8]]),
+    "osrm_answers_name_their_snapshot": lambda s: s.calls["osrm route"].reply.update(data_version="9"),
+    "osrm_clients_never_go_back": lambda s: edit(s.calls["osrm route"], floor="client", sent=28, received=29),
+    "the_librarys_times_equal_the_native_ones": lambda s: s.calls["library"].reply.update(durationMs=701),
+    "the_library_never_goes_back": lambda s: s.calls["library"].request.update(minSnapshot="11"),
+    "the_librarys_floor_follows_its_answers": lambda s: s.calls["library"].reply.update(floor=0),
+    "positions_are_on_a_road_that_scores_least": lambda s: s.place("source", positions=[{**FORWARD, "segment": 9}]),
+    "points_get_all_their_positions": lambda s: s.place("source", positions=[FORWARD]),
+    "points_are_unplaced_only_with_no_road_in_their_radius": lambda s: s.place("source", positions=[]),
+    "points_are_as_far_from_their_road_as_stated": lambda s: s.place("source", distanceM=8.1),
 }
 
 
@@ -214,33 +282,75 @@ class CheckerTest(unittest.TestCase):
                 edit(story.record.windows[0], slowest_ms=301)
                 self.assertEqual(story.broken_rules() == set(), is_excused)
 
+    def test_a_closure_must_come_and_go_as_any_override(self):
+        for look, ms, rule in [
+            ("closed", 5000, "overrides_show_within_ten_seconds"),
+            ("reopened", -1, "removed_overrides_are_gone_within_ten_seconds"),
+        ]:
+            with self.subTest(look):
+                (story := Story()).set_times(ms, look)
+                self.assertIn(rule, story.broken_rules())
 
-class DijkstraTest(unittest.TestCase):
-    """A ring 0 > 1 > 2 > 0, a slow way 0 > 3 > 2 beside it, and a segment 4 that nothing enters."""
+    def test_no_route_is_excused_only_near_a_closure_that_holds_and_if_a_matrix_agrees(self):
+        far = [{"lon": 0.1, "lat": 0}]
+        for name, plant in {
+            "a matrix has a time": lambda s: s.set_times(700, "witness"),
+            "far away": lambda s: s.calls["witness"].request.update(sources=far, targets=far),
+            "before it": lambda s: s.delay(-20, "cut off"),
+            "after it": lambda s: s.name_snapshot("witness", 370),
+        }.items():
+            with self.subTest(name):
+                plant(story := Story())
+                self.assertLessEqual(
+                    {"connected_places_have_routes", "recorded_calls_succeed_in_calm"}, story.broken_rules()
+                )
 
-    SEGMENTS = "segment,weight_ms,osm_way,from_osm_node,to_osm_node\n" + "".join(
-        f"{segment},{ms},1,2,3\n" for segment, ms in enumerate([1000, 2000, 4000, 1500, 500])
-    )
-    TURNS = "from_segment,to_segment,cost_ms\n0,1,10\n1,2,20\n2,0,30\n0,3,900\n3,2,0\n4,0,0\n"
+    def test_each_clause_of_the_snapping_rule_is_held(self):
+        allowed, complete = "positions_are_on_a_road_that_scores_least", "points_get_all_their_positions"
 
-    def solve(self, method, reply):
-        with tempfile.TemporaryDirectory() as folder:
-            Path(folder, "segments.csv").write_text(self.SEGMENTS)
-            Path(folder, "turns.csv").write_text(self.TURNS)
-            return solve(os.environ["AUDIT_DIJKSTRA"], folder, [Call(0, "", "", method, {}, 0, 0, "ok", reply)])[1][0]
+        def roads_of_source(story):
+            return story.record.scores[0].candidates[0]
 
-    def test_times_follow_the_documented_rule(self):
-        half, end = {"segment": 0, "offset": 32768}, {"segment": 0, "offset": 65535}
-        targets = [[end], [{"segment": 0}], [{"segment": 2}], [{"segment": 4}, {"segment": 3}], [{"segment": 4}]]
-        reply = {"sourcePositions": [{"positions": [half]}, {}], "targetPositions": [{"positions": t} for t in targets]}
-        ahead, round_the_ring, by_the_fast_way, the_nearer_position = 500, 6560, 2530, 1400
-        first_row = [ahead, round_the_ring, by_the_fast_way, the_nearer_position, -1]
-        self.assertEqual(self.solve("Matrix", reply).durations_ms, first_row + [-1] * 5)
+        def score_other_direction(story, score_m):
+            roads_of_source(story)[1] = CANDIDATES[1]._replace(score_m=score_m)
 
-    def test_a_route_is_timed_along_its_own_segments(self):
-        for segments, path_ms in [([0, 1, 2], 3030), ([0, 3, 2], 3400), ([0, 2], -1)]:
-            truth = self.solve("Route", {"positions": [{"segment": 0}, {"segment": 2}], "segments": segments})
-            self.assertEqual((truth.durations_ms, truth.path_ms), ([3030], path_ms))
+        for name, plant, broken in [
+            (
+                "offset",
+                lambda s: s.place("source", positions=[{**FORWARD, "offset": 13_300}, BACKWARD]),
+                {allowed, complete},
+            ),
+            ("copy as a source", lambda s: s.place("source", positions=[FORWARD, BACKWARD, COPY]), {allowed}),
+            ("no copy as a target", lambda s: s.place("target", positions=[FORWARD]), {complete}),
+            ("off the kerb", lambda s: s.place("target", positions=[FORWARD, COPY, BACKWARD]), {allowed}),
+            ("keeping left", lambda s: edit(s.record.scores[0], keeps_left=True), {allowed, complete}),
+            ("19 m more", lambda s: score_other_direction(s, 27), set()),
+            ("21 m more", lambda s: score_other_direction(s, 29), {allowed}),
+            ("a tie", lambda s: roads_of_source(s).append(CANDIDATES[0]._replace(segment=8, road=4)), {complete}),
+        ]:
+            with self.subTest(name):
+                plant(story := Story())
+                self.assertEqual(story.broken_rules(), broken)
+
+    def test_a_change_of_members_excuses_only_calls_to_a_node_that_leaves(self):
+        for left, is_excused in [("ingest-0", True), ("ingest-1", False)]:
+            with self.subTest(left):
+                story = Story()
+                story.record.faults.append(Fault("members", [], 90, 105, {"ingest-3": ""}, [left]))
+                story.fail("jam", code="no_reply")
+                rules = {"pushes_are_taken_while_a_majority_is_up", "recorded_calls_succeed_in_calm"}
+                self.assertEqual(story.broken_rules(), set() if is_excused else rules)
+
+    def test_a_majority_is_of_the_members_at_the_time(self):
+        change = Fault("members", [], 100, 110, {"ingest-3": "", "ingest-4": ""}, ["ingest-0", "ingest-1"])
+        for down, before_during_and_after in [
+            (["ingest-0", "ingest-1"], [False, False, True]),
+            (["ingest-3", "ingest-4"], [True, False, False]),
+            (["ingest-0", "ingest-3"], [True, True, True]),
+        ]:
+            with self.subTest(down):
+                timeline = Timeline(Record(Setup(NODES, 600), [], [change, Fault("kill", down, 0, 200)], [], [], []))
+                self.assertEqual([timeline.has_majority(at, at + 1) for at in (50, 105, 150)], before_during_and_after)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,16 @@
 """The recorded clients. They only ask and record: what is right is for the rules to say."""
 
+import itertools
 import random
 import threading
 import time
 from collections import deque
 
-from caller import Caller
-from roads import Claims, find_stretches, near, trips_along
+from caller import Caller, left_nodes
+from library_caller import LibraryCaller
+from osrm import SERVICES
+from record import LIBRARY, NO_ROUTE, Call, Log, read_present_nodes
+from roads import Claims, find_stretches, near, points_of, trips_along, try_passage
 
 JAM_SITES = 10
 JAM_WITNESSES = 8
@@ -17,37 +21,46 @@ REFUSED_JAM_WATCH_S = 75
 RECEIPT_RECHECK_S = 90
 OVERRIDE_KMH = 1
 OVERRIDE_WATCH_S = 25
+OSRM_SHARE = 0.25
 OFF_THE_MAP = {"lon": 0.5, "lat": -89}
 
 
 class Clients:
-    def __init__(self, nodes, regions, log, token, seed):
-        self._nodes, self._regions, self._log, self._token, self._seed = nodes, regions, log, token, seed
+    def __init__(self, folder, regions, token, seed):
+        self._folder, self._regions, self._token, self._seed = folder, regions, token, seed
+        self._nodes, self._log = read_present_nodes(folder), Log(folder, Call)
         self._stop = threading.Event()
         self._threads = []
         self._claims = Claims()
         with self._caller("anchors", recorded=False) as scout:
             self._anchors = [self._stretch(scout).at(0) for _ in range(60)]
-            self._local_trips = [[anchor, self._near(scout, anchor, 1500)] for anchor in self._anchors[:12]]
+            # The library's points have no radius, so its trips start and end on roads.
+            self._library_trips = [self._passage(scout).trip for _ in range(3)]
+            self._local_trips = [[anchor, self._near(scout, anchor, 1500)] for anchor in self._anchors[:9]]
+            self._local_trips[:0] = self._library_trips
             self._far_trips = [scout.random.sample(self._anchors, 2) for _ in range(6)]
 
     def run(self, seconds):
         """Returns whether every client ran to the end. One that raised has printed why."""
         crashed = []
         threading.excepthook = lambda failure: (crashed.append(failure), threading.__excepthook__(failure))
-        for name, node in self._nodes.items():
-            self._start(f"connection-{name}", self._repeat_trips, 0.25, name)
-            if node["role"] == "ingest":
-                self._start(f"pusher-{name}", self._push_batches, name)
+        for name in self._nodes:
+            self._start_clients_of(name)
         for carrier in ("minSnapshot", "header", "cookie"):
             self._start(carrier, self._repeat_trips, 0.08, None, carrier=carrier)
         self._start("pusher-anywhere", self._push_batches, None)
         self._start("sampler", self._ask_with_positions)
         self._start("standing-override", self._override, 2 * seconds)
         self._start("passing-overrides", self._pass_overrides)
+        self._start("closures", self._close_roads, carrier="header")
+        self._start("early-floors", self._ask_with_early_floors)
+        library = LibraryCaller("library", self._nodes, self._log, self._token)
+        for thread in range(2):
+            self._start(f"library-{thread}", self._repeat_library_trips, library)
         try:
             end = time.time() + seconds
             while time.time() < end:
+                self._follow_members()
                 self._start(f"jam-{len(self._threads)}", self._plant_jam)
                 time.sleep(1)
         finally:
@@ -55,6 +68,18 @@ class Clients:
             for thread in self._threads:
                 thread.join()
         return not crashed
+
+    def _start_clients_of(self, name):
+        self._start(f"connection-{name}", self._repeat_trips, 0.25, name)
+        if self._nodes[name]["role"] == "ingest":
+            self._start(f"pusher-{name}", self._push_batches, name)
+
+    def _follow_members(self):
+        present = read_present_nodes(self._folder)
+        left_nodes.update(self._nodes.keys() - present.keys())
+        for name in present.keys() - self._nodes.keys():
+            self._nodes[name] = present[name]
+            self._start_clients_of(name)
 
     def _caller(self, name, carrier=None, recorded=True):
         log = self._log if recorded else None
@@ -80,6 +105,21 @@ class Clients:
             time.sleep(0.1)
         raise RuntimeError("the cluster gives no routes to find roads by")
 
+    def _passage(self, scout):
+        for _ in range(1000):
+            if passage := try_passage(scout, scout.random.choice(self._anchors)):
+                return passage
+            time.sleep(0.1)
+        raise RuntimeError("the cluster gives no routes to find roads by")
+
+    @staticmethod
+    def _confirm_if_no_route(caller, call):
+        """An error names no snapshot, so this asks for the pair as a matrix, which can be recomputed."""
+        if call.code in NO_ROUTE:
+            start, end = points_of(call.request)
+            request = {"sources": [start], "targets": [end], "withPositions": True}
+            caller.call("Matrix", request, call.node if call.method != LIBRARY else None, {"noRoute": call.id})
+
     @staticmethod
     def _near(caller, centre, metres):
         return {**near(caller.random, centre, metres), "radiusM": 10_000}
@@ -87,6 +127,8 @@ class Clients:
     def _repeat_trips(self, caller, every_s, node):
         """Asks for the same few trips in every way, so that nodes and methods can be held against each other."""
         for _ in self._ticks(every_s):
+            if node in left_nodes:
+                return
             method = caller.random.choice(["Matrix", "Matrix", "Route", "Navigate"])
             trips = self._local_trips + (self._far_trips if method == "Matrix" else [])
             start, end = trip = caller.random.choice(trips)
@@ -96,7 +138,46 @@ class Clients:
                 "Navigate": {"position": start, "destination": end, "segments": [0], "map": "another"},
             }[method]
             request["refuseDegraded"] = caller.random.random() < 0.25
-            caller.call(method, request, node, {"trip": trips.index(trip)})
+            if caller.random.random() < OSRM_SHARE:
+                method = SERVICES.get(method, method)
+            self._confirm_if_no_route(caller, caller.call(method, request, node, {"trip": trips.index(trip)}))
+
+    def _repeat_library_trips(self, caller, library):
+        for _ in self._ticks(0.25):
+            number, trip = caller.random.choice(list(enumerate(self._library_trips)))
+            call = library.route({"points": trip, "refuseDegraded": False}, {"trip": number})
+            self._confirm_if_no_route(caller, call)
+
+    def _ask_with_early_floors(self, caller):
+        """Gives a new client the floor of a snapshot that was only just published, which few nodes can serve yet."""
+        methods, start, end = itertools.cycle(["table", "route", LIBRARY, "Route"]), *self._library_trips[0]
+        for number, _ in enumerate(self._ticks(0.5)):
+            name = f"{caller.name}-{number}"
+            if not (floor := self._next_snapshot(name)):
+                continue
+            node, method = caller.any_node(), next(methods)
+            request = {"sources": [start], "targets": [end]} if method == "table" else {"points": [start, end]}
+            request |= {"minSnapshot": floor, "refuseDegraded": False}
+            if method == LIBRARY:
+                with LibraryCaller(name, {node: self._nodes[node]}, self._log, self._token) as library:
+                    call = library.route(request, {"trip": 0})
+            else:
+                with self._caller(name) as newcomer:
+                    call = newcomer.call(method, request, node, {"trip": 0})
+            self._confirm_if_no_route(caller, call)
+
+    def _next_snapshot(self, name):
+        """The id of a snapshot, within a moment of when an ingest node first gives it out. None if none comes."""
+        with self._caller(f"scout-{name}", recorded=False) as scout:
+            node = scout.any_node("ingest")
+            probe = {"driver": name, "unixMs": int(time.time() * 1000), **self._anchors[0]}
+            push = scout.call("PushProbes", {"probes": [probe]}, node)
+            for _ in self._ticks(0.05, 15) if push.ok else []:
+                if covering := scout.call("CheckReceipt", {"receipt": push.reply["receipt"]}, node).reply.get(
+                    "snapshotId"
+                ):
+                    return covering
+        return None
 
     def _ask_with_positions(self, caller):
         """Asks what Dijkstra will recompute. Few calls span metros, as each of those costs it seconds."""
@@ -104,15 +185,22 @@ class Clients:
             here, *elsewhere = caller.random.sample(self._anchors, 4)
             target = self._near(caller, here, 2000)
             drivers = [{**self._near(caller, target, 3000), "heading": caller.random.randrange(360)} for _ in range(50)]
+            choosy = [{**point, "curb": True, "radiusM": caller.random.choice([40, 10_000])} for point in drivers[:4]]
+            choosy += [{**self._near(caller, target, 500), "curb": True} for _ in range(4)]
             questions = [
-                (40, "Matrix", {"sources": drivers, "targets": [target]}),
+                (30, "Matrix", {"sources": drivers, "targets": [target]}),
+                (10, "Matrix", {"sources": choosy[:6], "targets": choosy[6:]}),
                 (15, "Matrix", {"sources": [*drivers[:3], OFF_THE_MAP], "targets": [target, *drivers[3:5]]}),
                 (35, "Route", {"points": [self._near(caller, target, 6000), target]}),
                 (5, "Matrix", {"sources": [*elsewhere, *drivers[:2]], "targets": [target]}),
                 (5, "Route", {"points": [elsewhere[0], target]}),
             ]
             _, method, request = caller.random.choices(questions, [share for share, _, _ in questions])[0]
-            caller.call(method, {**request, "withPositions": True})
+            call = caller.call(method, {**request, "withPositions": True})
+            self._confirm_if_no_route(caller, call)
+            # OSRM refuses a whole call for one point off the map.
+            if call.ok and "unplaced" not in call.reply and caller.random.random() < OSRM_SHARE:
+                self._confirm_if_no_route(caller, caller.call(SERVICES[method], request, about={"twin": call.id}))
 
     def _push_batches(self, caller, node):
         """Pushes batches with one bad probe each. It follows each receipt to a snapshot, and asks again later."""
@@ -122,8 +210,7 @@ class Clients:
             now_ms = int(time.time() * 1000)
             probes = [{"driver": batch, "unixMs": now_ms, **at} for at in caller.random.sample(self._anchors, 3)]
             probes.insert(bad := number % 4, {**probes[0], "lat": 91})
-            push = self._push(caller, probes, [bad], node, {"batch": batch})
-            if push.ok:
+            if node not in left_nodes and (push := self._push(caller, probes, [bad], node, {"batch": batch})).ok:
                 uncovered.append(push)
             while uncovered and self._covering_snapshot(caller, uncovered[0]):
                 covered.append(uncovered.popleft())
@@ -176,17 +263,37 @@ class Clients:
             self._override(caller, OVERRIDE_WATCH_S)
 
     def _override(self, caller, watch_s):
-        """Slows a road to a crawl, watches it, lifts the override, and watches again."""
+        """Slows a road to a crawl."""
         with self._caller(f"scout-{caller.name}-{time.time()}", recorded=False) as scout:
             stretch = self._stretch(scout)
-        name = f"audit-{caller.name}-{int(time.time())}"
-        about = {"override": name}
-        setting = {"durationS": int(watch_s) + 600, "speedKmh": OVERRIDE_KMH, "roads": {"points": [stretch.at(0)]}}
+        for about in self._hold_and_lift(caller, stretch, {"speedKmh": OVERRIDE_KMH}, watch_s):
+            caller.call("Matrix", {**trips_along([stretch]), "withPositions": True}, about=about)
+
+    def _close_roads(self, caller):
+        """Closes a road in the middle of a trip, and asks for the trip, and for ways onto the road and off it."""
+        for _ in self._ticks(1):
+            with self._caller(f"scout-{caller.name}-{time.time()}", recorded=False) as scout:
+                passage = self._passage(scout)
+            stretch, (start, end) = passage.stretch, passage.trip
+            look = {"sources": [stretch.at(-10), start], "targets": [stretch.at(10), end], "withPositions": True}
+            questions = [
+                ("Route", {"points": passage.trip, "withPositions": True}),
+                ("Navigate", {"position": start, "destination": end, "segments": passage.segments, "map": passage.map}),
+            ]
+            for about in self._hold_and_lift(caller, stretch, {"close": True}, OVERRIDE_WATCH_S, map=passage.map):
+                seen = caller.call("Matrix", look, about=about)
+                if seen.ok and seen.reply["durationsMs"][-1] >= 0:
+                    self._confirm_if_no_route(caller, caller.call(*caller.random.choice(questions), about=about))
+
+    def _hold_and_lift(self, caller, stretch, action, watch_s, **about):
+        """Sets an override and later removes it. After each, yields `about` whenever it is time to look at the road."""
+        name = about["override"] = f"audit-{caller.name}-{int(time.time())}"
+        setting = {"durationS": int(watch_s) + 600, "roads": {"points": [stretch.at(0)]}, **action}
         for method, request in (("SetOverride", setting), ("RemoveOverride", {})):
             for _ in self._ticks(1):
                 if caller.call(method, {"name": name, **request}, about=about).ok:
                     break
             for _ in self._ticks(0.5, watch_s):
-                caller.call("Matrix", {**trips_along([stretch]), "withPositions": True}, about=about)
+                yield about
                 if caller.random.random() < 0.2:
                     caller.call("ListOverrides", {}, about=about)

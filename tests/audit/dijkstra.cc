@@ -6,7 +6,7 @@
 // A place is a count and then that many pairs of segment and offset. Each question gets one line:
 //   times TARGET N SOURCE...            the least time from each of N places to the place TARGET
 //   path FROM TO N SEGMENT...           the time along the segments, between two places of one position
-// No way is -1. The first line, before any answer, is a digest of the graph.
+// No way is -1. The first line, before any answer, has a digest of the graph, and how many segments can be entered.
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
@@ -73,6 +73,11 @@ class Graph {
 
   uint64_t digest() const { return digest_; }
   size_t segments() const { return weight_ms_.size(); }
+  size_t enterable_segments() const {
+    size_t count = 0;
+    for (Segment segment = 0; segment < segments(); ++segment) count += !turns_onto(segment).empty();
+    return count;
+  }
   Ms weight(Segment segment) const { return weight_ms_.at(segment); }
   Ms part(Position position) const { return weight(position.segment) * position.offset / 65535; }
 
@@ -206,7 +211,7 @@ int main(int argc, char** argv) try {
   if (argc != 2) throw std::runtime_error{"usage: audit_dijkstra FOLDER < questions"};
   const Graph graph{argv[1]};
   Search search{graph};
-  std::cout << graph.digest() << '\n';
+  std::cout << graph.digest() << ' ' << graph.enterable_segments() << '\n';
   for (std::string question; std::cin >> question; std::cout << '\n') {
     if (question == "times") {
       answer_times(search);

@@ -9,6 +9,8 @@ OVERRIDE_S = 10
 WATCHED_M = 20
 # `map revise` moves a node by up to 4 m.
 SAME_ROAD_M = 5
+# A look at a closure is a matrix from the road and from before it, to the road and to beyond it.
+LEAVING, ENTERING = 1, 2
 
 
 def maps_that_lack_roads(name, lists):
@@ -29,28 +31,53 @@ class Override:
     """The life of one override: its changes, and the looks at its road while it was set and after it was removed."""
 
     def __init__(self, calls):
+        self.calls = calls
         self.settings, self.removals, lists, looks = (
             [call for call in calls if call.method == method]
             for method in ("SetOverride", "RemoveOverride", "ListOverrides", "Matrix")
         )
-        lacking = maps_that_lack_roads(calls[0].about["override"], lists)
-        looks = [look for look in looks if look.ok]
+        self._lacking = maps_that_lack_roads(calls[0].about["override"], lists)
+        self.looks = [look for look in looks if look.ok]
         lifted = self.removals[0].sent if self.removals else math.inf
-        # An override is excused only where its road is reported as missing, and the answer shows that it is.
-        self.while_set = [
-            look
-            for look in looks
-            if look.received < lifted and (look.reply["snapshot"].get("map") not in lacking or finds_the_road(look))
-        ]
-        self.after_removal = [look for look in looks if look.sent > lifted]
+        self.while_set = [look for look in self.looks if look.received < lifted and self.is_on_map(look)]
+        self.after_removal = [look for look in self.looks if look.sent > lifted]
+
+    def is_on_map(self, look):
+        """False only where the road is reported as missing, and the answer shows that it is."""
+        return look.reply["snapshot"].get("map") not in self._lacking or finds_the_road(look)
 
     def shows_in(self, look):
         expected_ms = WATCHED_M * 3600 / self.settings[0].request["speedKmh"]
         return math.isclose(durations_ms(look)[0], expected_ms, rel_tol=0.05)
 
 
+class Closure(Override):
+    def __init__(self, calls):
+        super().__init__(calls)
+        (point,) = self.settings[0].request["roads"]["points"]
+        self.place = point["lon"], point["lat"]
+
+    def shows_in(self, look):
+        return durations_ms(look)[ENTERING] == -1
+
+    def on_first_map(self, looks):
+        """Another map may have other ways to the road and from it."""
+        return [look for look in looks if look.reply["snapshot"].get("map") == self.calls[0].about["map"]]
+
+    def may_hold(self, call, snapshot):
+        """Whether it was set before the call returned, and was not seen to be lifted by that snapshot."""
+        closed = [look.snapshot for look in self.looks if self.shows_in(look)]
+        lifted = [look.snapshot for look in self.after_removal if look.snapshot > max(closed, default=0)]
+        return self.settings[0].sent < call.received and snapshot < min(lifted, default=math.inf)
+
+
 def overrides(record):
-    return [Override(calls) for calls in record.grouped("override").values()]
+    lives = record.grouped("override").values()
+    return [(Closure if calls[0].request.get("close") else Override)(calls) for calls in lives]
+
+
+def closures(record):
+    return [override for override in overrides(record) if isinstance(override, Closure)]
 
 
 def is_due(change, look, timeline):

@@ -1,4 +1,4 @@
-"""Follows a record as it grows, exports the snapshots that it names, and has Dijkstra answer the same questions."""
+"""Follows a record as it grows, exports the snapshots that it names, and has the same questions answered anew."""
 
 import json
 import random
@@ -8,7 +8,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from record import Call, Export, Log, Truth, path_of, read_setup
+from record import Call, Export, Log, Scores, Truth, path_of, read_present_nodes
+from resnap import score
 
 # By then few more answers will name a snapshot.
 SETTLE_S = 12
@@ -16,6 +17,8 @@ SETTLE_S = 12
 REPEAT_SHARE = 0.12
 REPEAT_WITHIN_S = 800
 EXPORT_TIMEOUT_S = 180
+# Each round of snapping reads the whole map.
+SNAP_EVERY_S = 60
 
 
 def place(positions):
@@ -33,25 +36,27 @@ def questions_for(call):
 
 
 def solve(program, folder, calls):
-    """The digest of the graph exported to `folder`, and a Truth for each call."""
-    questions = [questions_for(call) for call in calls]
-    text = "".join(" ".join(map(str, question)) + "\n" for some in questions for question in some)
+    """The digest of the graph exported to `folder`, its count of enterable segments, and a Truth for each call."""
+    questions = [[" ".join(map(str, question)) + "\n" for question in questions_for(call)] for call in calls]
+    distinct = list(dict.fromkeys(question for some in questions for question in some))
+    text = "".join(distinct)
     printed = subprocess.run([program, folder], input=text, stdout=subprocess.PIPE, text=True, check=True).stdout
-    lines = iter(printed.splitlines())
-    digest, truths = next(lines), []
+    summary, *lines = printed.splitlines()
+    (digest, enterable), answers, truths = summary.split(), dict(zip(distinct, lines)), []
     for call, asked in zip(calls, questions):
-        columns = [[int(word) for word in next(lines).split()] for _ in asked]
+        columns = [[int(word) for word in answers[question].split()] for question in asked]
         if call.method == "Route":
             truths.append(Truth(call.id, columns[0], columns[1][0]))
         else:
             truths.append(Truth(call.id, [ms for row in zip(*columns) for ms in row]))
-    return digest, truths
+    return digest, int(enterable), truths
 
 
 class Recomputer:
-    def __init__(self, options, map_files):
-        self._options, self._map_files = options, map_files
-        self._nodes = read_setup(options.record).nodes
+    def __init__(self, options, maps):
+        """`maps` has for each id what `kestrel map info` says, and the `file`."""
+        self._options, self._maps = options, maps
+        self._scores, self._unsnapped = Log(options.record, Scores), {}
         self._exports, self._truths = Log(options.record, Export), Log(options.record, Truth)
         self._lock = threading.Lock()
         self._calls = open(path_of(options.record, Call))
@@ -61,9 +66,20 @@ class Recomputer:
 
     def run(self):
         end = time.time() + self._options.seconds
-        with ThreadPoolExecutor(self._options.jobs) as pool:
-            for worker in [pool.submit(self._work, end) for _ in range(self._options.jobs)]:
+        with ThreadPoolExecutor(self._options.jobs + 1) as pool:
+            for worker in [pool.submit(work, end) for work in [self._snap, *[self._work] * self._options.jobs]]:
                 worker.result()
+
+    def _snap(self, end):
+        while time.time() < end:
+            time.sleep(max(0, min(SNAP_EVERY_S, end - time.time())))
+            with self._lock:
+                self._read_new_calls()
+                unsnapped, self._unsnapped = self._unsnapped, {}
+            for map_id, calls in unsnapped.items():
+                info = self._maps[map_id]
+                for scores in score(self._options.snap, info["file"], info["drivingSide"] == "left", calls):
+                    self._scores.add(scores)
 
     def _work(self, end):
         while time.time() < end:
@@ -78,6 +94,7 @@ class Recomputer:
         for call in (Call(**json.loads(line)) for line in lines if '"withPositions"' in line):
             if call.ok:
                 self._waiting.setdefault(call.snapshot, []).append(call)
+                self._unsnapped.setdefault(call.reply["snapshot"]["map"], []).append(call)
 
     def _next_job(self):
         """A call that names the snapshot to export, and the calls to recompute under it."""
@@ -93,12 +110,13 @@ class Recomputer:
         return [id for id, calls in self._waiting.items() if calls[0].received < time.time() - SETTLE_S]
 
     def _recompute(self, naming, calls):
-        export = Export(naming.snapshot, random.choice(list(self._nodes)), time.time(), 0)
+        name, node = random.choice(list(read_present_nodes(self._options.record).items()))
+        export = Export(naming.snapshot, name, time.time(), 0)
         with tempfile.TemporaryDirectory(dir=self._options.scratch) as folder:
-            export.error = self._export(naming, export.node, folder)
+            export.error = self._export(naming, node["url"], folder)
             export.end = time.time()
             if not export.error:
-                export.digest, truths = solve(self._options.dijkstra, folder, calls)
+                export.digest, export.enterable, truths = solve(self._options.dijkstra, folder, calls)
                 for truth in truths:
                     self._truths.add(truth)
         self._exports.add(export)
@@ -109,11 +127,11 @@ class Recomputer:
                 self._waiting.setdefault(naming.snapshot, []).extend(calls)
         return not export.error
 
-    def _export(self, naming, node, folder):
+    def _export(self, naming, url, folder):
         """The error, or "" if it worked."""
-        map_file = self._map_files[naming.reply["snapshot"]["map"]]
+        map_file = self._maps[naming.reply["snapshot"]["map"]]["file"]
         command = [self._options.kestrel, "snapshot", "export", str(naming.snapshot)]
-        command += ["--url", self._nodes[node]["url"], "--map", map_file, "--out", folder]
+        command += ["--url", url, "--map", map_file, "--out", folder]
         try:
             done = subprocess.run(command, capture_output=True, text=True, timeout=EXPORT_TIMEOUT_S)
         except subprocess.TimeoutExpired:

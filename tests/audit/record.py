@@ -9,6 +9,10 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 VERSION = 2
+CONNECT_QUERIES = ("Matrix", "Route", "Navigate")
+OSRM_QUERIES = ("table", "route")
+LIBRARY = "library route"
+NO_ROUTE = ("not_found", "NoRoute")
 
 
 @dataclass
@@ -22,7 +26,7 @@ class Setup:
 
 @dataclass
 class Call:
-    """One request and what came back. `code` is "ok", a Connect error's code, or "no_reply"."""
+    """One request and what came back. `code` is "ok", a Connect or OSRM error's code, or "no_reply"."""
 
     id: int
     client: str
@@ -49,6 +53,11 @@ class Call:
         return int(self.reply["snapshot"].get("id", 0)) if self.ok and "snapshot" in self.reply else None
 
     @property
+    def question(self):
+        """The same for calls that ask for the same times."""
+        return ("trip", self.about["trip"]) if "trip" in self.about else ("call", self.about.get("twin", self.id))
+
+    @property
     def age_s(self):
         return int(self.reply["snapshot"].get("ageMs", 0)) / 1000
 
@@ -69,6 +78,11 @@ class Fault:
     nodes: list
     begin: float
     end: float
+    # For a change of members: the URL of each ingest node that it added, and the names of those that it removed.
+    joined: dict = field(default_factory=dict)
+    left: list = field(default_factory=list)
+    # A command for it exited with an error.
+    failed: bool = False
 
 
 @dataclass
@@ -81,6 +95,8 @@ class Export:
     end: float
     digest: str = ""
     error: str = ""
+    # How many segments some turn leads onto.
+    enterable: int = 0
 
 
 @dataclass
@@ -91,6 +107,15 @@ class Truth:
     durations_ms: list
     # For a route: the time along its own segments, or -1 if they are not joined by allowed turns.
     path_ms: int | None = None
+
+
+@dataclass
+class Scores:
+    """What `audit_snap` finds for each point of a call."""
+
+    call: int
+    keeps_left: bool
+    candidates: list
 
 
 class Log:
@@ -107,7 +132,7 @@ class Log:
 
 
 def path_of(folder, kind):
-    return Path(folder) / f"{kind.__name__.lower()}s.jsonl"
+    return Path(folder) / f"{kind.__name__.lower().removesuffix('s')}s.jsonl"
 
 
 def whole_lines(path):
@@ -122,10 +147,18 @@ def read(folder, kind):
 
 
 def read_setup(folder):
+    """With the nodes that have joined since."""
     setups = read(folder, Setup)
     if [setup.version for setup in setups] != [VERSION]:
         raise SystemExit(f"{folder} does not hold one record of version {VERSION}")
+    for fault in read(folder, Fault):
+        setups[0].nodes |= {name: {"role": "ingest", "url": url} for name, url in fault.joined.items()}
     return setups[0]
+
+
+def read_present_nodes(folder):
+    left = {name for fault in read(folder, Fault) for name in fault.left}
+    return {name: node for name, node in read_setup(folder).nodes.items() if name not in left}
 
 
 @dataclass
@@ -162,16 +195,17 @@ class Record:
     exports: list
     truths: list
     windows: list
+    scores: list = field(default_factory=list)
 
     @staticmethod
     def load(folder, reports):
+        # Read before the calls that they refer to, as the record may still be growing.
+        faults, exports, truths, scores = (read(folder, kind) for kind in (Fault, Export, Truth, Scores))
         calls = sorted(read(folder, Call), key=lambda call: call.sent)
         if not calls:
             raise SystemExit(f"{folder} holds no calls yet")
         windows = [window for path in reports for window in read_windows(path)]
-        return Record(
-            read_setup(folder), calls, read(folder, Fault), read(folder, Export), read(folder, Truth), windows
-        )
+        return Record(read_setup(folder), calls, faults, exports, truths, windows, scores)
 
     def answers(self):
         return [call for call in self.calls if call.snapshot is not None]

@@ -6,9 +6,17 @@ import time
 from dataclasses import dataclass
 
 METRES_PER_DEGREE = 111_320
+DEFAULT_RADIUS_M = 1000
 STRETCH_M = 80
+CLOSED_STRETCH_M = 40
 # A road that takes longer for 20 m is too slow already for a planted jam to stand out.
 FLOWING_MS = 4000
+
+
+def points_of(request):
+    if "position" in request:
+        return [request["position"], request["destination"]]
+    return request.get("points") or request["sources"] + request["targets"]
 
 
 def near(random, centre, metres):
@@ -82,6 +90,35 @@ def try_stretch(caller, centre, metres):
         return None
     placed = caller.call("Matrix", {**trips_along([stretch]), "withPositions": True})
     return stretch if placed.ok and flows_on_one_segment(placed.reply) else None
+
+
+@dataclass(frozen=True)
+class Passage:
+    """A short trip between two points on roads, whose fastest route drives through a stretch on the way."""
+
+    trip: list
+    stretch: Stretch
+    segments: list
+    map: str
+
+
+def try_passage(caller, centre):
+    """A passage near `centre`, or None."""
+    start = near(caller.random, centre, 1000)
+    rough = caller.call("Route", {"points": [start, near(caller.random, start, 1000)]})
+    if len(corners := decode_polyline(rough.reply.get("polyline", ""))) < 2:
+        return None
+    trip = [{"lon": lon, "lat": lat} for lon, lat in (corners[0], corners[-1])]
+    route = caller.call("Route", {"points": trip, "withPositions": True})
+    corners = decode_polyline(route.reply.get("polyline", ""))
+    if not (pieces := [piece for piece in map(Stretch, corners, corners[1:]) if piece.metres >= CLOSED_STRETCH_M]):
+        return None
+    stretch, segments, map_id = caller.random.choice(pieces), route.reply["segments"], route.reply["snapshot"]["map"]
+    placed = caller.call("Matrix", {**trips_along([stretch]), "withPositions": True})
+    if not placed.ok or placed.reply["snapshot"]["map"] != map_id or not flows_on_one_segment(placed.reply):
+        return None
+    is_on_the_way = placed.reply["targetPositions"][0]["positions"][0].get("segment", 0) in segments[1:-1]
+    return Passage(trip, stretch, segments, map_id) if is_on_the_way else None
 
 
 class Claims:

@@ -1,7 +1,8 @@
 """The promises that calls succeed, each under its own conditions."""
 
+from closure_rules import cut_off_calls
 from rule import case, rule
-from timeline import RECOVERY_S
+from timeline import PLANNED, RECOVERY_S
 
 MATCHING_MS = 300
 REPLICAS = 3
@@ -16,7 +17,7 @@ def pushes_are_taken_while_a_majority_is_up(record, timeline):
     for call in record.calls:
         span = call.sent, call.received
         if call.method == "PushProbes" and record.setup.nodes[call.node]["role"] == "ingest":
-            if timeline.has_majority(*span) and call.node not in timeline.struck(*span):
+            if timeline.has_majority(*span) and call.node not in timeline.away(*span):
                 is_told_to_wait = call.code == "resource_exhausted" and call.reply.get("retryAfter")
                 yield case(call.ok or is_told_to_wait, call.sent, call)
 
@@ -24,15 +25,23 @@ def pushes_are_taken_while_a_majority_is_up(record, timeline):
 @rule("live")
 def queries_are_answered_while_a_replica_is_up(record, timeline):
     """Some node must answer each trip in every ten seconds in which it was put to three nodes that were up."""
+    cut_off = cut_off_calls(record)
     for trip, calls in record.grouped("trip").items():
         windows = {}
         for call in calls:
             windows.setdefault(call.sent // LIVE_WINDOW_S * LIVE_WINDOW_S, []).append(call)
         for begin, tries in windows.items():
             span = begin, begin + LIVE_WINDOW_S
-            asked = {call.node for call in tries if not call.request["refuseDegraded"]} - timeline.struck(*span)
+            asked = {call.node for call in tries if not call.request["refuseDegraded"]} - timeline.away(*span)
             if len(timeline.struck(*span, "query")) < REPLICAS and len(asked) >= REPLICAS:
-                yield case(any(call.ok for call in tries), begin, "trip", trip, "got nothing but such as", tries[-1])
+                yield case(
+                    any(call.ok or call.id in cut_off for call in tries),
+                    begin,
+                    "trip",
+                    trip,
+                    "got nothing but such as",
+                    tries[-1],
+                )
 
 
 @rule("seamless")
@@ -44,8 +53,9 @@ def matching_calls_survive_the_loss_of_a_query_node(record, timeline):
 
 @rule("recovers")
 def recorded_calls_succeed_in_calm(record, timeline):
+    cut_off = cut_off_calls(record)
     for call in record.calls:
-        if timeline.must_answer(call.node, call.sent, call.received):
+        if timeline.must_answer(call.node, call.sent, call.received) and call.id not in cut_off:
             yield case(call.ok and not call.degraded, call.sent, call, call.reply.get("snapshot", ""))
 
 
@@ -59,6 +69,13 @@ def the_load_succeeds_in_calm(record, timeline):
         if window.stream in (*LOAD_STREAMS, "probes ack") and timeline.is_calm(window.begin, window.end):
             if not is_starting:
                 yield case(window.failed == 0, window.end, window)
+
+
+@rule("recovers")
+def routine_work_completes_in_calm(record, timeline):
+    for fault in record.faults:
+        if fault.kind in PLANNED and timeline.is_calm(fault.begin, fault.end):
+            yield case(not fault.failed, fault.end, fault)
 
 
 @rule("fresh")

@@ -1,0 +1,247 @@
+// Scores the roads round some points by the rule in docs/snapping.md, on a map file as docs/map-format.md describes it.
+// It uses nothing of Kestrel's, and passes over every road in place of the map's spatial index.
+//
+// usage: audit_snap MAP < points
+//
+// A point is `LON LAT HEADING REACH_M`, with a heading of -1 for none. Each gets a line that is a JSON array of the
+// places that have a say in its positions, with the fields of `Candidate` in snap_rules.py.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <filesystem>
+#include <iomanip>
+#include <iostream>
+#include <limits>
+#include <numbers>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+namespace {
+
+constexpr double kRadiansPerDegree = std::numbers::pi / 180;
+constexpr double kUnitsPerDegree = 1e7;
+constexpr double kEarthRadiusM = 6'371'008.8;
+// Scores this close may be in either order.
+constexpr double kDoubtM = 0.05;
+constexpr double kOtherDirectionM = 20;
+
+struct Coordinate {
+  int32_t lon;
+  int32_t lat;
+};
+
+struct Segment {
+  enum Flag : uint16_t { kAgainstPoints = 1, kCopy = 2, kTunnel = 1 << 5, kTinyIsland = 1 << 8 };
+  enum Class : uint8_t { kMotorway = 0, kFerry = 9 };
+  uint32_t tail;
+  uint32_t head;
+  uint32_t road;
+  uint32_t length_cm;
+  uint16_t flags;
+  uint8_t road_class;
+  uint8_t speed;
+};
+
+struct Road {
+  int64_t way;
+  uint32_t first_point;
+  uint32_t name;
+};
+
+class Map {
+ public:
+  explicit Map(const std::filesystem::path& path) {
+    const size_t size = std::filesystem::file_size(path);
+    const int file = open(path.c_str(), O_RDONLY);
+    const void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file, 0);
+    close(file);
+    if (bytes == MAP_FAILED) throw std::runtime_error{"cannot read " + path.string()};
+    bytes_ = {static_cast<const char*>(bytes), size};
+    if (!bytes_.starts_with("KESTRMAP\1")) throw std::runtime_error{path.string() + " is not a map of version 1"};
+  }
+
+  std::span<const Segment> segments() const { return section<Segment>(2); }
+
+  std::span<const Coordinate> line_of(const Segment& segment) const {
+    const auto roads = section<Road>(5);
+    const uint32_t first = roads[segment.road].first_point;
+    return section<Coordinate>(6).subspan(first, roads[segment.road + 1].first_point - first);
+  }
+
+ private:
+  template <typename Row>
+  std::span<const Row> section(size_t number) const {
+    const uint64_t* entry = reinterpret_cast<const uint64_t*>(bytes_.data() + 24) + 3 * number;
+    return {reinterpret_cast<const Row*>(bytes_.data() + entry[0]), entry[1] / sizeof(Row)};
+  }
+
+  std::string_view bytes_;
+};
+
+// Metres east and north.
+struct Vector {
+  double x;
+  double y;
+  Vector operator-(Vector other) const { return {x - other.x, y - other.y}; }
+  double dot(Vector other) const { return x * other.x + y * other.y; }
+  double length() const { return std::sqrt(dot(*this)); }
+};
+
+struct Candidate {
+  uint32_t segment;
+  // Its index in the road's points, which is the same in both directions.
+  size_t piece;
+  double share_of_piece;
+  double score_m;
+  double distance_m;
+  // How far the point is to the right of a car there.
+  double right_m;
+};
+
+class Point {
+ public:
+  Point(double lon, double lat, double heading, double reach_m)
+      : lon_{lon * kUnitsPerDegree},
+        lat_{lat * kUnitsPerDegree},
+        has_heading_{heading >= 0},
+        heading_{std::sin(heading * kRadiansPerDegree), std::cos(heading * kRadiansPerDegree)},
+        reach_m_{reach_m + kDoubtM},
+        north_m_{kEarthRadiusM * kRadiansPerDegree / kUnitsPerDegree},
+        east_m_{north_m_ * std::cos(lat * kRadiansPerDegree)} {}
+
+  // A corner of the box that holds all in reach: -1 for the south-west one, and 1 for the north-east.
+  Coordinate corner(int sign) const {
+    return {int32_t(std::clamp(lon_ + sign * reach_m_ / east_m_, -1.8e9, 1.8e9)),
+            int32_t(lat_ + sign * reach_m_ / north_m_)};
+  }
+
+  void consider(uint32_t id, const Segment& segment, std::span<const Coordinate> line, size_t piece) {
+    const Vector start = towards(line[piece]);
+    const Vector end = towards(line[piece + 1]);
+    const Vector along = end - start;
+    if (along.dot(along) == 0) return;
+    const double share = std::clamp(-start.dot(along) / along.dot(along), 0.0, 1.0);
+    const Vector nearest = share == 1 ? end : Vector{start.x + share * along.x, start.y + share * along.y};
+    const double distance_m = nearest.length();
+    if (distance_m > std::min(reach_m_, worst_of_interest_m())) return;
+
+    const double scale = (segment.flags & Segment::kAgainstPoints ? -1 : 1) / along.length();
+    const Vector forward{along.x * scale, along.y * scale};
+    const double score_m = distance_m + penalty_m(segment, forward);
+    if (score_m > worst_of_interest_m()) return;
+    if (distance_m < reach_m_ - 2 * kDoubtM) best_m_ = std::min(best_m_, score_m);
+    std::erase_if(candidates_, [&](const Candidate& other) {
+      return other.score_m > worst_of_interest_m() || (other.segment == id && other.piece == piece);
+    });
+    candidates_.push_back({id, piece, share, score_m, distance_m, forward.x * nearest.y - forward.y * nearest.x});
+  }
+
+  // Prints the candidates on the roads that may win.
+  void print(const Map& map) const {
+    const char* separator = "";
+    std::cout << '[';
+    for (const Candidate& candidate : candidates_) {
+      const Segment& segment = map.segments()[candidate.segment];
+      const bool may_win = std::ranges::any_of(candidates_, [&](const Candidate& other) {
+        return other.score_m <= best_m_ + kDoubtM && map.segments()[other.segment].road == segment.road;
+      });
+      if (!may_win) continue;
+      const bool is_against = segment.flags & Segment::kAgainstPoints;
+      const double share = share_of_line(map.line_of(segment), candidate);
+      std::cout << separator << '[' << candidate.segment << ',' << segment.road << ',' << candidate.piece << ','
+                << is_against << ',' << bool(segment.flags & Segment::kCopy) << ',' << segment.length_cm / 100.0 << ','
+                << (is_against ? 1 - share : share) << ',' << candidate.score_m << ',' << candidate.distance_m << ','
+                << candidate.right_m << ']';
+      separator = ",";
+    }
+    std::cout << "]\n";
+  }
+
+ private:
+  Vector towards(Coordinate place) const { return {(place.lon - lon_) * east_m_, (place.lat - lat_) * north_m_}; }
+  double worst_of_interest_m() const { return best_m_ + kOtherDirectionM + 2 * kDoubtM; }
+
+  double penalty_m(const Segment& segment, Vector forward) const {
+    const double island_m = segment.flags & Segment::kTinyIsland ? 500 : 0;
+    const bool is_tunnel = segment.flags & Segment::kTunnel;
+    if (has_heading_) return island_m + (is_tunnel ? 5 : 0) + 30 * (1 - forward.dot(heading_));
+    const bool is_flyover = segment.road_class == Segment::kMotorway || segment.road_class == Segment::kFerry;
+    return island_m + (is_tunnel ? 40 : 0) + (is_flyover ? 15 : 0);
+  }
+
+  double share_of_line(std::span<const Coordinate> line, const Candidate& candidate) const {
+    double before_m = 0;
+    double whole_m = 0;
+    for (size_t piece = 0; piece + 1 < line.size(); ++piece) {
+      const double piece_m = (towards(line[piece + 1]) - towards(line[piece])).length();
+      if (piece == candidate.piece) before_m = whole_m + candidate.share_of_piece * piece_m;
+      whole_m += piece_m;
+    }
+    return before_m / whole_m;
+  }
+
+  double lon_;
+  double lat_;
+  bool has_heading_;
+  Vector heading_;
+  double reach_m_;
+  // The metres in a unit of each coordinate.
+  double north_m_;
+  double east_m_;
+  double best_m_ = std::numeric_limits<double>::infinity();
+  std::vector<Candidate> candidates_;
+};
+
+// Visits the key of each square, of about 700 m, in the box with these opposite corners.
+template <typename Visit>
+void for_each_square(Coordinate one, Coordinate other, Visit visit) {
+  constexpr int kBits = 16;
+  for (int32_t x = std::min(one.lon, other.lon) >> kBits; x <= std::max(one.lon, other.lon) >> kBits; ++x) {
+    for (int32_t y = std::min(one.lat, other.lat) >> kBits; y <= std::max(one.lat, other.lat) >> kBits; ++y) {
+      visit(int64_t{x} * (1 << kBits) + y);
+    }
+  }
+}
+
+void find_candidates(const Map& map, std::vector<Point>& points) {
+  std::unordered_map<int64_t, std::vector<Point*>> in_reach;
+  for (Point& point : points) {
+    for_each_square(point.corner(-1), point.corner(1), [&](int64_t square) { in_reach[square].push_back(&point); });
+  }
+  for (uint32_t id = 0; id < map.segments().size(); ++id) {
+    const Segment& segment = map.segments()[id];
+    const auto line = map.line_of(segment);
+    for (size_t piece = 0; piece + 1 < line.size(); ++piece) {
+      for_each_square(line[piece], line[piece + 1], [&](int64_t square) {
+        const auto found = in_reach.find(square);
+        if (found == in_reach.end()) return;
+        for (Point* point : found->second) point->consider(id, segment, line, piece);
+      });
+    }
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  if (argc != 2) throw std::runtime_error{"usage: audit_snap MAP < points"};
+  const Map map{argv[1]};
+  std::vector<Point> points;
+  for (double lon = 0, lat = 0, heading = 0, reach_m = 0; std::cin >> lon >> lat >> heading >> reach_m;) {
+    points.emplace_back(lon, lat, heading, reach_m);
+  }
+  find_candidates(map, points);
+  std::cout << std::setprecision(12);
+  for (const Point& point : points) point.print(map);
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

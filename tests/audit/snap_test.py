@@ -1,0 +1,63 @@
+"""`audit_snap` gives the scores of a map that is small enough to work out by hand."""
+
+import os
+import struct
+import tempfile
+import unittest
+
+from record import Call
+from resnap import score
+from snap_rules import Candidate
+
+UNITS_PER_M = 1e7 / 111_195
+AGAINST_POINTS, TUNNEL, TINY_ISLAND = 1, 32, 256
+MOTORWAY, RESIDENTIAL = 0, 6
+
+
+def map_file(flags, road_class):
+    """Two roads that run east for 100 m: a two-way street 8 m north of the equator, and a one-way road 2 m south."""
+    segments = [(0, 0, RESIDENTIAL), (0, AGAINST_POINTS, RESIDENTIAL), (1, flags, road_class)]
+    points = [(east_m, north_m) for north_m in (8, -2) for east_m in (-25, 75)]
+    sections = {
+        2: b"".join(struct.pack("<4IHBB", 0, 0, road, 10_000, *kind, 1) for road, *kind in segments) + bytes(4),
+        5: b"".join(struct.pack("<q2I", 1, first_point, 0) for first_point in (0, 2, 4)),
+        6: b"".join(struct.pack("<2i", *(round(m * UNITS_PER_M) for m in point)) for point in points),
+    }
+    header, body = bytearray(b"KESTRMAP\1".ljust(448, b"\0")), b""
+    for number, section in sections.items():
+        struct.pack_into("<2Q", header, 24 + 24 * number, len(header) + len(body), len(section))
+        body += section
+    return header + body
+
+
+def candidates(point, flags=0, road_class=RESIDENTIAL):
+    call = Call(0, "", "", "Route", {"points": [{"lon": 0, "lat": 0, **point}]}, 0, 0, "ok", {"positions": [{}]})
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        file.write(map_file(flags, road_class))
+        return [Candidate(*each) for each in score(os.environ["AUDIT_SNAP"], file.name, False, [call])[0].candidates[0]]
+
+
+class SnapTest(unittest.TestCase):
+    def test_the_least_score_wins(self):
+        for point, flags, road_class, scores in [
+            ({}, 0, RESIDENTIAL, {2: 2}),
+            ({}, 0, MOTORWAY, {0: 8, 1: 8}),
+            ({}, TUNNEL, RESIDENTIAL, {0: 8, 1: 8}),
+            ({"heading": 90}, TUNNEL, MOTORWAY, {2: 7}),
+            ({"heading": 60}, 0, RESIDENTIAL, {2: 6}),
+            ({"heading": 270}, 0, RESIDENTIAL, {1: 8}),
+            ({"heading": 90}, TINY_ISLAND, RESIDENTIAL, {0: 8}),
+            ({"radiusM": 5}, TINY_ISLAND, MOTORWAY, {2: 517}),
+            ({"radiusM": 1}, 0, RESIDENTIAL, {}),
+        ]:
+            with self.subTest(point=point, flags=flags, road_class=road_class):
+                found = candidates(point, flags, road_class)
+                self.assertEqual({each.segment: round(each.score_m, 1) for each in found}, scores)
+
+    def test_each_direction_has_its_own_offset_and_side(self):
+        found = [(round(each.share, 2), round(each.right_m)) for each in candidates({}, TUNNEL)]
+        self.assertEqual(found, [(0.25, 8), (0.75, -8)])
+
+
+if __name__ == "__main__":
+    unittest.main()
