@@ -48,7 +48,7 @@ using Workers = std::ranges::subrange<std::deque<Worker>::iterator>;
 
 // Moves a connection that has not been read from to whichever of the workers has fewest.
 void adopt(Workers workers, Service& service, Tcp protocol, auto& from, const std::optional<Error>& refusal = {},
-           Callback<void(Socket&)> to_express = {}) {
+           Callback<void(Socket&)> to_ordinary = {}) {
   Worker& worker =
       *std::ranges::min_element(workers, {}, [](const Worker& one) { return one.census.connections.load(); });
   AsioLoop& loop = worker.thread.asio();
@@ -57,14 +57,17 @@ void adopt(Workers workers, Service& service, Tcp protocol, auto& from, const st
   if (socket.assign(protocol, from.release(), problem)) return;
   ++worker.census.connections;
   loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service, worker.census, refusal),
-             to_express = std::move(to_express)]() mutable { connection->start(std::move(to_express)); });
+             to_ordinary = std::move(to_ordinary)]() mutable { connection->start(std::move(to_ordinary)); });
 }
 
-// Runs on the first worker's loop, whose pending operation owns it once it has started.
+// Runs on the last worker's loop, whose pending operation owns it once it has started.
+//
+// Where there are express workers, they take each connection first and pass on those that are not theirs. So an express
+// connection never waits for an ordinary worker, which in an overload would take longer than a call has.
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
   Listener(const Address& address, Service& service, std::deque<Worker>& workers)
-      : service_(service), workers_(workers), acceptor_(workers.front().thread.asio().io()) {
+      : service_(service), workers_(workers), acceptor_(workers.back().thread.asio().io()) {
     try {
       Tcp::resolver resolver{acceptor_.get_executor()};
       const auto found = resolver.resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service);
@@ -81,7 +84,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
     if (!acceptor_.is_open()) return;
     acceptor_.async_accept([this, self = shared_from_this()](ErrorCode problem, Tcp::socket socket) {
       if (problem) {  // Out of files, most likely, so an immediate retry would spin.
-        workers_.front().thread.loop().after(50ms, [self] { self->accept(); });
+        workers_.back().thread.loop().after(50ms, [self] { self->accept(); });
         return;
       }
       hand_over(std::move(socket));
@@ -111,12 +114,11 @@ class Listener : public std::enable_shared_from_this<Listener> {
       refusal = Error{Code::kUnavailable, fmt::format("the node has its limit of {} connections", limit), 1s};
 
     const auto first_express = workers_.end() - static_cast<ptrdiff_t>(service_.options.express_threads);
-    Callback<void(Socket&)> to_express;
-    if (first_express != workers_.end()) {
-      to_express = [&service = service_, express = Workers{first_express, workers_.end()},
-                    protocol = endpoint_.protocol()](Socket& socket) { adopt(express, service, protocol, socket); };
-    }
-    adopt({workers_.begin(), first_express}, service_, endpoint_.protocol(), accepted, refusal, std::move(to_express));
+    const Workers ordinary{workers_.begin(), first_express};
+    const Tcp protocol = endpoint_.protocol();
+    if (first_express == workers_.end()) return adopt(ordinary, service_, protocol, accepted, refusal);
+    adopt({first_express, workers_.end()}, service_, protocol, accepted, refusal,
+          [&service = service_, ordinary, protocol](Socket& socket) { adopt(ordinary, service, protocol, socket); });
   }
 
   Service& service_;
@@ -167,7 +169,7 @@ void Server::start(const Router& router) {
   KESTREL_CHECK(parts_->listener != nullptr);
   parts_->service.router = &router;
   parts_->started_listener = parts_->listener;
-  loop(0).post([listener = std::move(parts_->listener)] { listener->accept(); });
+  loop(loop_count() - 1).post([listener = std::move(parts_->listener)] { listener->accept(); });
 }
 
 CallCountsByRoute Server::calls() const {
@@ -184,18 +186,21 @@ CallCountsByRoute Server::calls() const {
 void Server::begin_leaving() { parts_->service.leaving = true; }
 
 void Server::finish_plain_calls(Duration patience) {
-  parts_->workers.front().thread.run([this] {
+  parts_->workers.back().thread.run([this] {
     if (const auto listener = parts_->started_listener.lock()) listener->close();
   });
   const Instant deadline = BootClock::now() + patience;
-  while (std::ranges::any_of(parts_->workers, &Worker::has_plain_call) && BootClock::now() < deadline) {
+  // In the order in which connections are handed on, so that none slips by.
+  while (std::any_of(parts_->workers.rbegin(), parts_->workers.rend(), std::mem_fn(&Worker::has_plain_call)) &&
+         BootClock::now() < deadline) {
     std::this_thread::sleep_for(10ms);
   }
 }
 
 void Server::stop() {
   parts_->listener.reset();
-  for (Worker& worker : parts_->workers) worker.thread.stop();  // Each before those that it hands connections to.
+  // Each before those that it hands connections to.
+  std::for_each(parts_->workers.rbegin(), parts_->workers.rend(), [](Worker& worker) { worker.thread.stop(); });
 }
 
 }  // namespace kestrel::net

@@ -1,4 +1,4 @@
-// Express calls get past a loop that is busy with others.
+// Express calls get past a loop that is busy with others, even on a new connection.
 #include <latch>
 
 #include "cluster/etcd/peer_certificate.h"
@@ -19,7 +19,6 @@ void expect_an_answer_while_the_other_loop_is_stuck(const Security& security) {
   const std::string url = echo.start();
   const LoopThread client{"client", {.ca_file = security.certificate_file}};
   ASSERT_TRUE(client.call(url, kEcho, text("ordinary"), kPatience));
-  ASSERT_TRUE(client.send(url, express_echo(), kPatience));
 
   const auto released = std::make_shared<std::latch>(1);
   echo.server.loop(0).post([released] { released->wait(); });

@@ -46,20 +46,20 @@ ServerConnection::~ServerConnection() {
   --census_.connections;
 }
 
-void ServerConnection::start(Callback<void(Socket&)> to_express) {
+void ServerConnection::start(Callback<void(Socket&)> to_ordinary) {
   census_.started.insert(this);
   watch_idleness();
-  to_express && !refusal_ ? open_unless_express(std::move(to_express)) : open_as_server();
+  to_ordinary && !refusal_ ? open_if_express(std::move(to_ordinary)) : open_as_server();
 }
 
 // It only peeks, since a TLS session cannot change loops once it has begun.
-void ServerConnection::open_unless_express(Callback<void(Socket&)> to_express) {
+void ServerConnection::open_if_express(Callback<void(Socket&)> to_ordinary) {
   const auto bytes = std::make_shared<std::array<char, kPeekedBytes>>();
-  auto on_peeked = [this, self = shared_from_this(), bytes, to_express = std::move(to_express)](ErrorCode problem,
+  auto on_peeked = [this, self = shared_from_this(), bytes, to_ordinary = std::move(to_ordinary)](ErrorCode problem,
                                                                                                 size_t count) {
     if (problem || is_closed()) return close(problem.message());
-    if (std::string_view{bytes->data(), count}.find(kExpressMark) == std::string_view::npos) return open_as_server();
-    to_express(socket());
+    if (std::string_view{bytes->data(), count}.find(kExpressMark) != std::string_view::npos) return open_as_server();
+    to_ordinary(socket());
     close("moved");
   };
   socket().async_receive(asio::buffer(*bytes), Socket::message_peek, std::move(on_peeked));

@@ -38,8 +38,8 @@ class ServerConnection final : public Wire {
   ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, std::optional<Error> refusal);
   ~ServerConnection() override;
 
-  // Given `to_express`, a connection whose first bytes hold kExpressMark hands that its socket, unread, and ends.
-  void start(Callback<void(Socket&)> to_express);
+  // Given `to_ordinary`, a connection whose first bytes lack kExpressMark hands that its socket, unread, and ends.
+  void start(Callback<void(Socket&)> to_ordinary);
   // Whether closing it now might fail a call of a plain HTTP client, which cannot be counted on to retry.
   bool has_plain_call() const;
 
@@ -54,7 +54,7 @@ class ServerConnection final : public Wire {
     Instant arrived;
   };
 
-  void open_unless_express(Callback<void(Socket&)> to_express);
+  void open_if_express(Callback<void(Socket&)> to_ordinary);
   void advance();
   void take_header();
   Result<> check_header();
