@@ -6,16 +6,11 @@
 namespace kestrel::client {
 namespace {
 
-constexpr double kBudgetPerCall = 0.1;
-constexpr double kMaxBudget = 600;
-// A hedge only saves time, where a retry saves a call, so hedges leave this much.
-constexpr double kKeptForRetries = 100;
 constexpr Duration kMinHedgeDelay = 4ms;
 // A silent node is first waited for no longer than this, which leaves room for two more hedges within 300 ms.
 constexpr Duration kMaxHedgeDelay = 25ms;
 // By now a working node has answered or refused, so a hedge replaces a lost call and needs no budget.
 constexpr Duration kLostAfter = 120ms;
-constexpr Duration kShunTime = 500ms;
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
@@ -26,6 +21,11 @@ Throttle::Outcome outcome_of(const Result<net::Response>& result, bool answered_
   return late ? Throttle::Outcome::kLate : Throttle::Outcome::kInTime;
 }
 
+Health::Outcome health_after(const Result<net::Response>& reply) {
+  if (reply) return reply->status == 503 ? Health::Outcome::kSaidUnavailable : Health::Outcome::kAnswered;
+  return reply.error().code == Code::kDeadlineExceeded ? Health::Outcome::kTimedOut : Health::Outcome::kUnreachable;
+}
+
 }  // namespace
 
 struct Balancer::Call {
@@ -33,48 +33,81 @@ struct Balancer::Call {
   net::Request request;
   Effort effort;
   Callback<void(Result<net::Response>)> done;  // Empty once called.
-  Instant started;
-  Duration hedge_delay;
+  Budget& budget;
+  Gate* gate;  // Null unless it yields.
+  Instant made;
+  Instant started;  // Later, if it was held back.
+  Duration hedge_delay{};
   Duration pause = kFirstPause;
   // In this round.
   boost::container::small_vector<Peer*, 4> tried;
+  bool was_sent = false;
   uint32_t in_flight = 0;
   net::TimerId timer;
   std::optional<Error> failure;
   bool failure_from_server = false;
   bool answered_late = false;
-  Throttle* throttle = nullptr;  // Its region's.
+
+  bool gives_way(Instant now) const { return gate != nullptr && gate->throttle.is_holding_back(now); }
 };
 
 Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds)
-    : peers_(views, seeds, loop.now().time_since_epoch().count()), budget_(kMaxBudget), scope_(loop) {}
+    : peers_(views, seeds, loop.now().time_since_epoch().count()), scope_(loop) {}
 
 void Balancer::send(const Destination& destination, net::Request request, const Effort& effort,
                     Callback<void(Result<net::Response>)> done) {
   const Instant now = scope_.now();
-  const Duration hedge_delay = effort.lane == net::Lane::kQuick
-                                   ? std::clamp(4 * usual_latency_, kMinHedgeDelay, kMaxHedgeDelay)
-                                   : std::max((effort.deadline - now) / 8, kMaxHedgeDelay);
+  Budget& budget = effort.lane == net::Lane::kQuick && !effort.yields ? urgent_budget_ : other_budget_;
+  Gate* gate = effort.yields ? &gates_[destination.region] : nullptr;
   const auto call =
-      std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), now, hedge_delay});
-  call->throttle = &throttles_[destination.region];
-  if (effort.yields && !call->throttle->admit(now)) {
+      std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), budget, gate, now});
+  gate == nullptr || gate->throttle.admit(now) ? start(call) : hold_back(call);
+}
+
+// Waiting rides out a burst, or a limit that a stall of the client's own has caused.
+void Balancer::hold_back(const CallPtr& call) {
+  std::deque<CallPtr>& waiting = call->gate->waiting;
+  while (!waiting.empty() && !waiting.front()->done) waiting.pop_front();
+  waiting.push_back(call);
+  call->timer = scope_.after((call->effort.deadline - call->made) / 2, [call] {
     const Error refusal{Code::kResourceExhausted, "the region's nodes are overloaded; slow down or add query nodes",
                         1s};
-    return scope_.post([call, refusal] { call->done(tl::unexpected{refusal}); });
+    std::exchange(call->done, nullptr)(tl::unexpected{refusal});
+  });
+}
+
+// Newest first: when not all can go, those that do are then answered promptly.
+void Balancer::let_waiting_through(Gate& gate) {
+  while (!gate.waiting.empty() && (!gate.waiting.back()->done || gate.throttle.admit(scope_.now()))) {
+    const CallPtr call = std::move(gate.waiting.back());
+    gate.waiting.pop_back();
+    if (call->done) start(call);
   }
-  budget_ = std::min(kMaxBudget, budget_ + kBudgetPerCall);
+}
+
+void Balancer::start(const CallPtr& call) {
+  scope_.cancel(call->timer);
+  call->started = scope_.now();
+  call->hedge_delay = call->effort.lane == net::Lane::kQuick
+                          ? std::clamp(4 * usual_latency_, kMinHedgeDelay, kMaxHedgeDelay)
+                          : std::max((call->effort.deadline - call->started) / 8, kMaxHedgeDelay);
+  call->budget.earn();
   if (!attempt(call)) start_round_later(call, 0ms);
 }
 
 bool Balancer::attempt(const CallPtr& call) {
   const Instant now = scope_.now();
   if (now >= call->effort.deadline) return false;
-  Peer* peer = peers_.choose(call->destination, {call->tried.data(), call->tried.size()}, now);
+  const Past past{.tried = {call->tried.data(), call->tried.size()},
+                  .was_sent = call->was_sent,
+                  .met_overload = call->failure && call->failure->code == Code::kResourceExhausted};
+  Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr) return false;
   call->tried.push_back(peer);
+  call->was_sent = true;
   ++call->in_flight;
   ++peer->in_flight;
+  peer->health.note_sent(now);
   scope_.loop().send(peer->url, call->request, call->effort.deadline - now, call->effort.lane,
                      scope_.guard([this, call, peer, now](Result<net::Response> reply) {
                        on_reply(call, *peer, now, std::move(reply));
@@ -89,7 +122,7 @@ void Balancer::hedge_later(const CallPtr& call) {
     call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
     if (may_hedge(*call)) {
       if (attempt(call)) {
-        spend_budget();
+        call->budget.spend();
         hedges_.fetch_add(1, std::memory_order_relaxed);
         return;
       }
@@ -105,23 +138,23 @@ void Balancer::hedge_later(const CallPtr& call) {
 
 bool Balancer::may_hedge(const Call& call) const {
   const Instant now = scope_.now();
+  // In an overload every such call is slow, and a hedge would only have it answered twice.
+  if (call.gives_way(now)) return false;
   const bool lost = call.in_flight == 1 && now - call.started >= kLostAfter && call.effort.lane == net::Lane::kQuick;
-  // In an overload every call is slow, and a hedge would only have it answered twice.
-  if (call.throttle->is_holding_back(now)) return lost && !call.effort.yields;
-  return lost || (call.in_flight < kMaxInFlight && budget_ > kKeptForRetries);
+  return lost || (call.in_flight < kMaxInFlight && call.budget.allows_hedge());
 }
 
 void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply) {
   --peer.in_flight;
   --call->in_flight;
   const Instant now = scope_.now();
-  peer.shunned_until = reply ? Instant{} : now + kShunTime;
+  peer.health.note(health_after(reply), now);
   if (!call->done) return;
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
   if (call->effort.lane == net::Lane::kQuick) usual_latency_ += (now - sent - usual_latency_) / 64;
   least_latency_ = std::min(least_latency_, now - sent);
-  call->answered_late = now - sent - least_latency_ > (call->effort.deadline - call->started) / 4;
+  call->answered_late = now - sent - least_latency_ > (call->effort.deadline - call->made) / 4;
   finish(*call, std::move(reply));
 }
 
@@ -134,8 +167,7 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
   if (!is_transient(failure.code) || (refused && failure.retry_after == 0ms)) {
     return finish(*call, tl::unexpected{failure});
   }
-  const bool gives_way = call->effort.yields && call->throttle->is_holding_back(scope_.now());
-  const bool may_retry = !refused || (!gives_way && spend_budget());
+  const bool may_retry = !refused || (!call->gives_way(scope_.now()) && call->budget.spend());
   if (may_retry && attempt(call)) {
     retries_.fetch_add(1, std::memory_order_relaxed);
     return;
@@ -149,7 +181,7 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
   call->pause = std::min(call->pause * 3 / 2, kMaxPause);
   // The first rounds ride out a snapshot that is still being staged. Later ones are paid for.
   const bool again = call->effort.persist && scope_.now() + pause < call->effort.deadline &&
-                     (call->pause < 12 * kFirstPause || spend_budget());
+                     (call->pause < 12 * kFirstPause || call->budget.spend());
   scope_.cancel(call->timer);
   call->timer = scope_.after(again ? pause : 0ms, [this, call, again] {
     if (!again) {
@@ -157,22 +189,19 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
       return finish(*call, tl::unexpected{call->failure.value_or(unknown)});
     }
     call->tried.clear();
+    if (!attempt(call)) return start_round_later(call, 0ms);
     retries_.fetch_add(1, std::memory_order_relaxed);
-    if (!attempt(call)) start_round_later(call, 0ms);
   });
 }
 
 void Balancer::finish(Call& call, Result<net::Response> result) {
   scope_.cancel(call.timer);
   call.request = {};
-  if (call.effort.yields) call.throttle->end(outcome_of(result, call.answered_late), call.started, scope_.now());
+  if (call.gate != nullptr) {
+    call.gate->throttle.end(outcome_of(result, call.answered_late), call.started, scope_.now());
+    let_waiting_through(*call.gate);
+  }
   std::exchange(call.done, nullptr)(std::move(result));
-}
-
-bool Balancer::spend_budget() {
-  if (budget_ < 1) return false;
-  --budget_;
-  return true;
 }
 
 }  // namespace kestrel::client

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 
+#include "client/budget.h"
 #include "client/peers.h"
 #include "client/throttle.h"
 #include "net/scope.h"
@@ -22,13 +24,13 @@ struct Effort {
   // Whether to go round again once every candidate has failed.
   bool persist;
   bool hedge = true;
-  // Whether it may fail unsent while its region's replicas are overloaded.
+  // Whether it may wait, and fail unsent, while its region's replicas are overloaded.
   bool yields = false;
 };
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
-// within one deadline. Extra attempts that add to the servers' work draw on one budget, a tenth of the calls, so that
-// they cannot keep an overload going, and calls that yield are throttled. Belongs to one loop.
+// within one deadline. Three things keep that from adding to a cluster's trouble: a Budget for extra attempts, each
+// node's Health, and each region's Throttle. Belongs to one loop.
 class Balancer {
  public:
   Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds);
@@ -54,6 +56,16 @@ class Balancer {
   struct Call;
   using CallPtr = std::shared_ptr<Call>;
 
+  // One region's calls that yield.
+  struct Gate {
+    Throttle throttle;
+    // Oldest first. Some may have ended.
+    std::deque<CallPtr> waiting;
+  };
+
+  void hold_back(const CallPtr& call);
+  void let_waiting_through(Gate& gate);
+  void start(const CallPtr& call);
   bool attempt(const CallPtr& call);
   void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
   void on_failure(const CallPtr& call, const Error& failure, bool from_server);
@@ -61,11 +73,12 @@ class Balancer {
   bool may_hedge(const Call& call) const;
   void start_round_later(const CallPtr& call, Duration at_least);
   void finish(Call& call, Result<net::Response> result);
-  bool spend_budget();
 
   Peers peers_;
-  std::map<RegionId, Throttle> throttles_;
-  double budget_;
+  std::map<RegionId, Gate> gates_;
+  // Other calls are many times more, and would leave none for matching calls just when those need it.
+  Budget urgent_budget_;
+  Budget other_budget_;
   Duration usual_latency_ = 1ms;
   Duration least_latency_ = Duration::max();
   std::atomic<uint64_t> hedges_{0};

@@ -57,40 +57,41 @@ RegionId Peers::number_of(MapKey map, RegionId region) const {
   return {};
 }
 
-Peer* Peers::choose(const Destination& destination, std::span<Peer* const> tried, Instant now) {
+Peer* Peers::choose(const Destination& destination, const Past& past, Instant now) {
   if (views_.generation() != generation_) follow_view();
   static const List kNone;
   const bool ingest = destination.role == cluster::pb::INGEST;
   const RegionId region = number_of(destination.map, destination.region);
   const List& replicas = region.valid() ? replicas_[region.value] : kNone;
-  if (destination.holders_only) return best_of_two(replicas, tried, now);
+  if (destination.holders_only) return best_of_two(replicas, past, now);
 
   const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
   const RegionId also =
       destination.also == destination.region ? RegionId{} : number_of(destination.map, destination.also);
-  Peer* chosen = best_of_two(first, tried, now, also);
-  if (!replicas.empty() && tried.empty() && !also.valid()) {
+  Peer* chosen = best_of_two(first, past, now, also);
+  if (chosen != nullptr && !replicas.empty() && !past.was_sent && !also.valid()) {
     chosen = keep_or_replace(streaks_[region.value], chosen, now);
   }
-  if (chosen != nullptr && chosen->shunned_until <= now) return chosen;
-  Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, tried, now);
-  return chosen == nullptr || (seed != nullptr && seed->shunned_until <= now) ? seed : chosen;
+  if (chosen != nullptr && !chosen->health.is_shunned(now)) return chosen;
+  if (past.met_overload && !first.empty()) return chosen;
+  Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, past, now);
+  return chosen == nullptr || (seed != nullptr && !seed->health.is_shunned(now)) ? seed : chosen;
 }
 
 Peer* Peers::keep_or_replace(Streak& streak, Peer* rival, Instant now) {
-  const bool goes_on = now < streak.until && streak.peer->shunned_until <= now && streak.peer->in_flight > 0 &&
+  const bool goes_on = now < streak.until && !streak.peer->health.is_shunned(now) && streak.peer->in_flight > 0 &&
                        streak.peer->in_flight <= rival->in_flight + kStreakLead;
   // Lengths vary, so that clients do not fall into step.
   if (!goes_on) streak = {rival, now + from_seconds(to_seconds(kLongestStreak) * random_.uniform(1.0 / 3, 1))};
   return streak.peer;
 }
 
-Peer* Peers::best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now, RegionId also) {
+Peer* Peers::best_of_two(const List& candidates, const Past& past, Instant now, RegionId also) {
   if (candidates.empty()) return nullptr;
   // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
   // keeps every client from flocking to the node that last reported least.
   const auto cost = [&](const Peer& peer) {
-    return (peer.shunned_until > now ? 1e9 : 0) + peer.in_flight + 2 * peer.load + random_.uniform(0, 0.5);
+    return (peer.health.is_shunned(now) ? 1e9 : 0) + peer.in_flight + 2 * peer.load + random_.uniform(0, 0.5);
   };
   Peer* best = nullptr;
   double best_cost = 0;
@@ -98,9 +99,9 @@ Peer* Peers::best_of_two(const List& candidates, std::span<Peer* const> tried, I
   size_t at = random_.below(candidates.size());
   for (size_t seen = 0; seen < candidates.size() && healthy < 2; ++seen, at = (at + 1) % candidates.size()) {
     Peer* peer = candidates[at];
-    if (std::ranges::find(tried, peer) != tried.end()) continue;
+    if (std::ranges::count(past.tried, peer) > 0 || !peer->health.takes(!past.was_sent, now)) continue;
     const bool needs_help = also.valid() && !std::ranges::binary_search(peer->regions, also);
-    if (peer->shunned_until <= now && !needs_help) ++healthy;
+    if (!peer->health.is_shunned(now) && !needs_help) ++healthy;
     if (const double peer_cost = cost(*peer) + (needs_help ? kCostOfHelp : 0);
         best == nullptr || peer_cost < best_cost) {
       best = peer;

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/random.h"
+#include "client/health.h"
 #include "cluster/view_source.h"
 
 namespace kestrel::client {
@@ -36,8 +37,16 @@ struct Peer {
   uint32_t in_flight = 0;
   // The share of its threads that the node says is busy.
   double load = 0;
-  // It failed lately, so others go first.
-  Instant shunned_until;
+  Health health;
+};
+
+// What a call has been through.
+struct Past {
+  // In this round.
+  std::span<Peer* const> tried;
+  bool was_sent = false;
+  // A node has said that it is overloaded. A seed would only pass the work back to such nodes.
+  bool met_overload = false;
 };
 
 // Nodes to fall back on where the view names none, or none that answers.
@@ -58,8 +67,8 @@ class Peers {
 
   Peers(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed);
 
-  // A candidate that is not in `tried`, or null if all are. Peers live as long as this.
-  Peer* choose(const Destination& destination, std::span<Peer* const> tried, Instant now);
+  // A candidate that has not been tried and takes the call, or null if there is none. Peers live as long as this.
+  Peer* choose(const Destination& destination, const Past& past, Instant now);
 
  private:
   using List = std::vector<Peer*>;
@@ -75,7 +84,7 @@ class Peers {
   RegionId number_of(MapKey map, RegionId region) const;
   Peer* keep_or_replace(Streak& streak, Peer* rival, Instant now);
   Peer* peer_at(const std::string& url);
-  Peer* best_of_two(const List& candidates, std::span<Peer* const> tried, Instant now, RegionId also = {});
+  Peer* best_of_two(const List& candidates, const Past& past, Instant now, RegionId also = {});
 
   const cluster::ViewSource& views_;
   uint64_t generation_ = 0;

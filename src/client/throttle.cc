@@ -12,8 +12,6 @@ constexpr double kKeptByCut = 0.7;
 constexpr double kLeastLimit = 2;
 // Lateness may have any cause, so it costs no call of a modest client. Behind this many, nodes see their queue.
 constexpr double kLeastLimitForLateness = 32;
-// Answers are also late for a moment while connections are being opened, or after the client itself has stalled.
-constexpr Duration kLateBeforeLimit = 400ms;
 
 }  // namespace
 
@@ -26,17 +24,13 @@ bool Throttle::admit(Instant now) {
   return true;
 }
 
-void Throttle::end(Outcome outcome, Instant made, Instant now) {
+void Throttle::end(Outcome outcome, Instant admitted, Instant now) {
   const bool is_bad = outcome != Outcome::kInTime;
   bad_share_ += (static_cast<double>(is_bad) - bad_share_) / kCallsRemembered;
-  const bool mostly_bad = bad_share_ > kOverloadShare;
-  if (!mostly_bad) last_well_ = now;
-  const bool overloaded = outcome == Outcome::kRefused
-                              ? mostly_bad || is_holding_back(now)
-                              : mostly_bad && (has_limit(now) || now >= last_well_ + kLateBeforeLimit);
+  const bool overloaded = bad_share_ > kOverloadShare || (outcome == Outcome::kRefused && is_holding_back(now));
   if (!is_bad) limit_ += 1 / limit_;
   // News of a call from before the last cut does not show that the cut was too small.
-  if (is_bad && overloaded && made > last_cut_)
+  if (is_bad && overloaded && admitted > last_cut_)
     cut(outcome == Outcome::kRefused ? kLeastLimit : kLeastLimitForLateness, now);
   --in_flight_;
 }

@@ -6,7 +6,7 @@
 
 namespace kestrel::client {
 
-// Limits the calls that one thread has in flight to overloaded replicas. The caller fails the rest itself, since a
+// Limits the calls that one thread has in flight to overloaded replicas. The rest wait with the caller, since a
 // refusal costs a node a good part of what an answer does, and calls that queue in the network cannot be refused at
 // all.
 //
@@ -22,7 +22,7 @@ class Throttle {
 
   // Whether another call may be sent. If so, end() must follow.
   bool admit(Instant now);
-  void end(Outcome outcome, Instant made, Instant now);
+  void end(Outcome outcome, Instant admitted, Instant now);
 
   bool is_holding_back(Instant now) const { return now < last_held_back_ + kCalmAfter; }
 
@@ -34,7 +34,6 @@ class Throttle {
   double limit_ = 1;
   // Of the last few dozen calls, those that were late or refused.
   double bad_share_ = 0;
-  Instant last_well_ = Instant::min();  // When that share was last small.
   Instant last_cut_ = Instant::min();
   Instant last_held_back_ = Instant::min();
 };

@@ -1,1 +1,1 @@
-kestrel_test(client kestrel_client)
+kestrel_test(client kestrel_client kestrel_simulation)

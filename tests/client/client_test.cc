@@ -1,7 +1,6 @@
 #include "client/client.h"
 
 #include <deque>
-#include <latch>
 
 #include "client/balancer.h"
 #include "client/methods.h"
@@ -143,34 +142,6 @@ TEST_F(Balancing, RetriesAddAtMostATenthToAnOverload) {
   };
   attempts_for_1000_calls();  // Spends what was saved for bursts.
   EXPECT_LE(attempts_for_1000_calls(), 1101);
-}
-
-TEST_F(Balancing, KeepsLessUrgentCallsFromOverloadedReplicasOnly) {
-  nodes.emplace_back(tl::unexpected{Error{Code::kResourceExhausted, "busy", 1s}});
-  nodes.emplace_back(7);
-  place({{0}, {1}});
-  // A run of refusals, and in the same turn as the last, 10 calls of each kind.
-  std::latch ended{30};
-  const auto send = [&](uint32_t region, bool yields, auto done) {
-    const Effort effort{.deadline = BootClock::now() + net::kPatience, .lane = net::Lane::kBulk, .yields = yields};
-    balancer.call(Destination::near(RegionId{region}), kMatrix, {}, effort, done);
-  };
-  const auto count = [&](const auto&) { ended.count_down(); };
-  const Effort ordinary{.deadline = BootClock::now() + net::kPatience, .lane = net::Lane::kBulk, .yields = true};
-  for (int i = 0; i < 50; ++i) call(Destination::near(RegionId{0}), ordinary);
-  nodes[0].calls = 0;
-  thread.loop().post([&] {
-    send(0, true, [&](const auto&) {
-      for (int i = 0; i < 10; ++i) {
-        send(0, true, count);
-        send(0, false, count);
-        send(1, true, count);
-      }
-    });
-  });
-  ended.wait();
-  EXPECT_EQ(nodes[0].calls, 1 + 2 + 10);
-  EXPECT_EQ(nodes[1].calls, 10);
 }
 
 }  // namespace

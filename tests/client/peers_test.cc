@@ -37,14 +37,14 @@ TEST_F(Streaks, EndWhenTheNodeFallsBehind) {
 TEST_F(Streaks, EndWhenTheNodeFails) {
   Peer* first = choose();
   first->in_flight = 1;
-  first->shunned_until = now + 1s;
+  first->health.note(Health::Outcome::kUnreachable, now);
   EXPECT_NE(choose(), first);
 }
 
 TEST_F(Streaks, DoNotHoldARetry) {
   const std::array tried{choose()};
   tried[0]->in_flight = 1;
-  EXPECT_NE(peers.choose(Destination::near(RegionId{0}), tried, now), tried[0]);
+  EXPECT_NE(peers.choose(Destination::near(RegionId{0}), {tried, true}, now), tried[0]);
 }
 
 TEST_F(Streaks, StillSpreadOneClientsCallsEvenly) {

@@ -48,11 +48,7 @@ TEST_F(Throttling, CostsNoCallAfterASingleStall) {
   }
 }
 
-TEST_F(Throttling, LimitsForLatenessOnlyOnceItLasts) {
-  for (int turn = 0; turn < 4; ++turn) {
-    ASSERT_EQ(admitted_of(300), 300);
-    end(300, Outcome::kLate, 100ms);
-  }
+TEST_F(Throttling, LimitsAsSoonAsMostAnswersAreLate) {
   end(admitted_of(300), Outcome::kLate, 100ms);
   EXPECT_LT(admitted_of(300), 300);
 }

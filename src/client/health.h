@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace kestrel::client {
+
+// What a node's latest replies say about sending it more.
+//
+// A node that is starting or down fails a call at once, so retries alone would multiply the load just when the cluster
+// can least take it. One that keeps failing therefore gets only an occasional trial, until it answers one.
+class Health {
+ public:
+  static constexpr uint32_t kFailuresBeforeRest = 8;
+  static constexpr Duration kBetweenTrials = 10ms;
+
+  enum class Outcome { kAnswered, kSaidUnavailable, kUnreachable, kTimedOut };
+
+  void note_sent(Instant now) { last_sent_ = now; }
+  void note(Outcome outcome, Instant now) {
+    const bool was_heard = outcome == Outcome::kAnswered || outcome == Outcome::kSaidUnavailable;
+    shunned_until_ = was_heard ? Instant{} : now + kShunTime;
+    // A time-out may be due to the caller's haste.
+    if (outcome != Outcome::kTimedOut) failures_ = outcome == Outcome::kAnswered ? 0 : failures_ + 1;
+  }
+
+  // Whether others should go first.
+  bool is_shunned(Instant now) const { return now < shunned_until_; }
+  // A node that can be heard takes every call's first attempt, as it may have failed only others' floors or regions.
+  bool takes(bool is_first_attempt, Instant now) const {
+    return failures_ < kFailuresBeforeRest || now >= last_sent_ + kBetweenTrials ||
+           (is_first_attempt && !is_shunned(now));
+  }
+
+ private:
+  static constexpr Duration kShunTime = 500ms;
+
+  uint64_t failures_ = 0;  // In a row.
+  Instant last_sent_;
+  Instant shunned_until_;
+};
+
+}  // namespace kestrel::client

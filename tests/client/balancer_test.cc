@@ -1,0 +1,161 @@
+// The balancer against nodes in trouble, in simulated time.
+#include "client/balancer.h"
+
+#include <gmock/gmock.h>
+
+#include "client/methods.h"
+#include "simulation/world/world.h"
+#include "support/views.h"
+
+namespace kestrel::client {
+namespace {
+
+using simulation::Machine;
+
+constexpr Duration kDeadline = 300ms;
+
+// Answers calls one after another, whatever they are.
+struct Node {
+  Duration cost = 0ms;
+  std::optional<Error> failure;
+  Instant free_at;
+  int calls = 0;
+};
+
+struct Tally {
+  int answered = 0;
+  std::map<Code, int> failed;
+};
+
+class TroubledNodes : public testing::Test {
+ protected:
+  // Region 0 is on three nodes, and region 1 on a fourth. The fifth is the client's seed.
+  TroubledNodes() {
+    std::vector<std::string> urls;
+    for (Node& node : nodes) {
+      urls.push_back(fmt::format("http://node{}:1", machines.size()));
+      machines.push_back(&world.add_machine(urls.back(), [this, &node](Machine& machine) {
+        machine.router().handle(kMatrix, [this, &node, &machine](const auto& call) {
+          ++node.calls;
+          if (node.failure) return call.reply(tl::unexpected{*node.failure});
+          node.free_at = std::max(node.free_at, world.now()) + node.cost;
+          machine.after(node.free_at - world.now(), [call] { call.reply(v1::MatrixResponse{}); });
+        });
+        return std::make_shared<int>();
+      }));
+    }
+    views.publish(test::query_view(urls, {{0, 1, 2}, {3}}));
+    client = &world.add_machine("http://client:1", [&](Machine& machine) {
+      return std::make_shared<Balancer>(machine, views, Seeds{.query = {urls.back()}});
+    });
+    world.run_for(1ms);
+  }
+  ~TroubledNodes() override { world.shut_down(); }
+
+  void call(Tally& tally, bool yields, uint32_t region = 0) {
+    Effort effort = Effort::quick(client->now() + kDeadline);
+    effort.yields = yields;
+    client->program<Balancer>()->call(
+        Destination::near(RegionId{region}), kMatrix, {}, effort,
+        [&tally](const auto& reply) { reply ? ++tally.answered : ++tally.failed[reply.error().code]; });
+  }
+  // Each millisecond, one matching call and so many trips.
+  void offer(Duration time, int trips_each_ms) {
+    for (const Instant end = world.now() + time; world.now() < end; world.run_for(1ms)) {
+      client->post([=, this] {
+        call(matching, false);
+        for (int trip = 0; trip < trips_each_ms; ++trip) call(trips, true);
+      });
+    }
+  }
+  int attempts() const {
+    int sum = 0;
+    for (const Node& node : nodes) sum += node.calls;
+    return sum;
+  }
+
+  std::array<Node, 5> nodes;
+  cluster::ViewSource views;
+  Tally matching;
+  Tally trips;
+  simulation::World world{1};
+  std::vector<Machine*> machines;
+  Machine* client;
+};
+
+TEST_F(TroubledNodes, ASuddenOverloadCostsNoMatchingCallAndKeepsTheNodesBusy) {
+  for (Node& node : nodes) node.cost = 300us;
+  offer(3s, 19);
+  world.run_for(1s);
+  EXPECT_THAT(matching.failed, testing::IsEmpty());
+  EXPECT_GT(matching.answered + trips.answered, 0.9 * 30'000);
+  EXPECT_GT(trips.failed[Code::kResourceExhausted], 25'000);
+}
+
+TEST_F(TroubledNodes, AStallOfTheClientCostsNoCall) {
+  for (Node& node : nodes) node.cost = 100us;
+  for (int stall = 0; stall < 3; ++stall) {
+    offer(200ms, 9);
+    for (int trip = 0; trip < 500; ++trip) call(trips, true);
+    client->pause();
+    offer(100ms, 9);
+    client->resume();
+  }
+  world.run_for(1s);
+  EXPECT_THAT(trips.failed, testing::IsEmpty());
+  EXPECT_EQ(trips.answered, 3 * (300 * 9 + 500));
+}
+
+TEST_F(TroubledNodes, RefusedTripsStayWithTheClientAndHoldNoOtherRegionBack) {
+  for (int node = 0; node < 3; ++node) nodes[node].failure = Error{Code::kResourceExhausted, "busy", 1s};
+  offer(1s, 49);
+  EXPECT_LT(attempts(), 50'000 / 5);
+  EXPECT_EQ(nodes[4].calls, 0) << "the seed would only pass the work back";
+
+  Tally elsewhere;
+  for (int trip = 0; trip < 100; ++trip) call(elsewhere, true, 1);
+  world.run_for(3ms);
+  EXPECT_EQ(elsewhere.answered, 100);
+  world.run_for(1s);
+}
+
+TEST_F(TroubledNodes, NodesThatAreStartingGetLittleMoreThanTheLoadAndServeAtOnce) {
+  for (Node& node : nodes) node.failure = Error{Code::kUnavailable, "no snapshot yet"};
+  offer(2s, 9);
+  EXPECT_LT(attempts(), 1.1 * 20'000);
+
+  for (Node& node : nodes) node.failure.reset();
+  offer(kDeadline, 9);
+  matching = trips = {};
+  offer(1s, 9);
+  EXPECT_THAT(matching.failed, testing::IsEmpty());
+  EXPECT_THAT(trips.failed, testing::IsEmpty());
+}
+
+TEST_F(TroubledNodes, DeadNodesGetOnlyTrialsAndServeOnceTheyAreBack) {
+  for (Machine* machine : machines) machine->kill();
+  offer(2s, 9);
+  EXPECT_LT(world.network().messages(), 20'000 / 5);
+
+  machines[1]->start();
+  offer(kDeadline, 9);
+  matching = trips = {};
+  offer(1s, 9);
+  EXPECT_THAT(matching.failed, testing::IsEmpty());
+  EXPECT_THAT(trips.failed, testing::IsEmpty());
+}
+
+TEST_F(TroubledNodes, MatchingCallsAreHedgedThoughTripsHaveSpentTheirBudget) {
+  nodes[3].failure = Error{Code::kUnavailable, "behind"};
+  nodes[4].failure = nodes[3].failure;
+  for (int trip = 0; trip < 2'000; ++trip) call(trips, true, 1);
+  world.run_for(1s);
+  machines[0]->pause();
+  machines[1]->pause();
+  for (int calls = 0; calls < 20; ++calls) call(matching, false);
+  world.run_for(100ms);
+  EXPECT_EQ(matching.answered, 20);
+}
+
+}  // namespace
+}  // namespace kestrel::client
