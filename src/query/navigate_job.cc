@@ -1,5 +1,7 @@
 #include "query/navigate_job.h"
 
+#include <limits>
+
 namespace kestrel::query {
 namespace {
 
@@ -15,18 +17,38 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const v1::NavigateRequest& 
   return route;
 }
 
+struct Candidate {
+  // Lower is likelier. Both directions of a road share one, as do the roads at a junction.
+  int rank = 0;
+  map::Position position;
+};
+
 // Where a pin may be, likeliest first: where it snaps, and then on any road close by that fits its heading.
-std::vector<map::Position> candidates(const map::Map& map, const map::Pin& pin) {
+std::vector<Candidate> candidates(const map::Map& map, const map::Pin& pin) {
   const map::Snap snap = map::snap(map, pin);
-  std::vector<map::Position> positions(snap.positions().begin(), snap.positions().end());
+  std::vector<Candidate> found;
+  int rank = 0;
+  for (const map::Position position : snap.positions()) found.push_back({rank, position});
   std::array<map::NearRoad, 16> roads;
   for (const map::NearRoad& road : map::roads_near(map, pin.place, kOnRouteWithinM, roads)) {
     const double heading = pin.heading.value_or(0) * kRadiansPerDegree;
     const double along = pin.heading ? std::sin(heading) * road.east + std::cos(heading) * road.north : 0;
-    if (road.forward.valid() && along >= 0) positions.push_back(road.forward_position());
-    if (road.backward.valid() && along <= 0) positions.push_back(road.backward_position());
+    ++rank;
+    if (road.forward.valid() && along >= 0) found.push_back({rank, road.forward_position()});
+    if (road.backward.valid() && along <= 0) found.push_back({rank, road.backward_position()});
   }
-  return positions;
+  return found;
+}
+
+// The part of a route that lies ahead of a driver. One who has just passed its end has arrived.
+std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, map::Position driver) {
+  const auto on = std::ranges::find(route.segments, driver.segment, [&](SegmentId id) { return map.original_of(id); });
+  if (on == route.segments.end()) return std::nullopt;
+  const std::span<const SegmentId> segments{on, route.segments.end()};
+  if (segments.size() > 1 || driver.offset <= route.end_offset) return {{segments, driver.offset, route.end_offset}};
+  const uint32_t beyond_cm = map::Path{segments, route.end_offset, driver.offset}.length_cm(map, 0);
+  if (static_cast<float>(beyond_cm) > 100 * kOnRouteWithinM) return std::nullopt;
+  return {{segments, route.end_offset, route.end_offset}};
 }
 
 }  // namespace
@@ -46,17 +68,21 @@ Result<std::string_view> NavigateJob::find_remainder() {
       return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at, segments_[at]);
     }
   }
-  const std::vector<map::Position> ends = candidates(map_, client::pin_of(request_.destination()));
-  const auto end = std::ranges::find(ends, map_.original_of(segments_.back()), &map::Position::segment);
+  const std::vector<Candidate> ends = candidates(map_, client::pin_of(request_.destination()));
+  const auto end = std::ranges::find(ends, map_.original_of(segments_.back()),
+                                     [](const Candidate& one) { return one.position.segment; });
   if (end == ends.end()) return "other_destination";
 
-  for (const map::Position start : candidates(map_, client::pin_of(request_.position()))) {
-    const auto on = std::ranges::find(segments_, start.segment, [&](SegmentId id) { return map_.original_of(id); });
-    if (on == segments_.end() || (on + 1 == segments_.end() && start.offset > end->offset)) continue;
-    remainder_ = {{on, segments_.end()}, start.offset, end->offset};
-    return "";
+  // Of equally likely places the earliest counts, as segments that are said to be passed are never sent again.
+  int rank_found = std::numeric_limits<int>::max();
+  for (const auto& [rank, position] : candidates(map_, client::pin_of(request_.position()))) {
+    if (rank > rank_found) break;
+    const std::optional<map::Path> ahead = ahead_of(map_, {segments_, 0, end->position.offset}, position);
+    if (!ahead || ahead->segments.size() <= remainder_.segments.size()) continue;
+    remainder_ = *ahead;
+    rank_found = rank;
   }
-  return "off_route";
+  return remainder_.segments.empty() ? "off_route" : "";
 }
 
 bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {

@@ -445,6 +445,31 @@ TEST_F(Navigation, LeavesAJamOrAClosure) {
   EXPECT_TRUE(reply.change_route());
 }
 
+TEST_F(Navigation, ADriverJustPastTheDestinationHasArrived) {
+  const auto past = [&](double metres) {
+    *trip.mutable_position() = point_at(Plane{town.place('2')}.to_coordinate({metres, 0}));
+    trip.mutable_position()->set_heading(90);
+    return navigate_with(map::Speed::from_kmh(36));
+  };
+  for (const double metres : {0.1, 3.0, 30.0}) {
+    const v1::NavigateResponse reply = past(metres);
+    EXPECT_EQ(reply.current().ShortDebugString(), "segments_passed: 4") << metres;
+    EXPECT_FALSE(reply.change_route()) << metres;
+  }
+  EXPECT_EQ(past(40).current().problem(), "off_route");
+}
+
+TEST_F(Navigation, ADriverWithNoHeadingOnARoadThatIsDrivenBothWaysIsOnTheWayOut) {
+  for (const std::vector<const char*>& route : {std::vector{"AB", "BA", "AX"}, std::vector{"BA", "AB", "BC"}}) {
+    trip.clear_segments();
+    for (const char* name : route) trip.add_segments(town.segment(name).value);
+    *trip.mutable_destination() = point_at(town.place(route.back()[1]));
+    const v1::Remainder current = navigate_with(map::Speed::from_kmh(36)).current();
+    EXPECT_EQ(current.problem(), "") << route[0];
+    EXPECT_EQ(current.segments_passed(), 0) << route[0];
+  }
+}
+
 TEST_F(Navigation, SaysWhyARouteDoesNotFit) {
   const auto problem = [&] { return navigate_with(map::Speed::from_kmh(36)).current().problem(); };
   *trip.mutable_position() = point_at(town.place('E'));
