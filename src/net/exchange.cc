@@ -8,11 +8,16 @@
 namespace kestrel::net {
 namespace {
 
-Duration timeout_of(const Request& request) {
+constexpr std::string_view kTimeoutHeader = "Connect-Timeout-Ms";
+
+// Nothing if the header is malformed.
+std::optional<Duration> timeout_of(const Request& request) {
   constexpr uint64_t kDefaultMs = 60'000;
   constexpr uint64_t kLongestMs = 3'600'000;
-  const auto asked_ms = parse_unsigned(request.headers.find("Connect-Timeout-Ms").value_or(""));
-  return std::chrono::milliseconds{std::min(asked_ms.value_or(kDefaultMs), kLongestMs)};
+  const std::optional<std::string_view> header = request.headers.find(kTimeoutHeader);
+  const std::optional<uint64_t> asked_ms = header ? parse_unsigned(*header) : kDefaultMs;
+  if (!asked_ms) return std::nullopt;
+  return std::chrono::milliseconds{std::min(*asked_ms, kLongestMs)};
 }
 
 }  // namespace
@@ -23,11 +28,17 @@ Exchange::Exchange(Loop& loop, Request request, std::shared_ptr<Session> session
       request_(std::move(request)),
       session_(std::move(session)),
       arrived_(arrived),
-      deadline_(arrived + timeout_of(request_)),
+      timeout_(timeout_of(request_)),
       deliver_(std::move(deliver)) {}
 
 Exchange::~Exchange() {
   if (!answered_) fail({Code::kUnavailable, "the node gave the call up, as it does when it stops"});
+}
+
+Result<> Exchange::check_timeout() const {
+  if (timeout_) return {};
+  return error(Code::kInvalidArgument, "{} is '{}'; send a whole number of milliseconds", kTimeoutHeader,
+               request_.headers.find(kTimeoutHeader)->substr(0, 40));
 }
 
 void Exchange::respond(Response response) {

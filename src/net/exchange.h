@@ -35,7 +35,9 @@ class Exchange {
   Session& session() const { return *session_; }
   Instant arrived() const { return arrived_; }
   // From Connect-Timeout-Ms, or a minute if that is absent.
-  Instant deadline() const { return deadline_; }
+  Instant deadline() const { return arrived_ + timeout_.value_or(0s); }
+  // Fails if that header is malformed. No handler gets such a request.
+  Result<> check_timeout() const;
 
   void respond(Response response);
   void fail(const Error& error) { respond(error_response(error)); }
@@ -51,7 +53,7 @@ class Exchange {
   Request request_;
   std::shared_ptr<Session> session_;
   Instant arrived_;
-  Instant deadline_;
+  std::optional<Duration> timeout_;
   Callback<void(Response)> deliver_;
   std::atomic<bool> answered_{false};
   bool json_ = false;

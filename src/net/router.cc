@@ -44,6 +44,7 @@ void Router::dispatch(const ExchangePtr& exchange) const {
   const Request& request = exchange->request();
   const Result<const Route*> route = find(request.verb, request.path());
   if (!route) return exchange->fail(route.error());
+  if (const Result<> timed = exchange->check_timeout(); !timed) return exchange->fail(timed.error());
   if ((*route)->access != Access::kNode) exchange->limit_items();
   try {
     (*route)->handler(exchange);
