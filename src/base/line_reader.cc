@@ -28,8 +28,18 @@ LineReader LineReader::of_text(std::string text, std::string name) {
   return {std::make_unique<std::istringstream>(std::move(text)), std::move(name)};
 }
 
+void LineReader::put_back(std::span<const std::string> lines) {
+  put_back_.insert(put_back_.end(), lines.rbegin(), lines.rend());
+  line_number_ -= lines.size();
+}
+
 std::optional<std::string_view> LineReader::next() {
-  if (std::exchange(is_put_back_, false)) return line_;
+  if (!put_back_.empty()) {
+    line_ = std::move(put_back_.back());
+    put_back_.pop_back();
+    ++line_number_;
+    return line_;
+  }
   constexpr int kEnd = std::char_traits<char>::eof();
   std::streambuf& bytes = *input_->rdbuf();
   int byte = bytes.sbumpc();

@@ -4,8 +4,10 @@
 #include <istream>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 
@@ -24,9 +26,11 @@ class LineReader {
   // The next line, valid until the next call, or nothing at the end. Throws a Failure if the input is not text.
   std::optional<std::string_view> next();
   // Makes `next` give the same line again.
-  void put_back() { is_put_back_ = true; }
+  void put_back() { put_back({&line_, 1}); }
+  // Likewise for the last few lines, in the order that they were given.
+  void put_back(std::span<const std::string> lines);
 
-  // Of the line last given, from 1.
+  // Of the line last given and not put back, from 1.
   size_t line_number() const { return line_number_; }
   const std::string& name() const { return name_; }
 
@@ -38,7 +42,8 @@ class LineReader {
   std::string name_;
   std::string line_;
   size_t line_number_ = 0;
-  bool is_put_back_ = false;
+  // The last comes next.
+  std::vector<std::string> put_back_;
   bool ended_in_return_ = false;
 };
 

@@ -147,24 +147,32 @@ bool TextTable::read_row() {
   }
 }
 
-// Moves `rest` from an opening quote to behind the closing one, which may be on a later line.
+// Moves `rest` from an opening quote to behind the closing one, which may end a cell on a later line. If there is none,
+// the row ends here, and the lines that were searched are left to be rows of their own.
 bool TextTable::read_quoted(std::string_view& rest, std::string& cell) {
+  std::vector<std::string> later_lines;
   rest.remove_prefix(1);
   while (true) {
     const size_t quote = rest.find('"');
     cell += rest.substr(0, quote);
     if (quote == std::string_view::npos) {
-      const auto line = lines_.line_number() - line_number_ < kMaxLinesInCell ? lines_.next() : std::nullopt;
-      rest = line.value_or("");
-      if (!line) return false;
+      const auto line = later_lines.size() < kMaxLinesInCell ? lines_.next() : std::nullopt;
+      if (!line) break;
+      later_lines.emplace_back(rest = *line);
       cell += '\n';
       continue;
     }
     rest.remove_prefix(quote + 1);
-    if (!rest.starts_with('"')) return true;
+    if (!rest.starts_with('"')) {
+      if (later_lines.empty() || trimmed(rest.substr(0, rest.find(separator_))).empty()) return true;
+      break;
+    }
     cell += '"';
     rest.remove_prefix(1);
   }
+  lines_.put_back(later_lines);
+  rest = {};
+  return false;
 }
 
 Result<std::string_view> TextTable::text(size_t column) const {

@@ -41,6 +41,19 @@ TEST(TextTable, KeepsWhatIsQuoted) {
   EXPECT_EQ(read("\"a;b,\"\"c\"\"\",1,\"two\r\nlines\"\n007,2"), "a;b,\"c\"=1/two\nlines 007=2/ ");
 }
 
+TEST(TextTable, AQuoteThatIsNeverClosedCostsOnlyItsOwnRow) {
+  const auto rows_of = [](const std::string& text) {
+    TextTable table{LineReader::of_text("name,kmh\n" + text), {{{"name"}}, {{"kmh"}}}};
+    std::string rows;
+    while (table.next()) rows += fmt::format("{}:{} ", table.line_number(), table.text(0).value_or("bad"));
+    return rows;
+  };
+  EXPECT_EQ(rows_of("\"a,1\nb,2\n\nc,3"), "2:bad 3:b 5:c ");
+  EXPECT_EQ(rows_of("\"a\",\"1\n\"b\",\"2\"\n\"c\",\"3\""), "2:bad 3:b 4:c ");
+  EXPECT_EQ(rows_of("\"a,1\nb,2\n\"c,3\nd,4"), "2:bad 3:b 4:bad 5:d ");
+  EXPECT_EQ(rows_of("\"a,1\nb,2" + std::string(30, '\n') + "c,3"), "2:bad 3:b 33:c ");
+}
+
 TEST(TextTable, AnEmptyInputHasNoRows) {
   EXPECT_EQ(read(""), "");
   EXPECT_EQ(read("\n\nname,kmh\n"), "");
