@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <regex>
@@ -85,8 +86,9 @@ size_t ArchiveWriter::add(WholeSnapshot whole) {
   const Snapshot& snapshot = *whole.snapshot;
   AllSpeeds& speeds = whole.speeds;
   const fs::path file = snapshot_file(folder_, snapshot.id());
-  if (chain_length_ == kMaxChainLength || last_map_id_ != whole.map.id() || !holds(last_id_) ||
-      snapshot_file(folder_, last_id_).parent_path() != file.parent_path()) {
+  // A later snapshot is no base: if this one's file was removed and is being written again, that one may rest on it.
+  if (chain_length_ == kMaxChainLength || last_id_ >= snapshot.id() || last_map_id_ != whole.map.id() ||
+      !holds(last_id_) || snapshot_file(folder_, last_id_).parent_path() != file.parent_path()) {
     last_id_ = 0;
     last_map_id_ = whole.map.id();
     last_speeds_ = free_flow(whole.map);
@@ -126,8 +128,10 @@ void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int 
 
 Archived read_archived(const fs::path& folder, SnapshotId id) {
   std::vector<pb::ArchivedSnapshot> chain{read_file(folder, id)};
-  while (chain.back().base() != 0 && chain.size() < kMaxChainLength)
+  // Files that were written again can make a chain longer than kMaxChainLength, and a damaged one can close it.
+  while (chain.back().base() != 0 && std::ranges::count(chain, chain.back().base(), &pb::ArchivedSnapshot::id) == 0) {
     chain.push_back(read_file(folder, chain.back().base()));
+  }
 
   Archived archived{.map = map::Map::open(map_file_of(folder, chain.front().map())),
                     .overrides = chain.front().overrides()};

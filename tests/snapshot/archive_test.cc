@@ -28,13 +28,16 @@ class Archive : public testing::Test {
   }
 
   SnapshotId add(Duration after_morning) {
+    const SnapshotId id = next_id(0, kMorningMs + to_ms(after_morning), 1);
+    added_[id] = AllSpeeds(value_or_fail(writer_.keep_map(served_)).segments().size());
+    for (map::Speed& speed : added_[id]) speed.code = random_.below(256);
+    write(id);
+    return id;
+  }
+  void write(SnapshotId id) {
     const auto snapshot = std::make_shared<Snapshot>();
-    snapshot->manifest.set_id(next_id(0, kMorningMs + to_ms(after_morning), 1));
-    const map::Map map = value_or_fail(writer_.keep_map(served_));
-    AllSpeeds& speeds = added_[snapshot->id()] = AllSpeeds(map.segments().size());
-    for (map::Speed& speed : speeds) speed.code = random_.below(256);
-    writer_.add({snapshot, map, speeds});
-    return snapshot->id();
+    snapshot->manifest.set_id(id);
+    writer_.add({snapshot, value_or_fail(writer_.keep_map(served_)), added_[id]});
   }
   void expect_failure(SnapshotId id, const std::string& cause) const {
     EXPECT_THAT([&] { read_archived(folder_, id); }, testing::ThrowsMessage<Failure>(testing::HasSubstr(cause)));
@@ -57,6 +60,16 @@ TEST_F(Archive, GivesBackEverySnapshotWithNothingButItsFolder) {
   add(-5s);
   for (const auto& [id, speeds] : added_) EXPECT_EQ(read_archived(folder_, id).speeds, speeds);
   expect_failure(added_.begin()->first + 1, "cannot read snapshot");
+}
+
+TEST_F(Archive, IsWholeOnceRemovedFilesAreWrittenAgain) {
+  std::vector<SnapshotId> ids(120);
+  for (size_t i = 0; i < ids.size(); ++i) ids[i] = add(5s * i);
+  for (const std::span<SnapshotId> lost : {std::span{ids}.subspan(100, 1), std::span{ids}.subspan(30, 40)}) {
+    for (const SnapshotId id : lost) ASSERT_TRUE(fs::remove(folder_ / fmt::format("2027-01-15/{}.speeds", id)));
+    for (const SnapshotId id : lost) write(id);
+    for (const SnapshotId id : ids) ASSERT_EQ(read_archived(folder_, id).speeds, added_[id]);
+  }
 }
 
 TEST_F(Archive, IsClosedToOtherUsers) { EXPECT_EQ(fs::status(folder_).permissions(), fs::perms::owner_all); }
