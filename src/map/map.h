@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "map/region_grid.h"
 #include "map/roads.h"
 #include "map/tiles.h"
@@ -39,6 +40,12 @@ struct Region {
   uint32_t end_exit = 0;
 };
 
+// A file has been read, and is no whole map of this format.
+class UnsoundFile : public Failure {
+ public:
+  using Failure::Failure;
+};
+
 // Safe to share between threads. Cheap to move, and copies share the file.
 class Map {
  public:
@@ -60,8 +67,14 @@ class Map {
     Tiles tiles;
   };
 
-  // Checks the version and every checksum. Throws a Failure that names the cause.
+  // Checks the version and every checksum. Throws UnsoundFile, or another Failure if the file cannot be read.
   static Map open(const std::filesystem::path& file);
+
+  // Ends the process if another map has been copied over the file, whose bytes would be misread as this one's. It costs
+  // one load. Call it before work whose result leaves the node.
+  void check_not_overwritten() const {
+    if (*checksum_in_file_ != checksum_) exit_as_overwritten();
+  }
 
   // A hash of the whole content, as 16 hex digits.
   const std::string& id() const { return id_; }
@@ -126,8 +139,11 @@ class Map {
   std::span<const T> of_road(std::span<const T> all, RoadId id) const {
     return all.subspan(road(id).first_point, road(id.next()).first_point - road(id).first_point);
   }
+  [[noreturn]] void exit_as_overwritten() const;
 
   std::shared_ptr<const void> storage_;
+  const volatile uint64_t* checksum_in_file_ = nullptr;
+  uint64_t checksum_ = 0;
   std::string id_;
   Arrays arrays_;
   std::shared_ptr<const RegionGrid> region_grid_;

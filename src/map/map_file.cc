@@ -116,6 +116,11 @@ bool write_at(const OpenFile& out, uint64_t offset, std::string_view bytes) {
   return true;
 }
 
+template <typename... Args>
+[[noreturn]] void refuse(fmt::format_string<Args...> format, Args&&... args) {
+  throw UnsoundFile{{Code::kInvalidArgument, fmt::format(format, std::forward<Args>(args)...)}};
+}
+
 struct MappedBytes {
   std::shared_ptr<const void> storage;
   std::string_view bytes;
@@ -129,7 +134,7 @@ MappedBytes map_into_memory(const std::filesystem::path& file) {
   }
   if (!S_ISREG(status.st_mode)) fail(Code::kInvalidArgument, "the map {} is not a file", file.string());
   const size_t size = status.st_size;
-  if (size == 0) fail(Code::kInvalidArgument, "the map {} is empty", file.string());
+  if (size == 0) refuse("the map {} is empty", file.string());
   void* start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, in.descriptor, 0);
   if (start == MAP_FAILED) fail(Code::kResourceExhausted, "cannot map {}: {}", file.string(), std::strerror(errno));
   // Look-ups land all over the file, and huge pages spare them a page walk each. Only a hint.
@@ -139,21 +144,21 @@ MappedBytes map_into_memory(const std::filesystem::path& file) {
 
 Header checked_header(std::string_view bytes, const std::string& name) {
   if (!bytes.starts_with(std::string_view{kMagic.data(), kMagic.size()})) {
-    fail(Code::kInvalidArgument, "{} is not a Kestrel map; make one from an OSM file with `kestrel map build`", name);
+    refuse("{} is not a Kestrel map; make one from an OSM file with `kestrel map build`", name);
   }
   Header header;
-  if (bytes.size() < sizeof header) fail(Code::kInvalidArgument, "the map {} is truncated within its header", name);
+  if (bytes.size() < sizeof header) refuse("the map {} is truncated within its header", name);
   std::memcpy(&header, bytes.data(), sizeof header);
   if (header.version != kVersion) {
-    fail(Code::kInvalidArgument, "the map {} has format version {}, and this program reads {}; build the map again",
-         name, header.version, kVersion);
+    refuse("the map {} has format version {}, and this program reads {}; build the map again", name, header.version,
+           kVersion);
   }
   if (header.checksum != checksum_of(header)) {
-    fail(Code::kInvalidArgument, "the map {} is damaged: its header has the wrong checksum", name);
+    refuse("the map {} is damaged: its header has the wrong checksum", name);
   }
   if (bytes.size() != header.file_size) {
-    fail(Code::kInvalidArgument, "the map {} is {}: it has {} bytes and should have {}", name,
-         bytes.size() < header.file_size ? "truncated" : "damaged", bytes.size(), header.file_size);
+    refuse("the map {} is {}: it has {} bytes and should have {}", name,
+           bytes.size() < header.file_size ? "truncated" : "damaged", bytes.size(), header.file_size);
   }
   return header;
 }
@@ -181,15 +186,16 @@ void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::f
 MapFile read_map_file(const std::filesystem::path& file) {
   const MappedBytes mapped = map_into_memory(file);
   const Header header = checked_header(mapped.bytes, file.string());
-  MapFile read{
-      .storage = mapped.storage, .drives_on_left = (header.flags & kDrivesOnLeft) != 0, .checksum = header.checksum};
+  MapFile read{.storage = mapped.storage,
+               .drives_on_left = (header.flags & kDrivesOnLeft) != 0,
+               .checksum = header.checksum,
+               .checksum_in_file = &reinterpret_cast<const Header*>(mapped.bytes.data())->checksum};
   uint64_t end = sizeof header;
   for_each_section(read.arrays, [&]<typename Array>(size_t index, const char* name, Array& array) {
     const Section& section = header.sections[index];
     if (!is_sound(mapped.bytes, end, section)) {
-      fail(Code::kInvalidArgument,
-           "the map {} is damaged: its section \"{}\" has the wrong checksum; copy or build it again", file.string(),
-           name);
+      refuse("the map {} is damaged: its section \"{}\" has the wrong checksum; copy or build it again", file.string(),
+             name);
     }
     using Item = typename Array::element_type;
     array = std::span{reinterpret_cast<Item*>(mapped.bytes.data() + section.offset), section.size / sizeof(Item)};

@@ -16,9 +16,11 @@ struct MapFile {
   Map::Arrays arrays;
   bool drives_on_left = false;
   uint64_t checksum = 0;
+  // Where it was read, in the mapped header.
+  const volatile uint64_t* checksum_in_file = nullptr;
 };
 
-// Maps a file into memory and checks its version and checksums. Throws a Failure that names the cause.
+// Maps a file into memory and checks its version and checksums. Throws as Map::open does.
 MapFile read_map_file(const std::filesystem::path& file);
 
 }  // namespace kestrel::map

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <fstream>
 
 namespace kestrel::node {
 namespace {
@@ -24,18 +23,17 @@ std::vector<fs::path> files_in(const fs::path& folder, std::string_view extensio
   return files;
 }
 
+// Any other failure, such as a lack of descriptors, says nothing of the file, which may be the cluster's last copy.
 std::optional<map::Map> open_or_remove(const fs::path& file) {
   try {
     map::Map map = map::Map::open(file);
-    if (map.id() != file.stem()) fail(Code::kDataLoss, "{} holds map {}", file.string(), map.id());
-    return map;
-  } catch (const Failure& failure) {
-    // A lack of memory, descriptors or rights says nothing of the file, which may be the cluster's last copy.
-    if (failure.code() == Code::kResourceExhausted || !std::ifstream{file}) throw;
-    spdlog::warn("removing a damaged map: {}", failure.what());
-    fs::remove(file);
-    return std::nullopt;
+    if (map.id() == file.stem()) return map;
+    spdlog::warn("removing {}, which holds map {}", file.string(), map.id());
+  } catch (const map::UnsoundFile& unsound) {
+    spdlog::warn("removing a damaged map: {}", unsound.what());
   }
+  fs::remove(file);
+  return std::nullopt;
 }
 
 }  // namespace

@@ -212,6 +212,7 @@ std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const Region
   };
   std::shared_ptr<uint32_t> words = layout->tree().pool->take();
   Customizer{words.get(), nullptr, write_weights}.fill_tree(layout->tree());
+  layout->map().check_not_overwritten();
   return std::make_shared<const RegionCosts>(std::move(layout), std::move(words));
 }
 

@@ -5,6 +5,7 @@
 namespace kestrel::query {
 
 std::vector<map::Snap> snap_all(const map::Map& map, const Points& points) {
+  map.check_not_overwritten();
   std::vector<map::Pin> pins(points.size());
   std::ranges::transform(points, pins.begin(), client::pin_of);
   std::vector<map::Snap> snaps(pins.size());

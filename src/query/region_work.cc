@@ -41,7 +41,9 @@ RegionId region_of(const map::Map& map, const WireEnds& ends) {
 // Checks ends from the wire and keeps what they point to. Once one is wrong, the rest come out empty.
 class EndReader {
  public:
-  EndReader(const Staged& staged, bool needs_lengths) : staged_(staged), needs_lengths_(needs_lengths) {}
+  EndReader(const Staged& staged, bool needs_lengths) : staged_(staged), needs_lengths_(needs_lengths) {
+    map().check_not_overwritten();
+  }
 
   const Result<>& status() const { return status_; }
 
@@ -82,7 +84,7 @@ class EndReader {
   }
 
  private:
-  const map::Map& map() const { return staged_.costs.top->layout().map(); }
+  const map::Map& map() const { return staged_.costs.map(); }
   std::span<const map::Position> refuse(tl::unexpected<Error> cause) {
     status_ = std::move(cause);
     return {};
@@ -163,10 +165,11 @@ Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged&
 }
 
 std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs, std::span<const SegmentId> segments) {
+  costs.map().check_not_overwritten();
   std::vector<map::Weight> weights;
   weights.reserve(segments.size());
   for (const SegmentId segment : segments) {
-    const RegionId region = region_of(costs.top->layout().map(), segment);
+    const RegionId region = region_of(costs.map(), segment);
     if (!region.valid() || !costs.regions[region]) return {};
     weights.push_back(costs.regions[region]->weight(segment));
   }

@@ -57,10 +57,20 @@ TEST_F(MapFile, NamesTheCause) {
   EXPECT_THAT(complaint_about(folder_.path()), HasSubstr("not a file"));
 }
 
+TEST_F(MapFile, IsUnsoundOnlyIfItCouldBeRead) {
+  for (const std::string& bytes : {std::string{}, std::string{"<osm/>"}, good_.substr(0, 20), good_ + "x"}) {
+    std::ofstream{folder_ / "bad.map", std::ios::binary} << bytes;
+    EXPECT_THROW(Map::open(folder_ / "bad.map"), UnsoundFile) << bytes.size();
+  }
+  const auto unreadable = [](const Failure& failure) { return dynamic_cast<const UnsoundFile*>(&failure) == nullptr; };
+  EXPECT_THAT([&] { Map::open(folder_ / "missing.map"); }, testing::Throws<Failure>(testing::Truly(unreadable)));
+}
+
 TEST_F(MapFile, ARebuildLeavesAnOpenMapAlone) {
   const Map old_map = Map::open(folder_ / "good.map");
   prepare::build_map(test::grid_network(2, 2), {}, folder_ / "good.map");
   EXPECT_NE(Map::open(folder_ / "good.map").id(), old_map.id());
+  old_map.check_not_overwritten();
   EXPECT_EQ(old_map.point_nodes(RoadId{11}).size(), 2);
 }
 

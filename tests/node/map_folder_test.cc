@@ -32,6 +32,12 @@ TEST_F(MapFolderTest, RemovesADamagedMap) {
   EXPECT_FALSE(fs::exists(folder_.place_for(later_)));
 }
 
+TEST_F(MapFolderTest, RemovesAMapUnderAnotherOnesName) {
+  fs::rename(build("third.map", 4), folder_.place_for(later_));
+  EXPECT_FALSE(folder_.reopen(later_));
+  EXPECT_FALSE(fs::exists(folder_.place_for(later_)));
+}
+
 TEST_F(MapFolderTest, KeepsAMapThatItMayNotRead) {
   const fs::path file = folder_.place_for(later_);
   for (const fs::path& folder : {data_.path(), file.parent_path()}) fs::permissions(folder, fs::perms::all);
