@@ -18,7 +18,8 @@ batch carries a jam that nothing else reports. Under the simulator's traffic, pa
 | 24, likewise | 91% | 72% |
 
 Those are about 50 sites a row on a map of 200 k segments. With ten sites to an area, a batch that counts showed at three
-or more in over 1,400 areas of the first run, and in three areas at none, so the line at two is clear.
+or more in over 1,400 areas of the first run, and in three areas at none, and the line was drawn at two. It is now at
+three, as [below](#a-review-of-those-changes).
 
 ## What it found
 
@@ -52,3 +53,41 @@ A rehearsal of the same switch on one machine, at 2 M segments, had found nothin
 
 Counting recovery from the last batch that senders had held back, and not from the end of the fault, was tried and
 withdrawn. It was looser, and it excused none of the findings.
+
+## A review of those changes
+
+Each was made after a rule had fired, so each was later held against the promise.
+
+| Change | Verdict | Since |
+|---|---|---|
+| Sites keep 450 m apart | Sound: it changes what is planted, not what is demanded. But a refused batch still needed six sites to be convicted, where two proved an acknowledged one | Three prove either. Of 432 areas of covered batches none showed under four, and of 25 batches that failed one showed two by stray traffic |
+| Closed and idle connections are dropped | Sound: a restart is documented to close them, and no failed call is hidden | |
+| A map may lack an override's road | Looser: the cluster's word alone excused every look on that map, also after the removal | The answer's own positions must show that the road is gone or turned round |
+| Only the record's time is judged | Looser: it dropped matching calls and pushes too, and late reports of missed snapshots | All reports are judged, but for single trips and routes in a load's first 20 s, before the record begins |
+| Recovery counted from a surge | Withdrawn in full | |
+
+The rule for matching calls also counted restarted query nodes as failed, so two restarts in one window excused a slow
+call. It now counts failures only.
+
+## Closures, other fronts, snapping and members
+
+- Dijkstra on an export would agree with a closure that was left out of it, or that took too much. So the answers must
+  show the road closed, and the export must have just that many fewer segments that can be entered.
+- A closure makes some `not_found` right. An error names no snapshot, so a matrix of the same pair follows each.
+- Snapping is scored over every road of the map file, so that a hole in the spatial index would show. Scores are taken
+  for each straight piece of a road, which the docs leave open.
+- A library object stays with one node, so its floor is seldom needed. Hence its `floor` is read after each answer, and
+  new objects are given a floor that was only just published.
+
+Two runs of about 10 minutes tried these on one machine: 192 k segments, `load --scale 0.01`, 8 kills and
+freezes, 5 restarts, a switch and a roll-back, and three changes of members that replaced every ingest node. No new rule
+fired. Between them they judged 11,953 routes under a closure, 16,436 OSRM answers, 9,771 of the library and 101,595
+points. Only 6 of 211 early floors had to wait over 20 ms, as so small a map is staged at once.
+
+| Run | What did fire | Cause |
+|---|---|---|
+| First | Two restarted ingest nodes answered 988 calls with `unavailable`, for the last two minutes, while their stores were serving | Their `--ingest` named only former members. The docs say to correct it. The second run did, and had none |
+| Second | 3 routes were `not_found` on the revised map | The cluster was right: they started on a tiny island, and Dijkstra finds no way either. The rule takes the map to be connected. It was left as it is, and now prints Dijkstra's answer |
+
+Two pages say that a target on a closed road gets no route. From a point behind it on the same segment it does get a
+time, as the formula in the API's page has it. The audit holds that pair to the formula.

@@ -37,10 +37,12 @@ def cut_off_calls(record):
 
 @rule("exact")
 def connected_places_have_routes(record, _):
-    cut_off = cut_off_calls(record)
+    cut_off, truths = cut_off_calls(record), {truth.call: truth.durations_ms for truth in record.truths}
+    least = {call_id: truths.get(witness.id) for call_id, (witness,) in record.grouped("noRoute").items()}
     for call in record.calls:
         if "points" in call.request or call.method == "Navigate":
-            yield case(call.code not in NO_ROUTE or call.id in cut_off, call.sent, call)
+            is_right = call.code not in NO_ROUTE or call.id in cut_off
+            yield case(is_right, call.sent, call, "where Dijkstra finds", least.get(call.id))
 
 
 @rule("closures")

@@ -75,7 +75,9 @@ def trips_along(stretches):
 def flows_on_one_segment(reply):
     starts, ends = (reply[side][0].get("positions", []) for side in ("sourcePositions", "targetPositions"))
     is_one_segment = len(starts) == len(ends) == 1 and starts[0].get("segment") == ends[0].get("segment")
-    return is_one_segment and 0 < reply["durationsMs"][0] < FLOWING_MS
+    # A point in a tunnel may be placed on a street beside it, and then no override can be set there.
+    is_placed_there = reply["sourcePositions"][0].get("distanceM", 0) < 1
+    return is_one_segment and is_placed_there and 0 < reply["durationsMs"][0] < FLOWING_MS
 
 
 def try_stretch(caller, centre, metres):
