@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "check/placing.h"
 #include "client/points.h"
 #include "map/geometry.h"
+#include "map/waypoints.h"
 
 namespace kestrel::check {
 namespace {
@@ -78,7 +80,19 @@ class Checker {
       if (stated.segment_count() == 0 || stated.segment_count() > left.size())
         return difference("leg {} lacks its path", i);
       const std::span<const SegmentId> path = left.first(stated.segment_count());
-      const Result<Drive> drive = leg(request.points(i), request.points(i + 1), stated, path);
+      const bool goes_on = request.continue_straight() && i > 0;
+      const Positions starts = goes_on ? going_on_from(client::position_of(answer.legs(i - 1).end()))
+                                       : departures_at(map_, request.points(i));
+      const Positions ends = arrivals_at(map_, request.points(i + 1));
+      if (!is_among(stated.start(), starts) || !is_among(stated.end(), ends)) {
+        return difference("leg {}: it does not start and end where {}", i,
+                          goes_on ? "the last one ended and the map places its point" : "the map places its points");
+      }
+      if (!request.continue_straight()) {
+        const Result<> least = is_least(stated.duration_ms(), dijkstra_.time_ms(weights_, starts, ends));
+        if (!least) return difference("leg {}: {}", i, least.error().message);
+      }
+      const Result<Drive> drive = leg(stated, path);
       if (!drive) return difference("leg {}: {}", i, drive.error().message);
       total = {total.time_ms + drive->time_ms, total.length_cm + drive->length_cm};
       map::append_path_points(map_, path, stated.start().offset(), stated.end().offset(), line);
@@ -86,18 +100,19 @@ class Checker {
     }
     if (!left.empty()) return difference("{} segments belong to no leg", left.size());
     if (!draws(answer.polyline(), line)) return difference("the polyline is not the line of the segments");
+    if (request.continue_straight()) {
+      if (Result<> least = is_least(total.time_ms, straight_ms(request)); !least) return least;
+    }
     pairs_ = answer.legs_size();
     return has_totals(total, answer.duration_ms(), answer.distance_m());
   }
 
   Result<> no_route(const v1::RouteRequest& request) {
-    for (int i = 0; i + 1 < request.points_size(); ++i) {
-      const Positions from = departures_at(map_, request.points(i));
-      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1))) != kNoAnswer) continue;
-      pairs_ = pairs_without_answer_ = 1;
-      return {};
+    if (request.continue_straight() ? straight_ms(request) != kNoAnswer : has_every_leg(request)) {
+      return difference("answered that there is no route, but Dijkstra finds one");
     }
-    return difference("answered that there is no route, but Dijkstra finds one");
+    pairs_ = pairs_without_answer_ = 1;
+    return {};
   }
 
  private:
@@ -119,17 +134,43 @@ class Checker {
     return placed;
   }
 
-  Result<Drive> leg(const v1::Point& from, const v1::Point& to, const v1::Leg& stated,
-                    std::span<const SegmentId> path) {
-    const Positions starts = departures_at(map_, from);
-    const Positions ends = arrivals_at(map_, to);
-    if (!is_among(stated.start(), starts) || !is_among(stated.end(), ends)) {
-      return difference("it does not start and end where the map places its points");
+  bool has_every_leg(const v1::RouteRequest& request) {
+    for (int i = 0; i + 1 < request.points_size(); ++i) {
+      const Positions from = departures_at(map_, request.points(i));
+      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1))) == kNoAnswer) return false;
     }
-    const int64_t least_ms = dijkstra_.time_ms(weights_, starts, ends);
-    if (least_ms != stated.duration_ms()) {
-      return difference("answered {} ms, but Dijkstra finds {}", stated.duration_ms(), least_ms);
+    return true;
+  }
+
+  Positions going_on_from(map::Position end) const {
+    return {{map::segment_after_stop(map_, end.segment), end.offset}};
+  }
+
+  // The least time past all points, for a car that leaves each as it arrived.
+  int64_t straight_ms(const v1::RouteRequest& request) {
+    if (request.points().empty()) return kNoAnswer;
+    std::vector<std::pair<int64_t, Positions>> cars{{0, departures_at(map_, request.points(0))}};
+    for (int i = 1; i < request.points_size(); ++i) {
+      std::vector<std::pair<int64_t, Positions>> arrived;
+      for (const map::Position end : arrivals_at(map_, request.points(i))) {
+        int64_t least_ms = INT64_MAX;
+        for (const auto& [before_ms, starts] : cars) {
+          const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, {end});
+          if (leg_ms != kNoAnswer) least_ms = std::min(least_ms, before_ms + leg_ms);
+        }
+        if (least_ms != INT64_MAX) arrived.emplace_back(least_ms, going_on_from(end));
+      }
+      cars = std::move(arrived);
     }
+    return cars.empty() ? kNoAnswer : std::ranges::min(cars | std::views::keys);
+  }
+
+  static Result<> is_least(int64_t stated_ms, int64_t least_ms) {
+    if (stated_ms != least_ms) return difference("answered {} ms, but Dijkstra finds {}", stated_ms, least_ms);
+    return {};
+  }
+
+  Result<Drive> leg(const v1::Leg& stated, std::span<const SegmentId> path) {
     const Result<Drive> drive = follow(path, client::position_of(stated.start()), client::position_of(stated.end()));
     if (!drive) return error_of(drive);
     return has_totals(*drive, stated.duration_ms(), stated.distance_m()).map([&] { return *drive; });

@@ -56,10 +56,10 @@ std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, m
 NavigateJob::NavigateJob(const map::Map& map, const Request& request)
     : map_(map),
       request_(request),
-      best_request_(best_route_request(request)),
-      best_(map, *best_request_),
       segments_(request.segments().begin(), request.segments().end()),
-      problem_(find_remainder()) {}
+      problem_(find_remainder()),
+      best_request_(best_route_request(request)),
+      best_(map, *best_request_, remainder_.segments.empty() ? SegmentId{} : remainder_.segments.front()) {}
 
 Result<std::string_view> NavigateJob::find_remainder() {
   if (request_.map() != map_.id()) return "other_map";
@@ -78,8 +78,9 @@ Result<std::string_view> NavigateJob::find_remainder() {
   for (const auto& [rank, position] : candidates(map_, client::pin_of(request_.position()))) {
     if (rank > rank_found) break;
     const std::optional<map::Path> ahead = ahead_of(map_, {segments_, 0, end->position.offset}, position);
-    if (!ahead || ahead->segments.size() <= remainder_.segments.size()) continue;
-    remainder_ = *ahead;
+    if (!ahead) continue;
+    if (rank < rank_found || ahead->segments.size() < least_remainder_.segments.size()) least_remainder_ = *ahead;
+    if (ahead->segments.size() > remainder_.segments.size()) remainder_ = *ahead;
     rank_found = rank;
   }
   return remainder_.segments.empty() ? "off_route" : "";
@@ -99,18 +100,21 @@ net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
   co_return co_await best_.solve(regions);
 }
 
+uint32_t NavigateJob::time_ms(const map::Path& tail) const {
+  const std::span<const map::Weight> weights = std::span{weights_}.last(tail.segments.size());
+  uint64_t sum = 0;
+  for (size_t at = 0; at < weights.size(); ++at) sum += tail.driving_ms(at, weights[at]) + *tail.turn_ms(map_, at);
+  return std::min<uint64_t>(sum, overlay::kNoPath);
+}
+
 void NavigateJob::measure(v1::Remainder& remainder) {
-  uint64_t time_ms = 0;
-  uint64_t length_cm = 0;
   for (size_t at = 0; at < weights_.size(); ++at) {
     const RegionId region = map_.region_of(remainder_.segments[at]);
     if (regions_.back() != region) regions_.push_back(region);
     if (at > 0 && weights_[at].closed()) return remainder.set_problem("closed");
-    time_ms += remainder_.driving_ms(at, weights_[at]) + *remainder_.turn_ms(map_, at);
-    length_cm += remainder_.length_cm(map_, at);
   }
-  remainder.set_duration_ms(std::min<uint64_t>(time_ms, overlay::kNoPath));
-  remainder.set_distance_m(static_cast<double>(length_cm) / 100);
+  remainder.set_duration_ms(time_ms(remainder_));
+  remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);
   remainder.set_segments_passed(segments_.size() - remainder_.segments.size());
 }
 
@@ -127,8 +131,10 @@ Result<v1::NavigateResponse> NavigateJob::reply() {
   const uint32_t min_saving_ms = request_.has_min_saving_ms()
                                      ? request_.min_saving_ms()
                                      : std::max(kMinSavingMs, current.duration_ms() / kMinSavingShare);
-  response.set_change_route(!current.problem().empty() ||
-                            int64_t{current.duration_ms()} - best->duration_ms() >= std::max(1U, min_saving_ms));
+  // The best route may set off either way, so it would always beat the way out of a driver who may be on the way back.
+  const bool is_ambiguous = least_remainder_.segments.size() < remainder_.segments.size();
+  const int64_t left_ms = is_ambiguous ? time_ms(least_remainder_) : current.duration_ms();
+  response.set_change_route(!current.problem().empty() || left_ms - best->duration_ms() >= std::max(1U, min_saving_ms));
   *response.mutable_best() = std::move(*best);
   return response;
 }

@@ -40,6 +40,12 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
   }
 }
 
+Side::Side(const map::Map& map, std::vector<map::Position> positions, Coordinate place, overlay::Direction direction)
+    : direction_(direction),
+      point_count_(1),
+      positions_(std::move(positions)),
+      parts_{{0, map.region_of(positions_.front().segment), 0, static_cast<uint32_t>(positions_.size()), place}} {}
+
 std::vector<overlay::End> Side::ends() const {
   std::vector<overlay::End> ends(parts_.size());
   std::ranges::transform(parts_, ends.begin(), [&](const Part& part) { return end(part); });

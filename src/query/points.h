@@ -29,6 +29,8 @@ struct Part {
 class Side {
  public:
   Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction);
+  // One point, at exactly these positions of one original and its copies.
+  Side(const map::Map& map, std::vector<map::Position> positions, Coordinate place, overlay::Direction direction);
 
   overlay::Direction direction() const { return direction_; }
   size_t point_count() const { return point_count_; }

@@ -31,18 +31,25 @@ Error off_map_error(int index, const v1::Point& point) {
           .details = {{unplaced.GetTypeName(), unplaced.SerializeAsString()}}};
 }
 
+void start_on(const map::Map& map, SegmentId driving, map::Snap& start) {
+  for (map::Position& position : std::span{start.slots}.first(start.count)) {
+    if (position.segment == map.original_of(driving)) position.segment = map::segment_after_stop(map, driving);
+  }
+}
+
 }  // namespace
 
-RouteJob::RouteJob(const map::Map& map, const Request& request) : map_(map), request_(request) {
-  const std::vector<map::Snap> snaps = snap_all(map, request.points());
+RouteJob::RouteJob(const map::Map& map, const Request& request, SegmentId driving) : map_(map), request_(request) {
+  std::vector<map::Snap> snaps = snap_all(map, request.points());
+  if (driving.valid()) start_on(map, driving, snaps.front());
   for (int point = 0; point < request.points_size(); ++point) add_stops(point, snaps[point]);
   if (!std::ranges::all_of(snaps, &map::Snap::placed)) return;
   for (size_t from = 0; from < stops_.size(); ++from) {
     for (const Stop& to : std::ranges::equal_range(stops_, stops_[from].point + 1, {}, &Stop::point)) {
       legs_.push_back({.from = from,
                        .to = static_cast<size_t>(&to - stops_.data()),
-                       .source = Side{map, {&stops_[from].snap, 1}, overlay::Direction::kFromSource},
-                       .target = Side{map, {&to.snap, 1}, overlay::Direction::kToTarget}});
+                       .source = side_of(stops_[from], overlay::Direction::kFromSource),
+                       .target = side_of(to, overlay::Direction::kToTarget)});
     }
   }
 }
@@ -50,9 +57,13 @@ RouteJob::RouteJob(const map::Map& map, const Request& request) : map_(map), req
 void RouteJob::add_stops(int point, const map::Snap& snap) {
   const bool is_waypoint = point > 0 && point + 1 < request_.points_size();
   if (!request_.continue_straight() || !is_waypoint || !snap.placed()) return stops_.push_back({point, snap});
-  for (const map::Position position : snap.positions()) {
-    stops_.push_back({point, {.place = snap.place, .distance_m = snap.distance_m, .count = 1, .slots = {position}}});
-  }
+  for (map::Pass& pass : map::passes_at(map_, snap)) stops_.push_back({point, snap, std::move(pass)});
+}
+
+Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
+  if (!stop.pass) return {map_, {&stop.snap, 1}, direction};
+  const bool leaves = direction == overlay::Direction::kFromSource;
+  return {map_, leaves ? std::vector{stop.pass->departure} : stop.pass->arrivals, stop.snap.place, direction};
 }
 
 bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
@@ -108,8 +119,8 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
 }
 
 Result<v1::RouteResponse> RouteJob::reply() {
-  for (const auto& [point, snap] : stops_) {
-    if (!snap.placed()) return tl::unexpected{off_map_error(point, request_.points(point))};
+  for (const Stop& stop : stops_) {
+    if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
   }
   const Result<std::vector<const Leg*>> legs = fastest_legs();
   if (!legs) return error_of(legs);

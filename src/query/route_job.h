@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/waypoints.h"
 #include "query/job.h"
 
 namespace kestrel::query {
@@ -10,7 +11,8 @@ class RouteJob {
   using Request = v1::RouteRequest;
   using Response = v1::RouteResponse;
 
-  RouteJob(const map::Map& map, const Request& request);
+  // A car that is under way gives the segment that it is `driving`, whose copy may bind it to a restriction.
+  RouteJob(const map::Map& map, const Request& request, SegmentId driving = {});
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -18,10 +20,11 @@ class RouteJob {
   std::span<const RegionId> regions_used() const { return regions_; }
 
  private:
-  // One way to pass a point: all of its positions, or only one of them if the car must leave as it arrived.
+  // One way to pass a point: by any of its positions, or by one pass if the car must leave as it arrived.
   struct Stop {
     int point = 0;
     map::Snap snap;
+    std::optional<map::Pass> pass;
   };
   struct Leg {
     // Indexes of stops.
@@ -35,6 +38,7 @@ class RouteJob {
   };
 
   void add_stops(int point, const map::Snap& snap);
+  Side side_of(const Stop& stop, overlay::Direction direction) const;
   // The legs of the fastest way past every point, in driving order.
   Result<std::vector<const Leg*>> fastest_legs() const;
 

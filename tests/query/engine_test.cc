@@ -4,10 +4,12 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "check/answers.h"
 #include "map/geometry.h"
 #include "net/echo_server.h"
 #include "query/region_work.h"
 #include "support/maps.h"
+#include "support/network_builder.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
 #include "support/views.h"
@@ -428,6 +430,126 @@ TEST_F(Street, ARouteThatContinuesStraightIsTheFastestAsAWhole) {
   }
 }
 
+Result<check::Coverage> verified(const map::Map& map, map::Speed speed, const v1::RouteRequest& request,
+                                 const Result<v1::RouteResponse>& answer) {
+  sim::pb::RecordLine call;
+  *call.mutable_route()->mutable_request() = request;
+  if (answer) *call.mutable_route()->mutable_answer() = *answer;
+  const check::Arrivals arrivals{map};
+  check::Dijkstra dijkstra{arrivals};
+  return check::check_answer(map, [&](SegmentId id) { return map.weight(id, speed); }, dijkstra, call);
+}
+
+TEST(Engine, VerifyAgreesWithRoutesThatContinueStraight) {
+  const map::Speed speed = map::Speed::from_kmh(36);
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const map::Map map = test::random_map(seed);
+    TestCluster cluster{map};
+    cluster.put(stage(map, 1, [&](SegmentId) { return speed; }));
+    Random random{seed};
+    for (int call = 0; call < 30; ++call) {
+      v1::RouteRequest request;
+      request.set_continue_straight(true);
+      request.set_with_positions(true);
+      for (int point = 0; point < 4; ++point) *request.add_points() = random_point(map, random);
+      const auto checked = verified(map, speed, request, cluster.nodes[0].route(request));
+      EXPECT_TRUE(checked) << "seed " << seed << ": " << checked.error().message;
+    }
+  }
+}
+
+// All roads are one-way, to the east and back by the south. A car that came by AB and BC may not take CD, and goes by
+// CE and ED. DF and FG are a zone: a car from the street may stop there, but not cut through.
+class Remembering : public testing::Test {
+ protected:
+  static map::Map build() {
+    const Plane plane{Coordinate::from_degrees(10, 45)};
+    test::NetworkBuilder builder;
+    for (const Metres at : std::initializer_list<Metres>{
+             {0, 0}, {200, 0}, {400, 0}, {600, 0}, {500, 400}, {800, 0}, {1000, 0}, {500, -400}}) {
+      builder.add_junction(plane.to_coordinate(at));
+    }
+    const std::vector<std::string> names{"AB", "BC", "bc", "CD", "CE", "ED", "DF", "df", "FG", "fg", "DH", "GH", "HA"};
+    for (const std::string& name : names) {
+      if (name[0] >= 'a') {
+        builder.add_copy();
+      } else {
+        builder.add_road(JunctionId(name[0] - 'A'), JunctionId(name[1] - 'A'), test::NetworkBuilder::Flow::kForward);
+      }
+    }
+    map::RoadNetwork network = std::move(builder).finish();
+    network.turns.clear();
+    network.first_turn = {0};
+    for (const char* onto : {"bc", "CD CE", "CE", "df DH", "ED", "df DH", "FG", "fg", "GH", "", "HA", "HA", "AB"}) {
+      for (size_t id = 0; id < names.size(); ++id) {
+        if (std::string_view{onto}.find(names[id]) != std::string_view::npos)
+          network.turns.push_back({SegmentId{id}, 0});
+      }
+      network.first_turn.push_back(network.turns.size());
+    }
+    return test::make_map(std::move(network), {.region_segments = 6, .leaf_junctions = 2});
+  }
+
+  Remembering() {
+    cluster.put(stage(map, 1, [&](SegmentId) { return speed; }));
+  }
+
+  static v1::Point east(double metres) {
+    return point_at(Plane{Coordinate::from_degrees(10, 45)}.to_coordinate({metres, 0}));
+  }
+  static v1::RouteRequest through(std::initializer_list<double> east_m) {
+    v1::RouteRequest request;
+    request.set_continue_straight(true);
+    request.set_with_positions(true);
+    for (const double metres : east_m) *request.add_points() = east(metres);
+    return request;
+  }
+
+  map::Speed speed = map::Speed::from_kmh(36);
+  map::Map map = build();
+  TestCluster cluster{map};
+};
+
+TEST_F(Remembering, AWaypointOnAViaWayLiftsNoRestriction) {
+  const uint32_t round_ms = cluster.whole().route(through({100, 700}))->duration_ms();
+  ASSERT_NEAR(round_ms, 122'500, 500);
+  for (const v1::RouteRequest& request : {through({100, 300, 700}), through({100, 250, 350, 700})}) {
+    for (TestNode& node : cluster.nodes) {
+      const Result<v1::RouteResponse> answer = node.route(request);
+      EXPECT_EQ(answer.value().duration_ms(), round_ms);
+      EXPECT_TRUE(verified(map, speed, request, answer));
+    }
+  }
+}
+
+TEST_F(Remembering, VerifyCatchesARestrictionThatWasForgottenAtAWaypoint) {
+  v1::RouteRequest legs_alone = through({100, 300, 700});
+  legs_alone.set_continue_straight(false);
+  const Result<v1::RouteResponse> answer = cluster.whole().route(legs_alone);
+  EXPECT_TRUE(verified(map, speed, legs_alone, answer));
+  EXPECT_THAT(verified(map, speed, through({100, 300, 700}), answer), FailsWith(Code::kDataLoss, "leg 1"));
+}
+
+TEST_F(Remembering, ACarMayLeaveAZoneThatItHasAWaypointIn) {
+  for (const double in_zone_m : {700, 900}) {
+    const v1::RouteRequest request = through({100, in_zone_m, 100});
+    const Result<v1::RouteResponse> answer = cluster.nodes[0].route(request);
+    EXPECT_NEAR(answer.value().distance_m(), 2905, 5);
+    EXPECT_TRUE(verified(map, speed, request, answer));
+  }
+}
+
+TEST_F(Remembering, ADriverOnAViaWayIsNotSentIntoTheBannedTurn) {
+  v1::NavigateRequest trip;
+  *trip.mutable_segments() = cluster.whole().route(through({100, 700}))->segments();
+  *trip.mutable_position() = east(300);
+  *trip.mutable_destination() = east(700);
+  trip.set_map(map.id());
+  const v1::NavigateResponse reply = value_or_fail(cluster.nodes[0].ask<v1::NavigateResponse>(trip));
+  EXPECT_EQ(reply.best().duration_ms(), reply.current().duration_ms());
+  EXPECT_FALSE(reply.change_route());
+}
+
 class Navigation : public testing::Test {
  protected:
   Navigation() {
@@ -492,6 +614,13 @@ TEST_F(Navigation, ADriverWithNoHeadingOnARoadThatIsDrivenBothWaysIsOnTheWayOut)
     EXPECT_EQ(current.problem(), "") << route[0];
     EXPECT_EQ(current.segments_passed(), 0) << route[0];
   }
+}
+
+TEST_F(Navigation, ADriverWhoMayBeOnTheWayBackChangesRouteOnlyIfThatPaysEitherWay) {
+  trip.clear_segments();
+  for (const char* name : {"BA", "AB", "BC", "CF", "FY"}) trip.add_segments(town.segment(name).value);
+  EXPECT_FALSE(navigate_with(map::Speed::from_kmh(36)).change_route());
+  EXPECT_TRUE(navigate_with(map::Speed::from_kmh(3)).change_route());
 }
 
 TEST_F(Navigation, SaysWhyARouteDoesNotFit) {

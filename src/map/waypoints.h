@@ -1,0 +1,25 @@
+// How a car that is under way passes a place. It stays bound by a restriction via ways that it is partway through. A
+// zone lets it out again, as it had business there. See Segment for the copies that remember either.
+#pragma once
+
+#include <vector>
+
+#include "map/snap.h"
+
+namespace kestrel::map {
+
+// The segment on which a car goes on after it has stopped on `arrived`: the same one, unless that is a zone's copy.
+// A restriction that leaves the car no way on at all looks like a zone, and is lifted too.
+SegmentId segment_after_stop(const Map& map, SegmentId arrived);
+
+// One way to pass a place without turning round. All its positions are one place on one original and its copies.
+struct Pass {
+  // Ascending.
+  std::vector<Position> arrivals;
+  Position departure;
+};
+
+// Every position of append_arrivals is among the arrivals of exactly one.
+std::vector<Pass> passes_at(const Map& map, const Snap& snap);
+
+}  // namespace kestrel::map
