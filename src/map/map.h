@@ -71,7 +71,7 @@ class Map {
   static Map open(const std::filesystem::path& file);
 
   // Ends the process if another map has been copied over the file, whose bytes would be misread as this one's. It costs
-  // one load. Call it before work whose result leaves the node.
+  // one load. Call it before work whose result leaves the node. A KESTREL_CHECK that fails calls it for all open maps.
   void check_not_overwritten() const {
     if (*checksum_in_file_ != checksum_) exit_as_overwritten();
   }
@@ -139,9 +139,10 @@ class Map {
   std::span<const T> of_road(std::span<const T> all, RoadId id) const {
     return all.subspan(road(id).first_point, road(id.next()).first_point - road(id).first_point);
   }
+  class OpenFile;
   [[noreturn]] void exit_as_overwritten() const;
 
-  std::shared_ptr<const void> storage_;
+  std::shared_ptr<const OpenFile> file_;
   const volatile uint64_t* checksum_in_file_ = nullptr;
   uint64_t checksum_ = 0;
   std::string id_;

@@ -69,6 +69,7 @@ Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent) {
 }
 
 std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds) {
+  map.check_not_overwritten();
   const IdRange<SegmentId> segments = map.region(region).segments;
   KESTREL_CHECK(speeds.size() == segments.size());
   std::vector<uint8_t> drops(speeds.size());
@@ -77,6 +78,7 @@ std::string encode_speeds(const map::Map& map, RegionId region, std::span<const 
 }
 
 Result<std::vector<map::Speed>> decode_speeds(const map::Map& map, RegionId region, std::string_view blob) {
+  map.check_not_overwritten();
   const IdRange<SegmentId> segments = map.region(region).segments;
   return unpack_bytes(kSpeedsMagic, blob, segments.size()).map([&](const std::vector<uint8_t>& drops) {
     std::vector<map::Speed> speeds(drops.size());
@@ -88,6 +90,7 @@ Result<std::vector<map::Speed>> decode_speeds(const map::Map& map, RegionId regi
 std::string encode_evidence(std::span<const uint8_t> evidence) { return pack_bytes(kEvidenceMagic, evidence); }
 
 Result<std::vector<uint8_t>> decode_evidence(const map::Map& map, RegionId region, std::string_view blob) {
+  map.check_not_overwritten();
   return unpack_bytes(kEvidenceMagic, blob, map.region(region).segments.size());
 }
 

@@ -74,6 +74,16 @@ TEST_F(MapFile, ARebuildLeavesAnOpenMapAlone) {
   EXPECT_EQ(old_map.point_nodes(RoadId{11}).size(), 2);
 }
 
+TEST(OverwrittenMap, TakesTheBlameForAnyCheckThatFailsWhileItIsOpen) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  {
+    const Map map = test::overwritten_map();
+    EXPECT_EXIT(KESTREL_CHECK(map.id().empty()), testing::ExitedWithCode{1}, "served.map.* overwritten while in use");
+  }
+  const Map sound = test::make_map(test::grid_network(2, 2));
+  EXPECT_DEATH(KESTREL_CHECK(sound.id().empty()), "bug at");
+}
+
 TEST_F(MapFile, AFailedWriteLeavesNothingBehind) {
   std::filesystem::create_directory(folder_ / "taken");
   EXPECT_THROW(prepare::build_map(test::grid_network(2, 2), {}, folder_ / "taken"), Failure);
