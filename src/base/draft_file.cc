@@ -39,6 +39,10 @@ void DraftFile::put_in_place(Durability durability) const {
   if (durability == kSynced && !sync(file_.parent_path())) fail_to_write();
 }
 
+void DraftFile::remove_earlier() const {
+  if (::unlink(file_.c_str()) != 0 && errno != ENOENT) fail_to_write();
+}
+
 void DraftFile::fail_to_write() const {
   fail(Code::kFailedPrecondition, "cannot write {}: {}", file_.string(), std::generic_category().message(errno));
 }

@@ -24,6 +24,8 @@ class DraftFile {
   const std::filesystem::path& path() const { return draft_; }
   // Throws a Failure.
   void put_in_place(Durability durability) const;
+  // Removes the earlier file, if any, where it must not be seen beside another that is new. Throws a Failure.
+  void remove_earlier() const;
   // Throws a Failure that names the file and gives errno as the cause.
   [[noreturn]] void fail_to_write() const;
 

@@ -18,9 +18,8 @@ constexpr size_t kChunksInFlight = 32;
 
 // Formats in parallel and writes in order. Returns the number of rows.
 template <typename AppendRows>
-uint64_t write_table(const std::filesystem::path& file, std::string_view header, IdRange<SegmentId> segments,
+uint64_t write_table(const DraftFile& draft, std::string_view header, IdRange<SegmentId> segments,
                      AppendRows append_rows) {
-  const DraftFile draft{file};
   std::ofstream out{draft.path(), std::ios::binary};
   if (!out) draft.fail_to_write();
   out << header << '\n';
@@ -47,7 +46,6 @@ uint64_t write_table(const std::filesystem::path& file, std::string_view header,
                                               tbb::make_filter<std::string, void>(serial_in_order, write));
   out.close();
   if (!out) draft.fail_to_write();
-  draft.put_in_place(DraftFile::kUnsynced);
   return rows;
 }
 
@@ -70,11 +68,17 @@ ExportedRows export_graph(const map::Map& map, const IdVector<SegmentId, map::Sp
     }
   };
   std::filesystem::create_directories(folder);
-  return {
-      write_table(folder / "segments.csv", "segment,weight_ms,osm_way,from_osm_node,to_osm_node", map.segments(),
-                  segment_row),
-      write_table(folder / "turns.csv", "from_segment,to_segment,cost_ms", map.segments(), turn_rows),
+  const DraftFile segments{folder / "segments.csv"};
+  const DraftFile turns{folder / "turns.csv"};
+  const ExportedRows rows{
+      write_table(segments, "segment,weight_ms,osm_way,from_osm_node,to_osm_node", map.segments(), segment_row),
+      write_table(turns, "from_segment,to_segment,cost_ms", map.segments(), turn_rows),
   };
+  map.check_not_overwritten();
+  turns.remove_earlier();
+  segments.put_in_place(DraftFile::kUnsynced);
+  turns.put_in_place(DraftFile::kUnsynced);
+  return rows;
 }
 
 }  // namespace kestrel::snapshot

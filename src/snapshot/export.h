@@ -13,7 +13,8 @@ struct ExportedRows {
 };
 
 // Writes segments.csv and turns.csv into `folder`, which is made if need be: the graph that answers under these speeds
-// are exact on. A file appears whole or not at all. Throws a Failure if it cannot be written.
+// are exact on. A file appears whole or not at all, and never beside one of an earlier export. Throws a Failure if
+// either cannot be written.
 ExportedRows export_graph(const map::Map& map, const IdVector<SegmentId, map::Speed>& speeds,
                           const std::filesystem::path& folder);
 

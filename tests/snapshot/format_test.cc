@@ -39,6 +39,16 @@ TEST(Format, RefusesBlobsOfAnotherKindOrSize) {
   EXPECT_FALSE(decode_evidence(town.map(), kFirst, encode_evidence(std::vector<uint8_t>(5))));
 }
 
+TEST(Format, BlamesAMapFileThatWasCopiedOver) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const map::Map map = test::overwritten_map();
+  const std::vector<map::Speed> speeds(24);
+  const testing::ExitedWithCode failed{1};
+  EXPECT_EXIT(encode_speeds(map, kFirst, speeds), failed, "served.map.* overwritten while in use");
+  EXPECT_EXIT(std::ignore = decode_speeds(map, kFirst, ""), failed, "served.map.* overwritten while in use");
+  EXPECT_EXIT(std::ignore = decode_evidence(map, kFirst, ""), failed, "served.map.* overwritten while in use");
+}
+
 TEST(Format, IdsRiseWhateverTheCalendarSays) {
   SnapshotId id = 0;
   for (const int64_t unix_ms : {int64_t{1'800'000'000'000}, int64_t{5}, int64_t{-1}, INT64_MAX, int64_t{0}}) {
@@ -95,6 +105,19 @@ TEST(Export, AClosedSegmentKeepsItsWeightAndLosesItsIncomingTurns) {
   EXPECT_THAT(turns, testing::StartsWith("from_segment,to_segment,cost_ms\n"));
   EXPECT_THAT(turns, HasSubstr(fmt::format("\n{},{},20000\n", town.segment("BC"), town.segment("CB"))));
   EXPECT_THAT(turns, Not(HasSubstr(fmt::format(",{},", town.segment("BC")))));
+}
+
+TEST(Export, LeavesTheEarlierSegmentsIfTheTurnsCannotBeWritten) {
+  const test::Town town{"A-B-C"};
+  const test::TempDir folder;
+  std::ofstream{folder / "segments.csv"} << "earlier";
+  std::filesystem::create_directory(folder / "turns.csv");
+  const IdVector<SegmentId, map::Speed> speeds(4, map::Speed::from_kmh(18));
+
+  EXPECT_THROW(export_graph(town.map(), speeds, folder.path()), Failure);
+
+  EXPECT_EQ(text_of(folder / "segments.csv"), "earlier");
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator{folder.path()}, {}), 2);
 }
 
 }  // namespace
