@@ -1,0 +1,48 @@
+#include "base/memory.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <map>
+
+#include "support/temp_dir.h"
+
+namespace kestrel {
+namespace {
+
+// On a system that has these files, by their paths under /sys/fs/cgroup.
+uint64_t usable_in(const std::string& groups, const std::map<std::string, std::string>& files) {
+  const test::TempDir root;
+  const auto write = [&](const std::string& name, const std::string& text) {
+    std::filesystem::create_directories((root / name).parent_path());
+    std::ofstream{root / name} << text << '\n';
+  };
+  write("proc/self/cgroup", groups);
+  for (const auto& [name, text] : files) write("sys/fs/cgroup/" + name, text);
+  return usable_memory_bytes(root.path());
+}
+
+TEST(UsableMemory, IsTheLeastLimitOfTheGroupAndThoseAboveIt) {
+  EXPECT_EQ(usable_in("0::/a/b", {{"a/b/memory.max", "max"}, {"a/memory.max", "5000"}}), 5000);
+  EXPECT_EQ(usable_in("0::/a/b:c", {{"a/b:c/memory.max", "4000"}, {"a/memory.max", "5000"}}), 4000);
+  EXPECT_EQ(usable_in("0::/", {{"memory.max", "3000"}}), 3000);
+}
+
+TEST(UsableMemory, ObeysVersion1) {
+  const std::string groups = "5:cpu,cpuacct:/other\n4:memory:/docker/a\n0::/";
+  EXPECT_EQ(usable_in(groups, {{"memory/docker/a/memory.limit_in_bytes", "4000"},
+                               {"memory/other/memory.limit_in_bytes", "1000"}}),
+            4000);
+  // A container sees its own group as the root.
+  EXPECT_EQ(usable_in(groups, {{"memory/memory.limit_in_bytes", "3000"}}), 3000);
+}
+
+TEST(UsableMemory, IsTheMachinesWithoutALimit) {
+  const uint64_t machine = usable_in("", {});
+  EXPECT_GT(machine, 1 << 20);
+  EXPECT_EQ(usable_in("0::/a", {{"a/memory.max", "max"}}), machine);
+  EXPECT_EQ(usable_in("4:memory:/", {{"memory/memory.limit_in_bytes", "9223372036854771712"}}), machine);
+}
+
+}  // namespace
+}  // namespace kestrel
