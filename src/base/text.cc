@@ -1,5 +1,7 @@
 #include "base/text.h"
 
+#include <cctype>
+
 namespace kestrel {
 
 std::string_view trimmed(std::string_view text) {
@@ -12,6 +14,14 @@ std::string_view trimmed(std::string_view text) {
     }
   }
   return text;
+}
+
+std::string simplified(std::string_view name) {
+  std::string letters;
+  for (const unsigned char letter : name) {
+    if (std::isalnum(letter) != 0) letters.push_back(static_cast<char>(std::tolower(letter)));
+  }
+  return letters;
 }
 
 std::vector<std::string_view> split(std::string_view text, char separator) {

@@ -3,6 +3,7 @@
 
 #include <charconv>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -10,6 +11,9 @@ namespace kestrel {
 
 // Without the spaces, tabs and no-break spaces at either end.
 std::string_view trimmed(std::string_view text);
+
+// Only the letters and digits, in lower case: "Driver ID", "driverId" and "driver_id" are one name.
+std::string simplified(std::string_view name);
 
 // Always one part more than there are separators, so a part may be empty.
 std::vector<std::string_view> split(std::string_view text, char separator);

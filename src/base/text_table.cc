@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
 #include <cmath>
 #include <numeric>
 #include <utility>
@@ -29,14 +28,6 @@ char separator_of(std::string_view line) {
     }
   }
   return votes == decltype(votes){} ? ',' : kSeparators[std::ranges::max_element(votes) - votes.begin()];
-}
-
-std::string simplified(std::string_view name) {
-  std::string letters;
-  for (const unsigned char letter : name) {
-    if (std::isalnum(letter) != 0) letters.push_back(static_cast<char>(std::tolower(letter)));
-  }
-  return letters;
 }
 
 template <typename T>

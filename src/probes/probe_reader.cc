@@ -5,24 +5,12 @@
 #include <cmath>
 
 #include "base/text.h"
-#include "net/json.h"
+#include "probes/fields.h"
+#include "probes/json_probe.h"
 #include "probes/timestamp.h"
 
 namespace kestrel::probes {
 namespace {
-
-enum Field : uint8_t { kDriver, kTime, kLon, kLat, kHeading, kSpeed, kAccuracy, kVehicle };
-
-std::vector<TextTable::Column> columns() {
-  return {{{"driver", "driver_id", "device", "device_id", "vehicle_id"}},
-          {{"unix_ms", "time", "timestamp"}},
-          {{"lon", "lng", "long", "longitude"}},
-          {{"lat", "latitude"}},
-          {{"heading", "bearing", "course"}, false},
-          {{"speed", "speed_m_s", "speed_mps"}, false},
-          {{"accuracy", "accuracy_m"}, false},
-          {{"vehicle", "vehicle_type"}, false}};
-}
 
 std::optional<std::string_view> next_filled(LineReader& lines) {
   while (const std::optional<std::string_view> line = lines.next()) {
@@ -40,7 +28,7 @@ std::variant<LineReader, TextTable> recognize(LineReader lines) {
   }
   lines.put_back();
   if (first->starts_with('{')) return lines;
-  return TextTable{std::move(lines), columns()};
+  return TextTable{std::move(lines), probe_columns()};
 }
 
 // Protobuf refuses a whole batch for one string that is not UTF-8.
@@ -76,28 +64,22 @@ std::optional<Result<v1::Probe>> next_in(TextTable& table) {
   }
 }
 
-Result<> check_complete(const v1::Probe& probe) {
+Result<v1::Probe> if_complete(v1::Probe probe) {
   const char* missing = probe.driver().empty()    ? "driver"
                         : probe.unix_ms() == 0    ? "unixMs"
                         : std::isnan(probe.lon()) ? "lon"
                         : std::isnan(probe.lat()) ? "lat"
                                                   : nullptr;
   if (missing != nullptr) return error(Code::kInvalidArgument, "{} is missing or empty", missing);
-  return {};
+  return probe;
 }
 
 std::optional<Result<v1::Probe>> next_in(LineReader& lines) {
   const std::optional<std::string_view> line = next_filled(lines);
   if (!line) return std::nullopt;
-  v1::Probe probe;
-  // A coordinate that is missing or misspelt must not pass for 0, which is a real one.
-  probe.set_lon(NAN);
-  probe.set_lat(NAN);
-  const Result<> read =
-      net::from_json(*line, probe, net::UnknownFields::kSkip).and_then([&] { return check_complete(probe); });
-  if (!read)
-    return error(Code::kInvalidArgument, "{} line {}: {}", lines.name(), lines.line_number(), read.error().message);
-  return probe;
+  Result<v1::Probe> probe = probe_in_json(*line).and_then(if_complete);
+  if (probe) return probe;
+  return error(Code::kInvalidArgument, "{} line {}: {}", lines.name(), lines.line_number(), probe.error().message);
 }
 
 std::vector<std::string> ignored_in(const TextTable& table) { return {table.ignored().begin(), table.ignored().end()}; }
@@ -107,17 +89,8 @@ std::vector<std::string> ignored_in(LineReader& lines) {
   const std::optional<std::string_view> line = next_filled(lines);
   if (!line) return {};
   lines.put_back();
-  simdjson::dom::parser parser;
-  simdjson::dom::object object;
-  if (parser.parse(line->data(), line->size()).get(object) != simdjson::SUCCESS) return {};
-  const auto& fields = *v1::Probe::descriptor();
   std::vector<std::string> ignored;
-  for (const auto member : object) {
-    const std::string name{member.key};
-    if (fields.FindFieldByName(name) == nullptr && fields.FindFieldByCamelcaseName(name) == nullptr) {
-      ignored.push_back(name);
-    }
-  }
+  std::ignore = probe_in_json(*line, &ignored);
   return ignored;
 }
 

@@ -12,7 +12,7 @@
 
 namespace kestrel::probes {
 
-// Reads probes from JSON Lines, each line a Probe of the API, or else from CSV with the same fields in the same order.
+// Reads probes from JSON Lines, each line an object, or else from CSV. Both have the fields of probe_columns().
 // The first line tells which. Never waits for more input than the probe that it returns.
 class ProbeReader {
  public:
@@ -24,7 +24,7 @@ class ProbeReader {
 
   // Of the row last given.
   size_t line_number() const;
-  // The header's cells, or the first object's keys, that name no field.
+  // The header's cells, or the first object's keys, that give no field.
   std::span<const std::string> ignored_columns() const { return ignored_; }
 
  private:

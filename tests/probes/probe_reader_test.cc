@@ -37,8 +37,44 @@ TEST(ProbeReader, ABadRowCostsOnlyItself) {
   EXPECT_EQ(rows[2], "p line 3: not UTF-8 text; save it as UTF-8");
   EXPECT_TRUE(rows[3].starts_with(R"({"driver":"c")"));
 
-  EXPECT_EQ(read(R"({"driver":"a","unixMs":5,"lng":1,"lat":2})").at(0), "p line 1: lon is missing or empty");
+  EXPECT_EQ(read(R"({"driver":"a","unixMs":5,"x":1,"lat":2})").at(0), "p line 1: lon is missing or empty");
   EXPECT_THROW(read("[{}]"), Failure);
+}
+
+TEST(ProbeReader, JsonTakesTheNamesThatCsvTakes) {
+  const auto expected = read(
+      "Device ID,timestamp,lng,Latitude,bearing,speed_mps,accuracy_m,vehicle_type\n"
+      "17,1800000000.5,1,2,90,3,4,bicycle");
+  ASSERT_TRUE(expected.at(0).ends_with(R"("heading":90,"speed":3,"accuracy":4,"vehicle":"bicycle"})"));
+  for (const char* time : {"1800000000.5", "1800000000500", R"("2027-01-15T08:00:00.5Z")"}) {
+    const std::string line = fmt::format(R"({{"deviceId":17,"timestamp":{},"lng":1,"Latitude":"2","bearing":90,)"
+                                         R"("speed_mps":3,"accuracy_m":4,"vehicle_type":"bicycle"}})",
+                                         time);
+    EXPECT_EQ(read(line), expected) << time;
+    EXPECT_TRUE(ProbeReader{LineReader::of_text(line, "p")}.ignored_columns().empty());
+  }
+}
+
+TEST(ProbeReader, OtherJsonKeysNeverSpoilAProbeOfTheApi) {
+  const std::string line =
+      R"({"time":"noon","driver":"a","unixMs":"5","lon":1,"lat":2,"Lat":3,"device":"b","course":"NE"})";
+  EXPECT_EQ(read(line).at(0), R"({"driver":"a","unixMs":"5","lon":1,"lat":2})");
+  const ProbeReader reader{LineReader::of_text(line, "p")};
+  EXPECT_EQ(fmt::to_string(fmt::join(reader.ignored_columns(), ",")), "time,Lat,device,course");
+}
+
+TEST(ProbeReader, SaysWhichJsonValueIsWrong) {
+  const auto rows = read(R"({"driver":"a","unixMs":5,"lon":1,"lat":2,"heading":"NE"}
+                            {"driver":"a","unixMs":5.5,"lon":1,"lat":2}
+                            {"driver":"a","time":"noon","lon":1,"lat":2}
+                            7
+                            {"driver")");
+  ASSERT_EQ(rows.size(), 5);
+  EXPECT_EQ(rows[0], "p line 1: heading: expected a number");
+  EXPECT_EQ(rows[1], "p line 2: unixMs: expected a whole number of 64 bits");
+  EXPECT_TRUE(rows[2].starts_with("p line 3: time: is not Unix seconds")) << rows[2];
+  EXPECT_EQ(rows[3], "p line 4: expected an object");
+  EXPECT_TRUE(rows[4].starts_with("p line 5: malformed JSON")) << rows[4];
 }
 
 TEST(ProbeReader, JsonMayLieOnThePrimeMeridianOrTheEquator) {

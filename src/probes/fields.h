@@ -1,0 +1,25 @@
+// The fields of a probe, and what a file may call them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/text_table.h"
+
+namespace kestrel::probes {
+
+enum Field : uint8_t { kDriver, kTime, kLon, kLat, kHeading, kSpeed, kAccuracy, kVehicle, kFieldCount };
+
+// One for each Field, with the API's name first.
+inline std::vector<TextTable::Column> probe_columns() {
+  return {{{"driver", "driver_id", "device", "device_id", "vehicle_id"}},
+          {{"unix_ms", "time", "timestamp"}},
+          {{"lon", "lng", "long", "longitude"}},
+          {{"lat", "latitude"}},
+          {{"heading", "bearing", "course"}, false},
+          {{"speed", "speed_m_s", "speed_mps"}, false},
+          {{"accuracy", "accuracy_m"}, false},
+          {{"vehicle", "vehicle_type"}, false}};
+}
+
+}  // namespace kestrel::probes

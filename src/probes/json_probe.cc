@@ -1,0 +1,130 @@
+#include "probes/json_probe.h"
+
+#include <simdjson.h>
+
+#include <array>
+#include <cmath>
+#include <unordered_map>
+
+#include "base/text.h"
+#include "probes/fields.h"
+#include "probes/timestamp.h"
+
+namespace kestrel::probes {
+namespace {
+
+using Json = simdjson::dom::element;
+
+struct Name {
+  Field field = kFieldCount;
+  // Lower wins: 0 as the API spells it, 1 for that name spelt otherwise, and then the other names in turn.
+  size_t rank = SIZE_MAX;
+};
+
+Name name_of(std::string_view key) {
+  static const auto& api = *v1::Probe::descriptor();
+  for (int field = 0; field < kFieldCount; ++field) {
+    if (key == api.field(field)->json_name() || key == api.field(field)->name()) return {static_cast<Field>(field), 0};
+  }
+  static const auto names = [] {
+    std::unordered_map<std::string, Name> all;
+    const std::vector<TextTable::Column> columns = probe_columns();
+    for (size_t field = 0; field < columns.size(); ++field) {
+      size_t rank = 0;
+      for (const std::string_view name : columns[field].names)
+        all[simplified(name)] = {static_cast<Field>(field), ++rank};
+    }
+    return all;
+  }();
+  const auto found = names.find(simplified(key));
+  return found == names.end() ? Name{} : found->second;
+}
+
+// The API lets any number be quoted.
+std::optional<double> number_in(Json value) {
+  if (value.is_string()) return parse_number<double>(value.get_string().value_unsafe());
+  return value.is_number() ? std::optional{value.get_double().value_unsafe()} : std::nullopt;
+}
+
+std::string text_in(Json value) {
+  return value.is_string() ? std::string{value.get_string().value_unsafe()} : simdjson::minify(value);
+}
+
+// Each of these gives what is wrong with the value, or an empty string once it has set the field.
+std::string_view set_time(Name name, Json value, v1::Probe& probe) {
+  if (name.rank > 0) {
+    const std::optional<int64_t> unix_ms = parse_unix_ms(text_in(value));
+    if (!unix_ms) return kNotATime;
+    probe.set_unix_ms(*unix_ms);
+    return "";
+  }
+  const double unix_ms = number_in(value).value_or(NAN);
+  if (unix_ms != std::trunc(unix_ms) || std::abs(unix_ms) >= 0x1p63) return "expected a whole number of 64 bits";
+  probe.set_unix_ms(static_cast<int64_t>(unix_ms));
+  return "";
+}
+
+std::string_view set_field(Name name, Json value, v1::Probe& probe) {
+  if (name.field == kTime) return set_time(name, value, probe);
+  if (name.field == kDriver || name.field == kVehicle) {
+    const bool is_numbered_driver = name.field == kDriver && (value.is_int64() || value.is_uint64());
+    if (!value.is_string() && !is_numbered_driver) return "expected a string";
+    *(name.field == kDriver ? probe.mutable_driver() : probe.mutable_vehicle()) = text_in(value);
+    return "";
+  }
+  const std::optional<double> number = number_in(value);
+  if (!number) return "expected a number";
+  v1::Probe::GetReflection()->SetDouble(&probe, v1::Probe::descriptor()->field(name.field), *number);
+  return "";
+}
+
+}  // namespace
+
+Result<v1::Probe> probe_in_json(std::string_view json, std::vector<std::string>* ignored) {
+  thread_local simdjson::dom::parser parser;
+  simdjson::dom::object object;
+  if (const auto problem = parser.parse(json.data(), json.size()).get(object)) {
+    if (problem == simdjson::INCORRECT_TYPE) return error(Code::kInvalidArgument, "expected an object");
+    return error(Code::kInvalidArgument, "malformed JSON: {}", simdjson::error_message(problem));
+  }
+
+  struct Member {
+    Name name;
+    std::string_view key;
+    Json value;
+  };
+  std::array<Member, kFieldCount> chosen;
+  for (const auto [key, value] : object) {
+    const Name name = name_of(key);
+    if (name.field == kFieldCount || value.is_null()) continue;
+    if (name.rank <= chosen[name.field].name.rank) chosen[name.field] = {name, key, value};
+  }
+
+  v1::Probe probe;
+  // A coordinate that is missing or misspelt must not pass for 0, which is a real one.
+  probe.set_lon(NAN);
+  probe.set_lat(NAN);
+  Result<> status;
+  for (Member& member : chosen) {
+    if (member.key.empty()) continue;
+    const std::string_view problem = set_field(member.name, member.value, probe);
+    if (problem.empty()) continue;
+    // A key such as "course" may mean something else to the sender.
+    if (member.name.field >= kHeading && member.name.rank > 0) {
+      member = {};
+    } else if (status) {
+      status = error(Code::kInvalidArgument, "{}: {}", member.key, problem);
+    }
+  }
+  if (ignored != nullptr) {
+    for (const auto [key, value] : object) {
+      const Name name = name_of(key);
+      if (name.field == kFieldCount || (!value.is_null() && name.rank != chosen[name.field].name.rank)) {
+        ignored->emplace_back(key);
+      }
+    }
+  }
+  return status.map([&] { return std::move(probe); });
+}
+
+}  // namespace kestrel::probes
