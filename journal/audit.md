@@ -87,7 +87,7 @@ points. Only 6 of 211 early floors had to wait over 20 ms, as so small a map is 
 | Run | What did fire | Cause |
 |---|---|---|
 | First | Two restarted ingest nodes answered 988 calls with `unavailable`, for the last two minutes, while their stores were serving | Their `--ingest` named only former members. The docs say to correct it. The second run did, and had none |
-| Second | 3 routes were `not_found` on the revised map | The cluster was right: they started on a tiny island, and Dijkstra finds no way either. The rule takes the map to be connected. It was left as it is, and now prints Dijkstra's answer |
+| Second | 3 routes were `not_found` on the revised map | The cluster was right: they started on a tiny island, and Dijkstra finds no way either. The rule takes the map to be connected. It now accepts that only where Dijkstra finds no way between the same positions, far from any closure |
 
 Two pages say that a target on a closed road gets no route. From a point behind it on the same segment it does get a
 time, as the formula in the API's page has it. The audit holds that pair to the formula.

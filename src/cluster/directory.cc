@@ -52,6 +52,10 @@ class Directory::Link {
     scope_.post([this, reporter = std::move(reporter)] { reporters_.push_back(reporter); });
   }
 
+  void learn_members_from(std::function<std::vector<std::string>()> members) {
+    scope_.post([this, members = std::move(members)] { members_ = members; });
+  }
+
   // A burst of calls costs one heartbeat.
   void beat_soon() {
     scope_.post([this] {
@@ -99,6 +103,7 @@ class Directory::Link {
     std::set<std::string> urls;
     if (!is_sure || candidate_) urls.insert(options_.ingest_urls.begin(), options_.ingest_urls.end());
     if (candidate_) urls.insert(options_.self.url());
+    for (std::string& url : members_()) urls.insert(std::move(url));
     if (!is_sure) {  // The ingest nodes may have changed since this node started.
       for (std::string& url : views_.view()->urls_of(pb::INGEST)) urls.insert(std::move(url));
     }
@@ -148,6 +153,7 @@ class Directory::Link {
   const DirectoryOptions options_;
   ViewSource& views_;
   std::vector<std::function<void(pb::Report&)>> reporters_;
+  std::function<std::vector<std::string>()> members_ = [] { return std::vector<std::string>{}; };
   uint64_t start_;
   uint64_t sequence_ = 0;
   net::TimerId extra_beat_;
@@ -168,6 +174,10 @@ const pb::Node& Directory::self() const { return link_->options().self; }
 const std::vector<std::string>& Directory::ingest_urls() const { return link_->options().ingest_urls; }
 
 void Directory::add_reporter(std::function<void(pb::Report&)> reporter) { link_->add_reporter(std::move(reporter)); }
+
+void Directory::learn_members_from(std::function<std::vector<std::string>()> members) {
+  link_->learn_members_from(std::move(members));
+}
 
 void Directory::report_now() { link_->beat_soon(); }
 

@@ -37,6 +37,7 @@ struct IngestRole::Parts {
         pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory,
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
+    directory.learn_members_from([this] { return replica.status()->members; });
   }
   ~Parts() {
     pipeline_thread.stop();
@@ -61,6 +62,8 @@ IngestRole::~IngestRole() = default;
 snapshot::SnapshotPtr IngestRole::newest_snapshot() const { return parts_->pipeline.newest(); }
 
 std::shared_ptr<const store::ReplicaStatus> IngestRole::store_status() const { return parts_->replica.status(); }
+
+void IngestRole::publish_early() { parts_->pipeline.publish_early(); }
 
 bool IngestRole::is_unfit() const {
   const auto status = store_status();

@@ -40,6 +40,8 @@ class IngestRole {
   // Whether it would refuse a batch that another ingest node may take: it is catching up, lacks the map, or has a full
   // disk. A node that is only cut off is not unfit, since it could reach no other.
   bool is_unfit() const;
+  // If it is the publisher, it starts a round now. Its successor then has a whole period to notice that it has gone.
+  void publish_early();
 
  private:
   struct Parts;

@@ -31,6 +31,7 @@ class Pipeline {
     bulletin_.on_newest(std::move(listener));
   }
   bool has_map() const { return intake_.has_map(); }
+  void publish_early() { publisher_.hurry(); }
   void add_to(cluster::pb::Report& report) const;
 
  private:

@@ -5,22 +5,36 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "base/priority.h"
+
 namespace kestrel::ingest {
 namespace {
 
 // TBB alone would leave one of the machine's cores to a caller, and here the caller is a loop that must not work.
+struct Crew {
+  Crew(int threads, tbb::task_arena::priority priority) : arena(threads, 1, priority), pool(threads) {}
+
+  tbb::task_arena arena;
+  boost::asio::thread_pool pool;
+};
+
 class WorkerThreads final : public Workers {
  public:
-  explicit WorkerThreads(int threads) : arena_(threads), pool_(threads) {}
+  explicit WorkerThreads(int threads)
+      : live_(threads, tbb::task_arena::priority::normal), catching_up_(threads, tbb::task_arena::priority::low) {}
 
-  int threads() const override { return arena_.max_concurrency(); }
-  void start(Callback<void()> job) override {
-    boost::asio::post(pool_, [this, job = std::move(job)] { arena_.execute(job); });
+  int threads() const override { return live_.arena.max_concurrency(); }
+  void start(Callback<void()> job, Pace pace) override {
+    Crew& crew = pace == Pace::kLive ? live_ : catching_up_;
+    boost::asio::post(crew.pool, [&crew, pace, job = std::move(job)] {
+      if (pace == Pace::kCatchingUp) yield_to_calls();
+      crew.arena.execute(job);
+    });
   }
 
  private:
-  tbb::task_arena arena_;
-  boost::asio::thread_pool pool_;
+  Crew live_;
+  Crew catching_up_;
 };
 
 }  // namespace

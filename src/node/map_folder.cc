@@ -23,6 +23,12 @@ std::vector<fs::path> files_in(const fs::path& folder, std::string_view extensio
   return files;
 }
 
+std::vector<fs::path> maps_newest_first(const fs::path& folder) {
+  std::vector<fs::path> files = files_in(folder, ".map");
+  std::ranges::sort(files, std::greater{}, [](const fs::path& file) { return fs::last_write_time(file); });
+  return files;
+}
+
 // Any other failure, such as a lack of descriptors, says nothing of the file, which may be the cluster's last copy.
 std::optional<map::Map> open_or_remove(const fs::path& file) {
   try {
@@ -45,9 +51,7 @@ MapFolder::MapFolder(const fs::path& initial, fs::path folder)
 }
 
 std::optional<fs::path> MapFolder::any_map_in(const fs::path& folder) {
-  std::vector<fs::path> files = files_in(folder, ".map");
-  std::ranges::sort(files, std::greater{}, [](const fs::path& file) { return fs::last_write_time(file); });
-  for (const fs::path& file : files) {
+  for (const fs::path& file : maps_newest_first(folder)) {
     if (open_or_remove(file)) return file;
   }
   return std::nullopt;
@@ -87,6 +91,10 @@ bool MapFolder::reopen(const std::string& map_id) {
   const std::optional<map::Map> map = open_or_remove(file_of(map_id));
   if (map) add(*map);
   return map.has_value();
+}
+
+void MapFolder::reopen_newest() {
+  if (const std::vector<fs::path> files = maps_newest_first(folder_); !files.empty()) reopen(files.front().stem());
 }
 
 void MapFolder::keep_only(const std::set<std::string>& map_ids) {

@@ -34,6 +34,7 @@ class MapFolder {
   // Opens a map that an earlier start has left, if there is one. A damaged file is removed, and one that cannot be read
   // throws a Failure. Returns whether the library has the map.
   bool reopen(const std::string& map_id);
+  void reopen_newest();
   // Removes all other maps, except the initial one and any that has arrived so lately that it may be about to be
   // staged.
   void keep_only(const std::set<std::string>& map_ids);

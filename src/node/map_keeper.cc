@@ -100,7 +100,11 @@ void MapKeeper::run(const std::stop_token& stop) {
 Result<> MapKeeper::tend(const std::stop_token& stop) {
   const cluster::pb::Maps maps = known_maps();
   describe_shapes(maps);
-  if (maps.as_of() == 0) return {};
+  if (maps.as_of() == 0) {
+    // Most likely the one to serve. After a power cut it takes seconds to read, and so does the store to open.
+    folder_.reopen_newest();
+    return {};
+  }
   if (!std::exchange(has_heard_, true) && maps.committed() != folder_.library().initial().id()) {
     spdlog::info("the cluster's map is {}, not that of --map; only `kestrel map stage` changes it", maps.committed());
   }

@@ -14,21 +14,24 @@ namespace kestrel::node {
 namespace {
 
 // With the default delay, a node is gone well within systemd's 90 s.
-constexpr Duration kLongestHandOver = 20s;
+constexpr Duration kLongestHandOver = 40s;
 constexpr Duration kLongestLastCall = 30s;
 // With no new view for this long there is no controller to hand over to.
 constexpr Duration kControllerSilence = 1s;
 
-// Whether calls still depend on a node although another could take them.
-bool should_hand_over(const cluster::ClusterView& view, const cluster::pb::Node& self) {
+// Whether calls or snapshots still depend on a node although another could take its place.
+bool should_hand_over(const cluster::ClusterView& view, const snapshot::SnapshotPtr& newest,
+                      const cluster::pb::Node& self) {
   const auto could_take_over = [&](const cluster::pb::Node& node) {
     return node.role() == self.role() && node.name() != self.name() && !node.draining();
   };
   const auto is_served_here = [&](RegionId region) {
     return self.role() != cluster::pb::QUERY || view.is_replica(self.name(), region);
   };
+  // A region's new owner needs seconds to replay its probes, and until then the seals come from here.
+  const bool still_seals = self.role() == cluster::pb::TRAFFIC && newest && newest->regions_sealed_by(self.url()) > 0;
   return std::ranges::any_of(view.nodes(), could_take_over) &&
-         std::ranges::any_of(view.regions_of(self.name()), is_served_here);
+         (still_seals || std::ranges::any_of(view.regions_of(self.name()), is_served_here));
 }
 
 std::vector<std::string> normal_urls(std::vector<std::string> urls) {
@@ -167,19 +170,21 @@ Vitals Node::vitals() const {
 
 void Node::leave() {
   spdlog::info("{} is stopping", directory_.self().name());
-  const Instant began = BootClock::now();
   stopping_ = true;
   server_.begin_leaving();
   directory_.report_now();
+  if (ingest_) ingest_->publish_early();
+  // First, so that the view shows a successor which has only just started.
+  std::this_thread::sleep_for(stop_delay_);
   hand_over_regions();
-  std::this_thread::sleep_for(began + stop_delay_ - BootClock::now());
   server_.finish_plain_calls(kLongestLastCall);
 }
 
 void Node::hand_over_regions() const {
   const Instant deadline = BootClock::now() + kLongestHandOver;
   Instant heard = BootClock::now();
-  for (uint64_t seen = 0; should_hand_over(*directory_.view(), directory_.self()); std::this_thread::sleep_for(50ms)) {
+  for (uint64_t seen = 0; should_hand_over(*directory_.view(), newest_heard(), directory_.self());
+       std::this_thread::sleep_for(50ms)) {
     const Instant now = BootClock::now();
     if (const uint64_t newest = directory_.generation(); std::exchange(seen, newest) != newest) heard = now;
     if (now > std::min(deadline, heard + kControllerSilence))

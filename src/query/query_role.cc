@@ -10,9 +10,6 @@ namespace {
 constexpr Duration kTransportCost = 6us;
 constexpr uint32_t kMaxBulkQueue = 64;
 
-// Staging on every core at once is quicker, but leaves calls no core and little memory bandwidth meanwhile.
-int staging_threads(size_t server_threads) { return static_cast<int>((server_threads + 3) / 4); }
-
 }  // namespace
 
 struct QueryRole::Worker {
@@ -43,7 +40,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
                      cluster::Directory& directory, const QueryOptions& options)
     : feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
-      stager_(maps, feed_, shelf_, staging_threads(server_loops.size() - options.express_loops),
+      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size() - options.express_loops),
               [&directory] { directory.report_now(); }) {
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));

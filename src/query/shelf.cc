@@ -53,6 +53,11 @@ bool Shelf::is_ready_for(Home region, Instant now) const {
          is_rolled_out(now);
 }
 
+bool Shelf::is_behind() const {
+  const std::scoped_lock lock{mutex_};
+  return !newer_ || newer_->id() < servable_ || servable_ == 0;
+}
+
 bool Shelf::is_rolled_out(Instant now) const {
   return servable_ >= newer_->id() || now - newer_since_ >= kRolloutDeadline;
 }

@@ -55,6 +55,8 @@ class Shelf {
   // Whether the region's calls can be answered without giving away a snapshot that is
   // still being rolled out.
   bool is_ready_for(Home region, Instant now) const;
+  // Whether it has no snapshot as new as the one that the cluster serves.
+  bool is_behind() const;
   // Null if there is none.
   StagedPtr find(SnapshotId id) const;
   StagedPtr newest() const;

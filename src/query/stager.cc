@@ -12,10 +12,12 @@ namespace {
 
 constexpr Duration kRetryPause = 250ms;
 
-// Lowers the priority of each thread that works in an arena.
-struct YieldingThreads : tbb::task_scheduler_observer {
-  explicit YieldingThreads(tbb::task_arena& arena) : task_scheduler_observer(arena) { observe(true); }
-  ~YieldingThreads() override { observe(false); }
+// Lowers the priority of each thread that works in it.
+struct YieldingArena : tbb::task_arena, tbb::task_scheduler_observer {
+  explicit YieldingArena(int threads) : task_arena(threads), task_scheduler_observer(*static_cast<task_arena*>(this)) {
+    observe(true);
+  }
+  ~YieldingArena() override { observe(false); }
   void on_scheduler_entry(bool /*is_worker*/) override { yield_to_calls(); }
 };
 
@@ -48,8 +50,9 @@ void Stager::notice_snapshot() {
 void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step step) {
   pthread_setname_np(pthread_self(), thread_name);
   yield_to_calls();
-  tbb::task_arena arena{threads_};
-  const YieldingThreads yielding{arena};
+  // Staging on every core at once is quicker, but leaves calls no core and little memory bandwidth meanwhile.
+  YieldingArena few{(threads_ + 3) / 4};
+  YieldingArena all{threads_};
 
   std::string last_problem;
   uint64_t handled = 0;
@@ -59,7 +62,7 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
     handled = news_;
     Holdings holdings = holdings_;
     lock.unlock();
-    const Result<> done = arena.execute([&] { return (this->*step)(std::move(holdings)); });
+    const Result<> done = (shelf_.is_behind() ? all : few).execute([&] { return (this->*step)(std::move(holdings)); });
     const std::string problem = done ? "" : done.error().message;
     if (!done && problem != last_problem) spdlog::warn("the {} cannot go on: {}", thread_name, problem);
     last_problem = problem;

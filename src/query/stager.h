@@ -18,7 +18,7 @@ namespace kestrel::query {
 // snapshot then takes no longer to stage than any other.
 class Stager {
  public:
-  // Borrows its arguments. `on_progress` runs on the stager's threads.
+  // Borrows its arguments. `threads` are those that answer calls. `on_progress` runs on the stager's threads.
   Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads,
          std::function<void()> on_progress);
 

@@ -19,6 +19,7 @@ constexpr Duration kTurn = 1500ms;
 // Time for the publisher's own announcement, which alone has the new ages.
 constexpr Duration kAnnounceWithin = 1s;
 // A region that has just become complete after a restart stays degraded until the next snapshot, so that comes early.
+// But only once all have: query nodes cannot keep in step through a quick succession of snapshots.
 constexpr Duration kDateAfter = 1s;
 // Owners keep working through a change of publisher.
 constexpr Duration kOwnersHold = 20s;
@@ -30,10 +31,11 @@ std::optional<Instant> instant_of(int64_t then_unix_ms, int64_t unix_ms, Instant
   return now - std::chrono::milliseconds{std::max<int64_t>(0, unix_ms - then_unix_ms)};
 }
 
+bool was_complete(const Freshness& freshness) { return freshness.complete_as_of.has_value(); }
+
 // Until a region has been complete once since every node restarted, its fixes may be from before, and the calendar
 // cannot date them: nothing shows how far it was set back meanwhile.
 bool can_date_fixes(const Snapshot& earlier, const Snapshot& later, RegionId region) {
-  const auto was_complete = [](const Freshness& freshness) { return freshness.complete_as_of.has_value(); };
   return earlier.manifest.map() == later.manifest.map() ? was_complete(earlier.freshness[region])
                                                         : std::ranges::all_of(earlier.freshness, was_complete);
 }
@@ -267,6 +269,7 @@ void Publisher::announce(Snapshot snapshot) {
     snapshot.freshness[region].fixes_as_of =
         instant_of(snapshot.seal(region).fixes_unix_ms(), peers_.unix_ms(), scope_.now());
   }
+  awaits_dating_ &= std::ranges::all_of(snapshot.freshness, was_complete);
   bulletin_.post(std::move(snapshot));
 }
 

@@ -33,6 +33,10 @@ class Publisher {
   // Tells it of a commit that the local replica has learned of. Should the publisher have died before announcing the
   // snapshot, this one does.
   void note_committed(const store::ManifestPtr& stored);
+  // Brings the next round forward, if it is this node's. May be called from any thread.
+  void hurry() {
+    scope_.post([this] { next_round_ = scope_.now(); });
+  }
 
  private:
   void note_progress(SnapshotId id);

@@ -1,5 +1,6 @@
 #include "snapshot/seal_orders.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -42,6 +43,9 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
   regions_.resize(requests.size(), Region{.advanced = scope_.now()});
   ++round_;
   round_done_ = {};
+  if (const auto last = std::exchange(last_order_, scope_.now()); last && scope_.now() - *last > period_ + kRegionPatience) {
+    resumed_ = scope_.now();
+  }
   const cluster::ViewPtr view = views_.view();
   for (const RegionId id : regions_.ids()) {
     regions_[id].request = std::move(requests[id.value]);
@@ -49,11 +53,12 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     follow_view(id, *view);
     choose_adopter(id, haste);
     if (!needs_former_owner(regions_[id])) regions_[id].former = {};
-    ask(id, &Region::owner);
-    ask(id, &Region::adopter);
-    ask(id, &Region::former);
+    for (Worker* worker : regions_[id].workers()) ask(id, *worker);
   }
-  scope_.after(patience, [done = round_done_] { done.set({}); });
+  scope_.after(patience, [this, done = round_done_, round = round_, haste] {
+    if (round == round_ && haste == Haste::kPromised) log_late_regions();
+    done.set({});
+  });
   end_round_if_done();
   return round_done_;
 }
@@ -103,7 +108,7 @@ void SealOrders::start_new_owners() {
       *request.mutable_previous() = later->seal;
       *request.mutable_at_least() = later->seal.coverage();
     }
-    ask(id, &Region::owner);
+    ask(id, regions_[id].owner);
   }
 }
 
@@ -116,7 +121,7 @@ bool SealOrders::follow_view(RegionId id, const cluster::ClusterView& view) {
   const std::string url = owner != nullptr ? owner->url() : "";
   Region& region = regions_[id];
   if (region.owner.url == url) return false;
-  if (region.owner.has_been_current) region.former = hire(region.owner.url);
+  if (region.owner.has_been_current) region.former = region.owner;
   region.owner = hire(url);
   return true;
 }
@@ -154,6 +159,7 @@ bool SealOrders::is_owner_slow(const Region& region) const {
   const Worker& owner = region.owner;
   if (owner.url.empty()) return false;
   if (!region.adopter.url.empty() && !owner.has_advanced) return true;
+  if (region.adopter.url.empty() && resumed_ && now - *resumed_ <= period_ + kOwnerPatience) return false;
   return now - owner.advanced > period_ + kOwnerPatience || now - region.advanced > period_ + kRegionPatience ||
          now - owner.caught_up > period_ + kFarBehind;
 }
@@ -171,31 +177,39 @@ bool SealOrders::can_start_adopter() const {
 bool SealOrders::should_replace_adopter(const Region& region, const std::vector<std::string>& lively) const {
   const Worker& adopter = region.adopter;
   const Duration patience = (period_ + kRegionPatience) * (1 + std::min(region.failed_adoptions, kMostBackOff));
-  return std::ranges::count(lively, adopter.url) == 0 || (adopter.failed && !adopter.timed_out) ||
+  return std::ranges::count(lively, adopter.url) == 0 || (adopter.failure && adopter.failure != Code::kDeadlineExceeded) ||
          scope_.now() - adopter.advanced >= patience;
 }
 
 bool SealOrders::needs_former_owner(const Region& region) {
-  return !region.owner.has_been_current && !region.former.failed && region.former.url != region.owner.url;
+  return !region.owner.has_been_current && !region.former.failure && region.former.url != region.owner.url;
 }
 
-void SealOrders::ask(RegionId id, Worker Region::* role) {
+// An owner may have become the former one while its reply was on the way.
+SealOrders::Worker* SealOrders::find_worker(RegionId id, uint64_t number) {
+  if (!regions_.ids().contains(id)) return nullptr;
+  for (Worker* worker : regions_[id].workers()) {
+    if (worker->number == number) return worker;
+  }
+  return nullptr;
+}
+
+void SealOrders::ask(RegionId id, Worker& asked) {
   const pb::SealRequest& request = regions_[id].request;
-  Worker& asked = regions_[id].*role;
   if (asked.url.empty() || asked.asking) return;
   asked.asking = true;
   ++regions_[id].awaited;
 
-  auto on_reply = [this, id, role, number = asked.number, round = round_, sent = scope_.now(),
+  auto on_reply = [this, id, number = asked.number, round = round_, sent = scope_.now(),
                    at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply) {
-    if (!regions_.ids().contains(id) || (regions_[id].*role).number != number) return;
+    Worker* const found = find_worker(id, number);
+    if (found == nullptr) return;
     Region& region = regions_[id];
-    Worker& worker = region.*role;
+    Worker& worker = *found;
     worker.asking = false;
-    if (!reply && !worker.failed && reply.error().code != Code::kAborted)
+    if (!reply && !worker.failure && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
-    worker.failed = !reply;
-    worker.timed_out = !reply && reply.error().code == Code::kDeadlineExceeded;
+    worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
     const bool advanced =
         reply && take_offer(region, worker, {reply->seal(), from_ages(reply->ages(), sent).complete_as_of, sent, round},
                             at_least);
@@ -224,6 +238,14 @@ bool SealOrders::take_offer(Region& region, Worker& worker, Offer offer, const s
                          coverage.covers(store::Coverage{region.offer->seal.coverage()}));
   if (replaces) region.offer = std::move(offer);
   return advanced;
+}
+
+void SealOrders::log_late_regions() const {
+  std::vector<uint32_t> late;
+  for (const RegionId id : regions_.ids()) {
+    if (regions_[id].awaited > 0) late.push_back(id.value);
+  }
+  if (!late.empty()) spdlog::info("these regions are late with their seals: {}", fmt::join(late, ", "));
 }
 
 void SealOrders::end_round_if_done() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -53,8 +54,8 @@ class SealOrders {
     // Tells its replies from those of an earlier worker.
     uint64_t number = 0;
     bool asking = false;
-    bool failed = false;
-    bool timed_out = false;
+    // Of the last request.
+    std::optional<Code> failure;
     bool has_advanced = false;
     // It has once sealed all that there was.
     bool has_been_current = false;
@@ -63,6 +64,8 @@ class SealOrders {
     Instant caught_up;
   };
   struct Region {
+    std::array<Worker*, 3> workers() { return {&owner, &adopter, &former}; }
+
     pb::SealRequest request;
     Worker owner;
     // Has no URL unless the region is adopted.
@@ -89,8 +92,10 @@ class SealOrders {
   bool can_start_adopter() const;
   bool should_replace_adopter(const Region& region, const std::vector<std::string>& lively) const;
   static bool needs_former_owner(const Region& region);
-  void ask(RegionId id, Worker Region::* role);
+  Worker* find_worker(RegionId id, uint64_t number);
+  void ask(RegionId id, Worker& asked);
   bool take_offer(Region& region, Worker& worker, Offer offer, const store::Coverage& at_least);
+  void log_late_regions() const;
   void end_round_if_done();
 
   const cluster::ViewSource& views_;
@@ -102,6 +107,9 @@ class SealOrders {
   std::map<std::string, Instant> owners_heard_;
   uint64_t workers_hired_ = 0;
   uint64_t round_ = 0;
+  std::optional<Instant> last_order_;
+  // When orders began again after an outage, in which no owner could have advanced.
+  std::optional<Instant> resumed_;
   net::Future<std::monostate> round_done_;
   net::Scope scope_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace kestrel::snapshot {
 
 using std::chrono::milliseconds;
@@ -46,6 +48,12 @@ std::optional<Instant> Snapshot::as_of() const {
   // An empty optional is less than any instant.
   for (const Freshness& region : freshness) oldest = std::min(oldest, region.as_of());
   return oldest;
+}
+
+uint32_t owner_at(std::string_view url) { return static_cast<uint32_t>(hash64(url)); }
+
+size_t Snapshot::regions_sealed_by(std::string_view url) const {
+  return std::ranges::count(manifest.seals(), owner_at(url), &pb::Seal::owner);
 }
 
 }  // namespace kestrel::snapshot

@@ -33,6 +33,9 @@ struct Freshness {
 pb::Ages to_ages(const Freshness& freshness, Instant request_arrived);
 Freshness from_ages(const pb::Ages& ages, Instant request_sent);
 
+// How a seal names the node that made it.
+uint32_t owner_at(std::string_view url);
+
 // Immutable, and safe to share between threads.
 struct Snapshot {
   SnapshotId id() const { return manifest.id(); }
@@ -40,6 +43,7 @@ struct Snapshot {
   const pb::Seal& seal(RegionId region) const { return manifest.seals(static_cast<int>(region.value)); }
   // The oldest region's instant. Empty if any is unknown.
   std::optional<Instant> as_of() const;
+  size_t regions_sealed_by(std::string_view url) const;
 
   pb::Manifest manifest;
   // One for each seal.

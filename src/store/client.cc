@@ -1,6 +1,7 @@
 #include "store/client.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/hash.h"
 #include "store/hello.h"
@@ -8,7 +9,8 @@
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kRefreshPeriod = 5s;
+constexpr Duration kRefreshPeriod = 2s;
+constexpr Duration kReadTimeout = 5s;
 // A node whose reads are older than this has lost its majority or fallen behind, and another may do better.
 constexpr Duration kStaleRead = 1s;
 // How many nodes must fit into a call's timeout, if each stays silent.
@@ -65,10 +67,10 @@ class Client::Nodes {
   // Tries each node once, until one gives a reply that is preferred. Failing that, gives the first reply.
   template <typename In, typename Out>
   net::Task<Result<Out>> call(const net::Method<In, Out>& method, const In& request, Duration timeout,
-                              const Preference<Out>& preferred = {}) {
+                              const Preference<Out>& preferred = {}, size_t turn = 0) {
     refresh_if_due();
     const Instant deadline = now() + timeout;
-    const std::vector<std::string> urls = urls_;
+    const std::vector<std::string> urls = in_order(turn);
     std::optional<Out> fallback;
     std::vector<Error> failures;
     for (const std::string& url : urls) {
@@ -97,7 +99,18 @@ class Client::Nodes {
     return summary;
   }
 
+  std::vector<std::string> in_order(size_t turn) const {
+    std::vector<std::string> urls = urls_;
+    if (turn == 0) return urls;
+    const auto others = std::ranges::stable_partition(urls, [this](const auto& url) { return working_.contains(url); });
+    if (const size_t working = urls.size() - others.size()) {
+      std::rotate(urls.begin(), urls.begin() + turn % working, others.begin());
+    }
+    return urls;
+  }
+
   void demote(const std::string& url) {
+    working_.erase(url);
     if (std::erase(urls_, url) > 0) urls_.push_back(url);
   }
 
@@ -109,9 +122,14 @@ class Client::Nodes {
 
   // A node that does not count can still point the way, as one that was removed does, but it rules no other out.
   net::Task<> refresh() {
-    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, urls_);
+    const std::vector<std::string> asked = urls_;
+    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, asked);
     const auto counts = [](const Result<pb::HelloReply>& hello) { return hello && hello->counts(); };
-    const bool is_certain = std::ranges::any_of(hellos, counts);
+    working_.clear();
+    for (size_t node = 0; node < asked.size(); ++node) {
+      if (counts(hellos[node])) working_.insert(asked[node]);
+    }
+    const bool is_certain = !working_.empty();
     if (is_certain) std::erase_if(hellos, std::not_fn(counts));
     const std::vector<std::string> members = urls_of(newest_membership_in(hellos).everyone());
     if (is_certain) std::erase_if(urls_, [&](const std::string& url) { return std::ranges::count(members, url) == 0; });
@@ -119,6 +137,8 @@ class Client::Nodes {
   }
 
   std::vector<std::string> urls_;
+  // Those that counted when last asked, and have not failed since.
+  std::set<std::string> working_;
   Instant next_refresh_ = Instant::min();
   net::Scope scope_;
 };
@@ -130,7 +150,7 @@ Client::~Client() = default;
 
 void Client::add_nodes(const std::vector<std::string>& ingest_urls) { nodes_->add(ingest_urls); }
 
-net::Task<Result<std::vector<RegionRead>>> Client::read(std::vector<Cursor> cursors, Duration timeout) {
+net::Task<Result<std::vector<RegionRead>>> Client::read(std::vector<Cursor> cursors, size_t turn) {
   pb::ReadRequest request;
   for (const Cursor& cursor : cursors) {
     pb::Cursor& sent = *request.add_cursors();
@@ -144,7 +164,7 @@ net::Task<Result<std::vector<RegionRead>>> Client::read(std::vector<Cursor> curs
   };
   // Ages count from before the request, so a reply that was held up on its way can only look older than it is.
   const Instant asked = nodes_->now();
-  Result<pb::ReadReply> reply = co_await nodes_->call(wire::kRead, request, timeout, is_fresh_and_whole);
+  Result<pb::ReadReply> reply = co_await nodes_->call(wire::kRead, request, kReadTimeout, is_fresh_and_whole, turn);
   if (!reply) co_return error_of(reply);
   if (reply->regions_size() != request.cursors_size())
     co_return error(Code::kInternal, "an ingest node left regions out of a read");

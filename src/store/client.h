@@ -76,8 +76,9 @@ class Client {
 
   // Gives one result for each cursor, in their order, at once: poll about every 100 ms, or again if `more` is set. Each
   // region gets up to a few MB, so that no region waits for another's backlog. Only batches that a majority holds are
-  // read. Without a majority `complete_as_of` stops advancing.
-  net::Task<Result<std::vector<RegionRead>>> read(std::vector<Cursor> cursors, Duration timeout = 5s);
+  // read. Without a majority `complete_as_of` stops advancing. Reads with different turns start at different nodes, as
+  // far as there are enough that work.
+  net::Task<Result<std::vector<RegionRead>>> read(std::vector<Cursor> cursors, size_t turn = 0);
 
   // Succeeds once a majority has synced the blob. Name it in a manifest within Budgets::unnamed_blob_time.
   net::Task<Result<BlobHash>> put_blob(std::string bytes, Duration timeout = 15s);

@@ -305,6 +305,15 @@ class CheckerTest(unittest.TestCase):
                     {"connected_places_have_routes", "recorded_calls_succeed_in_calm"}, story.broken_rules()
                 )
 
+    def test_no_route_far_from_closures_is_excused_only_if_dijkstra_finds_no_way(self):
+        far = [{"lon": 0.1, "lat": 0}]
+        for least_ms, is_excused in [(-1, True), (700, False)]:
+            with self.subTest(least_ms):
+                witness = (story := Story()).calls["witness"]
+                witness.request.update(sources=far, targets=far)
+                story.record.truths.append(Truth(witness.id, [least_ms]))
+                self.assertEqual("connected_places_have_routes" not in story.broken_rules(), is_excused)
+
     def test_each_clause_of_the_snapping_rule_is_held(self):
         allowed, complete = "positions_are_on_a_road_that_scores_least", "points_get_all_their_positions"
 

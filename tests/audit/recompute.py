@@ -102,7 +102,8 @@ class Recomputer:
         if recent and self._waiting and random.random() < REPEAT_SHARE and self._settled():
             return random.choice(recent), []
         if settled := self._settled():
-            calls = self._waiting.pop(random.choice(settled))
+            with_no_route = [id for id in settled if any("noRoute" in call.about for call in self._waiting[id])]
+            calls = self._waiting.pop(random.choice(with_no_route or settled))
             return calls[0], calls
         return None
 

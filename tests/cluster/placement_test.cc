@@ -183,6 +183,18 @@ TEST(Placement, NoRegionMovesWhenAllTrafficNodesStall) {
   EXPECT_FALSE(cluster.world.run_until([&] { return cluster.view().regions_of("traffic-0") != before; }, 60s));
 }
 
+TEST(Placement, NoRegionMovesWhenTrafficNodesRecoverFromAnOutageInTurn) {
+  Settled cluster;
+  cluster.conditions["traffic-0"].matcher_stuck = cluster.conditions["traffic-1"].matcher_stuck = true;
+  cluster.moves = 0;
+  cluster.world.run_for(40s);
+  cluster.conditions["traffic-0"].matcher_stuck = false;
+  cluster.world.run_for(8s);
+  cluster.conditions["traffic-1"].matcher_stuck = false;
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.moves, 0);
+}
+
 TEST(Placement, DrainsANodeWithNoRegionEverShort) {
   Settled cluster;
   ASSERT_GT(cluster.drain("query-1").value().regions_left(), 0);

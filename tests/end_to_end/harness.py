@@ -53,13 +53,13 @@ def free_ports():
     raise AssertionError("no free ports")
 
 
-def post(url, method, body):
+def post(url, method, body, service="kestrel.v1.Kestrel"):
     """The status and the reply of one JSON call. The body is a dict, or bytes to send as they are."""
     with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
         data = body if isinstance(body, bytes) else json.dumps(body).encode()
         # A node may refuse a body before it has all been sent.
         with contextlib.suppress(ConnectionError):
-            connection.request("POST", f"/kestrel.v1.Kestrel/{method}", data, {"Content-Type": "application/json"})
+            connection.request("POST", f"/{service}/{method}", data, {"Content-Type": "application/json"})
         reply = connection.getresponse()
         return reply.status, json.loads(reply.read())
 
@@ -84,6 +84,7 @@ class ClusterTest(unittest.TestCase):
     """Shares one cluster, on a map of three metros in several regions, between the tests of a class."""
 
     node_flags = ()
+    traffic_nodes = 1
 
     @classmethod
     def setUpClass(cls):
@@ -97,7 +98,7 @@ class ClusterTest(unittest.TestCase):
 
         data = cls.folder / "cluster"
         cls.port = free_ports()
-        words = ["up", "--map", cls.map, "--data", data, "--query", 4, "--port", cls.port]
+        words = ["up", "--map", cls.map, "--data", data, "--query", 4, "--traffic", cls.traffic_nodes, "--port", cls.port]
         up = subprocess.Popen(command(*words, *(["--", *cls.node_flags] if cls.node_flags else [])))
         cls.addClassCleanup(stop, up)
         wait_for("the cluster", lambda: (data / "cluster.json").exists() or up.poll() is not None)

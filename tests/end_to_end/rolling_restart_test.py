@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from harness import PATIENCE_S, ClusterTest, command, get, stop, wait_for
+from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, wait_for
 
 
 def ready_connection(url):
@@ -91,6 +91,40 @@ class RollingRestart(ClusterTest):
             self.assertEqual(process.returncode, 0, summary)
             self.assertGreater(summary["itemsPerSecond"], 0)
             self.assertEqual(sum(timing["failed"] for timing in summary["timings"]), 0, summary)
+
+
+class StaleList(ClusterTest):
+    def test_an_ingest_node_finds_the_cluster_by_the_members_on_its_disk(self):
+        node = next(node for node in self.nodes if node["role"] == "ingest")
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_for("it to end", lambda: not Path(f"/proc/{node['pid']}").exists())
+        wait_for("another controller", lambda: self.controller() not in (None, node["name"]))
+        argv = list(node["argv"])
+        for flag in ("--ingest", "--etcd"):
+            argv[argv.index(flag) + 1] = f"http://127.0.0.1:{self.port + 150}"
+        self.addCleanup(stop, subprocess.Popen(argv))
+        wait_for("it to be ready", lambda: get(node["url"] + "/ready")[0] == 200)
+        self.assertIn("durationMs", self.call("Route", {"points": self.middles[:2]}, node["url"]))
+
+    def controller(self):
+        return json.loads(run("status", "--url", self.url, "--json").stdout or "{}").get("controller")
+
+
+class HandOver(ClusterTest):
+    node_flags = ("--stop-delay", 0.1)
+    traffic_nodes = 2
+
+    def owners(self):
+        status, reply = post(self.url, "GetSnapshot", {}, "kestrel.snapshot.pb.Snapshots")
+        self.assertEqual(status, 200, reply)
+        return {seal.get("owner") for seal in reply["manifest"]["seals"]}
+
+    def test_a_traffic_node_stays_until_its_successor_seals(self):
+        before = wait_for("both to seal", lambda: len(owners := self.owners()) == 2 and None not in owners and owners)
+        leaving = next(node for node in self.nodes if node["role"] == "traffic")
+        os.kill(leaving["pid"], signal.SIGTERM)
+        wait_for("it to end", lambda: not Path(f"/proc/{leaving['pid']}").exists())
+        self.assertLess(self.owners(), before)
 
 
 if __name__ == "__main__":

@@ -105,6 +105,20 @@ TEST_P(PipelineTest, AFormerOwnerSealsUntilTheNewOneHasCaughtUp) {
   EXPECT_EQ(cluster_.regions_sealed_by(*cluster_.traffic[1]), regions());
 }
 
+TEST_P(PipelineTest, ASealThatIsUnderWayCountsThoughItsRegionMoves) {
+  cluster_.assign({cluster_.traffic[0]});
+  cluster_.jobs[cluster_.traffic[0]].delay = 400ms;
+  cluster_.jobs[cluster_.traffic[1]].delay = 4s;
+  run_for(1min);
+  const size_t snapshots = cluster_.history.snapshots();
+  ASSERT_TRUE(world_.run_until([&] { return cluster_.history.snapshots() > snapshots; }, 6s));
+  run_for(4200ms);
+  cluster_.assign({cluster_.traffic[1]});
+  const Instant moved = world_.now();
+  run_for(8s);
+  EXPECT_LT(to_seconds(cluster_.longest_wait(moved - 4s)), 8);
+}
+
 TEST_P(PipelineTest, IngestNodesAdoptWhatNoTrafficNodeAdvancesAndGiveItBack) {
   cluster_.traffic[0]->kill();
   cluster_.traffic[1]->pause();
@@ -156,6 +170,32 @@ TEST_P(PipelineTest, AnotherNodePublishesWhileThePublisherIsPaused) {
   paused.resume();
   EXPECT_LT(wait_in_next_minute(), 9);
   EXPECT_NE(&cluster_.publisher(), &paused);
+}
+
+TEST_P(PipelineTest, APublisherThatLeavesInOrderDelaysNoSnapshot) {
+  const size_t snapshots = cluster_.history.snapshots();
+  ASSERT_TRUE(world_.run_until([&] { return cluster_.history.snapshots() > snapshots; }, 6s));
+  run_for(2900ms);
+  const Instant stopping = world_.now();
+  Machine& leaving = cluster_.publisher();
+  SimulatedCluster::publish_early(leaving);
+  run_for(2s);
+  EXPECT_EQ(cluster_.history.snapshots(), snapshots + 2);
+  leaving.kill();
+  run_for(20s);
+  EXPECT_LT(to_seconds(cluster_.longest_wait(stopping)), 6);
+}
+
+TEST_P(PipelineTest, OwnersAreNotBlamedForAnOutageOfTheStore) {
+  std::vector<Machine*> others = cluster_.ingest;
+  std::erase(others, &cluster_.publisher());
+  for (Machine* node : others) node->pause();
+  run_for(40s);
+  for (const Machine* node : cluster_.ingest) cluster_.jobs[node].started = 0;
+  for (Machine* node : others) node->resume();
+  run_for(20s);
+  for (const Machine* node : cluster_.ingest) EXPECT_EQ(cluster_.jobs[node].started, 0) << node->url();
+  EXPECT_EQ(cluster_.degraded_reason(), "");
 }
 
 TEST_P(PipelineTest, AMajorityOfIngestNodesIsAllThatSnapshotsNeed) {

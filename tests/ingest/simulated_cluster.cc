@@ -28,7 +28,7 @@ class SimulatedWorkers final : public Workers {
  public:
   SimulatedWorkers(Machine& machine, SimulatedCluster& cluster) : machine_(machine), jobs_(cluster.jobs[&machine]) {}
   int threads() const override { return 1; }
-  void start(Callback<void()> job) override {
+  void start(Callback<void()> job, Pace /*pace*/) override {
     ++jobs_.started;
     machine_.after(jobs_.delay + machine_.world().between(1ms, 50ms), std::move(job));
   }
@@ -230,6 +230,10 @@ std::string SimulatedCluster::degraded_reason() const {
 
 Machine& SimulatedCluster::publisher() const { return *ingest[snapshot::publisher_of(newest()->id())]; }
 
+void SimulatedCluster::publish_early(Machine& ingest_node) {
+  ingest_node.program<IngestNode>()->pipeline.publish_early();
+}
+
 size_t SimulatedCluster::regions_owned_by(Machine& traffic_node) {
   cluster::pb::Report report;
   traffic_node.program<TrafficNode>()->owners.add_to(report);
@@ -237,9 +241,7 @@ size_t SimulatedCluster::regions_owned_by(Machine& traffic_node) {
 }
 
 size_t SimulatedCluster::regions_sealed_by(const Machine& machine) const {
-  const snapshot::SnapshotPtr snapshot = newest();
-  return std::count_if(snapshot->manifest.seals().begin(), snapshot->manifest.seals().end(),
-                       [&](const auto& seal) { return seal.owner() == static_cast<uint32_t>(hash64(machine.url())); });
+  return newest()->regions_sealed_by(machine.url());
 }
 
 }  // namespace kestrel::ingest

@@ -51,6 +51,7 @@ class SimulatedCluster {
   std::string degraded_reason() const;
   simulation::Machine& publisher() const;
   size_t regions_sealed_by(const simulation::Machine& machine) const;
+  static void publish_early(simulation::Machine& ingest_node);
   static size_t regions_owned_by(simulation::Machine& traffic_node);
   Duration longest_wait(Instant since) const { return history.longest_wait(since, world.now()); }
 

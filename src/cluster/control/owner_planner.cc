@@ -55,15 +55,17 @@ class Round {
     }
   }
 
-  void place_the_needy() {
-    // If every owner has stalled, and there are several, the cause is not theirs.
+  // If every owner has stalled, and there are several, the cause is not theirs.
+  bool is_outage() const {
     const auto owns = [](const auto& entry) { return entry.second.weight > 0; };
     const auto is_fine = [&](const auto& entry) { return owns(entry) && !entry.second.stalling; };
-    const bool is_outage = std::ranges::count_if(takers_, owns) > 1 && std::ranges::none_of(takers_, is_fine);
+    return std::ranges::count_if(takers_, owns) > 1 && std::ranges::none_of(takers_, is_fine);
+  }
 
+  void place_the_needy(bool takes_from_stalled) {
     std::vector<Ownership*> needy;
     for (Ownership& one : regions_) {
-      if (taker_of(one) == nullptr || (is_stalled(one) && !is_outage)) needy.push_back(&one);
+      if (taker_of(one) == nullptr || (is_stalled(one) && takes_from_stalled)) needy.push_back(&one);
     }
     std::ranges::stable_sort(needy, std::greater{}, [](const Ownership* one) { return weight(*one); });
     for (Ownership* one : needy) {
@@ -154,8 +156,10 @@ void OwnerPlanner::plan(Members nodes, Instant now) {
   }
 
   Round round{regions_, bench_, nodes, now};
-  round.place_the_needy();
-  if (now >= next_move_) {
+  // Owners get going again one after another, and the first must not be given the regions of the rest.
+  if (round.is_outage()) recovered_at_ = now + kStalledAfter;
+  round.place_the_needy(now >= recovered_at_);
+  if (now >= std::max(next_move_, recovered_at_)) {
     round.rebalance();
     next_move_ = now + kMovePeriod;
   }

@@ -40,6 +40,8 @@ class OwnerPlanner {
   Bench bench_;
   Instant last_planned_;
   Instant next_move_;
+  // From the last outage of the store.
+  Instant recovered_at_;
 };
 
 }  // namespace kestrel::cluster

@@ -39,7 +39,6 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       scope_(shop.loop) {
   ask(first);
   scope_.spawn(run(first.request()));
-  scope_.every(1s, [this] { wait_out_outage(); });
 }
 
 void Owner::ask(const SealCall& call) {
@@ -66,10 +65,12 @@ cluster::pb::RegionReport Owner::report() {
 
 template <typename Job>
 net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
-  return shop_.workers.run(shop_.loop, [&loop = shop_.loop, busy_s = busy_s_, job = std::move(job)]() mutable {
+  auto timed = [&loop = shop_.loop, busy_s = busy_s_, job = std::move(job)]() mutable {
     const ScopeExit charge{[&, started = loop.now()] { *busy_s += to_seconds(loop.now() - started); }};
     return job();
-  });
+  };
+  const bool is_live = has_sealed_ && !reader_.behind_since();
+  return shop_.workers.run(shop_.loop, std::move(timed), is_live ? Workers::Pace::kLive : Workers::Pace::kCatchingUp);
 }
 
 net::Task<> Owner::run(pb::SealRequest first) {
@@ -123,7 +124,6 @@ net::Task<Result<>> Owner::match_next() {
   co_return going;
 }
 
-// Nobody can ask while the store is down. If every owner left then, all would replay at once when it is back.
 void Owner::wait_out_outage() {
   const bool store_is_down =
       reader_.backlog() == 0 && complete_as_of_ && scope_.now() - *complete_as_of_ > kOutageAfter;

@@ -23,7 +23,7 @@ struct Workshop {
   Workers& workers;
   // For Seal::owner.
   uint32_t node_hash = 0;
-  ReadLanes lanes{{loop, store}, {loop, store}};
+  ReadLanes lanes{loop, store};
   Throughput throughput{workers.threads()};
   // The overrides that some owner is using.
   std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
@@ -44,6 +44,9 @@ class Owner {
   // True once nobody has asked for a while although the store was up, or once it has fallen so far behind that it must
   // start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
+  // Call it every second or so. Nobody can ask while the store is down, and if every owner left then, all would replay
+  // at once when it is back.
+  void wait_out_outage();
   // Whether every read for so long has left more to read.
   bool is_behind_for(Duration time) const {
     return reader_.behind_since().value_or(scope_.now()) <= scope_.now() - time;
@@ -55,7 +58,6 @@ class Owner {
   net::Task<> run(snapshot::pb::SealRequest first);
   net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
   net::Task<Result<>> match_next();
-  void wait_out_outage();
   bool can_seal() const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::ingest {
@@ -14,7 +13,7 @@ constexpr Duration kTidyEvery = 1s;
 
 Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::Client& store, Workers& workers,
                std::string_view self_url)
-    : shop_{maps, loop, store, workers, static_cast<uint32_t>(hash64(self_url))}, scope_(loop) {
+    : shop_{maps, loop, store, workers, snapshot::owner_at(self_url)}, scope_(loop) {
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
   scope_.serve(router, snapshot::kPingOwner, [](const auto& call) { call.reply(call.request()); });
   scope_.every(kTidyEvery, [this] { tidy_and_report(); });
@@ -46,6 +45,7 @@ void Owners::on_request(const SealCall& call) {
 }
 
 void Owners::tidy_and_report() {
+  for (auto& [region, owner] : owners_) owner.wait_out_outage();
   std::erase_if(owners_, [](const auto& entry) { return entry.second.is_finished(); });
   const auto is_behind = [](const auto& entry) { return entry.second.is_behind_for(kTidyEvery); };
   shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));

@@ -20,7 +20,7 @@ RegionReader::RegionReader(net::Loop& loop, ReadLanes& lanes, RegionId region, c
 
 net::Task<Result<>> RegionReader::read(bool urgent) {
   const bool is_behind = behind_since_ || !cursor_.covers(sealed_);
-  SharedReads& lane = is_behind ? lanes_.behind : lanes_.live;
+  SharedReads& lane = is_behind ? lanes_.behind[region_.value % lanes_.behind.size()] : lanes_.live;
   const auto reading = lane.read({region_, cursor_, selection_});
   if (is_behind || urgent) lane.hurry();
   Result<store::RegionRead> read = co_await reading;

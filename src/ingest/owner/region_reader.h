@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -9,10 +10,13 @@
 namespace kestrel::ingest {
 
 // Regions that are behind read as fast as they can, mostly from the disk. They have calls of their own, so that the
-// others neither wait for them nor are hurried into small, costly reads.
+// others neither wait for them nor are hurried into small, costly reads. Those calls go to other ingest nodes, too, as
+// they can fill one's link.
 struct ReadLanes {
+  ReadLanes(net::Loop& loop, store::Client& store) : live(loop, store, 0), behind{{{loop, store, 1}, {loop, store, 2}}} {}
+
   SharedReads live;
-  SharedReads behind;
+  std::array<SharedReads, 2> behind;
 };
 
 // Reads one region's probes, from where a seal says to replay, into a short queue.

@@ -12,7 +12,8 @@ namespace kestrel::ingest {
 // Belongs to its loop, apart from the constructor. Borrows the store.
 class SharedReads {
  public:
-  SharedReads(net::Loop& loop, store::Client& store) : store_(store), scope_(loop) {}
+  // See store::Client::read for `turn`.
+  SharedReads(net::Loop& loop, store::Client& store, size_t turn) : store_(store), turn_(turn), scope_(loop) {}
 
   // Is sent with the next call, within half a second.
   net::Future<Result<store::RegionRead>> read(store::Cursor cursor);
@@ -26,6 +27,7 @@ class SharedReads {
   net::Task<> send(std::vector<store::Cursor> cursors, std::vector<Waiter> waiters);
 
   store::Client& store_;
+  const size_t turn_;
   std::vector<store::Cursor> cursors_;
   std::vector<Waiter> waiters_;
   std::optional<net::TimerId> next_call_;

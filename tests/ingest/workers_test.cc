@@ -1,0 +1,22 @@
+#include "ingest/workers.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+
+namespace kestrel::ingest {
+namespace {
+
+TEST(Workers, RunLiveJobsWhileEveryThreadIsCatchingUp) {
+  std::latch released{1};
+  std::promise<void> ran;
+  const std::unique_ptr<Workers> workers = make_worker_threads(2);
+  for (int job = 0; job < 4; ++job) workers->start([&] { released.wait(); }, Workers::Pace::kCatchingUp);
+  workers->start([&] { ran.set_value(); }, Workers::Pace::kLive);
+  EXPECT_EQ(ran.get_future().wait_for(1min), std::future_status::ready);
+  released.count_down();
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
