@@ -58,8 +58,8 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   serve_peers(router, kWeigh);
   feed_.serve(router);
 
-  feed_.on_newest([this](const snapshot::SnapshotPtr&) { stager_.notice_snapshot(); });
-  stager_.notice_snapshot();
+  feed_.on_newest([this](const snapshot::SnapshotPtr&) { stager_.wake(); });
+  stager_.wake();
   directory.on_change(
       [this, &directory](const cluster::ViewPtr&) { follow(*directory.view(), directory.self().name()); });
   follow(*directory.view(), directory.self().name());

@@ -31,7 +31,7 @@ Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shel
       threads_(threads),
       on_progress_(std::move(on_progress)),
       staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_newest); }),
-      preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_other_maps); }) {}
+      preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {}
 
 void Stager::hold(Holdings holdings) {
   const std::scoped_lock lock{mutex_};
@@ -41,7 +41,7 @@ void Stager::hold(Holdings holdings) {
   wake_.notify_all();
 }
 
-void Stager::notice_snapshot() {
+void Stager::wake() {
   const std::scoped_lock lock{mutex_};
   ++news_;
   wake_.notify_all();
@@ -71,17 +71,23 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
   }
 }
 
-Result<> Stager::prepare_other_maps(Holdings holdings) {
+Result<> Stager::prepare_layouts(Holdings holdings) {
   const snapshot::SnapshotPtr newest = feed_.newest();
   if (!newest) return {};
-  holdings.erase(newest->manifest.map());
+  const std::string& newest_map = newest->manifest.map();
+  holdings.try_emplace(newest_map);
+  layouts_.keep_only(holdings);
+  // A map's first snapshot cannot do without them, so its staging builds what is missing.
+  if (const StagedPtr staged = shelf_.newest(); !staged || staged->map_key != key_of_map(newest_map)) {
+    holdings.erase(newest_map);
+  }
   for (const auto& [map_id, regions] : holdings) {
-    if (regions.empty()) continue;
+    if (std::ranges::includes(layouts_.built(map_id), regions)) continue;
     const Result<map::Map> map = maps_.find(map_id);
     if (!map) return error_of(map);
     layouts_.top(*map);
     tbb::parallel_for_each(regions, [&](RegionId region) { layouts_.region(*map, region); });
-    on_progress_();
+    wake();
   }
   return {};
 }
@@ -91,13 +97,17 @@ Result<> Stager::stage_newest(Holdings holdings) {
   if (!snapshot) return {};
   const Result<map::Map> map = maps_.find(snapshot->manifest.map());
   if (!map) return error_of(map);
-  const std::vector<RegionId>& regions = holdings[map->id()];
-  layouts_.keep_only(holdings);
 
   Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id())};
   const StagedPtr newest = shelf_.newest();
   if (newest && newest->id() != snapshot->id()) shelf_.make_room(BootClock::now());
   const Staged* last = newest && newest->map_key == next.map_key ? newest.get() : nullptr;
+  std::vector<RegionId>& regions = holdings[map->id()];
+  if (last != nullptr) {
+    const std::vector<RegionId> built = layouts_.built(map->id());
+    std::erase_if(regions,
+                  [&](RegionId region) { return !last->holds(region) && !std::ranges::binary_search(built, region); });
+  }
   const auto top = top_costs(*map, *snapshot, last);
   if (!top) return error_of(top);
   next.costs.top = *top;
@@ -111,6 +121,7 @@ Result<> Stager::stage_newest(Holdings holdings) {
   }
   shelf_.put(std::make_shared<const Staged>(std::move(next)), BootClock::now());
   on_progress_();
+  if (last == nullptr) wake();
   return {};
 }
 

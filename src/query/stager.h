@@ -14,8 +14,8 @@ namespace kestrel::query {
 // Turns the feed's newest snapshot into costs for the regions that this node should hold, and puts it on the shelf.
 // It works on threads of its own, beside the snapshots in use, and skips any that it is too slow for.
 //
-// For the regions of a map that has no snapshot yet it builds the layouts, on further threads. That map's first
-// snapshot then takes no longer to stage than any other.
+// The layouts of new regions are built on further threads, so that neither they nor the next map make the node late
+// with the regions that it has.
 class Stager {
  public:
   // Borrows its arguments. `threads` are those that answer calls. `on_progress` runs on the stager's threads.
@@ -24,7 +24,8 @@ class Stager {
 
   // These may be called from any thread.
   void hold(Holdings holdings);
-  void notice_snapshot();
+  // There may be something to do, such as a new snapshot.
+  void wake();
   std::vector<RegionId> prepared(const std::string& map_id) const { return layouts_.built(map_id); }
 
  private:
@@ -32,7 +33,7 @@ class Stager {
 
   // Does `step` whenever there is news, and again after it has failed.
   void repeat(const std::stop_token& stop, const char* thread_name, Step step);
-  Result<> prepare_other_maps(Holdings holdings);
+  Result<> prepare_layouts(Holdings holdings);
   Result<> stage_newest(Holdings holdings);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);

@@ -43,7 +43,8 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
   regions_.resize(requests.size(), Region{.advanced = scope_.now()});
   ++round_;
   round_done_ = {};
-  if (const auto last = std::exchange(last_order_, scope_.now()); last && scope_.now() - *last > period_ + kRegionPatience) {
+  if (const auto last = std::exchange(last_order_, scope_.now());
+      last && scope_.now() - *last > period_ + kRegionPatience) {
     resumed_ = scope_.now();
   }
   const cluster::ViewPtr view = views_.view();
@@ -177,8 +178,8 @@ bool SealOrders::can_start_adopter() const {
 bool SealOrders::should_replace_adopter(const Region& region, const std::vector<std::string>& lively) const {
   const Worker& adopter = region.adopter;
   const Duration patience = (period_ + kRegionPatience) * (1 + std::min(region.failed_adoptions, kMostBackOff));
-  return std::ranges::count(lively, adopter.url) == 0 || (adopter.failure && adopter.failure != Code::kDeadlineExceeded) ||
-         scope_.now() - adopter.advanced >= patience;
+  return std::ranges::count(lively, adopter.url) == 0 ||
+         (adopter.failure && adopter.failure != Code::kDeadlineExceeded) || scope_.now() - adopter.advanced >= patience;
 }
 
 bool SealOrders::needs_former_owner(const Region& region) {

@@ -56,7 +56,7 @@ void ServerConnection::start(Callback<void(Socket&)> to_ordinary) {
 void ServerConnection::open_if_express(Callback<void(Socket&)> to_ordinary) {
   const auto bytes = std::make_shared<std::array<char, kPeekedBytes>>();
   auto on_peeked = [this, self = shared_from_this(), bytes, to_ordinary = std::move(to_ordinary)](ErrorCode problem,
-                                                                                                size_t count) {
+                                                                                                  size_t count) {
     if (problem || is_closed()) return close(problem.message());
     if (std::string_view{bytes->data(), count}.find(kExpressMark) != std::string_view::npos) return open_as_server();
     to_ordinary(socket());
