@@ -57,7 +57,7 @@ Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seed
 void Balancer::send(const Destination& destination, net::Request request, const Effort& effort,
                     Callback<void(Result<net::Response>)> done) {
   const Instant now = scope_.now();
-  Budget& budget = effort.lane == net::Lane::kQuick && !effort.yields ? urgent_budget_ : other_budget_;
+  Budget& budget = effort.is_urgent() ? urgent_budget_ : other_budget_;
   Gate* gate = effort.yields ? &gates_[destination.region] : nullptr;
   const auto call =
       std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), budget, gate, now});
@@ -173,7 +173,9 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
     return;
   }
   if (call->in_flight > 0) return;
-  may_retry ? start_round_later(call, failure.retry_after) : finish(*call, tl::unexpected{failure});
+  if (!may_retry) return finish(*call, tl::unexpected{failure});
+  // A node refuses an urgent call only for the rest of one turn.
+  start_round_later(call, refused && call->effort.is_urgent() ? 0ms : failure.retry_after);
 }
 
 void Balancer::start_round_later(const CallPtr& call, Duration at_least) {

@@ -19,6 +19,9 @@ struct Effort {
   // For a change. A hedge could land after the caller has had its answer, and undo the caller's next change.
   static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false}; }
 
+  // As a matching call is.
+  bool is_urgent() const { return lane == net::Lane::kQuick && !yields; }
+
   Instant deadline;
   net::Lane lane;
   // Whether to go round again once every candidate has failed.

@@ -119,6 +119,15 @@ TEST_F(TroubledNodes, RefusedTripsStayWithTheClientAndHoldNoOtherRegionBack) {
   world.run_for(1s);
 }
 
+TEST_F(TroubledNodes, AMatchingCallOutlastsAMomentInWhichEveryReplicaRefuses) {
+  for (Node& node : nodes) node.failure = Error{Code::kResourceExhausted, "busy", 1s};
+  call(matching, false);
+  world.run_for(30ms);
+  for (Node& node : nodes) node.failure.reset();
+  world.run_for(kDeadline);
+  EXPECT_EQ(matching.answered, 1);
+}
+
 TEST_F(TroubledNodes, NodesThatAreStartingGetLittleMoreThanTheLoadAndServeAtOnce) {
   for (Node& node : nodes) node.failure = Error{Code::kUnavailable, "no snapshot yet"};
   offer(2s, 9);
