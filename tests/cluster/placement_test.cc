@@ -136,6 +136,16 @@ TEST(Placement, ReplacesADeadAndAFrozenNodeWithinFourSeconds) {
   EXPECT_LE(cluster.moves, moves + 2);  // It still has what it held.
 }
 
+TEST(Placement, AHotRegionKeepsItsReplicasWhileAnOverloadHidesItsLoad) {
+  Settled cluster{{.query = 4}};
+  cluster.offer_load(0.8, 0.5);
+  cluster.world.run_for(30s);
+  ASSERT_EQ(cluster.view().replicas(RegionId{0}).size(), 4);
+  cluster.offer_load(1.5, 0.24);
+  cluster.world.run_for(40s);
+  EXPECT_EQ(cluster.view().replicas(RegionId{0}).size(), 4);
+}
+
 TEST(Placement, ANewNodeGetsItsShare) {
   Settled cluster{{.query = 4}};
   cluster.add_node(pb::QUERY, 4);

@@ -12,6 +12,8 @@ constexpr Duration kLoadSmoothing = 2s;
 constexpr double kLargestShare = 0.6;
 // A region gives up replicas only if it would not want them back at this multiple of its load, for this long.
 constexpr double kShrinkMargin = 1.5;
+// In an overload clients hold back the busiest regions' calls most, so those look quieter than they are.
+constexpr double kShrinkMarginInOverload = 3;
 constexpr Duration kShrinkAfter = 15s;
 // A replica moves only if it costs its new node no more than this part of what it costs the old one.
 constexpr double kMoveMargin = 0.8;
@@ -49,8 +51,9 @@ class Round {
   }
 
   void shrink() {
+    const double margin = burdens_.is_overload() ? kShrinkMarginInOverload : kShrinkMargin;
     for (ReplicaSet& set : regions_) {
-      const size_t keep = replicas_for(set.load * kShrinkMargin);
+      const size_t keep = replicas_for(set.load * margin);
       if (set.counted() <= keep) set.last_needed_all = now_;
       if (now_ - set.last_needed_all < kShrinkAfter || !set.is_settled()) continue;
       for (size_t count = (set.counted() - keep + 3) / 4; count > 0; --count) release_dearest(set);
