@@ -28,5 +28,10 @@ The two pull against each other: a hedge goes to another replica, which may be a
 - Hedges and retries after a refusal share a budget of a tenth of the calls. Retries after a failed connection are free,
   since no server did any work. A call that has been silent for 120 ms is hedged even with no budget: a working node
   answers or sheds sooner, so that call is lost rather than queued.
+- Free retries were a mistake. With every node down or starting, a call tried three replicas and a seed in seven rounds.
+  The load tool fell a second behind, the seed sent 360 MB/s, and an ingest node took in 450 MB/s of pushes that it could
+  only refuse. A budget for all retries would have failed the calls in flight to a node that dies. So the limit is by node:
+  after eight failures in a row it gets one retry every 10 ms. The tool is now 0.2 ms late through an outage.
+- Trips and routes are 27 in 28 calls, and spent the hedge budget just when matching calls needed it. Those now have their own.
 - A query node never passes a call from the library or from another node on to a second query node. So one layer
   retries, and no call can go round in a circle.

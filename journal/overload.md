@@ -45,15 +45,48 @@ packets of both, took all the CPU.
   refusals while they staged, with no retry since hedges had spent the budget. Hedges now leave a reserve.
 - Lateness counts from the quickest answer ever seen, and never cuts the window below 32. Otherwise a distant client
   would be throttled for its distance.
-- Lateness must last 400 ms before it makes the first cut. At first it cut at once, and a client that was opening its TLS
-  connections, or had itself stalled, failed calls on an idle cluster: 153 and 212 after three pauses of 80 ms, and now
-  none. The figures above are from before this change. After it, 96,000 calls a second on a capacity of 48,000 left 37,000 to
-  39,000 served, and no matching call failed. But a load that starts at once on three replicas of a hot region cost 9 matching
-  calls in one of two runs, and none in one run before. The 400 ms are the suspect, unproven.
+- At first lateness cut at once and held-back calls failed at once. A client that was opening its TLS connections, or had
+  itself stalled, then failed calls on an idle cluster: 153 and 212 after three pauses of 80 ms. A grace of 400 ms cured
+  that, and let the queue grow for as long. Now held-back calls wait for half their deadline, newest first, so a false cut
+  costs only a delay and the grace is gone.
 - The window ends 10 s after its last cut. At first it lasted for as long as it held calls back, so a client that sent
   500 calls in each burst needed 500 bursts to get out of it.
 
 A plain HTTP client needs none of this: it has one call in flight on each connection, which is a window already.
+
+## The first second
+
+A load that began at once on three replicas of a hot region cost a few matching calls, in some runs. We blamed the 400 ms
+of grace. To see it every time we raised the load to 1.4 times the mission's, on 16 nodes of one thread.
+
+| Design | Matching calls failed | Slowest of the rest |
+|---|---|---|
+| 0.2.0 | 220 | |
+| Waiting in the client, no grace, and a hedge budget for matching calls alone | 66 | |
+| The same, and connections are accepted by an express thread | 0, 0, 0 and 0 | 39, 33, 35 and 27 ms |
+
+The clue was that each time all failures came from one load machine, the last to start. Its express connections were new.
+They were accepted and peeked at by an ordinary thread, which takes several of its turns, and those lasted 100 ms and more.
+The test of express threads had opened its connection before it blocked the other thread.
+
+## What is left of 80%
+
+Four nodes of two cores answer about 96,000 calls a second in a closed loop. Offered 203,000 they serve 73,000 to 85,000.
+Every matching call is among those, so in travel times it is 1.6 times the capacity.
+
+| Tried | Result |
+|---|---|
+| Turns of 30 ms count as long, not 8, and trips are taken for 40 ms of one, not 10 | 80,000 to 88,000 served, against 83,000 to 92,000 just before. Left out |
+| A refused matching call goes round again, though the node asks for a second's pause | 4 failures in one run became none in two. Kept |
+| Layouts of new regions are built beside staging, and a hot region keeps its replicas while the cluster is overloaded | See below |
+
+Ten seconds after each overload, the calls served fell from 69,000 to 57,000 a second. Clients had held the hot region's
+calls back, so it looked quiet and lost its fourth replica. Afterwards a saturated node had to load it again, fell behind
+with its other regions, and left the rotation. We first moved the building of layouts off the staging thread, which was
+not enough: the first touch of the costs' pages took as long.
+
+Even at 70% of the capacity these nodes refuse a few percent. Each stages three quarters of the map every 5 s, and the
+host stops a two-core machine for 15 to 20 ms at a time while both cores and its network are busy.
 
 ## Memory is an overload too
 

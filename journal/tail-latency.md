@@ -75,6 +75,16 @@ We counted before building the floors. A trip's climbs read 67,000 words. One bo
 and sixteen 19,000, and an oracle 17,000. A bound for each cache line, read best first, would leave 11,000, but at a second
 dependent miss in every cell.
 
+## On separate machines again
+
+Every few seconds the load tool was 3 to 13 ms late at p99, and the matching p99 rose with it. The cause was `verify` on
+the same machine, although it ran at nice 19: without it the tool is 0.3 to 0.5 ms late in every window. It now runs on the
+drivers' machine. A bare round trip to an express thread is timed beside the calls, and is within 1 ms of their p99.
+
+Windows with a swap stay slower on nodes of two cores. Staging in the idle class, with a 100 µs slice, or at nice 19 changed
+nothing: six windows each had 4.0 to 6.0 ms, as did nice 5. The host takes such a machine's cores for 15 to 20 ms whenever
+both are busy, so no order of threads inside it can help.
+
 ## Still open
 
 - Some windows still miss, and we have not shown why. In those runs the load tool is late too, on cores of its own. One

@@ -20,11 +20,40 @@ adopter that had not sealed in 20 s was replaced by one that began from nothing.
 | An ingest node that starts drops the probes that old snapshots cover, unread | Reading 2 GB from a cold disk had taken 20 to 25 s after a power cut. Pushes are now taken after 3 s |
 | Owners stay while the store is down. They had left after 25 s, and all replayed at once when it came back | After 40 s without a majority, the oldest region had been stale for 35 s more, and now 12 s |
 
-The [audit's last run](../docs/audit.md) has the result of all four.
-
 With the third change, one seed in 960 of the store's simulation lost an old snapshot. The change had only shifted that seed's
 timing: three disks were full in turn, and each gave up history although that freed next to nothing. History now stays
 unless giving it up would make room.
+
+## Recovery and routine work
+
+The audit then still found recovery too slow, and a rolling restart not quite seamless. We repeated one scenario under the
+mission load at 20 M, with each machine's CPU, network and disk sampled every second: a rolling restart, 40 s without a
+majority, a switch with a kill in it, and a power cut after the switch. The hosts were quicker than on the audit's day, so
+the last run also had a busy loop on each ingest and query node, and three on each traffic node.
+
+| Seen | Cause | Change |
+|---|---|---|
+| A traffic node's restart aged answers to 21 s | It left as soon as the view named a successor, which needed 18 s to replay | It stays until a snapshot has none of its seals |
+| A round missed most regions when they moved during it | The owner was hired anew as the former one, and its reply was ignored | A worker keeps its number |
+| The second traffic node left at once | Its view did not yet show the first one as back | It looks after the stop delay |
+| 8.5 s to a snapshot when the publisher restarted | It could die in the middle of a round | It starts a last round when told to stop |
+| 11 to 13 s to a snapshot during a switch | Live seals queued behind replays for the threads, and every read went to one ingest node | Catching up has threads of its own, and reads from the other two |
+| 16 s to recover from the loss of a majority | The first owner to get going was given the other's regions, and three were adopted | Owners get their patience anew after an outage |
+| After the power cut, calls failed for 16 s, in two waves | The served map was read only once the store had named it. One thread staged. Then came a snapshot every 2 s, each to date more regions, and quick nodes raised floors past the rest | The newest map is read at start, a node that is behind stages on all threads, and only one round comes early |
+
+| Seconds | Before | After | After, with the busy loops |
+|---|---|---|---|
+| Oldest answer in the rolling restart | 12.7, and 21 before the first change | 11.9 | 9.3 |
+| Oldest answer in the switch | 13.7 | 8.1 | 9.2 |
+| From the majority's return until ages are normal | 16 | 8 | 8 |
+| From the start of the processes until the load's last failure | 16 | 7 | 5 |
+
+"Before" already had the first and fourth changes and the [client's](floors-and-retries.md), and "after" lacked the second
+and third. We never saw the audit's 53 s again. The retry storm and the floors both feed on slowness, so they are the likely
+causes.
+
+Not built: a controller that names the snapshot for all nodes to stage. It would keep them in step at any pace of snapshots,
+but staging would then wait for the controller.
 
 ## Wrong guesses
 
