@@ -18,8 +18,8 @@ batch carries a jam that nothing else reports. Under the simulator's traffic, pa
 | 24, likewise | 91% | 72% |
 
 Those are about 50 sites a row on a map of 200 k segments. With ten sites to an area, a batch that counts showed at three
-or more in over 1,400 areas of the first run, and in three areas at none, and the line was drawn at two. It is now at
-three, as [below](#a-review-of-those-changes).
+or more in over 1,400 areas of the first run, and in three areas at none, and the line was drawn at two. It then went to
+[three](#a-review-of-those-changes), and is now at [four of twenty](#jams-that-wait-out-an-outage).
 
 ## What it found
 
@@ -91,3 +91,38 @@ points. Only 6 of 211 early floors had to wait over 20 ms, as so small a map is 
 
 Two pages say that a target on a closed road gets no route. From a point behind it on the same segment it does get a
 time, as the formula in the API's page has it. The audit holds that pair to the formula.
+
+## Jams that wait out an outage
+
+Under the mission load, a batch showed in only one of its areas in each of two runs. Both were acknowledged just before
+an outage, and looked at 37 and 55 s later. The rule was wrong: by then passing cars have cleared half of the sites, with
+or without a fault.
+
+These runs were on one machine, with 2 M segments and 600,000 simulated drivers. Each area had a batch of its own, and the
+faults began within 8 s of the pushes. With ten sites to an area, on any road:
+
+| Fault | Areas | Sites showing after 35 s | 45 s | 55 s | Areas under three sites after 35 s | 45 s | 55 s |
+|---|---|---|---|---|---|---|---|
+| None | 120 | 68% | 61% | 55% | 1 | 2 | 9 |
+| None, with 16 drivers at a site and not 8 | 120 | 66% | 58% | 52% | 1 | 4 | 10 |
+| All ingest and traffic nodes killed for 18 s | 240 | 67% | 59% | 50% | 1 | 11 | 35 |
+
+So a restored owner shows as much as an undisturbed one at 35 and 45 s. At 55 s it shows a few points less. That was not
+traced; an inherited jam lasts 45 s, and a replay rebuilds each witness from two fixes.
+
+More witnesses do not help, as two passers void them all. The road does: with no fault, sites that took 3 to 4 s for 20 m
+showed in 81% of cases after 55 s, and those that took 1.5 to 2.5 s in 42%. So an area now has twenty such slow sites,
+and four must show. The window is still 60 s.
+
+| Fault, for 45 s | Batch | Areas | Sites showing after 55 s | After 59 s |
+|---|---|---|---|---|
+| Two of three ingest nodes frozen, and the traffic nodes killed | Pushed | 42 | 9 to 20 | 8 to 20 |
+| | Not pushed | 21 | 0 | 0 |
+| All ingest and traffic nodes killed | Pushed | 34 | 8 to 19 | 7 to 19 |
+| | Not pushed | 17 | 0 | 0 |
+
+The first run searched for sites a fifth as long, and took two and not three from each tour.
+
+Such sites are scarcer. A search takes about 0.09 s of the recorder's processor time, and 51 of 86 in a row found an area
+on this map. A record of 12 s judged 5 jams. A small map, or a region with few back streets, gets fewer jams than before.
+The new sites have not been tried at 20 M segments.

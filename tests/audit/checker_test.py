@@ -182,7 +182,7 @@ PLANTED = {
     "a_batch_counts_in_all_its_areas": lambda s: s.set_times(1000, "jam covering 1"),
     "pushes_reject_the_bad_probes_and_no_other": lambda s: s.calls["jam"].reply.update(accepted=8),
     "acknowledged_jams_reach_answers": lambda s: s.set_times(1000, *COVERING),
-    "refused_batches_are_not_stored": lambda s: s.jam_sites(3, "refused after 0"),
+    "refused_batches_are_not_stored": lambda s: s.jam_sites(4, "refused after 0"),
     "covered_batches_stay_covered": lambda s: s.calls["receipt again"].reply.clear(),
     "batches_are_in_a_snapshot_within_two_minutes": lambda s: s.delay(115, "receipt", "receipt again"),
     "answers_follow_within_two_minutes": lambda s: s.delay(115, *COVERING),

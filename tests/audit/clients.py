@@ -10,9 +10,9 @@ from caller import Caller, left_nodes
 from library_caller import LibraryCaller
 from osrm import SERVICES
 from record import LIBRARY, NO_ROUTE, Call, Log, read_present_nodes
-from roads import Claims, find_stretches, near, points_of, trips_along, try_passage
+from roads import Claims, find_jam_sites, near, points_of, random_region, trips_along, try_passage, try_stretch
 
-JAM_SITES = 10
+JAM_SITES = 20
 JAM_WITNESSES = 8
 # Longer than the two minutes in which a batch must show, with room for an outage.
 JAM_WATCH_S = 240
@@ -100,8 +100,10 @@ class Clients:
 
     def _stretch(self, scout):
         for _ in range(1000):
-            if stretches := find_stretches(scout, self._regions, 1, Claims()):
-                return stretches[0]
+            centre, metres = random_region(scout, self._regions)
+            for _ in range(20):
+                if stretch := try_stretch(scout, centre, metres):
+                    return stretch
             time.sleep(0.1)
         raise RuntimeError("the cluster gives no routes to find roads by")
 
@@ -233,7 +235,7 @@ class Clients:
         A receipt could be covered though its batch was lost. A jam in the answers cannot.
         """
         with self._caller(f"scout-{caller.name}", recorded=False) as scout:
-            areas = [find_stretches(scout, self._regions, JAM_SITES, self._claims) for _ in range(2)]
+            areas = [find_jam_sites(scout, self._regions, JAM_SITES, self._claims) for _ in range(2)]
 
         def look(area, floor=None):
             request = {**trips_along(areas[area]), "minSnapshot": floor or "0"}

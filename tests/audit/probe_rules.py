@@ -6,9 +6,9 @@ from rule import case, rule
 FRESH_S = 120
 # Planted cars creep at 1 m/s, which takes ten or more times as long as the traffic around them.
 JAM_FACTOR = 4
-# Passing cars rightly clear some sites, and other traffic may jam one or two. So three of an area's ten are proof that
-# a batch counts, whether it was acknowledged or refused.
-SITES_TO_SHOW = 3
+# Passing cars rightly clear some sites, and other traffic may jam one or two. So four of an area's twenty are proof
+# that a batch counts, whether it was acknowledged or refused.
+SITES_TO_SHOW = 4
 # The traffic model forgets a jam that nobody has reported for about a minute.
 JAM_MEMORY_S = 60
 

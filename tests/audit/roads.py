@@ -11,6 +11,8 @@ STRETCH_M = 80
 CLOSED_STRETCH_M = 40
 # A road that takes longer for 20 m is too slow already for a planted jam to stand out.
 FLOWING_MS = 4000
+# One that takes less is seldom a back street, and the cars that get through it soon clear a planted jam.
+QUIET_MS = 3000
 
 
 def points_of(request):
@@ -72,12 +74,13 @@ def trips_along(stretches):
     return {"sources": [each.at(-10) for each in stretches], "targets": [each.at(10) for each in stretches]}
 
 
-def flows_on_one_segment(reply):
-    starts, ends = (reply[side][0].get("positions", []) for side in ("sourcePositions", "targetPositions"))
+def flows_on_one_segment(reply, site=0, least_ms=1):
+    starts, ends = (reply[side][site].get("positions", []) for side in ("sourcePositions", "targetPositions"))
     is_one_segment = len(starts) == len(ends) == 1 and starts[0].get("segment") == ends[0].get("segment")
     # A point in a tunnel may be placed on a street beside it, and then no override can be set there.
-    is_placed_there = reply["sourcePositions"][0].get("distanceM", 0) < 1
-    return is_one_segment and is_placed_there and 0 < reply["durationsMs"][0] < FLOWING_MS
+    is_placed_there = reply["sourcePositions"][site].get("distanceM", 0) < 1
+    along_ms = reply["durationsMs"][site * (len(reply["targetPositions"]) + 1)]
+    return is_one_segment and is_placed_there and least_ms <= along_ms < FLOWING_MS
 
 
 def try_stretch(caller, centre, metres):
@@ -85,13 +88,23 @@ def try_stretch(caller, centre, metres):
     start = near(caller.random, centre, metres)
     route = caller.call("Route", {"points": [start, near(caller.random, start, 700)]})
     corners = decode_polyline(route.reply.get("polyline", ""))
-    # A route starts on a side street more often than not, and there no passing car calls a planted jam into doubt.
     pieces = (Stretch(start, end) for start, end in zip(corners, corners[1:]))
     stretch = next((piece for piece in pieces if piece.metres >= STRETCH_M), None)
     if stretch is None:
         return None
     placed = caller.call("Matrix", {**trips_along([stretch]), "withPositions": True})
     return stretch if placed.ok and flows_on_one_segment(placed.reply) else None
+
+
+def try_quiet_stretches(caller, centre, metres):
+    """The stretches of back street on a short tour that starts within `metres` of `centre`."""
+    start = near(caller.random, centre, metres)
+    tour = caller.call("Route", {"points": [near(caller.random, start, 500) for _ in range(5)]})
+    corners = decode_polyline(tour.reply.get("polyline", ""))
+    pieces = [piece for piece in dict.fromkeys(map(Stretch, corners, corners[1:])) if piece.metres >= STRETCH_M][:25]
+    if not pieces or not (placed := caller.call("Matrix", {**trips_along(pieces), "withPositions": True})).ok:
+        return []
+    return [piece for site, piece in enumerate(pieces) if flows_on_one_segment(placed.reply, site, QUIET_MS)]
 
 
 @dataclass(frozen=True)
@@ -157,16 +170,22 @@ class Claims:
         )
 
 
-def find_stretches(caller, regions, count, claims):
-    """`count` stretches near each other in a random region, or None if they are not found soon."""
+def random_region(caller, regions):
+    """Its middle, and about its radius in metres."""
     region = caller.random.choices(regions, [region["segments"] for region in regions])[0]
-    centre, metres, found = region, 8 * math.sqrt(region["segments"]), set()
+    return region, 8 * math.sqrt(region["segments"])
+
+
+def find_jam_sites(caller, regions, count, claims):
+    """`count` quiet stretches near each other in a random region, or None if they are not found soon."""
+    (centre, metres), found = random_region(caller, regions), set()
     for _ in range(20 * count):
-        stretch = try_stretch(caller, centre, metres)
-        if stretch and claims.take(stretch, caller.name):
-            if not found:
-                centre, metres = stretch.at(0), 2500
-            found.add(stretch)
-        if len(found) == count:
-            return list(found)
+        # Neighbours share their traffic, and would be cleared together.
+        for stretch in try_quiet_stretches(caller, centre, metres)[:3]:
+            if claims.take(stretch, caller.name):
+                if not found:
+                    centre, metres = stretch.at(0), 2500
+                found.add(stretch)
+            if len(found) == count:
+                return list(found)
     return None
