@@ -1,6 +1,7 @@
 #include "client/peers.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace kestrel::client {
 
@@ -8,6 +9,8 @@ namespace {
 
 // Asking another node for a piece of a call takes about as long as waiting behind this many calls.
 constexpr double kCostOfHelp = 16;
+// A node whose threads are all busy counts as having this many more calls in flight.
+constexpr double kCostOfFullLoad = 8;
 
 }  // namespace
 
@@ -91,13 +94,16 @@ Peer* Peers::best_of_two(const List& candidates, const Past& past, Instant now, 
   // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
   // keeps every client from flocking to the node that last reported least.
   const auto cost = [&](const Peer& peer) {
-    return (peer.health.is_shunned(now) ? 1e9 : 0) + peer.in_flight + 2 * peer.load + random_.uniform(0, 0.5);
+    return (peer.health.is_shunned(now) ? 1e9 : 0) + peer.in_flight + kCostOfFullLoad * peer.load + random_.uniform(0, 0.5);
   };
   Peer* best = nullptr;
   double best_cost = 0;
   int healthy = 0;
   size_t at = random_.below(candidates.size());
-  for (size_t seen = 0; seen < candidates.size() && healthy < 2; ++seen, at = (at + 1) % candidates.size()) {
+  // With steps of one, a node would only ever be compared with its neighbours in the list.
+  size_t step = 1 + random_.below(candidates.size());
+  while (std::gcd(step, candidates.size()) != 1) ++step;
+  for (size_t seen = 0; seen < candidates.size() && healthy < 2; ++seen, at = (at + step) % candidates.size()) {
     Peer* peer = candidates[at];
     if (std::ranges::count(past.tried, peer) > 0 || !peer->health.takes(!past.was_sent, now)) continue;
     const bool needs_help = also.valid() && !std::ranges::binary_search(peer->regions, also);

@@ -58,5 +58,21 @@ TEST_F(Streaks, StillSpreadOneClientsCallsEvenly) {
   for (const auto& [peer, count] : calls) EXPECT_NEAR(count, 10'000, 1'500) << peer->url;
 }
 
+TEST(Choice, SparesBusyNodesThatAreNeighboursInTheView) {
+  std::vector<std::string> urls;
+  for (char name = 'a'; name < 'q'; ++name) urls.push_back(std::string{"http://"} + name + ":1");
+  cluster::ViewSource views;
+  views.publish(test::query_view(urls, {{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}}));
+  Peers peers{views, {}, 1};
+  const auto choose = [&] { return peers.choose(Destination::near(RegionId{0}), {}, Instant{} + 1h); };
+  const auto is_busy = [](const Peer* peer) { return peer->url < "http://e"; };
+  for (int call = 0; call < 1'000; ++call) {
+    if (Peer* peer = choose(); is_busy(peer)) peer->load = 0.3;
+  }
+  int to_busy = 0;
+  for (int call = 0; call < 10'000; ++call) to_busy += static_cast<int>(is_busy(choose()));
+  EXPECT_LT(to_busy, 1'000);
+}
+
 }  // namespace
 }  // namespace kestrel::client
