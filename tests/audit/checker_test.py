@@ -314,6 +314,15 @@ class CheckerTest(unittest.TestCase):
                 story.record.truths.append(Truth(witness.id, [least_ms]))
                 self.assertEqual("connected_places_have_routes" not in story.broken_rules(), is_excused)
 
+    def test_no_way_under_one_snapshot_excuses_no_call_under_another(self):
+        far = [{"lon": 0.1, "lat": 0}]
+        witness = (story := Story()).calls["witness"]
+        witness.request.update(sources=far, targets=far)
+        story.record.truths.append(Truth(witness.id, [-1]))
+        again = story.call("cut off again", 373, "Route", {"points": far * 2}, {}, code="not_found")
+        story.answer("witness again", 374, 370, [-1], witness.request, noRoute=again.id)
+        self.assertIn("connected_places_have_routes", story.broken_rules())
+
     def test_each_clause_of_the_snapping_rule_is_held(self):
         allowed, complete = "positions_are_on_a_road_that_scores_least", "points_get_all_their_positions"
 

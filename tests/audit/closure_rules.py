@@ -19,30 +19,22 @@ def closed_looks(closure):
     return {look.snapshot: look for look in closure.looks if closure.shows_in(look) and closure.is_on_map(look)}
 
 
-def ends_on_map(witness):
-    reply = witness.reply
-    return repr([reply["snapshot"].get("map"), reply.get("sourcePositions"), reply.get("targetPositions")])
-
-
 def cut_off_calls(record):
     """The calls that rightly got no route: a matrix asked next had no time either, and either a road nearby was closed,
-    or Dijkstra finds no way between the same positions of that map with none closed nearby.
+    or Dijkstra finds no way under that matrix's snapshot.
 
     That matrix names its snapshot, as an error does not, and is recomputed like any other.
     """
     calls, all_closures, cut_off = {call.id: call for call in record.calls}, closures(record), set()
     no_way = {truth.call for truth in record.truths if truth.durations_ms == [-1]}
-    far_from_closures = {}
     for call_id, (witness,) in record.grouped("noRoute").items():
         ends = [(point["lon"], point["lat"]) for point in points_of(witness.request)]
         if witness.ok and durations_ms(witness) == [-1] and not witness.reply.get("unplaced"):
             nearby = [one for one in all_closures if any(Stretch(one.place, end).metres < CUT_OFF_M for end in ends)]
-            if any(closure.may_hold(calls[call_id], witness.snapshot) for closure in nearby):
+            is_apart = not nearby and witness.id in no_way
+            if is_apart or any(closure.may_hold(calls[call_id], witness.snapshot) for closure in nearby):
                 cut_off.add(call_id)
-            elif not nearby:
-                far_from_closures[call_id] = witness
-    apart = {ends_on_map(witness) for witness in far_from_closures.values() if witness.id in no_way}
-    return cut_off | {call_id for call_id, witness in far_from_closures.items() if ends_on_map(witness) in apart}
+    return cut_off
 
 
 @rule("exact")
