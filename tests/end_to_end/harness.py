@@ -98,7 +98,8 @@ class ClusterTest(unittest.TestCase):
 
         data = cls.folder / "cluster"
         cls.port = free_ports()
-        words = ["up", "--map", cls.map, "--data", data, "--query", 4, "--traffic", cls.traffic_nodes, "--port", cls.port]
+        size = ["--query", 4, "--traffic", cls.traffic_nodes]
+        words = ["up", "--map", cls.map, "--data", data, *size, "--port", cls.port]
         up = subprocess.Popen(command(*words, *(["--", *cls.node_flags] if cls.node_flags else [])))
         cls.addClassCleanup(stop, up)
         wait_for("the cluster", lambda: (data / "cluster.json").exists() or up.poll() is not None)
