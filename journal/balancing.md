@@ -24,6 +24,20 @@ or 20 s in turn on one cluster; each figure is one run. The hosts were shared, a
 Streaks of 10 to 30 ms with a lead of 8 were chosen. They gain about 15% of throughput and nearly half of the p99. On four
 nodes, where calls share packets anyway, they gain 4%.
 
+## Nodes on slower machines
+
+In the hot-region case the busiest node was sometimes over 1.3 times the mean, and always one of the same few. Sixteen nodes
+at 1.2 times the mission's load; each figure is a run's worst window of 10 s, from 10 s after each change.
+
+| Choice of replica | Busiest over mean |
+|---|---|
+| Two neighbours in the view; a fully busy node counts as 2 more calls in flight | 1.26, 1.33, 1.26 |
+| The same, and it counts as 8 | 1.23, 1.28 |
+| Any two, and 8 (chosen) | 1.22, 1.27, 1.24 |
+
+The gain is small in the worst window, and clearer once things have settled, where 1.11 to 1.16 is usual. We had taken the
+next node in the list for a second random one, but a node was then only ever compared with its two neighbours.
+
 ## Wrong guesses
 
 - We expected fixed subsets to win, since they leave a node the fewest connections. But packets are shared only by calls

@@ -71,8 +71,9 @@ The test of express threads had opened its connection before it blocked the othe
 
 ## What is left of 80%
 
-Four nodes of two cores answer about 96,000 calls a second in a closed loop. Offered 203,000 they serve 73,000 to 85,000.
-Every matching call is among those, so in travel times it is 1.6 times the capacity.
+Four nodes of two cores answer about 96,000 calls a second in a closed loop. Offered twice that they serve 67,000 to 85,000.
+Every matching call is among those, at twice its usual rate and in packets of its own, so in travel times it is 1.6 times the
+capacity. That is the limit: trips and routes get what matching calls leave.
 
 | Tried | Result |
 |---|---|
@@ -83,7 +84,8 @@ Every matching call is among those, so in travel times it is 1.6 times the capac
 Ten seconds after each overload, the calls served fell from 69,000 to 57,000 a second. Clients had held the hot region's
 calls back, so it looked quiet and lost its fourth replica. Afterwards a saturated node had to load it again, fell behind
 with its other regions, and left the rotation. We first moved the building of layouts off the staging thread, which was
-not enough: the first touch of the costs' pages took as long.
+not enough: the node still spent seconds in the kernel, most likely on fresh pages. Keeping the replica ended the dip in two
+runs of two. Those runs served 75% of the capacity, against 81% in the two before, on hosts that varied by as much.
 
 Even at 70% of the capacity these nodes refuse a few percent. Each stages three quarters of the map every 5 s, and the
 host stops a two-core machine for 15 to 20 ms at a time while both cores and its network are busy.
