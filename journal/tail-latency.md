@@ -75,6 +75,9 @@ We counted before building the floors. A trip's climbs read 67,000 words. One bo
 and sixteen 19,000, and an oracle 17,000. A bound for each cache line, read best first, would leave 11,000, but at a second
 dependent miss in every cell.
 
+Of 17.4 busy threads at commit 3370c63, trips and routes took 10.6, matching calls 1.4, staging 1.0, traffic 2.2, and ingest
+with etcd 2.2.
+
 ## On separate machines again
 
 Every few seconds the load tool was 3 to 13 ms late at p99, and the matching p99 rose with it. The cause was `verify` on
