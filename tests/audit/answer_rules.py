@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import re
 
 from record import CONNECT_QUERIES
 from roads import Stretch, decode_polyline
@@ -72,13 +73,22 @@ def routes_can_be_driven_in_their_time(record, _):
             yield case([truth.path_ms] == durations_ms(call), call.sent, call, "has a path of", truth.path_ms, "ms")
 
 
+def outgrew_budget(export, age_s):
+    """Whether the snapshot was trimmed with all older ones, as every ingest node had warned of for one of its age."""
+    oldest = re.search(r"the oldest that is kept is (\d+)", export.error)
+    limits = [re.match(r"snapshots over (\d+) s old may no longer be exportable", text) for text in export.warnings]
+    all_warn = bool(limits) and all(limit and int(limit[1]) <= age_s for limit in limits)
+    return all_warn and bool(oldest) and int(oldest[1]) > export.snapshot
+
+
 @rule("exact")
 def snapshots_stay_exportable(record, timeline):
     seen = first_seen(record)
     for export in record.exports:
         is_kept = export.end < seen[export.snapshot] + HISTORY_S - UNSEEN_S
         if is_kept and timeline.must_answer(export.node, export.begin, export.end):
-            yield case(not export.error, export.begin, export)
+            age_s = export.end - seen[export.snapshot]
+            yield case(not export.error or outgrew_budget(export, age_s), export.begin, export)
 
 
 @rule("one meaning")

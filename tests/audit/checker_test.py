@@ -323,6 +323,22 @@ class CheckerTest(unittest.TestCase):
         story.answer("witness again", 374, 370, [-1], witness.request, noRoute=again.id)
         self.assertIn("connected_places_have_routes", story.broken_rules())
 
+    def test_a_lost_export_is_excused_only_by_a_budget_that_every_ingest_node_warns_of(self):
+        trimmed, warning = (
+            "no snapshot; the oldest that is kept is 9999",
+            "snapshots over {} s old may no longer be exportable",
+        )
+        for error, warnings, is_excused in [
+            (trimmed, [warning.format(1)] * 3, True),
+            (trimmed, [warning.format(1), "", warning.format(1)], False),
+            (trimmed, [warning.format(800)] * 3, False),
+            (trimmed, [], False),
+            ("the blob is damaged", [warning.format(1)] * 3, False),
+        ]:
+            with self.subTest(error=error, warnings=warnings):
+                edit((story := Story()).record.exports[-1], digest="", error=error, warnings=warnings)
+                self.assertEqual("snapshots_stay_exportable" not in story.broken_rules(), is_excused)
+
     def test_each_clause_of_the_snapping_rule_is_held(self):
         allowed, complete = "positions_are_on_a_road_that_scores_least", "points_get_all_their_positions"
 

@@ -116,6 +116,7 @@ class Recomputer:
         with tempfile.TemporaryDirectory(dir=self._options.scratch) as folder:
             export.error = self._export(naming, node["url"], folder)
             export.end = time.time()
+            export.warnings = self._ingest_warnings(node["url"]) if export.error else []
             if not export.error:
                 export.digest, export.enterable, truths = solve(self._options.dijkstra, folder, calls)
                 for truth in truths:
@@ -127,6 +128,11 @@ class Recomputer:
             elif calls and naming.received > time.time() - REPEAT_WITHIN_S:
                 self._waiting.setdefault(naming.snapshot, []).extend(calls)
         return not export.error
+
+    def _ingest_warnings(self, url):
+        done = subprocess.run([self._options.kestrel, "status", "--url", url, "--json"], capture_output=True)
+        nodes = [entry for entry in json.loads(done.stdout or "{}").get("nodes", []) if entry.get("alive")]
+        return [entry.get("report", {}).get("warning", "") for entry in nodes if entry["node"]["role"] == "INGEST"]
 
     def _export(self, naming, url, folder):
         """The error, or "" if it worked."""

@@ -97,6 +97,8 @@ class Export:
     error: str = ""
     # How many segments some turn leads onto.
     enterable: int = 0
+    # After an error: each ingest node's warning in `kestrel status`.
+    warnings: list = field(default_factory=list)
 
 
 @dataclass
