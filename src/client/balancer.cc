@@ -149,6 +149,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   --call->in_flight;
   const Instant now = scope_.now();
   peer.health.note(health_after(reply), now);
+  if (reply && reply->status == 429 && call->destination.role == cluster::pb::INGEST) peer.health.note_no_room(now);
   if (!call->done) return;
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);

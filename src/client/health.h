@@ -25,7 +25,11 @@ class Health {
     if (outcome != Outcome::kTimedOut) failures_ = outcome == Outcome::kAnswered ? 0 : failures_ + 1;
   }
 
-  // Whether others should go first.
+  // It has refused work that any other node could do, and may be alone in that, as with a slow disk.
+  void note_no_room(Instant now) { short_of_room_until_ = now + kShunTime; }
+  bool is_short_of_room(Instant now) const { return now < short_of_room_until_; }
+
+  // Whether others should go first, even by a detour.
   bool is_shunned(Instant now) const { return now < shunned_until_; }
   // A node that can be heard takes every call's first attempt, as it may have failed only others' floors or regions.
   bool takes(bool is_first_attempt, Instant now) const {
@@ -39,6 +43,7 @@ class Health {
   uint64_t failures_ = 0;  // In a row.
   Instant last_sent_;
   Instant shunned_until_;
+  Instant short_of_room_until_;
 };
 
 }  // namespace kestrel::client

@@ -94,8 +94,8 @@ Peer* Peers::best_of_two(const List& candidates, const Past& past, Instant now, 
   // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
   // keeps every client from flocking to the node that last reported least.
   const auto cost = [&](const Peer& peer) {
-    return (peer.health.is_shunned(now) ? 1e9 : 0) + peer.in_flight + kCostOfFullLoad * peer.load +
-           random_.uniform(0, 0.5);
+    const double trouble = peer.health.is_shunned(now) ? 1e9 : peer.health.is_short_of_room(now) ? 1e6 : 0;
+    return trouble + peer.in_flight + kCostOfFullLoad * peer.load + random_.uniform(0, 0.5);
   };
   Peer* best = nullptr;
   double best_cost = 0;

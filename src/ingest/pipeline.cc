@@ -54,7 +54,7 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
     report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);
   if (status->history_cut_to) {
     report.set_warning(fmt::format(
-        "only the last {:.0f} s of snapshots can be exported; free some disk space, or raise --snapshot-disk",
+        "snapshots over {:.0f} s old may no longer be exportable; free some disk space, or raise --snapshot-disk",
         to_seconds(*status->history_cut_to)));
   }
   if (!status->counts || !status->hears_majority) report.set_problem(status->state);

@@ -46,7 +46,7 @@ class TroubledNodes : public testing::Test {
     }
     views.publish(test::query_view(urls, {{0, 1, 2}, {3}}));
     client = &world.add_machine("http://client:1", [&](Machine& machine) {
-      return std::make_shared<Balancer>(machine, views, Seeds{.query = {urls.back()}});
+      return std::make_shared<Balancer>(machine, views, Seeds{{urls.back()}, {urls.begin(), urls.begin() + 3}});
     });
     world.run_for(1ms);
   }
@@ -126,6 +126,18 @@ TEST_F(TroubledNodes, AMatchingCallOutlastsAMomentInWhichEveryReplicaRefuses) {
   for (Node& node : nodes) node.failure.reset();
   world.run_for(kDeadline);
   EXPECT_EQ(matching.answered, 1);
+}
+
+TEST_F(TroubledNodes, OneIngestNodeThatRefusesCostsNoBatch) {
+  nodes[0].failure = Error{Code::kResourceExhausted, "slow disk", 200ms};
+  Tally pushes;
+  for (int batch = 0; batch < 10'000; ++batch, world.run_for(1ms)) {
+    client->program<Balancer>()->call(
+        Destination::ingest(), kMatrix, {}, Effort::bulk(client->now() + 10s),
+        [&](const auto& reply) { pushes.answered += static_cast<int>(reply.has_value()); });
+  }
+  world.run_for(1s);
+  EXPECT_EQ(pushes.answered, 10'000);
 }
 
 TEST_F(TroubledNodes, NodesThatAreStartingGetLittleMoreThanTheLoadAndServeAtOnce) {

@@ -45,6 +45,9 @@ TEST_F(TrackerTest, ANewOwnerReplaysHalfAMinuteAndItsCoverageNeverFalls) {
     if (second % 5 == 0) seal = tracker_.draft(kStartMs + static_cast<int64_t>(second) * 1000).seal;
   }
   EXPECT_EQ(store::Coverage{seal.replay_from()}, up_to(70));
+  EXPECT_EQ(store::Coverage{start_at(seal, seal.made_unix_ms() + 12'000).replay_from()}, up_to(70));
+  EXPECT_EQ(store::Coverage{start_at(seal, seal.made_unix_ms() + 25'000).replay_from()},
+            store::Coverage{seal.coverage()});
 
   Tracker next{town_.map(), RegionId{0}, 1, seal};
   take(next, 71);

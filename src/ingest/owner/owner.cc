@@ -32,7 +32,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
     : shop_(shop),
       map_(std::move(map)),
       region_(first.request().region()),
-      reader_(shop.loop, shop.lanes, region_, first.request().previous()),
+      reader_(shop.loop, shop.lanes, region_, start_at(first.request().previous(), first.request().unix_ms())),
       sealer_(std::make_shared<Sealer>(map_, region_)),
       calendar_offset_ms_(calendar_offset_ms(first)),
       last_report_(shop.loop.now()),
@@ -92,8 +92,8 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
   Result<std::vector<StoredEstimate>> stored = co_await fetch_estimates(shop_.store, sources_for(first));
   if (!stored && (inherits || is_silence(stored.error().code))) co_return error_of(stored);
 
-  auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(), start = first.previous(),
-              stored = std::move(stored)] {
+  auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(),
+              start = start_at(first.previous(), first.unix_ms()), stored = std::move(stored)] {
     auto tracker = std::make_shared<Tracker>(map, region, threads, start);
     if (stored && stored->empty()) return tracker;
     const Result<> restored =

@@ -11,6 +11,7 @@ namespace {
 // them, it settles for the time in which nearly all drivers send two.
 constexpr int64_t kReplayMs = 30'000;
 constexpr int64_t kShortReplayMs = 8'000;
+constexpr int64_t kReplayWithinMs = 20'000;
 constexpr uint64_t kManyFixes = 500'000;
 constexpr uint64_t kManyBatches = 10'000;
 // A replay is cheapest in one piece, since only each driver's last fixes are matched.
@@ -27,6 +28,13 @@ uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& 
 }
 
 }  // namespace
+
+snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
+  if (seal.made_unix_ms() != 0 && unix_ms - seal.made_unix_ms() > kReplayWithinMs) {
+    *seal.mutable_replay_from() = seal.coverage();
+  }
+  return seal;
+}
 
 Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start)
     : map_(map),

@@ -19,6 +19,10 @@ struct Draft {
   std::optional<Instant> complete_as_of;
 };
 
+// Where a new owner starts from `seal`. If that is old it replays nothing: tracks from before so long a gap help no
+// match, and would delay the recovery from an outage.
+snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms);
+
 // Feeds one region's reads to the matcher, and keeps track of what its speeds cover. It does no I/O and reads no
 // clock. Use it from one thread at a time.
 class Tracker {
