@@ -13,6 +13,9 @@ CLOCK_SLACK_S = 0.05
 HISTORY_S = 15 * 60
 # A snapshot may have been published this long before any answer named it.
 UNSEEN_S = 60
+# With less free space than this, an ingest node may drop all but its newest few snapshots.
+SHORT_BYTES = 1536 << 20
+ALWAYS_KEPT = 3
 
 
 def durations_ms(call):
@@ -73,12 +76,19 @@ def routes_can_be_driven_in_their_time(record, _):
             yield case([truth.path_ms] == durations_ms(call), call.sent, call, "has a path of", truth.path_ms, "ms")
 
 
-def outgrew_budget(export, age_s):
-    """Whether the snapshot was trimmed with all older ones, as every ingest node had warned of for one of its age."""
+def outgrew_budget(record, export, seen, members):
+    """Whether the snapshot was trimmed with all older ones by ingest nodes that were short of space, and said so.
+
+    A node that trims for no reason may warn too, so each disk must have been measured as short in the snapshot's life.
+    """
+    since = seen[export.snapshot]
     oldest = re.search(r"the oldest that is kept is (\d+)", export.error)
+    newer = sum(snapshot > export.snapshot and instant <= export.end for snapshot, instant in seen.items())
     limits = [re.match(r"snapshots over (\d+) s old may no longer be exportable", text) for text in export.warnings]
-    all_warn = bool(limits) and all(limit and int(limit[1]) <= age_s for limit in limits)
-    return all_warn and bool(oldest) and int(oldest[1]) > export.snapshot
+    warning = sum(bool(limit) and int(limit[1]) <= export.end - since for limit in limits)
+    short = {disk.node for disk in record.disks if since <= disk.at <= export.end and disk.free < SHORT_BYTES}
+    is_trimmed = bool(oldest) and int(oldest[1]) > export.snapshot and newer >= ALWAYS_KEPT
+    return is_trimmed and warning == len(limits) >= len(members) and members <= short
 
 
 @rule("exact")
@@ -87,8 +97,8 @@ def snapshots_stay_exportable(record, timeline):
     for export in record.exports:
         is_kept = export.end < seen[export.snapshot] + HISTORY_S - UNSEEN_S
         if is_kept and timeline.must_answer(export.node, export.begin, export.end):
-            age_s = export.end - seen[export.snapshot]
-            yield case(not export.error or outgrew_budget(export, age_s), export.begin, export)
+            members = timeline.members(export.begin)
+            yield case(not export.error or outgrew_budget(record, export, seen, members), export.begin, export)
 
 
 @rule("one meaning")

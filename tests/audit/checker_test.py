@@ -3,7 +3,7 @@
 import unittest
 
 from checker import judge
-from record import LIBRARY, Call, Export, Fault, Record, Scores, Setup, Truth, Window
+from record import LIBRARY, Call, Disk, Export, Fault, Record, Scores, Setup, Truth, Window
 from snap_rules import Candidate
 from timeline import Timeline
 
@@ -323,21 +323,31 @@ class CheckerTest(unittest.TestCase):
         story.answer("witness again", 374, 370, [-1], witness.request, noRoute=again.id)
         self.assertIn("connected_places_have_routes", story.broken_rules())
 
-    def test_a_lost_export_is_excused_only_by_a_budget_that_every_ingest_node_warns_of(self):
-        trimmed, warning = (
-            "no snapshot; the oldest that is kept is 9999",
-            "snapshots over {} s old may no longer be exportable",
-        )
-        for error, warnings, is_excused in [
-            (trimmed, [warning.format(1)] * 3, True),
-            (trimmed, [warning.format(1), "", warning.format(1)], False),
-            (trimmed, [warning.format(800)] * 3, False),
-            (trimmed, [], False),
-            ("the blob is damaged", [warning.format(1)] * 3, False),
+    def test_a_lost_export_is_excused_only_if_every_ingest_node_is_short_of_space_and_warns(self):
+        warning = "snapshots over {} s old may no longer be exportable".format
+        short = [Disk(f"ingest-{n}", 200, 1 << 30) for n in range(3)]
+
+        def is_excused(error="the oldest that is kept is 95", warnings=(warning(200),) * 3, disks=short, snapshot=10):
+            (story := Story()).record.disks = disks
+            edit(story.record.exports[-1], snapshot=snapshot, begin=390, end=391, error=error, warnings=warnings)
+            return "snapshots_stay_exportable" not in story.broken_rules()
+
+        self.assertTrue(is_excused())
+        for change in [
+            {"error": "the blob is damaged"},
+            {"error": "the oldest that is kept is 9"},
+            {"error": "the oldest that is kept is 370", "snapshot": 350, "warnings": [warning(1)] * 3}
+            | {"disks": [Disk(disk.node, 380, 0) for disk in short]},
+            {"warnings": []},
+            {"warnings": [warning(200)] * 2},
+            {"warnings": [warning(200), "", warning(200)]},
+            {"warnings": [warning(800)] * 3},
+            {"disks": []},
+            {"disks": [*short[:2], Disk("ingest-2", 200, 2 << 30)]},
+            {"disks": [*short[:2], Disk("ingest-2", 5, 0), Disk("ingest-2", 395, 0)]},
         ]:
-            with self.subTest(error=error, warnings=warnings):
-                edit((story := Story()).record.exports[-1], digest="", error=error, warnings=warnings)
-                self.assertEqual("snapshots_stay_exportable" not in story.broken_rules(), is_excused)
+            with self.subTest(change):
+                self.assertFalse(is_excused(**change))
 
     def test_each_clause_of_the_snapping_rule_is_held(self):
         allowed, complete = "positions_are_on_a_road_that_scores_least", "points_get_all_their_positions"

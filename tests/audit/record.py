@@ -120,6 +120,15 @@ class Scores:
     candidates: list
 
 
+@dataclass
+class Disk:
+    """The bytes that were free for an ingest node's data, as measured on its machine and not by Kestrel."""
+
+    node: str
+    at: float
+    free: int
+
+
 class Log:
     """Appends entries of one type to their file. Threads may share it."""
 
@@ -198,6 +207,7 @@ class Record:
     truths: list
     windows: list
     scores: list = field(default_factory=list)
+    disks: list = field(default_factory=list)
 
     @staticmethod
     def load(folder, reports):
@@ -207,7 +217,7 @@ class Record:
         if not calls:
             raise SystemExit(f"{folder} holds no calls yet")
         windows = [window for path in reports for window in read_windows(path)]
-        return Record(read_setup(folder), calls, faults, exports, truths, windows, scores)
+        return Record(read_setup(folder), calls, faults, exports, truths, windows, scores, read(folder, Disk))
 
     def answers(self):
         return [call for call in self.calls if call.snapshot is not None]

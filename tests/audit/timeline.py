@@ -42,6 +42,13 @@ class Timeline:
     def must_answer(self, node, begin, end):
         return self.is_calm(begin, end) and node not in self.away(begin, end)
 
+    def members(self, instant):
+        members = self._first_members
+        for change in self._changes:
+            if change.end < instant:
+                members = members.union(change.joined).difference(change.left)
+        return members
+
     def has_majority(self, begin, end):
         """While the members change, it takes a majority of the old ones and of the new."""
         struck, in_force = self.struck(begin, end), [self._first_members]
