@@ -23,7 +23,8 @@ or more in over 1,400 areas of the first run, and in three areas at none, and th
 
 ## What it found
 
-No run gave a wrong time, a snapshot below a floor, or too low an age. All findings but two were about keeping up.
+No run gave a wrong time, a snapshot below a floor, or too low an age. All findings here but two were about keeping up.
+The [latest](#two-runs-for-030) are further down.
 
 | At | Finding | Cause | Mended in |
 |---|---|---|---|
@@ -35,9 +36,9 @@ No run gave a wrong time, a snapshot below a floor, or too low an age. All findi
 | b35af9d | After 40 s without a majority, the oldest region kept ageing for another 35 s | Owners gave up their regions while the store was down, and then all replayed at once | 9a40246: 12 s in one run, and 23 s in the next |
 | 044657f | One call of 117 M was refused in a rolling restart | A query node was ready before it held any region, so several were out at once | 309f0ad |
 | 309f0ad | Two calls whose floor was a snapshot only just committed failed, in a quiet switch and a rolling restart | They did not wait for replicas to stage it | 98b2c76 |
-| 309f0ad | After all machines lost power, calls failed for 53 s and were degraded for 62 s | Not found. The first answers came within 10 s, and then nodes were overloaded and probes backed up. Cold disks and the whole load at once are the suspects | Open |
-| 309f0ad | With an ingest node killed during a switch, 16 pushes to the other two timed out | Not found. Owners of both maps were replaying from those two | Open |
-| 98b2c76 | In a rolling upgrade from 309f0ad, two matching calls timed out, and a removed override stayed for 13 s | Not found for the calls. The road's region was 22 s old, as its owner had just restarted | Open |
+| 309f0ad | After all machines lost power, calls failed for 53 s and were degraded for 62 s | Not found. The first answers came within 10 s, and then nodes were overloaded and probes backed up. Cold disks and the whole load at once are the suspects | [Mostly](#two-runs-for-030): 10 s and 21 s at d411715 |
+| 309f0ad | With an ingest node killed during a switch, 16 pushes to the other two timed out | Not found. Owners of both maps were replaying from those two | [Not seen](#two-runs-for-030) at fddbbbb or d411715 |
+| 98b2c76 | In a rolling upgrade from 309f0ad, two matching calls timed out, and a removed override stayed for 13 s | Not found for the calls. The road's region was 22 s old, as its owner had just restarted | [Not seen](#two-runs-for-030) in the rolling restarts of fddbbbb or d411715. No upgrade was tried |
 
 A rehearsal of the same switch on one machine, at 2 M segments, had found nothing: loopback has no link to fill. With
 8f47387 alone a quiet switch took about 170 s, with a4b5977 87 s, and with 3eba204 29 s.
@@ -125,4 +126,45 @@ The first run searched for sites a fifth as long, and took two and not three fro
 
 Such sites are scarcer. A search takes about 0.09 s of the recorder's processor time, and 51 of 86 in a row found an area
 on this map. A record of 12 s judged 5 jams. A small map, or a region with few back streets, gets fewer jams than before.
-The new sites have not been tried at 20 M segments.
+At 20 M segments, two runs of 20 minutes judged 870 and 929 jams.
+
+## Two runs for 0.3.0
+
+Both had the same faults, timetable, load and seeds, and took 20 minutes and 180 M calls of the load. Before them,
+d708810, fa6a430, acffc89 and 72034ab had [worked on](takeover-under-load.md) the findings of 309f0ad and 98b2c76.
+Neither gave a wrong time. The first recorded 168,740 calls, and the second [169,129](../docs/audit.md#the-last-result).
+
+| Finding | At fddbbbb | At d411715 | State |
+|---|---|---|---|
+| An export failed in calm | 1 of 130, for a snapshot 666 s old after the power loss. Free space was not measured | 0 of 135. The history was again cut after the power loss, but no export met that. Each ingest disk was under 1.5 GiB for part of 25 s, and at least 1,064 MiB | Closed: it is the documented budget. Why the disks fill after a power loss was not traced |
+| `status` understated the history after a restart | "Only the last" so many seconds "can be exported" | It says "may no longer be", which is true. The figure is still about the time since the start: 40 s with 839 s kept, and 100 s with 368 s | No longer false, but of little use |
+| The last degraded answer after every node lost power | 19.8 s after the start | 21.0 s, so 26 calls broke `recovers`. Regions 8 and 11 had "no recent probes". Skipping the replay did not shorten it | **Open** |
+| One slow ingest disk failed batches of `simulate` | About 45%, for 18 s | None. The slowest took 302 ms | Mended in d411715 |
+| A batch showed in one of its areas | 0 of 870 | 1 of 929 | **Open** |
+| With both traffic nodes killed, batches were refused for a backlog | None | 6,457, from about 15 s after the kill. The refusals said "region 8 has 46 s of probes to match", while no answer was over 22 s old | Allowed by `live`; not traced |
+
+The second run differed in one way. To compare `status` with the history, a loop asked each ingest node to export the
+cluster's first snapshot, which should have been gone. It was still there after the restart, so three exports of about
+4 s each ran during the recovery. They may have cost some of the 1.2 s.
+
+### The batch that showed in one area
+
+| Second | |
+|---|---|
+| 490 to 510 | Both traffic nodes are down. They then take their regions back |
+| 538.7 | `ingest-0` acknowledges the batch, with all 1,600 probes accepted |
+| 540.1 to 580.2 | `ingest-0` is killed, and `ingest-2` frozen |
+| 583.5 | `CheckReceipt` gives a snapshot of second 580.7. Under it, region 11 shows 20 of 20 sites, at 20.5 s each. Region 8 shows none: its sites take 3.0 to 3.3 s, as before the push |
+
+Passing cars do not explain it. The other 1,857 areas of this run showed at 11 sites or more, and so did both areas of a batch
+that was acknowledged 0.4 s later. The client stops at the first covering snapshot, so the record cannot tell a jam that was lost from
+one that came late. It also puts in doubt the [earlier verdict](#jams-that-wait-out-an-outage) that the rule was wrong:
+those two batches too were acknowledged just before an outage.
+
+### Reviews of changed rules
+
+| Change | Verdict | Since |
+|---|---|---|
+| 189eaf4: twenty sites on back streets | As strict as the promise | |
+| acffc89: Dijkstra may excuse a `not_found` | Looser: no way under one snapshot excused calls under any | b0869cd: each call needs its own snapshot's |
+| f20f336: a budget may excuse a lost export | Looser: the nodes' own warnings were enough, so a store that trimmed for no reason and said so would pass. A node that `status` did not list as alive was not asked, and the newest three snapshots had no protection | Every member must warn, its disk must have been measured as short, and three newer snapshots must have been seen. The second run did not need the exception |
