@@ -18,10 +18,14 @@ store::Coverage up_to(uint64_t second) {
 
 class TrackerTest : public testing::Test {
  protected:
-  void take(Tracker& tracker, uint64_t second, uint64_t behind_s = 0) const {
+  std::string part_at(uint64_t second) const {
     const int64_t received_ms = kStartMs + static_cast<int64_t>(second) * 1000;
     std::string part;
     traffic::pack_fix({.unix_ms = received_ms, .place = town_.place('A')}, received_ms, part);
+    return part;
+  }
+  void take(Tracker& tracker, uint64_t second, uint64_t behind_s = 0) const {
+    const std::string part = part_at(second);
     const uint64_t now_s = second + behind_s;
     store::RegionRead read{.items = {{up_to(second).ends().front(), part}}, .coverage = up_to(second)};
     read.horizon = {up_to(now_s), Instant{1s * now_s}};
@@ -53,6 +57,26 @@ TEST_F(TrackerTest, ANewOwnerReplaysHalfAMinuteAndItsCoverageNeverFalls) {
   take(next, 71);
   EXPECT_EQ(next.covered(), up_to(100));
   EXPECT_EQ(next.draft(kStartMs + 200'000).seal.fixes_unix_ms(), seal.fixes_unix_ms());
+}
+
+TEST_F(TrackerTest, ALateBatchAfterAnOutageDoesNotAgeTheEvidenceTwice) {
+  const auto evidence_after = [&](bool late_batch_leaves_more) {
+    traffic::Estimate known = tracker_.draft(kStartMs).estimate;
+    std::ranges::fill(known.evidence, 100);
+    snapshot::pb::Seal seal;
+    seal.set_made_unix_ms(kStartMs);
+    Tracker restored{town_.map(), RegionId{0}, 1, seal};
+    EXPECT_TRUE(restored.restore(known));
+    take(restored, 40);
+    const std::string part = part_at(1);
+    store::RegionRead late{.items = {{up_to(41).ends().front(), part}}, .coverage = up_to(41)};
+    late.more = late_batch_leaves_more;
+    restored.take({&late, 1}, kStartMs + 41'000);
+    take(restored, 42);
+    return restored.draft(kStartMs + 42'000).estimate.evidence;
+  };
+  EXPECT_GT(evidence_after(false).front(), 0);
+  EXPECT_EQ(evidence_after(true), evidence_after(false));
 }
 
 }  // namespace

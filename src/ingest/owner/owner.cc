@@ -91,6 +91,10 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
   if (!from) co_return error_of(from);
   Result<std::vector<StoredEstimate>> stored = co_await fetch_estimates(shop_.store, sources_for(first));
   if (!stored && (inherits || is_silence(stored.error().code))) co_return error_of(stored);
+  // A region's age is unknown until it has got as far as the logs reached at its first read. After an outage they grow
+  // fast, so that read does not wait for the restore.
+  const Result<> reading = co_await reader_.read(true);
+  if (!reading) co_return reading;
 
   auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(),
               start = start_at(first.previous(), first.unix_ms()), stored = std::move(stored)] {
@@ -104,7 +108,7 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
     return tracker;
   };
   tracker_ = co_await work(std::move(job));
-  co_return Result<>{};
+  co_return co_await reader_.read(can_seal());
 }
 
 net::Task<Result<>> Owner::match_next() {

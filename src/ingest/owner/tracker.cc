@@ -43,7 +43,8 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
       sealed_(start.coverage()),
       traffic_(map, region, {.threads = threads}),
       covered_(sealed_),
-      input_unix_ms_(start.made_unix_ms()) {
+      input_unix_ms_(start.made_unix_ms()),
+      matched_unix_ms_(input_unix_ms_) {
   checkpoints_.push_back({store::Coverage{start.replay_from()}});
 }
 
@@ -57,7 +58,8 @@ size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) 
 
   const store::RegionRead& last = reads.back();
   // Under a backlog, the matcher's present is the time that its input has reached.
-  if (!last.more) input_unix_ms_ = unix_ms;
+  // But a late batch does not take it back, or the same seconds would age the evidence twice.
+  input_unix_ms_ = last.more ? std::max(input_unix_ms_, std::min(matched_unix_ms_, unix_ms)) : unix_ms;
   const bool replay_goes_on = last.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
   if (!replay_goes_on) {
     if (fixes_queued_ > 0) advance();
@@ -89,6 +91,7 @@ size_t Tracker::add(const store::RegionRead::Item& item) {
 
 void Tracker::advance() {
   traffic_.advance(input_unix_ms_);
+  matched_unix_ms_ = input_unix_ms_;
   fixes_queued_ = 0;
 }
 

@@ -67,6 +67,8 @@ class Tracker {
 
   store::Coverage covered_;
   int64_t input_unix_ms_;
+  // The matcher's present when it last ran.
+  int64_t matched_unix_ms_;
   std::optional<Instant> complete_as_of_;
   // Where the logs ended at earlier reads, oldest first, as far as that is not yet covered.
   std::deque<store::Horizon> horizons_;
