@@ -49,5 +49,9 @@ next node in the list for a second random one, but a node was then only ever com
 
 ## What is left
 
+On quicker hosts, with one load machine for every four nodes, 16 nodes reached 74% of linear and 64 reached 58%, and 0.2.0 on
+the same machines 84% and 63% of its lower rate at four. Both answer as many calls at 64. The share mostly says how well one
+client's calls share packets on four nodes.
+
 A client still sends a packet for every two or three calls, because its calls fall in 33 regions that no one node holds.
 Only waiting would put more in a packet, and [a loop that waits](transport.md) lost.
