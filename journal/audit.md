@@ -24,7 +24,7 @@ or more in over 1,400 areas of the first run, and in three areas at none, and th
 ## What it found
 
 No run gave a wrong time, a snapshot below a floor, or too low an age. All findings here but two were about keeping up.
-The [latest](#two-runs-for-030) are further down.
+The [latest](#a-third-run-for-030) are further down.
 
 | At | Finding | Cause | Mended in |
 |---|---|---|---|
@@ -132,15 +132,15 @@ At 20 M segments, two runs of 20 minutes judged 870 and 929 jams.
 
 Both had the same faults, timetable, load and seeds, and took 20 minutes and 180 M calls of the load. Before them,
 d708810, fa6a430, acffc89 and 72034ab had [worked on](takeover-under-load.md) the findings of 309f0ad and 98b2c76.
-Neither gave a wrong time. The first recorded 168,740 calls, and the second [169,129](../docs/audit.md#the-last-result).
+Neither gave a wrong time. The first recorded 168,740 calls, and the second 169,129.
 
 | Finding | At fddbbbb | At d411715 | State |
 |---|---|---|---|
 | An export failed in calm | 1 of 130, for a snapshot 666 s old after the power loss. Free space was not measured | 0 of 135. The history was again cut after the power loss, but no export met that. Each ingest disk was under 1.5 GiB for part of 25 s, and at least 1,064 MiB | Closed: it is the documented budget. Why the disks fill after a power loss was not traced |
 | `status` understated the history after a restart | "Only the last" so many seconds "can be exported" | It says "may no longer be", which is true. The figure is still about the time since the start: 40 s with 839 s kept, and 100 s with 368 s | No longer false, but of little use |
-| The last degraded answer after every node lost power | 19.8 s after the start | 21.0 s, so 26 calls broke `recovers`. Regions 8 and 11 had "no recent probes". Skipping the replay did not shorten it | **Open** |
+| The last degraded answer after every node lost power | 19.8 s after the start | 21.0 s, so 26 calls broke `recovers`. Regions 8 and 11 had "no recent probes". Skipping the replay did not shorten it | [**Open**](#a-third-run-for-030) |
 | One slow ingest disk failed batches of `simulate` | About 45%, for 18 s | None. The slowest took 302 ms | Mended in d411715 |
-| A batch showed in one of its areas | 0 of 870 | 1 of 929 | **Open** |
+| A batch showed in one of its areas | 0 of 870 | 1 of 929 | [Not seen](#a-third-run-for-030) at c3d700b |
 | With both traffic nodes killed, batches were refused for a backlog | None | 6,457, from about 15 s after the kill. The refusals said "region 8 has 46 s of probes to match", while no answer was over 22 s old | Allowed by `live`; not traced |
 
 The second run differed in one way. To compare `status` with the history, a loop asked each ingest node to export the
@@ -168,3 +168,33 @@ those two batches too were acknowledged just before an outage.
 | 189eaf4: twenty sites on back streets | As strict as the promise | |
 | acffc89: Dijkstra may excuse a `not_found` | Looser: no way under one snapshot excused calls under any | b0869cd: each call needs its own snapshot's |
 | f20f336: a budget may excuse a lost export | Looser: the nodes' own warnings were enough, so a store that trimmed for no reason and said so would pass. A node that `status` did not list as alive was not asked, and the newest three snapshots had no protection | Every member must warn, its disk must have been measured as short, and three newer snapshots must have been seen. The second run did not need the exception |
+| 5322a46: the stricter rule for exports just above | Sound: it only narrows the exception, and its limits are the documented ones. One short reading of each disk, at any time in the snapshot's life, is still enough | The third run did not need the exception either |
+
+## A third run for 0.3.0
+
+The [run at c3d700b](../docs/audit.md#the-last-result) had the same timetable, load and seeds, but **two faults were
+missed**: the order for them was given too late, so no query node was cut off and there was no one-way partition. They were
+last tried at d411715, and broke nothing there. The record named both, which would have excused calls, so the figures are
+from a check without those two entries. The verdict is the same with them. The other faults were on time.
+
+| Finding at d411715 | Cause | At c3d700b | State |
+|---|---|---|---|
+| A batch showed in one of its areas | Under a backlog, a late batch took the matcher's present back. The outage then aged the evidence twice, and a busy region lost its jams. A unit test covers that; the old record cannot prove that it was the cause | 0 of 897. The 5 batches acknowledged in the 5 s before the majority left showed at 18 to 20 sites in each area, 43 to 47 s later. The 13 that waited out another outage showed at 16 or more. The fewest of the run was 10, in two areas that waited under 10 s | Mended in c3d700b, and not seen again. The record alone is weak proof, as fddbbbb had 0 of 870 without the change |
+| Degraded until 21.0 s after every node lost power | A region's age was unknown until its owner had reached the logs' ends as of its first read, which waited for the restore. c3d700b reads first | 21.8 s, and 22 calls broke `recovers`. No extra exports ran this time | **Open**: the change did not shorten it |
+| Batches were refused with both traffic nodes down | Not traced | None | Seen in one run of three |
+
+After the power loss, in seconds from the start:
+
+| Snapshot of second | Served | Degraded for |
+|---|---|---|
+| Before the loss | 8.2 to 11.2 | Unknown ages |
+| 6.4 | 10.6 to 13.1 | No recent probes in many regions |
+| 11.4 | 12.3 to 18.5 | Region 8's unknown age, and no recent probes in 11 and 13 |
+| 16.4 | 17.5 to 21.8 | No recent probes in region 8 |
+| 17.8 | 19.8 to 24.1 | Nothing |
+
+So region 8's age was known by 16.4 s, but its probes were still too old. The next snapshot took until 21.8 s to replace
+that one everywhere. "No recent probes" depends on `--degraded-after 40`; the default of 10 minutes was not tried.
+
+New in this run, 12 trips and routes of the load failed as a switch ended, 6 s after a killed ingest node was started.
+Two recorded calls were refused as overloaded just then. That is inside the 20 s, and was not traced.
