@@ -57,7 +57,7 @@ The [audit's](audit.md) next runs found three more.
 | Seen | Cause | Change |
 |---|---|---|
 | One slow ingest disk failed 45% of batches | Its refusals came at once, so it had the fewest calls in flight and drew more, and the retry budget ran out | A client puts an ingest node that has refused last for half a second |
-| Degraded answers until 19.8 s after a power cut, and 21.0 s in the next run | The largest regions' ages were known only in the third round, and dated in a fourth | Skipping the replay of an old seal did not help enough. A new owner now also reads once before it restores, so that it has less to reach |
+| Degraded answers until 19.8 s after a power cut, and 21.0 s in the next run | The largest regions' ages were known only in the third round, and dated in a fourth | Skipping the replay of an old seal did not help enough. A new owner now also reads once before it restores, so that it has less to reach. That did not cure it either: the run after had 21.8 s. Still open |
 | After 40 s without a majority, a jam showed at 20 sites in one region and at none in the largest | While the store was down the matcher's present followed the clock. A late batch under a backlog then took it back, and the next one forward again, so the outage aged the evidence twice | The present no longer goes back. A test shows the evidence at 50 without that, and 70 with it |
 
 We had seen that last fault three times in our own runs, and put it down to passing cars and the model's fading. Those were real,
