@@ -68,6 +68,13 @@ class TroubledNodes : public testing::Test {
       });
     }
   }
+  void expect_full_service_within_a_deadline() {
+    offer(kDeadline, 9);
+    matching = trips = {};
+    offer(1s, 9);
+    EXPECT_THAT(matching.failed, testing::IsEmpty());
+    EXPECT_THAT(trips.failed, testing::IsEmpty());
+  }
   int attempts() const {
     int sum = 0;
     for (const Node& node : nodes) sum += node.calls;
@@ -146,11 +153,7 @@ TEST_F(TroubledNodes, NodesThatAreStartingGetLittleMoreThanTheLoadAndServeAtOnce
   EXPECT_LT(attempts(), 1.1 * 20'000);
 
   for (Node& node : nodes) node.failure.reset();
-  offer(kDeadline, 9);
-  matching = trips = {};
-  offer(1s, 9);
-  EXPECT_THAT(matching.failed, testing::IsEmpty());
-  EXPECT_THAT(trips.failed, testing::IsEmpty());
+  expect_full_service_within_a_deadline();
 }
 
 TEST_F(TroubledNodes, DeadNodesGetOnlyTrialsAndServeOnceTheyAreBack) {
@@ -159,11 +162,7 @@ TEST_F(TroubledNodes, DeadNodesGetOnlyTrialsAndServeOnceTheyAreBack) {
   EXPECT_LT(world.network().messages(), 20'000 / 5);
 
   machines[1]->start();
-  offer(kDeadline, 9);
-  matching = trips = {};
-  offer(1s, 9);
-  EXPECT_THAT(matching.failed, testing::IsEmpty());
-  EXPECT_THAT(trips.failed, testing::IsEmpty());
+  expect_full_service_within_a_deadline();
 }
 
 TEST_F(TroubledNodes, MatchingCallsAreHedgedThoughTripsHaveSpentTheirBudget) {

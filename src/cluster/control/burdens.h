@@ -37,8 +37,8 @@ class Burdens {
 
   // The load of an average node. A cluster with much to spare counts as somewhat busy, so that it pays for no
   // replicas that only make light loads even.
-  bool is_overload() const { return usual_busyness_ >= 1; }
   double usual_load() const { return usual_busyness_ * mean_threads_; }
+  bool is_overload() const { return usual_busyness_ >= 1; }
 
  private:
   double cost_of(const Member& member, Share carried) const;
