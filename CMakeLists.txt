@@ -12,8 +12,8 @@ include(cmake/modules.cmake)
 enable_testing()
 
 add_subdirectory(proto)
-file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt
-     experiments/CMakeLists.txt)
+file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt src/tools/*/CMakeLists.txt tests/*/CMakeLists.txt
+     bench/CMakeLists.txt experiments/CMakeLists.txt)
 foreach(list_file IN LISTS folders)
   cmake_path(GET list_file PARENT_PATH folder)
   add_subdirectory(${folder})

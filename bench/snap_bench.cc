@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "map/geometry.h"
 #include "map/snap.h"
-#include "sim/places.h"
+#include "tools/sim/places.h"
 
 namespace kestrel::bench {
 namespace {

@@ -5,9 +5,9 @@
 #include <ctime>
 #include <random>
 
-#include "check/score/local_engine.h"
 #include "cli/command.h"
-#include "sim/simulation.h"
+#include "tools/check/score/local_engine.h"
+#include "tools/sim/simulation.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::bench {

@@ -5,8 +5,8 @@
 
 #include "overlay/dijkstra.h"
 #include "overlay/search.h"
-#include "sim/demand.h"
-#include "sim/world.h"
+#include "tools/sim/demand.h"
+#include "tools/sim/world.h"
 
 namespace kestrel::bench {
 

@@ -3,7 +3,7 @@ add_executable(kestrel ${sources})
 target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
 
 # The program uses every module.
-file(GLOB modules CONFIGURE_DEPENDS ../*/CMakeLists.txt)
+file(GLOB modules CONFIGURE_DEPENDS ../*/CMakeLists.txt ../tools/*/CMakeLists.txt)
 list(TRANSFORM modules REPLACE ".*/([a-z_]+)/CMakeLists.txt$" "kestrel_\\1")
 list(REMOVE_ITEM modules kestrel_cli)
 target_link_libraries(kestrel PRIVATE ${modules} CLI11::CLI11 tomlplusplus::tomlplusplus)

@@ -1,6 +1,6 @@
 #include "cli/cluster_options.h"
 #include "cli/output.h"
-#include "probes/evaluation.h"
+#include "tools/evaluate/evaluation.h"
 
 namespace kestrel::cli {
 namespace {
@@ -9,16 +9,16 @@ struct Options {
   std::string file;
   std::filesystem::path map;
   double polyline_step_s = 15;
-  probes::EvaluationOptions evaluation;
+  evaluate::EvaluationOptions evaluation;
   bool json = false;
 };
 
-void print_errors(std::string_view name, const probes::pb::Errors& errors) {
+void print_errors(std::string_view name, const evaluate::pb::Errors& errors) {
   fmt::print("{:<16}{:>11.1f}%{:>10.0f} s{:>11.1f}%{:>+11.1f}%\n", name, 100 * errors.median_absolute(),
              errors.median_absolute_s(), 100 * errors.p90_absolute(), 100 * errors.median_signed());
 }
 
-void print(const probes::pb::Evaluation& result) {
+void print(const evaluate::pb::Evaluation& result) {
   fmt::print("Replayed {} trips with {} fixes: {:.1f}% matched, a median of {:.1f} m from the fix.\n",
              result.trips_replayed(), result.fixes_replayed(),
              100.0 * static_cast<double>(result.fixes_matched()) / std::max<double>(1, result.fixes_replayed()),
@@ -33,9 +33,9 @@ void print(const probes::pb::Evaluation& result) {
 
 int evaluate(const Options& options) {
   const map::Map map = map::Map::open(options.map);
-  std::vector<probes::Trip> trips = probes::read_trips(LineReader::open(options.file), options.polyline_step_s);
+  std::vector<evaluate::Trip> trips = evaluate::read_trips(LineReader::open(options.file), options.polyline_step_s);
   if (trips.empty()) fail(Code::kInvalidArgument, "{} holds no trips", options.file);
-  const probes::pb::Evaluation result = probes::evaluate(map, std::move(trips), options.evaluation);
+  const evaluate::pb::Evaluation result = evaluate::evaluate(map, std::move(trips), options.evaluation);
   if (result.fixes_replayed() > 0 && result.fixes_matched() == 0) {
     fail(Code::kInvalidArgument, "no fix of {} is near a road of {}; check the map, and that lon comes before lat",
          options.file, options.map.string());

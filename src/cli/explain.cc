@@ -1,4 +1,4 @@
-#include "check/explain.h"
+#include "tools/check/explain.h"
 
 #include <cmath>
 

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/progress_bar.h"
-#include "generate/generate.h"
+#include "tools/generate/generate.h"
 
 namespace kestrel::cli {
 namespace {

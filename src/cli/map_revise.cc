@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "cli/command.h"
-#include "generate/revise.h"
+#include "tools/generate/revise.h"
 
 namespace kestrel::cli {
 namespace {

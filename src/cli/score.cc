@@ -1,4 +1,4 @@
-#include "check/score/score.h"
+#include "tools/check/score/score.h"
 
 #include <tbb/task_arena.h>
 

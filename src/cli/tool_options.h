@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cli/cluster_options.h"
-#include "sim/session.h"
-#include "sim/simulation.h"
+#include "tools/sim/session.h"
+#include "tools/sim/simulation.h"
 
 namespace kestrel::cli {
 

@@ -1,4 +1,4 @@
-#include "check/verify.h"
+#include "tools/check/verify.h"
 
 #include "cli/cluster_maps.h"
 #include "net/json.h"

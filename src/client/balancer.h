@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "client/budget.h"
-#include "client/peers.h"
+#include "client/node_chooser.h"
 #include "client/throttle.h"
 #include "net/scope.h"
 
@@ -77,7 +77,7 @@ class Balancer {
   void start_round_later(const CallPtr& call, Duration at_least);
   void finish(Call& call, Result<net::Response> result);
 
-  Peers peers_;
+  NodeChooser peers_;
   std::map<RegionId, Gate> gates_;
   // Other calls are many times more, and would leave none for matching calls just when those need it.
   Budget urgent_budget_;

@@ -28,7 +28,7 @@ double share_lost(const map::Map& served, const map::Map& next) {
 }  // namespace
 
 MapDesk::MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-                 const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
+                 const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin)
     : maps_(maps), replica_(replica), peers_(peers), bulletin_(bulletin), scope_(loop) {
   scope_.serve(router, snapshot::kOrderMap, [this](const Call& call) { scope_.spawn(answer(call)); });
 }

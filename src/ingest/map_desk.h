@@ -3,7 +3,7 @@
 #include "ingest/orders.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
-#include "snapshot/peers.h"
+#include "snapshot/ingest_group.h"
 
 namespace kestrel::ingest {
 
@@ -11,7 +11,7 @@ namespace kestrel::ingest {
 class MapDesk {
  public:
   MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-          const snapshot::Peers& peers, const snapshot::Bulletin& bulletin);
+          const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin);
 
  private:
   using Call = net::Call<snapshot::pb::OrderMapRequest, snapshot::pb::Empty>;
@@ -23,7 +23,7 @@ class MapDesk {
 
   const map::Library& maps_;
   store::Replica& replica_;
-  const snapshot::Peers& peers_;
+  const snapshot::IngestGroup& peers_;
   const snapshot::Bulletin& bulletin_;
   OrderVersions versions_;
   net::Scope scope_;

@@ -10,7 +10,7 @@ std::vector<std::string> own_first(const PipelineOptions& options) {
   return urls;
 }
 
-std::vector<std::string> other_members(const snapshot::Peers& peers) {
+std::vector<std::string> other_members(const snapshot::IngestGroup& peers) {
   std::vector<std::string> urls = peers.members();
   std::erase(urls, peers.self_url());
   return urls;

@@ -36,8 +36,8 @@ class Pipeline {
 
  private:
   store::Replica& replica_;
-  store::Client store_;
-  snapshot::Peers peers_;
+  store::StoreClient store_;
+  snapshot::IngestGroup peers_;
   snapshot::Bulletin bulletin_;
   snapshot::StoreOrigin origin_;
   snapshot::Relay relay_;

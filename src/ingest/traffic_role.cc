@@ -21,7 +21,7 @@ struct TrafficRole::Parts {
   ~Parts() { thread.stop(); }
 
   net::LoopThread thread;
-  store::Client store;
+  store::StoreClient store;
   std::unique_ptr<Workers> workers;
   Owners owners;
   // For word of the maps, and for tools that ask this node for snapshots.

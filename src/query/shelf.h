@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "client/peers.h"
+#include "client/node_chooser.h"
 #include "overlay/costs.h"
 #include "snapshot/snapshot.h"
 

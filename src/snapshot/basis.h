@@ -4,7 +4,7 @@
 
 #include "map/map.h"
 #include "snapshot/snapshot.pb.h"
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::snapshot {
 

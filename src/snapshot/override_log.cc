@@ -30,12 +30,12 @@ bool is_legible(const pb::Order& change, const pb::Manifest& manifest) {
          change.map() == manifest.maps().previous();
 }
 
-net::Task<bool> is_lost(store::Client& store, store::BlobHash hash) {
+net::Task<bool> is_lost(store::StoreClient& store, store::BlobHash hash) {
   const Result<std::string> blob = co_await store.get_blob(hash);
   co_return !blob && blob.error().code == Code::kNotFound;
 }
 
-net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, pb::Manifest& manifest) {
+net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view bytes, pb::Manifest& manifest) {
   pb::Order change;
   const bool parsed = change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   if (parsed && change.has_map_order()) {
@@ -59,7 +59,7 @@ net::Task<Result<>> enter_change(store::Client& store, std::string_view bytes, p
 
 }  // namespace
 
-net::Task<Result<>> read_override_changes(store::Client& store, pb::Manifest& manifest) {
+net::Task<Result<>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest) {
   for (pb::Override& entry : *manifest.mutable_overrides()->mutable_overrides()) add_first_fit(entry, manifest.map());
   store::pb::Coverage& coverage = *manifest.mutable_overrides()->mutable_coverage();
   for (int reads = 0; reads < kMaxReads; ++reads) {
@@ -79,7 +79,7 @@ net::Task<Result<>> read_override_changes(store::Client& store, pb::Manifest& ma
   co_return Result<>{};
 }
 
-net::Task<Result<>> put_override_roads(store::Client& store, std::string_view roads, pb::Override& entry) {
+net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry) {
   std::vector<store::BlobHash> parts;
   for (size_t first = 0; first < roads.size(); first += kMaxBlobBytes) {
     std::string part{roads.substr(first, kMaxBlobBytes)};
@@ -91,7 +91,7 @@ net::Task<Result<>> put_override_roads(store::Client& store, std::string_view ro
   co_return Result<>{};
 }
 
-net::Task<Result<std::string>> get_override_roads(store::Client& store, const pb::Override& entry) {
+net::Task<Result<std::string>> get_override_roads(store::StoreClient& store, const pb::Override& entry) {
   if (entry.roads().empty()) co_return error(Code::kNotFound, "override '{}' names no roads", entry.about().name());
   std::string roads;
   for (const store::BlobHash hash : entry.roads()) {
@@ -102,7 +102,7 @@ net::Task<Result<std::string>> get_override_roads(store::Client& store, const pb
   co_return roads;
 }
 
-net::Task<> drop_lost_overrides(store::Client& store, pb::OverrideTable& table) {
+net::Task<> drop_lost_overrides(store::StoreClient& store, pb::OverrideTable& table) {
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (!is_active(entry)) continue;
     const bool speeds_lost = co_await is_lost(store, entry.blob());

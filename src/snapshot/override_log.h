@@ -3,21 +3,21 @@
 #pragma once
 
 #include "snapshot/snapshot.pb.h"
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::snapshot {
 
 // Enters every change after the coverage of the manifest's table, and stores their blobs. One that was made on another
 // map still has that map's blob and regions: see ingest::OverrideFitter.
-net::Task<Result<>> read_override_changes(store::Client& store, pb::Manifest& manifest);
+net::Task<Result<>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest);
 
 // Stores an override's roads, and names them in the entry.
-net::Task<Result<>> put_override_roads(store::Client& store, std::string_view roads, pb::Override& entry);
+net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry);
 // Fails with `not_found` if the entry names none, or they are lost.
-net::Task<Result<std::string>> get_override_roads(store::Client& store, const pb::Override& entry);
+net::Task<Result<std::string>> get_override_roads(store::StoreClient& store, const pb::Override& entry);
 
 // Ends the overrides whose speeds no node has, which takes the loss of a majority's disks. Forgets their other lost
 // blobs, which can be made again.
-net::Task<> drop_lost_overrides(store::Client& store, pb::OverrideTable& table);
+net::Task<> drop_lost_overrides(store::StoreClient& store, pb::OverrideTable& table);
 
 }  // namespace kestrel::snapshot

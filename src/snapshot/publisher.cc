@@ -42,7 +42,7 @@ bool can_date_fixes(const Snapshot& earlier, const Snapshot& later, RegionId reg
 
 }  // namespace
 
-Publisher::Publisher(net::Loop& loop, store::Client& store, Bulletin& bulletin, const Peers& peers,
+Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const IngestGroup& peers,
                      const cluster::ViewSource& views, const map::Library& maps, FitOverrides fit_overrides,
                      Duration period)
     : store_(store),

@@ -10,7 +10,7 @@
 #include "snapshot/bulletin.h"
 #include "snapshot/map_bridge.h"
 #include "snapshot/seal_orders.h"
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::snapshot {
 
@@ -27,7 +27,7 @@ using FitOverrides = std::function<net::Task<Result<>>(pb::Manifest&)>;
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class Publisher {
  public:
-  Publisher(net::Loop& loop, store::Client& store, Bulletin& bulletin, const Peers& peers,
+  Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const IngestGroup& peers,
             const cluster::ViewSource& views, const map::Library& maps, FitOverrides fit_overrides, Duration period);
 
   // Tells it of a commit that the local replica has learned of. Should the publisher have died before announcing the
@@ -56,9 +56,9 @@ class Publisher {
   net::Task<Result<>> commit(Snapshot snapshot);
   void announce(Snapshot snapshot);
 
-  store::Client& store_;
+  store::StoreClient& store_;
   Bulletin& bulletin_;
-  const Peers& peers_;
+  const IngestGroup& peers_;
   const cluster::ViewSource& views_;
   const map::Library& maps_;
   const FitOverrides fit_overrides_;

@@ -32,7 +32,7 @@ constexpr Duration kIdleButComplete = 5s;
 
 }  // namespace
 
-SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period)
+SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const IngestGroup& peers, Duration period)
     : views_(views), peers_(peers), period_(period), scope_(loop) {
   scope_.every(500ms, [this] { ping_owners(); });
   scope_.every(200ms, [this] { start_new_owners(); });

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/view_source.h"
-#include "snapshot/peers.h"
+#include "snapshot/ingest_group.h"
 #include "snapshot/snapshot.h"
 #include "store/coverage.h"
 
@@ -35,7 +35,7 @@ class SealOrders {
   // Seals of a map that is not served yet are under no promise, so a slow owner is simply waited for.
   enum class Haste { kPromised, kCanWait };
 
-  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Peers& peers, Duration period);
+  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const IngestGroup& peers, Duration period);
 
   // Sends one request for each region of one map. The result is set when all have been met or have failed, or after
   // `patience`. A seal that comes later is there for the next round.
@@ -99,7 +99,7 @@ class SealOrders {
   void end_round_if_done();
 
   const cluster::ViewSource& views_;
-  const Peers& peers_;
+  const IngestGroup& peers_;
   const Duration period_;
   MapKey map_;
   IdVector<RegionId, Region> regions_;

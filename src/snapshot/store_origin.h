@@ -2,14 +2,14 @@
 
 #include "snapshot/format.h"
 #include "snapshot/relay.h"
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::snapshot {
 
 // Fetches from the majority store, which it borrows. The store keeps no ages, so they are unknown.
 class StoreOrigin : public Origin {
  public:
-  explicit StoreOrigin(store::Client& store) : store_(store) {}
+  explicit StoreOrigin(store::StoreClient& store) : store_(store) {}
 
   net::Task<Result<Snapshot>> snapshot(SnapshotId id) override {
     const Result<store::ManifestPtr> stored = co_await store_.committed(id);
@@ -31,7 +31,7 @@ class StoreOrigin : public Origin {
   net::Task<Result<std::string>> blob(pb::GetBlobRequest request) override { return store_.get_blob(request.hash()); }
 
  private:
-  store::Client& store_;
+  store::StoreClient& store_;
 };
 
 }  // namespace kestrel::snapshot

@@ -37,7 +37,7 @@ net::Task<> answer(Node& node, Phase needed, Handler<Part, In, Out> handler, net
 
   Result<Out> reply = co_await (node.part<Part>().*handler)(call.request());
   if constexpr (HasHeader<Out>) {
-    if (reply) node.part<Peers>().stamp(*reply->mutable_header());
+    if (reply) node.part<MemberLinks>().stamp(*reply->mutable_header());
   }
   call.reply(reply);
 }

@@ -1,4 +1,4 @@
-#include "check/dijkstra.h"
+#include "tools/check/dijkstra.h"
 
 #include <gtest/gtest.h>
 

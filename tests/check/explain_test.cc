@@ -1,11 +1,11 @@
-#include "check/explain.h"
+#include "tools/check/explain.h"
 
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "check/placing.h"
 #include "support/maps.h"
 #include "support/town.h"
+#include "tools/check/placing.h"
 
 namespace kestrel::check {
 namespace {

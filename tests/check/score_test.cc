@@ -1,13 +1,13 @@
 // The scorer must give an oracle full marks, and see through answers that are blind or fooled.
 #include <gtest/gtest.h>
 
-#include "check/score/controls.h"
-#include "check/score/jams.h"
-#include "check/score/local_engine.h"
-#include "check/score/matching.h"
-#include "check/score/travel_times.h"
 #include "sim/city.h"
-#include "sim/demand.h"
+#include "tools/check/score/controls.h"
+#include "tools/check/score/jams.h"
+#include "tools/check/score/local_engine.h"
+#include "tools/check/score/matching.h"
+#include "tools/check/score/travel_times.h"
+#include "tools/sim/demand.h"
 
 namespace kestrel::check {
 namespace {

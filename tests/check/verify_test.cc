@@ -1,14 +1,14 @@
-#include "check/verify.h"
+#include "tools/check/verify.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "check/placing.h"
-#include "sim/points.h"
-#include "sim/record.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
+#include "tools/check/placing.h"
+#include "tools/sim/points.h"
+#include "tools/sim/record.h"
 
 namespace kestrel::check {
 namespace {

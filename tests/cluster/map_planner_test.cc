@@ -83,7 +83,7 @@ class Switching : public testing::Test {
   Instant now_{1h};
   uint64_t sequence_ = 0;
   const DirectoryOptions options_{.map_id = "old", .region_segments = {100, 100}};
-  Roster roster_{options_.map_id, options_.region_segments};
+  KnownNodes roster_{options_.map_id, options_.region_segments};
   Controller controller_{options_, roster_, {}, {}, now_};
 };
 

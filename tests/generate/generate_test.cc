@@ -1,4 +1,4 @@
-#include "generate/generate.h"
+#include "tools/generate/generate.h"
 
 #include <gtest/gtest.h>
 #include <tbb/task_arena.h>
@@ -10,8 +10,8 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "generate/generated.h"
-#include "generate/land.h"
 #include "map/strong_components.h"
+#include "tools/generate/land.h"
 
 namespace kestrel::generate {
 namespace {

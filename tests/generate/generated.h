@@ -1,8 +1,8 @@
 #pragma once
 
-#include "generate/generate.h"
 #include "import/read_osm.h"
 #include "support/temp_dir.h"
+#include "tools/generate/generate.h"
 
 namespace kestrel::generate {
 

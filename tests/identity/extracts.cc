@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "generate/generate.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
+#include "tools/generate/generate.h"
 
 namespace kestrel::test {
 

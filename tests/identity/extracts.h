@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
-#include "generate/revise.h"
 #include "import/drawn_osm.h"
 #include "map/map.h"
+#include "tools/generate/revise.h"
 
 namespace kestrel::test {
 

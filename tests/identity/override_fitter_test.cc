@@ -171,7 +171,7 @@ TEST_F(OverrideFitterTest, LostRoadsAndFitsAreMadeAgainFromTheServedSegments) {
   pb::Override& entry = *manifest_.mutable_overrides()->mutable_overrides(0);
   entry.set_roads(0, 404);
   entry.mutable_fits(1)->set_blob(404);
-  const auto forget_lost = [](store::Client& store, pb::OverrideTable& table) -> net::Task<bool> {
+  const auto forget_lost = [](store::StoreClient& store, pb::OverrideTable& table) -> net::Task<bool> {
     co_await snapshot::drop_lost_overrides(store, table);
     co_return true;
   };

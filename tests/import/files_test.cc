@@ -10,9 +10,9 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "generate/generate.h"
 #include "import/drawn_osm.h"
 #include "support/temp_dir.h"
+#include "tools/generate/generate.h"
 
 namespace kestrel::import {
 namespace {

@@ -77,7 +77,7 @@ struct SimulatedCluster::TrafficNode {
   }
 
   map::Library maps{map()};
-  store::Client store;
+  store::StoreClient store;
   SimulatedWorkers workers;
   Owners owners;
 };

@@ -1,13 +1,13 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "generate/generate.h"
 #include "import/read_osm.h"
 #include "prepare/bisect.h"
 #include "prepare/flow.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 #include "support/temp_dir.h"
+#include "tools/generate/generate.h"
 
 namespace kestrel::prepare {
 namespace {

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/random.h"
-#include "check/answers.h"
 #include "map/geometry.h"
 #include "net/echo_server.h"
 #include "query/region_work.h"
@@ -13,6 +12,7 @@
 #include "support/temp_dir.h"
 #include "support/town.h"
 #include "support/views.h"
+#include "tools/check/answers.h"
 
 namespace kestrel::query {
 namespace {

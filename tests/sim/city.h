@@ -1,7 +1,7 @@
 #pragma once
 
-#include "sim/world.h"
 #include "support/maps.h"
+#include "tools/sim/world.h"
 
 namespace kestrel::test {
 

@@ -1,11 +1,11 @@
-#include "sim/fleet.h"
+#include "tools/sim/fleet.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "sim/city.h"
-#include "sim/simulation.h"
+#include "tools/sim/simulation.h"
 
 namespace kestrel::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "sim/load.h"
+#include "tools/sim/load.h"
 
 #include <gtest/gtest.h>
 

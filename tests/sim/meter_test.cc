@@ -1,4 +1,4 @@
-#include "sim/meter.h"
+#include "tools/sim/meter.h"
 
 #include <gtest/gtest.h>
 

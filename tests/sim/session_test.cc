@@ -1,4 +1,4 @@
-#include "sim/session.h"
+#include "tools/sim/session.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "sim/world.h"
+#include "tools/sim/world.h"
 
 #include <gtest/gtest.h>
 

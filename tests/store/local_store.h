@@ -8,9 +8,9 @@
 #include "net/loop_thread.h"
 #include "net/server.h"
 #include "store/admin.h"
-#include "store/client.h"
 #include "store/replica.h"
 #include "store/rocks_disk.h"
+#include "store/store_client.h"
 
 namespace kestrel::store {
 
@@ -56,7 +56,7 @@ class LocalStore {
   const std::vector<std::string>& urls() const { return urls_; }
   std::filesystem::path folder(size_t node) const { return folder_ / std::to_string(node); }
   Replica& replica(size_t node) { return nodes_[node]->replica(); }
-  Client& client() { return *client_; }
+  StoreClient& client() { return *client_; }
   net::Scope& scope() { return scope_; }
 
   // A blank node that is no member yet.
@@ -99,7 +99,7 @@ class LocalStore {
   std::vector<std::string> urls_;
   std::deque<std::optional<LocalNode>> nodes_;
   net::LoopThread thread_{"client"};
-  std::optional<Client> client_;
+  std::optional<StoreClient> client_;
   net::Scope scope_{thread_.loop()};
 };
 

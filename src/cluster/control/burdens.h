@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "cluster/control/roster.h"
+#include "cluster/control/known_nodes.h"
 
 namespace kestrel::cluster {
 

@@ -48,7 +48,7 @@ class Candidate {
   const Allegiance& allegiance_;
   const ViewSource& views_;
   size_t rank_;
-  Roster roster_;
+  KnownNodes roster_;
   std::optional<Controller> controller_;
   uint64_t term_ = 0;
   uint64_t highest_term_ = 0;

@@ -19,7 +19,7 @@ constexpr Duration kPlanPeriodForEachNode = 1ms;
 
 }  // namespace
 
-Controller::Controller(const DirectoryOptions& options, Roster& roster, const ClusterView& last,
+Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last,
                        std::set<std::string> drained, Instant now)
     : options_(options),
       roster_(roster),

@@ -14,8 +14,8 @@ class Controller {
 
   // Borrows the options and the roster. Of the last controller's work it needs only `drained`, and from
   // `last` the snapshot and the map being served.
-  Controller(const DirectoryOptions& options, Roster& roster, const ClusterView& last, std::set<std::string> drained,
-             Instant now);
+  Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last,
+             std::set<std::string> drained, Instant now);
 
   // Call it every kTick.
   void tick(uint64_t term, Instant now);
@@ -32,7 +32,7 @@ class Controller {
   void update_view(uint64_t term, bool planned);
 
   const DirectoryOptions& options_;
-  Roster& roster_;
+  KnownNodes& roster_;
   std::set<std::string> drained_;
   MapPlanner maps_;
   Rollout rollout_;

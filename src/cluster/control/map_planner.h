@@ -14,7 +14,7 @@ namespace kestrel::cluster {
 class MapPlanner {
  public:
   // Borrows the roster. `served` is the last controller's choice, or empty.
-  MapPlanner(const Roster& roster, std::string served) : roster_(roster), served_(std::move(served)) {}
+  MapPlanner(const KnownNodes& roster, std::string served) : roster_(roster), served_(std::move(served)) {}
 
   // One step.
   void plan(Members living, const Rollout& rollout, Instant now);
@@ -39,7 +39,7 @@ class MapPlanner {
   bool has_spread(Members living, Instant now);
   std::vector<double> coming_loads(const std::string& map_id) const;
 
-  const Roster& roster_;
+  const KnownNodes& roster_;
   std::string served_;
   std::map<std::string, Placed> placed_;
   // Since when enough nodes have had the wanted map to go on without the rest.

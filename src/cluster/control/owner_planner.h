@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/control/roster.h"
+#include "cluster/control/known_nodes.h"
 
 namespace kestrel::cluster {
 

@@ -83,7 +83,7 @@ void add_region_problems(pb::Status& status) {
 
 }  // namespace
 
-pb::Status describe(const Roster& roster, const Placement* served, std::span<const std::string> ingest_urls,
+pb::Status describe(const KnownNodes& roster, const Placement* served, std::span<const std::string> ingest_urls,
                     Instant now) {
   pb::Status status;
   *status.mutable_maps() = roster.maps();

@@ -7,7 +7,7 @@
 namespace kestrel::ingest {
 
 Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
+               const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin)
     : maps_(maps), replica_(replica), peers_(peers), bulletin_(bulletin), scope_(loop) {
   router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
                      [this](const auto& exchange) { push(exchange); });

@@ -7,7 +7,7 @@
 #include "ingest/intake/probes.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
-#include "snapshot/peers.h"
+#include "snapshot/ingest_group.h"
 #include "store/replica.h"
 
 namespace kestrel::ingest {
@@ -16,7 +16,7 @@ namespace kestrel::ingest {
 class Intake {
  public:
   Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-         const snapshot::Peers& peers, const snapshot::Bulletin& bulletin);
+         const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin);
 
   // Whether it knows and has the map to pack batches by. Any thread.
   bool has_map() const { return packing().has_value(); }
@@ -37,7 +37,7 @@ class Intake {
 
   const map::Library& maps_;
   store::Replica& replica_;
-  const snapshot::Peers& peers_;
+  const snapshot::IngestGroup& peers_;
   const snapshot::Bulletin& bulletin_;
 
   mutable std::mutex mutex_;

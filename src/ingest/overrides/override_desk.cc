@@ -16,7 +16,7 @@ constexpr int kMaxPlanning = 64;
 }  // namespace
 
 OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-                           Workers& workers, const snapshot::Peers& peers, const snapshot::Bulletin& bulletin)
+                           Workers& workers, const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin)
     : maps_(maps), replica_(replica), workers_(workers), peers_(peers), bulletin_(bulletin), scope_(loop) {
   scope_.serve(router, client::kSetOverride,
                [this](const auto& call) { scope_.spawn(answer(call, set(call.request()))); });

@@ -5,7 +5,7 @@
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "snapshot/snapshot.pb.h"
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::ingest {
 
@@ -15,7 +15,7 @@ namespace kestrel::ingest {
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class OverrideFitter {
  public:
-  OverrideFitter(net::Loop& loop, store::Client& store, const map::Library& maps, Workers& workers)
+  OverrideFitter(net::Loop& loop, store::StoreClient& store, const map::Library& maps, Workers& workers)
       : loop_(loop), store_(store), maps_(maps), workers_(workers) {}
 
   // Makes every override's blob and regions those of the manifest's map. After a failure the manifest must not be
@@ -27,7 +27,7 @@ class OverrideFitter {
   net::Task<Result<std::string>> roads_of(snapshot::pb::Override& entry);
 
   net::Loop& loop_;
-  store::Client& store_;
+  store::StoreClient& store_;
   const map::Library& maps_;
   Workers& workers_;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::ingest {
 

@@ -17,7 +17,7 @@ constexpr Duration kFirstCatchUp = 1500ms;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;
 
-net::Task<> put_blob(store::Client& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
+net::Task<> put_blob(store::StoreClient& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
   Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
   done.set(std::move(stored));
 }

@@ -19,7 +19,7 @@ namespace kestrel::ingest {
 struct Workshop {
   const map::Library& maps;
   net::Loop& loop;
-  store::Client& store;
+  store::StoreClient& store;
   Workers& workers;
   // For Seal::owner.
   uint32_t node_hash = 0;

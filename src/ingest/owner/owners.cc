@@ -11,8 +11,8 @@ constexpr Duration kTidyEvery = 1s;
 
 }  // namespace
 
-Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::Client& store, Workers& workers,
-               std::string_view self_url)
+Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::StoreClient& store,
+               Workers& workers, std::string_view self_url)
     : shop_{maps, loop, store, workers, snapshot::owner_at(self_url)}, scope_(loop) {
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
   scope_.serve(router, snapshot::kPingOwner, [](const auto& call) { call.reply(call.request()); });

@@ -13,7 +13,7 @@ namespace kestrel::ingest {
 // Belongs to its loop, apart from the constructor and add_to(). Borrows its arguments.
 class Owners {
  public:
-  Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::Client& store, Workers& workers,
+  Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::StoreClient& store, Workers& workers,
          std::string_view self_url);
 
   void add_to(cluster::pb::Report& report) const;

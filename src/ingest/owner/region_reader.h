@@ -13,7 +13,7 @@ namespace kestrel::ingest {
 // others neither wait for them nor are hurried into small, costly reads. Those calls go to other ingest nodes, too, as
 // they can fill one's link.
 struct ReadLanes {
-  ReadLanes(net::Loop& loop, store::Client& store)
+  ReadLanes(net::Loop& loop, store::StoreClient& store)
       : live(loop, store, 0), behind{{{loop, store, 1}, {loop, store, 2}}} {}
 
   SharedReads live;

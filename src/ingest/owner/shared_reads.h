@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "net/scope.h"
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::ingest {
 
@@ -12,8 +12,8 @@ namespace kestrel::ingest {
 // Belongs to its loop, apart from the constructor. Borrows the store.
 class SharedReads {
  public:
-  // See store::Client::read for `turn`.
-  SharedReads(net::Loop& loop, store::Client& store, size_t turn) : store_(store), turn_(turn), scope_(loop) {}
+  // See store::StoreClient::read for `turn`.
+  SharedReads(net::Loop& loop, store::StoreClient& store, size_t turn) : store_(store), turn_(turn), scope_(loop) {}
 
   // Is sent with the next call, within half a second.
   net::Future<Result<store::RegionRead>> read(store::Cursor cursor);
@@ -26,7 +26,7 @@ class SharedReads {
   void send_within(Duration delay);
   net::Task<> send(std::vector<store::Cursor> cursors, std::vector<Waiter> waiters);
 
-  store::Client& store_;
+  store::StoreClient& store_;
   const size_t turn_;
   std::vector<store::Cursor> cursors_;
   std::vector<Waiter> waiters_;

@@ -26,7 +26,7 @@ std::vector<EstimateSource> sources_for(const snapshot::pb::SealRequest& request
   return {own};
 }
 
-net::Task<Result<std::vector<StoredEstimate>>> fetch_estimates(store::Client& store,
+net::Task<Result<std::vector<StoredEstimate>>> fetch_estimates(store::StoreClient& store,
                                                                std::vector<EstimateSource> sources) {
   std::vector<StoredEstimate> all;
   for (const EstimateSource& source : sources) {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "snapshot/snapshot.pb.h"
-#include "store/client.h"
+#include "store/store_client.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::ingest {
@@ -22,7 +22,7 @@ struct StoredEstimate {
 // The region's own last seal if it has one, and else those that it inherits from, if any.
 std::vector<EstimateSource> sources_for(const snapshot::pb::SealRequest& request);
 
-net::Task<Result<std::vector<StoredEstimate>>> fetch_estimates(store::Client& store,
+net::Task<Result<std::vector<StoredEstimate>>> fetch_estimates(store::StoreClient& store,
                                                                std::vector<EstimateSource> sources);
 
 // The estimate for a region of `to`, given one or more of regions of `from`. If the two are one map, there is just the

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "snapshot/snapshot.h"
-#include "store/client.h"
+#include "store/store_client.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::ingest {

@@ -4,14 +4,14 @@
 #include <span>
 
 #include "store/manifest.h"
-#include "store/replica/peers.h"
+#include "store/replica/member_links.h"
 
 namespace kestrel::store {
 
 // The blobs that this node holds, a file each, and the fetching of those that it lacks.
 class Blobs {
  public:
-  Blobs(net::Scope& scope, Disk& disk, const Peers& peers, const Budgets& budgets)
+  Blobs(net::Scope& scope, Disk& disk, const MemberLinks& peers, const Budgets& budgets)
       : scope_(scope), disk_(disk), peers_(peers), budgets_(budgets) {}
 
   void load(const std::vector<Disk::File>& files);
@@ -43,7 +43,7 @@ class Blobs {
 
   net::Scope& scope_;
   Disk& disk_;
-  const Peers& peers_;
+  const MemberLinks& peers_;
   const Budgets& budgets_;
   std::map<BlobHash, Held> held_;
   uint64_t bytes_ = 0;

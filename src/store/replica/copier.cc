@@ -15,7 +15,7 @@ Duration push_timeout(size_t bytes) {
 
 }  // namespace
 
-Copier::Copier(net::Scope& scope, Storage& storage, const Roster& roster, Peers& peers, Logs& logs)
+Copier::Copier(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Logs& logs)
     : scope_(scope), storage_(storage), roster_(roster), peers_(peers), logs_(logs) {}
 
 void Copier::tick() {

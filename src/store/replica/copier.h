@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "store/replica/peers.h"
+#include "store/replica/member_links.h"
 
 namespace kestrel::store {
 
@@ -10,7 +10,7 @@ namespace kestrel::store {
 // costs no memory; an empty push is the heartbeat. A log that nobody is pushing is pulled from whoever has more of it.
 class Copier {
  public:
-  Copier(net::Scope& scope, Storage& storage, const Roster& roster, Peers& peers, Logs& logs);
+  Copier(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Logs& logs);
 
   // Follows changes of membership, sends heartbeats and starts pulls.
   void tick();
@@ -37,7 +37,7 @@ class Copier {
   net::Scope& scope_;
   Storage& storage_;
   const Roster& roster_;
-  Peers& peers_;
+  MemberLinks& peers_;
   Logs& logs_;
   // One for each peer that is being pushed to, which is set to wake the pusher.
   std::map<MemberId, net::Future<std::monostate>> wakers_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "store/replica/peers.h"
+#include "store/replica/member_links.h"
 
 namespace kestrel::store {
 
@@ -13,7 +13,7 @@ namespace kestrel::store {
 // knows, and stops when it hears of a higher one. Ballots and memberships travel in every header.
 class MemberChange {
  public:
-  MemberChange(net::Scope& scope, Roster& roster, Peers& peers, Random& random)
+  MemberChange(net::Scope& scope, Roster& roster, MemberLinks& peers, Random& random)
       : scope_(scope), roster_(roster), peers_(peers), random_(random) {}
 
   // If it fails, the cluster works on in whichever step it had reached, and the next change starts from there.
@@ -33,7 +33,7 @@ class MemberChange {
 
   net::Scope& scope_;
   Roster& roster_;
-  Peers& peers_;
+  MemberLinks& peers_;
   Random& random_;
 };
 

@@ -96,7 +96,7 @@ class Node {
   Roster roster_{storage_, options_.url};
   Logs logs_{scope_, storage_, roster_, options_.budgets};
   Catalog catalog_{scope_, storage_, options_.budgets};
-  Peers peers_{scope_, roster_, logs_};
+  MemberLinks peers_{scope_, roster_, logs_};
   Blobs blobs_{scope_, disk_, peers_, options_.budgets};
   Writer writer_{scope_, storage_, roster_, peers_, logs_};
   Copier copier_{scope_, storage_, roster_, peers_, logs_};

@@ -90,7 +90,7 @@ void Reads::note_bound() {
   Bound bound{.time = peers_.quorum_heard()};
   if (bound.time == Instant::min() || (!bounds_.empty() && bound.time <= bounds_.back().time)) return;
   for (const Member& member : roster_.membership().everyone()) {
-    const Peers::Peer peer = peers_.view_of(member.id);
+    const MemberLinks::Peer peer = peers_.view_of(member.id);
     if (peer.counts && peer.asked >= bound.time) bound.ends.extend(peer.ends);
   }
   if (bounds_.size() == kMaxBounds) bounds_.erase(bounds_.begin() + kMaxBounds / 2);

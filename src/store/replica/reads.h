@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "store/replica/peers.h"
+#include "store/replica/member_links.h"
 
 namespace kestrel::store {
 
@@ -10,7 +10,7 @@ namespace kestrel::store {
 // and as of when those include everything that was acknowledged anywhere.
 class Reads {
  public:
-  Reads(net::Scope& scope, const Roster& roster, const Peers& peers, Logs& logs)
+  Reads(net::Scope& scope, const Roster& roster, const MemberLinks& peers, Logs& logs)
       : scope_(scope), roster_(roster), peers_(peers), logs_(logs) {}
 
   void tick();
@@ -34,7 +34,7 @@ class Reads {
 
   net::Scope& scope_;
   const Roster& roster_;
-  const Peers& peers_;
+  const MemberLinks& peers_;
   Logs& logs_;
   Coverage settled_;
   std::optional<Instant> complete_as_of_;

@@ -9,7 +9,7 @@ constexpr Duration kCheckPeriod = 10ms;
 
 }  // namespace
 
-Recovery::Recovery(net::Scope& scope, Storage& storage, const Roster& roster, Peers& peers, Logs& logs,
+Recovery::Recovery(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Logs& logs,
                    Catalog& catalog, Blobs& blobs)
     : scope_(scope), storage_(storage), roster_(roster), peers_(peers), logs_(logs), catalog_(catalog), blobs_(blobs) {}
 
@@ -17,7 +17,7 @@ net::Task<Result<>> Recovery::catch_up(Duration patience) {
   pb::ShareRequest request;
   *request.mutable_summary() = catalog_.summary();
   request.set_list_blobs(true);
-  const Peers::Goal goal = [this](const auto& headers) { return are_enough_witnesses(headers); };
+  const MemberLinks::Goal goal = [this](const auto& headers) { return are_enough_witnesses(headers); };
   const auto witnesses = co_await peers_.poll(wire::kShare, request, kWitnessTimeout, goal, patience);
   if (!witnesses) co_return error(Code::kUnavailable, "too few ingest nodes with sound disks are up");
 

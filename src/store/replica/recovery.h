@@ -11,7 +11,7 @@ class Recovery {
   // More witnesses than are needed make up for a rollback that was too small for any of them to notice.
   static constexpr Duration kPatience = 500ms;
 
-  Recovery(net::Scope& scope, Storage& storage, const Roster& roster, Peers& peers, Logs& logs, Catalog& catalog,
+  Recovery(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Logs& logs, Catalog& catalog,
            Blobs& blobs);
 
   // One attempt. The witnesses sync this node's epoch and membership before they say what they hold, so whatever they
@@ -30,7 +30,7 @@ class Recovery {
   net::Scope& scope_;
   Storage& storage_;
   const Roster& roster_;
-  Peers& peers_;
+  MemberLinks& peers_;
   Logs& logs_;
   Catalog& catalog_;
   Blobs& blobs_;

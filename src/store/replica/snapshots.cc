@@ -11,7 +11,7 @@ constexpr Duration kBackfillPeriod = 3s;
 
 }  // namespace
 
-Snapshots::Snapshots(net::Scope& scope, Storage& storage, Peers& peers, Catalog& catalog, Blobs& blobs)
+Snapshots::Snapshots(net::Scope& scope, Storage& storage, MemberLinks& peers, Catalog& catalog, Blobs& blobs)
     : scope_(scope), storage_(storage), peers_(peers), catalog_(catalog), blobs_(blobs) {}
 
 void Snapshots::start() {

@@ -9,7 +9,7 @@ namespace kestrel::store {
 // client. Any node gathers them, and any number at once.
 class Snapshots {
  public:
-  Snapshots(net::Scope& scope, Storage& storage, Peers& peers, Catalog& catalog, Blobs& blobs);
+  Snapshots(net::Scope& scope, Storage& storage, MemberLinks& peers, Catalog& catalog, Blobs& blobs);
 
   // Starts fetching, in the background, whatever this node has missed.
   void start();
@@ -33,7 +33,7 @@ class Snapshots {
 
   net::Scope& scope_;
   Storage& storage_;
-  Peers& peers_;
+  MemberLinks& peers_;
   Catalog& catalog_;
   Blobs& blobs_;
 };

@@ -8,7 +8,7 @@ constexpr uint64_t kMaxWaitingBytes = uint64_t{64} << 20;
 
 }  // namespace
 
-Writer::Writer(net::Scope& scope, Storage& storage, const Roster& roster, const Peers& peers, Logs& logs)
+Writer::Writer(net::Scope& scope, Storage& storage, const Roster& roster, const MemberLinks& peers, Logs& logs)
     : scope_(scope), storage_(storage), roster_(roster), peers_(peers), logs_(logs) {}
 
 void Writer::begin() { write(Entry{std::span<const Part>{}}); }

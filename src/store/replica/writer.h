@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "store/replica/peers.h"
+#include "store/replica/member_links.h"
 
 namespace kestrel::store {
 
@@ -11,7 +11,7 @@ class Writer {
  public:
   using Done = Callback<void(Result<Receipt>)>;
 
-  Writer(net::Scope& scope, Storage& storage, const Roster& roster, const Peers& peers, Logs& logs);
+  Writer(net::Scope& scope, Storage& storage, const Roster& roster, const MemberLinks& peers, Logs& logs);
 
   // Opens this start's epoch with an empty entry, which lets every copy and reader move past the earlier ones. The
   // node must have caught up since a quorum learnt of the epoch.
@@ -39,7 +39,7 @@ class Writer {
   net::Scope& scope_;
   Storage& storage_;
   const Roster& roster_;
-  const Peers& peers_;
+  const MemberLinks& peers_;
   Logs& logs_;
   uint64_t next_index_ = 0;
   std::deque<Waiting> waiting_;

@@ -1,6 +1,6 @@
 #include "faults/recorder/asker.h"
 
-#include "sim/points.h"
+#include "tools/sim/points.h"
 
 namespace kestrel::faults {
 namespace {

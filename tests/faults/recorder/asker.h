@@ -3,7 +3,7 @@
 
 #include "client/client.h"
 #include "faults/recorder/auditor.h"
-#include "sim/demand.h"
+#include "tools/sim/demand.h"
 
 namespace kestrel::faults {
 

@@ -6,9 +6,9 @@
 #include <mutex>
 #include <thread>
 
-#include "check/snapshot_checker.h"
 #include "faults/recorder/history.h"
 #include "net/security.h"
+#include "tools/check/snapshot_checker.h"
 
 namespace kestrel::faults {
 

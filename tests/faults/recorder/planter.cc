@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "map/same_road.h"
-#include "sim/points.h"
+#include "tools/sim/points.h"
 
 namespace kestrel::faults {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "simulation/world/world.h"
-#include "store/client.h"
+#include "store/store_client.h"
 
 namespace kestrel::simulation {
 

@@ -19,7 +19,7 @@ class ToyPublisher {
   Machine& machine_;
   History& history_;
   const bool& publishes_;
-  store::Client client_;
+  store::StoreClient client_;
   std::vector<store::Cursor> cursors_;
   net::Scope scope_;
 };

@@ -152,7 +152,7 @@ class Run {
   }
 
   void expect_history_of_snapshots() {
-    store::Client client{cluster_.operator_machine(), cluster_.urls(cluster_.members())};
+    store::StoreClient client{cluster_.operator_machine(), cluster_.urls(cluster_.members())};
     for (const auto& [id, manifest] : history_.committed()) {
       const bool is_newest = id == history_.newest_committed();
       if (!is_newest && budgets_.snapshot_time < 15min) continue;

@@ -86,7 +86,7 @@ class StoreStory : public testing::Test {
   }
 
   std::optional<StoreCluster> cluster_;
-  std::optional<store::Client> client_;
+  std::optional<store::StoreClient> client_;
 };
 
 TEST_F(StoreStory, AFrozenPeerHoldsUpNothing) {

@@ -1,0 +1,121 @@
+#include "client/node_chooser.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace kestrel::client {
+
+namespace {
+
+// Asking another node for a piece of a call takes about as long as waiting behind this many calls.
+constexpr double kCostOfHelp = 16;
+// A node whose threads are all busy counts as having this many more calls in flight.
+constexpr double kCostOfFullLoad = 8;
+
+}  // namespace
+
+NodeChooser::NodeChooser(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed)
+    : views_(views), random_(random_seed) {
+  for (const std::string& url : seeds.query) query_seeds_.push_back(peer_at(url));
+  for (const std::string& url : seeds.ingest) ingest_seeds_.push_back(peer_at(url));
+}
+
+Peer* NodeChooser::peer_at(const std::string& url) { return &by_url_.try_emplace(url, Peer{.url = url}).first->second; }
+
+void NodeChooser::follow_view() {
+  generation_ = views_.generation();
+  const cluster::ViewPtr view = views_.view();
+  if (std::exchange(layout_hash_, view->layout_hash()) != view->layout_hash()) {
+    nodes_ = query_nodes_ = ingest_nodes_ = {};
+    for (const cluster::pb::Node& node : view->nodes()) {
+      nodes_.push_back(peer_at(node.url()));
+      nodes_.back()->regions.clear();
+      if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(nodes_.back());
+      if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(nodes_.back());
+    }
+    maps_.clear();
+    replicas_.clear();
+    for (const std::string& map_id : view->placed_maps()) add_replicas(*view, key_of_map(map_id));
+    streaks_.assign(replicas_.size(), {});
+  }
+  for (cluster::NodeIndex node = 0; node < nodes_.size(); ++node) nodes_[node]->load = view->load(node);
+}
+
+void NodeChooser::add_replicas(const cluster::ClusterView& view, MapKey map) {
+  const IdRange<RegionId> numbers{RegionId{replicas_.size()}, RegionId{replicas_.size() + view.region_count(map)}};
+  maps_.emplace_back(map, numbers);
+  for (const RegionId number : numbers) {
+    List& replicas = replicas_.emplace_back();
+    for (const cluster::NodeIndex node : view.replicas(RegionId{numbers.index_of(number)}, map)) {
+      replicas.push_back(nodes_[node]);
+      nodes_[node]->regions.push_back(number);
+    }
+  }
+}
+
+RegionId NodeChooser::number_of(MapKey map, RegionId region) const {
+  for (const auto& [placed, numbers] : maps_) {
+    if (placed == map || !map.valid()) return region.value < numbers.size() ? numbers[region.value] : RegionId{};
+  }
+  return {};
+}
+
+Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
+  if (views_.generation() != generation_) follow_view();
+  static const List kNone;
+  const bool ingest = destination.role == cluster::pb::INGEST;
+  const RegionId region = number_of(destination.map, destination.region);
+  const List& replicas = region.valid() ? replicas_[region.value] : kNone;
+  if (destination.holders_only) return best_of_two(replicas, past, now);
+
+  const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
+  const RegionId also =
+      destination.also == destination.region ? RegionId{} : number_of(destination.map, destination.also);
+  Peer* chosen = best_of_two(first, past, now, also);
+  if (chosen != nullptr && !replicas.empty() && !past.was_sent && !also.valid()) {
+    chosen = keep_or_replace(streaks_[region.value], chosen, now);
+  }
+  if (chosen != nullptr && !chosen->health.is_shunned(now)) return chosen;
+  if (past.met_overload && !first.empty()) return chosen;
+  Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, past, now);
+  return chosen == nullptr || (seed != nullptr && !seed->health.is_shunned(now)) ? seed : chosen;
+}
+
+Peer* NodeChooser::keep_or_replace(Streak& streak, Peer* rival, Instant now) {
+  const bool goes_on = now < streak.until && !streak.peer->health.is_shunned(now) && streak.peer->in_flight > 0 &&
+                       streak.peer->in_flight <= rival->in_flight + kStreakLead;
+  // Lengths vary, so that clients do not fall into step.
+  if (!goes_on) streak = {rival, now + from_seconds(to_seconds(kLongestStreak) * random_.uniform(1.0 / 3, 1))};
+  return streak.peer;
+}
+
+Peer* NodeChooser::best_of_two(const List& candidates, const Past& past, Instant now, RegionId also) {
+  if (candidates.empty()) return nullptr;
+  // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
+  // keeps every client from flocking to the node that last reported least.
+  const auto cost = [&](const Peer& peer) {
+    const double trouble = peer.health.is_shunned(now) ? 1e9 : peer.health.is_short_of_room(now) ? 1e6 : 0;
+    return trouble + peer.in_flight + kCostOfFullLoad * peer.load + random_.uniform(0, 0.5);
+  };
+  Peer* best = nullptr;
+  double best_cost = 0;
+  int healthy = 0;
+  size_t at = random_.below(candidates.size());
+  // With steps of one, a node would only ever be compared with its neighbours in the list.
+  size_t step = 1 + random_.below(candidates.size());
+  while (std::gcd(step, candidates.size()) != 1) ++step;
+  for (size_t seen = 0; seen < candidates.size() && healthy < 2; ++seen, at = (at + step) % candidates.size()) {
+    Peer* peer = candidates[at];
+    if (std::ranges::count(past.tried, peer) > 0 || !peer->health.takes(!past.was_sent, now)) continue;
+    const bool needs_help = also.valid() && !std::ranges::binary_search(peer->regions, also);
+    if (!peer->health.is_shunned(now) && !needs_help) ++healthy;
+    if (const double peer_cost = cost(*peer) + (needs_help ? kCostOfHelp : 0);
+        best == nullptr || peer_cost < best_cost) {
+      best = peer;
+      best_cost = peer_cost;
+    }
+  }
+  return best;
+}
+
+}  // namespace kestrel::client

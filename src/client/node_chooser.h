@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/random.h"
+#include "client/health.h"
+#include "cluster/view_source.h"
+
+namespace kestrel::client {
+
+// Which nodes can take a call.
+struct Destination {
+  static Destination ingest() { return {cluster::pb::INGEST, {}, false}; }
+  // The region's replicas, best those that hold `also` too; or any query node if it has none or is not valid.
+  static Destination near(RegionId region, RegionId also = {}) { return {cluster::pb::QUERY, region, false, also}; }
+  // The region's replicas only.
+  static Destination holder_of(RegionId region) { return {cluster::pb::QUERY, region, true}; }
+  // Says which map's regions are meant. By default they are those of the map that the view calls served.
+  Destination on(MapKey regions_map) const { return {role, region, holders_only, also, regions_map}; }
+
+  cluster::pb::Role role;
+  RegionId region;
+  bool holders_only;
+  RegionId also;
+  MapKey map;
+};
+
+// What one thread has seen of one node.
+struct Peer {
+  std::string url;
+  // Those that it is a replica of, ascending, as NodeChooser numbers them.
+  std::vector<RegionId> regions;
+  uint32_t in_flight = 0;
+  // The share of its threads that the node says is busy.
+  double load = 0;
+  Health health;
+};
+
+// What a call has been through.
+struct Past {
+  // In this round.
+  std::span<Peer* const> tried;
+  bool was_sent = false;
+  // A node has said that it is overloaded. A seed would only pass the work back to such nodes.
+  bool met_overload = false;
+};
+
+// Nodes to fall back on where the view names none, or none that answers.
+struct Seeds {
+  std::vector<std::string> query;
+  std::vector<std::string> ingest;
+};
+
+// Chooses among the nodes of the cluster's view. For one thread.
+//
+// It takes the less busy of two random candidates, and then keeps to that one for a short streak of the region's
+// calls. Those share packets and wake-ups, which would cost as much as the answers if every call travelled alone.
+class NodeChooser {
+ public:
+  static constexpr Duration kLongestStreak = 30ms;
+  // A streak also ends once its node has no call in flight, or this many more than another.
+  static constexpr uint32_t kStreakLead = 8;
+
+  NodeChooser(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed);
+
+  // A candidate that has not been tried and takes the call, or null if there is none. Nodes live as long as this.
+  Peer* choose(const Destination& destination, const Past& past, Instant now);
+
+ private:
+  using List = std::vector<Peer*>;
+
+  struct Streak {
+    Peer* peer = nullptr;
+    Instant until;
+  };
+
+  void follow_view();
+  void add_replicas(const cluster::ClusterView& view, MapKey map);
+  // The regions of all the maps that are placed are numbered in one row. Not valid for any other.
+  RegionId number_of(MapKey map, RegionId region) const;
+  Peer* keep_or_replace(Streak& streak, Peer* rival, Instant now);
+  Peer* peer_at(const std::string& url);
+  Peer* best_of_two(const List& candidates, const Past& past, Instant now, RegionId also = {});
+
+  const cluster::ViewSource& views_;
+  uint64_t generation_ = 0;
+  uint64_t layout_hash_ = 0;
+  Random random_;
+  std::map<std::string, Peer> by_url_;
+  List nodes_;
+  // The one being served comes first.
+  std::vector<std::pair<MapKey, IdRange<RegionId>>> maps_;
+  std::vector<List> replicas_;
+  std::vector<Streak> streaks_;  // As `replicas_`.
+  List query_nodes_;
+  List ingest_nodes_;
+  List query_seeds_;
+  List ingest_seeds_;
+};
+
+}  // namespace kestrel::client

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "cluster/view.h"
+
+namespace kestrel::cluster {
+
+constexpr Duration kHeartbeatPeriod = 200ms;
+constexpr Duration kDeadAfter = 1500ms;
+
+// A node, as its last heartbeat showed it.
+struct Member {
+  // Null if the node does not report the region.
+  const pb::RegionReport* report_on(MapKey map, RegionId region) const;
+  // The newest snapshot that a query node has staged for a region that it reports.
+  SnapshotId staged(MapKey map, RegionId region) const;
+  bool has(MapKey map) const { return std::ranges::count(node.maps(), map.value) != 0; }
+  double threads() const { return std::max(1U, node.threads()); }
+  double load() const;
+
+  pb::Node node;
+  pb::Report report;
+  uint64_t start = 0;
+  uint64_t sequence = 0;
+  Instant heard;
+  bool orphaned = false;
+
+  // As of the last roll call.
+  bool alive = false;
+  bool newcomer = false;  // It was not alive at the one before.
+  NodeIndex index = 0;    // Among the living.
+};
+
+using Members = std::span<const Member* const>;
+
+// The nodes that an ingest node has heard from. A member keeps its address until long after a roll call has found it
+// dead, so planners may point to it.
+class KnownNodes {
+ public:
+  // Takes the map that this node was started with, which stands until some node has heard of a snapshot.
+  KnownNodes(const std::string& map_id, std::span<const uint32_t> region_segments);
+
+  // Refuses a node whose name another live node has.
+  Result<> hear(const pb::HeartbeatRequest& heartbeat, Instant now);
+  // Decides who is alive, and returns them by name.
+  std::vector<const Member*> call_roll(Instant now, const std::set<std::string>& drained);
+  // Makes every member a newcomer at the next roll call.
+  void forget_roll_calls();
+
+  const std::map<std::string, Member>& members() const { return members_; }
+  // As the newest snapshot that any node has heard of gives them.
+  const pb::Maps& maps() const { return maps_; }
+  // Null if no node has described that map.
+  const pb::MapShape* shape_of(const std::string& map_id) const;
+
+ private:
+  void note_maps(pb::Report& report);
+
+  pb::Maps maps_;
+  std::map<std::string, pb::MapShape> shapes_;
+  std::map<std::string, Member> members_;
+};
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,238 @@
+#include "store/store_client.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/hash.h"
+#include "store/hello.h"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kRefreshPeriod = 2s;
+constexpr Duration kReadTimeout = 5s;
+// A node whose reads are older than this has lost its majority or fallen behind, and another may do better.
+constexpr Duration kStaleRead = 1s;
+// How many nodes must fit into a call's timeout, if each stays silent.
+constexpr int kAttemptsInTime = 3;
+
+// Another node would say the same.
+bool is_final(Code code) { return code == Code::kAborted || code == Code::kInvalidArgument; }
+
+std::optional<Duration> age_of(const pb::ReadReply& reply) {
+  if (!reply.has_complete_age_us()) return std::nullopt;
+  return std::chrono::microseconds{reply.complete_age_us()};
+}
+
+Result<RegionRead> unpack(const pb::RegionRead& read, RegionId region, const Bytes& data) {
+  RegionRead result{.region = region,
+                    .coverage = Coverage{read.coverage()},
+                    .more = read.more(),
+                    .unread_bytes = read.unread_bytes(),
+                    .skipped = read.skipped(),
+                    .storage = data};
+  for (const pb::Run& run : read.runs()) {
+    uint64_t offset = run.offset();
+    for (int index = 0; index < run.sizes_size(); offset += run.sizes(index++)) {
+      if (index >= run.indexes_size() || offset > data->size() || run.sizes(index) > data->size() - offset) {
+        return error(Code::kInternal, "an ingest node sent a malformed read");
+      }
+      const Receipt receipt{MemberId{run.writer()}, {run.epoch(), run.indexes(index)}};
+      result.items.push_back({receipt, std::string_view{*data}.substr(offset, run.sizes(index)), run.foreign()});
+    }
+  }
+  return result;
+}
+
+ManifestPtr share(const pb::Manifest& manifest) { return std::make_shared<const Manifest>(Manifest::from(manifest)); }
+
+}  // namespace
+
+// The ingest nodes, the one to try first in front.
+class StoreClient::Nodes {
+ public:
+  template <typename Out>
+  using Preference = std::function<bool(const Out&)>;
+
+  explicit Nodes(net::Loop& loop) : scope_(loop) {}
+
+  Instant now() const { return scope_.now(); }
+
+  void add(const std::vector<std::string>& urls) {
+    for (const std::string& url : urls) {
+      if (std::ranges::count(urls_, url) == 0) urls_.push_back(url);
+    }
+  }
+
+  // Tries each node once, until one gives a reply that is preferred. Failing that, gives the first reply.
+  template <typename In, typename Out>
+  net::Task<Result<Out>> call(const net::Method<In, Out>& method, const In& request, Duration timeout,
+                              const Preference<Out>& preferred = {}, size_t turn = 0) {
+    refresh_if_due();
+    const Instant deadline = now() + timeout;
+    const std::vector<std::string> urls = in_order(turn);
+    std::optional<Out> fallback;
+    std::vector<Error> failures;
+    for (const std::string& url : urls) {
+      if (now() >= deadline) break;
+      const Duration allowed = urls.size() == 1 ? timeout : std::min(deadline - now(), timeout / kAttemptsInTime);
+      Result<Out> reply = co_await scope_.call(url, method, request, allowed);
+
+      if (reply ? !preferred || preferred(*reply) : is_final(reply.error().code)) co_return reply;
+      if (reply && !fallback) fallback = std::move(*reply);
+      if (!reply) failures.push_back(reply.error());
+      if (reply || reply.error().code != Code::kNotFound) demote(url);
+    }
+    if (fallback) co_return std::move(*fallback);
+    co_return tl::unexpected{summarize(failures)};
+  }
+
+ private:
+  // A thing is missing only if most nodes say so.
+  static Error summarize(const std::vector<Error>& failures) {
+    const auto is_missing = [](const Error& failure) { return failure.code == Code::kNotFound; };
+    if (2 * static_cast<size_t>(std::ranges::count_if(failures, is_missing)) > failures.size()) {
+      return *std::ranges::find_if(failures, is_missing);
+    }
+    Error summary{Code::kUnavailable, failures.empty() ? "no ingest node is known" : "no ingest node could help"};
+    for (const Error& failure : failures) summary.message += "; " + failure.message;
+    return summary;
+  }
+
+  std::vector<std::string> in_order(size_t turn) const {
+    std::vector<std::string> urls = urls_;
+    if (turn == 0) return urls;
+    const auto others = std::ranges::stable_partition(urls, [this](const auto& url) { return working_.contains(url); });
+    if (const size_t working = urls.size() - others.size()) {
+      std::rotate(urls.begin(), urls.begin() + turn % working, others.begin());
+    }
+    return urls;
+  }
+
+  void demote(const std::string& url) {
+    working_.erase(url);
+    if (std::erase(urls_, url) > 0) urls_.push_back(url);
+  }
+
+  void refresh_if_due() {
+    if (now() < next_refresh_) return;
+    next_refresh_ = now() + kRefreshPeriod;
+    scope_.spawn(refresh());
+  }
+
+  // A node that does not count can still point the way, as one that was removed does, but it rules no other out.
+  net::Task<> refresh() {
+    const std::vector<std::string> asked = urls_;
+    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, asked);
+    const auto counts = [](const Result<pb::HelloReply>& hello) { return hello && hello->counts(); };
+    working_.clear();
+    for (size_t node = 0; node < asked.size(); ++node) {
+      if (counts(hellos[node])) working_.insert(asked[node]);
+    }
+    const bool is_certain = !working_.empty();
+    if (is_certain) std::erase_if(hellos, std::not_fn(counts));
+    const std::vector<std::string> members = urls_of(newest_membership_in(hellos).everyone());
+    if (is_certain) std::erase_if(urls_, [&](const std::string& url) { return std::ranges::count(members, url) == 0; });
+    add(members);
+  }
+
+  std::vector<std::string> urls_;
+  // Those that counted when last asked, and have not failed since.
+  std::set<std::string> working_;
+  Instant next_refresh_ = Instant::min();
+  net::Scope scope_;
+};
+
+StoreClient::StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls)
+    : nodes_(std::make_unique<Nodes>(loop)) {
+  add_nodes(ingest_urls);
+}
+StoreClient::~StoreClient() = default;
+
+void StoreClient::add_nodes(const std::vector<std::string>& ingest_urls) { nodes_->add(ingest_urls); }
+
+net::Task<Result<std::vector<RegionRead>>> StoreClient::read(std::vector<Cursor> cursors, size_t turn) {
+  pb::ReadRequest request;
+  for (const Cursor& cursor : cursors) {
+    pb::Cursor& sent = *request.add_cursors();
+    sent.set_region(cursor.region.value);
+    cursor.from.save(*sent.mutable_from());
+    *sent.mutable_selection() = cursor.selection;
+  }
+  const Nodes::Preference<pb::ReadReply> is_fresh_and_whole = [](const pb::ReadReply& reply) {
+    return age_of(reply).value_or(Duration::max()) < kStaleRead &&
+           std::ranges::none_of(reply.regions(), &pb::RegionRead::skipped);
+  };
+  // Ages count from before the request, so a reply that was held up on its way can only look older than it is.
+  const Instant asked = nodes_->now();
+  Result<pb::ReadReply> reply = co_await nodes_->call(wire::kRead, request, kReadTimeout, is_fresh_and_whole, turn);
+  if (!reply) co_return error_of(reply);
+  if (reply->regions_size() != request.cursors_size())
+    co_return error(Code::kInternal, "an ingest node left regions out of a read");
+
+  const Bytes data = std::make_shared<const std::string>(std::move(*reply->mutable_data()));
+  std::optional<Horizon> horizon;
+  if (const std::optional<Duration> age = age_of(*reply)) horizon = Horizon{Coverage{reply->limits()}, asked - *age};
+  std::vector<RegionRead> reads;
+  for (const Cursor& cursor : cursors) {
+    Result<RegionRead> read = unpack(reply->regions(reads.size()), cursor.region, data);
+    if (!read) co_return error_of(read);
+    read->horizon = horizon;
+    if (horizon && read->coverage.covers(horizon->ends)) read->complete_as_of = horizon->as_of;
+    reads.push_back(std::move(*read));
+  }
+  co_return reads;
+}
+
+net::Task<Result<BlobHash>> StoreClient::put_blob(std::string bytes, Duration timeout) {
+  pb::Blob blob;
+  blob.set_data(std::move(bytes));
+  const Result<pb::BlobName> name = co_await nodes_->call(wire::kPutBlob, blob, timeout);
+  if (!name) co_return error_of(name);
+  if (name->hash() != hash64(blob.data()))
+    co_return error(Code::kDataLoss, "a blob was damaged on its way to the store");
+  co_return name->hash();
+}
+
+net::Task<Result<std::string>> StoreClient::get_blob(BlobHash hash, Duration timeout) {
+  pb::BlobName name;
+  name.set_hash(hash);
+  Result<pb::Blob> blob = co_await nodes_->call(wire::kGetBlob, name, timeout);
+  if (!blob) co_return error_of(blob);
+  if (hash64(blob->data()) != hash)
+    co_return error(Code::kDataLoss, "the blob {:016x} was damaged on its way here", hash);
+  co_return std::move(*blob->mutable_data());
+}
+
+net::Task<Result<Accepted>> StoreClient::accepted(Duration timeout) {
+  const pb::Nothing nothing;
+  const Result<pb::AcceptedReply> reply = co_await nodes_->call(wire::kAccepted, nothing, timeout);
+  if (!reply) co_return error_of(reply);
+  Accepted accepted;
+  for (const pb::Manifest& manifest : reply->furthest()) accepted.furthest.push_back(share(manifest));
+  if (reply->has_newest_committed()) accepted.newest_committed = share(reply->newest_committed());
+  co_return accepted;
+}
+
+net::Task<Result<>> StoreClient::commit(Manifest manifest, Duration timeout) {
+  pb::Manifest request;
+  manifest.save(request);
+  const Result<pb::Nothing> reply = co_await nodes_->call(wire::kCommit, request, timeout);
+  co_return reply.map([](const pb::Nothing&) {});
+}
+
+net::Task<Result<ManifestPtr>> StoreClient::committed(SnapshotId id, Duration timeout) {
+  pb::ManifestName name;
+  name.set_id(id);
+  const Result<pb::Manifest> reply = co_await nodes_->call(wire::kCommitted, name, timeout);
+  co_return reply.map(share);
+}
+
+net::Task<Result<std::vector<SnapshotId>>> StoreClient::committed_ids(Duration timeout) {
+  const pb::Nothing nothing;
+  const Result<pb::ManifestNames> reply = co_await nodes_->call(wire::kCommittedIds, nothing, timeout);
+  if (!reply) co_return error_of(reply);
+  co_return std::vector<SnapshotId>(reply->ids().begin(), reply->ids().end());
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/scope.h"
+#include "store/disk.h"
+#include "store/manifest.h"
+#include "store/store.pb.h"
+
+namespace kestrel::store {
+
+struct Cursor {
+  RegionId region;
+  Coverage from;
+  // By default, the region of the first map and nothing else.
+  pb::Selection selection;
+};
+
+// Whoever has read up to `ends` has every batch that was acknowledged before `as_of`, on the reader's clock.
+struct Horizon {
+  Coverage ends;
+  Instant as_of;
+};
+
+// The next stretch of one region's probes. Each log's parts come in order; the logs come one after another.
+struct RegionRead {
+  struct Item {
+    Receipt receipt;
+    std::string_view bytes;
+    // It is a part for a region of another map. One batch may have several.
+    bool foreign = false;
+  };
+
+  RegionId region;
+  std::vector<Item> items;
+  // Where to go on from. It covers the cursor, and moves past batches that have nothing for the region too.
+  Coverage coverage;
+  // Absent if the node has not yet heard from a majority.
+  std::optional<Horizon> horizon;
+  // The horizon's instant, if `coverage` has reached it.
+  std::optional<Instant> complete_as_of;
+  // The read stopped at its size limit, so read again at once.
+  bool more = false;
+  // With `more`: about how many of the region's bytes lie beyond `coverage`.
+  uint64_t unread_bytes = 0;
+  // Some batches after the cursor have been trimmed. A committed snapshot covers them.
+  bool skipped = false;
+  // Keeps the items' bytes alive.
+  Bytes storage;
+};
+
+// What a majority has accepted, for a publisher to build on.
+struct Accepted {
+  // The next manifest must follow all of these. Usually there is one; at the very start, none. They may never be
+  // committed, and if not, their blobs may be lost.
+  std::vector<ManifestPtr> furthest;
+  // May be null.
+  ManifestPtr newest_committed;
+};
+
+// The store, from any node. Each call goes to one ingest node, and on to the others if that one fails. It stays with a
+// node that works. Calls end within `timeout`.
+//
+// Belongs to its loop, apart from the constructor, and must outlive the coroutines that await it.
+class StoreClient {
+ public:
+  // The first of `ingest_urls` is tried first. One that is up will do: the client learns the members from it.
+  StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls);
+  ~StoreClient();
+
+  // Tells it of more ingest nodes, such as those of the cluster's view.
+  void add_nodes(const std::vector<std::string>& ingest_urls);
+
+  // Gives one result for each cursor, in their order, at once: poll about every 100 ms, or again if `more` is set. Each
+  // region gets up to a few MB, so that no region waits for another's backlog. Only batches that a majority holds are
+  // read. Without a majority `complete_as_of` stops advancing. Reads with different turns start at different nodes, as
+  // far as there are enough that work.
+  net::Task<Result<std::vector<RegionRead>>> read(std::vector<Cursor> cursors, size_t turn = 0);
+
+  // Succeeds once a majority has synced the blob. Name it in a manifest within Budgets::unnamed_blob_time.
+  net::Task<Result<BlobHash>> put_blob(std::string bytes, Duration timeout = 15s);
+  // Any one node that has the blob will do. The bytes are checked against the hash. `not_found` if no node has it.
+  net::Task<Result<std::string>> get_blob(BlobHash hash, Duration timeout = 15s);
+
+  net::Task<Result<Accepted>> accepted(Duration timeout = 5s);
+  // Succeeds once a majority holds the manifest and its blobs, and knows that it is committed. `aborted` if it does
+  // not follow what was accepted, and `not_found` if a blob is gone. After any error it may still turn out committed;
+  // either way no other manifest is ever committed under its id.
+  net::Task<Result<>> commit(Manifest manifest, Duration timeout = 10s);
+  // A committed manifest, from any one node; for id 0, the newest that the first node to have any knows.
+  // `not_found` if no node has it.
+  net::Task<Result<ManifestPtr>> committed(SnapshotId id, Duration timeout = 5s);
+  // The ids of the committed manifests that one node keeps, ascending. It may have missed some while it was away.
+  net::Task<Result<std::vector<SnapshotId>>> committed_ids(Duration timeout = 5s);
+
+ private:
+  class Nodes;
+  std::unique_ptr<Nodes> nodes_;
+};
+
+}  // namespace kestrel::store

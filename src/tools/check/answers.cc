@@ -1,0 +1,241 @@
+#include "tools/check/answers.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "client/points.h"
+#include "map/geometry.h"
+#include "map/waypoints.h"
+#include "tools/check/placing.h"
+
+namespace kestrel::check {
+namespace {
+
+template <typename T>
+using Repeated = google::protobuf::RepeatedPtrField<T>;
+
+constexpr double kDistanceToleranceM = 0.005;
+
+template <typename... Args>
+tl::unexpected<Error> difference(fmt::format_string<Args...> format, Args&&... args) {
+  return error(Code::kDataLoss, format, std::forward<Args>(args)...);
+}
+
+bool is_among(const v1::Position& stated, const Positions& positions) {
+  return std::ranges::any_of(positions, [&](map::Position position) {
+    return position.segment.value == stated.segment() && position.offset == stated.offset();
+  });
+}
+
+struct Drive {
+  int64_t time_ms = 0;
+  int64_t length_cm = 0;
+};
+
+class Checker {
+ public:
+  Checker(const map::Map& map, const Weights& weights, Dijkstra& dijkstra)
+      : map_(map), weights_(weights), dijkstra_(dijkstra) {}
+
+  Coverage coverage() const { return {pairs_, pairs_without_answer_, regions_.size() > 1}; }
+
+  Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer) {
+    const auto sources = place_side("source", request.sources(), answer.source_positions(), departures_at);
+    if (!sources) return error_of(sources);
+    const auto targets = place_side("target", request.targets(), answer.target_positions(), arrivals_at);
+    if (!targets) return error_of(targets);
+    const auto is_unplaced = [](const Positions& positions) { return positions.empty(); };
+    const auto unplaced = std::ranges::count_if(*sources, is_unplaced) + std::ranges::count_if(*targets, is_unplaced);
+    if (unplaced != answer.unplaced_size()) {
+      return difference("{} points are listed as off the map, but {} are", answer.unplaced_size(), unplaced);
+    }
+
+    const std::vector<int64_t> times = dijkstra_.matrix(weights_, *sources, *targets);
+    if (std::ssize(times) != answer.durations_ms_size()) {
+      return difference("{} times for {} pairs", answer.durations_ms_size(), times.size());
+    }
+    for (size_t pair = 0; pair < times.size(); ++pair) {
+      if (times[pair] == answer.durations_ms(static_cast<int>(pair))) continue;
+      return difference("source {} to target {}: answered {} ms, but Dijkstra finds {}", pair / targets->size(),
+                        pair % targets->size(), answer.durations_ms(static_cast<int>(pair)), times[pair]);
+    }
+    pairs_ = times.size();
+    pairs_without_answer_ = std::ranges::count(times, kNoAnswer);
+    return {};
+  }
+
+  Result<> route(const v1::RouteRequest& request, const v1::RouteResponse& answer) {
+    if (answer.legs_size() != request.points_size() - 1) {
+      return difference("{} legs for {} points", answer.legs_size(), request.points_size());
+    }
+    std::vector<SegmentId> segments;
+    for (const uint32_t id : answer.segments()) segments.emplace_back(id);
+    std::span<const SegmentId> left = segments;
+    Drive total;
+    std::vector<Coordinate> line;
+    for (int i = 0; i < answer.legs_size(); ++i) {
+      const v1::Leg& stated = answer.legs(i);
+      if (stated.segment_count() == 0 || stated.segment_count() > left.size())
+        return difference("leg {} lacks its path", i);
+      const std::span<const SegmentId> path = left.first(stated.segment_count());
+      const bool goes_on = request.continue_straight() && i > 0;
+      const Positions starts = goes_on ? going_on_from(client::position_of(answer.legs(i - 1).end()))
+                                       : departures_at(map_, request.points(i));
+      const Positions ends = arrivals_at(map_, request.points(i + 1));
+      if (!is_among(stated.start(), starts) || !is_among(stated.end(), ends)) {
+        return difference("leg {}: it does not start and end where {}", i,
+                          goes_on ? "the last one ended and the map places its point" : "the map places its points");
+      }
+      if (!request.continue_straight()) {
+        const Result<> least = is_least(stated.duration_ms(), dijkstra_.time_ms(weights_, starts, ends));
+        if (!least) return difference("leg {}: {}", i, least.error().message);
+      }
+      const Result<Drive> drive = leg(stated, path);
+      if (!drive) return difference("leg {}: {}", i, drive.error().message);
+      total = {total.time_ms + drive->time_ms, total.length_cm + drive->length_cm};
+      map::append_path_points(map_, path, stated.start().offset(), stated.end().offset(), line);
+      left = left.subspan(path.size());
+    }
+    if (!left.empty()) return difference("{} segments belong to no leg", left.size());
+    if (!draws(answer.polyline(), line)) return difference("the polyline is not the line of the segments");
+    if (request.continue_straight()) {
+      if (Result<> least = is_least(total.time_ms, straight_ms(request)); !least) return least;
+    }
+    pairs_ = answer.legs_size();
+    return has_totals(total, answer.duration_ms(), answer.distance_m());
+  }
+
+  Result<> no_route(const v1::RouteRequest& request) {
+    if (request.continue_straight() ? straight_ms(request) != kNoAnswer : has_every_leg(request)) {
+      return difference("answered that there is no route, but Dijkstra finds one");
+    }
+    pairs_ = pairs_without_answer_ = 1;
+    return {};
+  }
+
+ private:
+  Result<std::vector<Positions>> place_side(std::string_view side, const Repeated<v1::Point>& points,
+                                            const Repeated<v1::Placement>& stated,
+                                            Positions (*place)(const map::Map&, const v1::Point&)) {
+    if (stated.size() != points.size())
+      return difference("{} placements for {} {}s", stated.size(), points.size(), side);
+    std::vector<Positions> placed;
+    for (int i = 0; i < points.size(); ++i) {
+      const Positions& positions = placed.emplace_back(place(map_, points[i]));
+      const auto is_right = [&](const v1::Position& position) { return is_among(position, positions); };
+      if (stated[i].positions_size() != std::ssize(positions) ||
+          !std::ranges::all_of(stated[i].positions(), is_right)) {
+        return difference("{} {} is not where the map places it", side, i);
+      }
+      for (const map::Position position : positions) regions_.insert(map_.region_of(position.segment));
+    }
+    return placed;
+  }
+
+  bool has_every_leg(const v1::RouteRequest& request) {
+    for (int i = 0; i + 1 < request.points_size(); ++i) {
+      const Positions from = departures_at(map_, request.points(i));
+      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1))) == kNoAnswer) return false;
+    }
+    return true;
+  }
+
+  Positions going_on_from(map::Position end) const {
+    return {{map::segment_after_stop(map_, end.segment), end.offset}};
+  }
+
+  // The least time past all points, for a car that leaves each as it arrived.
+  int64_t straight_ms(const v1::RouteRequest& request) {
+    if (request.points().empty()) return kNoAnswer;
+    std::vector<std::pair<int64_t, Positions>> cars{{0, departures_at(map_, request.points(0))}};
+    for (int i = 1; i < request.points_size(); ++i) {
+      std::vector<std::pair<int64_t, Positions>> arrived;
+      for (const map::Position end : arrivals_at(map_, request.points(i))) {
+        int64_t least_ms = INT64_MAX;
+        for (const auto& [before_ms, starts] : cars) {
+          const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, {end});
+          if (leg_ms != kNoAnswer) least_ms = std::min(least_ms, before_ms + leg_ms);
+        }
+        if (least_ms != INT64_MAX) arrived.emplace_back(least_ms, going_on_from(end));
+      }
+      cars = std::move(arrived);
+    }
+    return cars.empty() ? kNoAnswer : std::ranges::min(cars | std::views::keys);
+  }
+
+  static Result<> is_least(int64_t stated_ms, int64_t least_ms) {
+    if (stated_ms != least_ms) return difference("answered {} ms, but Dijkstra finds {}", stated_ms, least_ms);
+    return {};
+  }
+
+  Result<Drive> leg(const v1::Leg& stated, std::span<const SegmentId> path) {
+    const Result<Drive> drive = follow(path, client::position_of(stated.start()), client::position_of(stated.end()));
+    if (!drive) return error_of(drive);
+    return has_totals(*drive, stated.duration_ms(), stated.distance_m()).map([&] { return *drive; });
+  }
+
+  Result<Drive> follow(std::span<const SegmentId> path, map::Position start, map::Position end) {
+    if (path.front() != start.segment || path.back() != end.segment) return difference("its path misses its ends");
+    if (path.size() == 1 && start.offset > end.offset) return difference("its path runs backwards");
+    const auto up_to = [&](map::Position place) {
+      return Drive{weights_(place.segment).part_ms(place.offset),
+                   map::part_cm(map_.segment(place.segment), place.offset)};
+    };
+    Drive drive{up_to(end).time_ms - up_to(start).time_ms, up_to(end).length_cm - up_to(start).length_cm};
+    for (size_t i = 0; i + 1 < path.size(); ++i) {
+      const auto turns = map_.turns(path[i]);
+      const auto turn = std::ranges::find(turns, path[i + 1], &map::Turn::to);
+      if (turn == turns.end()) return difference("no turn leads from segment {} to {}", path[i], path[i + 1]);
+      if (weights_(turn->to).closed()) return difference("it enters the closed segment {}", turn->to);
+      drive.time_ms += int64_t{weights_(path[i]).ms()} + turn->cost_ms;
+      drive.length_cm += map_.segment(path[i]).length_cm;
+      regions_.insert({map_.region_of(path[i]), map_.region_of(turn->to)});
+    }
+    return drive;
+  }
+
+  static Result<> has_totals(Drive drive, int64_t stated_ms, double stated_m) {
+    if (drive.time_ms != stated_ms) return difference("the path takes {} ms, not {}", drive.time_ms, stated_ms);
+    if (!(std::abs(drive.length_cm / 100.0 - stated_m) <= kDistanceToleranceM)) {
+      return difference("the path is {} m long, not {}", drive.length_cm / 100.0, stated_m);
+    }
+    return {};
+  }
+
+  // A line of one point may be drawn with that point twice.
+  static bool draws(const std::string& polyline, const std::vector<Coordinate>& line) {
+    const auto distinct_points = [](const std::string& text) {
+      std::vector<Coordinate> points = map::decode_polyline(text).value_or(std::vector<Coordinate>{});
+      points.erase(std::unique(points.begin(), points.end()), points.end());
+      return points;
+    };
+    return distinct_points(polyline) == distinct_points(map::encode_polyline(line));
+  }
+
+  const map::Map& map_;
+  const Weights& weights_;
+  Dijkstra& dijkstra_;
+  size_t pairs_ = 0;
+  size_t pairs_without_answer_ = 0;
+  std::set<RegionId> regions_;
+};
+
+}  // namespace
+
+Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
+                              const sim::pb::RecordLine& call) {
+  Checker checker{map, weights, dijkstra};
+  const Result<> checked = call.has_matrix()           ? checker.matrix(call.matrix().request(), call.matrix().answer())
+                           : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
+                                                       : checker.no_route(call.route().request());
+  return checked.map([&] { return checker.coverage(); });
+}
+
+SnapshotId snapshot_of(const sim::pb::RecordLine& call) {
+  if (call.has_matrix()) return call.matrix().answer().snapshot().id();
+  return call.route().has_answer() ? call.route().answer().snapshot().id() : call.route().nearby_snapshot();
+}
+
+}  // namespace kestrel::check

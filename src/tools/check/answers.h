@@ -1,0 +1,26 @@
+// Checks one recorded answer against the weights of the snapshot that it names.
+#pragma once
+
+#include "base/error.h"
+#include "tools/check/dijkstra.h"
+#include "tools/sim/record.pb.h"
+
+namespace kestrel::check {
+
+// What a right answer covered.
+struct Coverage {
+  size_t pairs = 0;
+  size_t pairs_without_answer = 0;
+  // Its points, or its path, lie in more than one region.
+  bool crosses_regions = false;
+};
+
+// Each point must be where the map places it, and each time the least possible, or -1 where there is none. A route's
+// path must also be legal, and have its stated time, distance and line. The error describes the first difference.
+Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
+                              const sim::pb::RecordLine& call);
+
+// The snapshot that a call was answered under.
+SnapshotId snapshot_of(const sim::pb::RecordLine& call);
+
+}  // namespace kestrel::check

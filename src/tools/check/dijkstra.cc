@@ -1,0 +1,196 @@
+#include "tools/check/dijkstra.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/error.h"
+#include "base/scope_exit.h"
+
+namespace kestrel::check {
+namespace {
+
+// An answer is a signed 32-bit number, so a longer time is none.
+constexpr uint32_t kNever = (1U << 31) - 1;
+
+uint32_t before_ms(const Weights& weights, map::Position place) { return weights(place.segment).part_ms(place.offset); }
+uint32_t after_ms(const Weights& weights, map::Position place) {
+  return weights(place.segment).ms() - before_ms(weights, place);
+}
+
+// The time without leaving a segment, where the target lies ahead on the source's own.
+uint64_t direct_ms(const Weights& weights, const Positions& sources, const Positions& targets) {
+  uint64_t best = kNever;
+  for (const map::Position source : sources) {
+    for (const map::Position target : targets) {
+      if (source.segment != target.segment || source.offset > target.offset) continue;
+      best = std::min<uint64_t>(best, before_ms(weights, target) - before_ms(weights, source));
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+Arrivals::Arrivals(const map::Map& map)
+    : map_(map), first_(map.junctions().size() + 1), segments_(map.segments().size()) {
+  for (const SegmentId id : map.segments()) ++first_[map.segment(id).head.value];
+  std::partial_sum(first_.begin(), first_.end(), first_.begin());
+  for (const SegmentId id : map.segments()) segments_[--first_[map.segment(id).head.value]] = id;
+}
+
+// One far end of a search, and the best time to it that the labels give so far.
+class Dijkstra::Goal {
+ public:
+  Goal(const Weights& weights, Direction direction, const Positions& start, const Positions& end)
+      : direct_ms_(direction == Direction::kForward ? direct_ms(weights, start, end) : direct_ms(weights, end, start)) {
+    for (const map::Position place : end) {
+      if (direction == Direction::kBackward) {
+        remainders_.emplace_back(place.segment, after_ms(weights, place));
+      } else if (!weights(place.segment).closed()) {
+        remainders_.emplace_back(place.segment, before_ms(weights, place));
+      }
+    }
+  }
+
+  uint64_t best_ms(const IdVector<SegmentId, uint32_t>& labels) const {
+    uint64_t best = direct_ms_;
+    for (const auto& [segment, remainder_ms] : remainders_) best = std::min(best, labels[segment] + remainder_ms);
+    return best;
+  }
+
+  // Whether no label of `time_ms` or more can improve it.
+  bool is_settled(const IdVector<SegmentId, uint32_t>& labels, uint32_t time_ms) const {
+    return remainders_.empty() || best_ms(labels) <= time_ms;
+  }
+
+ private:
+  uint64_t direct_ms_;
+  std::vector<std::pair<SegmentId, uint64_t>> remainders_;
+};
+
+Dijkstra::Dijkstra(const Arrivals& arrivals)
+    : arrivals_(arrivals), map_(arrivals.map()), time_ms_(map_.segments().size(), kNever) {}
+
+std::vector<int64_t> Dijkstra::matrix(const Weights& weights, std::span<const Positions> sources,
+                                      std::span<const Positions> targets) {
+  std::vector<int64_t> times(sources.size() * targets.size());
+  if (sources.size() <= targets.size()) {
+    for (size_t row = 0; row < sources.size(); ++row) {
+      std::ranges::copy(search(weights, Direction::kForward, sources[row], targets),
+                        times.data() + row * targets.size());
+    }
+  } else {
+    for (size_t column = 0; column < targets.size(); ++column) {
+      const std::vector<int64_t> found = search(weights, Direction::kBackward, targets[column], sources);
+      for (size_t row = 0; row < sources.size(); ++row) times[row * targets.size() + column] = found[row];
+    }
+  }
+  return times;
+}
+
+std::vector<int64_t> Dijkstra::search(const Weights& weights, Direction direction, const Positions& start,
+                                      std::span<const Positions> ends) {
+  std::vector<Goal> goals;
+  for (const Positions& end : ends) goals.emplace_back(weights, direction, start, end);
+  label(weights, direction, start, goals);
+
+  std::vector<int64_t> times;
+  for (const Goal& goal : goals) {
+    const uint64_t best_ms = goal.best_ms(time_ms_);
+    times.push_back(best_ms < kNever ? static_cast<int64_t>(best_ms) : kNoAnswer);
+  }
+  clear();
+  return times;
+}
+
+std::optional<Path> Dijkstra::path(const Weights& weights, const Positions& source, const Positions& target) {
+  const Goal goal{weights, Direction::kForward, source, target};
+  label(weights, Direction::kForward, source, {&goal, 1});
+  const ScopeExit tidy{[this] { clear(); }};
+  const uint64_t best_ms = goal.best_ms(time_ms_);
+  if (best_ms >= kNever) return std::nullopt;
+
+  for (const map::Position end : target) {
+    for (const map::Position start : source) {
+      if (direct_ms(weights, {start}, {end}) == best_ms) return Path{start, end, {end.segment}};
+    }
+    if (weights(end.segment).closed() || uint64_t{time_ms_[end.segment]} + before_ms(weights, end) != best_ms) continue;
+    Path path{.end = end, .segments = {end.segment}};
+    walk_back(weights, source, path);
+    std::ranges::reverse(path.segments);
+    return path;
+  }
+  return std::nullopt;
+}
+
+// Each step finds a turn that gave a segment its label. Weights are at least 1, so labels fall and the walk ends.
+void Dijkstra::walk_back(const Weights& weights, const Positions& source, Path& path) const {
+  while (true) {
+    const SegmentId at = path.segments.back();
+    const auto leads_here = [&](SegmentId from, uint64_t at_its_head_ms) {
+      return std::ranges::any_of(map_.turns(from), [&](const map::Turn& turn) {
+        return turn.to == at && at_its_head_ms + turn.cost_ms == time_ms_[at];
+      });
+    };
+    for (const map::Position start : source) {
+      if (!leads_here(start.segment, after_ms(weights, start))) continue;
+      path.start = start;
+      return path.segments.push_back(start.segment);
+    }
+    const std::span<const SegmentId> candidates = arrivals_.at(map_.segment(at).tail);
+    const auto before = std::ranges::find_if(candidates, [&](SegmentId id) {
+      return !weights(id).closed() && leads_here(id, uint64_t{time_ms_[id]} + weights(id).ms());
+    });
+    KESTREL_CHECK(before != candidates.end());
+    path.segments.push_back(*before);
+  }
+}
+
+void Dijkstra::label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals) {
+  for (const map::Position place : start) {
+    if (direction == Direction::kForward) {
+      go_on_from(place.segment, after_ms(weights, place), direction);
+    } else if (!weights(place.segment).closed()) {
+      go_on_from(place.segment, before_ms(weights, place), direction);
+    }
+  }
+
+  for (auto unsettled = goals.begin(); unsettled != goals.end() && !queue_.empty();) {
+    std::ranges::pop_heap(queue_, std::greater{});
+    const auto time_ms = static_cast<uint32_t>(queue_.back() >> 32);
+    const SegmentId id{static_cast<uint32_t>(queue_.back())};
+    queue_.pop_back();
+    if (time_ms > time_ms_[id]) continue;
+    const map::Weight weight = weights(id);
+    if (!weight.closed()) go_on_from(id, uint64_t{time_ms} + weight.ms(), direction);
+    while (unsettled != goals.end() && unsettled->is_settled(time_ms_, time_ms)) ++unsettled;
+  }
+}
+
+void Dijkstra::go_on_from(SegmentId id, uint64_t time_ms, Direction direction) {
+  if (direction == Direction::kForward) {
+    for (const map::Turn& turn : map_.turns(id)) offer(turn.to, time_ms + turn.cost_ms);
+    return;
+  }
+  for (const SegmentId before : arrivals_.at(map_.segment(id).tail)) {
+    for (const map::Turn& turn : map_.turns(before)) {
+      if (turn.to == id) offer(before, time_ms + turn.cost_ms);
+    }
+  }
+}
+
+void Dijkstra::offer(SegmentId id, uint64_t time_ms) {
+  if (time_ms >= time_ms_[id]) return;
+  if (time_ms_[id] == kNever) reached_.push_back(id);
+  time_ms_[id] = static_cast<uint32_t>(time_ms);
+  queue_.push_back(time_ms << 32 | id.value);
+  std::ranges::push_heap(queue_, std::greater{});
+}
+
+void Dijkstra::clear() {
+  for (const SegmentId id : reached_) time_ms_[id] = kNever;
+  reached_.clear();
+  queue_.clear();
+}
+
+}  // namespace kestrel::check

@@ -1,0 +1,31 @@
+// Measures Kestrel's traffic against the simulated world's truth. docs/testing-tools.md defines each measure.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "client/client.h"
+#include "map/map.h"
+#include "tools/check/results.pb.h"
+#include "tools/sim/simulation.h"
+
+namespace kestrel::check {
+
+struct ScoreOptions {
+  uint64_t seed = 1;
+  // Only its drivers and fix intervals are used.
+  sim::PopulationOptions population;
+  // How long the drivers drive before the jams start. The run then lasts 285 s more.
+  Duration warm_up = 60s;
+  // The cluster to score, which should have no other feed. Without one, the run is in this process and does not wait.
+  std::optional<client::Options> cluster;
+};
+
+pb::Score score(const map::Map& map, const ScoreOptions& options);
+
+// Every target is met.
+bool passed(const pb::Score& score);
+
+std::string to_text(const pb::Score& score);
+
+}  // namespace kestrel::check

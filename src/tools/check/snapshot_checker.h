@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "snapshot/reader.h"
+#include "tools/check/answers.h"
+
+namespace kestrel::check {
+
+// The Arrivals of each map, for as long as a checker uses them. Safe to share between threads.
+class SharedArrivals {
+ public:
+  // Keeps a copy of the map.
+  std::shared_ptr<const Arrivals> of(const map::Map& map);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<const Arrivals>> by_map_;
+};
+
+// Checks answers under snapshots of any maps. Holds scratch space, so use one per thread. Borrows `arrivals`.
+class SnapshotChecker {
+ public:
+  explicit SnapshotChecker(SharedArrivals& arrivals) : shared_(arrivals) {}
+
+  // As check_answer. The answer must also name the map of its snapshot.
+  Result<Coverage> check(const snapshot::WholeSnapshot& snapshot, const sim::pb::RecordLine& call);
+
+ private:
+  SharedArrivals& shared_;
+  // For the map of the last call.
+  std::string map_id_;
+  std::shared_ptr<const Arrivals> arrivals_;
+  std::optional<Dijkstra> dijkstra_;
+};
+
+}  // namespace kestrel::check

@@ -1,0 +1,163 @@
+#include "tools/check/verify.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+#include <utility>
+
+#include "base/clock.h"
+#include "tools/check/snapshot_checker.h"
+#include "tools/sim/record.h"
+
+namespace kestrel::check {
+namespace {
+
+constexpr Duration kLongestSilence = 60s;
+constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kProgressPeriod = 10s;
+constexpr int kMostDifferencesListed = 10;
+constexpr size_t kSnapshotsKept = 16;
+
+// A record runs through snapshots in order, so the oldest are dropped.
+class SnapshotCache {
+ public:
+  explicit SnapshotCache(const SnapshotSource& source) : source_(source) {}
+
+  std::shared_future<Result<snapshot::WholeSnapshot>> get(SnapshotId id) {
+    const std::lock_guard lock{mutex_};
+    if (const auto found = kept_.find(id); found != kept_.end()) return found->second;
+    if (kept_.size() == kSnapshotsKept) kept_.erase(kept_.begin());
+    return kept_[id] = std::async(std::launch::deferred, std::cref(source_), id);
+  }
+
+ private:
+  const SnapshotSource& source_;
+  std::mutex mutex_;
+  std::map<SnapshotId, std::shared_future<Result<snapshot::WholeSnapshot>>> kept_;
+};
+
+struct NumberedCall {
+  sim::pb::RecordLine call;
+  size_t line_number = 0;
+};
+
+class Verifier {
+ public:
+  Verifier(const SnapshotSource& source, const VerifyOptions& options)
+      : follow_(options.follow), record_(options.record), cache_(source) {
+    verdict_.set_checked(0);
+    verdict_.set_different(0);
+    verdict_.set_unchecked(0);
+    verdict_.set_cross_region(0);
+  }
+
+  void work() {
+    SnapshotChecker checker{arrivals_};
+    while (const std::optional<NumberedCall> next = next_call()) {
+      const SnapshotId id = snapshot_of(next->call);
+      if (id == 0) {
+        note_checked(*next, error(Code::kDataLoss, "the answer names no snapshot"));
+        continue;
+      }
+      const auto fetched = cache_.get(id);
+      const Result<snapshot::WholeSnapshot>& snapshot = fetched.get();
+      snapshot ? note_checked(*next, checker.check(*snapshot, next->call)) : note_unchecked(snapshot.error());
+    }
+  }
+
+  const pb::Verdict& verdict() const { return verdict_; }
+
+ private:
+  // A Failure goes to one worker, and the others find the record at its end.
+  std::optional<NumberedCall> next_call() {
+    const std::lock_guard lock{record_mutex_};
+    if (std::exchange(finished_, true)) return std::nullopt;
+    std::optional<NumberedCall> call = await_call();
+    finished_ = !call;
+    return call;
+  }
+
+  std::optional<NumberedCall> await_call() {
+    for (;; std::this_thread::sleep_for(kPollPeriod)) {
+      if (std::optional<sim::pb::RecordLine> call = record_.next()) {
+        last_line_ = BootClock::now();
+        return NumberedCall{std::move(*call), record_.line_number()};
+      }
+      if (!follow_ || record_.ended() || BootClock::now() - last_line_ > kLongestSilence) return std::nullopt;
+    }
+  }
+
+  void note_unchecked(const Error& reason) {
+    const std::lock_guard lock{verdict_mutex_};
+    if (verdict_.unchecked() == 0) verdict_.set_unchecked_reason(reason.message);
+    verdict_.set_unchecked(verdict_.unchecked() + 1);
+  }
+
+  void note_checked(const NumberedCall& numbered, const Result<Coverage>& found) {
+    const std::lock_guard lock{verdict_mutex_};
+    snapshots_.insert(snapshot_of(numbered.call));
+    verdict_.set_snapshots(snapshots_.size());
+    verdict_.set_checked(verdict_.checked() + 1);
+    if (found) {
+      verdict_.set_routes(verdict_.routes() + (numbered.call.has_route() ? 1 : 0));
+      verdict_.set_cross_region(verdict_.cross_region() + (found->crosses_regions ? 1 : 0));
+      verdict_.set_pairs(verdict_.pairs() + found->pairs);
+      verdict_.set_pairs_without_answer(verdict_.pairs_without_answer() + found->pairs_without_answer);
+    } else {
+      verdict_.set_different(verdict_.different() + 1);
+      if (verdict_.differences_size() < kMostDifferencesListed) {
+        verdict_.add_differences(fmt::format("line {}, snapshot {}: {}", numbered.line_number,
+                                             snapshot_of(numbered.call), found.error().message));
+      }
+    }
+    if (BootClock::now() < next_progress_) return;
+    next_progress_ = BootClock::now() + kProgressPeriod;
+    spdlog::info("{} calls checked, {} different", verdict_.checked(), verdict_.different());
+  }
+
+  bool follow_;
+  std::mutex record_mutex_;
+  sim::RecordReader record_;
+  bool finished_ = false;
+  SharedArrivals arrivals_;
+  SnapshotCache cache_;
+  Instant last_line_ = BootClock::now();
+
+  std::mutex verdict_mutex_;
+  pb::Verdict verdict_;
+  std::set<SnapshotId> snapshots_;
+  Instant next_progress_ = BootClock::now() + kProgressPeriod;
+};
+
+}  // namespace
+
+pb::Verdict verify(const SnapshotSource& source, const VerifyOptions& options) {
+  const Instant give_up = BootClock::now() + kLongestSilence;
+  while (options.follow && !exists(options.record) && BootClock::now() < give_up)
+    std::this_thread::sleep_for(kPollPeriod);
+  Verifier verifier{source, options};
+  std::vector<std::future<void>> workers(options.threads);
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, [&] { verifier.work(); });
+  for (std::future<void>& worker : workers) worker.get();
+  return verifier.verdict();
+}
+
+std::string to_text(const pb::Verdict& verdict) {
+  std::string text;
+  for (const std::string& difference : verdict.differences()) text += difference + '\n';
+  if (verdict.unchecked() > 0) {
+    text += fmt::format("{} calls could not be checked: {}\n", verdict.unchecked(), verdict.unchecked_reason());
+  }
+  if (verdict.checked() == 0) return text + "FAILED: nothing could be checked\n";
+  return text + fmt::format(
+                    "{}: {} of {} calls differ from Dijkstra, under {} snapshots\n"
+                    "Right: {} travel times ({} with no answer), {} routes, {} calls across regions\n",
+                    passed(verdict) ? "OK" : "FAILED", verdict.different(), verdict.checked(), verdict.snapshots(),
+                    verdict.pairs(), verdict.pairs_without_answer(), verdict.routes(), verdict.cross_region());
+}
+
+}  // namespace kestrel::check

@@ -1,0 +1,1 @@
+kestrel_module(evaluate kestrel_check kestrel_probes kestrel_ingest)

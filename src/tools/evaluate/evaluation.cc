@@ -1,0 +1,199 @@
+#include "tools/evaluate/evaluation.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/random.h"
+#include "map/geometry.h"
+#include "tools/check/dijkstra.h"
+#include "tools/check/placing.h"
+#include "traffic/map_traffic.h"
+
+namespace kestrel::evaluate {
+namespace {
+
+using traffic::Fix;
+
+// The replay runs at a time of its own, whenever the trips were recorded.
+constexpr int64_t kReplayStartMs = 1'800'000'000'000;
+constexpr int64_t kStepMs = 1000;
+constexpr int64_t kSpeedsLastMs = 5000;
+// The longest that the estimator goes without an estimate, which is also when its evidence fades.
+constexpr int64_t kLongestGapMs = 60'000;
+constexpr int64_t kShortestTripMs = 60'000;
+constexpr double kShortestTripM = 300;
+
+double quantile(std::vector<double> values, double share) {
+  if (values.empty()) return 0;
+  const auto at = values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, at);
+  return *at;
+}
+
+// Each trip becomes a driver of its own, as folding could put one driver in two places.
+void shift_in_time(std::vector<Trip>& trips, double fold_s) {
+  const int64_t first_ms = trips.front().front().unix_ms;
+  for (size_t index = 0; index < trips.size(); ++index) {
+    const int64_t start_ms = trips[index].front().unix_ms;
+    const int64_t into_replay_ms =
+        fold_s > 0 ? (start_ms - first_ms) % std::llround(fold_s * 1000) : start_ms - first_ms;
+    for (Fix& fix : trips[index]) {
+      fix.driver = index;
+      // Whole tenths of a second survive packing, so that a match names its fix.
+      fix.unix_ms = (fix.unix_ms - start_ms + into_replay_ms + kReplayStartMs) / 100 * 100;
+    }
+  }
+}
+
+struct Question {
+  Fix start;
+  Fix end;
+};
+
+class Comparison {
+ public:
+  void add(int64_t answer_ms, int64_t real_ms) {
+    signed_.push_back(static_cast<double>(answer_ms - real_ms) / static_cast<double>(real_ms));
+    absolute_.push_back(std::abs(signed_.back()));
+    seconds_.push_back(static_cast<double>(std::abs(answer_ms - real_ms)) / 1000);
+  }
+  size_t count() const { return signed_.size(); }
+  void write(pb::Errors& errors) const {
+    errors.set_median_absolute(quantile(absolute_, 0.5));
+    errors.set_p90_absolute(quantile(absolute_, 0.9));
+    errors.set_median_signed(quantile(signed_, 0.5));
+    errors.set_median_absolute_s(quantile(seconds_, 0.5));
+  }
+
+ private:
+  std::vector<double> signed_, absolute_, seconds_;
+};
+
+class Replay {
+ public:
+  // `fixes` are in order of time.
+  Replay(const map::Map& map, std::vector<Fix> fixes)
+      : map_(map),
+        fixes_(std::move(fixes)),
+        match_distances_m_(fixes_.size(), -1),
+        traffic_(map, [this](RegionId, const traffic::Match& match) { note(match); }) {}
+
+  // As a snapshot of that moment would have them.
+  const IdVector<SegmentId, map::Speed>& speeds_at(int64_t unix_ms) {
+    while (now_ms_ < unix_ms) step_towards(unix_ms);
+    if (now_ms_ - estimated_ms_ >= kSpeedsLastMs) estimate();
+    return speeds_;
+  }
+
+  void finish(pb::Evaluation& evaluation) {
+    if (!fixes_.empty()) speeds_at(fixes_.back().unix_ms + kStepMs);
+    std::erase(match_distances_m_, -1);
+    evaluation.set_fixes_replayed(fixes_.size());
+    evaluation.set_fixes_matched(match_distances_m_.size());
+    evaluation.set_median_match_distance_m(quantile(match_distances_m_, 0.5));
+  }
+
+ private:
+  // Skips quickly over the nights in a record.
+  void step_towards(int64_t unix_ms) {
+    const int64_t next_ms = sent_ < fixes_.size() ? std::min(fixes_[sent_].unix_ms, unix_ms) : unix_ms;
+    now_ms_ += std::clamp(next_ms - now_ms_, kStepMs, kLongestGapMs);
+    const size_t first = sent_;
+    while (sent_ < fixes_.size() && fixes_[sent_].unix_ms <= now_ms_) ++sent_;
+    traffic_.advance(std::span{fixes_}.subspan(first, sent_ - first), now_ms_);
+    if (now_ms_ - estimated_ms_ >= kLongestGapMs) estimate();
+  }
+
+  void estimate() {
+    speeds_ = traffic_.speeds();
+    estimated_ms_ = now_ms_;
+  }
+
+  void note(const traffic::Match& match) {
+    if (!match.position) return;
+    const auto fix = std::ranges::lower_bound(fixes_, std::pair{match.unix_ms, match.driver}, {},
+                                              [](const Fix& one) { return std::pair{one.unix_ms, one.driver}; });
+    const double apart_m = distance_m(fix->place, map::pose_at(map_, *match.position).place);
+    const std::lock_guard lock{mutex_};
+    match_distances_m_[fix - fixes_.begin()] = apart_m;
+  }
+
+  const map::Map& map_;
+  std::vector<Fix> fixes_;
+  std::mutex mutex_;
+  // Beside the fixes; -1 for one that is not matched.
+  std::vector<double> match_distances_m_;
+  traffic::MapTraffic traffic_;
+  IdVector<SegmentId, map::Speed> speeds_;
+  size_t sent_ = 0;
+  int64_t now_ms_ = kReplayStartMs - kStepMs;
+  int64_t estimated_ms_ = 0;
+};
+
+v1::Point point_at(const Fix& fix) {
+  v1::Point point;
+  point.set_lon(fix.place.lon());
+  point.set_lat(fix.place.lat());
+  if (fix.heading >= 0) point.set_heading(fix.heading);
+  return point;
+}
+
+void ask(const map::Map& map, std::span<const Question> questions, Replay& replay, pb::Evaluation& evaluation) {
+  const check::Arrivals arrivals{map};
+  check::Dijkstra dijkstra{arrivals};
+  Comparison live;
+  Comparison free_flow;
+  for (const Question& question : questions) {
+    const check::Positions from = check::departures_at(map, point_at(question.start));
+    const check::Positions to = check::arrivals_at(map, point_at(question.end));
+    const int64_t free_ms =
+        dijkstra.time_ms([&](SegmentId id) { return map.weight(id, map.segment(id).free_flow); }, from, to);
+    if (free_ms == check::kNoAnswer) continue;
+    const auto& speeds = replay.speeds_at(question.start.unix_ms);
+    const int64_t real_ms = question.end.unix_ms - question.start.unix_ms;
+    live.add(dijkstra.time_ms([&](SegmentId id) { return map.weight(id, speeds[id]); }, from, to), real_ms);
+    free_flow.add(free_ms, real_ms);
+  }
+  evaluation.set_trips_compared(live.count());
+  live.write(*evaluation.mutable_live());
+  free_flow.write(*evaluation.mutable_free_flow());
+}
+
+std::optional<Question> question_of(const Trip& trip) {
+  const std::span<const Fix> drive = driving_part(trip);
+  if (drive.empty() || drive.back().unix_ms - drive.front().unix_ms < kShortestTripMs ||
+      distance_m(drive.front().place, drive.back().place) < kShortestTripM) {
+    return std::nullopt;
+  }
+  return Question{drive.front(), drive.back()};
+}
+
+}  // namespace
+
+pb::Evaluation evaluate(const map::Map& map, std::vector<Trip> trips, const EvaluationOptions& options) {
+  pb::Evaluation evaluation;
+  if (trips.empty()) return evaluation;
+  shift_in_time(trips, options.fold_s);
+
+  Random random{options.seed};
+  std::vector<Fix> fixes;
+  std::vector<Question> questions;
+  for (const Trip& trip : trips) {
+    if (random.chance(options.held_out_share)) {
+      evaluation.set_trips_held_out(evaluation.trips_held_out() + 1);
+      if (const std::optional<Question> question = question_of(trip)) questions.push_back(*question);
+    } else {
+      evaluation.set_trips_replayed(evaluation.trips_replayed() + 1);
+      fixes.insert(fixes.end(), trip.begin(), trip.end());
+    }
+  }
+  std::ranges::sort(fixes, {}, [](const Fix& fix) { return std::pair{fix.unix_ms, fix.driver}; });
+  std::ranges::sort(questions, {}, [](const Question& question) { return question.start.unix_ms; });
+
+  Replay replay{map, std::move(fixes)};
+  ask(map, questions, replay, evaluation);
+  replay.finish(evaluation);
+  return evaluation;
+}
+
+}  // namespace kestrel::evaluate

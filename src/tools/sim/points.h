@@ -1,0 +1,25 @@
+// Places on roads as points of the API.
+#pragma once
+
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/geometry.h"
+#include "tools/sim/stretch.h"
+
+namespace kestrel::sim {
+
+inline void write_point(const map::Pose& pose, v1::Point& point) {
+  point.set_lon(pose.place.lon());
+  point.set_lat(pose.place.lat());
+  point.set_heading(pose.heading);
+}
+
+// A route that drives along a stretch.
+inline v1::RouteRequest route_along(const map::Map& map, const Stretch& stretch) {
+  v1::RouteRequest request;
+  for (const map::Position position : stretch.waypoints(map)) {
+    write_point(map::pose_at(map, position), *request.add_points());
+  }
+  return request;
+}
+
+}  // namespace kestrel::sim

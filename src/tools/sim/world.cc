@@ -1,0 +1,139 @@
+#include "tools/sim/world.h"
+
+#include <algorithm>
+#include <cmath>
+#include <mutex>
+
+namespace kestrel::sim {
+namespace {
+
+constexpr int64_t kMinuteMs = 60'000;
+
+// Speeds are the free-flow speed times exp(congestion). Congestion is a mean plus layers of noise, from whole districts
+// that change slowly down to single segments that change every minute. A layer lies within its amplitude.
+constexpr double kMeanCongestion = -0.30;
+constexpr double kDowntownCongestion = -0.25;
+constexpr double kSideStreetShare = 0.6;  // Side streets feel this much of what their area does.
+constexpr double kFastestShare = 1.1;
+
+struct Field {
+  int cell_bits;  // Of a coordinate: 18 is about 3 km, and 16 about 700 m.
+  int64_t period_minutes;
+  double amplitude;
+};
+constexpr Field kDistrict{18, 12, 0.50};
+constexpr Field kBlock{16, 5, 0.25};
+constexpr int64_t kWayPeriodMinutes = 4;
+constexpr double kWayAmplitude = 0.25;
+constexpr double kSegmentAmplitude = 0.12;
+constexpr double kMinuteAmplitude = 0.08;
+
+// In [-1, 1).
+double noise(uint64_t key) { return static_cast<double>(static_cast<int64_t>(mix64(key))) * 0x1p-63; }
+
+double blend(double from, double to, double share) { return from + (to - from) * share; }
+
+// Moves in a straight line to a new random value every period.
+double drifting_noise(uint64_t key, int64_t minute, int64_t period) {
+  const auto step = static_cast<uint64_t>(minute / period);
+  return blend(noise(key + step), noise(key + step + 1), static_cast<double>(minute % period) / period);
+}
+
+double field_at(const Field& field, uint64_t seed, Coordinate place, int64_t minute) {
+  const auto corner = [&](int east, int north) {
+    const auto column = static_cast<uint64_t>(place.x >> field.cell_bits) + east;
+    const auto row = static_cast<uint64_t>(place.y >> field.cell_bits) + north;
+    return drifting_noise(seed + field.cell_bits + (column << 44) + (row << 26), minute, field.period_minutes);
+  };
+  const int32_t size = 1 << field.cell_bits;
+  const double east = static_cast<double>(place.x & (size - 1)) / size;
+  const double north = static_cast<double>(place.y & (size - 1)) / size;
+  return field.amplitude *
+         blend(blend(corner(0, 0), corner(1, 0), east), blend(corner(0, 1), corner(1, 1), east), north);
+}
+
+// The same for a segment and its copies, and different for the two directions.
+uint64_t key_of(uint64_t seed, uint64_t road_or_way, const map::Segment& segment) {
+  return mix64(seed + road_or_way * 2 + (segment.has(map::Segment::kReversed) ? 1 : 0));
+}
+
+struct Light {
+  int64_t cycle_ms;
+  int64_t red_ms;
+  int64_t phase_ms;
+};
+
+// A junction has one cycle, of 60 to 100 s. Each approach is red for 30 to 55% of it.
+Light light_of(uint64_t seed, const map::Segment& segment) {
+  const auto cycle_ms = static_cast<int64_t>(60'000 + mix64(seed + segment.head.value) % 40'000);
+  const uint64_t approach = key_of(~seed, segment.road.value, segment);
+  return {cycle_ms, cycle_ms * static_cast<int64_t>(30 + approach % 26) / 100, static_cast<int64_t>(approach >> 40)};
+}
+
+}  // namespace
+
+World::World(const Places& places, uint64_t seed) : places_(places), seed_(mix64(seed + 1)) {}
+
+double World::usual_speed_mps(SegmentId id, int64_t unix_ms) const {
+  const map::Segment& segment = map().segment(id);
+  const double free_flow_mps = segment.free_flow.kmh() / 3.6;
+  if (segment.road_class == map::RoadClass::kFerry) return free_flow_mps;
+
+  const int64_t minute = unix_ms / kMinuteMs;
+  const Coordinate place = map().junction(segment.tail);
+  const double area = kMeanCongestion + (places_.is_downtown(place) ? kDowntownCongestion : 0) +
+                      field_at(kDistrict, seed_, place, minute) + field_at(kBlock, seed_, place, minute);
+  const uint64_t way = key_of(seed_ << 1, map().road(segment.road).osm_way, segment);
+  const uint64_t own = key_of(seed_, segment.road.value, segment);
+  const double congestion = area * (segment.road_class <= map::RoadClass::kTertiary ? 1 : kSideStreetShare) +
+                            kWayAmplitude * drifting_noise(way, minute, kWayPeriodMinutes) +
+                            kSegmentAmplitude * noise(own) + kMinuteAmplitude * noise(own + minute);
+  // Bends towards the limit, so that even the emptiest road changes every minute.
+  const double share = std::exp(congestion);
+  return free_flow_mps * (share <= 1 ? share : kFastestShare - (kFastestShare - 1) / (share * share));
+}
+
+int64_t World::red_for_ms(SegmentId id, int64_t unix_ms) const {
+  const map::Segment& segment = map().segment(id);
+  if (!segment.has(map::Segment::kSignal)) return 0;
+  const Light light = light_of(seed_, segment);
+  return std::max<int64_t>(0, light.red_ms - (unix_ms + light.phase_ms) % light.cycle_ms);
+}
+
+map::Weight World::weight_at(SegmentId id, double speed_mps) const {
+  const map::Segment& segment = map().segment(id);
+  double ms = segment.length_cm * 10.0 / speed_mps;
+  if (segment.has(map::Segment::kSignal)) {
+    const Light light = light_of(seed_, segment);
+    ms += 0.5 * light.red_ms * light.red_ms / light.cycle_ms;
+  }
+  return {static_cast<uint32_t>(std::clamp<double>(ms, 1, map::Weight::kMaxMs))};
+}
+
+double World::jam_share(SegmentId id, int64_t unix_ms) const {
+  if (!maybe_jammed_[id.value % maybe_jammed_.size()].load(std::memory_order_acquire)) return 1;
+  const std::shared_lock lock{mutex_};
+  const auto found = jam_on_.find(id);
+  if (found == jam_on_.end()) return 1;
+  const Jam& jam = jams_[found->second];
+  return jam.from_ms <= unix_ms && unix_ms < jam.until_ms ? jam.speed_share : 1;
+}
+
+void World::add_jam(const Jam& jam) {
+  const std::unique_lock lock{mutex_};
+  for (const SegmentId driven : jam.stretch.segments) {
+    for (const SegmentId id : map().leaving(map().segment(driven).tail)) {
+      if (map().original_of(id) != map().original_of(driven)) continue;
+      jam_on_[id] = jams_.size();
+      maybe_jammed_[id.value % maybe_jammed_.size()].store(true, std::memory_order_release);
+    }
+  }
+  jams_.push_back(jam);
+}
+
+void World::end_jams(int64_t unix_ms) {
+  const std::unique_lock lock{mutex_};
+  for (Jam& jam : jams_) jam.until_ms = std::min(jam.until_ms, unix_ms);
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,1 @@
+kestrel_test(evaluate kestrel_evaluate kestrel_test_support)
