@@ -64,6 +64,7 @@ Map Map::open(const std::filesystem::path& file) {
   map.arrays_ = read.arrays;
   map.region_grid_ = std::make_shared<RegionGrid>(value_or_fail(RegionGrid::from_bytes(grid_bytes)));
   map.drives_on_left_ = read.drives_on_left;
+  map.version_ = read.version;
   return map;
 }
 

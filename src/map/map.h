@@ -65,6 +65,11 @@ class Map {
     std::span<const SegmentId> borders;
     std::span<const char> region_grid;  // RegionGrid::to_bytes.
     Tiles tiles;
+    // For timed_rules.h. All are empty if the map has no timed rules.
+    std::span<const TimedRule> timed_rules;      // Ascending by segment and then by turn.
+    std::span<const char> schedules;             // Texts for Schedule::parse, each ended by a zero byte.
+    std::span<const ClockChange> clock_changes;  // Ascending by zone and then by time.
+    std::span<const char> time_zones;            // Their names, with commas between.
   };
 
   // Checks the version and every checksum. Throws UnsoundFile, or another Failure if the file cannot be read.
@@ -131,6 +136,9 @@ class Map {
 
   bool drives_on_left() const { return drives_on_left_; }
 
+  // Of the file's format.
+  uint32_t version() const { return version_; }
+
   // For prefetching and for code that reads whole arrays.
   const Arrays& arrays() const { return arrays_; }
 
@@ -149,6 +157,7 @@ class Map {
   Arrays arrays_;
   std::shared_ptr<const RegionGrid> region_grid_;
   bool drives_on_left_ = false;
+  uint32_t version_ = 0;
 };
 
 }  // namespace kestrel::map

@@ -188,6 +188,7 @@ MapFile read_map_file(const std::filesystem::path& file) {
   const Header header = checked_header(mapped.bytes, file.string());
   MapFile read{.storage = mapped.storage,
                .drives_on_left = (header.flags & kDrivesOnLeft) != 0,
+               .version = header.version,
                .checksum = header.checksum,
                .checksum_in_file = &reinterpret_cast<const Header*>(mapped.bytes.data())->checksum};
   uint64_t end = sizeof header;

@@ -15,6 +15,7 @@ struct MapFile {
   std::shared_ptr<const void> storage;
   Map::Arrays arrays;
   bool drives_on_left = false;
+  uint32_t version = 0;
   uint64_t checksum = 0;
   // Where it was read, in the mapped header.
   const volatile uint64_t* checksum_in_file = nullptr;

@@ -37,6 +37,14 @@ struct RoadNetwork {
   std::vector<uint32_t> first_turn{0};
   std::vector<Turn> turns;
   bool drives_on_left = false;
+
+  // In any order.
+  std::vector<TimedRule> timed_rules;
+  // Texts for Schedule::parse.
+  std::vector<std::string> schedules;
+  // Several, if it is not known which is right.
+  std::vector<std::string> time_zones;
+  std::vector<ClockChange> clock_changes;
 };
 
 }  // namespace kestrel::map

@@ -47,6 +47,12 @@ struct Segment {
     kDestinationOnly = 1 << 7,
     kIsland = 1 << 8,      // In a tiny strongly connected piece, which snapping avoids. Set when the map is prepared.
     kAccessRoad = 1 << 9,  // A service road that is no parking aisle or drive-through, and so may be a through road.
+    // Files of version 1 have none of these.
+    kZoneCopy = 1 << 10,    // A copy that keeps through traffic out. It copies the last segment before it that is none.
+    kPrivate = 1 << 11,     // Trips may start or end here, and none passes through.
+    kNoStopping = 1 << 12,  // A motorway, a road with its rules (`motorroad`, `expressway`), a link of one, or a ferry.
+    kGateAhead = 1 << 13,   // Ends at a gate that only trips to or from the place behind it may pass.
+    kTimed = 1 << 14,       // Closed, or closed to through traffic, at some times. See timed_rules.h.
   };
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
@@ -66,6 +72,26 @@ struct Turn {
   SegmentId to;
   // Below 2^24.
   uint32_t cost_ms = 0;
+};
+
+// Closes a segment, or bans one turn from it, while one schedule holds and another does not.
+struct TimedRule {
+  static constexpr uint32_t kNone = UINT32_MAX;
+
+  SegmentId segment;
+  // Which of the segment's turns, counting from 0; kNone closes the segment itself.
+  uint32_t turn = kNone;
+  // Indexes of schedules.
+  uint32_t when = 0;
+  uint32_t unless = kNone;
+};
+
+// From this instant on, a time zone's clocks are `offset_s` ahead of UTC.
+struct ClockChange {
+  int64_t unix_s = 0;
+  int32_t offset_s = 0;
+  // Counts the map's time zones from 0.
+  uint32_t zone = 0;
 };
 
 // A place partway along a segment: offset 0 is its tail and 65535 its head.

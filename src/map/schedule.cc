@@ -1,0 +1,289 @@
+#include "map/schedule.h"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <chrono>
+#include <ranges>
+#include <span>
+#include <string>
+
+#include "base/text.h"
+
+namespace kestrel::map {
+namespace {
+
+namespace chrono = std::chrono;
+
+constexpr int kDayMinutes = 24 * 60;
+// A date is the number yyyymmdd.
+constexpr int kYear = 10'000;
+constexpr int kMonth = 100;
+constexpr int kNoWeekday = 7;
+
+constexpr std::array<std::string_view, 12> kMonths{"january",   "february", "march",    "april",
+                                                   "may",       "june",     "july",     "august",
+                                                   "september", "october",  "november", "december"};
+constexpr std::array<std::string_view, 7> kWeekdays{"monday", "tuesday",  "wednesday", "thursday",
+                                                    "friday", "saturday", "sunday"};
+
+// Runs of letters in lower case, runs of digits, and single other characters.
+std::vector<std::string> tokens_of(std::string_view text) {
+  const auto kind = [](unsigned char c) { return std::isalpha(c) != 0 ? 1 : std::isdigit(c) != 0 ? 2 : 0; };
+  std::vector<std::string> tokens;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == ' ') continue;
+    if (at == 0 || kind(text[at]) == 0 || kind(text[at]) != kind(text[at - 1])) tokens.emplace_back();
+    tokens.back() += static_cast<char>(std::tolower(static_cast<unsigned char>(text[at])));
+  }
+  return tokens;
+}
+
+int iso_week(chrono::sys_days day) {
+  const chrono::sys_days thursday = day + chrono::days{4 - static_cast<int>(chrono::weekday{day}.iso_encoding())};
+  const chrono::sys_days new_year{chrono::year_month_day{thursday}.year() / 1 / 1};
+  return static_cast<int>((thursday - new_year).count() / 7 + 1);
+}
+
+}  // namespace
+
+// Goes on after an error, but always forward, and `sound_` remembers it.
+class OpeningHours::Parser {
+ public:
+  explicit Parser(std::string_view text) : tokens_(tokens_of(text)) {}
+
+  std::optional<OpeningHours> run() && {
+    for (bool adds = false;; adds = tokens_[at_ - 1] == ",") {
+      hours_.rules_.push_back(rule());
+      hours_.rules_.back().adds = adds;
+      if (!(take(";") || take(",")) || peek().empty()) break;
+    }
+    return sound_ && peek().empty() ? std::optional{std::move(hours_)} : std::nullopt;
+  }
+
+ private:
+  struct Date {
+    int year = 0;
+    int month = 0;
+    int day = 0;
+  };
+  using Starts = bool (Parser::*)(size_t) const;
+
+  Rule rule() {
+    const size_t start = at_;
+    Rule rule;
+    if (peek() == "24" && peek(1) == "/" && peek(2) == "7") at_ += 3;
+    list(&Parser::starts_date, [&] { rule.dates.push_back(dates()); });
+    if (take("week")) list(&Parser::starts_number, [&] { rule.weeks.push_back(weeks()); });
+    take(":");
+    list(&Parser::starts_weekday, [&] { add_weekdays(rule.weekdays); });
+    take(":");
+    list(&Parser::starts_time, [&] { rule.minutes.push_back(minutes()); });
+    rule.off = take("off") || take("closed");
+    if (!rule.off) take("open");
+    require(at_ > start);
+    return rule;
+  }
+
+  template <typename Read>
+  void list(Starts starts, Read read) {
+    if (!(this->*starts)(0)) return;
+    do {
+      read();
+    } while (sound_ && peek() == "," && (this->*starts)(1) && take(","));
+  }
+
+  Range dates() {
+    const Date first = date();
+    Date last = first;
+    if (take("+")) {
+      require(first.year != 0);
+      last = {.year = 9999};
+    } else if (take("-")) {
+      last = starts_date(0) ? date() : Date{first.year, first.month, number(1, 31)};
+    }
+    const int from = first.month * kMonth + first.day;
+    const int to = (last.month != 0 ? last.month : 12) * kMonth + (last.day != 0 ? last.day : 31);
+    if (first.year != 0 && last.year == 0) last.year = first.year + (to < from ? 1 : 0);
+    const Range range{first.year * kYear + from, last.year * kYear + to};
+    require(first.year == 0 ? last.year == 0 : range.first <= range.last);
+    return range;
+  }
+
+  Date date() {
+    Date date;
+    if (starts_year(0)) date.year = number(1900, 9999);
+    if (date.year != 0 && peek() == "-" && peek(1).size() == 2 && peek(2) == "-") {
+      take("-");
+      date.month = number(1, 12);
+      take("-");
+      date.day = number(1, 31);
+    } else if (const int month = index_in(kMonths, peek(), 3); month >= 0) {
+      ++at_;
+      date.month = month + 1;
+      if (starts_number(0) && !starts_year(0) && !starts_time(0)) date.day = number(1, 31);
+    }
+    return date;
+  }
+
+  Range weeks() {
+    const int first = number(1, 53);
+    return {first, take("-") ? number(1, 53) : first};
+  }
+
+  void add_weekdays(std::vector<Weekdays>& weekdays) {
+    if (take("ph") || take("sh")) {
+      hours_.names_holidays_ = true;
+      // "SH Mo-Fr" means those weekdays within the holidays.
+      if (starts_weekday(0)) std::ignore = days();
+      return weekdays.push_back({{kNoWeekday, kNoWeekday}});
+    }
+    const Range range = days();
+    if (!take("[")) return weekdays.push_back({range});
+    do {
+      const int sign = take("-") ? -1 : 1;
+      const int first = number(1, 5);
+      const int last = take("-") ? number(first, 5) : first;
+      for (int nth = first; nth <= last; ++nth) weekdays.push_back({range, sign * nth});
+    } while (take(","));
+    require(take("]"));
+  }
+
+  Range days() {
+    const int first = weekday();
+    return {first, take("-") ? weekday() : first};
+  }
+
+  int weekday() {
+    const int day = index_in(kWeekdays, peek(), 2);
+    require(day >= 0);
+    ++at_;
+    return day;
+  }
+
+  Range minutes() {
+    const int start = time(24);
+    require(take("-"));
+    const int end = time(48);
+    return {start, (end <= start ? end + kDayMinutes : end) - 1};
+  }
+
+  int time(int last_hour) {
+    const int hour = number(0, last_hour);
+    require(take(":") || take("."));
+    return hour * 60 + number(0, 59);
+  }
+
+  int number(int lowest, int highest) {
+    const int value = parse_number<int>(peek()).value_or(-1);
+    require(lowest <= value && value <= highest);
+    ++at_;
+    return std::clamp(value, lowest, highest);
+  }
+
+  static int index_in(std::span<const std::string_view> names, std::string_view word, size_t shortest) {
+    const auto found = std::ranges::find_if(names, [&](std::string_view name) { return name.starts_with(word); });
+    return word.size() < shortest || found == names.end() ? -1 : static_cast<int>(found - names.begin());
+  }
+
+  bool starts_number(size_t ahead) const { return parse_number<int>(peek(ahead)).has_value(); }
+  bool starts_year(size_t ahead) const { return starts_number(ahead) && peek(ahead).size() == 4; }
+  bool starts_date(size_t ahead) const { return starts_year(ahead) || index_in(kMonths, peek(ahead), 3) >= 0; }
+  bool starts_weekday(size_t ahead) const {
+    return peek(ahead) == "ph" || peek(ahead) == "sh" || index_in(kWeekdays, peek(ahead), 2) >= 0;
+  }
+  // In "Dec 24: 08:00-12:00", the 24 is a day.
+  bool starts_time(size_t ahead) const {
+    return starts_number(ahead) && (peek(ahead + 1) == ":" || peek(ahead + 1) == ".") && starts_number(ahead + 2) &&
+           peek(ahead + 3) != ":";
+  }
+
+  std::string_view peek(size_t ahead = 0) const {
+    return at_ + ahead < tokens_.size() ? tokens_[at_ + ahead] : std::string_view{};
+  }
+  bool take(std::string_view token) {
+    const bool found = peek() == token;
+    at_ += found ? 1 : 0;
+    return found;
+  }
+  void require(bool condition) { sound_ = sound_ && condition; }
+
+  std::vector<std::string> tokens_;
+  size_t at_ = 0;
+  bool sound_ = true;
+  OpeningHours hours_;
+};
+
+std::optional<OpeningHours> OpeningHours::parse(std::string_view text) { return Parser{text}.run(); }
+
+bool OpeningHours::Rule::has_day(int64_t day) const {
+  const chrono::sys_days date{chrono::days{day}};
+  const chrono::year_month_day civil{date};
+  const auto of_month = static_cast<int>(unsigned{civil.day()});
+  const auto days_left = static_cast<int>(unsigned{(civil.year() / civil.month() / chrono::last).day()}) - of_month;
+  const int of_year = static_cast<int>(unsigned{civil.month()}) * kMonth + of_month;
+  const auto is_date = [&](Range range) {
+    return range.contains(range.first < kYear ? of_year : int{civil.year()} * kYear + of_year);
+  };
+  const auto is_week = [&](Range range) { return range.contains(iso_week(date)); };
+  const auto is_weekday = [&](Weekdays some) {
+    return some.days.contains(static_cast<int>(chrono::weekday{date}.iso_encoding()) - 1) &&
+           (some.nth == 0 || some.nth == (of_month + 6) / 7 || -some.nth == days_left / 7 + 1);
+  };
+  const auto selects = [](const auto& list, auto test) { return list.empty() || std::ranges::any_of(list, test); };
+  return selects(dates, is_date) && selects(weeks, is_week) && selects(weekdays, is_weekday);
+}
+
+bool OpeningHours::Rule::has_minute(int minute) const {
+  return minutes.empty() ? minute < kDayMinutes
+                         : std::ranges::any_of(minutes, [&](Range range) { return range.contains(minute); });
+}
+
+// Mappers write "07:00-09:00; 16:00-18:00" and mean both, so only a rule that names days replaces earlier ones.
+bool OpeningHours::holds_from(int64_t day, int minute) const {
+  bool holds = rules_.front().off;
+  for (const Rule& rule : rules_) {
+    if (!rule.has_day(day)) continue;
+    const bool names_days = !rule.dates.empty() || !rule.weeks.empty() || !rule.weekdays.empty();
+    if (rule.off) {
+      holds = holds && !rule.minutes.empty() && !rule.has_minute(minute);
+    } else {
+      holds = rule.has_minute(minute) || (holds && (rule.adds || !names_days));
+    }
+  }
+  return holds;
+}
+
+bool OpeningHours::holds(LocalTime time) const {
+  const auto minutes = chrono::floor<chrono::minutes>(chrono::seconds{time.seconds});
+  const int64_t day = chrono::floor<chrono::days>(minutes).count();
+  const auto minute = static_cast<int>(minutes.count() - day * kDayMinutes);
+  return holds_from(day, minute) || (!rules_.front().off && holds_from(day - 1, minute + kDayMinutes));
+}
+
+std::optional<Schedule> Schedule::parse(std::string_view text) {
+  Schedule schedule;
+  for (const std::string_view line : split(text, '\n')) {
+    if (!line.starts_with('+') && !line.starts_with('-')) return std::nullopt;
+    schedule.lines_.push_back({.holds = line.front() == '+'});
+    if (line.size() == 1) continue;
+    for (const std::string_view part : split(line.substr(1), '&')) {
+      std::optional<OpeningHours> hours = OpeningHours::parse(part);
+      if (!hours) return std::nullopt;
+      schedule.lines_.back().hours.push_back(std::move(*hours));
+    }
+  }
+  return schedule;
+}
+
+bool Schedule::holds(LocalTime time) const {
+  bool holds = false;
+  for (const Line& line : lines_) {
+    if (std::ranges::all_of(line.hours, [&](const OpeningHours& hours) { return hours.holds(time); })) {
+      holds = line.holds;
+    }
+  }
+  return holds;
+}
+
+}  // namespace kestrel::map

@@ -1,0 +1,29 @@
+// Rules that hold only at times: conditional access, one-way streets, gates and turn bans.
+//
+// The map's graph holds all that is allowed at some time, and these rules take from it. Hours for destination traffic
+// only are banned turns: a car that enters such a road has one turn onto the original, which is then banned, and one
+// onto a copy, which does not lead out again. So cars inside can leave, and trips can end there.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "map/map.h"
+
+namespace kestrel::map {
+
+// Both ascending, with copies included.
+struct InForce {
+  bool operator==(const InForce&) const = default;
+
+  // The region's segments that nobody may enter.
+  std::vector<SegmentId> closed;
+  // Indexes into Map::Arrays::turns, of turns at the region's junctions: from its own segments and from its entries.
+  std::vector<uint32_t> banned_turns;
+};
+
+// Depends on the map's bytes alone, which hold its time zone's offsets, so every node gets the same. Rules start and
+// end on whole minutes. If the map has several time zones, a rule is in force while it is so in any of them.
+InForce rules_in_force(const Map& map, RegionId region, int64_t unix_ms);
+
+}  // namespace kestrel::map
