@@ -6,12 +6,12 @@
 
 #include "base/random.h"
 #include "cli/command.h"
-#include "cluster/etcd/peer_certificate.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "net/json.h"
 #include "net/loop_thread.h"
 #include "net/scope.h"
 #include "net/server.h"
+#include "support/certificate.h"
 
 namespace kestrel::bench {
 namespace {
@@ -85,7 +85,7 @@ class Caller {
   net::Scope scope_;
 };
 
-void time_calls(const Case& what, const cluster::etcd::PeerFiles& identity, Duration duration) {
+void time_calls(const Case& what, const test::CertificateFiles& identity, Duration duration) {
   const Sample sample{what.sources};
   net::Router router;
   router.handle(kMatrix, [&](const auto& call) { call.reply(sample.response); });
@@ -146,7 +146,7 @@ struct Options {
 int run(const Options& options) {
   const std::filesystem::path folder =
       std::filesystem::temp_directory_path() / fmt::format("kestrel-bench-{}", getpid());
-  const auto identity = cluster::etcd::write_peer_certificate(folder, kSecret, {{"127.0.0.1"}});
+  const auto identity = test::write_certificate(folder);
   fmt::print("sources in flight encoding  TLS   calls/s server us client us round trip us\n");
   for (const size_t in_flight : {1, 16}) {
     for (const Case& kind : {Case{1}, Case{50}, Case{.sources = 50, .tls = true}, Case{.sources = 50, .json = true}}) {

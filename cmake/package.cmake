@@ -1,4 +1,4 @@
-# What `scripts/package` ships. The program, etcd and every library but the C library lie together in lib/kestrel, so
+# What `scripts/package` ships. The program and every library but the C library lie together in lib/kestrel, so
 # the tree can be moved anywhere and clashes with nothing on the system.
 set(home lib/kestrel)
 
@@ -7,8 +7,6 @@ set_target_properties(kestrel PROPERTIES INSTALL_RPATH "$ORIGIN")
 target_link_options(kestrel PRIVATE LINKER:--disable-new-dtags)
 
 install(TARGETS kestrel RUNTIME DESTINATION ${home})
-install(PROGRAMS ${PROJECT_BINARY_DIR}/etcd DESTINATION ${home})
-install(FILES ${PROJECT_BINARY_DIR}/etcd.copyright DESTINATION share/doc/kestrel/licenses RENAME etcd)
 install(FILES ${PROJECT_BINARY_DIR}/maplibre/maplibre-gl-license.txt DESTINATION share/doc/kestrel/licenses
         RENAME maplibre-gl OPTIONAL)
 install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)

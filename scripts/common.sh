@@ -36,7 +36,7 @@ install_packages() {
 }
 
 # usage: unpack_programs FOLDER PACKAGE PROGRAM...
-# Installing a server's package would start a system service, so this only unpacks its programs, and its licence.
+# Installing a server's package would start a system service, so this only unpacks its programs.
 unpack_programs() {
   local folder=$1 package=$2 scratch
   shift 2
@@ -45,7 +45,6 @@ unpack_programs() {
   apt_get update
   scratch=$(mktemp -d)
   (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package" && dpkg -x ./*.deb .)
-  install -D -m 644 "$scratch/usr/share/doc/$package/copyright" "$folder/$1.copyright"
   install -t "$folder" "${@/#/$scratch/usr/bin/}"
   rm -r "$scratch"
 }
@@ -81,10 +80,9 @@ job_count() {
   echo "${JOBS:-$((by_memory < 1 ? 1 : by_memory < $(nproc) ? by_memory : $(nproc)))}"
 }
 
-# Builds a CMake preset's target, with etcd beside the programs.
+# Builds a CMake preset's target.
 build() {
   local preset=$1 target=$2
-  unpack_programs "build/$preset" etcd-server etcd
   unpack_maplibre "build/$preset/maplibre"
   say "Building $target in build/$preset"
   cmake --preset "$preset" --log-level=WARNING >/dev/null

@@ -49,7 +49,6 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--listen", node.server.listen, "HOST:PORT to listen on")->default_val("127.0.0.1:8470");
   app.add_option("--advertise", node.advertise, "The URL that others reach it at, if not the one that it listens on");
   app.add_option("--ingest", node.ingest_urls, "The ingest nodes' URLs")->required()->delimiter(',');
-  app.add_option("--etcd", node.etcd_urls, "The etcd members' URLs")->delimiter(',');
   app.add_option("--machine", node.machine, "Replicas are kept on different machines")->default_val(host_name());
   app.add_option("--threads", node.threads, "Threads for the role's work")
       ->default_val(tbb::info::default_concurrency())

@@ -48,9 +48,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--map", launch.map, "A map from `kestrel map build`")->required()->check(CLI::ExistingFile);
   app.add_option("--data", launch.data, "The cluster's folder; one that was used before restarts that cluster")
       ->required();
-  app.add_option("--ingest", launch.ingest, "Ingest nodes, each with an etcd member")
-      ->check(CLI::Range(1, 9))
-      ->capture_default_str();
+  app.add_option("--ingest", launch.ingest, "Ingest nodes")->check(CLI::Range(1, 9))->capture_default_str();
   app.add_option("--traffic", launch.traffic, "Traffic nodes")->check(CLI::Range(0, 1000))->capture_default_str();
   app.add_option("--query", launch.query, "Query nodes")->check(CLI::Range(1, 1000))->capture_default_str();
   app.add_option("--port", launch.port, "query-0's port, and the first of the 200 used")

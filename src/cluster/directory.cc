@@ -34,8 +34,9 @@ class Directory::Link {
       candidate_.emplace(loop, options_, allegiance_, views_);
       scope_.serve(router, kHeartbeat, [this](const auto& call) { serve_heartbeat(call); });
     }
-    scope_.serve(router, kStatus,
-                 [this](const auto& call) { controller() ? call.reply(status()) : relay(kStatus, call); });
+    scope_.serve(router, kStatus, [this](const auto& call) {
+      controller() ? call.reply(controller()->status(scope_.now())) : relay(kStatus, call);
+    });
     scope_.serve(router, kDrain, [this](const auto& call) {
       controller() ? call.reply(controller()->drain(call.request())) : relay(kDrain, call);
     });
@@ -132,12 +133,6 @@ class Directory::Link {
   void serve_heartbeat(const net::Call<pb::HeartbeatRequest, pb::HeartbeatResponse>& call) {
     const auto answer = candidate_->hear(call.request());
     answer ? call.reply(*answer) : relay(kHeartbeat, call);
-  }
-
-  pb::Status status() {
-    pb::Status status = controller()->status(scope_.now());
-    status.set_etcd(candidate_->etcd_state());
-    return status;
   }
 
   // Passes a call on to the controller. Relaying heartbeats keeps a node in the cluster when only its own link to the

@@ -14,10 +14,6 @@ struct DirectoryOptions {
   // An ingest node's URL must be spelled as in `ingest_urls`.
   pb::Node self;
   std::vector<std::string> ingest_urls;
-  // May be empty: the cluster then runs as it does while etcd is down.
-  std::vector<std::string> etcd_urls;
-  // See etcd::pass_for.
-  std::string etcd_pass;
   // The map that the node was started with, and the number of segments in each of its regions. Reports tell of others.
   std::string map_id;
   std::vector<uint32_t> region_segments;

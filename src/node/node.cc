@@ -6,7 +6,6 @@
 #include "api/connect_api.h"
 #include "api/osrm/services.h"
 #include "cluster/cpu_reporter.h"
-#include "cluster/etcd/pass.h"
 #include "node/map_copies.h"
 #include "node/metrics.h"
 
@@ -58,9 +57,7 @@ net::ServerOptions server_options(const NodeOptions& options) {
 }
 
 cluster::DirectoryOptions directory_options(const NodeOptions& options, const map::Map& map, const std::string& url) {
-  cluster::DirectoryOptions directory{
-      .ingest_urls = normal_urls(options.ingest_urls), .etcd_urls = normal_urls(options.etcd_urls), .map_id = map.id()};
-  directory.etcd_pass = cluster::etcd::pass_for(options.server.security.secret);
+  cluster::DirectoryOptions directory{.ingest_urls = normal_urls(options.ingest_urls), .map_id = map.id()};
   directory.self.set_name(options.name);
   directory.self.set_role(options.role);
   directory.self.set_url(value_or_fail(net::Address::parse(options.advertise.empty() ? url : options.advertise)).url());

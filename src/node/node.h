@@ -27,7 +27,6 @@ struct NodeOptions {
   // The URL that others reach this node at. If empty, the one that it listens on.
   std::string advertise;
   std::vector<std::string> ingest_urls;
-  std::vector<std::string> etcd_urls;
   // For the role's work.
   int threads = 2;
   // The most segments that a query node is given; 0 for no limit.

@@ -215,7 +215,7 @@ TEST(Placement, DrainsANodeWithNoRegionEverShort) {
   EXPECT_TRUE(cluster.world.run_until(is_done, 30s));
   EXPECT_EQ(cluster.drain("query-1").value().regions_left(), 0);
 
-  // Only etcd remembers it through a restart of every node.
+  // It is remembered through a restart of every node but one ingest node.
   cluster.world.run_for(1s);
   EXPECT_EQ(cluster.misrouted, 0);
   for (simulation::Machine* machine : std::span{cluster.machines()}.subspan(1)) machine->kill();

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "cluster/fake_etcd.h"
-
 namespace kestrel::cluster {
 namespace {
 
@@ -70,12 +68,9 @@ class SimulatedCluster::Program {
 SimulatedCluster::SimulatedCluster(uint64_t seed, const Shape& shape)
     : world(seed), shape_(shape), demand_(shape.regions) {
   options_.map_id = "map";
-  options_.etcd_urls = {url_of("etcd")};
   for (int i = 0; i < shape.ingest; ++i) options_.ingest_urls.push_back(url_of(name_of(pb::INGEST, i)));
   for (int i = 1; i <= shape.regions; ++i) options_.region_segments.push_back(4'000'000 / i);  // Zipf, as metros are.
 
-  machines_.push_back(
-      &world.add_machine(url_of("etcd"), [](Machine& own) { return std::make_shared<FakeEtcd>(own, own.router()); }));
   for (int i = 0; i < shape.ingest; ++i) add_node(pb::INGEST, i);
   for (int i = 0; i < shape.traffic; ++i) add_node(pb::TRAFFIC, i);
   for (int i = 0; i < shape.query; ++i) add_node(pb::QUERY, i);

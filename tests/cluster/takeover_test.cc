@@ -10,14 +10,10 @@ namespace {
 
 using simulation::Machine;
 
-enum class Etcd { kUp, kDown, kSilent };
-
-class Takeover : public testing::TestWithParam<Etcd> {
+class Takeover : public testing::Test {
  protected:
   Takeover() {
     cluster_.world.run_for(60s);
-    if (GetParam() == Etcd::kDown) cluster_.machine("etcd").kill();
-    if (GetParam() == Etcd::kSilent) cluster_.machine("etcd").pause();
     cluster_.moves = 0;
   }
 
@@ -30,24 +26,22 @@ class Takeover : public testing::TestWithParam<Etcd> {
 
   SimulatedCluster cluster_{1, {}};
 };
-INSTANTIATE_TEST_SUITE_P(Controller, Takeover, testing::Values(Etcd::kUp, Etcd::kDown, Etcd::kSilent));
 
-TEST_P(Takeover, MovesNothing) {
+TEST_F(Takeover, MovesNothing) {
   Machine& old = cluster_.controller();
   old.cut_power();
   EXPECT_TRUE(is_replaced(old));
   EXPECT_TRUE(stays_whole(30s));
   EXPECT_EQ(cluster_.moves, 0);
-  EXPECT_EQ(cluster_.call("query-0", kStatus, {}).value().etcd() == "ok", GetParam() == Etcd::kUp);
 }
 
-TEST_P(Takeover, ReplacesAQueryNodeThatDiedWithTheController) {
+TEST_F(Takeover, ReplacesAQueryNodeThatDiedWithTheController) {
   cluster_.controller().cut_power();
   cluster_.machine("query-4").cut_power();
   EXPECT_TRUE(cluster_.world.run_until([&] { return cluster_.is_whole(); }, 7s));
 }
 
-TEST_P(Takeover, APausedControllerGivesWayWhenItWakes) {
+TEST_F(Takeover, APausedControllerGivesWayWhenItWakes) {
   Machine& old = cluster_.controller();
   old.pause();
   EXPECT_TRUE(is_replaced(old));
@@ -57,7 +51,7 @@ TEST_P(Takeover, APausedControllerGivesWayWhenItWakes) {
   EXPECT_EQ(cluster_.moves, 0);
 }
 
-TEST_P(Takeover, IngestNodesThatAreCutOffInTurnUpsetNothing) {
+TEST_F(Takeover, IngestNodesThatAreCutOffInTurnUpsetNothing) {
   for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) {
     cluster_.cut_off({&cluster_.machine(name)});
     EXPECT_TRUE(stays_whole(20s)) << name;
@@ -67,14 +61,14 @@ TEST_P(Takeover, IngestNodesThatAreCutOffInTurnUpsetNothing) {
   EXPECT_EQ(cluster_.moves, 0);
 }
 
-TEST_P(Takeover, ANodeThatCannotReachTheControllerIsHeardThroughOthers) {
+TEST_F(Takeover, ANodeThatCannotReachTheControllerIsHeardThroughOthers) {
   cluster_.world.network().cut(cluster_.machine("query-2"), cluster_.controller());
   EXPECT_TRUE(stays_whole(31s));
   EXPECT_EQ(cluster_.moves, 0);
   EXPECT_EQ(cluster_.view_of("query-2")->servable_snapshot(), cluster_.newest_snapshot());
 }
 
-TEST_P(Takeover, TheLastViewStandsWithNoIngestNodeAtAll) {
+TEST_F(Takeover, TheLastViewStandsWithNoIngestNodeAtAll) {
   for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) cluster_.machine(name).kill();
   EXPECT_TRUE(stays_whole(60s));
   EXPECT_TRUE(cluster_.call("query-5", kGetView, {}).value().has_layout());
@@ -85,7 +79,7 @@ TEST_P(Takeover, TheLastViewStandsWithNoIngestNodeAtAll) {
 
 void inject_fault(SimulatedCluster& cluster) {
   Random& random = cluster.world.random();
-  const auto any = [&] { return cluster.machines()[random.below(random.chance(0.5) ? 4 : cluster.machines().size())]; };
+  const auto any = [&] { return cluster.machines()[random.below(random.chance(0.5) ? 3 : cluster.machines().size())]; };
   const std::vector<std::function<void()>> faults = {
       [&] { any()->kill(); },
       [&] { any()->cut_power(); },
@@ -106,7 +100,7 @@ void inject_fault(SimulatedCluster& cluster) {
   faults[random.below(faults.size())]();
 }
 
-// Heals all but one ingest node and, in half of the runs, etcd. Returns the run's trace.
+// Heals all but one ingest node. Returns the run's trace.
 uint64_t run_with_random_faults(uint64_t seed) {
   SimulatedCluster cluster{seed, {.regions = 10}};
   simulation::World& world = cluster.world;
@@ -121,7 +115,6 @@ uint64_t run_with_random_faults(uint64_t seed) {
     machine->resume();
   }
   cluster.machine(fmt::format("ingest-{}", seed % 3)).cut_power();
-  if (seed % 2 == 0) cluster.machine("etcd").pause();
 
   // Balancing may be handing a region over at any one instant, but never for longer than a new owner needs to start.
   constexpr Duration kHandOver = 1250ms;

@@ -49,29 +49,21 @@ class Config(ClusterTest):
             ("node", "threads = 0", "--threads"),
             ("node", "threads = true", "line 1: expected a string"),
             ("node", "role = 'query'", "--name is required"),
-            ("etcd", "role = 'query'", "unknown key 'role'"),
         ):
             with self.subTest(text=text):
                 done = run(name, "--config", self.write(text))
                 self.assertEqual(done.returncode, 2)
                 self.assertIn(cause, done.stderr)
 
-    def test_a_node_with_a_secret_can_use_a_plain_etcd(self):
+    def test_a_lone_ingest_node_waits_for_its_init(self):
         secret = self.folder / "secret"
-        secret.write_text("a-secret-that-etcd-must-not-see")
-        url, etcd, peer = (f"http://127.0.0.1:{self.port + offset}" for offset in (160, 161, 162))
-        urls = [f"--listen-client-urls={etcd}", f"--advertise-client-urls={etcd}", f"--listen-peer-urls={peer}"]
-        plain = [Path(KESTREL).with_name("etcd"), f"--data-dir={self.folder}/plain", *urls]
-        self.start(plain, stderr=subprocess.DEVNULL)
+        secret.write_text("a-secret-of-the-lone-node")
+        url = f"http://127.0.0.1:{self.port + 160}"
         file = self.write(
             f"role = 'ingest'\nname = 'lone'\nmap = '{self.map}'\ndata = '{self.folder}/lone'\n"
-            f"listen = '{url[7:]}'\ningest = ['{url}']\netcd = ['{etcd}']\nsecret-file = '{secret}'\n"
+            f"listen = '{url[7:]}'\ningest = ['{url}']\nsecret-file = '{secret}'\n"
         )
         self.start(command("node", "--config", file))
-        wait_for(
-            "the lease", lambda: json.loads(run("status", "--url", url, "--json").stdout or "{}").get("etcd") == "ok"
-        )
-
         wait_for("the reason", lambda: "init" in get(f"{url}/ready")[1])
         self.assertEqual(get(f"{url}/ready")[0], 503)
         succeed("init", "--ingest", url, "--secret-file", secret)

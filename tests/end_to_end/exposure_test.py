@@ -23,7 +23,6 @@ class Exposure(ClusterTest):
             (node, "--tls-cert"),
             ([*node, *tls], "--query-token-file"),
             ([*self.node, "--ingest", f"http://{self.exposed}"], "use https"),
-            (["etcd", "--listen", self.exposed, "--members", self.exposed, "--data", self.folder], "--tls-cert"),
             (["up", "--map", self.map, "--data", self.folder / "new", "--host", "0.0.0.0"], "--tls-cert"),
         ):
             with self.subTest(words=words):

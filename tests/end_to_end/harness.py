@@ -104,7 +104,7 @@ class ClusterTest(unittest.TestCase):
         cls.addClassCleanup(stop, up)
         wait_for("the cluster", lambda: (data / "cluster.json").exists() or up.poll() is not None)
         cls.nodes = json.loads((data / "cluster.json").read_text())["nodes"]
-        cls.urls = [node["url"] for node in cls.nodes if node["role"] != "etcd"]
+        cls.urls = [node["url"] for node in cls.nodes]
         cls.url = cls.urls[0]
 
     def call(self, method, body, url=None):

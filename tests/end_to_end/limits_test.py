@@ -31,7 +31,7 @@ class Limits(ClusterTest):
     def setUpClass(cls):
         super().setUpClass()
         cls.ingest_url = next(node["url"] for node in cls.nodes if node["role"] == "ingest")
-        for pid in (node["pid"] for node in cls.nodes if node["role"] != "etcd"):
+        for pid in (node["pid"] for node in cls.nodes):
             if data_bytes(pid) > 1000 * MEMORY_CAP:
                 raise unittest.SkipTest("a sanitizer's shadow memory cannot be capped")
             resource.prlimit(pid, resource.RLIMIT_DATA, (MEMORY_CAP, MEMORY_CAP))

@@ -42,7 +42,7 @@ def grid_town(size=21):
 
 class OrdinaryCluster(ClusterTest):
     def test_every_node_serves_the_page_and_starts_drawing_only_when_asked(self):
-        for node in (node for node in self.nodes if node["role"] != "etcd"):
+        for node in self.nodes:
             threads = Path(f"/proc/{node['pid']}/task")
             self.assertEqual(status_of(node["url"], "/"), 200)
             self.assertNotIn("web\n", [name.read_text() for name in threads.glob("*/comm")])

@@ -140,7 +140,7 @@ class ThroughLosses(TwoMaps):
             shutil.rmtree(node["data"])
             self.start(node)
         self.wait_until_all_serve(self.new)
-        everyone = [node for node in self.nodes if node["role"] != "etcd"]
+        everyone = self.nodes
         copies = {node["name"]: Path(node["data"], "maps", f"{self.new}.map") for node in everyone}
         wait_for("the copies", lambda: all(copy.exists() for copy in copies.values()))
 
@@ -163,7 +163,7 @@ class ThroughLosses(TwoMaps):
 
 class WithTheOldMapLost(TwoMaps):
     def test_a_forced_switch_gets_out(self):
-        everyone = [node for node in self.nodes if node["role"] != "etcd"]
+        everyone = self.nodes
         for node in everyone:
             self.kill(node)
         shutil.copy(self.next_map, self.map)

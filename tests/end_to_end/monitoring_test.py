@@ -91,10 +91,9 @@ class Scraped(ClusterTest):
 
     def test_logs_are_json_lines(self):
         for node in self.nodes:
-            if node["role"] != "etcd":
-                entries = [json.loads(line) for line in Path(node["log"]).read_text().splitlines()]
-                self.assertEqual({tuple(entry) for entry in entries}, {("time", "level", "message")})
-                self.assertEqual(entries[0]["time"][:2], time.strftime("%C"))
+            entries = [json.loads(line) for line in Path(node["log"]).read_text().splitlines()]
+            self.assertEqual({tuple(entry) for entry in entries}, {("time", "level", "message")})
+            self.assertEqual(entries[0]["time"][:2], time.strftime("%C"))
 
     def test_the_loss_of_a_majority_raises_an_alert(self):
         wait_for("a healthy cluster", lambda: self.query("sum(kestrel_ready) == 8") and not self.query("ALERTS"))

@@ -65,8 +65,7 @@ class RollingRestart(ClusterTest):
         process = subprocess.Popen(node["argv"])
         self.addClassCleanup(process.wait)
         self.addClassCleanup(process.kill)
-        check = "/health" if node["role"] == "etcd" else "/ready"
-        wait_for(f"{node['name']} to be ready", lambda: get(node["url"] + check)[0] == 200)
+        wait_for(f"{node['name']} to be ready", lambda: get(node["url"] + "/ready")[0] == 200)
 
     def test_no_call_fails(self):
         tools = [
@@ -100,8 +99,7 @@ class StaleList(ClusterTest):
         wait_for("it to end", lambda: not Path(f"/proc/{node['pid']}").exists())
         wait_for("another controller", lambda: self.controller() not in (None, node["name"]))
         argv = list(node["argv"])
-        for flag in ("--ingest", "--etcd"):
-            argv[argv.index(flag) + 1] = f"http://127.0.0.1:{self.port + 150}"
+        argv[argv.index("--ingest") + 1] = f"http://127.0.0.1:{self.port + 150}"
         self.addCleanup(stop, subprocess.Popen(argv))
         wait_for("it to be ready", lambda: get(node["url"] + "/ready")[0] == 200)
         self.assertIn("durationMs", self.call("Route", {"points": self.middles[:2]}, node["url"]))

@@ -8,7 +8,7 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_test(NAME faults.checker COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/checks_test.py)
 add_test(NAME faults.short_run
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --programs ${PROJECT_BINARY_DIR} --rate 20
-                 --hold 6 --faults kill-query+cut-minority,wipe+pause-traffic,mute-zone,rollback+lose-etcd,kill-all)
+                 --hold 6 --faults kill-query+cut-minority,wipe+pause-traffic,mute-zone,rollback,kill-all)
 add_test(NAME faults.map_switch
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --programs ${PROJECT_BINARY_DIR} --rate 20
                  --hold 6 --faults switch-map+wipe+pause-traffic,switch-map+kill-all)

@@ -15,10 +15,9 @@ from typing import Any, Callable, Iterator
 from history import role_of
 from links import HOST, Links
 
-# A node's own port and its proxy's, each followed by the two more that etcd takes.
-PORTS_OF_NODE = 6
+# A node's own port and its proxy's.
+PORTS_OF_NODE = 2
 PORTS_OF_RUN = 200
-ETCD_PEER_OFFSET = 2
 PATIENCE_S = 120
 
 
@@ -74,7 +73,7 @@ class LocalCluster:
         return list(self.members) if role == "ingest" else [name for name in self.nodes if role_of(name) == role]
 
     def everyone(self) -> list[str]:
-        return [name for role in ("ingest", "etcd", "traffic", "query") for name in self.named(role)]
+        return [name for role in ("ingest", "traffic", "query") for name in self.named(role)]
 
     def urls(self, names: list[str]) -> str:
         return ",".join(self.nodes[name].url for name in names)
@@ -83,8 +82,7 @@ class LocalCluster:
         name = f"{role}-{sum(role_of(name) == role for name in self.nodes)}"
         port = next(self._ports)
         node = self.nodes[name] = Node(name, port, self.folder / name)
-        for offset in (0, ETCD_PEER_OFFSET):
-            self.links.forward(name, node.public_port + offset, port + offset)
+        self.links.forward(name, node.public_port, port)
         return name
 
     def bring_up(self, counts: dict[str, int]) -> None:
@@ -149,11 +147,7 @@ class LocalCluster:
         return False
 
     def _argv(self, node: Node) -> list[str]:
-        role, etcd = role_of(node.name), self.urls(self.named("etcd"))
-        argv: list[object] = ["etcd", "--members", etcd]
-        if role != "etcd":
-            argv = ["node", "--role", role, "--name", node.name, "--machine", node.name, "--map", self.map_file]
-            argv += ["--ingest", self.urls(self.members), "--threads", 2, *self._node_flags]
-            argv += ["--etcd", etcd] if etcd else []
+        argv: list[object] = ["node", "--role", role_of(node.name), "--name", node.name, "--machine", node.name]
+        argv += ["--map", self.map_file, "--ingest", self.urls(self.members), "--threads", 2, *self._node_flags]
         argv += ["--data", node.data, "--listen", f"{HOST}:{node.port}", "--advertise", node.url]
         return self.command_line(*argv)

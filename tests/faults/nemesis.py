@@ -43,14 +43,14 @@ class Nemesis:
             "kill-traffic": lambda: self.kill(self.some("traffic")),
             "kill-minority": lambda: self.kill(self.minority()),
             "kill-majority": lambda: self.kill(self.majority()),
-            "kill-helpers": lambda: self.kill(self.all("traffic", "etcd")),
-            "kill-all": lambda: self.kill(self.all("ingest", "etcd", "traffic", "query")),
+            "kill-helpers": lambda: self.kill(self.all("traffic")),
+            "kill-all": lambda: self.kill(self.all("ingest", "traffic", "query")),
             "restart": lambda: self.kill(
                 self.some("ingest") + self.some("traffic") + self.some("query"), signal.SIGTERM
             ),
             "pause-query": lambda: self.pause(self.some("query")),
             "pause-traffic": lambda: self.pause(self.some("traffic")),
-            "pause-minority": lambda: self.pause(self.minority() + self.some("etcd")),
+            "pause-minority": lambda: self.pause(self.minority()),
             "pause-majority": lambda: self.pause(self.majority()),
             "cut-query": lambda: self.cut(self.some("query"), from_clients=True),
             "cut-query-from-nodes": lambda: self.cut(self.some("query")),
@@ -59,9 +59,6 @@ class Nemesis:
             "mute-zone": lambda: self.cut(self.zone(), inward=False),
             "deafen-zone": lambda: self.cut(self.zone(), outward=False),
             "cut-one-link": self.cut_one_link,
-            "lose-etcd": lambda: self.spoil("wipe", self.all("etcd"), shutil.rmtree),
-            "wipe-etcd": lambda: self.spoil("wipe", self.some("etcd"), shutil.rmtree),
-            "damage-etcd": lambda: self.spoil("damage", self.some("etcd"), self._damage),
             "overload": self.overload,
         }
 
@@ -93,7 +90,7 @@ class Nemesis:
         return self.some("ingest", len(self.cluster.members) // 2 + 1)
 
     def zone(self) -> list[str]:
-        return self.minority() + self.some("etcd") + self.some("traffic") + self.some("query")
+        return self.minority() + self.some("traffic") + self.some("query")
 
     @contextmanager
     def logged(self, kind: str, impaired: list[str]) -> Iterator[Fault]:

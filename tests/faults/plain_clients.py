@@ -13,7 +13,6 @@ from typing import Any, Callable
 from urllib.parse import urlsplit
 from urllib.request import Request
 
-from history import role_of
 
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
 PAUSE_S = 0.2
@@ -27,7 +26,7 @@ class PlainClients:
 
     def __init__(self, nodes: dict[str, str], questions: Path, secret_file: Path, out: Path) -> None:
         self._nodes = nodes
-        self._servers = [name for name in nodes if role_of(name) != "etcd"]
+        self._servers = list(nodes)
         self._questions = [json.loads(line) for line in questions.read_text().splitlines()]
         self._authorization = f"Bearer {secret_file.read_text().strip()}"
         self._out = out.open("w", buffering=1)

@@ -9,7 +9,6 @@ import sys
 import time
 from pathlib import Path
 
-from history import role_of
 from plain_clients import PlainClients
 
 
@@ -31,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def start_programs(options: argparse.Namespace, nodes: dict[str, str]) -> list[subprocess.Popen[bytes]]:
     """The library's recorder, and then the tools that supply the load."""
-    urls = ",".join(url for name, url in nodes.items() if role_of(name) != "etcd")
+    urls = ",".join(nodes.values())
     common = ["--map", options.map, "--url", urls, "--secret-file", options.secret_file, "--seed", options.seed]
     kestrel = options.programs / "kestrel"
     commands = {

@@ -28,7 +28,7 @@ SWITCH_SHARE = 0.25
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--programs", type=Path, default="build/release", help="has kestrel, etcd and fault_recorder")
+    parser.add_argument("--programs", type=Path, default="build/release", help="has kestrel and fault_recorder")
     parser.add_argument("--map", type=Path, help="by default a small one is generated")
     parser.add_argument("--next-map", type=Path, help="what switch-map goes to, if --map is given")
     parser.add_argument("--out", type=Path, help="a new folder; by default a temporary one, kept if the run fails")
@@ -122,7 +122,7 @@ def run(options: argparse.Namespace, folder: Path) -> list[str]:
     cluster = LocalCluster(options.programs, options.map, folder / "cluster", ports, flags)
     nemesis = Nemesis(cluster, history / "faults.log", foreign_disk, options.next_map, Random(options.seed))
     try:
-        cluster.bring_up({"ingest": options.ingest, "etcd": 3, "traffic": 2, "query": 3})
+        cluster.bring_up({"ingest": options.ingest, "traffic": 2, "query": 3})
         with recording(options, cluster, history):
             with nemesis.logged("start", []) as start:
                 start.evidence = "no region has had probes yet"

@@ -1,4 +1,4 @@
-kestrel_test(net kestrel_net kestrel_proto kestrel_cluster kestrel_test_support)
+kestrel_test(net kestrel_net kestrel_proto kestrel_test_support)
 
 add_library(net_test_sample STATIC)
 target_link_libraries(net_test_sample PUBLIC kestrel_options)

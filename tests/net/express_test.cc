@@ -1,8 +1,8 @@
 // Express calls get past a loop that is busy with others, even on a new connection.
 #include <latch>
 
-#include "cluster/etcd/peer_certificate.h"
 #include "net/echo_server.h"
+#include "support/certificate.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::net {
@@ -33,7 +33,7 @@ TEST(Express, PassesABusyLoop) { expect_an_answer_while_the_other_loop_is_stuck(
 
 TEST(Express, PassesABusyLoopUnderTls) {
   const test::TempDir folder;
-  const auto own = cluster::etcd::write_peer_certificate(folder / "own", "own", {{"127.0.0.1"}});
+  const auto own = test::write_certificate(folder / "own");
   expect_an_answer_while_the_other_loop_is_stuck({.certificate_file = own.certificate, .key_file = own.key});
 }
 

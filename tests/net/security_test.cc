@@ -1,5 +1,5 @@
-#include "cluster/etcd/peer_certificate.h"
 #include "net/echo_server.h"
+#include "support/certificate.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::net {
@@ -95,16 +95,14 @@ TEST(Security, AServerDemandsTheToken) {
 }
 
 struct TlsTest : testing::Test {
-  cluster::etcd::PeerFiles make_identity(const std::string& secret) const {
-    return cluster::etcd::write_peer_certificate(folder / secret, secret, {{"127.0.0.1"}});
-  }
+  test::CertificateFiles make_identity(const std::string& name) const { return test::write_certificate(folder / name); }
   static Result<Text> call(const std::string& url, const std::filesystem::path& trusted,
                            const std::string& words = "") {
     return LoopThread{"client", {.ca_file = trusted}}.call(url, kEcho, text(words), kPatience);
   }
 
   test::TempDir folder;
-  cluster::etcd::PeerFiles own = make_identity("own");
+  test::CertificateFiles own = make_identity("own");
   EchoServer echo{{.security = {.certificate_file = own.certificate, .key_file = own.key}}};
   std::string url = echo.start();
 };

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "cluster/control/controller.h"
-#include "cluster/etcd/client.h"
+#include "net/scope.h"
 
 namespace kestrel::cluster {
 
@@ -18,8 +18,8 @@ struct Allegiance {
   Instant heard;
 };
 
-// An ingest node's standing for controller. When the controller falls silent, the node that wins the lease in etcd
-// takes over; if none does, the ingest nodes take over in turn without it. Two controllers at once do no harm, and the
+// An ingest node's standing for controller. When the controller falls silent, the ingest nodes take over in turn.
+// Two controllers at once do no harm, and the
 // one with the lower term gives way when it hears of the other.
 class Candidate {
  public:
@@ -28,7 +28,6 @@ class Candidate {
 
   // Null unless this node is the controller.
   Controller* controller() { return controller_ ? &*controller_ : nullptr; }
-  const std::string& etcd_state() const { return etcd_state_; }
 
   // Notes any node's heartbeat. The controller also has an answer to it.
   std::optional<Result<pb::HeartbeatResponse>> hear(const pb::HeartbeatRequest& heartbeat);
@@ -37,12 +36,8 @@ class Candidate {
   void tick();
   bool is_wanted() const;
   Duration patience() const;
-  void take_over(std::string_view why);
+  void take_over();
   uint64_t next_term() const;
-
-  net::Task<> use_etcd();
-  net::Task<Result<>> hold_lease();
-  net::Task<Result<>> exchange_layout();
 
   const DirectoryOptions& options_;
   const Allegiance& allegiance_;
@@ -54,15 +49,7 @@ class Candidate {
   uint64_t highest_term_ = 0;
   Instant wanted_since_;
 
-  std::string etcd_state_ = "not configured";
-  bool etcd_answers_ = false;
-  etcd::LeaseId lease_ = 0;
-  bool holds_lease_ = false;
-  pb::Layout stored_layout_;
-  uint64_t stored_hash_ = 0;
-
   net::Scope scope_;
-  etcd::Client etcd_;
 };
 
 }  // namespace kestrel::cluster

@@ -155,7 +155,6 @@ class Start {
 
   Result<> check_nodes_ready() const {
     for (const auto& process : cluster_.nodes()) {
-      if (process.role() == "etcd") continue;  // Nothing waits for it.
       const auto response = thread_.send(process.url(), {.verb = "GET", .target = "/ready"}, kCallTimeout);
       if (!response) return error_of(response);
       if (response->status != 200)

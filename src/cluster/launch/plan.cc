@@ -4,13 +4,12 @@
 
 #include <algorithm>
 
-#include "cluster/etcd/member.h"
+#include "net/http.h"
 
 namespace kestrel::cluster {
 namespace {
 
 constexpr int kFirstIngestPort = 1;
-constexpr int kFirstEtcdPort = 10;
 constexpr int kFirstOtherPort = 40;
 
 using Process = pb::LocalCluster::Process;
@@ -38,17 +37,12 @@ std::vector<std::string> share_of_cores(const LaunchOptions& options) {
 
 std::vector<std::string> command_line(const Process& process, const pb::LocalCluster& cluster,
                                       const LaunchOptions& options) {
-  const auto list_of = [&](std::string_view role) { return fmt::to_string(fmt::join(urls_of(cluster, role), ",")); };
   std::vector<std::string> argv{options.program};
   const auto add = [&](const std::vector<std::string>& words) { argv.insert(argv.end(), words.begin(), words.end()); };
-  if (process.role() == "etcd") {
-    add({"etcd", "--members", list_of("etcd")});
-  } else {
-    add({"node", "--role", process.role(), "--name", process.name(), "--map", std::filesystem::absolute(options.map)});
-    add({"--ingest", list_of("ingest"), "--etcd", list_of("etcd")});
-    add(options.node_flags);
-    if (process.role() == "query") add(share_of_cores(options));
-  }
+  add({"node", "--role", process.role(), "--name", process.name(), "--map", std::filesystem::absolute(options.map)});
+  add({"--ingest", fmt::to_string(fmt::join(urls_of(cluster, "ingest"), ","))});
+  add(options.node_flags);
+  if (process.role() == "query") add(share_of_cores(options));
   add({"--data", process.data(), "--listen", value_or_fail(net::Address::parse(process.url())).authority()});
   add(options.security_flags);
   return argv;
@@ -57,14 +51,12 @@ std::vector<std::string> command_line(const Process& process, const pb::LocalClu
 }  // namespace
 
 pb::LocalCluster plan_local_cluster(const LaunchOptions& options) {
-  KESTREL_CHECK(kFirstIngestPort + options.ingest <= kFirstEtcdPort);
+  KESTREL_CHECK(kFirstIngestPort + options.ingest <= kFirstOtherPort);
   pb::LocalCluster cluster;
   int other = kFirstOtherPort;
   for (int i = 0; i < options.query; ++i) add_process(cluster, options, "query", i, i == 0 ? 0 : other++);
   for (int i = 0; i < options.traffic; ++i) add_process(cluster, options, "traffic", i, other++);
   for (int i = 0; i < options.ingest; ++i) add_process(cluster, options, "ingest", i, kFirstIngestPort + i);
-  for (int i = 0; i < options.ingest; ++i)
-    add_process(cluster, options, "etcd", i, kFirstEtcdPort + i * etcd::kPortsOfMember);
   for (Process& process : *cluster.mutable_nodes()) {
     for (const std::string& word : command_line(process, cluster, options)) process.add_argv(word);
   }

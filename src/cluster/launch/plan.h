@@ -22,7 +22,7 @@ struct LaunchOptions {
   std::string host = "127.0.0.1";
   int port = 8470;
   bool tls = false;
-  // Further flags: for every process, and for Kestrel's own nodes only.
+  // Further flags: for every node.
   std::vector<std::string> security_flags;
   std::vector<std::string> node_flags;
   // For the launcher's own calls to the nodes.
@@ -30,7 +30,7 @@ struct LaunchOptions {
 };
 
 // The processes of a cluster on one machine, not yet started. Their ports, counted from `port`: query-0 has 0, ingest
-// nodes start at 1, etcd members at 10, and the other nodes at 40. So an ingest node, which is known by its URL, keeps
+// nodes start at 1, and the other nodes at 40. So an ingest node, which is known by its URL, keeps
 // that when the numbers of other nodes change.
 pb::LocalCluster plan_local_cluster(const LaunchOptions& options);
 
