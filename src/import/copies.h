@@ -1,18 +1,32 @@
 // Copies of segments remember how a car came, where its choices depend on that. See map::Segment.
 #pragma once
 
-#include "import/restrictions.h"
 #include "map/road_network.h"
 
 namespace kestrel::import {
 
-// Adds a copy with the given turns after all other segments.
-void add_copy(map::RoadNetwork& network, SegmentId of, std::span<const map::Turn> turns);
+// Adds copies to a network that has none, after all its other segments. Borrows the network.
+class Copies {
+ public:
+  explicit Copies(map::RoadNetwork& network) : network_(network), first_(network.segments.size()) {}
 
-// Adds one copy for each approach of a restriction via ways, and leads cars onto it. Needs a network without copies.
-void copy_restricted_paths(map::RoadNetwork& network, const Restrictions& restrictions);
+  // For cars that are partway through a restriction via ways.
+  SegmentId add(SegmentId of, std::span<const map::Turn> turns);
+  // For cars that have entered a zone. `of` may be a copy itself.
+  SegmentId add_for_zone(SegmentId of, std::span<const map::Turn> turns);
 
-// Renumbers the segments so that each original is followed directly by its copies.
-void move_copies_to_originals(map::RoadNetwork& network);
+  // What a zone's copy stands for: an original, or a restriction's copy. Any other segment stands for itself.
+  SegmentId model_of(SegmentId id) const { return id.value < first_ ? id : models_[id.value - first_]; }
+
+  // Renumbers the segments, so that each original is followed by its copies and each model by its zones' copies.
+  void move_to_originals() &&;
+
+ private:
+  std::vector<SegmentId> order_by_road() const;
+
+  map::RoadNetwork& network_;
+  size_t first_;
+  std::vector<SegmentId> models_;
+};
 
 }  // namespace kestrel::import

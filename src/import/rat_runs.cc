@@ -5,7 +5,6 @@
 #include <map>
 #include <unordered_map>
 
-#include "import/copies.h"
 #include "import/through_roads.h"
 #include "import/turns.h"
 #include "map/strong_components.h"
@@ -126,7 +125,7 @@ Zones find_zones(const RoadNetwork& network) {
 
 }  // namespace
 
-void block_rat_runs(RoadNetwork& network) {
+void block_rat_runs(RoadNetwork& network, Copies& copies) {
   Zones zones = find_zones(network);
   const IdRange<SegmentId> before = network.segments.ids();
   IdVector<SegmentId, SegmentId> copy_of(before.size());
@@ -143,7 +142,7 @@ void block_rat_runs(RoadNetwork& network) {
       if (zones.is_main(turn.to, id)) continue;
       turns.push_back({copy_of[turn.to].valid() ? copy_of[turn.to] : turn.to, turn.cost_ms});
     }
-    add_copy(network, id, turns);
+    copies.add_for_zone(id, turns);
   }
   for (const SegmentId id : before) {
     for (Turn& turn : network.turns_of(id)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "import/copies.h"
 #include "map/road_network.h"
 
 namespace kestrel::import {
@@ -10,6 +11,6 @@ namespace kestrel::import {
 // main network drives on copies, which have no turns back onto that network; a car that starts inside drives on the
 // originals. A zone with one gate is no shortcut and gets no copies. Whatever could be reached before still can.
 // A service road that saves a long way round is taken for a through road, and is in no zone.
-void block_rat_runs(map::RoadNetwork& network);
+void block_rat_runs(map::RoadNetwork& network, Copies& copies);
 
 }  // namespace kestrel::import

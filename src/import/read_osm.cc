@@ -6,6 +6,7 @@
 #include "import/cut_ways.h"
 #include "import/extract.h"
 #include "import/rat_runs.h"
+#include "import/restricted_paths.h"
 #include "import/restrictions.h"
 #include "import/turns.h"
 
@@ -30,9 +31,10 @@ Imported read_osm(const std::filesystem::path& file, const Progress& progress, s
   add_turns(network, barriers, restrictions);
   reached(0.8);
 
-  copy_restricted_paths(network, restrictions);
-  block_rat_runs(network);
-  move_copies_to_originals(network);
+  Copies copies{network};
+  copy_restricted_paths(network, restrictions, copies);
+  block_rat_runs(network, copies);
+  std::move(copies).move_to_originals();
   reached(1);
   return {std::move(network), std::move(report)};
 }

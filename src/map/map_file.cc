@@ -6,6 +6,7 @@
 #include <tbb/parallel_for.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -20,9 +21,11 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'R', 'M', 'A', 'P'};
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 constexpr uint32_t kDrivesOnLeft = 1;
-constexpr size_t kSectionCount = 17;
+constexpr size_t kSectionCount = 21;
+// Version 1 lacks the last sections, and their entries in the header.
+constexpr size_t kSectionCountOfVersion1 = 17;
 constexpr size_t kAlignment = 64;
 constexpr size_t kChunkBytes = size_t{4} << 20;
 
@@ -40,6 +43,11 @@ struct Header {
   std::array<Section, kSectionCount> sections;
   // Of everything above, and so of the whole content.
   uint64_t checksum = 0;
+
+  size_t section_count() const { return version == 1 ? kSectionCountOfVersion1 : kSectionCount; }
+  // Where the checksum is in the file.
+  size_t checksum_offset() const { return offsetof(Header, sections) + section_count() * sizeof(Section); }
+  size_t size() const { return checksum_offset() + sizeof checksum; }
 };
 
 // Calls visit(index, name, array) for each section, in the file's order.
@@ -63,6 +71,10 @@ void for_each_section(Arrays& arrays, Visit visit) {
   visit(index++, "blocks", arrays.tiles.blocks);
   visit(index++, "first_piece", arrays.tiles.first_piece);
   visit(index++, "piece_words", arrays.tiles.words);
+  visit(index++, "timed_rules", arrays.timed_rules);
+  visit(index++, "schedules", arrays.schedules);
+  visit(index++, "clock_changes", arrays.clock_changes);
+  visit(index++, "time_zones", arrays.time_zones);
   KESTREL_CHECK(index == kSectionCount);
 }
 
@@ -74,7 +86,7 @@ std::string_view bytes_of(std::span<const T> items) {
 
 std::string_view bytes_of(const Header& header) { return bytes_of(std::span{&header, 1}); }
 
-uint64_t checksum_of(const Header& header) { return hash64(bytes_of(header).substr(0, offsetof(Header, checksum))); }
+uint64_t checksum_of(const Header& header) { return hash64(bytes_of(header).substr(0, header.checksum_offset())); }
 
 // A hash of the hashes of chunks, so that all cores can help.
 uint64_t checksum_of(std::string_view bytes) {
@@ -147,12 +159,13 @@ Header checked_header(std::string_view bytes, const std::string& name) {
     refuse("{} is not a Kestrel map; make one from an OSM file with `kestrel map build`", name);
   }
   Header header;
-  if (bytes.size() < sizeof header) refuse("the map {} is truncated within its header", name);
-  std::memcpy(&header, bytes.data(), sizeof header);
-  if (header.version != kVersion) {
-    refuse("the map {} has format version {}, and this program reads {}; build the map again", name, header.version,
-           kVersion);
+  std::memcpy(&header, bytes.data(), std::min(bytes.size(), sizeof header));
+  if (bytes.size() < header.size()) refuse("the map {} is truncated within its header", name);
+  if (header.version < 1 || header.version > kVersion) {
+    refuse("the map {} has format version {}, and this program reads 1 to {}; build the map again", name,
+           header.version, kVersion);
   }
+  std::memcpy(&header.checksum, bytes.data() + header.checksum_offset(), sizeof header.checksum);
   if (header.checksum != checksum_of(header)) {
     refuse("the map {} is damaged: its header has the wrong checksum", name);
   }
@@ -180,6 +193,8 @@ void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::f
   for_each_section(arrays, [&](size_t index, const char*, const auto& array) {
     if (!write_at(out, header.sections[index].offset, bytes_of(array))) draft.fail_to_write();
   });
+  // Empty sections at the end still have their padding.
+  if (::ftruncate(out.descriptor, static_cast<off_t>(header.file_size)) != 0) draft.fail_to_write();
   draft.put_in_place(DraftFile::kSynced);
 }
 
@@ -190,9 +205,10 @@ MapFile read_map_file(const std::filesystem::path& file) {
                .drives_on_left = (header.flags & kDrivesOnLeft) != 0,
                .version = header.version,
                .checksum = header.checksum,
-               .checksum_in_file = &reinterpret_cast<const Header*>(mapped.bytes.data())->checksum};
-  uint64_t end = sizeof header;
+               .checksum_in_file = reinterpret_cast<const uint64_t*>(mapped.bytes.data() + header.checksum_offset())};
+  uint64_t end = header.size();
   for_each_section(read.arrays, [&]<typename Array>(size_t index, const char* name, Array& array) {
+    if (index >= header.section_count()) return;
     const Section& section = header.sections[index];
     if (!is_sound(mapped.bytes, end, section)) {
       refuse("the map {} is damaged: its section \"{}\" has the wrong checksum; copy or build it again", file.string(),

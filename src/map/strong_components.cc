@@ -8,8 +8,8 @@ namespace {
 // Tarjan's algorithm, with a stack of its own, as a depth of millions is usual.
 class Tarjan {
  public:
-  Tarjan(const RoadNetwork& network, const std::function<bool(SegmentId)>& included)
-      : network_(network), rank_(network.segments.size()) {
+  Tarjan(const RoadNetwork& network, const std::function<bool(SegmentId)>& included, const TurnFilter& open)
+      : network_(network), is_open_(open), rank_(network.segments.size()) {
     for (const SegmentId id : rank_.ids()) rank_[id] = included(id) ? kUnseen : kFinished;
     components_.of.resize(rank_.size(), StrongComponents::kNone);
   }
@@ -42,6 +42,7 @@ class Tarjan {
     Visit& visit = path_.back();
     while (visit.next_turn < network_.first_turn[visit.segment.value + 1]) {
       const SegmentId to = network_.turns[visit.next_turn++].to;
+      if (is_open_ && !is_open_(visit.segment, to)) continue;
       if (rank_[to] == kUnseen) return enter(to);
       visit.lowest_rank = std::min(visit.lowest_rank, rank_[to]);
     }
@@ -62,6 +63,7 @@ class Tarjan {
   }
 
   const RoadNetwork& network_;
+  const TurnFilter& is_open_;
   // A segment's place in `open_`, from 1.
   IdVector<SegmentId, uint32_t> rank_;
   std::vector<SegmentId> open_;
@@ -71,8 +73,9 @@ class Tarjan {
 
 }  // namespace
 
-StrongComponents strong_components(const RoadNetwork& network, const std::function<bool(SegmentId)>& included) {
-  return Tarjan{network, included}.run();
+StrongComponents strong_components(const RoadNetwork& network, const std::function<bool(SegmentId)>& included,
+                                   const TurnFilter& open) {
+  return Tarjan{network, included, open}.run();
 }
 
 }  // namespace kestrel::map

@@ -17,7 +17,9 @@ struct StrongComponents {
   std::vector<uint32_t> sizes;
 };
 
-// Over the turns between the segments that `included` accepts.
-StrongComponents strong_components(const RoadNetwork& network, const std::function<bool(SegmentId)>& included);
+// Over the turns between the segments that `included` accepts, and of those only the ones that `open` does.
+using TurnFilter = std::function<bool(SegmentId from, SegmentId to)>;
+StrongComponents strong_components(const RoadNetwork& network, const std::function<bool(SegmentId)>& included,
+                                   const TurnFilter& open = {});
 
 }  // namespace kestrel::map

@@ -9,8 +9,9 @@ namespace {
 // More segments than a restriction has via ways, and so few that a large zone costs no more than a small one.
 constexpr size_t kMaxSegmentsCompared = 64;
 
-// The file does not say what a copy is for, but its turns do. Let two cars, one on each segment, drive the same roads.
-// A restriction ends, and they meet on one segment. In a zone they never do, and the copy has no turn of its own.
+// A file of version 1 does not say what a copy is for, but its turns do. Let two cars, one on each segment, drive the
+// same roads. A restriction ends, and they meet on one segment. In a zone they never do, and the copy has no turn of
+// its own.
 bool is_zone_copy_of(const Map& map, SegmentId copy, SegmentId model) {
   std::vector<std::pair<SegmentId, SegmentId>> cars{{copy, model}};
   for (size_t at = 0; at < std::min(cars.size(), kMaxSegmentsCompared); ++at) {
@@ -25,10 +26,8 @@ bool is_zone_copy_of(const Map& map, SegmentId copy, SegmentId model) {
   return true;
 }
 
-}  // namespace
-
-// A zone's copies come last, in the order of the segments that they copy.
-SegmentId segment_after_stop(const Map& map, SegmentId arrived) {
+// In version 1 a zone's copies come last, in the order of the segments that they copy.
+SegmentId model_by_turns(const Map& map, SegmentId arrived) {
   SegmentId unmatched = map.original_of(arrived);
   SegmentId first_of_zone = arrived;
   for (const SegmentId copy : IdRange<SegmentId>{unmatched.next(), arrived.next()}) {
@@ -40,6 +39,14 @@ SegmentId segment_after_stop(const Map& map, SegmentId arrived) {
       break;
     }
   }
+  return arrived;
+}
+
+}  // namespace
+
+SegmentId segment_after_stop(const Map& map, SegmentId arrived) {
+  if (map.version() == 1) return model_by_turns(map, arrived);
+  while (map.segment(arrived).has(Segment::kZoneCopy)) arrived = SegmentId{arrived.value - 1};
   return arrived;
 }
 

@@ -9,7 +9,6 @@
 namespace kestrel::map {
 
 // The segment on which a car goes on after it has stopped on `arrived`: the same one, unless that is a zone's copy.
-// A restriction that leaves the car no way on at all looks like a zone, and is lifted too.
 SegmentId segment_after_stop(const Map& map, SegmentId arrived);
 
 // One way to pass a place without turning round. All its positions are one place on one original and its copies.

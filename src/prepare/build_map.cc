@@ -1,5 +1,6 @@
 #include "prepare/build_map.h"
 
+#include <fmt/format.h>
 #include <tbb/parallel_invoke.h>
 
 #include "base/error.h"
@@ -63,6 +64,9 @@ void build_map(map::RoadNetwork network, const BuildOptions& options, const std:
 
   options.progress("writing", 0);
   const PackedNames names = pack(network.names);
+  std::string schedules;
+  for (const std::string& schedule : network.schedules) schedules += schedule + '\0';
+  const std::string time_zones = fmt::to_string(fmt::join(network.time_zones, ","));
   map::write_map_file({.junctions = {network.junctions},
                        .first_out = first_out,
                        .segments = {network.segments},
@@ -77,7 +81,11 @@ void build_map(map::RoadNetwork network, const BuildOptions& options, const std:
                        .regions = {regions.regions},
                        .borders = regions.borders,
                        .region_grid = index.region_grid,
-                       .tiles = index.tiles.view()},
+                       .tiles = index.tiles.view(),
+                       .timed_rules = network.timed_rules,
+                       .schedules = schedules,
+                       .clock_changes = network.clock_changes,
+                       .time_zones = time_zones},
                       network.drives_on_left, file);
   options.progress("writing", 1);
 }

@@ -65,7 +65,7 @@ class Map {
     close(file);
     if (bytes == MAP_FAILED) throw std::runtime_error{"cannot read " + path.string()};
     bytes_ = {static_cast<const char*>(bytes), size};
-    if (!bytes_.starts_with("KESTRMAP\1")) throw std::runtime_error{path.string() + " is not a map of version 1"};
+    if (!bytes_.starts_with("KESTRMAP")) throw std::runtime_error{path.string() + " is not a map"};
   }
 
   std::span<const Segment> segments() const { return section<Segment>(2); }

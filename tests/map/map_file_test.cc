@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "map/timed_rules.h"
+#include "map/waypoints.h"
 #include "prepare/build_map.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
@@ -72,6 +74,22 @@ TEST_F(MapFile, ARebuildLeavesAnOpenMapAlone) {
   EXPECT_NE(Map::open(folder_ / "good.map").id(), old_map.id());
   old_map.check_not_overwritten();
   EXPECT_EQ(old_map.point_nodes(RoadId{11}).size(), 2);
+}
+
+// Written by release 0.3.0: a street, with a bend that a destination-only road cuts off.
+TEST(MapFileOfVersion1, OpensWithItsIdAndItsZone) {
+  const Map map = Map::open(KESTREL_MAP_TEST_DATA "/version1.map");
+  map.check_not_overwritten();
+  EXPECT_EQ(map.id(), "7d76af1717984555");
+  EXPECT_EQ(map.version(), 1);
+  EXPECT_EQ(map.segments().size(), 10);
+  EXPECT_EQ(rules_in_force(map, RegionId{0}, 0), InForce{});
+  int copies = 0;
+  for (const SegmentId id : map.segments()) {
+    copies += map.segment(id).has(Segment::kCopy) ? 1 : 0;
+    EXPECT_EQ(segment_after_stop(map, id), map.original_of(id));
+  }
+  EXPECT_EQ(copies, 2);
 }
 
 TEST(OverwrittenMap, TakesTheBlameForAnyCheckThatFailsWhileItIsOpen) {

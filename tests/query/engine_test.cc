@@ -478,6 +478,9 @@ class Remembering : public testing::Test {
       }
     }
     map::RoadNetwork network = std::move(builder).finish();
+    for (const SegmentId id : network.segments.ids()) {
+      if (names[id.value] == "df" || names[id.value] == "fg") network.segments[id].flags |= map::Segment::kZoneCopy;
+    }
     network.turns.clear();
     network.first_turn = {0};
     for (const char* onto : {"bc", "CD CE", "CE", "df DH", "ED", "df DH", "FG", "fg", "GH", "", "HA", "HA", "AB"}) {
