@@ -63,17 +63,30 @@ void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
   client::Client client{options.cluster.for_client()};
   value_or_fail(client.connect(5s));
   const std::string name = lines.name();
+  // An endless stream never gets to its totals.
+  std::atomic_flag has_warned;
+  const auto send = [&](const v1::PushProbesRequest& request) {
+    Result<v1::PushProbesResponse> reply = client.push_probes(request);
+    if (reply && reply->ignored() > 0 && !has_warned.test_and_set()) {
+      fmt::print(stderr, "Ignoring probes whose vehicle is not a car: {} of a batch of {}\n", reply->ignored(),
+                 request.probes_size());
+    }
+    return reply;
+  };
   probes::Pusher pusher{
-      [&](const v1::PushProbesRequest& request) { return client.push_probes(request); },
+      send,
       [&](size_t line, std::string_view reason) { bad_rows.add(fmt::format("{} line {}: {}", name, line, reason)); },
       {options.batch_probes, from_seconds(options.flush_s), from_seconds(options.patience_s)}};
   read_probes(std::move(lines), bad_rows, std::bind_front(&probes::Pusher::add, &pusher));
   const probes::Pusher::Totals totals = value_or_fail(pusher.finish());
 
-  if (!options.json) return fmt::print("{} probes stored, {} rows refused\n", totals.accepted, bad_rows.count());
-  fmt::print(R"({{"accepted":{},"rejected":{},"receipt":{}}})"
-             "\n",
-             totals.accepted, bad_rows.count(), json_string(totals.receipt));
+  if (options.json) {
+    return fmt::print(R"({{"accepted":{},"rejected":{},"ignored":{},"receipt":{}}})"
+                      "\n",
+                      totals.accepted, bad_rows.count(), totals.ignored, json_string(totals.receipt));
+  }
+  fmt::print("{} probes stored, {} rows refused{}\n", totals.accepted - totals.ignored, bad_rows.count(),
+             totals.ignored == 0 ? "" : fmt::format(", {} ignored because their vehicle is not a car", totals.ignored));
 }
 
 int run(const Options& options) {

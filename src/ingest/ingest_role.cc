@@ -61,6 +61,8 @@ IngestRole::~IngestRole() = default;
 
 snapshot::SnapshotPtr IngestRole::newest_snapshot() const { return parts_->pipeline.newest(); }
 
+ProbeCounts IngestRole::probe_counts() const { return parts_->pipeline.probe_counts(); }
+
 std::shared_ptr<const store::ReplicaStatus> IngestRole::store_status() const { return parts_->replica.status(); }
 
 void IngestRole::publish_early() { parts_->pipeline.publish_early(); }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/directory.h"
+#include "ingest/intake/probe_counts.h"
 #include "map/library.h"
 #include "net/router.h"
 #include "snapshot/snapshot.h"
@@ -37,6 +38,7 @@ class IngestRole {
   // Null until one is known to be committed.
   snapshot::SnapshotPtr newest_snapshot() const;
   std::shared_ptr<const store::ReplicaStatus> store_status() const;
+  ProbeCounts probe_counts() const;
   // Whether it would refuse a batch that another ingest node may take: it is catching up, lacks the map, or has a full
   // disk. A node that is only cut off is not unfit, since it could reach no other.
   bool is_unfit() const;

@@ -30,6 +30,7 @@ class Pipeline {
   void on_newest(std::function<void(const snapshot::SnapshotPtr&)> listener) {
     bulletin_.on_newest(std::move(listener));
   }
+  ProbeCounts probe_counts() const { return intake_.counts(); }
   bool has_map() const { return intake_.has_map(); }
   void publish_early() { publisher_.hurry(); }
   void add_to(cluster::pb::Report& report) const;

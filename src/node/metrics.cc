@@ -149,6 +149,13 @@ void add_placement(Page& page, const Vitals& vitals) {
   }
 }
 
+void add_probes(Page& page, const ingest::ProbeCounts& probes) {
+  page.family(MetricType::Counter, "kestrel_probes_total", "Probes in acknowledged batches; the ignored are not cars'");
+  page.add(probes.accepted, {{"outcome", "accepted"}});
+  page.add(probes.rejected, {{"outcome", "rejected"}});
+  page.add(probes.ignored, {{"outcome", "ignored"}});
+}
+
 void add_store(Page& page, const store::ReplicaStatus& store) {
   page.gauge("kestrel_store_counts", "1 if the node has caught up, and counts towards majorities").add(store.counts);
   page.gauge("kestrel_store_hears_majority", "1 if it can get batches acknowledged").add(store.hears_majority);
@@ -176,6 +183,7 @@ std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& cal
   if (vitals.store) {  // Every node knows the placement, but a few telling it are enough.
     add_placement(page, vitals);
     add_store(page, *vitals.store);
+    add_probes(page, vitals.probes);
   }
   return page.text();
 }

@@ -156,6 +156,7 @@ Vitals Node::vitals() const {
   if (ingest_) {
     vitals.snapshot = ingest_->newest_snapshot();
     vitals.store = ingest_->store_status();
+    vitals.probes = ingest_->probe_counts();
   }
   const std::lock_guard lock{report_mutex_};
   vitals.report = last_report_;

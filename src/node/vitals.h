@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/view.h"
+#include "ingest/intake/probe_counts.h"
 #include "snapshot/snapshot.h"
 #include "store/replica.h"
 
@@ -30,6 +31,7 @@ struct Vitals {
   Duration degraded_after = snapshot::kDegradedAfter;
   // Null unless it is an ingest node.
   std::shared_ptr<const store::ReplicaStatus> store;
+  ingest::ProbeCounts probes;
 };
 
 }  // namespace kestrel::node

@@ -88,6 +88,7 @@ void Pusher::record(const Batch& batch, const Result<v1::PushProbesResponse>& re
     return;
   }
   totals_.accepted += reply->accepted();
+  totals_.ignored += reply->ignored();
   totals_.rejected += reply->rejected_size();
   if (!reply->receipt().empty()) totals_.receipt = reply->receipt();
   for (const v1::Rejected& rejected : reply->rejected()) {

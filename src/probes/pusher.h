@@ -32,6 +32,8 @@ class Pusher {
   struct Totals {
     uint64_t accepted = 0;
     uint64_t rejected = 0;
+    // Those of the accepted that are not cars'.
+    uint64_t ignored = 0;
     // Of the batch that was acknowledged last.
     std::string receipt;
   };

@@ -59,13 +59,17 @@ TEST(PackBatch, RejectsEachBadProbeWithItsReasonAndKeepsTheGood) {
   }
 }
 
-TEST(PackBatch, AcceptsOtherVehiclesButStoresOnlyCars) {
+TEST(PackBatch, LeavesOutAndCountsOnlyWhatIsKnownNotToBeACar) {
   const test::Town town{"A-B"};
   v1::PushProbesRequest request;
-  for (const char* vehicle : {"", "car", "Car", "bicycle"}) add_probe(request, town.place('A')).set_vehicle(vehicle);
+  const std::vector cars{"", "car", "Car", "taxi", "sedan", "SUV", "van", "Business", "pickup truck", "XL", "táxi"};
+  const std::vector others{"bicycle", "E-Bike", " Motorcycle ", "kick_scooter", "ON_FOOT", "bus", "Truck"};
+  for (const char* vehicle : cars) add_probe(request, town.place('A')).set_vehicle(vehicle);
+  for (const char* vehicle : others) add_probe(request, town.place('A')).set_vehicle(vehicle);
   const PackedBatch batch = pack_batch(town.map(), request, kNow).value();
-  EXPECT_EQ(batch.reply.accepted(), 4);
-  EXPECT_EQ(fixes_in(batch.entry.part(0)), 3);
+  EXPECT_EQ(batch.reply.accepted(), cars.size() + others.size());
+  EXPECT_EQ(batch.reply.ignored(), others.size());
+  EXPECT_EQ(fixes_in(batch.entry.part(0)), cars.size());
 }
 
 TEST(PackBatch, GivesAProbeOnABorderToBothRegions) {

@@ -115,8 +115,10 @@ class Receipt:
     accepted: int
     # The reason for each index that was left out.
     rejected: dict[int, str]
+    # How many of the accepted probes were left out because their vehicle is not a car.
+    ignored: int = 0
 
     @staticmethod
     def read(reply: Json) -> "Receipt":
         rejected = {probe.get("index", 0): probe["reason"] for probe in reply.get("rejected", [])}
-        return Receipt(reply.get("receipt", ""), reply.get("accepted", 0), rejected)
+        return Receipt(reply.get("receipt", ""), reply.get("accepted", 0), rejected, reply.get("ignored", 0))

@@ -42,9 +42,10 @@ void Intake::push(const net::ExchangePtr& exchange) {
   if (!batch) return exchange->fail(batch.error());
   if (const Result<> admitted = admit(batch->regions); !admitted) return exchange->fail(admitted.error());
 
-  auto acknowledge = [exchange, regions = std::move(batch->regions), map = batch->entry.map(),
+  auto acknowledge = [this, exchange, regions = std::move(batch->regions), map = batch->entry.map(),
                       reply = std::move(batch->reply)](const Result<store::Receipt>& stored) mutable {
     if (!stored) return exchange->fail(stored.error());
+    count(reply);
     reply.set_receipt(BatchReceipt{*stored, std::move(regions), map}.text());
     // Encoding the reply and freeing the request are no work for the replica's loop.
     exchange->loop().post([exchange, reply = std::move(reply)] { exchange->respond(reply, {}); });
@@ -80,6 +81,18 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
 Result<> Intake::admit(std::span<const RegionId> regions) const {
   const std::lock_guard lock{mutex_};
   return admission_.admit(regions);
+}
+
+void Intake::count(const v1::PushProbesResponse& reply) {
+  const std::lock_guard lock{mutex_};
+  counts_.accepted += reply.accepted() - reply.ignored();
+  counts_.rejected += reply.rejected_size();
+  counts_.ignored += reply.ignored();
+}
+
+ProbeCounts Intake::counts() const {
+  const std::lock_guard lock{mutex_};
+  return counts_;
 }
 
 void Intake::refresh() {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "ingest/intake/admission.h"
+#include "ingest/intake/probe_counts.h"
 #include "ingest/intake/probes.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
@@ -20,6 +21,8 @@ class Intake {
 
   // Whether it knows and has the map to pack batches by. Any thread.
   bool has_map() const { return packing().has_value(); }
+  // Any thread.
+  ProbeCounts counts() const;
 
  private:
   // The map by whose regions batches are packed.
@@ -33,6 +36,7 @@ class Intake {
   Result<PackedBatch> decode_and_pack(net::Exchange& exchange) const;
   Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
   Result<> admit(std::span<const RegionId> regions) const;
+  void count(const v1::PushProbesResponse& reply);
   void refresh();
 
   const map::Library& maps_;
@@ -42,6 +46,7 @@ class Intake {
 
   mutable std::mutex mutex_;
   Admission admission_;
+  ProbeCounts counts_;
   // The last manifest whose map was found, and that map.
   mutable store::ManifestPtr packing_for_;
   mutable Packing packing_;

@@ -1,10 +1,9 @@
 #include "ingest/intake/probes.h"
 
-#include <strings.h>
-
 #include <algorithm>
 #include <cmath>
 
+#include "ingest/intake/vehicle.h"
 #include "map/region_grid.h"
 
 namespace kestrel::ingest {
@@ -60,9 +59,7 @@ Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms) {
   };
 }
 
-bool is_car(const v1::Probe& probe) {
-  return probe.vehicle().empty() || strcasecmp(probe.vehicle().c_str(), "car") == 0;
-}
+bool is_car(const v1::Probe& probe) { return !is_other_than_car(probe.vehicle()); }
 
 std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& fix) {
   return map.region_grid().near(fix.place);
@@ -84,7 +81,10 @@ Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest&
     if (!fix) return error_of(fix);
     const std::span<const RegionId> near = regions_for(map, *fix);
     if (near.empty()) return reject("off the map: no road is near lon {}, lat {}", probe.lon(), probe.lat());
-    if (!is_car(probe)) return {};
+    if (!is_car(probe)) {
+      reply.set_ignored(reply.ignored() + 1);
+      return {};
+    }
     for (const RegionId region : near) {
       if (packed[region].empty()) regions.push_back(region);
       traffic::pack_fix(*fix, now_unix_ms, packed[region]);

@@ -22,7 +22,7 @@ constexpr Duration kMaxProbeLead = 5min;
 // speed or accuracy when they have none, so that is no error.
 Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms);
 
-// Only cars count towards speeds. Other vehicles' probes are accepted, and not stored.
+// Only cars count towards speeds. Other vehicles' probes are accepted, counted as ignored, and not stored.
 bool is_car(const v1::Probe& probe);
 
 // The regions that get a fix: more than one near a border, and none off the map.

@@ -1,0 +1,39 @@
+"""Whatever a fleet calls its cars, they count, and the sender is told of each probe that does not."""
+
+import json
+import re
+import time
+import unittest
+
+from harness import ClusterTest, get, run
+
+CARS = ["taxi", "sedan", "SUV", "van", ""]
+OTHERS = ["bicycle", "E-Scooter"]
+
+
+class Vehicles(ClusterTest):
+    def counted(self):
+        pages = "".join(get(f"{node['url']}/metrics")[1] for node in self.nodes if node["role"] == "ingest")
+        found = re.findall(r'kestrel_probes_total{outcome="(\w+)"} (\d+)', pages)
+        return {outcome: sum(int(count) for name, count in found if name == outcome) for outcome, _ in found}
+
+    def test_every_way_in_says_how_many_were_left_out(self):
+        lon, lat, now = self.middles[0]["lon"], self.middles[0]["lat"], int(time.time() * 1000)
+        probes = [{"driver": f"d-{name}", "unixMs": now, "lon": lon, "lat": lat} for name in CARS + OTHERS]
+        named = list(zip(probes, CARS + OTHERS))
+        reply = self.call("PushProbes", {"probes": [{**probe, "vehicle": name} for probe, name in named] + [{}]})
+        self.assertEqual((reply["accepted"], reply.get("ignored"), len(reply["rejected"])), (7, 2, 1))
+
+        table, lines = self.folder / "probes.csv", self.folder / "probes.jsonl"
+        rows = [f"{probe['driver']},{now},{lon},{lat},{name}\n" for probe, name in named]
+        table.write_text("driver,time,lon,lat,vehicle_type\n" + "".join(rows))
+        lines.write_text("".join(json.dumps({**probe, "vehicle_type": name}) + "\n" for probe, name in named))
+        done = run("probes", "push", table, "--url", self.url)
+        self.assertIn("5 probes stored, 0 rows refused, 2 ignored", done.stdout)
+        self.assertIn("not a car", done.stderr)
+        self.assertEqual(json.loads(run("probes", "push", lines, "--url", self.url, "--json").stdout)["ignored"], 2)
+        self.assertEqual(self.counted(), {"accepted": 15, "rejected": 1, "ignored": 6})
+
+
+if __name__ == "__main__":
+    unittest.main()
