@@ -16,7 +16,8 @@ CLI::Option* ClusterOptions::add_to(CLI::App& app) {
 
 client::Options ClusterOptions::for_client() const {
   const net::Credentials read = credentials.read();
-  return {.urls = urls, .token = read.token, .ca_file = read.ca_file};
+  // Where the local secret is in use, queries and pushes need no token.
+  return {.urls = urls, .token = read.is_local ? "" : read.token, .ca_file = read.ca_file};
 }
 
 void add_map_option(CLI::App& app, std::filesystem::path& map) {

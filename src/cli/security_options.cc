@@ -4,6 +4,8 @@
 #include <array>
 #include <fstream>
 
+#include "cli/local_secret.h"
+
 namespace kestrel::cli {
 namespace {
 
@@ -42,10 +44,16 @@ net::Address address_of(const std::string& text) { return value_or_fail(net::Add
 
 std::string token_in(const std::string& file) { return file.empty() ? "" : net::read_token(file); }
 
+std::string secret_of(const SecurityOptions& options) {
+  if (!options.secret_file.empty()) return net::read_token(options.secret_file);
+  make_secret_if_missing(options.local_secret_file);
+  return net::read_token(options.local_secret_file);
+}
+
 }  // namespace
 
 void CredentialOptions::add_to(CLI::App& app) {
-  app.add_option("--token-file,--secret-file", token_file, "A token, or the cluster's secret, to present")
+  app.add_option("--token-file,--secret-file", token_file, "A token or the cluster's secret; by default the local one")
       ->envname("KESTREL_TOKEN_FILE")
       ->group(kGroup);
   app.add_option("--ca-file", ca_file, "PEM certificates to check https nodes against; the system's by default")
@@ -56,6 +64,9 @@ void CredentialOptions::add_to(CLI::App& app) {
 // The files are checked only here, because CLI11 checks the environment even for commands that are not being run.
 net::Credentials CredentialOptions::read() const {
   if (!ca_file.empty() && !std::ifstream{ca_file}) fail(Code::kInvalidArgument, "cannot read {}", ca_file);
+  if (token_file.empty() && std::ifstream{local_secret_path()}) {
+    return {.token = net::read_token(local_secret_path()), .ca_file = ca_file, .is_local = true};
+  }
   return {.token = token_in(token_file), .ca_file = ca_file};
 }
 
@@ -63,6 +74,10 @@ void SecurityOptions::add_to(CLI::App& app) {
   for (const FileOption& option : kFileOptions) {
     app.add_option(option.flag, this->*option.file, option.help)->check(CLI::ExistingFile)->group(kGroup);
   }
+  app.add_option("--local-secret-file", local_secret_file,
+                 "Without --secret-file: where the secret is, or is to be made")
+      ->default_val(local_secret_path().string())
+      ->group(kGroup);
   app.add_option("--allow-origin", allowed_origins, "A web site whose pages may query, or * for all; may be repeated")
       ->allow_extra_args(false)
       ->check(check_origin, "ORIGIN")
@@ -93,7 +108,8 @@ void SecurityOptions::check_queries_guarded(const std::string& listen) const {
 }
 
 net::Security SecurityOptions::security() const {
-  return {.secret = token_in(secret_file),
+  return {.secret = secret_of(*this),
+          .is_secret_local = secret_file.empty(),
           .admin_token = token_in(admin_token_file),
           .query_token = token_in(query_token_file),
           .ingest_token = token_in(ingest_token_file),
@@ -102,7 +118,9 @@ net::Security SecurityOptions::security() const {
           .key_file = key_file};
 }
 
-net::Credentials SecurityOptions::credentials() const { return CredentialOptions{secret_file, ca_file}.read(); }
+net::Credentials SecurityOptions::credentials() const {
+  return {.token = secret_of(*this), .ca_file = ca_file, .is_local = secret_file.empty()};
+}
 
 std::vector<std::string> SecurityOptions::flags() const {
   std::vector<std::string> words;
@@ -110,6 +128,9 @@ std::vector<std::string> SecurityOptions::flags() const {
     const std::string& file = this->*option.file;
     if (!file.empty()) words.insert(words.end(), {option.flag, std::filesystem::absolute(file)});
   }
+  // A node that is started again from another environment must find the same one.
+  if (secret_file.empty())
+    words.insert(words.end(), {"--local-secret-file", std::filesystem::absolute(local_secret_file)});
   for (const std::string& origin : allowed_origins) words.insert(words.end(), {"--allow-origin", origin});
   if (trusted_network) words.emplace_back("--trusted-network");
   return words;

@@ -14,6 +14,7 @@ namespace kestrel::cli {
 // For commands that call a cluster.
 struct CredentialOptions {
   void add_to(CLI::App& app);
+  // Without a token file, this user's local secret if there is one.
   net::Credentials read() const;
 
   std::string token_file;
@@ -28,6 +29,7 @@ struct SecurityOptions {
   void check_private(const std::string& listen, const std::vector<std::string>& peer_urls) const;
   // Likewise if anyone on the network could query.
   void check_queries_guarded(const std::string& listen) const;
+  // Without a secret file, these two use the local secret, and make it if it is missing.
   net::Security security() const;
   // For the node's own calls to other nodes.
   net::Credentials credentials() const;
@@ -36,6 +38,7 @@ struct SecurityOptions {
   std::vector<std::string> flags() const;
 
   std::string secret_file;
+  std::string local_secret_file;
   std::string query_token_file;
   std::string ingest_token_file;
   std::string admin_token_file;

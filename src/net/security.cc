@@ -9,6 +9,7 @@ namespace kestrel::net {
 namespace {
 
 constexpr size_t kShortestToken = 16;
+constexpr std::string_view kLocalSecret = "the secret in ~/.local/state/kestrel/secret of the user who runs the node";
 
 std::string_view token_in(const Request& request) {
   constexpr std::string_view kScheme = "Bearer ";
@@ -67,11 +68,13 @@ Result<> Security::check(const Request& request, Access access) const {
     case Access::kQuery:
       return demand(!query_token.empty(), query_token, "the query token");
     case Access::kIngest:
-      return demand(!secret.empty() || !ingest_token.empty(), ingest_token, "the ingest token or the cluster's secret");
+      return demand((!secret.empty() && !is_secret_local) || !ingest_token.empty(), ingest_token,
+                    "the ingest token or the cluster's secret");
     case Access::kAdmin:
-      return demand(!secret.empty() || !admin_token.empty(), admin_token, "the admin token or the cluster's secret");
+      return demand(!secret.empty() || !admin_token.empty(), admin_token,
+                    is_secret_local ? kLocalSecret : "the admin token or the cluster's secret");
     case Access::kNode:
-      return demand(!secret.empty(), secret, "the cluster's secret");
+      return demand(!secret.empty(), secret, is_secret_local ? kLocalSecret : "the cluster's secret");
   }
   return check_not_from_another_site(request, access, *this);
 }

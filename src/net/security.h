@@ -24,9 +24,11 @@ struct Credentials {
   std::string token;
   // Certificates that https servers are checked against; the system's if empty.
   std::filesystem::path ca_file;
+  // The token is a local secret, and goes only to loopback addresses.
+  bool is_local = false;
 };
 
-// What a server demands. With no secret it listens on loopback only, and every local program may call anything.
+// What a server demands. With no secret, which no node runs without, every program that reaches it may call anything.
 struct Security {
   // Fails with `unauthenticated` or `permission_denied`.
   Result<> check(const Request& request, Access access) const;
@@ -35,6 +37,8 @@ struct Security {
 
   // Opens everything, and alone opens kNode.
   std::string secret;
+  // No operator chose the secret. The server then listens on loopback only, and kIngest needs no token.
+  bool is_secret_local = false;
   // Opens all but kNode. If empty, kAdmin needs the secret.
   std::string admin_token;
   // If empty, queries need no token.

@@ -34,13 +34,13 @@ void allow_many_files() {
 }
 
 void check_safe(const Address& address, const Security& security) {
-  if (!security.secret.empty()) return;
+  if (!security.secret.empty() && !security.is_secret_local) return;
   if (!address.is_loopback()) {
     fail(Code::kInvalidArgument, "listening on {}, beyond loopback, needs a secret: give --secret-file",
          address.authority());
   }
   if (!security.query_token.empty() || !security.ingest_token.empty() || !security.admin_token.empty()) {
-    fail(Code::kInvalidArgument, "tokens protect nothing while node-to-node calls are open: give --secret-file too");
+    fail(Code::kInvalidArgument, "a cluster with tokens needs a secret of its own: give --secret-file too");
   }
 }
 

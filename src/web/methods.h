@@ -8,7 +8,7 @@ namespace kestrel::web {
 
 constexpr net::Method<pb::OverviewRequest, pb::Overview> kOverview{"/kestrel.web.pb.Web/Overview", net::Access::kQuery};
 // Served by a simulator that listens, and by nodes that were told to pass orders on to one.
-constexpr net::Method<pb::OrderRequest, pb::OrderResponse> kOrder{"/kestrel.web.pb.Web/Order", net::Access::kAdmin};
+constexpr net::Method<pb::OrderRequest, pb::OrderResponse> kOrder{"/kestrel.web.pb.Web/Order", net::Access::kIngest};
 
 inline pb::Place to_place(Coordinate coordinate) {
   pb::Place place;

@@ -1,5 +1,6 @@
 """Runs the program named by $KESTREL as a user would: a small map, `kestrel up`, and calls over HTTP."""
 
+import atexit
 import contextlib
 import http.client
 import json
@@ -18,6 +19,11 @@ PORTS = 256
 # Only ends a test that hangs. Nothing here measures speed.
 PATIENCE_S = 180
 locks = []
+# The nodes and commands of a test share a local secret that is not the user's own.
+state = tempfile.TemporaryDirectory(prefix="kestrel-state-")
+atexit.register(state.cleanup)
+os.environ["XDG_STATE_HOME"] = state.name
+LOCAL_SECRET = Path(state.name) / "kestrel/secret"
 
 
 def command(*words):
@@ -53,13 +59,19 @@ def free_ports():
     raise AssertionError("no free ports")
 
 
-def post(url, method, body, service="kestrel.v1.Kestrel"):
+def as_admin():
+    """The header that opens every call of a cluster that was given no secret."""
+    return {"Authorization": f"Bearer {LOCAL_SECRET.read_text().strip()}"}
+
+
+def post(url, method, body, service="kestrel.v1.Kestrel", headers=None):
     """The status and the reply of one JSON call. The body is a dict, or bytes to send as they are."""
     with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
         data = body if isinstance(body, bytes) else json.dumps(body).encode()
         # A node may refuse a body before it has all been sent.
         with contextlib.suppress(ConnectionError):
-            connection.request("POST", f"/{service}/{method}", data, {"Content-Type": "application/json"})
+            fields = {"Content-Type": "application/json", **(headers or {})}
+            connection.request("POST", f"/{service}/{method}", data, fields)
         reply = connection.getresponse()
         return reply.status, json.loads(reply.read())
 

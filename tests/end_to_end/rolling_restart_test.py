@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, wait_for
+from harness import PATIENCE_S, ClusterTest, as_admin, command, get, post, run, stop, wait_for
 
 
 def ready_connection(url):
@@ -113,7 +113,7 @@ class HandOver(ClusterTest):
     traffic_nodes = 2
 
     def owners(self):
-        status, reply = post(self.url, "GetSnapshot", {}, "kestrel.snapshot.pb.Snapshots")
+        status, reply = post(self.url, "GetSnapshot", {}, "kestrel.snapshot.pb.Snapshots", as_admin())
         self.assertEqual(status, 200, reply)
         return {seal.get("owner") for seal in reply["manifest"]["seals"]}
 
