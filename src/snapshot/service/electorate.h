@@ -1,0 +1,39 @@
+// Who gives the leases on a snapshot, as its manifest says.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "snapshot/service/service.pb.h"
+
+namespace kestrel::snapshot {
+
+// Only so many query nodes vote, so that each node's traffic is the same in a cluster of any size.
+constexpr size_t kMostQueryVoters = 9;
+
+// An instant for each voter that has one.
+using InstantOf = std::function<std::optional<Instant>(const pb::Voter&)>;
+
+// The latest instant that each voter of some majority has reached.
+std::optional<Instant> reached_by_majority(const pb::VoterGroup& group, const InstantOf& instant_of);
+// The earliest instant by which some voter of every majority has had its own.
+std::optional<Instant> met_every_majority(const pb::VoterGroup& group, const InstantOf& instant_of);
+
+// The current groups, and then the former ones.
+std::vector<const pb::VoterGroup*> groups_of(const pb::Electorate& electorate);
+bool has_same_voters(const pb::VoterGroup& a, const pb::VoterGroup& b);
+
+// Adds the groups of snapshot `id` to those that a switch must stop.
+void succeed(pb::Electorate& electorate, const pb::Electorate& earlier, SnapshotId id);
+// Makes `groups` the current ones of snapshot `id`, and forgets those that the switch to `in_service` has stopped.
+void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, SnapshotId id, SnapshotId in_service);
+
+pb::Process this_process();
+// Whether `witness`, a voter in this process, can see for certain that the other's process has ended.
+bool has_ended(const pb::Voter& voter, const pb::Voter& witness);
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,89 @@
+#include "snapshot/service/lease_holder.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+bool has_no_need_of(const pb::Electorate& electorate, const pb::Voter& voter) {
+  return std::ranges::any_of(electorate.current(), [&](const pb::VoterGroup& group) {
+    return group.of_query_nodes() && (group.voters_size() == kMostQueryVoters ||
+                                      std::ranges::count(group.voters(), voter.life(), &pb::Voter::life) > 0);
+  });
+}
+
+}  // namespace
+
+pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
+  node.set_life(hash64(node.url(), mix64(loop.now().time_since_epoch().count()) ^ loop.unix_ms()) | 1);
+  return node;
+}
+
+LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
+                         std::function<std::vector<std::string>()> ingest_urls,
+                         std::function<void(const Timetable&)> on_change)
+    : ingest_urls_(std::move(ingest_urls)),
+      on_change_(std::move(on_change)),
+      leases_(new_life(self, loop), true, loop.now()),
+      scope_(loop) {
+  scope_.serve(router, kExchangeNotes, [this](const auto& call) {
+    call.reply(leases_.reply_to(call.request(), scope_.now()));
+    if (!call.request().wants_grant()) publish();
+  });
+  scope_.every(kRenewalPeriod, [this] { renew(); });
+}
+
+Timetable LeaseHolder::timetable() const {
+  const std::lock_guard lock{mutex_};
+  return timetable_;
+}
+
+void LeaseHolder::set_staging(pb::Staging staging) {
+  scope_.post([this, staging = std::move(staging)] {
+    staging_ = staging;
+    renew();
+  });
+}
+
+void LeaseHolder::renew() {
+  const std::vector<std::string> known = ingest_urls_();
+  std::set<std::string> urls{known.begin(), known.end()};
+  const bool needs_query_nodes = leases_.ingest_lease_until() < scope_.now() + kLease / 2;
+  for (const auto& [id, electorate] : leases_.switches()) {
+    for (const pb::VoterGroup* group : groups_of(electorate)) {
+      if (group->of_query_nodes() && !needs_query_nodes) continue;
+      for (const pb::Voter& voter : group->voters()) urls.insert(voter.url());
+    }
+  }
+  pb::Note note = leases_.request(scope_.now());
+  *note.mutable_staging() = staging_;
+  for (const std::string& url : urls) ask(url, note);
+}
+
+void LeaseHolder::ask(const std::string& url, const pb::Note& note) {
+  const auto hear = [this, sent = scope_.now()](const Result<pb::Note>& reply) {
+    if (!reply) return;
+    leases_.hear_reply(*reply, sent, scope_.now());
+    publish();
+  };
+  if (url == leases_.self().url()) return hear(leases_.reply_to(note, scope_.now()));
+  scope_.call(url, kExchangeNotes, note, kLease, hear);
+}
+
+void LeaseHolder::publish() {
+  const Timetable table = leases_.timetable(scope_.now());
+  {
+    const std::lock_guard lock{mutex_};
+    timetable_ = table;
+  }
+  generation_.fetch_add(1, std::memory_order_release);
+  const auto in_service = leases_.switches().find(table.current.snapshot);
+  if (in_service != leases_.switches().end() && has_no_need_of(in_service->second, leases_.self())) has_joined_ = true;
+  scope_.cancel(next_slot_);
+  if (table.next.snapshot != 0) next_slot_ = scope_.after(table.next.from - scope_.now(), [this] { publish(); });
+  on_change_(table);
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+
+#include "net/scope.h"
+#include "snapshot/service/leases.h"
+
+namespace kestrel::snapshot {
+
+constexpr net::Method<pb::Note, pb::Note> kExchangeNotes{"/kestrel.snapshot.pb.Service/ExchangeNotes"};
+constexpr Duration kRenewalPeriod = 250ms;
+static_assert(kRenewalPeriod * 2 < kLease / 2, "A node turns to the query nodes in time, and not for one late note");
+
+// `node` with a life of its own.
+pb::Voter new_life(pb::Voter node, const net::Loop& loop);
+
+// A query node's part in keeping one snapshot in service. It renews its lease with the ingest nodes, or failing those
+// with the query nodes that vote, and gives grants as one of them.
+//
+// Every method may be called from any thread. Give it a loop that is never busy for long.
+class LeaseHolder {
+ public:
+  // One thread's copy of the timetable.
+  class Reader {
+   public:
+    explicit Reader(const LeaseHolder& holder) : holder_(holder) {}
+    // One load, unless the timetable has changed.
+    const Timetable& timetable() {
+      const uint64_t newest = holder_.generation_.load(std::memory_order_acquire);
+      if (std::exchange(generation_, newest) != newest) copy_ = holder_.timetable();
+      return copy_;
+    }
+
+   private:
+    const LeaseHolder& holder_;
+    uint64_t generation_ = 0;
+    Timetable copy_;
+  };
+
+  // The callbacks run on the loop. `on_change` is also called when the timetable's next snapshot becomes current.
+  LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
+              std::function<std::vector<std::string>()> ingest_urls, std::function<void(const Timetable&)> on_change);
+
+  Timetable timetable() const;
+  // Whether it votes on the snapshot in service, or that has voters enough.
+  bool has_joined() const { return has_joined_; }
+  // Tells the ingest nodes what it is ready to switch to.
+  void set_staging(pb::Staging staging);
+
+ private:
+  void renew();
+  void ask(const std::string& url, const pb::Note& note);
+  void publish();
+
+  const std::function<std::vector<std::string>()> ingest_urls_;
+  const std::function<void(const Timetable&)> on_change_;
+  Leases leases_;
+  pb::Staging staging_;
+  net::TimerId next_slot_;
+  std::atomic<bool> has_joined_{false};
+
+  mutable std::mutex mutex_;
+  Timetable timetable_;
+  alignas(64) std::atomic<uint64_t> generation_{0};
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,181 @@
+#include "snapshot/service/leases.h"
+
+#include <algorithm>
+
+namespace kestrel::snapshot {
+namespace {
+
+// Two machines' clocks may differ in rate by one part in so many, which is twice what ntpd allows.
+constexpr int kDriftParts = 500;
+
+// Bounds on what a duration on another node's clock is on this one's.
+Duration at_least(Duration theirs) { return theirs - theirs / kDriftParts; }
+Duration at_most(Duration theirs) { return theirs + theirs / kDriftParts; }
+
+void write(pb::Clearance& into, SnapshotId id, Instant by, Instant now) {
+  into.set_snapshot(id);
+  into.set_within_ns((std::max(by, now) - now).count());
+}
+
+}  // namespace
+
+void Leases::Clearances::add(SnapshotId id, Instant by) {
+  if (const std::optional<Instant> known = of(id); id == 0 || (known && *known <= by)) return;
+  std::erase_if(by_, [&](const auto& entry) { return entry.first <= id && entry.second >= by; });
+  by_[id] = by;
+}
+
+void Leases::Clearances::add(const pb::Clearance& heard, Instant now) {
+  add(heard.snapshot(), now + at_most(Duration{heard.within_ns()}));
+  trim(now);
+}
+
+void Leases::Clearances::write_newest(pb::Clearance& into, Instant now) const {
+  if (!by_.empty()) write(into, newest(), by_.rbegin()->second, now);
+}
+
+void Leases::Clearances::trim(Instant now) {
+  while (by_.size() > 1 && std::next(by_.begin())->second <= now) by_.erase(by_.begin());
+}
+
+std::optional<Instant> Leases::Clearances::of(SnapshotId id) const {
+  const auto found = by_.lower_bound(id);
+  return found == by_.end() ? std::nullopt : std::optional{found->second};
+}
+
+// The node's last life may have given a grant just before it ended.
+Leases::Leases(pb::Voter self, bool is_query_node, Instant now)
+    : self_(std::move(self)), is_query_node_(is_query_node), older_until_(now + at_most(kLease)) {}
+
+pb::Note Leases::request(Instant now) const {
+  pb::Note note;
+  *note.mutable_sender() = self_;
+  if (!switches_.empty()) {
+    note.mutable_newest()->set_snapshot(newest());
+    *note.mutable_newest()->mutable_electorate() = switches_.rbegin()->second;
+  }
+  write(*note.mutable_own(), granting_, older_until_, now);
+  of_ingest_nodes_.write_newest(*note.mutable_ingest(), now);
+  of_all_.write_newest(*note.mutable_all(), now);
+  note.set_target(target_);
+  note.set_wants_grant(is_query_node_);
+  return note;
+}
+
+pb::Note Leases::reply_to(const pb::Note& request, Instant now) {
+  hear(request, now);
+  pb::Note reply = this->request(now);
+  if (request.wants_grant()) {
+    granted_until_ = now + kLease;
+    reply.set_grants(true);
+    reply.set_previous(previous_);
+  }
+  return reply;
+}
+
+void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now) {
+  if (reply.grants()) {
+    const auto extend = [&](SnapshotId id, Duration length) {
+      Instant& until = grants_[reply.sender().life()].try_emplace(id, Instant::min()).first->second;
+      until = std::max(until, request_sent + at_least(length));
+    };
+    extend(reply.previous(), Duration{reply.own().within_ns()});
+    extend(reply.own().snapshot(), kLease);
+    // One that has only just ended still tells for how long calls should wait.
+    for (auto& [life, grants] : grants_) {
+      std::erase_if(grants, [&](const auto& grant) { return grant.second + kLongestDoubt < now; });
+    }
+    std::erase_if(grants_, [](const auto& entry) { return entry.second.empty(); });
+  }
+  hear(reply, now);
+}
+
+void Leases::hear(const pb::Note& note, Instant now) {
+  of_voter_[note.sender().url()].add(note.own(), now);
+  of_ingest_nodes_.add(note.ingest(), now);
+  of_all_.add(note.all(), now);
+  raise_target(note.target());
+  begin(note.newest(), now);
+}
+
+void Leases::begin(const pb::Switch& to, Instant now) {
+  if (to.snapshot() > newest()) switches_.emplace(to.snapshot(), to.electorate());
+  raise_target(to.snapshot());
+  settle(now);
+}
+
+void Leases::set_gone(std::map<uint64_t, Instant> gone, Instant now) {
+  gone_ = std::move(gone);
+  settle(now);
+}
+
+// Query nodes stop only after the ingest nodes have, so that they can go on alone whenever those fail.
+void Leases::settle(Instant now) {
+  if (!is_query_node_) stop_granting_before(newest(), now);
+  clear(of_ingest_nodes_, false);
+  if (is_query_node_) stop_granting_before(of_ingest_nodes_.newest(), now);
+  clear(of_all_, true);
+  of_all_.trim(now);
+  const SnapshotId in_service = std::min(timetable(now).current.snapshot, newest());
+  switches_.erase(switches_.begin(), switches_.lower_bound(in_service));
+}
+
+// Grants on the snapshot before go on up to one instant, so that all nodes' leases on it end together.
+void Leases::stop_granting_before(SnapshotId id, Instant now) {
+  if (id <= granting_) return;
+  previous_ = std::exchange(granting_, id);
+  if (granted_until_ > now) older_until_ = now + kLease;
+  of_voter_[self_.url()].add(id, std::max(older_until_, now));
+  of_voter_[self_.url()].trim(now);
+}
+
+void Leases::clear(Clearances& clearances, bool by_query_nodes) {
+  for (const auto& [id, electorate] : switches_) {
+    const InstantOf stopped = [this, id = id](const pb::Voter& voter) -> std::optional<Instant> {
+      if (voter.life() == 0) return Instant::min();
+      if (const auto gone = gone_.find(voter.life()); gone != gone_.end()) return gone->second + at_most(kLease);
+      const auto heard = of_voter_.find(voter.url());
+      return heard == of_voter_.end() ? std::nullopt : heard->second.of(id);
+    };
+    std::optional<Instant> by = by_query_nodes ? of_ingest_nodes_.of(id) : Instant::min();
+    for (const pb::VoterGroup* group : groups_of(electorate)) {
+      if (!by || group->of_query_nodes() != by_query_nodes) continue;
+      const std::optional<Instant> met = met_every_majority(*group, stopped);
+      by = met ? std::max(by, met) : std::nullopt;
+    }
+    if (by) clearances.add(id, *by);
+  }
+}
+
+bool Leases::awaits_query_nodes() const { return of_ingest_nodes_.of(newest()) && !of_all_.of(newest()); }
+
+Instant Leases::lease_until(SnapshotId id, bool from_query_nodes_too) const {
+  const InstantOf granted = [&](const pb::Voter& voter) {
+    std::optional<Instant> until;
+    const auto grants = grants_.find(voter.life());
+    if (grants == grants_.end()) return until;
+    for (const auto& [on, end] : grants->second) {
+      if (on <= id) until = std::max(until, std::optional{end});
+    }
+    return until;
+  };
+  Instant until = Instant::min();
+  const auto known = switches_.find(id);
+  if (known == switches_.end()) return until;
+  for (const pb::VoterGroup& group : known->second.current()) {
+    if (group.of_query_nodes() && !from_query_nodes_too) continue;
+    until = std::max(until, reached_by_majority(group, granted).value_or(until));
+  }
+  return until;
+}
+
+Timetable Leases::timetable(Instant now) const {
+  Timetable table{.switching_to = newest(), .target = target_};
+  for (const auto& [id, from] : of_all_.all()) {
+    (from <= now ? table.current : table.next) = {id, from, lease_until(id, true)};
+    if (from > now) break;
+  }
+  return table;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,88 @@
+// The rules that keep answers from ever going back to an older snapshot. They do no I/O.
+//
+// A node answers from a snapshot only under a *lease* on it: grants from a majority of one of the snapshot's groups of
+// voters. A *switch* makes voters stop granting on older snapshots, and is *cleared* when the grants have ended of
+// enough voters to meet every majority. Only then may an answer name its snapshot. All that a node knows only grows,
+// and no switch is undone, so notes may be lost, late or repeated, and any node can finish what another began.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "snapshot/service/electorate.h"
+#include "snapshot/service/timetable.h"
+
+namespace kestrel::snapshot {
+
+// How long a grant lasts, and so also how long a switch takes.
+constexpr Duration kLease = 1500ms;
+
+class Leases {
+ public:
+  Leases(pb::Voter self, bool is_query_node, Instant now);
+
+  pb::Note request(Instant now) const;
+  pb::Note reply_to(const pb::Note& request, Instant now);
+  void hear_reply(const pb::Note& reply, Instant request_sent, Instant now);
+
+  // The snapshot must be committed.
+  void begin(const pb::Switch& to, Instant now);
+  void raise_target(SnapshotId id) { target_ = std::max(target_, id); }
+  // Voters that give no more grants, by their lives, and since when that has been known.
+  void set_gone(std::map<uint64_t, Instant> gone, Instant now);
+
+  Timetable timetable(Instant now) const;
+  const pb::Voter& self() const { return self_; }
+  bool is_gone(const pb::Voter& voter) const { return voter.life() == 0 || gone_.contains(voter.life()); }
+  // Those from the one in service on.
+  const std::map<SnapshotId, pb::Electorate>& switches() const { return switches_; }
+  SnapshotId newest() const { return switches_.empty() ? 0 : switches_.rbegin()->first; }
+  // Whether the newest switch lacks only the query nodes' consent.
+  bool awaits_query_nodes() const;
+  // The end of the ingest nodes' lease on the newest switch's snapshot.
+  Instant ingest_lease_until() const { return lease_until(newest(), false); }
+
+ private:
+  // For each snapshot, the instant by which certain leases on all older ones have ended.
+  class Clearances {
+   public:
+    void add(SnapshotId id, Instant by);
+    void add(const pb::Clearance& heard, Instant now);
+    void write_newest(pb::Clearance& into, Instant now) const;
+    // Keeps only the newest of those that have passed.
+    void trim(Instant now);
+    std::optional<Instant> of(SnapshotId id) const;
+    SnapshotId newest() const { return by_.empty() ? 0 : by_.rbegin()->first; }
+    // Ascending in both.
+    const std::map<SnapshotId, Instant>& all() const { return by_; }
+
+   private:
+    std::map<SnapshotId, Instant> by_;
+  };
+
+  void hear(const pb::Note& note, Instant now);
+  void settle(Instant now);
+  void stop_granting_before(SnapshotId id, Instant now);
+  void clear(Clearances& clearances, bool by_query_nodes);
+  Instant lease_until(SnapshotId id, bool from_query_nodes_too) const;
+
+  const pb::Voter self_;
+  const bool is_query_node_;
+  SnapshotId target_ = 0;
+  std::map<SnapshotId, pb::Electorate> switches_;
+  Clearances of_ingest_nodes_;
+  Clearances of_all_;
+  // By URL: a node vouches for its earlier lives.
+  std::map<std::string, Clearances> of_voter_;
+  std::map<uint64_t, Instant> gone_;
+  // The grants that this node holds, by the grantor's life and then by snapshot.
+  std::map<uint64_t, std::map<SnapshotId, Instant>> grants_;
+
+  // As a grantor.
+  SnapshotId granting_ = 0;
+  SnapshotId previous_ = 0;
+  Instant older_until_;
+  Instant granted_until_ = Instant::min();
+};
+
+}  // namespace kestrel::snapshot
