@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "snapshot/format.h"
+#include "snapshot/service/electorate.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -32,6 +33,11 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
   } else {
     const pb::Manifest& first = basis.known_.front().manifest;
     basis.committed_ = accepted.newest_committed ? first : blank_manifest(first.map(), first.seals_size());
+  }
+  // Any of them may turn out committed, and so have had its voters give leases.
+  for (const Known& known : basis.known_) {
+    if (known.manifest.id() == basis.committed_.id()) continue;
+    succeed(*basis.committed_.mutable_electorate(), known.manifest.electorate(), known.manifest.id());
   }
   return basis;
 }
