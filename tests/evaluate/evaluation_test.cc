@@ -20,6 +20,13 @@ TEST(Trips, ReadsARowATrip) {
   EXPECT_THROW(trips_in("timestamp,polyline\n1372636800,\"[[1,200]]\""), Failure);
 }
 
+TEST(Trips, MayHaveATitle) {
+  for (const char* title : {"Trips in March,\n,\n", "Trips\n\n", "# taxis, March\n"}) {
+    EXPECT_EQ(trips_in(fmt::format("{}timestamp,polyline\n1372636800,\"[[10,45]]\"", title)).size(), 1) << title;
+  }
+  EXPECT_EQ(trips_in("Not polylines,\ndriver,time,lon,lat\na,1372636800,10,45").size(), 1);
+}
+
 TEST(Trips, LeavesOutWhatAClusterWouldNotCount) {
   const std::vector<Trip> trips = trips_in(R"(driver,time,lon,lat,vehicle
 taxi,1372636800,10,45,car
@@ -62,6 +69,23 @@ TEST(Evaluation, LiveTrafficLearnsWhatTheMapGetsWrong) {
   EXPECT_NEAR(result.median_match_distance_m(), 2, 1);
   EXPECT_NEAR(result.free_flow().median_signed(), -0.5, 0.01);
   EXPECT_LT(result.live().median_absolute(), 0.15);
+}
+
+// Stepping through these years a minute at a time would take hours.
+TEST(Evaluation, SkipsIdleYears) {
+  const test::Town town{"A-B-C-D-E-F-G"};
+  const Plane plane{town.place('A')};
+  constexpr int64_t kCenturyMs = 100 * 365 * 86'400'000LL;
+  std::vector<Trip> trips(100);
+  for (size_t index = 0; index < trips.size(); ++index) {
+    for (int64_t second = 0; second <= 100; second += 10) {
+      trips[index].push_back({.unix_ms = static_cast<int64_t>(index) * kCenturyMs + second * 1000,
+                              .place = plane.to_coordinate({50 + 5.0 * static_cast<double>(second), 2})});
+    }
+  }
+  const pb::Evaluation result = evaluate(town.map(), trips, {});
+  EXPECT_EQ(result.fixes_matched(), 11 * result.trips_replayed());
+  EXPECT_NEAR(result.live().median_signed(), result.free_flow().median_signed(), 0.05) << "nothing is remembered";
 }
 
 }  // namespace

@@ -20,6 +20,8 @@ constexpr int64_t kStepMs = 1000;
 constexpr int64_t kSpeedsLastMs = 5000;
 // The longest that the estimator goes without an estimate, which is also when its evidence fades.
 constexpr int64_t kLongestGapMs = 60'000;
+// A longer time with no trip is cut to this, by when no evidence is left.
+constexpr int64_t kLongestIdleMs = 6 * 3'600'000;
 constexpr int64_t kShortestTripMs = 60'000;
 constexpr double kShortestTripM = 300;
 
@@ -42,6 +44,21 @@ void shift_in_time(std::vector<Trip>& trips, double fold_s) {
       // Whole tenths of a second survive packing, so that a match names its fix.
       fix.unix_ms = (fix.unix_ms - start_ms + into_replay_ms + kReplayStartMs) / 100 * 100;
     }
+  }
+}
+
+void cut_idle_times(std::vector<Trip>& trips) {
+  std::vector<Fix*> fixes;
+  for (Trip& trip : trips) {
+    for (Fix& fix : trip) fixes.push_back(&fix);
+  }
+  std::ranges::sort(fixes, {}, &Fix::unix_ms);
+  int64_t cut_ms = 0;
+  int64_t last_ms = kReplayStartMs;
+  for (Fix* fix : fixes) {
+    cut_ms += std::max<int64_t>(0, fix->unix_ms - last_ms - kLongestIdleMs);
+    last_ms = fix->unix_ms;
+    fix->unix_ms -= cut_ms;
   }
 }
 
@@ -174,6 +191,7 @@ pb::Evaluation evaluate(const map::Map& map, std::vector<Trip> trips, const Eval
   pb::Evaluation evaluation;
   if (trips.empty()) return evaluation;
   shift_in_time(trips, options.fold_s);
+  cut_idle_times(trips);
 
   Random random{options.seed};
   std::vector<Fix> fixes;

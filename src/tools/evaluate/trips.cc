@@ -3,7 +3,7 @@
 #include <simdjson.h>
 
 #include <algorithm>
-#include <cctype>
+#include <regex>
 
 #include "base/text_table.h"
 #include "ingest/intake/probes.h"
@@ -19,15 +19,18 @@ using traffic::Fix;
 constexpr double kSamePlaceM = 30;
 constexpr int64_t kPauseMs = 180'000;
 
-// Looks at the first line of several cells, and leaves it to be read again.
+// Looks for a header among the first lines, below any title, and leaves them to be read again.
 bool has_polylines(LineReader& lines) {
-  while (const std::optional<std::string_view> line = lines.next()) {
-    if (line->find_first_of(",;\t|") == std::string_view::npos) continue;
-    lines.put_back();
-    constexpr std::string_view kName = "polyline";
-    return !std::ranges::search(*line, kName, {}, [](unsigned char letter) { return std::tolower(letter); }).empty();
+  constexpr size_t kMostLinesAboveHeader = 30;
+  static const std::regex kHeader{R"((^|[,;\t|])[" ]*polyline[" ]*($|[,;\t|]))", std::regex::icase};
+  constexpr size_t kLongestHeader = 1000;
+  std::vector<std::string> start;
+  for (std::optional<std::string_view> line; start.size() <= kMostLinesAboveHeader && (line = lines.next());) {
+    start.emplace_back(*line);
   }
-  return false;
+  lines.put_back(start);
+  return std::ranges::any_of(
+      start, [](const std::string& line) { return line.size() < kLongestHeader && std::regex_search(line, kHeader); });
 }
 
 std::optional<Trip> parse_polyline(std::string_view json, Fix fix, double step_s, simdjson::dom::parser& parser) {
