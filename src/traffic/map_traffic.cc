@@ -4,16 +4,26 @@
 
 namespace kestrel::traffic {
 
-MapTraffic::MapTraffic(const map::Map& map, const OnMatch& on_match) : map_(map) {
+MapTraffic::MapTraffic(const map::Map& map, const OnMatch& on_match) : map_(map), on_match_(on_match) {
+  for (const RegionId region : map.regions()) regions_.push_back(new_region(region));
+}
+
+RegionTraffic MapTraffic::new_region(RegionId region) const {
   // Regions differ in size, so each may use more than its even share of the threads.
   const int cores = tbb::this_task_arena::max_concurrency();
-  const int threads = std::clamp<int>(4 * cores / static_cast<int>(map.regions().size()), 1, cores);
-  for (const RegionId region : map.regions()) {
-    regions_.emplace_back(map, region, RegionTraffic::Options{threads, std::bind_front(on_match, region)});
+  const int threads = std::clamp<int>(4 * cores / static_cast<int>(map_.regions().size()), 1, cores);
+  return {map_, region, RegionTraffic::Options{threads, std::bind_front(on_match_, region)}};
+}
+
+void MapTraffic::restart_from_seals(int64_t now_unix_ms) {
+  for (const RegionId region : map_.regions()) {
+    const Estimate sealed = regions_[region].estimate();
+    regions_[region] = new_region(region);
+    value_or_fail(regions_[region].restore(sealed, now_unix_ms));
   }
 }
 
-void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms) {
+void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms, Use use) {
   IdVector<RegionId, std::string> parts(regions_.size());
   for (const Fix& fix : fixes) {
     for (const RegionId region : map_.region_grid().near(fix.place)) pack_fix(fix, now_unix_ms, parts[region]);
@@ -22,7 +32,7 @@ void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms) {
     const RegionId region{index};
     std::vector<Fix> stored;
     if (!parts[region].empty()) value_or_fail(unpack_fixes(parts[region], stored));
-    regions_[region].add(stored, now_unix_ms);
+    regions_[region].add(stored, now_unix_ms, use);
     regions_[region].advance(now_unix_ms);
   });
 }

@@ -18,12 +18,18 @@ class MapTraffic {
 
   // Rounds the fixes as the store would, gives each to the regions near it, and advances all regions to `now_unix_ms`.
   // Their times must lie within kPackedTimeRangeMs of that.
-  void advance(std::span<const Fix> fixes, int64_t now_unix_ms);
+  void advance(std::span<const Fix> fixes, int64_t now_unix_ms, Use use = Use::kEvidence);
+
+  // Forgets all that a seal does not hold, as when every region gets a new owner.
+  void restart_from_seals(int64_t now_unix_ms);
 
   IdVector<SegmentId, map::Speed> speeds();
 
  private:
+  RegionTraffic new_region(RegionId region) const;
+
   const map::Map& map_;
+  OnMatch on_match_;
   IdVector<RegionId, RegionTraffic> regions_;
 };
 
