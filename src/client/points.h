@@ -9,10 +9,14 @@ namespace kestrel::client {
 // Of any message with a `lon` and a `lat`, which must be in range.
 Coordinate place_of(const auto& message) { return Coordinate::from_degrees(message.lon(), message.lat()); }
 
+// Phones send a heading of -1 when they have none.
+constexpr double kNoHeading = -1;
+inline bool has_heading(const v1::Point& point) { return point.has_heading() && point.heading() != kNoHeading; }
+
 // The point must be in range too.
 inline map::Pin pin_of(const v1::Point& point) {
   map::Pin pin{.place = place_of(point), .curb = point.curb()};
-  if (point.has_heading()) pin.heading = static_cast<float>(point.heading());
+  if (has_heading(point)) pin.heading = static_cast<float>(point.heading());
   if (point.has_radius_m()) pin.radius_m = static_cast<float>(point.radius_m());
   return pin;
 }

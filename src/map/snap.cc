@@ -1,12 +1,12 @@
-// A pin goes to the direction of road with the least score: its distance plus the penalties below, all in metres.
+// A pin goes to the direction of road with the least score: its distance plus the rule's penalties, all in metres.
 // docs/snapping.md gives the reasons. No score is below its distance, so a search to the best score misses nothing.
 #include "map/snap.h"
 
 #include <limits>
 
 #include "base/error.h"
-#include "map/snap_rule.h"
-#include "map/tile_search.h"
+#include "map/pin_scores.h"
+#include "map/snap_junction.h"
 
 namespace kestrel::map {
 namespace {
@@ -20,14 +20,10 @@ constexpr size_t kBatchPins = TilePrefetcher::kMaxPlaces;
 // Enough for memory to answer while earlier pins are placed.
 constexpr size_t kPinsAhead = 3;
 
-// The search for one pin.
+// The search for one pin's road.
 class Snapper {
  public:
-  Snapper(const Map& map, const Pin& pin, Snap& snap) : map_(map), pin_(pin), snap_(snap), vicinity_(pin.place) {
-    if (!pin.heading) return;
-    heading_east_ = static_cast<float>(cos_degrees(*pin.heading - 90.0));
-    heading_north_ = static_cast<float>(cos_degrees(*pin.heading));
-  }
+  Snapper(const Map& map, const Pin& pin, Snap& snap) : map_(map), pin_(pin), snap_(snap), scores_(map, pin) {}
 
   void run() {
     snap_.count = 0;
@@ -41,28 +37,30 @@ class Snapper {
     }
   }
 
+  // False only for a place that is too far from both ends of its road to count as a junction. It needs no segment.
+  bool may_be_at_junction() const { return to_end_at_least_m_ < pin_.rule->junction_m; }
+
  private:
   void search(float reach_m) {
     // A square root may round down to the reach.
     const float limit_m2 = reach_m * reach_m * 1.000001F;
     const Tiles& tiles = map_.arrays().tiles;
+    const Vicinity& vicinity = scores_.vicinity();
     const auto open = [&](const Tile& tile) {
-      vicinity_.for_each_piece(tiles, tile, limit_m2, [this](const NearPiece& piece) { consider(piece); });
+      vicinity.for_each_piece(tiles, tile, limit_m2, [this](const NearPiece& piece) { consider(piece); });
       reach_m = std::min(reach_m, best_score_);
     };
-    if (reach_m <= kNearM) return for_each_tile(tiles, vicinity_.box(reach_m), open);
-    vicinity_.for_each_tile_outwards(tiles, reach_m, open);
+    if (reach_m <= kNearM) return for_each_tile(tiles, vicinity.box(reach_m), open);
+    vicinity.for_each_tile_outwards(tiles, reach_m, open);
   }
 
   void consider(const NearPiece& piece) {
     const float distance_m = std::sqrt(piece.square_m2);
     if (distance_m > best_score_) return;
-    const float east = piece.step().x * vicinity_.metres_per_x();
-    const float north = piece.step().y * Vicinity::kMetresPerY;
-    const float per_metre = 1 / std::max(std::sqrt(east * east + north * north), 1e-6F);
-    const float agreement = std::clamp((east * heading_east_ + north * heading_north_) * per_metre, -1.0F, 1.0F);
-    const float forward_score = distance_m + penalty_m(piece.word(kForwardRow), agreement);
-    const float backward_score = distance_m + penalty_m(piece.word(kBackwardRow), -agreement);
+    const Step step = scores_.step_of(piece);
+    const float agreement = scores_.agreement(step);
+    const float forward_score = distance_m + scores_.penalty_m(piece.word(kForwardRow), agreement);
+    const float backward_score = distance_m + scores_.penalty_m(piece.word(kBackwardRow), -agreement);
     const float score = std::min(forward_score, backward_score);
     if (score > best_score_) return;
     if (score < best_score_) snap_.count = 0;
@@ -71,58 +69,55 @@ class Snapper {
     bool forward = forward_score <= score + kBothWaysM;
     bool backward = backward_score <= score + kBothWaysM;
     if (pin_.curb && forward && backward) {
-      const float right_m =
-          (piece.start().y * Vicinity::kMetresPerY * east - piece.start().x * vicinity_.metres_per_x() * north) *
-          per_metre;
-      const float kerb_side_m = map_.drives_on_left() ? -right_m : right_m;
-      forward = kerb_side_m > -kCentreLineM;
-      backward = kerb_side_m < kCentreLineM;
+      const float right_m = scores_.right_m(step, piece.start());
+      forward = scores_.is_at_kerb(right_m);
+      backward = scores_.is_at_kerb(-right_m);
     }
-    if (forward) keep({WayWord::segment(piece.word(kForwardRow)), piece.offset()}, piece, distance_m);
-    if (backward) keep(mirrored({WayWord::segment(piece.word(kBackwardRow)), piece.offset()}), piece, distance_m);
-  }
-
-  static Position mirrored(Position position) {
-    return {position.segment, static_cast<uint16_t>(Position::kEnd - position.offset)};
-  }
-
-  float penalty_m(uint32_t way, float agreement) const {
-    const float absent = (way & WayWord::kAbsent) != 0 ? std::numeric_limits<float>::infinity() : 0;
-    const float island = (way & WayWord::kIsland) != 0 ? kIslandM : 0;
-    const bool tunnel = (way & WayWord::kTunnel) != 0;
-    if (pin_.heading) return absent + island + (tunnel ? kMovingInTunnelM : 0) + kCrosswiseM * (1 - agreement);
-    return absent + island + (tunnel ? kStandingInTunnelM : 0) + ((way & WayWord::kNoStopping) != 0 ? kNoStoppingM : 0);
-  }
-
-  // Of ties, keeps the lowest segments and each one's lowest offset, so that the order of the pieces does not matter.
-  void keep(Position position, const NearPiece& piece, float distance_m) {
-    size_t slot = 0;
-    while (slot < snap_.count && snap_.slots[slot].segment < position.segment) ++slot;
-    if (slot == Snap::kMaxPositions) return;
-    if (slot == snap_.count || snap_.slots[slot].segment != position.segment) {
-      snap_.count = std::min<size_t>(snap_.count + 1, Snap::kMaxPositions);
-      for (size_t last = snap_.count - 1; last > slot; --last) snap_.slots[last] = snap_.slots[last - 1];
-    } else if (snap_.slots[slot].offset <= position.offset) {
-      return;
-    }
-    snap_.slots[slot] = position;
-    if (slot > 0) return;
+    const uint16_t offset = piece.offset();
+    const auto mirrored = static_cast<uint16_t>(Position::kEnd - offset);
+    bool is_first = forward && add_position(snap_, {WayWord::segment(piece.word(kForwardRow)), offset});
+    is_first |= backward && add_position(snap_, {WayWord::segment(piece.word(kBackwardRow)), mirrored});
+    if (!is_first) return;
     const auto part = [&](int32_t units) {
       return static_cast<int32_t>(piece.share * units + std::copysign(0.5F, units));
     };
     snap_.place = {wrap_x(int64_t{pin_.place.x} + piece.start().x + part(piece.step().x)),
                    pin_.place.y + piece.start().y + part(piece.step().y)};
     snap_.distance_m = distance_m;
+    // The spare unit of offset and the spare tenth cover rounding.
+    const uint32_t offsets = piece.word(kOffsetsRow);
+    const auto piece_offsets = static_cast<float>((offsets >> 16) - (offsets & 0xffff) + 1);
+    to_end_at_least_m_ = 0.9F * std::min(offset, mirrored) / (piece_offsets * step.per_metre);
   }
 
   const Map& map_;
   const Pin& pin_;
   Snap& snap_;
-  Vicinity vicinity_;
-  float heading_east_ = 0;
-  float heading_north_ = 0;
+  PinScores scores_;
   float best_score_ = std::numeric_limits<float>::max();
+  float to_end_at_least_m_ = std::numeric_limits<float>::max();
 };
+
+void snap_batch(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps) {
+  std::array<Coordinate, kBatchPins> places;
+  std::ranges::transform(pins, places.begin(), &Pin::place);
+  TilePrefetcher prefetcher{map.arrays().tiles, std::span{places}.first(pins.size()), kFirstRadiusM};
+  std::array<uint8_t, kBatchPins> near_ends;
+  size_t near_end_count = 0;
+  for (size_t index = 0; index < pins.size(); ++index) {
+    prefetcher.load_through(index + kPinsAhead);
+    Snapper snapper{map, pins[index], snaps[index]};
+    snapper.run();
+    if (!snapper.may_be_at_junction()) continue;
+    prefetch(&map.segment(snaps[index].slots[0].segment));
+    near_ends[near_end_count++] = index;
+  }
+  for (const size_t index : std::span{near_ends}.first(near_end_count)) {
+    prefetch(&map.arrays().junctions[nearer_end(map, snaps[index].slots[0])]);
+  }
+  for (const size_t index : std::span{near_ends}.first(near_end_count))
+    move_to_junction(map, pins[index], snaps[index]);
+}
 
 }  // namespace
 
@@ -130,13 +125,7 @@ void snap(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps) {
   KESTREL_CHECK(pins.size() <= snaps.size());
   for (size_t first = 0; first < pins.size(); first += kBatchPins) {
     const size_t count = std::min(kBatchPins, pins.size() - first);
-    std::array<Coordinate, kBatchPins> places;
-    std::ranges::transform(pins.subspan(first, count), places.begin(), &Pin::place);
-    TilePrefetcher prefetcher{map.arrays().tiles, std::span{places}.first(count), kFirstRadiusM};
-    for (size_t index = 0; index < count; ++index) {
-      prefetcher.load_through(index + kPinsAhead);
-      Snapper{map, pins[first + index], snaps[first + index]}.run();
-    }
+    snap_batch(map, pins.subspan(first, count), snaps.subspan(first, count));
   }
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "map/map.h"
+#include "map/snap_rule.h"
 
 namespace kestrel::map {
 
@@ -24,11 +25,12 @@ struct Pin {
   float radius_m = kDefaultRadiusM;
   // On a two-way road, take only the direction that has the pin on its kerb side.
   bool curb = false;
+  const SnapRule* rule = &kSnapRule;
 };
 
-// Where a pin was placed: one direction of a road, both, or every road that ties, as at a junction.
+// Where a pin was placed: one direction of a road, both, or the ways into and out of a junction.
 struct Snap {
-  static constexpr size_t kMaxPositions = 8;
+  static constexpr size_t kMaxPositions = 16;
 
   // False if no road lies within the pin's radius.
   bool placed() const { return count > 0; }

@@ -1,22 +1,54 @@
-// The penalties that snapping adds to a road's distance from a pin, in metres.
+// The numbers of the snapping rule, in metres. docs/snapping.md gives the reasons.
 #pragma once
 
 namespace kestrel::map {
+
+// What is added to the distance of a road that is an unlikely place for a pin. Of those that apply, the greatest
+// counts.
+struct RoadPenalties {
+  float ferry_m = 0;
+  float motorway_m = 0;
+  // A motorroad, or a trunk road on a bridge.
+  float expressway_m = 0;
+  // Any bridge, or a trunk road's ramp.
+  float bridge_m = 0;
+  // This one is added to the others.
+  float tunnel_m = 0;
+};
+
+struct SnapRule {
+  // A pin with a heading is a car under way. One without is likely an address, which is met where a car can stop.
+  RoadPenalties moving;
+  RoadPenalties standing;
+  // A place closer than this to an end of its road counts as that junction, and junctions that are joined by a road
+  // shorter than this count as one.
+  float junction_m = 0;
+};
+
+inline constexpr SnapRule kSnapRule{
+    .moving = {.ferry_m = 100, .tunnel_m = 5},
+    .standing = {.ferry_m = 500, .motorway_m = 100, .expressway_m = 100, .bridge_m = 20, .tunnel_m = 100},
+    .junction_m = 6};
+
+// Stays close to the nearest road, and knows no junctions. The answers in load records of version 1 follow it.
+inline constexpr SnapRule kFirstSnapRule{.moving = {.tunnel_m = 5},
+                                         .standing = {.ferry_m = 15, .motorway_m = 15, .tunnel_m = 40}};
 
 // For a segment with Segment::kIsland. A pin further than this from connected roads stays on its island.
 constexpr float kIslandM = 500;
 
 // With a heading: for a road at right angles to it. It goes with 1 - cos(angle), so the opposite way costs twice this.
 constexpr float kCrosswiseM = 30;
-constexpr float kMovingInTunnelM = 5;
-
-// Without a heading the pin is likely an address, which is neither under the ground nor on a motorway or a ferry.
-constexpr float kStandingInTunnelM = 40;
-constexpr float kNoStoppingM = 15;
 
 // The best road's other direction is kept too if it scores at most this much more: for a heading within 20 degrees of
 // crosswise, or for none.
 constexpr float kBothWaysM = 20;
+
+// A pin at a junction gets the ways in and out whose penalty is at most this above the least: for a heading that fits
+// one exactly, those within 48 degrees.
+constexpr float kLikelyArmM = 10;
+// At a junction, for a road that is not open to through traffic. A trip that started on it could pass through.
+constexpr float kPrivateArmM = 100;
 
 // A pin this close to a road's centre line is on neither kerb.
 constexpr float kCentreLineM = 0.5;

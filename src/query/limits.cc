@@ -1,6 +1,6 @@
 #include "query/limits.h"
 
-#include "map/snap.h"
+#include "client/points.h"
 
 namespace kestrel::query {
 namespace {
@@ -10,8 +10,8 @@ std::string problem_with(const v1::Point& point) {
   if (!Coordinate::in_range(point.lon(), point.lat())) {
     return fmt::format(": lon {} and lat {} must be numbers within ±180 and ±90", point.lon(), point.lat());
   }
-  if (point.has_heading() && !(point.heading() >= 0 && point.heading() <= 360)) {
-    return fmt::format(".heading: {} must be from 0 to 360; leave it out if it is unknown", point.heading());
+  if (client::has_heading(point) && !(point.heading() >= 0 && point.heading() <= 360)) {
+    return fmt::format(".heading: {} must be from 0 to 360, or else -1 or absent if it is unknown", point.heading());
   }
   if (point.has_radius_m() && !(point.radius_m() >= 0 && point.radius_m() <= map::Pin::kMaxRadiusM)) {
     return fmt::format(".radiusM: {} must be from 0 to {}", point.radius_m(), map::Pin::kMaxRadiusM);

@@ -103,6 +103,9 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
     response->add_distances_m(times_ms[pair] == kNoPath ? -1 : static_cast<double>(matrix_.lengths_cm[pair]) / 100);
   }
   if (std::ranges::find(times_ms, kNoPath) != times_ms.end()) list_points_without_answers(*response);
+  for (const auto& [side, snaps] : {std::pair{"source", &source_snaps_}, {"target", &target_snaps_}}) {
+    for (size_t i = 0; i < snaps->size(); ++i) list_if_off_road((*snaps)[i], side, i, *response->mutable_off_road());
+  }
   if (request_.with_positions()) {
     list_placements(sources_, source_snaps_, *response->mutable_source_positions());
     list_placements(targets_, target_snaps_, *response->mutable_target_positions());

@@ -17,6 +17,18 @@ std::string off_map_reason(const v1::Point& point) {
   return fmt::format("no road within {} m", client::pin_of(point).radius_m);
 }
 
+void list_if_off_road(const map::Snap& snap, const char* side, size_t index,
+                      google::protobuf::RepeatedPtrField<v1::OffRoad>& list) {
+  constexpr float kBesideRoadM = 50;
+  constexpr double kWalkingMsPerM = 3600.0 / 5;
+  if (snap.distance_m <= kBesideRoadM) return;
+  v1::OffRoad& point = *list.Add();
+  point.set_side(side);
+  point.set_index(index);
+  point.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
+  point.set_duration_ms(std::lround(point.distance_m() * kWalkingMsPerM));
+}
+
 Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction)
     : direction_(direction), point_count_(snaps.size()) {
   positions_.reserve(2 * snaps.size());

@@ -16,6 +16,10 @@ std::vector<map::Snap> snap_all(const map::Map& map, const Points& points);
 // Why a point has no place.
 std::string off_map_reason(const v1::Point& point);
 
+// Lists a point of a call if its place is far from it.
+void list_if_off_road(const map::Snap& snap, const char* side, size_t index,
+                      google::protobuf::RepeatedPtrField<v1::OffRoad>& list);
+
 // The positions of one point that lie in one region. A point has one part, unless it is off the map or on a border.
 struct Part {
   uint32_t point = 0;

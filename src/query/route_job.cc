@@ -125,11 +125,13 @@ Result<v1::RouteResponse> RouteJob::reply() {
   const Result<std::vector<const Leg*>> legs = fastest_legs();
   if (!legs) return error_of(legs);
   Result<Response> response;
+  list_if_off_road(stops_.front().snap, "point", 0, *response->mutable_off_road());
   uint64_t time_ms = 0;
   uint64_t length_cm = 0;
   std::vector<Coordinate> line;
   for (const Leg* leg : *legs) {
     const std::optional<overlay::Route>& route = leg->route;
+    list_if_off_road(stops_[leg->to].snap, "point", stops_[leg->to].point, *response->mutable_off_road());
     time_ms += route->time_ms;
     length_cm += route->length_cm;
     regions_.insert(regions_.end(), route->regions.begin(), route->regions.end());

@@ -165,5 +165,91 @@ TEST(Snap, AJunctionGivesAllItsRoads) {
   EXPECT_THAT(roads_for(town, 'B'), UnorderedElementsAre("AB", "BA", "BC", "BD", "DB"));
 }
 
+// Like roads_for, for a pin that is some metres east and north of a mark.
+std::vector<std::string> roads_beside(const Town& town, char mark, Metres away, Pin pin = {}) {
+  pin.place = Plane{town.place(mark)}.to_coordinate(away);
+  const Snap placed = snap(town.map(), pin);
+  std::vector<std::string> names;
+  for (const Position position : placed.positions()) names.push_back(town.name(position.segment));
+  return names;
+}
+
+constexpr std::string_view kCrossroads = R"(
+      N-F
+      | |
+    W-X-E
+      v |
+      S-G)";
+
+TEST(Snap, APickupAFewMetresFromAJunctionGetsAllItsRoads) {
+  const Town town{kCrossroads};
+  for (const Metres away : {Metres{0, -0.06}, {0, -5.9}, {2, 2}, {-5, 1}}) {
+    EXPECT_THAT(roads_beside(town, 'X', away), UnorderedElementsAre("WX", "XW", "NX", "XN", "EX", "XE", "XS"));
+  }
+  EXPECT_THAT(roads_beside(town, 'X', {0, -6.1}), ElementsAre("XS"));
+  EXPECT_THAT(roads_beside(town, 'X', {0, -5}, {.radius_m = 4}), ElementsAre("XS"));
+}
+
+TEST(Snap, ADriverJustPastAJunctionMayStillTurnThere) {
+  const Town town{kCrossroads};
+  for (const Metres away : {Metres{-3, 0}, {3, 0}, {0, 3}}) {
+    EXPECT_THAT(roads_beside(town, 'X', away, {.heading = kEast + 20}), UnorderedElementsAre("WX", "XE"));
+  }
+  EXPECT_THAT(roads_beside(town, 'X', {7, 0}, {.heading = kEast}), ElementsAre("XE"));
+}
+
+TEST(Snap, CurbAtACornerKeepsTheDirectionsThatPassIt) {
+  const Town town{kCrossroads};
+  EXPECT_THAT(roads_beside(town, 'X', {3, 4}, {.curb = true}), UnorderedElementsAre("EX", "XW", "XN", "XS"));
+}
+
+TEST(Snap, JunctionsAFewMetresApartCountAsOne) {
+  const Town town{R"(
+    A-<-B-<-C
+    |   |   |
+    D->-E->-F)",
+                  with_rows_of(2)};
+  EXPECT_THAT(roads_for(town, 'B'), UnorderedElementsAre("CB", "BA", "DE", "EF", "BE", "EB"));
+  EXPECT_THAT(roads_for(town, 'B', {.heading = kEast}), UnorderedElementsAre("DE", "EF"));
+}
+
+TEST(Snap, AJunctionDoesNotStartATripOnItsPrivateRoad) {
+  const auto fence = [](std::string_view name, Segment& segment) {
+    if (name == "XS") segment.flags |= Segment::kDestinationOnly;
+  };
+  const Town town{kCrossroads, {.edit = fence}};
+  EXPECT_THAT(roads_beside(town, 'X', {0, -3}), UnorderedElementsAre("WX", "XW", "NX", "XN", "EX", "XE"));
+}
+
+TEST(Snap, NoCarWaitsOnAFerryAMotorwayOrAFlyover) {
+  struct Kind {
+    RoadClass road_class;
+    uint16_t flags;
+    // From that road to the street.
+    double street_m;
+    const char* with_heading;
+  };
+  for (const Kind kind : {Kind{RoadClass::kFerry, 0, 90, "CD"},
+                          {RoadClass::kMotorway, 0, 90, "AB"},
+                          {RoadClass::kTrunk, Segment::kBridge, 90, "AB"},
+                          {RoadClass::kPrimary, Segment::kTunnel, 90, "AB"},
+                          {RoadClass::kPrimary, Segment::kBridge, 18, "AB"},
+                          {RoadClass::kTrunk, Segment::kLink, 18, "AB"}}) {
+    const auto edit = [&](std::string_view name, Segment& segment) {
+      if (name != "AB" && name != "BA") return;
+      segment.road_class = kind.road_class;
+      segment.flags |= kind.flags;
+    };
+    const Town town{R"(
+      A---1---B
+      |       |
+      C-------D)",
+                    with_rows_of(kind.street_m / 2, edit)};
+    EXPECT_THAT(roads_for(town, '1'), UnorderedElementsAre("CD", "DC"));
+    EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre(kind.with_heading));
+    EXPECT_THAT(roads_for(town, '1', {.radius_m = 10}), UnorderedElementsAre("AB", "BA"));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::map

@@ -16,6 +16,8 @@ namespace {
 // Long lines are indexed in pieces whose ends are rounded to a centimetre.
 constexpr double kToleranceM = 0.05;
 
+constexpr SnapRule kWithoutJunctions{.moving = kSnapRule.moving, .standing = kSnapRule.standing};
+
 struct Foot {
   double distance_m = 0;
   double heading = 0;
@@ -44,10 +46,16 @@ double distance_to(const Map& map, SegmentId id, Coordinate place) {
 
 double score_of(const Map& map, SegmentId id, const Pin& pin) {
   const Segment& segment = map.segment(id);
-  const bool no_stopping = segment.road_class == RoadClass::kMotorway || segment.road_class == RoadClass::kFerry;
-  double penalty_m = segment.has(Segment::kIsland) ? kIslandM : 0;
-  if (segment.has(Segment::kTunnel)) penalty_m += pin.heading ? kMovingInTunnelM : kStandingInTunnelM;
-  if (no_stopping && !pin.heading) penalty_m += kNoStoppingM;
+  const RoadPenalties& penalties = pin.heading ? kSnapRule.moving : kSnapRule.standing;
+  const bool trunk = segment.road_class == RoadClass::kTrunk;
+  double penalty_m = std::max({
+      segment.road_class == RoadClass::kFerry ? penalties.ferry_m : 0,
+      segment.road_class == RoadClass::kMotorway ? penalties.motorway_m : 0,
+      trunk && segment.has(Segment::kBridge) ? penalties.expressway_m : 0,
+      segment.has(Segment::kBridge) || (trunk && segment.has(Segment::kLink)) ? penalties.bridge_m : 0,
+  });
+  if (segment.has(Segment::kIsland)) penalty_m += kIslandM;
+  if (segment.has(Segment::kTunnel)) penalty_m += penalties.tunnel_m;
   double best = INFINITY;
   for (const Foot foot : feet_on(map, id, pin.place)) {
     const double turned = pin.heading ? 1 - std::cos((*pin.heading - foot.heading) * kRadiansPerDegree) : 0;
@@ -99,7 +107,8 @@ class SnapTwin : public testing::TestWithParam<Site> {
 };
 
 TEST_P(SnapTwin, APinGoesToTheLeastScore) {
-  for (const Pin& pin : random_pins()) {
+  for (Pin pin : random_pins()) {
+    pin.rule = &kWithoutJunctions;
     SCOPED_TRACE(fmt::format("pin at {},{}", pin.place.lon(), pin.place.lat()));
     double best = INFINITY;
     for (const SegmentId id : originals_) best = std::min(best, score_of(map_, id, pin));
@@ -117,6 +126,35 @@ TEST_P(SnapTwin, APinGoesToTheLeastScore) {
     const Metres away = Plane{pin.place}.to_metres(placed.place);
     EXPECT_NEAR(std::hypot(away.east, away.north), placed.distance_m, kToleranceM);
   }
+}
+
+TEST_P(SnapTwin, APlaceNearTheEndOfItsRoadBecomesThatJunction) {
+  int moved = 0;
+  for (Pin pin : random_pins()) {
+    pin.place = Plane{pin.place}.to_coordinate({random_.uniform(-6, 6), random_.uniform(-6, 6)});
+    const Snap placed = snap(map_, pin);
+    pin.rule = &kWithoutJunctions;
+    const Snap on_road = snap(map_, pin);
+    ASSERT_EQ(placed.placed(), on_road.placed());
+    if (!placed.placed()) continue;
+    const Position first = on_road.positions()[0];
+    const Segment& road = map_.segment(first.segment);
+    const double along_m = part_cm(road, first.offset) / 100.0;
+    const double to_end_m = std::min(along_m, road.length_cm / 100.0 - along_m);
+    const Coordinate end = map_.junction(along_m == to_end_m ? road.tail : road.head);
+    if (std::abs(to_end_m - kSnapRule.junction_m) < kToleranceM) continue;
+    if (to_end_m > kSnapRule.junction_m || distance_m(pin.place, end) > pin.radius_m) {
+      EXPECT_TRUE(std::ranges::equal(placed.positions(), on_road.positions()));
+      continue;
+    }
+    ++moved;
+    EXPECT_EQ(placed.place, end);
+    for (const Position position : placed.positions()) {
+      EXPECT_THAT(position.offset, testing::AnyOf(0, Position::kEnd));
+      EXPECT_LT(distance_m(pose_at(map_, position).place, end), 3 * kSnapRule.junction_m);
+    }
+  }
+  EXPECT_GT(moved, 30);
 }
 
 TEST_P(SnapTwin, NeitherTheBatchNorTheVectorWidthChangesAPin) {

@@ -85,6 +85,8 @@ TEST(Limits, NameTheFieldThatIsWrong) {
   request.add_targets();
   EXPECT_TRUE(check_request(request));
   request.mutable_targets(0)->set_heading(-1);
+  EXPECT_TRUE(check_request(request));
+  request.mutable_targets(0)->set_heading(-2);
   EXPECT_THAT(check_request(request), FailsWith(Code::kInvalidArgument, "targets[0].heading"));
   request.add_sources()->set_lat(std::nan(""));
   EXPECT_THAT(check_request(request), FailsWith(Code::kInvalidArgument, "sources[1]: lon 0 and lat nan"));

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "client/points.h"
 #include "map/geometry.h"
 #include "map/snap.h"
 
@@ -81,8 +82,9 @@ Result<> choose_point(const map::Map& map, const v1::Point& point, Chosen& chose
       !(point.radius_m() >= 0)) {
     return no_match("the point at {} has a coordinate, heading or radius out of range", where);
   }
-  map::Pin pin{.place = Coordinate::from_degrees(point.lon(), point.lat()), .radius_m = kPointRadiusM};
-  if (point.has_heading()) pin.heading = static_cast<float>(point.heading());
+  // An operator means the road at the point, even if it is short or no car may stop there.
+  map::Pin pin{.place = client::place_of(point), .radius_m = kPointRadiusM, .rule = &map::kFirstSnapRule};
+  if (client::has_heading(point)) pin.heading = static_cast<float>(point.heading());
   if (point.has_radius_m())
     pin.radius_m = static_cast<float>(std::min<double>(point.radius_m(), map::Pin::kMaxRadiusM));
   const map::Snap snap = map::snap(map, pin);

@@ -36,8 +36,8 @@ struct Drive {
 
 class Checker {
  public:
-  Checker(const map::Map& map, const Weights& weights, Dijkstra& dijkstra)
-      : map_(map), weights_(weights), dijkstra_(dijkstra) {}
+  Checker(const map::Map& map, const Weights& weights, Dijkstra& dijkstra, const map::SnapRule& rule)
+      : map_(map), weights_(weights), dijkstra_(dijkstra), rule_(rule) {}
 
   Coverage coverage() const { return {pairs_, pairs_without_answer_, regions_.size() > 1}; }
 
@@ -82,8 +82,8 @@ class Checker {
       const std::span<const SegmentId> path = left.first(stated.segment_count());
       const bool goes_on = request.continue_straight() && i > 0;
       const Positions starts = goes_on ? going_on_from(client::position_of(answer.legs(i - 1).end()))
-                                       : departures_at(map_, request.points(i));
-      const Positions ends = arrivals_at(map_, request.points(i + 1));
+                                       : departures_at(map_, request.points(i), rule_);
+      const Positions ends = arrivals_at(map_, request.points(i + 1), rule_);
       if (!is_among(stated.start(), starts) || !is_among(stated.end(), ends)) {
         return difference("leg {}: it does not start and end where {}", i,
                           goes_on ? "the last one ended and the map places its point" : "the map places its points");
@@ -118,12 +118,13 @@ class Checker {
  private:
   Result<std::vector<Positions>> place_side(std::string_view side, const Repeated<v1::Point>& points,
                                             const Repeated<v1::Placement>& stated,
-                                            Positions (*place)(const map::Map&, const v1::Point&)) {
+                                            Positions (*place)(const map::Map&, const v1::Point&,
+                                                               const map::SnapRule&)) {
     if (stated.size() != points.size())
       return difference("{} placements for {} {}s", stated.size(), points.size(), side);
     std::vector<Positions> placed;
     for (int i = 0; i < points.size(); ++i) {
-      const Positions& positions = placed.emplace_back(place(map_, points[i]));
+      const Positions& positions = placed.emplace_back(place(map_, points[i], rule_));
       const auto is_right = [&](const v1::Position& position) { return is_among(position, positions); };
       if (stated[i].positions_size() != std::ssize(positions) ||
           !std::ranges::all_of(stated[i].positions(), is_right)) {
@@ -136,8 +137,8 @@ class Checker {
 
   bool has_every_leg(const v1::RouteRequest& request) {
     for (int i = 0; i + 1 < request.points_size(); ++i) {
-      const Positions from = departures_at(map_, request.points(i));
-      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1))) == kNoAnswer) return false;
+      const Positions from = departures_at(map_, request.points(i), rule_);
+      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1), rule_)) == kNoAnswer) return false;
     }
     return true;
   }
@@ -149,10 +150,10 @@ class Checker {
   // The least time past all points, for a car that leaves each as it arrived.
   int64_t straight_ms(const v1::RouteRequest& request) {
     if (request.points().empty()) return kNoAnswer;
-    std::vector<std::pair<int64_t, Positions>> cars{{0, departures_at(map_, request.points(0))}};
+    std::vector<std::pair<int64_t, Positions>> cars{{0, departures_at(map_, request.points(0), rule_)}};
     for (int i = 1; i < request.points_size(); ++i) {
       std::vector<std::pair<int64_t, Positions>> arrived;
-      for (const map::Position end : arrivals_at(map_, request.points(i))) {
+      for (const map::Position end : arrivals_at(map_, request.points(i), rule_)) {
         int64_t least_ms = INT64_MAX;
         for (const auto& [before_ms, starts] : cars) {
           const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, {end});
@@ -217,6 +218,7 @@ class Checker {
   const map::Map& map_;
   const Weights& weights_;
   Dijkstra& dijkstra_;
+  const map::SnapRule& rule_;
   size_t pairs_ = 0;
   size_t pairs_without_answer_ = 0;
   std::set<RegionId> regions_;
@@ -226,7 +228,7 @@ class Checker {
 
 Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                               const sim::pb::RecordLine& call) {
-  Checker checker{map, weights, dijkstra};
+  Checker checker{map, weights, dijkstra, call.first_rules() ? map::kFirstSnapRule : map::kSnapRule};
   const Result<> checked = call.has_matrix()           ? checker.matrix(call.matrix().request(), call.matrix().answer())
                            : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
                                                        : checker.no_route(call.route().request());

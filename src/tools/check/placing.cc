@@ -5,21 +5,23 @@
 namespace kestrel::check {
 namespace {
 
-map::Snap snap_point(const map::Map& map, const v1::Point& point) {
+map::Snap snap_point(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
   if (!Coordinate::in_range(point.lon(), point.lat())) return {};
-  return map::snap(map, client::pin_of(point));
+  map::Pin pin = client::pin_of(point);
+  pin.rule = &rule;
+  return map::snap(map, pin);
 }
 
 }  // namespace
 
-Positions departures_at(const map::Map& map, const v1::Point& point) {
-  const map::Snap snap = snap_point(map, point);
+Positions departures_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
+  const map::Snap snap = snap_point(map, point, rule);
   return {snap.positions().begin(), snap.positions().end()};
 }
 
-Positions arrivals_at(const map::Map& map, const v1::Point& point) {
+Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
   Positions arrivals;
-  map::append_arrivals(map, snap_point(map, point), arrivals);
+  map::append_arrivals(map, snap_point(map, point, rule), arrivals);
   return arrivals;
 }
 

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "kestrel/v1/kestrel.pb.h"
+#include "map/snap_rule.h"
 #include "tools/check/dijkstra.h"
 
 namespace kestrel::check {
 
 // Where a trip from the point may start, and where a trip to it may end.
-Positions departures_at(const map::Map& map, const v1::Point& point);
-Positions arrivals_at(const map::Map& map, const v1::Point& point);
+Positions departures_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule);
+Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule);
 
 // A position on an original, and the same place on each of its copies.
 Positions with_copies(const map::Map& map, map::Position position);

@@ -8,7 +8,7 @@
 namespace kestrel::sim {
 namespace {
 
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 
 }  // namespace
 
@@ -51,11 +51,13 @@ std::optional<pb::RecordLine> RecordReader::next() {
   while (const std::optional<std::string> text = next_whole_line()) {
     pb::RecordLine line;
     const Result<> parsed = net::from_json(*text, line);
-    if (line_number_ == 1 && (!parsed || line.version() != kVersion)) {
-      fail(Code::kInvalidArgument, "{} is not a record of version {}; make one with `kestrel load --record`",
+    if (line_number_ == 1 && (!parsed || line.version() < 1 || line.version() > kVersion)) {
+      fail(Code::kInvalidArgument, "{} is not a record of version 1 to {}; make one with `kestrel load --record`",
            file_.string(), kVersion);
     }
     if (!parsed) fail(Code::kInvalidArgument, "{}, line {}: {}", file_.string(), line_number_, parsed.error().message);
+    if (line_number_ == 1) version_ = line.version();
+    line.set_first_rules(version_ == 1);
     ended_ = line.end();
     if (line.has_matrix() || line.has_route()) return line;
   }

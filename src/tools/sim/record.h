@@ -46,6 +46,7 @@ class RecordReader {
   std::ifstream in_;
   std::string unfinished_line_;
   size_t line_number_ = 0;
+  uint32_t version_ = 0;
   bool ended_ = false;
 };
 

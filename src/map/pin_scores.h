@@ -1,0 +1,96 @@
+// How well the roads fit one pin, and the positions that it gets. Shared by the steps of snapping.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+
+#include "map/snap.h"
+#include "map/tile_search.h"
+
+namespace kestrel::map {
+
+// From a piece's start to its end, in metres.
+struct Step {
+  float east = 0;
+  float north = 0;
+  // One over its length.
+  float per_metre = 0;
+};
+
+// Borrows the map and the pin.
+class PinScores {
+ public:
+  PinScores(const Map& map, const Pin& pin)
+      : map_(map), pin_(pin), vicinity_(pin.place), penalties_(pin.heading ? pin.rule->moving : pin.rule->standing) {
+    if (!pin.heading) return;
+    heading_east_ = static_cast<float>(cos_degrees(*pin.heading - 90.0));
+    heading_north_ = static_cast<float>(cos_degrees(*pin.heading));
+  }
+
+  const Vicinity& vicinity() const { return vicinity_; }
+
+  // From 1 for a step in the direction of the pin's heading to -1 for one in the opposite direction.
+  float agreement(const Step& step) const {
+    return std::clamp((step.east * heading_east_ + step.north * heading_north_) * step.per_metre, -1.0F, 1.0F);
+  }
+
+  Step step_of(const NearPiece& piece) const {
+    const float east = piece.step().x * vicinity_.metres_per_x();
+    const float north = piece.step().y * Vicinity::kMetresPerY;
+    return {east, north, 1 / std::max(std::sqrt(east * east + north * north), 1e-6F)};
+  }
+
+  // How far the pin is to the right of a step's line, which passes through the place `units` away from the pin.
+  float right_m(const Step& step, Coordinate units) const {
+    return (units.y * Vicinity::kMetresPerY * step.east - units.x * vicinity_.metres_per_x() * step.north) *
+           step.per_metre;
+  }
+
+  // For one of a piece's way words.
+  float penalty_m(uint32_t way, float agreement) const {
+    if ((way & WayWord::kAbsent) != 0) return std::numeric_limits<float>::infinity();
+    const float fixed_m =
+        ((way & WayWord::kIsland) != 0 ? kIslandM : 0) + ((way & WayWord::kTunnel) != 0 ? penalties_.tunnel_m : 0);
+    // Most pins have a heading and are on a street, and those are spared the load of a segment.
+    if (pin_.heading && (way & WayWord::kNoStopping) == 0) return fixed_m + kCrosswiseM * (1 - agreement);
+    return fixed_m + kind_penalty_m(map_.segment(WayWord::segment(way))) +
+           (pin_.heading ? kCrosswiseM * (1 - agreement) : 0);
+  }
+
+  // Whether a car has the pin on its kerb side, or as good as ahead, if the pin is this far to its right.
+  bool is_at_kerb(float right_m) const { return (map_.drives_on_left() ? -right_m : right_m) > -kCentreLineM; }
+
+ private:
+  float kind_penalty_m(const Segment& segment) const {
+    if (segment.road_class == RoadClass::kFerry) return penalties_.ferry_m;
+    if (segment.road_class == RoadClass::kMotorway) return penalties_.motorway_m;
+    const bool trunk = segment.road_class == RoadClass::kTrunk;
+    if (trunk && segment.has(Segment::kBridge)) return penalties_.expressway_m;
+    return segment.has(Segment::kBridge) || (trunk && segment.has(Segment::kLink)) ? penalties_.bridge_m : 0;
+  }
+
+  const Map& map_;
+  const Pin& pin_;
+  Vicinity vicinity_;
+  const RoadPenalties& penalties_;
+  float heading_east_ = 0;
+  float heading_north_ = 0;
+};
+
+// Keeps the lowest segments and each one's lowest offset, so that the order of adding does not matter. Returns whether
+// the position is now the first.
+inline bool add_position(Snap& snap, Position position) {
+  size_t slot = 0;
+  while (slot < snap.count && snap.slots[slot].segment < position.segment) ++slot;
+  if (slot == Snap::kMaxPositions) return false;
+  if (slot == snap.count || snap.slots[slot].segment != position.segment) {
+    snap.count = std::min<size_t>(snap.count + 1, Snap::kMaxPositions);
+    for (size_t last = snap.count - 1; last > slot; --last) snap.slots[last] = snap.slots[last - 1];
+  } else if (snap.slots[slot].offset <= position.offset) {
+    return false;
+  }
+  snap.slots[slot] = position;
+  return slot == 0;
+}
+
+}  // namespace kestrel::map

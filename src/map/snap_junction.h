@@ -1,0 +1,18 @@
+// The second step of snapping. Near a junction a GPS error decides which road is nearest, and the wrong one may be
+// minutes away, so a pin there gets the junction itself.
+#pragma once
+
+#include "map/snap.h"
+
+namespace kestrel::map {
+
+inline JunctionId nearer_end(const Map& map, Position position) {
+  const Segment& segment = map.segment(position.segment);
+  return position.offset <= Position::kEnd / 2 ? segment.tail : segment.head;
+}
+
+// Takes a pin that is placed on its best road, and changes nothing unless that place counts as a junction which is
+// within the pin's radius. Without `curb`, the new positions depend only on the junction and on the pin's heading.
+void move_to_junction(const Map& map, const Pin& pin, Snap& snap);
+
+}  // namespace kestrel::map

@@ -1,0 +1,100 @@
+// A GPS error near a junction must not change a time by much. Runs on real maps, whose junctions are far nastier than
+// any that are drawn or generated.
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "import/read_osm.h"
+#include "map/geometry.h"
+#include "query/points.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::query {
+namespace {
+
+constexpr int kJunctions = 10'000;
+constexpr int kPartners = 4;
+constexpr double kMostMovedM = 3;
+constexpr int64_t kLargeChangeMs = 30'000;
+constexpr double kMostLargeChanges = 0.001;
+
+overlay::Costs free_flow_costs(const map::Map& map) {
+  overlay::Costs costs;
+  overlay::Borders borders;
+  for (const RegionId region : map.regions()) {
+    std::vector<map::Speed> speeds;
+    for (const SegmentId id : map.region(region).segments) speeds.push_back(map.segment(id).free_flow);
+    const auto held =
+        customize(std::make_shared<const overlay::RegionLayout>(map, region), std::span<const map::Speed>{speeds});
+    costs.regions.add(held);
+    borders.add(std::make_shared<const overlay::BorderCosts>(border_costs(*held)));
+  }
+  costs.top = customize(std::make_shared<const overlay::TopLayout>(map), borders);
+  return costs;
+}
+
+class JunctionNoise : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    const auto file = test::real_data(fmt::format("maps/{}.osm.pbf", GetParam()));
+    if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+    map_ = test::make_map(import::read_osm(*file).network);
+    costs_ = free_flow_costs(map_);
+  }
+
+  // The share of times that change by much, to or from random places, when a point on a junction is moved.
+  double share_changed(const map::SnapRule& rule, bool with_heading, bool as_source) {
+    int changed = 0;
+    for (int trial = 0; trial < kJunctions; ++trial) {
+      const map::Pose pose = map::pose_at(map_, {random_segment(), random_.chance(0.5) ? uint16_t{0} : kEnd});
+      map::Pin exact{.place = pose.place, .rule = &rule};
+      if (with_heading) exact.heading = pose.heading;
+      map::Pin moved = exact;
+      const double angle = random_.uniform(0, 2 * std::numbers::pi);
+      const double away_m = kMostMovedM * std::sqrt(random_.uniform(0, 1));
+      moved.place = Plane{pose.place}.to_coordinate({away_m * std::cos(angle), away_m * std::sin(angle)});
+      for (int partner = 0; partner < kPartners; ++partner) {
+        const map::Pin other{.place = map::pose_at(map_, {random_segment(), kEnd / 2}).place, .rule = &rule};
+        const auto time = [&](const map::Pin& pin) { return as_source ? time_ms(pin, other) : time_ms(other, pin); };
+        changed += std::abs(time(exact) - time(moved)) > kLargeChangeMs ? 1 : 0;
+      }
+    }
+    return static_cast<double>(changed) / (kJunctions * kPartners);
+  }
+
+ private:
+  static constexpr uint16_t kEnd = map::Position::kEnd;
+
+  SegmentId random_segment() { return SegmentId{random_.below(map_.segments().size())}; }
+
+  int64_t time_ms(const map::Pin& from, const map::Pin& to) {
+    const std::array snaps{map::snap(map_, from), map::snap(map_, to)};
+    const Side source{map_, std::span{snaps}.first(1), overlay::Direction::kFromSource};
+    const Side target{map_, std::span{snaps}.last(1), overlay::Direction::kToTarget};
+    return std::ranges::min(search_.matrix(costs_, source.ends(), target.ends(), false).times_ms);
+  }
+
+  map::Map map_;
+  overlay::Costs costs_;
+  overlay::Search search_;
+  Random random_{16};
+};
+
+TEST_P(JunctionNoise, MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute) {
+  for (const bool with_heading : {false, true}) {
+    for (const bool as_source : {false, true}) {
+      const double share = share_changed(map::kSnapRule, with_heading, as_source);
+      const double plain_share = share_changed(map::kFirstSnapRule, with_heading, as_source);
+      fmt::print("{}, {} {} a heading: {:.3f}% changed, and {:.3f}% by the first rule\n", GetParam(),
+                 as_source ? "sources" : "targets", with_heading ? "with" : "without", 100 * share, 100 * plain_share);
+      EXPECT_LT(share, kMostLargeChanges);
+      EXPECT_GT(plain_share, kMostLargeChanges) << "the test would miss a rule that knows no junctions";
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(RealMaps, JunctionNoise, testing::Values("porto", "malta"),
+                         [](const auto& map) { return map.param; });
+
+}  // namespace
+}  // namespace kestrel::query
