@@ -1,4 +1,4 @@
-// How well the roads fit one pin, and the positions that it gets. Shared by the steps of snapping.
+// How well the roads fit one pin. Shared by the two steps of snapping.
 #pragma once
 
 #include <algorithm>
@@ -65,7 +65,7 @@ class PinScores {
     if (segment.road_class == RoadClass::kFerry) return penalties_.ferry_m;
     if (segment.road_class == RoadClass::kMotorway) return penalties_.motorway_m;
     const bool trunk = segment.road_class == RoadClass::kTrunk;
-    if (trunk && segment.has(Segment::kBridge)) return penalties_.expressway_m;
+    if (segment.has(Segment::kNoStopping) || (trunk && segment.has(Segment::kBridge))) return penalties_.expressway_m;
     return segment.has(Segment::kBridge) || (trunk && segment.has(Segment::kLink)) ? penalties_.bridge_m : 0;
   }
 
@@ -76,21 +76,5 @@ class PinScores {
   float heading_east_ = 0;
   float heading_north_ = 0;
 };
-
-// Keeps the lowest segments and each one's lowest offset, so that the order of adding does not matter. Returns whether
-// the position is now the first.
-inline bool add_position(Snap& snap, Position position) {
-  size_t slot = 0;
-  while (slot < snap.count && snap.slots[slot].segment < position.segment) ++slot;
-  if (slot == Snap::kMaxPositions) return false;
-  if (slot == snap.count || snap.slots[slot].segment != position.segment) {
-    snap.count = std::min<size_t>(snap.count + 1, Snap::kMaxPositions);
-    for (size_t last = snap.count - 1; last > slot; --last) snap.slots[last] = snap.slots[last - 1];
-  } else if (snap.slots[slot].offset <= position.offset) {
-    return false;
-  }
-  snap.slots[slot] = position;
-  return slot == 0;
-}
 
 }  // namespace kestrel::map

@@ -75,8 +75,8 @@ class Snapper {
     }
     const uint16_t offset = piece.offset();
     const auto mirrored = static_cast<uint16_t>(Position::kEnd - offset);
-    bool is_first = forward && add_position(snap_, {WayWord::segment(piece.word(kForwardRow)), offset});
-    is_first |= backward && add_position(snap_, {WayWord::segment(piece.word(kBackwardRow)), mirrored});
+    bool is_first = forward && snap_.add({WayWord::segment(piece.word(kForwardRow)), offset});
+    is_first |= backward && snap_.add({WayWord::segment(piece.word(kBackwardRow)), mirrored});
     if (!is_first) return;
     const auto part = [&](int32_t units) {
       return static_cast<int32_t>(piece.share * units + std::copysign(0.5F, units));
@@ -120,6 +120,20 @@ void snap_batch(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps
 }
 
 }  // namespace
+
+bool Snap::add(Position position) {
+  size_t slot = 0;
+  while (slot < count && slots[slot].segment < position.segment) ++slot;
+  if (slot == kMaxPositions) return false;
+  if (slot == count || slots[slot].segment != position.segment) {
+    count = std::min<size_t>(count + 1, kMaxPositions);
+    for (size_t last = count - 1; last > slot; --last) slots[last] = slots[last - 1];
+  } else if (slots[slot].offset <= position.offset) {
+    return false;
+  }
+  slots[slot] = position;
+  return slot == 0;
+}
 
 void snap(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps) {
   KESTREL_CHECK(pins.size() <= snaps.size());

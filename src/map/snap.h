@@ -36,6 +36,9 @@ struct Snap {
   bool placed() const { return count > 0; }
   // Original segments only, ascending: where a trip from the pin may start. See append_arrivals.
   std::span<const Position> positions() const { return {slots.data(), count}; }
+  // Keeps the lowest segments and each one's lowest offset, so that the order of adding does not matter. Returns
+  // whether the position is now the first.
+  bool add(Position position);
 
   Coordinate place;
   float distance_m = 0;

@@ -38,7 +38,7 @@ class Arms {
     snap.count = 0;
     for (const Arm& arm : arms_) {
       if (arm.penalty_m > most_m || (pin_.curb && !arm.is_at_kerb && is_likely(arm.opposite))) continue;
-      add_position(snap, arm.position);
+      snap.add(arm.position);
     }
   }
 

@@ -56,14 +56,19 @@ void Router::dispatch(const ExchangePtr& exchange) const {
   }
 }
 
-Result<const Router::Route*> Router::find(std::string_view verb, std::string_view path) const {
+const std::vector<Router::Route>* Router::routes_by_prefix(std::string_view path) const {
   const std::vector<Route>* routes = nullptr;
-  if (const auto found = exact_.find(path); found != exact_.end()) {
-    routes = &found->second;
-  } else {
-    for (const auto& [prefix, its_routes] : prefixes_) {  // Of two that match, the longer comes later.
-      if (path.starts_with(prefix)) routes = &its_routes;
-    }
+  for (const auto& [prefix, its_routes] : prefixes_) {  // Of two that match, the longer comes later.
+    if (path.starts_with(prefix)) routes = &its_routes;
+  }
+  return routes;
+}
+
+Result<const Router::Route*> Router::find(std::string_view verb, std::string_view path) const {
+  const auto found = exact_.find(path);
+  const std::vector<Route>* routes = found != exact_.end() ? &found->second : routes_by_prefix(path);
+  if (routes == nullptr && path.find('/', 1) != std::string_view::npos) {
+    routes = routes_by_prefix(fmt::format("/*{}", path.substr(path.find('/', 1))));
   }
   if (routes == nullptr) {
     return error(verb == "POST" ? Code::kUnimplemented : Code::kNotFound, "this node has no {}", path);

@@ -28,6 +28,7 @@ class Router {
   };
 
   // A path that ends in '*' takes every path that starts so. An exact path wins, then the longest such prefix.
+  // What is left may go to a prefix that starts with "/*/", where the '*' stands for any one name.
   // A path has one handler for each verb, and that of GET also takes HEAD.
   void handle(std::string_view verb, std::string_view path, Access access, Handler handler);
 
@@ -59,6 +60,8 @@ class Router {
 
  private:
   using Table = std::map<std::string, std::vector<Route>, std::less<>>;
+
+  const std::vector<Route>* routes_by_prefix(std::string_view path) const;
 
   Table exact_;
   Table prefixes_;

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "map/geometry.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -9,9 +11,24 @@ constexpr float kOnRouteWithinM = 35;
 constexpr uint32_t kMinSavingMs = 30'000;
 constexpr uint32_t kMinSavingShare = 20;
 
-std::unique_ptr<v1::RouteRequest> best_route_request(const v1::NavigateRequest& request) {
+// A driver is under way, with a heading or without, and at a place along the route rather than at a junction.
+constexpr map::SnapRule kDriverRule{.moving = map::kSnapRule.moving};
+
+// A point with no heading avoids motorways and tunnels, so a driver who would be put beside the route gets its heading.
+v1::Point start_of_best(const map::Map& map, v1::Point driver, const map::Path& remainder) {
+  if (client::has_heading(driver) || remainder.segments.empty()) return driver;
+  const map::Position on_route{map.original_of(remainder.segments.front()), remainder.start_offset};
+  const map::Snap snap = map::snap(map, client::pin_of(driver));
+  if (std::ranges::count(snap.positions(), on_route.segment, &map::Position::segment) == 0) {
+    driver.set_heading(map::pose_at(map, on_route).heading);
+  }
+  return driver;
+}
+
+std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const v1::NavigateRequest& request,
+                                                     const map::Path& remainder) {
   auto route = std::make_unique<v1::RouteRequest>();
-  *route->add_points() = request.position();
+  *route->add_points() = start_of_best(map, request.position(), remainder);
   *route->add_points() = request.destination();
   route->set_with_positions(true);
   return route;
@@ -40,11 +57,10 @@ std::vector<Candidate> candidates(const map::Map& map, const map::Pin& pin) {
   return found;
 }
 
-// The part of a route that lies ahead of a driver. One who has just passed its end has arrived.
-std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, map::Position driver) {
-  const auto on = std::ranges::find(route.segments, driver.segment, [&](SegmentId id) { return map.original_of(id); });
-  if (on == route.segments.end()) return std::nullopt;
-  const std::span<const SegmentId> segments{on, route.segments.end()};
+// The part of a route that lies ahead of a driver on its segment `at`. One who has just passed its end has arrived.
+std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, size_t at, map::Position driver) {
+  if (map.original_of(route.segments[at]) != driver.segment) return std::nullopt;
+  const std::span<const SegmentId> segments = route.segments.subspan(at);
   if (segments.size() > 1 || driver.offset <= route.end_offset) return {{segments, driver.offset, route.end_offset}};
   const uint32_t beyond_cm = map::Path{segments, route.end_offset, driver.offset}.length_cm(map, 0);
   if (static_cast<float>(beyond_cm) > 100 * kOnRouteWithinM) return std::nullopt;
@@ -58,7 +74,7 @@ NavigateJob::NavigateJob(const map::Map& map, const Request& request)
       request_(request),
       segments_(request.segments().begin(), request.segments().end()),
       problem_(find_remainder()),
-      best_request_(best_route_request(request)),
+      best_request_(best_route_request(map, request, remainder_)),
       best_(map, *best_request_, remainder_.segments.empty() ? SegmentId{} : remainder_.segments.front()) {}
 
 Result<std::string_view> NavigateJob::find_remainder() {
@@ -73,15 +89,20 @@ Result<std::string_view> NavigateJob::find_remainder() {
                                      [](const Candidate& one) { return one.position.segment; });
   if (end == ends.end()) return "other_destination";
 
-  // Of equally likely places the earliest counts, as segments that are said to be passed are never sent again.
+  map::Pin driver = client::pin_of(request_.position());
+  driver.rule = &kDriverRule;
   int rank_found = std::numeric_limits<int>::max();
-  for (const auto& [rank, position] : candidates(map_, client::pin_of(request_.position()))) {
-    if (rank > rank_found) break;
-    const std::optional<map::Path> ahead = ahead_of(map_, {segments_, 0, end->position.offset}, position);
-    if (!ahead) continue;
-    if (rank < rank_found || ahead->segments.size() < least_remainder_.segments.size()) least_remainder_ = *ahead;
-    if (ahead->segments.size() > remainder_.segments.size()) remainder_ = *ahead;
-    rank_found = rank;
+  passed_ = segments_.size();
+  for (const auto& [rank, position] : candidates(map_, driver)) {
+    for (size_t at = 0; at < segments_.size(); ++at) {
+      const std::optional<map::Path> ahead = ahead_of(map_, {segments_, 0, end->position.offset}, at, position);
+      if (!ahead) continue;
+      passed_ = std::min(passed_, at);
+      if (rank > rank_found) continue;
+      if (rank < rank_found || ahead->segments.size() < least_remainder_.segments.size()) least_remainder_ = *ahead;
+      if (ahead->segments.size() > remainder_.segments.size()) remainder_ = *ahead;
+      rank_found = rank;
+    }
   }
   return remainder_.segments.empty() ? "off_route" : "";
 }
@@ -90,14 +111,34 @@ bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& searc
   std::optional<std::vector<map::Weight>> weights = held_weights(costs, remainder_.segments);
   if (!weights) return false;
   weights_ = std::move(*weights);
-  return best_.solve_here(costs, search);
+  return best_.solve_here(costs, search) && (!needs_confirming() || from_route_->solve_here(costs, search));
 }
 
 net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
   Result<std::vector<map::Weight>> weights = co_await regions.weights(remainder_.segments);
   if (!weights) co_return error_of(weights);
   weights_ = std::move(*weights);
-  co_return co_await best_.solve(regions);
+  const Result<> solved = co_await best_.solve(regions);
+  if (!solved || !needs_confirming()) co_return solved;
+  co_return co_await from_route_->solve(regions);
+}
+
+bool NavigateJob::needs_confirming() {
+  best_route_ = best_.reply();
+  from_route_.reset();
+  if (!best_route_ || remainder_.segments.empty() || !saves_enough(*best_route_)) return false;
+  map::Snap start{.place = client::place_of(request_.position())};
+  for (const map::Path& tail : {remainder_, least_remainder_}) start.add({tail.segments.front(), tail.start_offset});
+  from_route_.emplace(map_, *best_request_, start);
+  return true;
+}
+
+bool NavigateJob::saves_enough(const v1::RouteResponse& route) const {
+  const uint32_t min_saving_ms = request_.has_min_saving_ms()
+                                     ? request_.min_saving_ms()
+                                     : std::max(kMinSavingMs, time_ms(remainder_) / kMinSavingShare);
+  // The best route may set off either way, so it would always beat the way out of a driver who may be on the way back.
+  return int64_t{time_ms(least_remainder_)} - route.duration_ms() >= std::max(1U, min_saving_ms);
 }
 
 uint32_t NavigateJob::time_ms(const map::Path& tail) const {
@@ -115,27 +156,24 @@ void NavigateJob::measure(v1::Remainder& remainder) {
   }
   remainder.set_duration_ms(time_ms(remainder_));
   remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);
-  remainder.set_segments_passed(segments_.size() - remainder_.segments.size());
+  remainder.set_segments_passed(passed_);
 }
 
 Result<v1::NavigateResponse> NavigateJob::reply() {
   if (!problem_) return error_of(problem_);
-  Result<v1::RouteResponse> best = best_.reply();
-  if (!best) return error_of(best);
+  if (!best_route_) return error_of(best_route_);
   regions_.assign(best_.regions_used().begin(), best_.regions_used().end());
 
   Response response;
   v1::Remainder& current = *response.mutable_current();
   current.set_problem(std::string{*problem_});
   if (problem_->empty()) measure(current);
-  const uint32_t min_saving_ms = request_.has_min_saving_ms()
-                                     ? request_.min_saving_ms()
-                                     : std::max(kMinSavingMs, current.duration_ms() / kMinSavingShare);
-  // The best route may set off either way, so it would always beat the way out of a driver who may be on the way back.
-  const bool is_ambiguous = least_remainder_.segments.size() < remainder_.segments.size();
-  const int64_t left_ms = is_ambiguous ? time_ms(least_remainder_) : current.duration_ms();
-  response.set_change_route(!current.problem().empty() || left_ms - best->duration_ms() >= std::max(1U, min_saving_ms));
-  *response.mutable_best() = std::move(*best);
+  const auto is_confirmed = [&] {
+    const Result<v1::RouteResponse> route = from_route_->reply();
+    return route && saves_enough(*route);
+  };
+  response.set_change_route(!current.problem().empty() || (from_route_ && is_confirmed()));
+  *response.mutable_best() = std::move(*best_route_);
   return response;
 }
 

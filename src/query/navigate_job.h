@@ -21,6 +21,10 @@ class NavigateJob {
  private:
   // Finds the driver and the destination on the route. Gives a Remainder's problem, or an error if it is no route.
   Result<std::string_view> find_remainder();
+  // Whether a route saves enough over the driver's own.
+  bool saves_enough(const v1::RouteResponse& route) const;
+  // Takes the best route's answer, and makes `from_route_` if that has to confirm a saving.
+  bool needs_confirming();
   void measure(v1::Remainder& remainder);
   // Takes a tail of the remainder.
   uint32_t time_ms(const map::Path& tail) const;
@@ -32,9 +36,15 @@ class NavigateJob {
   map::Path remainder_;
   // A tail of that: what is left if the driver is at the last of several equally likely places.
   map::Path least_remainder_;
+  // The segments before the first where the driver may be. Those that are said to be passed are never sent again.
+  size_t passed_ = 0;
   Result<std::string_view> problem_;
   std::unique_ptr<v1::RouteRequest> best_request_;
   RouteJob best_;
+  Result<v1::RouteResponse> best_route_;
+  // The best route from the driver's place on their own. A GPS error may put `best_` on another road, or the other way
+  // round, with a saving that the driver cannot have.
+  std::optional<RouteJob> from_route_;
   std::vector<map::Weight> weights_;
   std::vector<RegionId> regions_;
 };

@@ -42,7 +42,17 @@ void start_on(const map::Map& map, SegmentId driving, map::Snap& start) {
 RouteJob::RouteJob(const map::Map& map, const Request& request, SegmentId driving) : map_(map), request_(request) {
   std::vector<map::Snap> snaps = snap_all(map, request.points());
   if (driving.valid()) start_on(map, driving, snaps.front());
-  for (int point = 0; point < request.points_size(); ++point) add_stops(point, snaps[point]);
+  add_legs(snaps);
+}
+
+RouteJob::RouteJob(const map::Map& map, const Request& request, const map::Snap& start) : map_(map), request_(request) {
+  std::vector<map::Snap> snaps = snap_all(map, request.points());
+  snaps.front() = start;
+  add_legs(snaps);
+}
+
+void RouteJob::add_legs(std::span<const map::Snap> snaps) {
+  for (int point = 0; point < request_.points_size(); ++point) add_stops(point, snaps[point]);
   if (!std::ranges::all_of(snaps, &map::Snap::placed)) return;
   for (size_t from = 0; from < stops_.size(); ++from) {
     for (const Stop& to : std::ranges::equal_range(stops_, stops_[from].point + 1, {}, &Stop::point)) {

@@ -13,6 +13,8 @@ class RouteJob {
 
   // A car that is under way gives the segment that it is `driving`, whose copy may bind it to a restriction.
   RouteJob(const map::Map& map, const Request& request, SegmentId driving = {});
+  // Starts from exactly the positions of `start`, wherever the first point is.
+  RouteJob(const map::Map& map, const Request& request, const map::Snap& start);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -37,6 +39,7 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
+  void add_legs(std::span<const map::Snap> snaps);
   void add_stops(int point, const map::Snap& snap);
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   // The legs of the fastest way past every point, in driving order.

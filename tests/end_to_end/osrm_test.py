@@ -126,6 +126,11 @@ class Osrm(ClusterTest):
             (f"/table/v1/car/{self.places}?sources=3", "InvalidOptions", "index of a coordinate"),
             (f"/table/v1/car/{self.places}?radiuses=1;2", "InvalidOptions", "size 3"),
             (f"/route/v1/foot/{self.places}", "InvalidUrl", "profile foot"),
+            *[
+                (f"/route/v1/{name}/{self.places}", "InvalidUrl", f"profile {name}")
+                for name in ["truck", "motorcycle", "scooter", "driving-hgv", "Trucks", "motor_scooter", "bus"]
+            ],
+            (f"/isochrone/v1/car/{self.places}", "InvalidService", "service isochrone"),
             (f"/route/v2/car/{self.places}", "InvalidVersion", "v2 not found"),
             (f"/trip/v1/car/{self.places}", "InvalidService", "service trip"),
             ("/route/v1/car/1,nan;2,2", "InvalidQuery", "0 is not lon,lat"),

@@ -232,6 +232,7 @@ TEST(Snap, NoCarWaitsOnAFerryAMotorwayOrAFlyover) {
   for (const Kind kind : {Kind{RoadClass::kFerry, 0, 90, "CD"},
                           {RoadClass::kMotorway, 0, 90, "AB"},
                           {RoadClass::kTrunk, Segment::kBridge, 90, "AB"},
+                          {RoadClass::kPrimary, Segment::kNoStopping, 90, "AB"},
                           {RoadClass::kPrimary, Segment::kTunnel, 90, "AB"},
                           {RoadClass::kPrimary, Segment::kBridge, 18, "AB"},
                           {RoadClass::kTrunk, Segment::kLink, 18, "AB"}}) {

@@ -51,7 +51,7 @@ double score_of(const Map& map, SegmentId id, const Pin& pin) {
   double penalty_m = std::max({
       segment.road_class == RoadClass::kFerry ? penalties.ferry_m : 0,
       segment.road_class == RoadClass::kMotorway ? penalties.motorway_m : 0,
-      trunk && segment.has(Segment::kBridge) ? penalties.expressway_m : 0,
+      segment.has(Segment::kNoStopping) || (trunk && segment.has(Segment::kBridge)) ? penalties.expressway_m : 0,
       segment.has(Segment::kBridge) || (trunk && segment.has(Segment::kLink)) ? penalties.bridge_m : 0,
   });
   if (segment.has(Segment::kIsland)) penalty_m += kIslandM;

@@ -34,14 +34,18 @@ std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route) {
     const map::Path path{std::span{segments}.subspan(first, wire.segment_count()),
                          static_cast<uint16_t>(wire.start().offset()), static_cast<uint16_t>(wire.end().offset())};
     Leg& leg = legs.emplace_back();
+    uint32_t first_turn_ms = 0;
     for (size_t at = 0; at < path.segments.size(); ++at) {
       const uint32_t turn_ms = path.turn_ms(map, at).value();
-      const bool idle = path.from(at) == path.to(at) && turn_ms == 0;
-      if (idle && (!leg.empty() || at + 1 < path.segments.size())) continue;
+      if (path.from(at) == path.to(at) && (!leg.empty() || at + 1 < path.segments.size())) {
+        first_turn_ms += turn_ms;
+        continue;
+      }
       leg.push_back({path.segments[at], pieces_of(map, path.segments[at], path.from(at), path.to(at)),
                      path.length_cm(map, at) / 100.0, route.segment_times_ms(static_cast<int>(first + at)) - turn_ms,
                      turn_ms});
     }
+    leg.front().turn_ms += first_turn_ms;
     first += path.segments.size();
   }
   return legs;

@@ -26,7 +26,7 @@ struct Drive {
   std::vector<Piece> pieces;
   double length_m = 0;
   uint32_t driving_ms = 0;
-  // Of the turn onto the next.
+  // Of the turn onto the next, and of the turn onto this one if the leg starts with that.
   uint32_t turn_ms = 0;
 };
 

@@ -44,6 +44,18 @@ std::vector<Coordinate> simplified(const std::vector<Coordinate>& line) {
   return kept;
 }
 
+// Where a route passes one of its points. At a junction, that is on the road driven, and not on one that it only
+// touches.
+map::Position driven_position(const v1::RouteResponse& route, int point) {
+  const v1::Leg& leg = route.legs(std::max(point - 1, 0));
+  const map::Position position = client::position_of(point == 0 ? leg.start() : leg.end());
+  if (leg.segment_count() == 1 || position.offset != (point == 0 ? map::Position::kEnd : 0)) return position;
+  if (point == 0) return {SegmentId{route.segments(1)}, 0};
+  int passed = 0;
+  for (int i = 0; i < point; ++i) passed += static_cast<int>(route.legs(i).segment_count());
+  return {SegmentId{route.segments(passed - 2)}, map::Position::kEnd};
+}
+
 }  // namespace
 
 Route::Route(Url url)
@@ -82,11 +94,12 @@ void Route::take_annotations(Url& url) {
 
 void Route::write(Writer& json, const map::Map& map, const v1::RouteResponse& answer) const {
   json.key("routes").array([&] { json.object([&] { write_route(json, map, answer); }); });
+  write_off_road(json, answer.off_road(), [](const v1::OffRoad& point) { return point.index(); });
   if (skip_waypoints_) return;
   json.key("waypoints").array(waypoints_, [&](size_t index) {
     const int point = static_cast<int>(index);
-    const v1::Position& position = point == 0 ? answer.legs(0).start() : answer.legs(point - 1).end();
-    json.object([&] { write_waypoint(json, map, request.points(point), client::position_of(position), with_hints_); });
+    const map::Position position = driven_position(answer, point);
+    json.object([&] { write_waypoint(json, map, request.points(point), position, with_hints_); });
   });
 }
 

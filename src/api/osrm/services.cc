@@ -4,6 +4,7 @@
 #include "api/osrm/nearest.h"
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
+#include "base/text.h"
 
 namespace kestrel::api::osrm {
 namespace {
@@ -81,11 +82,11 @@ void serve(net::Router& router, Front& front) {
   serve<Table>(router, "/table/*", front);
   serve<Route>(router, "/route/*", front);
   serve<Nearest>(router, "/nearest/*", front);
-  for (const std::string name : {"match", "trip", "tile"}) {
-    router.handle("GET", "/" + name + "/*", net::Access::kQuery, [name](const net::ExchangePtr& exchange) {
-      exchange->respond(refusal_response({"InvalidService", "Kestrel does not support the service " + name}));
-    });
-  }
+  router.handle("GET", "/*/v1/*", net::Access::kQuery, [](const net::ExchangePtr& exchange) {
+    const std::string_view name = split(exchange->request().path(), '/')[1];
+    exchange->respond(
+        refusal_response({"InvalidService", fmt::format("Kestrel does not support the service {}", name)}));
+  });
 }
 
 }  // namespace kestrel::api::osrm

@@ -56,9 +56,11 @@ std::optional<double> Table::fallback_m(const v1::MatrixResponse& answer, int ro
 }
 
 void Table::write(Writer& json, const map::Map& map, const v1::MatrixResponse& answer) const {
-  for (const v1::Unplaced& point : answer.unplaced()) {
-    throw unplaced((point.side() == "source" ? sources_ : destinations_)[point.index()]);
-  }
+  const auto coordinate_of = [&](const auto& point) {
+    return (point.side() == "source" ? sources_ : destinations_)[point.index()];
+  };
+  if (!answer.unplaced().empty()) throw unplaced(coordinate_of(answer.unplaced(0)));
+  write_off_road(json, answer.off_road(), coordinate_of);
   if (with_durations_) {
     write_rows(json.key("durations"), [&](int row, int column, int pair) {
       if (answer.durations_ms(pair) >= 0) return json.number(answer.durations_ms(pair) * scale_factor_ / 1000);

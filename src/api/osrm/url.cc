@@ -1,18 +1,37 @@
 #include "api/osrm/url.h"
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 #include <numeric>
 
 #include "base/text.h"
+#include "client/points.h"
 #include "map/geometry.h"
 #include "map/snap.h"
 
 namespace kestrel::api::osrm {
 namespace {
 
-// OSRM ignores the profile, but a caller who names one of these would take a car's times for a walker's.
-constexpr std::string_view kOtherProfiles[] = {"foot", "walk", "walking", "pedestrian", "bike", "bicycle", "cycling"};
+// OSRM ignores the profile, so callers put any name there. But one that holds any of these words asks for other times
+// than a car's.
+constexpr std::string_view kOtherTraffic[] = {
+    "foot",  "walk",       "walking",   "pedestrian", "hike",  "hiking",  "run",      "running",      "wheelchair",
+    "horse", "bike",       "biking",    "bicycle",    "cycle", "cycling", "ebike",    "cargobike",    "bikeshare",
+    "mtb",   "motorcycle", "motorbike", "moto",       "moped", "scooter", "escooter", "motorscooter", "rickshaw",
+    "truck", "trucking",   "lorry",     "hgv",        "lkw",   "trailer", "caravan",  "tractor",      "bus",
+    "coach", "transit",    "train",     "rail",       "tram",  "boat",    "ferry"};
+
+bool names_other_traffic(std::string_view profile) {
+  std::string words{profile};
+  for (char& letter : words)
+    letter = std::isalpha(static_cast<unsigned char>(letter)) != 0 ? static_cast<char>(letter | 0x20) : ' ';
+  return std::ranges::any_of(split(words, ' '), [](std::string_view word) {
+    const std::string_view singular = word.ends_with('s') ? word.substr(0, word.size() - 1) : word;
+    return std::ranges::any_of(kOtherTraffic,
+                               [&](std::string_view other) { return other == word || other == singular; });
+  });
+}
 
 std::string unescape(std::string_view text) {
   if (text.find('%') == std::string_view::npos) return std::string{text};
@@ -91,7 +110,7 @@ void Url::read_path(std::string_view path) {
   if (parts.size() != 5 || parts[4].empty())
     throw Refusal{"InvalidUrl", "The path must be /{service}/v1/{profile}/{coordinates}"};
   if (parts[2] != "v1") throw Refusal{"InvalidVersion", fmt::format("Version {} not found", parts[2])};
-  if (std::ranges::find(kOtherProfiles, parts[3]) != std::end(kOtherProfiles)) {
+  if (names_other_traffic(parts[3])) {
     throw Refusal{"InvalidUrl", fmt::format("Kestrel has times for cars only, not for the profile {}", parts[3])};
   }
   std::string coordinates{parts[4]};
@@ -136,6 +155,7 @@ void Url::take_point_options() {
   take_for_each_point("bearings", [](std::string_view value, v1::Point& point) {
     if (!pair_in(value)) return false;
     const auto [bearing, range] = *pair_in(value);
+    if (bearing == client::kNoHeading) return true;
     if (bearing < 0 || bearing > 360 || range < 0 || range > 180) {
       throw Refusal{"InvalidOptions", "A bearing is from 0 to 360, and its range from 0 to 180"};
     }

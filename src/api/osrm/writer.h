@@ -3,6 +3,7 @@
 
 #include <fmt/compile.h>
 
+#include <map>
 #include <span>
 #include <string>
 
@@ -74,6 +75,22 @@ class Writer {
 
 // The members of a waypoint: where on a segment `asked` was placed.
 void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position, bool with_hint);
+
+// The member `off_road`, if any of a call's points is far from its road. `coordinate_of` gives such a point's index in
+// the URL.
+template <typename F>
+void write_off_road(Writer& json, const google::protobuf::RepeatedPtrField<v1::OffRoad>& points, F coordinate_of) {
+  std::map<size_t, const v1::OffRoad*> by_coordinate;
+  for (const v1::OffRoad& point : points) by_coordinate[coordinate_of(point)] = &point;
+  if (by_coordinate.empty()) return;
+  json.key("off_road").array(by_coordinate, [&](const auto& far) {
+    json.object([&] {
+      json.key("coordinate").plain(far.first);
+      json.key("distance").number(far.second->distance_m());
+      json.key("duration").number(far.second->duration_ms() / 1000.0);
+    });
+  });
+}
 
 // "polyline", "polyline6" or "geojson".
 void write_geometry(Writer& json, std::span<const Coordinate> line, std::string_view format);

@@ -1,11 +1,11 @@
-// A GPS error near a junction must not change a time by much. Runs on real maps, whose junctions are far nastier than
-// any that are drawn or generated.
+// A GPS error must neither change a time by much nor change a driver's route. Runs on real maps, whose junctions are
+// far nastier than any that are drawn or generated.
 #include <gtest/gtest.h>
 
 #include "base/random.h"
 #include "import/read_osm.h"
 #include "map/geometry.h"
-#include "query/points.h"
+#include "query/navigate_job.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 
@@ -17,6 +17,15 @@ constexpr int kPartners = 4;
 constexpr double kMostMovedM = 3;
 constexpr int64_t kLargeChangeMs = 30'000;
 constexpr double kMostLargeChanges = 0.001;
+
+// Standard deviations.
+constexpr double kFixErrorM = 4;
+constexpr double kHeadingErrorDegrees = 10;
+
+struct Advice {
+  int calls = 0;
+  std::vector<std::string> changes;
+};
 
 overlay::Costs free_flow_costs(const map::Map& map) {
   overlay::Costs costs;
@@ -33,7 +42,7 @@ overlay::Costs free_flow_costs(const map::Map& map) {
   return costs;
 }
 
-class JunctionNoise : public testing::TestWithParam<const char*> {
+class GpsNoise : public testing::TestWithParam<const char*> {
  protected:
   void SetUp() override {
     const auto file = test::real_data(fmt::format("maps/{}.osm.pbf", GetParam()));
@@ -62,7 +71,54 @@ class JunctionNoise : public testing::TestWithParam<const char*> {
     return static_cast<double>(changed) / (kJunctions * kPartners);
   }
 
+  // Drives the fastest route between two random places, under unchanging traffic, and asks once on each segment.
+  void drive(bool with_heading, Advice& advice) {
+    v1::RouteRequest trip;
+    trip.set_with_positions(true);
+    const map::Pose start = map::pose_at(map_, {random_segment(), kEnd / 2});
+    *trip.add_points() = fix_at(start, with_heading, 0);
+    *trip.add_points() = fix_at(map::pose_at(map_, {random_segment(), kEnd / 2}), false, 0);
+    const Result<v1::RouteResponse> route = answer<RouteJob>(trip);
+    if (!route) return;
+    const std::vector<SegmentId> segments(route->segments().begin(), route->segments().end());
+    const map::Path path{segments, client::position_of(route->positions(0)).offset,
+                         client::position_of(route->positions(1)).offset};
+    v1::NavigateRequest call;
+    *call.mutable_destination() = trip.points(1);
+    *call.mutable_segments() = route->segments();
+    call.set_map(map_.id());
+    for (size_t at = 0; at < segments.size(); ++at) {
+      const auto offset = static_cast<uint16_t>(random_.uniform(path.from(at), path.to(at)));
+      *call.mutable_position() = fix_at(map::pose_at(map_, {segments[at], offset}), with_heading, kFixErrorM);
+      const Result<v1::NavigateResponse> reply = answer<NavigateJob>(call);
+      ++advice.calls;
+      if (!reply || reply->change_route()) {
+        advice.changes.push_back(fmt::format("{} of {} left {} {}", at, segments.size(), call.segments_size(),
+                                             reply ? reply->current().ShortDebugString() : reply.error().message));
+        return;
+      }
+      call.mutable_segments()->erase(call.segments().begin(),
+                                     call.segments().begin() + reply->current().segments_passed());
+    }
+  }
+
  private:
+  v1::Point fix_at(const map::Pose& pose, bool with_heading, double error_m) {
+    const Coordinate place = Plane{pose.place}.to_coordinate({error_m * random_.normal(), error_m * random_.normal()});
+    v1::Point point;
+    point.set_lon(place.lon());
+    point.set_lat(place.lat());
+    if (with_heading) point.set_heading(std::fmod(pose.heading + 360 + kHeadingErrorDegrees * random_.normal(), 360));
+    return point;
+  }
+
+  template <typename Job>
+  Result<typename Job::Response> answer(const typename Job::Request& request) {
+    Job job{map_, request};
+    EXPECT_TRUE(job.solve_here(costs_, search_));
+    return job.reply();
+  }
+
   static constexpr uint16_t kEnd = map::Position::kEnd;
 
   SegmentId random_segment() { return SegmentId{random_.below(map_.segments().size())}; }
@@ -80,7 +136,7 @@ class JunctionNoise : public testing::TestWithParam<const char*> {
   Random random_{16};
 };
 
-TEST_P(JunctionNoise, MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute) {
+TEST_P(GpsNoise, MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute) {
   for (const bool with_heading : {false, true}) {
     for (const bool as_source : {false, true}) {
       const double share = share_changed(map::kSnapRule, with_heading, as_source);
@@ -93,7 +149,16 @@ TEST_P(JunctionNoise, MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute) 
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(RealMaps, JunctionNoise, testing::Values("porto", "malta"),
+TEST_P(GpsNoise, ADriverOnTheFastestRouteIsNeverToldToChangeIt) {
+  for (const bool with_heading : {false, true}) {
+    Advice advice;
+    while (advice.calls < 96'000) drive(with_heading, advice);
+    EXPECT_EQ(advice.changes.size(), 0) << (with_heading ? "with" : "without") << " a heading:\n"
+                                        << fmt::to_string(fmt::join(advice.changes, "\n"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(RealMaps, GpsNoise, testing::Values("porto", "malta"),
                          [](const auto& map) { return map.param; });
 
 }  // namespace
