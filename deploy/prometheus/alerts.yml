@@ -69,6 +69,22 @@ groups:
         annotations:
           summary: "Answers in {{ $value }} regions are marked degraded"
 
+      - alert: KestrelFeedAway
+        # A place counts as starved after 75 s.
+        expr: max(kestrel_starved_places and kestrel_snapshot_age_seconds < 60) > 0
+        labels: {severity: page, promise: honest}
+        annotations:
+          summary: "The probe feed has stopped, collapsed or is late in {{ $value }} places"
+
+      - alert: KestrelProbesUnmatched
+        expr: |
+          sum by (region) (rate(kestrel_probes_unmatched_total[1m]))
+            > sum by (region) (rate(kestrel_probes_matched_total[1m])) + 0.5
+        for: 20s
+        labels: {severity: page, promise: honest}
+        annotations:
+          summary: "Most probes in region {{ $labels.region }} fit no road"
+
       - alert: KestrelBatchesFailing
         expr: |
           sum by (method) (rate(kestrel_calls_total{method=~"Kestrel/(Matrix|PushProbes)|/table/.*", status=~"409|5.."}[2m]))

@@ -46,6 +46,7 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   adopted_.add_to(report);
   if (const snapshot::SnapshotPtr snapshot = newest()) {
     report.set_snapshot(snapshot->id());
+    report.set_famine(snapshot->places.famine().describe());
     if (const std::optional<Instant> as_of = snapshot->as_of())
       report.set_snapshot_age_ms(to_ms(scope_.now() - *as_of));
   }

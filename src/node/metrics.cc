@@ -107,6 +107,8 @@ void add_snapshot(Page& page, const Vitals& vitals, Instant now) {
   page.gauge("kestrel_snapshot_id", "The newest snapshot staged (query) or committed (ingest)").add(snapshot.id());
   page.gauge("kestrel_snapshot_age_seconds", "It counts every batch acknowledged longer ago than this").add(oldest_s);
   page.gauge("kestrel_degraded_regions", "Its regions whose answers are marked degraded").add(degraded);
+  page.gauge("kestrel_starved_places", "Squares of 3 km whose usual probe feed has stopped, collapsed or is late")
+      .add(snapshot.places.famine().places);
 }
 
 void add_maps(Page& page, const cluster::pb::Report& report) {
@@ -124,15 +126,22 @@ void add_own_regions(Page& page, const cluster::pb::Report& report, cluster::pb:
   // During a switch two maps' regions share the numbers, and a series may stand only once.
   std::map<uint32_t, float> loads;
   std::map<uint32_t, uint64_t> backlogs;
+  std::map<uint32_t, const cluster::pb::RegionReport*> busiest;
   for (const auto& region : report.regions()) {
     loads[region.region()] += region.load();
     backlogs[region.region()] += region.backlog();
+    const auto*& counted = busiest[region.region()];
+    if (counted == nullptr || region.matched() > counted->matched()) counted = &region;
   }
   page.gauge("kestrel_region_busy_threads", "Threads that a region keeps busy on this node");
   for (const auto& [region, load] : loads) page.add(load, of_region(region));
   if (role == cluster::pb::QUERY) return;
   page.gauge("kestrel_region_backlog_probes", "Probes stored but not yet matched, in a region that this node owns");
   for (const auto& [region, backlog] : backlogs) page.add(backlog, of_region(region));
+  page.family(MetricType::Counter, "kestrel_probes_matched_total", "Probes placed on a road by a region's owner");
+  for (const auto& [region, counted] : busiest) page.add(counted->matched(), of_region(region));
+  page.family(MetricType::Counter, "kestrel_probes_unmatched_total", "Probes that fitted no road");
+  for (const auto& [region, counted] : busiest) page.add(counted->unmatched(), of_region(region));
 }
 
 void add_placement(Page& page, const Vitals& vitals) {

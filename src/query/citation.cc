@@ -1,22 +1,39 @@
 #include "query/citation.h"
 
 namespace kestrel::query {
+namespace {
 
-void cite(const snapshot::Snapshot& snapshot, std::span<const RegionId> regions, Instant now, Duration degraded_after,
+std::string reason_at(const snapshot::PlaceIndex::Oldest& oldest, Instant now, Duration limit) {
+  if (oldest.unknown) {
+    return fmt::format("the roads around {:.3f},{:.3f} have had no recent probes", oldest.unknown->lon(),
+                       oldest.unknown->lat());
+  }
+  if (oldest.as_of >= now - limit) return {};
+  return fmt::format("the traffic around {:.3f},{:.3f} is {} s old: its feed is silent or late, or has collapsed",
+                     oldest.point.lon(), oldest.point.lat(), to_ms(now - oldest.as_of) / 1000);
+}
+
+}  // namespace
+
+void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Duration degraded_after,
           v1::Snapshot& citation) {
-  Instant oldest = now;
+  const snapshot::PlaceIndex::Oldest places = snapshot.places.oldest_of(grounds.points);
+  Instant oldest = std::min(now, places.as_of);
+  std::string reason;
   const auto count = [&](RegionId region) {
-    const snapshot::Freshness& freshness = snapshot.freshness[region];
+    snapshot::Freshness freshness = snapshot.freshness[region];
+    if (!grounds.points.empty()) freshness.fixes_as_of = now;
     oldest = std::min({oldest, freshness.complete_as_of.value_or(now), freshness.fixes_as_of.value_or(now)});
-    if (citation.degraded()) return;
-    if (std::string reason = freshness.degraded_reason(region, now, degraded_after); !reason.empty()) {
-      citation.set_degraded(true);
-      citation.set_degraded_reason(std::move(reason));
-    }
+    if (reason.empty()) reason = freshness.degraded_reason(region, now, degraded_after);
   };
-  for (const RegionId region : regions) count(region);
-  if (regions.empty()) {
+  for (const RegionId region : grounds.regions) count(region);
+  if (grounds.regions.empty()) {
     for (const RegionId region : snapshot.freshness.ids()) count(region);
+  }
+  if (reason.empty()) reason = reason_at(places, now, degraded_after);
+  if (!reason.empty()) {
+    citation.set_degraded(true);
+    citation.set_degraded_reason(std::move(reason));
   }
   citation.set_id(snapshot.id());
   citation.set_map(snapshot.manifest.map());

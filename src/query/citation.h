@@ -9,9 +9,16 @@
 
 namespace kestrel::query {
 
-// Names the snapshot, with the age of the oldest of `regions`, or of all regions if none are given. Traffic that is
-// older than `degraded_after`, or of unknown age, makes it degraded.
-void cite(const snapshot::Snapshot& snapshot, std::span<const RegionId> regions, Instant now, Duration degraded_after,
+// What an answer's age is judged by.
+struct Grounds {
+  // Those that it used, each of which must be complete. None stands for all.
+  std::span<const RegionId> regions;
+  // Its points, on their roads. With none, each region's newest place counts.
+  std::span<const Coordinate> points;
+};
+
+// Names the snapshot and its age. Traffic that is older than `degraded_after`, or of unknown age, makes it degraded.
+void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Duration degraded_after,
           v1::Snapshot& citation);
 
 }  // namespace kestrel::query

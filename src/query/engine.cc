@@ -82,13 +82,15 @@ net::Task<Result<>> Engine::solve_under_any(const typename J::Request& request, 
 }
 
 template <Job J>
-Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool refuse_degraded) const {
+Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool refuse_degraded) {
   Result<typename J::Response> response = job.reply();
   // "No route" is an answer too, and rests on every region.
   v1::Snapshot of_error;
   v1::Snapshot& citation = response ? *response->mutable_snapshot() : of_error;
-  cite(*staged.snapshot, response ? job.regions_used() : std::span<const RegionId>{}, scope_.now(), degraded_after_,
-       citation);
+  places_.clear();
+  job.append_places(places_);
+  const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_};
+  cite(*staged.snapshot, grounds, scope_.now(), degraded_after_, citation);
   if (citation.degraded() && refuse_degraded) {
     response = error(Code::kUnavailable, "the answer would be degraded: {}", citation.degraded_reason());
   } else if (!response) {

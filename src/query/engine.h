@@ -48,11 +48,13 @@ class Engine {
   net::Task<> run_across_regions(const typename J::Request& request, J first, StagedPtr pinned, Terms terms,
                                  Done<typename J::Response> done);
   template <Job J>
-  Result<typename J::Response> reply(J& job, const Staged& staged, bool refuse_degraded) const;
+  Result<typename J::Response> reply(J& job, const Staged& staged, bool refuse_degraded);
 
   const Shelf& shelf_;
   const Duration degraded_after_;
   overlay::Search search_;
+  // Scratch space.
+  std::vector<Coordinate> places_;
   client::Balancer replicas_;
   net::Scope scope_;
 };

@@ -9,14 +9,17 @@ namespace kestrel::query {
 // One call, from its points to its reply. Making a job places its points, and it borrows the map and the request. The
 // Engine then solves it under one snapshot, again from the start if that fails, and asks once for its reply.
 template <typename J>
-concept Job = requires(J job, const overlay::Costs& costs, overlay::Search& search, AcrossRegions& regions) {
+concept Job = requires(J job, const overlay::Costs& costs, overlay::Search& search, AcrossRegions& regions,
+                       std::vector<Coordinate>& places) {
   // Solves it on this node alone, or returns false if that needs a region that is not held.
   { job.solve_here(costs, search) } -> std::same_as<bool>;
   { job.solve(regions) } -> std::same_as<net::Task<Result<>>>;
   // Once it is solved. The reply lacks only its snapshot. An error, such as `not_found`, is the call's answer.
   { job.reply() } -> std::same_as<Result<typename J::Response>>;
-  // After reply(): the regions whose age is the answer's.
+  // After reply(): the regions that the answer rests on.
   { job.regions_used() } -> std::same_as<std::span<const RegionId>>;
+  // Where its points lie on the roads, leaving out those that are off the map.
+  job.append_places(places);
 };
 
 }  // namespace kestrel::query

@@ -16,6 +16,11 @@ class MatrixJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return matrix_.regions; }
+  void append_places(std::vector<Coordinate>& places) const {
+    for (const Side* side : {&sources_, &targets_}) {
+      for (const Part& part : side->parts()) places.push_back(part.place);
+    }
+  }
 
  private:
   bool has_pairs() const { return !sources_.parts().empty() && !targets_.parts().empty(); }

@@ -17,6 +17,7 @@ class NavigateJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return regions_; }
+  void append_places(std::vector<Coordinate>& places) const { best_.append_places(places); }
 
  private:
   // Finds the driver and the destination on the route. Gives a Remainder's problem, or an error if it is no route.

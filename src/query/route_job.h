@@ -20,6 +20,11 @@ class RouteJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return regions_; }
+  void append_places(std::vector<Coordinate>& places) const {
+    for (const Stop& stop : stops_) {
+      if (stop.snap.placed()) places.push_back(stop.snap.place);
+    }
+  }
 
  private:
   // One way to pass a point: by any of its positions, or by one pass if the car must leave as it arrived.

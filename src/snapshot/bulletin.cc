@@ -89,6 +89,7 @@ void Bulletin::post(Snapshot snapshot) {
     const bool same_map = last.manifest.map() == snapshot.manifest.map();
     same_map ? inherit_ages(last, snapshot) : inherit_ages_across_maps(last, snapshot);
   }
+  snapshot.index_places();
   const auto posted = std::make_shared<const Snapshot>(std::move(snapshot));
 
   std::unique_lock lock{mutex_};

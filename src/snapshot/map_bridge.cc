@@ -6,6 +6,7 @@
 #include "map/same_road.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
+#include "snapshot/places.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -74,6 +75,7 @@ Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request
   }
   *request.mutable_previous() = earliest_of(seals);
   if ((*found)->main.valid()) request.mutable_previous()->set_fixes_unix_ms(seal_of((*found)->main).fixes_unix_ms());
+  inherit_places(seals, *request.mutable_previous());
   return {};
 }
 

@@ -50,6 +50,12 @@ std::optional<Instant> Snapshot::as_of() const {
   return oldest;
 }
 
+void Snapshot::index_places() {
+  std::vector<std::optional<Instant>> fixes_as_of(freshness.size());
+  std::ranges::transform(freshness, fixes_as_of.begin(), &Freshness::fixes_as_of);
+  places = PlaceIndex{manifest, fixes_as_of};
+}
+
 uint32_t owner_at(std::string_view url) { return static_cast<uint32_t>(hash64(url)); }
 
 size_t Snapshot::regions_sealed_by(std::string_view url) const {

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "snapshot/places.h"
 #include "snapshot/snapshot.pb.h"
 
 namespace kestrel::snapshot {
@@ -18,13 +19,13 @@ constexpr Duration kDegradedAfter = 10min;
 struct Freshness {
   // The older of the two. Empty if either is unknown.
   std::optional<Instant> as_of() const;
-  // Why an answer that uses this region is degraded at `now`. Empty if it is not.
+  // Why the whole region is degraded at `now`. Empty if it is not, though some of its places may be.
   std::string degraded_reason(RegionId region, Instant now, Duration limit) const;
   bool operator==(const Freshness&) const = default;
 
   // The speeds count every batch that was acknowledged before this instant.
   std::optional<Instant> complete_as_of;
-  // When the region's recent fixes were taken. Unknown if it has never had any.
+  // The newest time of any of its places. Unknown if it has never had a fix.
   std::optional<Instant> fixes_as_of;
 };
 
@@ -44,10 +45,13 @@ struct Snapshot {
   // The oldest region's instant. Empty if any is unknown.
   std::optional<Instant> as_of() const;
   size_t regions_sealed_by(std::string_view url) const;
+  // Fills `places`. The Bulletin calls it once `freshness` is final.
+  void index_places();
 
   pb::Manifest manifest;
   // One for each seal.
   IdVector<RegionId, Freshness> freshness;
+  PlaceIndex places;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

@@ -24,41 +24,6 @@ constexpr int64_t kTrackLastsMs = 120'000;
 constexpr int64_t kLongestRoundMs = 600'000;
 static_assert(kJamEvidence > Flow::kMostEvidence);
 
-// The times of the latest fixes, thinned out.
-class RecentFixes {
- public:
-  void add(std::span<const Fix> fixes, int64_t received_unix_ms) {
-    const size_t stride = fixes.size() / kPerBatch + 1;
-    for (size_t i = 0; i < fixes.size(); i += stride) {
-      times_[added_++ % times_.size()] = {std::min(fixes[i].unix_ms, received_unix_ms), received_unix_ms};
-    }
-  }
-
-  std::optional<int64_t> median() const {
-    if (added_ == 0) return std::nullopt;
-    const std::span<const Time> held = std::span{times_}.first(std::min(added_, times_.size()));
-    const int64_t latest = times_[(added_ - 1) % times_.size()].received_unix_ms;
-    std::vector<int64_t> own;
-    for (const Time& time : held) {
-      if (std::abs(time.received_unix_ms - latest) <= kWindowMs) own.push_back(time.own_unix_ms);
-    }
-    const auto middle = own.begin() + static_cast<ptrdiff_t>(own.size() / 2);
-    std::ranges::nth_element(own, middle);
-    return *middle;
-  }
-
- private:
-  static constexpr size_t kPerBatch = 16;
-  static constexpr int64_t kWindowMs = 10'000;
-  struct Time {
-    int64_t own_unix_ms = 0;
-    int64_t received_unix_ms = 0;
-  };
-
-  std::array<Time, 1024> times_;
-  size_t added_ = 0;
-};
-
 }  // namespace
 
 class RegionTraffic::Parts {
@@ -69,6 +34,7 @@ class RegionTraffic::Parts {
         options_(std::move(options)),
         arena_(std::max(options_.threads, 1)),
         graph_(map_, region),
+        places_(map_),
         flow_(map_, region),
         jams_(map_, region) {
     const size_t shards = std::min(segments_.size() / kSegmentsPerShard + 2, kMaxShards);
@@ -94,9 +60,16 @@ class RegionTraffic::Parts {
     return {};
   }
 
+  void restore(const Places::Memory& places, int64_t made_unix_ms, bool undated) {
+    now_unix_ms_ = made_unix_ms;
+    places_.restore(places, made_unix_ms);
+    if (undated) places_.doubt_times();
+  }
+
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
     queued_ += fixes.size();
-    recent_.add(fixes, received_unix_ms);
+    if (use == Use::kEvidence) places_.add(fixes, received_unix_ms);
+    if (use == Use::kUndated) use = Use::kEvidence;
     for (const Fix& fix : fixes) shards_[(mix64(fix.driver) >> 32) * shards_.size() >> 32].add(fix, use);
   }
 
@@ -121,11 +94,12 @@ class RegionTraffic::Parts {
   }
 
   Estimate estimate() {
+    places_.close_round(now_unix_ms_.value_or(0));
     std::vector<Jams::Jammed> jammed = jams_.find();
     std::erase_if(jammed, [&](Jams::Jammed jam) { return !flow_.is_unusual(jam.index, jam.pace); });
     // What was learned in a jam would outlast it.
     for (const Jams::Jammed& jam : jammed) flow_.forget(jam.index);
-    Estimate estimate = flow_.estimate();
+    Estimate estimate = flow_.estimate(places_);
     for (const Jams::Jammed& jam : jammed) {
       const map::Speed speed = map::Speed::from_kmh(map_.segment(segments_[jam.index]).free_flow.kmh() / jam.pace);
       if (speed.code >= estimate.speeds[jam.index].code) continue;
@@ -139,7 +113,7 @@ class RegionTraffic::Parts {
     return estimate;
   }
 
-  std::optional<int64_t> recent_fixes_unix_ms() const { return recent_.median(); }
+  const Places& places() const { return places_; }
 
   Counts counts() const {
     Counts counts = counts_;
@@ -150,6 +124,7 @@ class RegionTraffic::Parts {
  private:
   // The calendar may step, but evidence only ever gets older.
   int64_t pass_time(int64_t now_unix_ms) {
+    places_.pass_time(now_unix_ms - now_unix_ms_.value_or(now_unix_ms));
     const int64_t elapsed_ms =
         std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
     now_unix_ms_ = now_unix_ms;
@@ -179,10 +154,10 @@ class RegionTraffic::Parts {
   tbb::task_arena arena_;
   PieceGraph graph_;
   std::vector<Shard> shards_;
+  Places places_;
   Flow flow_;
   Jams jams_;
   std::vector<uint32_t> copies_;
-  RecentFixes recent_;
   Counts counts_;
 
   std::optional<int64_t> now_unix_ms_;
@@ -199,13 +174,16 @@ RegionTraffic::~RegionTraffic() = default;
 Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) {
   return parts_->restore(estimate, made_unix_ms);
 }
+void RegionTraffic::restore(const Places::Memory& places, int64_t made_unix_ms, bool undated) {
+  parts_->restore(places, made_unix_ms, undated);
+}
 void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
   parts_->add(fixes, received_unix_ms, use);
 }
 void RegionTraffic::advance(int64_t now_unix_ms) { parts_->advance(now_unix_ms); }
 void RegionTraffic::skip_time(int64_t step_ms) { parts_->skip_time(step_ms); }
 Estimate RegionTraffic::estimate() { return parts_->estimate(); }
-std::optional<int64_t> RegionTraffic::recent_fixes_unix_ms() const { return parts_->recent_fixes_unix_ms(); }
+const Places& RegionTraffic::places() const { return parts_->places(); }
 Counts RegionTraffic::counts() const { return parts_->counts(); }
 
 }  // namespace kestrel::traffic

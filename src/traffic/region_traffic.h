@@ -17,11 +17,13 @@
 #include "base/error.h"
 #include "map/map.h"
 #include "traffic/fix.h"
+#include "traffic/places.h"
 
 namespace kestrel::traffic {
 
 // What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.
-enum class Use : uint8_t { kEvidence, kTracksOnly };
+// Undated ones are evidence that makes no place fresh.
+enum class Use : uint8_t { kEvidence, kTracksOnly, kUndated };
 
 // The matcher's decision on one fix.
 struct Match {
@@ -72,6 +74,8 @@ class RegionTraffic {
 
   // Continues from an estimate made at `made_unix_ms`. Call it first. Fails if the sizes are not the region's.
   Result<> restore(const Estimate& estimate, int64_t made_unix_ms);
+  // Likewise. With `undated`, the calendar may have been set back since.
+  void restore(const Places::Memory& places, int64_t made_unix_ms, bool undated);
 
   // Queues fixes for the next `advance`: in any order, with repeats, from any place. `received_unix_ms` is when the
   // cluster got them. The caller bounds the queue: a few hundred thousand fixes for one `advance` work best.
@@ -88,9 +92,8 @@ class RegionTraffic {
   // The speeds as of the last `advance`.
   Estimate estimate();
 
-  // The time, by their own clocks, of the recent fixes: the median of the latest that were received, none counting as
-  // later than it was received. It falls behind when the feed is late or silent. Empty before the first fix.
-  std::optional<int64_t> recent_fixes_unix_ms() const;
+  // As of the last `estimate`.
+  const Places& places() const;
 
   Counts counts() const;
 

@@ -26,6 +26,12 @@ Staged stage(const map::Map& map, SnapshotId id, const std::function<map::Speed(
   auto snapshot = std::make_shared<snapshot::Snapshot>();
   snapshot->manifest.set_id(id);
   Staged staged{snapshot};
+  std::set<Square> squares;
+  for (const Coordinate point : map.arrays().points) {
+    for (int near = 0; near < 9; ++near) squares.insert(Square::at(point).moved(near / 3 - 1, near % 3 - 1));
+  }
+  std::vector<SquareFeed> places;
+  for (const Square square : squares) places.push_back({square});
   overlay::Borders borders;
   for (const RegionId region : map.regions()) {
     std::vector<map::Speed> speeds;
@@ -35,7 +41,9 @@ Staged stage(const map::Map& map, SnapshotId id, const std::function<map::Speed(
     staged.costs.regions.add(costs);
     borders.add(std::make_shared<const overlay::BorderCosts>(border_costs(*costs)));
     snapshot->freshness.add({BootClock::now(), BootClock::now() - age});
+    snapshot::set_places(places, *snapshot->manifest.add_seals());
   }
+  snapshot->index_places();
   staged.costs.top = customize(std::make_shared<const overlay::TopLayout>(map), borders);
   return staged;
 }

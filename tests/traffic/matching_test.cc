@@ -124,11 +124,12 @@ TEST(Matching, GivesTheSameSpeedsOnAnyNumberOfThreads) {
 
 TEST(Matching, ReportsALateFeedAndIgnoresClocksThatRunAhead) {
   Scene scene{kBlocks};
-  EXPECT_FALSE(scene.traffic().recent_fixes_unix_ms());
+  EXPECT_EQ(scene.traffic().places().memory().newest_unix_ms, 0);
   scene.add_stream({.route = "ABCDHGFE", .upload_delay_s = 60}, 10, 1);
   scene.add_stream({.route = "ABCDHGFE", .start_s = 60, .clock_ahead_s = 3600}, 2, 1);
   scene.run_until(120);
-  EXPECT_NEAR(static_cast<double>(*scene.traffic().recent_fixes_unix_ms() - Scene::kStartUnixMs), 55'000, 6'000);
+  const int64_t newest_unix_ms = scene.traffic().places().memory().newest_unix_ms;
+  EXPECT_NEAR(static_cast<double>(newest_unix_ms - Scene::kStartUnixMs), 55'000, 6'000);
 }
 
 // Loops, copies, islands, extreme speeds and tiny regions, under drivers who hop about at random.

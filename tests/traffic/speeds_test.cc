@@ -32,8 +32,21 @@ TEST(Speeds, FollowTheCarsAndThenFadeBack) {
   scene.add_stream({.route = "ABCDEFG", .phases = {{8}}}, 30, 10);
   scene.run_until(300);
   EXPECT_NEAR(scene.kmh("CD"), 8 * 3.6, 2.5);
-  scene.run_until(3600);
+  scene.add_stream({.route = "GFEDCBA", .start_s = 300, .phases = {{15}}}, 100, 10);
+  scene.run_until(1300);
   EXPECT_NEAR(scene.kmh("CD"), kFreeKmh, 3);
+}
+
+TEST(Speeds, StandWhileTheFeedIsAwayAndMoveOnWhenItIsBack) {
+  Scene scene{kAvenue, main_roads()};
+  scene.add_stream({.route = "ABCDEFG", .phases = {{8}}}, 30, 10);
+  scene.run_until(1800);
+  scene.take_over();
+  scene.run_until(3600);
+  EXPECT_NEAR(scene.kmh("CD"), 8 * 3.6, 4);
+  scene.add_stream({.route = "ABCDEFG", .start_s = 3600, .phases = {{15}}}, 30, 10);
+  scene.run_until(3720);
+  EXPECT_NEAR(scene.kmh("CD"), kFreeKmh, 6);
 }
 
 TEST(Speeds, AverageTimesAndNotSpotSpeeds) {

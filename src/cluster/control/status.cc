@@ -66,6 +66,19 @@ void add_node_problems(pb::Status& status, std::span<const std::string> ingest_u
   }
 }
 
+void add_feed_problems(pb::Status& status) {
+  std::string famine;
+  for (const pb::NodeStatus& one : status.nodes()) {
+    if (!one.alive()) continue;
+    const pb::Report& report = one.report();
+    if (one.node().role() == pb::INGEST && report.snapshot() == status.committed_snapshot()) famine = report.famine();
+    for (const std::string& problem : report.feed_problems()) {
+      status.add_problems(fmt::format("{}: {}", one.node().name(), problem));
+    }
+  }
+  if (!famine.empty()) status.add_problems(famine);
+}
+
 void add_region_problems(pb::Status& status) {
   const auto query_nodes = std::ranges::count_if(status.nodes(), [](const pb::NodeStatus& one) {
     return one.alive() && one.node().role() == pb::QUERY && !one.node().draining();
@@ -97,6 +110,7 @@ pb::Status describe(const KnownNodes& roster, const Placement* served, std::span
   if (served != nullptr) add_regions(status, *served, nodes);
   add_node_problems(status, ingest_urls);
   add_region_problems(status);
+  add_feed_problems(status);
   return status;
 }
 

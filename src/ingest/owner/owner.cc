@@ -35,6 +35,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       reader_(shop.loop, shop.lanes, region_, start_at(first.request().previous(), first.request().unix_ms())),
       sealer_(std::make_shared<Sealer>(map_, region_)),
       calendar_offset_ms_(calendar_offset_ms(first)),
+      undated_fixes_unix_ms_(first.request().previous().fixes_unix_ms()),
       last_report_(shop.loop.now()),
       scope_(shop.loop) {
   ask(first);
@@ -44,6 +45,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
+  if (!call.request().undated()) undated_fixes_unix_ms_.reset();
   reader_.select(call.request().selection());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   wanted_until_ = scope_.now() + hold_;
@@ -52,15 +54,19 @@ void Owner::ask(const SealCall& call) {
   shop_.lanes.live.hurry();
 }
 
-cluster::pb::RegionReport Owner::report() {
+void Owner::add_to(cluster::pb::Report& all) {
   const Duration elapsed = scope_.now() - std::exchange(last_report_, scope_.now());
-  cluster::pb::RegionReport report;
+  cluster::pb::RegionReport& report = *all.add_regions();
   report.set_map(key_of_map(map_.id()).value);
   report.set_region(region_.value);
   report.set_load(static_cast<float>(busy_s_->exchange(0) / std::max(to_seconds(elapsed), 0.1)));
   report.set_backlog(reader_.backlog());
   if (complete_as_of_) report.set_age_ms(to_ms(scope_.now() - *complete_as_of_));
-  return report;
+  report.set_matched(counts_.matched);
+  report.set_unmatched(counts_.unmatched);
+  if (const auto percent = unmatched_.look(counts_.matched, counts_.unmatched, scope_.now())) {
+    all.add_feed_problems(fmt::format("{}% of region {}'s probes fit no road", *percent, region_));
+  }
 }
 
 template <typename Job>
@@ -97,8 +103,9 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
   if (!reading) co_return reading;
 
   auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(),
-              start = start_at(first.previous(), first.unix_ms()), stored = std::move(stored)] {
-    auto tracker = std::make_shared<Tracker>(map, region, threads, start);
+              start = start_at(first.previous(), first.unix_ms()), undated = first.undated(),
+              stored = std::move(stored)] {
+    auto tracker = std::make_shared<Tracker>(map, region, threads, start, undated);
     if (stored && stored->empty()) return tracker;
     const Result<> restored =
         stored.and_then([&](const auto& all) { return estimate_from(from, all, map, region); })
@@ -125,6 +132,7 @@ net::Task<Result<>> Owner::match_next() {
   const size_t fixes = co_await matching;
   shop_.throughput.count(fixes);
   complete_as_of_ = tracker_->complete_as_of();
+  counts_ = tracker_->counts();
   co_return going;
 }
 
@@ -137,7 +145,9 @@ void Owner::wait_out_outage() {
 bool Owner::can_seal() const {
   if (!waiting_ || sealing_) return false;
   const Duration waited = scope_.now() - waiting_->exchange().arrived();
-  const bool is_behind = reader_.behind_since() || reader_.has_reads();
+  // After a restart, one batch more lets the first seal be dated.
+  const bool is_behind =
+      reader_.behind_since() || reader_.has_reads() || (!has_sealed_ && tracker_->awaits_new_batch());
   if (is_behind && waited < (has_sealed_ ? kCatchUp : kFirstCatchUp)) return false;
   return tracker_->covered().covers(store::Coverage{waiting_->request().at_least()});
 }
@@ -151,9 +161,14 @@ net::Task<> Owner::start_seal() {
   scope_.spawn(finish_seal(std::move(call), std::move(draft)));
 }
 
+std::optional<Instant> Owner::date_fixes(const pb::Seal& seal) const {
+  if (!undated_fixes_unix_ms_ || undated_fixes_unix_ms_ == seal.fixes_unix_ms()) return std::nullopt;
+  return scope_.now() - std::chrono::milliseconds{std::max<int64_t>(unix_ms() - seal.fixes_unix_ms(), 0)};
+}
+
 net::Task<> Owner::finish_seal(SealCall call, Draft draft) {
   pb::SealReply reply;
-  *reply.mutable_ages() = snapshot::to_ages({.complete_as_of = draft.complete_as_of}, call.exchange().arrived());
+  *reply.mutable_ages() = snapshot::to_ages({draft.complete_as_of, date_fixes(draft.seal)}, call.exchange().arrived());
   Result<pb::Seal> seal = co_await store_seal(call.request(), std::move(draft));
   sealing_ = false;
   if (!seal) co_return call.reply(error_of(seal));

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/cluster.pb.h"
+#include "ingest/loss_watch.h"
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
 #include "ingest/owner/throughput.h"
@@ -52,13 +53,14 @@ class Owner {
     return reader_.behind_since().value_or(scope_.now()) <= scope_.now() - time;
   }
   // Its load is since the last report.
-  cluster::pb::RegionReport report();
+  void add_to(cluster::pb::Report& all);
 
  private:
   net::Task<> run(snapshot::pb::SealRequest first);
   net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
   net::Task<Result<>> match_next();
   bool can_seal() const;
+  std::optional<Instant> date_fixes(const snapshot::pb::Seal& seal) const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft);
   net::Task<Result<snapshot::pb::Seal>> store_seal(const snapshot::pb::SealRequest& request, Draft draft);
@@ -87,6 +89,11 @@ class Owner {
 
   bool has_sealed_ = false;
   bool sealing_ = false;
+
+  // While every request has been undated: the fixes' time that it started from. Any other is from batches seen to arrive.
+  std::optional<int64_t> undated_fixes_unix_ms_;
+  traffic::Counts counts_;
+  LossWatch unmatched_;
 
   std::optional<Instant> complete_as_of_;
   std::shared_ptr<std::atomic<double>> busy_s_ = std::make_shared<std::atomic<double>>(0);

@@ -21,7 +21,7 @@ Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, s
 
 void Owners::add_to(cluster::pb::Report& report) const {
   const std::lock_guard lock{reports_mutex_};
-  for (const cluster::pb::RegionReport& region : reports_) *report.add_regions() = region;
+  report.MergeFrom(reports_);
 }
 
 void Owners::on_request(const SealCall& call) {
@@ -50,8 +50,8 @@ void Owners::tidy_and_report() {
   const auto is_behind = [](const auto& entry) { return entry.second.is_behind_for(kTidyEvery); };
   shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));
   const std::lock_guard lock{reports_mutex_};
-  reports_.clear();
-  for (auto& [region, owner] : owners_) reports_.push_back(owner.report());
+  reports_.Clear();
+  for (auto& [region, owner] : owners_) owner.add_to(reports_);
 }
 
 }  // namespace kestrel::ingest

@@ -26,7 +26,7 @@ class Owners {
   // By map and region.
   std::map<std::pair<std::string, RegionId>, Owner> owners_;
   mutable std::mutex reports_mutex_;
-  std::vector<cluster::pb::RegionReport> reports_;
+  cluster::pb::Report reports_;
   net::Scope scope_;
 };
 

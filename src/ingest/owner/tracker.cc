@@ -36,7 +36,7 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
   return seal;
 }
 
-Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start)
+Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated)
     : map_(map),
       region_(region),
       start_(start),
@@ -44,7 +44,11 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
       traffic_(map, region, {.threads = threads}),
       covered_(sealed_),
       input_unix_ms_(start.made_unix_ms()),
-      matched_unix_ms_(input_unix_ms_) {
+      matched_unix_ms_(input_unix_ms_),
+      undated_(undated) {
+  if (start.made_unix_ms() != 0) {
+    traffic_.restore({start.fixes_unix_ms(), snapshot::places_of(start)}, start.made_unix_ms(), undated);
+  }
   checkpoints_.push_back({store::Coverage{start.replay_from()}});
 }
 
@@ -52,6 +56,7 @@ size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) 
   size_t new_fixes = 0;
 
   for (const store::RegionRead& read : reads) {
+    if (!first_ends_ && read.horizon) first_ends_ = read.horizon->ends;
     for (const store::RegionRead::Item& item : read.items) new_fixes += add(item);
   }
   has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
@@ -82,7 +87,10 @@ size_t Tracker::add(const store::RegionRead::Item& item) {
     if (unpacked_.empty()) return 0;
   }
   const bool replayed = sealed_.covers(item.receipt);
-  traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : traffic::Use::kEvidence);
+  const bool is_new = first_ends_ && !first_ends_->covers(item.receipt);
+  has_new_batch_ |= is_new;
+  const traffic::Use use = undated_ && !is_new ? traffic::Use::kUndated : traffic::Use::kEvidence;
+  traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : use);
   fixes_taken_ += unpacked_.size();
   fixes_queued_ += unpacked_.size();
   input_unix_ms_ = fixes_queued_ == unpacked_.size() ? *received_ms : std::max(input_unix_ms_, *received_ms);
@@ -112,7 +120,9 @@ Draft Tracker::draft(int64_t unix_ms) {
   covered_.save(*draft.seal.mutable_coverage());
   replay_from(unix_ms).save(*draft.seal.mutable_replay_from());
   draft.seal.set_made_unix_ms(unix_ms);
-  draft.seal.set_fixes_unix_ms(has_new_fixes_ ? traffic_.recent_fixes_unix_ms().value_or(0) : start_.fixes_unix_ms());
+  const traffic::Places::Memory places = traffic_.places().memory();
+  draft.seal.set_fixes_unix_ms(places.newest_unix_ms);
+  snapshot::set_places(places.entries, draft.seal);
   return draft;
 }
 

@@ -27,8 +27,9 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms);
 // clock. Use it from one thread at a time.
 class Tracker {
  public:
-  // Goes on from `start`, which may be blank. Reading begins at its `replay_from`.
-  Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start);
+  // Goes on from `start`, which may be blank. Reading begins at its `replay_from`. With `undated`, only
+  // batches that are stored after the first read make a place fresh.
+  Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated = false);
 
   // Takes the speeds and evidence of `start`. Call it first, or not at all.
   Result<> restore(const traffic::Estimate& estimate) { return traffic_.restore(estimate, start_.made_unix_ms()); }
@@ -43,6 +44,10 @@ class Tracker {
   const store::Coverage& covered() const { return covered_; }
   // Everything acknowledged before this is covered.
   std::optional<Instant> complete_as_of() const { return complete_as_of_; }
+
+  // Whether it was started undated, and has seen no batch arrive yet.
+  bool awaits_new_batch() const { return undated_ && !has_new_batch_; }
+  traffic::Counts counts() const { return traffic_.counts(); }
 
   Draft draft(int64_t unix_ms);
 
@@ -78,6 +83,11 @@ class Tracker {
 
   std::vector<traffic::Fix> unpacked_;
   bool has_new_fixes_ = false;
+
+  const bool undated_;
+  // Where the logs ended when it began.
+  std::optional<store::Coverage> first_ends_;
+  bool has_new_batch_ = false;
 };
 
 }  // namespace kestrel::ingest

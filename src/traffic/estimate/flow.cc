@@ -25,6 +25,8 @@ constexpr float kUnusualRatio = 3.2F;
 // A longer stop is the driver's own business.
 constexpr float kLongestRedS = 100;
 constexpr float kLongestGiveWayS = 15;
+// When a feed comes back, the time that it was away is made up for by halves, up to this much.
+constexpr float kLongestPauseS = 2 * kPaceMemoryS;
 
 }  // namespace
 
@@ -97,7 +99,7 @@ void Flow::restore(const Estimate& estimate) {
     road.pace.add(std::clamp(time_s / road.free_flow_s(), kFastestPace, kCrawlPace), weight);
   });
   // The first round settles the zones, and the second what is expected of each road.
-  for (int round = 0; round < 2; ++round) this->estimate();
+  for (int round = 0; round < 2; ++round) estimate_zones([](Zones::Zone&) { return 0.F; });
   for_known(true, [this](Road& road, float time_s, float weight) {
     const float wait_s = std::min(time_s - road.expected_pace * road.free_flow_s(), kLongestRedS);
     road.wait_s.add(wait_s, weight + kSignalPriorWeight);
@@ -111,19 +113,36 @@ struct Flow::Fading {
   std::array<std::array<float, 2>, kRoadGroups> usual_wait_s{};
 };
 
+Estimate Flow::estimate(const Places& places) {
+  return estimate_zones([&, elapsed_s = std::exchange(unfaded_s_, 0)](Zones::Zone& zone) {
+    zone.unfaded_s = std::min(zone.unfaded_s + elapsed_s, kLongestPauseS);
+    if (std::ranges::none_of(zone.squares, [&](Square square) { return places.is_fed(square); })) return 0.F;
+    const float seconds = std::min((zone.unfaded_s + elapsed_s) / 2, zone.unfaded_s);
+    zone.unfaded_s -= seconds;
+    return seconds;
+  });
+}
+
 // One pass over the roads, with the zones' paces from the estimate before.
-Estimate Flow::estimate() {
-  Fading fading{std::exp(-unfaded_s_ / kPaceMemoryS), std::exp(-unfaded_s_ / kWaitMemoryS)};
-  unfaded_s_ = 0;
+Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade) {
+  Fading fading;
   for (size_t group = 0; group < kRoadGroups; ++group) {
     for (const size_t signal : {0, 1}) {
-      usual_wait_s_[group][signal].fade(fading.wait_kept);
       fading.usual_wait_s[group][signal] = usual_wait_s_[group][signal].mean_with(0, kUsualWaitPriorWeight);
     }
   }
   Estimate estimate{std::vector<map::Speed>(roads_.size()), std::vector<uint8_t>(roads_.size())};
+  float least_kept = 1;
   for (Zones::Zone& zone : zones_.all()) {
-    if (zone.is_leaf) estimate_zone(zone, fading, estimate);
+    if (!zone.is_leaf) continue;
+    const float seconds = seconds_to_fade(zone);
+    fading.pace_kept = std::exp(-seconds / kPaceMemoryS);
+    fading.wait_kept = std::exp(-seconds / kWaitMemoryS);
+    least_kept = std::min(least_kept, fading.wait_kept);
+    estimate_zone(zone, fading, estimate);
+  }
+  for (auto& group : usual_wait_s_) {
+    for (Tally& usual : group) usual.fade(least_kept);
   }
   zones_.settle();
   return estimate;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "traffic/arithmetic.h"
@@ -31,7 +32,8 @@ class Flow {
   // Drops the recent evidence on a segment. Both count it from the region's first.
   void forget(uint32_t index) { roads_[index].pace = {}; }
 
-  Estimate estimate();
+  // Evidence does not fade where the feed is away, so the last speeds stand there.
+  Estimate estimate(const Places& places);
 
  private:
   struct alignas(32) Road {
@@ -55,6 +57,7 @@ class Flow {
 
   void add(const Passage& passage, Road& road);
   static float admit(Road& road, DriverTag driver, float weight);
+  Estimate estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade);
   void estimate_zone(Zones::Zone& zone, const Fading& fading, Estimate& out);
 
   IdRange<SegmentId> segments_;

@@ -1,5 +1,7 @@
 #include "traffic/estimate/zones.h"
 
+#include <set>
+
 namespace kestrel::traffic {
 namespace {
 
@@ -27,6 +29,12 @@ Zones::Paces shrink(const std::array<Tally, kRoadGroups>& evidence, const Zones:
   return paces;
 }
 
+std::vector<Square> squares_of(const map::Map& map, const map::Cell& cell) {
+  std::set<Square> squares;
+  for (const JunctionId junction : cell.junctions) squares.insert(Square::at(map.junction(junction)));
+  return {squares.begin(), squares.end()};
+}
+
 }  // namespace
 
 Zones::Zones(const map::Map& map, RegionId region) {
@@ -43,6 +51,7 @@ Zones::Zones(const map::Map& map, RegionId region) {
       open.emplace_back(cell.left, zones_.size());
     }
     zones_.push_back({all.index_of(segments.first), all.index_of(segments.last), parent, is_leaf});
+    if (is_leaf) zones_.back().squares = squares_of(map, cell);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/square.h"
 #include "map/map.h"
 
 namespace kestrel::traffic {
@@ -53,6 +54,9 @@ class Zones {
     bool is_leaf = false;
     std::array<Tally, kRoadGroups> evidence{};
     Paces pace{1, 1, 1};
+    // Of a leaf: where its roads start, and the time for which its evidence has yet to fade.
+    std::vector<Square> squares;
+    float unfaded_s = 0;
   };
 
   Zones(const map::Map& map, RegionId region);

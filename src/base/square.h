@@ -1,0 +1,43 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/geo.h"
+
+namespace kestrel {
+
+// A square of a fixed grid over the Earth, 2.9 km from south to north. It means the same on every map. Keys are stored.
+struct Square {
+  static constexpr int kUnitBits = 18;
+  static constexpr int kColumnBits = 14;
+  static constexpr int32_t kMiddle = 1 << (kColumnBits - 1);
+
+  static constexpr Square at(Coordinate place) {
+    return Square{(kMiddle << kColumnBits) + kMiddle}.moved(place.y >> kUnitBits, place.x >> kUnitBits);
+  }
+
+  constexpr Square moved(int rows, int columns) const { return {key + rows * (1 << kColumnBits) + columns}; }
+  constexpr int32_t row() const { return static_cast<int32_t>(key >> kColumnBits) - kMiddle; }
+  constexpr int32_t column() const { return static_cast<int32_t>(key % (1 << kColumnBits)) - kMiddle; }
+  constexpr Coordinate centre() const {
+    return {(2 * column() + 1) * (1 << (kUnitBits - 1)), (2 * row() + 1) * (1 << (kUnitBits - 1))};
+  }
+  auto operator<=>(const Square&) const = default;
+
+  uint32_t key = 0;
+};
+
+// What a region's owner knows of the probe feed in a square.
+struct SquareFeed {
+  Square square;
+  // How far its time lies behind that of the region's newest square.
+  int64_t lag_ms = 0;
+  // The calendar that gave its time may have been set back since.
+  bool undated = false;
+  // Its usual volume in fixes, and the minutes that this was learned from.
+  float usual_per_minute = 0;
+  size_t minutes = 0;
+};
+
+}  // namespace kestrel

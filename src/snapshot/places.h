@@ -1,0 +1,63 @@
+// The times of a snapshot's places: their stored form, and the index by which answers are dated.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/square.h"
+#include "snapshot/snapshot.pb.h"
+
+namespace kestrel::snapshot {
+
+// Both go by square. A seal whose lists differ in length has no places.
+std::vector<SquareFeed> places_of(const pb::Seal& seal);
+void set_places(std::span<const SquareFeed> places, pb::Seal& seal);
+
+// Gives the seal that a region of another map starts from the places of the seals that it overlaps.
+void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start);
+
+// The places that usually have a feed worth an operator's attention, and whose feed has stopped, collapsed or is late.
+struct Famine {
+  // A place counts as starved once its time is this old. An alert that waits 15 s more is within two minutes.
+  static constexpr Duration kAfter = 75s;
+
+  // For an operator. Empty if no place is starved.
+  std::string describe() const;
+
+  size_t places = 0;
+  // Of the one that is usually busiest.
+  Coordinate centre;
+  float usual_per_minute = 0;
+  int64_t silent_ms = 0;
+};
+
+// All regions' places. A square that several regions hear has the newest time among those that usually hear much of it.
+// Immutable, and safe to share between threads.
+class PlaceIndex {
+ public:
+  struct Oldest {
+    // Instant::max() if no point has a known time.
+    Instant as_of = Instant::max();
+    Coordinate point;
+    // A point whose place has had no feed, or whose time is unknown.
+    std::optional<Coordinate> unknown;
+  };
+
+  PlaceIndex() = default;
+  // `fixes_as_of` is the instant of each seal's `fixes_unix_ms`.
+  PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of);
+
+  Oldest oldest_of(std::span<const Coordinate> points) const;
+  const Famine& famine() const { return famine_; }
+
+ private:
+  // Those whose time is known, ascending.
+  std::vector<Square> squares_;
+  std::vector<Instant> as_of_;
+  Famine famine_;
+};
+
+}  // namespace kestrel::snapshot

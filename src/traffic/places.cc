@@ -1,0 +1,167 @@
+#include "traffic/places.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace kestrel::traffic {
+namespace {
+
+// What a fix in the outer ring of squares counts for.
+constexpr float kFaint = 1.F / 16;
+// A feed that comes back at its usual volume has made up for any silence after kLeastShare of this.
+constexpr float kWaitMemoryS = 20;
+// Later fixes are a backlog, which says nothing of the usual volume.
+constexpr int64_t kTimelyMs = 120'000;
+constexpr int64_t kFedForMs = 20'000;
+constexpr int64_t kForgottenAfterMs = 24 * 3'600'000;
+// About 130 m from south to north.
+constexpr int32_t kParkedWithinUnits = 12'000;
+
+// How many columns are as wide as so many rows are high.
+int columns_across(Square square, int rows) {
+  return static_cast<int>(std::lround(rows / std::max(std::cos(square.centre().lat() * kRadiansPerDegree), 0.25)));
+}
+
+}  // namespace
+
+void Places::restore(const Memory& memory, int64_t unix_ms) {
+  if (memory.newest_unix_ms == 0) return;
+  newest_unix_ms_ = memory.newest_unix_ms;
+  newest_ms_ = std::min<int64_t>(memory.newest_unix_ms - unix_ms, 0);
+  for (const SquareFeed& entry : memory.entries) {
+    const int64_t time_ms = *newest_ms_ - entry.lag_ms;
+    places_[entry.square] = {.usual = {entry.usual_per_minute, entry.minutes},
+                             .waited_s = std::min(static_cast<float>(-time_ms) / 1000, kWaitMemoryS),
+                             .time_ms = time_ms,
+                             .fed_ms = time_ms,
+                             .undated = entry.undated};
+  }
+}
+
+void Places::doubt_times() {
+  awaits_fixes_ = newest_is_undated_ = true;
+  for (auto& [square, place] : places_) {
+    place.undated = true;
+    place.fed_ms.reset();
+    place.waited_s = 1;
+  }
+}
+
+// One or two phones that stand in an otherwise empty square say nothing about its roads.
+bool Places::Source::repeats_a_loner(const Fix& fix) {
+  const auto is_anchor = [&](const Anchor& anchor) {
+    return anchor.driver == fix.driver && std::abs(anchor.place.x - fix.place.x) < kParkedWithinUnits &&
+           std::abs(anchor.place.y - fix.place.y) < kParkedWithinUnits;
+  };
+  if (std::ranges::any_of(anchors, is_anchor)) return true;
+  if (anchors[0].driver != fix.driver) anchors[1] = anchors[0];
+  anchors[0] = {fix.driver, fix.place};
+  return false;
+}
+
+void Places::add(std::span<const Fix> fixes, int64_t received_unix_ms) {
+  for (const Fix& fix : fixes) {
+    Source& source = sources_[Square::at(fix.place).key];
+    if (source.repeats_a_loner(fix)) continue;
+    const int64_t lateness_ms = std::clamp<int64_t>(received_unix_ms - fix.unix_ms, 0, kPackedTimeRangeMs);
+    const uint64_t seen = source.fixes++;
+    const uint64_t slot = seen < source.lateness_ms.size() ? seen : (mix64(seen + fix.driver) >> 32) * (seen + 1) >> 32;
+    if (slot < source.lateness_ms.size()) source.lateness_ms[slot] = static_cast<int32_t>(lateness_ms);
+    source.timely += lateness_ms <= kTimelyMs;
+    source.received_unix_ms = seen == 0 ? received_unix_ms : std::max(source.received_unix_ms, received_unix_ms);
+  }
+}
+
+void Places::close_round(int64_t now_unix_ms) {
+  if (awaits_fixes_) round_began_ms_ = clock_ms_;
+  const float elapsed_s = static_cast<float>(clock_ms_ - std::exchange(round_began_ms_, clock_ms_)) / 1000;
+  std::map<Square, Heard> heard = spread_sources();
+  awaits_fixes_ &= heard.empty();
+  for (auto& [square, place] : places_) judge(place, heard[square], elapsed_s, now_unix_ms);
+  for (auto& [square, fixes] : heard) {
+    if (!places_.contains(square) && has_roads(square)) judge(places_[square], fixes, 0, now_unix_ms);
+  }
+  std::erase_if(places_, [this](const auto& entry) {
+    const Place& place = entry.second;
+    return place.usual.per_minute() == 0 && place.time_ms < clock_ms_ - kForgottenAfterMs;
+  });
+}
+
+std::map<Square, Places::Heard> Places::spread_sources() {
+  std::map<Square, Heard> all;
+  for (auto& [key, source] : sources_) {
+    if (source.fixes == 0) continue;
+    const auto sample = std::span{source.lateness_ms}.first(std::min<size_t>(source.fixes, source.lateness_ms.size()));
+    std::ranges::sort(sample);
+    const Square square{key};
+    const int near = columns_across(square, 1);
+    const int far = columns_across(square, 2);
+    for (int row = -2; row <= 2; ++row) {
+      for (int column = -far; column <= far; ++column) {
+        const float weight = std::abs(row) <= 1 && std::abs(column) <= near ? 1 : kFaint;
+        Heard& heard = all[square.moved(row, column)];
+        heard.fixes += weight * static_cast<float>(source.fixes);
+        heard.timely += weight * static_cast<float>(source.timely);
+        heard.received_unix_ms = std::max(heard.received_unix_ms, source.received_unix_ms);
+        heard.lateness_ms.emplace_back(sample[sample.size() / 2], weight * static_cast<float>(source.fixes));
+      }
+    }
+    source.fixes = source.timely = 0;
+  }
+  return all;
+}
+
+bool Places::has_roads(Square square) {
+  const auto [known, is_new] = has_roads_.try_emplace(square, false);
+  if (!is_new) return known->second;
+  constexpr int kBits = map::RegionGrid::kSquareBits;
+  constexpr int kAcross = 1 << (Square::kUnitBits - kBits);
+  for (int part = 0; part < kAcross * kAcross; ++part) {
+    const Coordinate corner{(square.column() * kAcross + part % kAcross) * (1 << kBits),
+                            (square.row() * kAcross + part / kAcross) * (1 << kBits)};
+    known->second |= !map_.region_grid().near(corner).empty();
+  }
+  return known->second;
+}
+
+int64_t Places::Heard::own_unix_ms() {
+  std::ranges::sort(lateness_ms);
+  auto median = lateness_ms.begin();
+  for (float below = median->second; below < fixes / 2; below += median->second) ++median;
+  return received_unix_ms - median->first;
+}
+
+void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms) {
+  const float kept = std::exp(-elapsed_s / kWaitMemoryS);
+  place.fixes = place.fixes * kept + heard.fixes;
+  place.waited_s = place.waited_s * kept + kWaitMemoryS * (1 - kept);
+  const bool is_fed = heard.fixes > 0 && place.fixes >= kLeastShare * place.usual.per_minute() / 60 * place.waited_s;
+  place.usual.add(heard.timely, elapsed_s);
+  if (!is_fed) return;
+
+  const int64_t own_unix_ms = heard.own_unix_ms();
+  const int64_t time_ms = clock_ms_ - std::max<int64_t>(now_unix_ms - own_unix_ms, 0);
+  place.fixes = place.waited_s = 0;
+  place.fed_ms = clock_ms_;
+  if (std::exchange(place.undated, false) || time_ms > place.time_ms) place.time_ms = time_ms;
+  if (std::exchange(newest_is_undated_, false) || time_ms > newest_ms_) {
+    newest_ms_ = time_ms;
+    newest_unix_ms_ = own_unix_ms;
+  }
+}
+
+bool Places::is_fed(Square square) const {
+  const auto found = places_.find(square);
+  return found != places_.end() && found->second.fed_ms >= clock_ms_ - kFedForMs;
+}
+
+Places::Memory Places::memory() const {
+  Memory memory{newest_unix_ms_};
+  for (const auto& [square, place] : places_) {
+    memory.entries.push_back({square, std::max<int64_t>(*newest_ms_ - *place.time_ms, 0), place.undated,
+                              place.usual.per_minute(), place.usual.minutes()});
+  }
+  return memory;
+}
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,107 @@
+// When each place last had a living feed. It does no I/O and reads no clock.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "base/square.h"
+#include "map/map.h"
+#include "traffic/fix.h"
+#include "traffic/usual_volume.h"
+
+namespace kestrel::traffic {
+
+// A place is a Square. It hears the fixes in the squares beside it, and faintly those in the next ring, so a quiet
+// street is fed by its town. Its time moves up to theirs whenever it has heard a tenth of its usual volume since the
+// time last moved. So the time stands still when the feed stops or collapses.
+//
+// Use from one thread at a time. Keeps a copy of the map.
+class Places {
+ public:
+  // What a later owner needs, on any map.
+  struct Memory {
+    // By the fixes' own clocks. It changes only when a place gets a newer time, and is 0 before any has.
+    int64_t newest_unix_ms = 0;
+    // By square.
+    std::vector<SquareFeed> entries;
+  };
+
+  explicit Places(map::Map map) : map_(std::move(map)) {}
+
+  // Call it first, with the time from which `pass_time` goes on.
+  void restore(const Memory& memory, int64_t unix_ms);
+  // Makes every place undated, and stops charging it for silence until the next fixes come.
+  void doubt_times();
+
+  void add(std::span<const Fix> fixes, int64_t received_unix_ms);
+  void pass_time(int64_t elapsed_ms) { clock_ms_ += std::max<int64_t>(elapsed_ms, 0); }
+  // Judges what has been added since the last call, which should be some seconds ago.
+  void close_round(int64_t now_unix_ms);
+
+  // False while the feed is away there, or if it has never had one.
+  bool is_fed(Square square) const;
+  bool is_fed(Coordinate place) const { return is_fed(Square::at(place)); }
+  Memory memory() const;
+
+ private:
+  // The fixes in one square.
+  struct Source {
+    bool repeats_a_loner(const Fix& fix);
+
+    struct Anchor {
+      std::optional<DriverHash> driver;
+      Coordinate place;
+    };
+    // The last two drivers that counted, and where.
+    std::array<Anchor, 2> anchors;
+    // The rest is of this round. `lateness_ms` is an even sample.
+    uint32_t fixes = 0;
+    uint32_t timely = 0;
+    int64_t received_unix_ms = 0;
+    std::array<int32_t, 15> lateness_ms{};
+  };
+
+  // What one place has heard in a round.
+  struct Heard {
+    int64_t own_unix_ms();
+
+    float fixes = 0;
+    float timely = 0;
+    int64_t received_unix_ms = 0;
+    // Each square's median lateness, and its weight.
+    std::vector<std::pair<int32_t, float>> lateness_ms;
+  };
+
+  struct Place {
+    UsualVolume usual;
+    // Since its time last moved, fading: the fixes that it has heard, and the seconds that it has waited.
+    float fixes = 0;
+    float waited_s = 0;
+    // Both on `clock_ms_`: the fixes' time, and when that last moved.
+    std::optional<int64_t> time_ms;
+    std::optional<int64_t> fed_ms;
+    bool undated = false;
+  };
+
+  std::map<Square, Heard> spread_sources();
+  bool has_roads(Square square);
+  void judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms);
+
+  map::Map map_;
+  std::unordered_map<uint32_t, Source> sources_;
+  std::map<Square, Place> places_;
+  std::map<Square, bool> has_roads_;
+  // Only ever runs forward.
+  int64_t clock_ms_ = 0;
+  int64_t round_began_ms_ = 0;
+  std::optional<int64_t> newest_ms_;
+  int64_t newest_unix_ms_ = 0;
+  bool awaits_fixes_ = false;
+  bool newest_is_undated_ = false;
+};
+
+}  // namespace kestrel::traffic

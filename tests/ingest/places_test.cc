@@ -1,0 +1,219 @@
+// From fixes, through a region's seals, to the age of a point.
+#include <gmock/gmock.h>
+
+#include "ingest/loss_watch.h"
+#include "ingest/owner/tracker.h"
+#include "support/town.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int64_t kStartMs = 1'800'000'000'000;
+constexpr double kUnknown = 1e9;
+
+// One region. A column is 1 km: the city is at A, its quiet street at B, and other towns at C and D.
+class PlacesTest : public testing::Test {
+ protected:
+  struct Fleet {
+    int cars = 0;
+    bool is_parked = false;
+    int late_s = 0;
+  };
+
+  // Every car sends a fix each fourth second, and a seal is made each fifth.
+  void run_for(Duration duration) {
+    for (const int64_t end = second_ + to_ms(duration) / 1000; second_ < end;) {
+      ++second_;
+      std::string part;
+      for (const auto& [mark, fleet] : fleets_) {
+        for (int64_t car = second_ % 4; car < fleet.cars; car += 4) {
+          const double east_m = fleet.is_parked ? 0 : static_cast<double>((second_ * 10 + car * 37) % 900);
+          const traffic::Fix fix{static_cast<uint64_t>(mark * 100'000 + car), now_ms() - fleet.late_s * 1000,
+                                 Plane{town_.place(mark)}.to_coordinate({east_m, 0})};
+          traffic::pack_fix(fix, now_ms(), part);
+        }
+      }
+      take(part);
+      if (second_ % 5 == 0) seal_ = tracker_->draft(now_ms()).seal;
+    }
+  }
+
+  void take(const std::string& part) {
+    const store::Receipt receipt{store::MemberId{1}, {1, static_cast<uint64_t>(second_)}};
+    store::RegionRead read;
+    if (!part.empty()) read.items = {{receipt, part}};
+    read.coverage.extend(receipt);
+    read.horizon = {read.coverage, Instant{}};
+    tracker_->take({&read, 1}, now_ms());
+  }
+
+  void take_over(bool undated = false) { tracker_.emplace(town_.map(), RegionId{0}, 1, seal_, undated); }
+  int64_t now_ms() const { return kStartMs + second_ * 1000 + calendar_step_ms_; }
+
+  snapshot::PlaceIndex index(const std::vector<snapshot::pb::Seal>& seals) const {
+    snapshot::pb::Manifest manifest;
+    std::vector<std::optional<Instant>> fixes_as_of;
+    for (const snapshot::pb::Seal& seal : seals) {
+      *manifest.add_seals() = seal;
+      fixes_as_of.emplace_back(Instant{} - 1ms * (now_ms() - seal.fixes_unix_ms()));
+    }
+    return {manifest, fixes_as_of};
+  }
+  double age_s(char mark, std::vector<snapshot::pb::Seal> others = {}) const {
+    others.push_back(seal_);
+    const auto oldest = index(others).oldest_of(std::array{town_.place(mark)});
+    return oldest.unknown ? kUnknown : to_seconds(Instant{} - oldest.as_of);
+  }
+  std::string famine() const { return index({seal_}).famine().describe(); }
+
+  const test::Town town_{"A----B---------------------C---------------------D-E", {.column_m = 1000}};
+  std::optional<Tracker> tracker_{std::in_place, town_.map(), RegionId{0}, 1, snapshot::pb::Seal{}};
+  std::map<char, Fleet> fleets_{{'A', {400}}};
+  snapshot::pb::Seal seal_;
+  int64_t second_ = 0;
+  int64_t calendar_step_ms_ = 0;
+};
+
+TEST_F(PlacesTest, AQuietStreetInALiveTownIsFreshAndATownWithNoProbesIsNot) {
+  run_for(12min);
+  EXPECT_LT(age_s('A'), 2);
+  EXPECT_LT(age_s('B'), 2);
+  EXPECT_EQ(age_s('C'), kUnknown);
+  EXPECT_EQ(famine(), "");
+}
+
+TEST_F(PlacesTest, OneParkedPhoneKeepsNoPlaceFresh) {
+  fleets_['C'] = {.cars = 1, .is_parked = true};
+  run_for(3min);
+  fleets_['A'] = {.cars = 1, .is_parked = true};
+  run_for(11min);
+  for (const char mark : {'A', 'B'}) EXPECT_NEAR(age_s(mark), 660, 6) << mark;
+  EXPECT_GT(age_s('C'), 800);
+}
+
+TEST_F(PlacesTest, AFeedThatFallsToAHundredthIsOldUntilItIsBackWhoeverOwnsIt) {
+  fleets_['C'] = {20};
+  run_for(75s);
+  fleets_['A'] = {4};
+  run_for(85s);
+  EXPECT_THAT(famine(), HasSubstr("stopped, collapsed or is late"));
+  for (int owners = 0; owners < 6; ++owners, run_for(5min)) take_over();
+  EXPECT_NEAR(age_s('A'), 85 + 1800, 6);
+  EXPECT_NEAR(age_s('B'), 85 + 1800, 6);
+  EXPECT_LT(age_s('C'), 2);
+  fleets_['A'] = {400};
+  run_for(5s);
+  EXPECT_LT(age_s('A'), 2);
+  EXPECT_EQ(famine(), "");
+}
+
+TEST_F(PlacesTest, NeitherTheNightNorTheEndOfABurstIsACollapse) {
+  run_for(5min);
+  fleets_['A'] = {20'000};
+  run_for(1min);
+  for (int cars = 400; cars > 4; cars = cars * 3 / 4) {
+    fleets_['A'] = {cars};
+    run_for(10min);
+    ASSERT_LT(age_s('A'), 15) << cars;
+  }
+}
+
+TEST_F(PlacesTest, ALastingFallBecomesUsualOnlyAfterHours) {
+  run_for(8min);
+  fleets_['A'] = {4};
+  run_for(3h);
+  EXPECT_GT(age_s('A'), 10'000);
+  run_for(7h);
+  EXPECT_LT(age_s('A'), 15);
+}
+
+TEST_F(PlacesTest, ATownWhoseFeedIsLateIsThatOld) {
+  fleets_['C'] = {.cars = 20, .late_s = 700};
+  fleets_['B'] = {.cars = 20, .late_s = 700};
+  run_for(1min);
+  EXPECT_NEAR(age_s('C'), 700, 2);
+  EXPECT_LT(age_s('A'), 2);
+}
+
+TEST_F(PlacesTest, ACarThatLeavesAVillageRaisesNoAlarm) {
+  fleets_['D'] = {1};
+  run_for(10min);
+  fleets_.erase('D');
+  run_for(3min);
+  EXPECT_GT(age_s('D'), 170);
+  EXPECT_EQ(famine(), "");
+}
+
+TEST_F(PlacesTest, ACalendarThatIsSetBackMakesNoPlaceYounger) {
+  fleets_['C'] = {20};
+  run_for(1min);
+  fleets_.erase('C');
+  run_for(11min);
+  calendar_step_ms_ = -3'600'000;
+  run_for(10s);
+  EXPECT_GT(age_s('C'), 660);
+  EXPECT_LT(age_s('A'), 2);
+}
+
+TEST_F(PlacesTest, AfterARestartOnlyThePlacesWithNewProbesAreDated) {
+  fleets_['C'] = {20};
+  run_for(1min);
+  take_over(true);
+  run_for(1s);
+  fleets_.erase('C');
+  run_for(4s);
+  EXPECT_LT(age_s('A'), 2);
+  EXPECT_EQ(age_s('C'), kUnknown);
+  take_over();
+  run_for(90s);
+  EXPECT_EQ(age_s('C'), kUnknown);
+  EXPECT_NE(famine(), "");
+}
+
+TEST_F(PlacesTest, ASealWithoutPlacesOpensAndIsDatedByNewProbes) {
+  run_for(1min);
+  seal_.clear_places();
+  EXPECT_EQ(age_s('A'), kUnknown);
+  take_over();
+  run_for(5s);
+  EXPECT_LT(age_s('A'), 2);
+}
+
+TEST_F(PlacesTest, OnABorderTheRegionThatUsuallyHearsThePlaceDecides) {
+  run_for(1min);
+  const snapshot::pb::Seal busy = seal_;
+  seal_ = {};
+  take_over();
+  fleets_['A'] = {4};
+  run_for(11min);
+  EXPECT_LT(age_s('A'), 5);
+  EXPECT_GT(age_s('A', {busy}), 650);
+}
+
+TEST_F(PlacesTest, ASwitchOfMapsKeepsAStarvedPlaceOld) {
+  fleets_['C'] = {20};
+  run_for(3min);
+  fleets_['A'] = {4};
+  run_for(2min);
+  snapshot::pb::Seal start = seal_;
+  start.clear_places();
+  snapshot::inherit_places(std::array{&std::as_const(seal_)}, start);
+  seal_ = start;
+  take_over();
+  run_for(9min);
+  EXPECT_NEAR(age_s('A'), 660, 6);
+  EXPECT_LT(age_s('C'), 2);
+}
+
+TEST(LossWatch, SpeaksWhileMostProbesAreLost) {
+  LossWatch watch;
+  EXPECT_EQ(watch.look(1000, 0, Instant{}), std::nullopt);
+  EXPECT_EQ(watch.look(1010, 90, Instant{30s}), 90);
+  EXPECT_EQ(watch.look(1500, 90, Instant{40s}), 90);
+  EXPECT_EQ(watch.look(2000, 100, Instant{60s}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
