@@ -1,0 +1,73 @@
+"""Three towns share one region, and each answer is as old as the feed where its points lie."""
+
+import json
+import threading
+import time
+import unittest
+
+from harness import ClusterTest, get, run, succeed, wait_for
+
+
+class OneRegion(ClusterTest):
+    node_flags = ("--degraded-after", 30)
+    region_segments = 1_000_000
+
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cut = cls.folder / "cut.map"
+        succeed("map", "build", cls.osm, "--out", cut, "--region-segments", 8000)
+        regions = json.loads(succeed("map", "info", cut, "--json"))["regions"]
+        middles = sorted(({"lon": one["lon"], "lat": one["lat"]} for one in regions), key=lambda one: one["lat"])
+        cls.town, cls.city = middles[0], middles[-1]
+
+    def send(self, stopped):
+        second = 0
+        while not stopped.wait(1):
+            second += 1
+            probes = [{"driver": "parked", **self.town}] if self.has_parked_phone else []
+            for car in range(second % 4, self.cars, 4):
+                east = (second * 10 + car * 37) % 900 / 100_000
+                probes.append({"driver": f"car {car}", "lon": self.city["lon"] + east, "lat": self.city["lat"]})
+            if probes:
+                now = int(time.time() * 1000)
+                self.call("PushProbes", {"probes": [{**probe, "unixMs": now} for probe in probes]})
+
+    def reason(self, *sources, target):
+        reply = self.call("Matrix", {"sources": sources, "targets": [target]})
+        return reply["snapshot"].get("degradedReason", "")
+
+    def problems(self):
+        return [line for line in run("status", "--url", self.url).stdout.splitlines() if line.startswith("PROBLEM")]
+
+    def test_a_town_without_probes_and_a_collapsed_feed_are_old(self):
+        self.cars, self.has_parked_phone = 400, False
+        stopped = threading.Event()
+        sender = threading.Thread(target=self.send, args=[stopped])
+        sender.start()
+        self.addCleanup(sender.join)
+        self.addCleanup(stopped.set)
+
+        wait_for("a fresh city", lambda: not self.reason(self.city, target=self.city))
+        with self.subTest("a point off the map does not count"):
+            self.assertEqual(self.reason(self.city, {"lon": 5, "lat": 5}, target=self.city), "")
+        with self.subTest("a town that never had a probe"):
+            self.assertIn("no recent probes", self.reason(self.town, target=self.town))
+            self.assertIn("no recent probes", self.reason(self.city, self.town, target=self.city))
+
+        time.sleep(40)
+        self.cars, self.has_parked_phone = 4, True
+        with self.subTest("a feed at 1%"):
+            wait_for("an old city", lambda: "collapsed" in self.reason(self.city, target=self.city))
+        with self.subTest("a PROBLEM line"):
+            wait_for("the line", lambda: any("probe feed has stopped" in line for line in self.problems()))
+            self.assertRegex(get(f"{self.url}/metrics")[1], r"\nkestrel_starved_places [1-9]")
+        with self.subTest("one parked phone"):
+            self.assertNotEqual(self.reason(self.town, target=self.town), "")
+
+        self.cars = 400
+        wait_for("a fresh city again", lambda: not self.reason(self.city, target=self.city))
+
+
+if __name__ == "__main__":
+    unittest.main()
