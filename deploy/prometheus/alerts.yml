@@ -76,6 +76,15 @@ groups:
         annotations:
           summary: "The probe feed has stopped, collapsed or is late in {{ $value }} places"
 
+      - alert: KestrelProbesLeftOut
+        expr: |
+          sum(rate(kestrel_probes_total{outcome="rejected"}[1m])) > 0.5 * sum(rate(kestrel_probes_total[1m])) + 0.5
+            or sum(rate(kestrel_probes_total{outcome="ignored"}[1m])) > 0.95 * sum(rate(kestrel_probes_total[1m]))
+        for: 20s
+        labels: {severity: page, promise: honest}
+        annotations:
+          summary: "Most probes are rejected, or nearly all are ignored as not of cars"
+
       - alert: KestrelProbesUnmatched
         expr: |
           sum by (region) (rate(kestrel_probes_unmatched_total[1m]))

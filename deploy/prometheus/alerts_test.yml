@@ -89,19 +89,23 @@ tests:
           - {labels: '{alertname="KestrelSnapshotOld"}', value: 1}
           - {labels: '{alertname="KestrelAnswersDegraded"}', value: 1}
 
-  - name: one town's feed stops, and another's positions are garbled
+  - name: one town's feed stops, another's positions are garbled, and most clocks go wrong
     interval: 10s
     input_series:
       - {series: 'kestrel_snapshot_age_seconds{instance="a"}', values: 5x60}
       - {series: 'kestrel_starved_places{instance="a"}', values: 0x38 12x21}
       - {series: 'kestrel_probes_matched_total{region="1"}', values: 0+1000x30 30100+100x29}
       - {series: 'kestrel_probes_unmatched_total{region="1"}', values: 0+10x30 1200+900x29}
+      - {series: 'kestrel_probes_total{outcome="accepted"}', values: 0+1000x30 30100+100x29}
+      - {series: 'kestrel_probes_total{outcome="ignored"}', values: 0+2000x30 60100+100x29}
+      - {series: 'kestrel_probes_total{outcome="rejected"}', values: 0+10x30 3100+2800x29}
     promql_expr_test:
       - {eval_time: 5m, expr: *firing}
       - eval_time: 6m50s
         expr: *firing
         exp_samples:
           - {labels: '{alertname="KestrelFeedAway"}', value: 1}
+          - {labels: '{alertname="KestrelProbesLeftOut"}', value: 1}
           - {labels: '{alertname="KestrelProbesUnmatched"}', value: 1}
 
   - name: one node lags, which is harmless, and then all go back

@@ -10,7 +10,9 @@ namespace kestrel::ingest {
 // Notices when most of a stream of probes is lost, from running totals that it is shown every few seconds.
 class LossWatch {
  public:
-  // The percentage lost in the last whole window, if that is most of them.
+  explicit LossWatch(uint64_t most_percent = 50) : most_percent_(most_percent) {}
+
+  // The percentage lost in the last whole window, if that is over the most.
   std::optional<uint64_t> look(uint64_t kept, uint64_t lost, Instant now) {
     if (!began_ || now - *began_ >= kWindow) {
       const uint64_t all = kept - kept_ + lost - lost_;
@@ -19,13 +21,14 @@ class LossWatch {
       lost_ = lost;
       began_ = now;
     }
-    return percent_ > 50 ? std::optional{percent_} : std::nullopt;
+    return percent_ > most_percent_ ? std::optional{percent_} : std::nullopt;
   }
 
  private:
   static constexpr Duration kWindow = 30s;
   static constexpr uint64_t kLeastProbes = 30;
 
+  uint64_t most_percent_;
   std::optional<Instant> began_;
   uint64_t kept_ = 0;
   uint64_t lost_ = 0;

@@ -50,6 +50,13 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
     if (const std::optional<Instant> as_of = snapshot->as_of())
       report.set_snapshot_age_ms(to_ms(scope_.now() - *as_of));
   }
+  const ProbeCounts probes = probe_counts();
+  if (const auto percent = rejected_.look(probes.accepted + probes.ignored, probes.rejected, scope_.now())) {
+    report.add_feed_problems(fmt::format("{}% of probes are rejected; the replies to PushProbes say why", *percent));
+  }
+  if (const auto percent = ignored_.look(probes.accepted, probes.ignored, scope_.now())) {
+    report.add_feed_problems(fmt::format("{}% of probes are ignored, as their vehicle is no car", *percent));
+  }
   const auto status = replica_.status();
   for (const store::Backlog& backlog : status->backlog)
     report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);

@@ -6,6 +6,7 @@
 #include "ingest/map_desk.h"
 #include "ingest/overrides/override_desk.h"
 #include "ingest/overrides/override_fitter.h"
+#include "ingest/loss_watch.h"
 #include "ingest/owner/owners.h"
 #include "snapshot/publisher.h"
 #include "snapshot/store_origin.h"
@@ -48,6 +49,9 @@ class Pipeline {
   Intake intake_;
   OverrideDesk overrides_;
   MapDesk map_orders_;
+  // Only the one thread that reports uses these. A fleet may well be mostly bicycles.
+  mutable LossWatch rejected_;
+  mutable LossWatch ignored_{95};
   net::Scope scope_;
 };
 

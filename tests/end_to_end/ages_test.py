@@ -68,6 +68,13 @@ class OneRegion(ClusterTest):
         self.cars = 400
         wait_for("a fresh city again", lambda: not self.reason(self.city, target=self.city))
 
+    def test_probes_that_count_for_nothing_are_a_problem(self):
+        def problem_after_a_batch():
+            self.call("PushProbes", {"probes": [{"driver": "a", "unixMs": 1, **self.city}] * 500})
+            return any("probes are rejected" in line for line in self.problems())
+
+        wait_for("the line", problem_after_a_batch)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -97,6 +97,7 @@ class ClusterTest(unittest.TestCase):
 
     node_flags = ()
     traffic_nodes = 1
+    region_segments = 8000
 
     @classmethod
     def setUpClass(cls):
@@ -104,7 +105,7 @@ class ClusterTest(unittest.TestCase):
         cls.osm = cls.folder / "small.osm.pbf"
         cls.map = cls.folder / "small.map"
         succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 5, "--out", cls.osm)
-        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", 8000)
+        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", cls.region_segments)
         regions = json.loads(succeed("map", "info", cls.map, "--json"))["regions"]
         cls.middles = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
 

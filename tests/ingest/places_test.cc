@@ -159,7 +159,7 @@ TEST_F(PlacesTest, ACalendarThatIsSetBackMakesNoPlaceYounger) {
 
 TEST_F(PlacesTest, AfterARestartOnlyThePlacesWithNewProbesAreDated) {
   fleets_['C'] = {20};
-  run_for(1min);
+  run_for(6min);
   take_over(true);
   run_for(1s);
   fleets_.erase('C');
