@@ -68,7 +68,7 @@ void Places::add(std::span<const Fix> fixes, int64_t received_unix_ms) {
     const uint64_t slot = seen < source.lateness_ms.size() ? seen : (mix64(seen + fix.driver) >> 32) * (seen + 1) >> 32;
     if (slot < source.lateness_ms.size()) source.lateness_ms[slot] = static_cast<int32_t>(lateness_ms);
     source.timely += lateness_ms <= kTimelyMs;
-    source.received_unix_ms = seen == 0 ? received_unix_ms : std::max(source.received_unix_ms, received_unix_ms);
+    source.latest.add({received_unix_ms, received_unix_ms - lateness_ms});
   }
 }
 
@@ -102,11 +102,12 @@ std::map<Square, Places::Heard> Places::spread_sources() {
         Heard& heard = all[square.moved(row, column)];
         heard.fixes += weight * static_cast<float>(source.fixes);
         heard.timely += weight * static_cast<float>(source.timely);
-        heard.received_unix_ms = std::max(heard.received_unix_ms, source.received_unix_ms);
+        heard.latest.add(source.latest);
         heard.lateness_ms.emplace_back(sample[sample.size() / 2], weight * static_cast<float>(source.fixes));
       }
     }
     source.fixes = source.timely = 0;
+    source.latest = {};
   }
   return all;
 }
@@ -128,7 +129,7 @@ int64_t Places::Heard::own_unix_ms() {
   std::ranges::sort(lateness_ms);
   auto median = lateness_ms.begin();
   for (float below = median->second; below < fixes / 2; below += median->second) ++median;
-  return received_unix_ms - median->first;
+  return std::min(latest.received_unix_ms - median->first, latest.own_unix_ms);
 }
 
 void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms) {

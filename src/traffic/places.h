@@ -1,6 +1,7 @@
 // When each place last had a living feed. It does no I/O and reads no clock.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -48,6 +49,17 @@ class Places {
   Memory memory() const;
 
  private:
+  // Of some fixes: when the last was received, and the latest time at which one was taken.
+  struct Latest {
+    void add(Latest other) {
+      received_unix_ms = std::max(received_unix_ms, other.received_unix_ms);
+      own_unix_ms = std::max(own_unix_ms, other.own_unix_ms);
+    }
+
+    int64_t received_unix_ms = 0;
+    int64_t own_unix_ms = 0;
+  };
+
   // The fixes in one square.
   struct Source {
     bool repeats_a_loner(const Fix& fix);
@@ -61,7 +73,7 @@ class Places {
     // The rest is of this round. `lateness_ms` is an even sample.
     uint32_t fixes = 0;
     uint32_t timely = 0;
-    int64_t received_unix_ms = 0;
+    Latest latest;
     std::array<int32_t, 15> lateness_ms{};
   };
 
@@ -71,7 +83,7 @@ class Places {
 
     float fixes = 0;
     float timely = 0;
-    int64_t received_unix_ms = 0;
+    Latest latest;
     // Each square's median lateness, and its weight.
     std::vector<std::pair<int32_t, float>> lateness_ms;
   };

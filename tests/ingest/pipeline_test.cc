@@ -287,6 +287,10 @@ TEST_P(PipelineTest, ClocksThatStoodStillWhileAllWasDownHideNoSilence) {
 TEST_P(PipelineTest, ALateFeedIsDegraded) {
   cluster_.drivers.lateness = 11min;
   run_for(1min);
+  EXPECT_GE(cluster_.query->now() - cluster_.newest()->as_of().value(), 59s);
+  run_for(9min + 2s);
+  EXPECT_THAT(cluster_.degraded_reason(), HasSubstr("silent or late"));
+  run_for(2min);
   EXPECT_THAT(cluster_.degraded_reason(), HasSubstr("silent or late"));
 }
 
