@@ -3,10 +3,10 @@
 #include <functional>
 
 #include "ingest/intake/intake.h"
+#include "ingest/loss_watch.h"
 #include "ingest/map_desk.h"
 #include "ingest/overrides/override_desk.h"
 #include "ingest/overrides/override_fitter.h"
-#include "ingest/loss_watch.h"
 #include "ingest/owner/owners.h"
 #include "snapshot/publisher.h"
 #include "snapshot/store_origin.h"

@@ -31,7 +31,8 @@ void append_candidates(const pb::Seal& seal, std::optional<Instant> newest, std:
 
 // Leaves one for each square, ascending.
 void choose(std::vector<Candidate>& all) {
-  std::ranges::sort(all, {}, [](const Candidate& one) { return std::pair{one.place.square, -one.place.usual_per_minute}; });
+  std::ranges::sort(all, {},
+                    [](const Candidate& one) { return std::pair{one.place.square, -one.place.usual_per_minute}; });
   const auto recency = [](const Candidate& one) { return std::tuple{one.as_of, !one.place.undated, -one.silent_ms}; };
   auto out = all.begin();
   for (auto next = all.begin(); next != all.end();) {

@@ -90,7 +90,8 @@ class Owner {
   bool has_sealed_ = false;
   bool sealing_ = false;
 
-  // While every request has been undated: the fixes' time that it started from. Any other is from batches seen to arrive.
+  // While every request has been undated: the fixes' time that it started from. Any other is from batches seen to
+  // arrive.
   std::optional<int64_t> undated_fixes_unix_ms_;
   traffic::Counts counts_;
   LossWatch unmatched_;
