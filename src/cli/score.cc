@@ -14,6 +14,7 @@ struct Options {
   check::ScoreOptions score;
   unsigned warm_up_s = 60;
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  bool cases = false;
   bool json = false;
 };
 
@@ -23,17 +24,27 @@ int score(const Options& options) {
   settings.population = with_default_drivers(settings.population, map);
   settings.warm_up = std::chrono::seconds{options.warm_up_s};
   if (!options.cluster.urls.empty()) settings.cluster = options.cluster.for_client();
-  const check::pb::Score score = tbb::task_arena(options.threads).execute([&] { return check::score(map, settings); });
+  check::pb::Score score = tbb::task_arena(options.threads).execute([&] { return check::score(map, settings); });
+  if (!options.cases) score.clear_cases();
   fmt::print("{}", options.json ? net::to_json(score) + '\n' : check::to_text(score));
   return check::passed(score) ? kExitOk : kExitFailed;
 }
 
 void add_options(CLI::App& app, Options& options) {
   add_map_option(app, options.map);
-  options.cluster.add_to(app);
+  CLI::Option* url = options.cluster.add_to(app);
+  CLI::Option* recording =
+      app.add_option("--recording", options.score.recording, "Replay drives from bench/record_sumo")->excludes(url);
+  app.add_option("--probe-share", options.score.probe_share, "The share of a recording's cars that have phones")
+      ->check(between(0.001, 1))
+      ->needs(recording)
+      ->capture_default_str();
+  app.add_flag("--lose-nodes", options.score.lose_nodes, "Restart every region from its seal every 100 s")
+      ->excludes(url);
+  app.add_flag("--cases", options.cases, "List every jam, every jam that is left out, and every false jam");
   add_population_options(app, options.score.population);
   app.add_option("--seed", options.score.seed, "Decides the world, the jams and the calls")->capture_default_str();
-  app.add_option("--warm-up", options.warm_up_s, "Seconds of driving before the jams; 285 more follow")
+  app.add_option("--warm-up", options.warm_up_s, "Seconds of driving before the jams; 515 more follow")
       ->check(between(10, 7200))
       ->capture_default_str();
   app.add_option("--threads", options.threads, "The most to use")->check(between(1, 256))->capture_default_str();

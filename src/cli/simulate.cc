@@ -9,10 +9,15 @@ namespace kestrel::cli {
 namespace {
 
 constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard input:
-  jam [LON,LAT] [metres=600] [seconds=300] [share=0.15]   Slow the nearest main road, and time its way into answers
-  clear                                                   End every jam
+  jam [LON,LAT] [heading=DEGREES] [metres=600] [seconds=300] [share=0.15] [stand=20]
+      Jam the road there, and time its way into answers. Cars stand for `stand` seconds between short rolls, and keep
+      `share` of their speed in all. stand=0 is a steady creep, and share=0 a standstill
+  jams                                                    List the jams that are running
+  clear [jam=NUMBER]                                      End one jam, or all
   burst [LON,LAT] [probes=5000000] [seconds=2]            A stadium's crowd uploads all at once
 Exits with 1 if a batch failed or missed its snapshot, or if a jam never showed.)";
+
+constexpr double kNoHeading = -1;
 
 struct Options {
   std::filesystem::path map;
@@ -27,36 +32,72 @@ sim::Grammar grammar() {
   const sim::JamOptions jam;
   const sim::BurstOptions burst;
   return {{"jam",
-           {{"metres", jam.length_m, 50, 20'000},
+           {{"heading", kNoHeading, kNoHeading, 360},
+            {"metres", jam.length_m, 50, 20'000},
             {"seconds", to_seconds(jam.lasts), 1, 1e6},
-            {"share", jam.speed_share, 0.01, 0.9}}},
-          {"clear", {}},
+            {"share", jam.speed_share, 0, 0.9},
+            {"stand", jam.stand_s, 0, 300}}},
+          {"jams", {}},
+          {"clear", {{"jam", 0, 1, 1e9}}},
           {"burst",
            {{"probes", static_cast<double>(burst.probes), 1, 500e6}, {"seconds", to_seconds(burst.within), 0.1, 60}}}};
 }
 
 using Obey = std::function<Result<web::pb::OrderResponse>(const sim::Order&)>;
 
-web::pb::OrderResponse outline_of(const sim::Stretch& stretch, const map::Map& map) {
-  std::vector<Coordinate> line;
-  map::append_path_points(map, stretch.segments, 0, map::Position::kEnd, line);
+web::pb::OrderResponse list_jams(const sim::World& world) {
+  const int64_t now_ms = unix_now_ms();
   web::pb::OrderResponse response;
-  for (const Coordinate point : line) *response.add_line() = web::to_place(point);
+  for (const auto& [number, jam] : world.running_jams(now_ms)) {
+    web::pb::RunningJam& listed = *response.add_jams();
+    listed.set_number(number);
+    listed.set_age_s((now_ms - jam.from_ms) / 1000.0);
+    listed.set_left_s((jam.until_ms - now_ms) / 1000.0);
+    std::vector<Coordinate> line;
+    map::append_path_points(world.map(), jam.stretch.segments, 0, map::Position::kEnd, line);
+    for (const Coordinate point : line) *listed.add_line() = web::to_place(point);
+  }
   return response;
 }
 
-Result<web::pb::OrderResponse> carry_out(sim::World& world, sim::Simulation& simulation, const sim::Order& order) {
-  if (order.verb == "clear") {
-    world.end_jams(unix_now_ms());
-    return {};
+Result<> clear(sim::World& world, double wanted) {
+  const int64_t now_ms = unix_now_ms();
+  bool found = wanted == 0;
+  for (const auto& [number, jam] : world.running_jams(now_ms)) {
+    if (wanted != 0 && wanted != static_cast<double>(number)) continue;
+    world.end_jam(number, now_ms);
+    found = true;
   }
+  if (!found) return error(Code::kNotFound, "jam {} is not running", wanted);
+  return {};
+}
+
+Result<web::pb::OrderResponse> carry_out(sim::World& world, sim::Simulation& simulation, const sim::Order& order) {
+  const auto listing = [&] { return list_jams(world); };
+  if (order.verb == "jams") return listing();
+  if (order.verb == "clear") return clear(world, order.number("jam")).map(listing);
   const Duration lasts = from_seconds(order.number("seconds"));
   if (order.verb == "burst") {
-    const sim::BurstOptions burst{order.place, static_cast<uint64_t>(order.number("probes")), lasts};
-    return simulation.burst(burst).map([] { return web::pb::OrderResponse{}; });
+    return simulation.burst({order.place, static_cast<uint64_t>(order.number("probes")), lasts}).map(listing);
   }
-  const sim::JamOptions jam{order.place, order.number("metres"), lasts, order.number("share")};
-  return simulation.jam(jam).map([&](const sim::Jam& made) { return outline_of(made.stretch, world.map()); });
+  sim::JamOptions jam{order.place, {}, order.number("metres"), lasts, order.number("share"), order.number("stand")};
+  if (order.number("heading") >= 0) jam.heading = order.number("heading");
+  return simulation.jam(jam).map([&](size_t number) {
+    web::pb::OrderResponse response = listing();
+    for (const web::pb::RunningJam& listed : response.jams()) {
+      if (listed.number() == number) *response.mutable_line() = listed.line();
+    }
+    return response;
+  });
+}
+
+void print_jams(const sim::Order& order, const web::pb::OrderResponse& response) {
+  if (order.verb != "jams") return;
+  if (response.jams().empty()) spdlog::info("no jam is running");
+  for (const web::pb::RunningJam& jam : response.jams()) {
+    spdlog::info("jam {} from {:.5f},{:.5f} on has {:.0f} s left", jam.number(), jam.line(0).lon(), jam.line(0).lat(),
+                 jam.left_s());
+  }
 }
 
 // Takes the live map's orders, which nodes pass on. It listens on loopback only, where no other site's page can call.
@@ -94,8 +135,8 @@ int simulate(const Options& options) {
   const Obey obey = std::bind_front(carry_out, std::ref(world), std::ref(simulation));
   std::optional<OrderServer> orders;
   if (!options.listen.empty()) orders.emplace(options.listen, obey);
-  const Duration ran =
-      session.run(simulation.meter(), [&](const auto& order) { return obey(order).map([](const auto&) {}); });
+  const Duration ran = session.run(
+      simulation.meter(), [&](const auto& order) { return obey(order).map(std::bind_front(print_jams, order)); });
   orders.reset();
   simulation.finish([&] { return session.interrupted(); });
   sim::pb::Report summary = simulation.meter().summary(ran);

@@ -1,13 +1,18 @@
 // The scorer must give an oracle full marks, and see through answers that are blind or fooled.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "sim/city.h"
-#include "tools/check/score/controls.h"
-#include "tools/check/score/jams.h"
 #include "tools/check/score/local_engine.h"
 #include "tools/check/score/matching.h"
+#include "tools/check/score/planted_sites.h"
+#include "tools/check/score/score.h"
+#include "tools/check/score/site_score.h"
 #include "tools/check/score/travel_times.h"
 #include "tools/sim/demand.h"
+#include "tools/sim/recording.h"
 
 namespace kestrel::check {
 namespace {
@@ -26,15 +31,18 @@ class ScoreTest : public testing::Test {
   }
 
   void run_jams(const Belief& belief) {
-    JamScore jams{world_, kNoon + 10'000, {}};
+    const std::vector<sim::Stretch> ranks = sim::queue_sites(world_, 6000);
+    SiteScore sites{map_, plant_sites(world_, kNoon + 10'000, ranks, {}), kNoon};
     sim::Fleet fleet{world_, {.drivers = 6000}, kNoon};
-    for (int64_t ms = kNoon; ms <= kNoon + 10'000 + JamScore::kWholeTrialMs; ms += 1000) {
+    for (int64_t ms = kNoon; ms <= kNoon + 10'000 + kJamTrialMs; ms += 5000) {
       std::vector<sim::Upload> uploads;
-      if (ms < kNoon + 60'000) fleet.advance(ms, uploads);
-      jams.observe(uploads, ms);
-      reply(jams.inquiries(), ms, belief);
+      fleet.advance(ms, uploads);
+      sites.observe(uploads);
+      std::vector<int64_t> times;
+      for (const sim::Stretch& stretch : sites.stretches()) times.push_back(time_along(map_, belief(ms), stretch));
+      sites.reply(times, ms);
     }
-    jams.add_to(score_, solver_);
+    sites.add_to(score_, true_traffic(world_));
   }
 
   void run_matching(const std::function<std::optional<map::Position>(map::Position)>& match) {
@@ -70,21 +78,32 @@ class ScoreTest : public testing::Test {
   pb::Score score_;
 };
 
-TEST_F(ScoreTest, AnOracleShowsJamsAtOnce) {
+TEST_F(ScoreTest, AnOracleMeetsTheJamTargets) {
   run_jams(lagging(0));
-  EXPECT_EQ(value("within 15 s"), 100);
-  EXPECT_EQ(value("gone within 120 s"), 100);
+  EXPECT_EQ(value("within 30 s"), 100);
+  EXPECT_EQ(value("shown within 120 s"), 100);
+  EXPECT_EQ(value("with half of its delay"), 100);
+  EXPECT_EQ(value("flickered"), 0);
+  EXPECT_EQ(value("gone within 60 s"), 100);
+  EXPECT_EQ(value("False jams where"), 0);
+  EXPECT_EQ(value("False jams on other"), 0);
 }
 
 TEST_F(ScoreTest, AnEngineThatLagsShowsJamsLate) {
-  run_jams(lagging(80'000));
-  EXPECT_EQ(value("within 30 s"), 0);
-  EXPECT_EQ(value("shown within 120 s"), 100);
+  run_jams(lagging(100'000));
+  EXPECT_LT(value("within 30 s"), 30);
+  EXPECT_GT(value("shown within 120 s"), 80);
 }
 
 TEST_F(ScoreTest, AnEngineThatNeverForgetsDoesNotRecover) {
-  run_jams([&](int64_t unix_ms) { return true_weights(world_, std::min(unix_ms, kNoon + 100'000)); });
-  EXPECT_EQ(value("gone within 120 s"), 0);
+  run_jams([&](int64_t unix_ms) { return true_weights(world_, std::min(unix_ms, kNoon + 300'000)); });
+  EXPECT_EQ(value("gone within 60 s"), 0);
+}
+
+TEST_F(ScoreTest, AnEngineThatDropsJamsForAWhileFlickers) {
+  run_jams([&](int64_t unix_ms) { return true_weights(world_, unix_ms / 10'000 % 3 == 0 ? kNoon : unix_ms); });
+  EXPECT_GT(value("flickered"), 80);
+  EXPECT_NEAR(value("with half of its delay"), 67, 10);
 }
 
 TEST_F(ScoreTest, ABlindEngineShowsNoJams) {
@@ -92,17 +111,62 @@ TEST_F(ScoreTest, ABlindEngineShowsNoJams) {
   EXPECT_EQ(value("shown within 120 s"), 0);
 }
 
-TEST_F(ScoreTest, BelievingAQueueIsAFalseJam) {
-  const std::vector<sim::Stretch> queues = sim::queue_sites(world_, 30'000);
-  ControlScore controls{world_, {}, queues};
+TEST_F(ScoreTest, BelievingARankIsAFalseJam) {
   sim::World believed{city(), 1};
-  for (const sim::Stretch& queue : queues) believed.add_jam({queue, kNoon + 1, kNoon + 2, 0.05});
-  for (const int64_t ms : {kNoon, kNoon + 1}) {
-    reply(controls.inquiries(), ms, [&](int64_t unix_ms) { return true_weights(believed, unix_ms); });
+  for (const sim::Stretch& rank : sim::queue_sites(world_, 6000)) believed.add_jam({rank, 0, 2 * kNoon, 0.05});
+  run_jams([&](int64_t unix_ms) { return true_weights(believed, unix_ms); });
+  EXPECT_EQ(value("at ranks"), 100);
+  EXPECT_EQ(value("at lights"), 0);
+}
+
+class RecordingTest : public ScoreTest {
+ protected:
+  ~RecordingTest() override { std::filesystem::remove(options_.recording); }
+
+  // For ten minutes a car enters the stretch every 10 s, and drives it at `speed_mps`.
+  void record(const sim::Stretch& stretch, double speed_mps) {
+    std::ofstream file{options_.recording, std::ios::binary};
+    file << "kestrel drives 1";
+    for (uint16_t car = 0; car < 60; ++car) {
+      for (uint16_t second = 10 * car; second <= 600; second += 2) {
+        double left_cm = 100 * speed_mps * (second - 10 * car);
+        auto id = stretch.segments.begin();
+        while (id != stretch.segments.end() && left_cm >= map_.segment(*id).length_cm)
+          left_cm -= map_.segment(*id++).length_cm;
+        if (id == stretch.segments.end()) break;
+        const auto offset = static_cast<uint16_t>(left_cm / map_.segment(*id).length_cm * map::Position::kEnd);
+        const map::Pose pose = map::pose_at(map_, {*id, offset});
+        const sim::Recording::Row row{
+            0, pose.place, car, second, static_cast<uint16_t>(pose.heading), static_cast<uint16_t>(100 * speed_mps)};
+        file.write(reinterpret_cast<const char*>(&row), sizeof row);
+      }
+    }
   }
-  controls.add_to(score_, solver_);
-  EXPECT_EQ(value("by queues"), 50);
-  EXPECT_LT(value("at red lights"), 5);
+
+  Random random_{1};
+  sim::Stretch road_ = sim::main_road_near(city(), city().metros().front().centre, 300, random_).value();
+  ScoreOptions options_{.recording = fmt::format("{}drives-{}", testing::TempDir(), getpid()), .probe_share = 0.5};
+};
+
+TEST_F(RecordingTest, FindsTheJamThatCarsCrawlThrough) {
+  record(road_, 1.5);
+  score_ = score(map_, options_);
+  EXPECT_EQ(value("shown within 120 s"), 100);
+  EXPECT_EQ(value("off the map"), 0);
+}
+
+TEST_F(RecordingTest, FindsNoJamWhereCarsDriveOn) {
+  record(road_, 8);
+  score_ = score(map_, options_);
+  EXPECT_THAT(score_.cases(), testing::IsEmpty());
+}
+
+TEST_F(RecordingTest, RefusesOtherFiles) {
+  EXPECT_THROW(score(map_, options_), Failure);
+  std::ofstream{options_.recording} << "kestrel drives 1 and a bit";
+  EXPECT_THROW(score(map_, options_), Failure);
+  std::ofstream{options_.recording} << "kestrel drives 1";
+  EXPECT_THROW(score(map_, options_), Failure);
 }
 
 TEST_F(ScoreTest, AnOracleHasNoErrorWhereFreeFlowHasMuch) {

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "map/geometry.h"
 #include "sim/city.h"
 
 namespace kestrel::sim {
@@ -44,16 +45,53 @@ TEST(World, AJamSlowsOneDirectionWhileItLasts) {
   Random random{1};
   const Stretch stretch = main_road_near(city(), city().metros().front().centre, 500, random).value();
   EXPECT_GE(stretch.length_m, 500);
-  world.add_jam({stretch, kNoon, kNoon + 1000, 0.2});
+  const size_t number = world.add_jam({stretch, kNoon, kNoon + 1000, 0.2});
   for (const SegmentId id : city().map().segments()) {
     const double share = std::ranges::count(stretch.segments, id) > 0 ? 0.2 : 1;
-    ASSERT_DOUBLE_EQ(world.speed_mps(id, kNoon), share * world.usual_speed_mps(id, kNoon));
+    ASSERT_NEAR(world.speed_mps(id, kNoon), share * world.usual_speed_mps(id, kNoon), 1e-9);
     ASSERT_EQ(world.speed_mps(id, kNoon - 1), world.usual_speed_mps(id, kNoon - 1));
     ASSERT_EQ(world.speed_mps(id, kNoon + 1000), world.usual_speed_mps(id, kNoon + 1000));
   }
-  world.end_jams(kNoon + 10);
+  EXPECT_TRUE(world.running_jams(kNoon + 10).contains(number));
+  world.end_jam(number, kNoon + 10);
+  EXPECT_TRUE(world.running_jams(kNoon + 10).empty());
   for (const SegmentId id : stretch.segments)
     EXPECT_EQ(world.speed_mps(id, kNoon + 10), world.usual_speed_mps(id, kNoon + 10));
+}
+
+TEST(Jam, ByDefaultCarsStopAndGoAndKeepTheirShareInAll) {
+  const Jam jam{{.length_m = 1000}, 0, 10'000'000};
+  constexpr double kUsualMps = 8;
+  int64_t ms = 0;
+  int64_t stood_ms = 0;
+  for (double to_head_m = 1000; to_head_m > 0; ms += 100) {
+    const double share = jam.share_at(to_head_m, ms);
+    to_head_m -= 0.1 * kUsualMps * share;
+    stood_ms += share == 0 ? 100 : 0;
+  }
+  EXPECT_NEAR(1e6 / ms / kUsualMps, jam.speed_share, 0.01);
+  EXPECT_GT(stood_ms, 0.7 * ms);
+}
+
+TEST(Jam, AQueueGrowsBackFromItsHead) {
+  const Jam jam{.stretch{.length_m = 400}, .until_ms = 200'000, .speed_share = 0, .grows_for_ms = 100'000};
+  EXPECT_EQ(jam.share_at(190, 0), 0);
+  EXPECT_EQ(jam.share_at(290, 0), 1);
+  EXPECT_EQ(jam.share_at(290, 50'000), 0);
+  EXPECT_EQ(jam.share_at(290, 200'000), 1);
+}
+
+TEST(Stretch, LiesOnTheRoadAndDirectionThatArePointedAt) {
+  const map::Map& map = city().map();
+  Random random{1};
+  for (int click = 0; click < 200; ++click) {
+    const map::Position position{city().anywhere(random).segment, map::Position::kEnd / 2};
+    const map::Pose pose = map::pose_at(map, position);
+    const Stretch stretch = stretch_around(map, pose.place, pose.heading, 600).value();
+    ASSERT_EQ(std::ranges::count(stretch.segments, position.segment), 1);
+    EXPECT_GE(stretch.length_m, 300);
+  }
+  EXPECT_FALSE(stretch_around(map, Coordinate::from_degrees(100, -40), {}, 600));
 }
 
 TEST(World, AWeightHoldsTheMeanWaitAtTheLight) {

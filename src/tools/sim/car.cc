@@ -10,7 +10,8 @@ namespace {
 constexpr double kPaceSpread = 0.08;  // Between drivers.
 constexpr double kSpeedWobble = 0.2;  // From one moment to the next.
 constexpr double kLongestRollS = 4;   // At one speed.
-constexpr double kYieldLineM = 2;     // Before a junction.
+constexpr double kLongestJamRollS = 0.5;
+constexpr double kYieldLineM = 2;  // Before a junction.
 constexpr double kLongestLightQueueM = 35;
 constexpr double kArrivedM = 150;
 constexpr double kMeanPatienceS = 480;  // After which a trip ends wherever the car is.
@@ -73,8 +74,9 @@ bool Car::drive(const World& world, int64_t unix_ms, double seconds, Random& ran
     const auto now_ms = [&] { return unix_ms + static_cast<int64_t>((seconds - left_s) * 1000); };
     speed_mps_ = cruising_speed_mps(world, now_ms(), random);
     const double mark_m = next_.valid() ? map.segment(segment_).length_cm / 100.0 : stop_line_m_;
-    const double to_mark_s = std::max(0.0, mark_m - along_m_) / speed_mps_;
-    const double rolled_s = std::min({to_mark_s, left_s, kLongestRollS});
+    const double to_mark_s = mark_m > along_m_ ? (mark_m - along_m_) / std::max(speed_mps_, 1e-6F) : 0;
+    const double rolled_s =
+        std::min({to_mark_s, left_s, world.may_be_jammed(segment_) ? kLongestJamRollS : kLongestRollS});
     along_m_ += rolled_s * speed_mps_;
     left_s -= rolled_s;
     if (rolled_s < to_mark_s) continue;
@@ -97,7 +99,7 @@ bool Car::drive(const World& world, int64_t unix_ms, double seconds, Random& ran
 double Car::cruising_speed_mps(const World& world, int64_t unix_ms, Random& random) const {
   if (habit_ == Habit::kFakingJam) return 1;
   if (habit_ == Habit::kFakingSpeed) return 1.6 * world.map().segment(segment_).free_flow.kmh() / 3.6;
-  return world.speed_mps(segment_, unix_ms) * pace_ * random.uniform(1 - kSpeedWobble, 1 + kSpeedWobble);
+  return world.speed_at(segment_, along_m_, unix_ms) * pace_ * random.uniform(1 - kSpeedWobble, 1 + kSpeedWobble);
 }
 
 const map::Turn* Car::choose_turn(const map::Map& map, Random& random) const {

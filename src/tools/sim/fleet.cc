@@ -23,12 +23,6 @@ constexpr double kQueueSlotM = 7;
 constexpr int64_t kQueueStepMs = 25'000;  // Each car moves up one slot, which takes the last kQueueMoveMs.
 constexpr int64_t kQueueMoveMs = 4'000;
 
-constexpr double kLostShare = 0.02;
-constexpr double kRepeatedShare = 0.01;
-constexpr double kLateShare = 0.03;       // By 1 to 20 s, so mostly out of order too.
-constexpr double kVeryLateShare = 0.002;  // By up to 3 minutes.
-constexpr int64_t kDelayStepMs = 100;
-
 // Cars in motion are found on long and on important roads.
 map::Position on_busy_road(const Places& places, Random& random) {
   constexpr std::array kUse{1.0, 1.0, 1.0, 0.8, 0.6, 0.3, 0.2, 0.1, 0.05, 0.0};
@@ -82,19 +76,6 @@ map::Position along(const map::Map& map, const Stretch& stretch, double metres) 
 }
 
 }  // namespace
-
-void write_probe(const Upload& upload, v1::Probe& probe) {
-  std::string& id = *probe.mutable_driver();
-  id.resize(16);
-  for (size_t digit = 0; digit < id.size(); ++digit) id[digit] = "0123456789abcdef"[upload.driver >> (4 * digit) & 15];
-  const Reading& reading = upload.reading;
-  probe.set_unix_ms(reading.unix_ms);
-  probe.set_lon(reading.place.lon());
-  probe.set_lat(reading.place.lat());
-  if (reading.heading) probe.set_heading(*reading.heading);
-  if (reading.speed_mps) probe.set_speed(*reading.speed_mps);
-  if (reading.accuracy_m) probe.set_accuracy(*reading.accuracy_m);
-}
 
 std::vector<Stretch> queue_sites(const World& world, uint64_t drivers) {
   const size_t wanted = drivers / kDriversPerQueue;
@@ -150,12 +131,9 @@ void Fleet::advance(int64_t until_ms, std::vector<Upload>& uploads) {
   for (; !drivers_.empty() && time_of(next_fix_) < until_ms; ++next_fix_) {
     const size_t member = next_fix_ % drivers_.size();
     prefetch_ahead_of(member);
-    transmit(take_fix(member, time_of(next_fix_)), uploads);
+    uplink_.transmit(take_fix(member, time_of(next_fix_)), random_, uploads);
   }
-  while (!delayed_.empty() && delayed_.begin()->first * kDelayStepMs < until_ms) {
-    const std::vector<Upload> due = std::move(delayed_.extract(delayed_.begin()).mapped());
-    uploads.insert(uploads.end(), due.begin(), due.end());
-  }
+  uplink_.deliver(until_ms, uploads);
 }
 
 // Neighbours in the fleet are far apart on the map, so every step from segment to road to points would miss the cache.
@@ -217,18 +195,6 @@ map::Position Fleet::place_in_queue(size_t member, int64_t unix_ms) {
   drivers_[member].id = mix64(world_.seed() + (number << 32) + steps / kQueueCars);
   const double moved = std::max<double>(0, unix_ms % kQueueStepMs - (kQueueStepMs - kQueueMoveMs)) / kQueueMoveMs;
   return along(world_.map(), queues_[number / kQueueCars], (steps % kQueueCars + moved) * kQueueSlotM);
-}
-
-void Fleet::transmit(const Upload& upload, std::vector<Upload>& uploads) {
-  const auto delay = [&](double most_ms) {
-    const auto arrives_ms = upload.truth.unix_ms + static_cast<int64_t>(random_.uniform(1000, most_ms));
-    delayed_[arrives_ms / kDelayStepMs].push_back(upload);
-  };
-  if (random_.chance(kLostShare)) return;
-  if (random_.chance(kRepeatedShare)) delay(10'000);
-  if (random_.chance(kLateShare)) return delay(20'000);
-  if (random_.chance(kVeryLateShare)) return delay(180'000);
-  uploads.push_back(upload);
 }
 
 }  // namespace kestrel::sim

@@ -2,35 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <vector>
 
 #include "base/huge_pages.h"
-#include "kestrel/v1/kestrel.pb.h"
-#include "tools/sim/car.h"
-#include "tools/sim/phone.h"
+#include "tools/sim/uplink.h"
 
 namespace kestrel::sim {
-
-// What really happened at a fix. Only a scorer may look.
-struct Truth {
-  int64_t unix_ms = 0;
-  map::Position position;
-  // The driver's place in the fleet, and how long its trail then was.
-  uint32_t member = 0;
-  uint32_t trail_size = 0;
-  Habit habit = Habit::kDriving;
-  bool downtown = false;
-};
-
-struct Upload {
-  uint64_t driver = 0;
-  Reading reading;
-  Truth truth;
-};
-
-void write_probe(const Upload& upload, v1::Probe& probe);
 
 constexpr float kCrowdRadiusM = 2000;
 
@@ -77,7 +55,6 @@ class Fleet {
   void prefetch_ahead_of(size_t member) const;
   Upload take_fix(size_t member, int64_t unix_ms);
   map::Position place_in_queue(size_t member, int64_t unix_ms);
-  void transmit(const Upload& upload, std::vector<Upload>& uploads);
 
   const World& world_;
   FleetOptions options_;
@@ -87,8 +64,7 @@ class Fleet {
   HugeVector<Driver> drivers_;
   std::vector<Trail> trails_;
   uint64_t next_fix_ = 0;
-  // By the tenth of a second in which they arrive.
-  std::map<int64_t, std::vector<Upload>> delayed_;
+  Uplink uplink_;
 };
 
 }  // namespace kestrel::sim

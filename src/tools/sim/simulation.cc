@@ -93,21 +93,21 @@ void Simulation::drive(const std::stop_token& stop, std::vector<Fleet> fleets) {
   }
 }
 
-Result<Jam> Simulation::jam(const JamOptions& options) {
+Result<size_t> Simulation::jam(const JamOptions& options) {
   const int64_t now_ms = unix_now_ms();
   const Metro& largest = world_.places().metros().front();
   const std::lock_guard lock{jam_mutex_};
   Random random{world_.seed(), jam_watches_.size()};
   const Coordinate place = options.near.value_or(scatter(largest.centre, 1.5 * largest.downtown_radius_m, random));
-  std::optional<Stretch> stretch = main_road_near(world_.places(), place, options.length_m, random);
-  if (!stretch) {
-    return error(Code::kNotFound, "no main road of {:.0f} m within 3 km of {:.5f},{:.5f}", options.length_m,
-                 place.lon(), place.lat());
-  }
-  Jam jam{std::move(*stretch), now_ms, now_ms + to_ms(options.lasts), options.speed_share};
-  world_.add_jam(jam);
+  std::optional<Stretch> stretch = options.near ? stretch_around(world_.map(), place, options.heading, options.length_m)
+                                                : main_road_near(world_.places(), place, options.length_m, random);
+  if (!stretch) return error(Code::kNotFound, "no road to jam near {:.5f},{:.5f}", place.lon(), place.lat());
+  Jam jam{std::move(*stretch), now_ms, now_ms + to_ms(options.lasts), options.speed_share, options.stand_s};
+  // Cars that reach a standstill must have room to join its tail.
+  if (jam.speed_share == 0) jam.grows_for_ms = to_ms(options.lasts);
+  const size_t number = world_.add_jam(jam);
   jam_watches_.emplace_back(world_, jam, client_);
-  return jam;
+  return number;
 }
 
 Result<> Simulation::burst(const BurstOptions& options) {

@@ -34,11 +34,13 @@ struct PopulationOptions {
 std::vector<std::vector<FleetOptions>> split_into_fleets(const PopulationOptions& options);
 
 struct JamOptions {
-  // By default, the edge of the largest downtown.
+  // By default, a main road at the edge of the largest downtown.
   std::optional<Coordinate> near;
+  std::optional<float> heading;
   double length_m = 600;
   Duration lasts = 300s;
-  double speed_share = 0.15;
+  double speed_share = Jam{}.speed_share;
+  double stand_s = Jam{}.stand_s;
 };
 
 // A crowd whose phones all upload their last minute at once.
@@ -56,9 +58,9 @@ class Simulation {
   Simulation(World& world, client::Options client, const PopulationOptions& population);
   ~Simulation();
 
-  // Jams the main road nearest to a place, and times its way into answers. Other shards need the same call.
-  // Waits for one or two calls to the cluster.
-  Result<Jam> jam(const JamOptions& options);
+  // Jams the road at a place, times its way into answers, and returns its number in the world. Other shards need the
+  // same call. Waits for one or two calls to the cluster.
+  Result<size_t> jam(const JamOptions& options);
   // Returns at once. Fails while the last burst is still being sent, and far from any road.
   Result<> burst(const BurstOptions& options);
 

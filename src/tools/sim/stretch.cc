@@ -3,19 +3,25 @@
 #include <algorithm>
 #include <cmath>
 
+#include "map/snap.h"
+
 namespace kestrel::sim {
 namespace {
 
 constexpr double kLeastStraightness = 0.5;
 
-SegmentId straight_on(const map::Map& map, SegmentId from, bool main_only) {
+// The straightest way onto a segment. Only originals are looked at, as no trip starts on a copy.
+SegmentId straight_back(const map::Map& map, SegmentId to) {
+  const map::Segment& onto = map.segment(to);
   SegmentId best;
   double best_straightness = kLeastStraightness;
-  for (const map::Turn& turn : map.turns(from)) {
-    const map::Segment& next = map.segment(turn.to);
-    if (main_only && !is_main_road(next)) continue;
-    const double how_straight = straightness(map, map.segment(from), next);
-    if (how_straight > best_straightness) std::tie(best, best_straightness) = std::pair{turn.to, how_straight};
+  std::array<map::NearRoad, 16> roads;
+  for (const map::NearRoad& road : map::roads_near(map, map.junction(onto.tail), 1, roads)) {
+    for (const SegmentId id : {road.forward, road.backward}) {
+      if (!id.valid() || std::ranges::count(map.turns(id), to, &map::Turn::to) == 0) continue;
+      const double how_straight = straightness(map, map.segment(id), onto);
+      if (how_straight > best_straightness) std::tie(best, best_straightness) = std::pair{id, how_straight};
+    }
   }
   return best;
 }
@@ -45,13 +51,46 @@ double straightness(const map::Map& map, const map::Segment& from, const map::Se
   return lengths == 0 ? 0 : -(back.east * ahead.east + back.north * ahead.north) / lengths;
 }
 
+SegmentId straight_on(const map::Map& map, SegmentId from) {
+  const bool main_only = is_main_road(map.segment(from));
+  SegmentId best;
+  double best_straightness = kLeastStraightness;
+  for (const map::Turn& turn : map.turns(from)) {
+    const map::Segment& next = map.segment(turn.to);
+    if (main_only && !is_main_road(next)) continue;
+    const double how_straight = straightness(map, map.segment(from), next);
+    if (how_straight > best_straightness) std::tie(best, best_straightness) = std::pair{turn.to, how_straight};
+  }
+  return best;
+}
+
 std::optional<Stretch> stretch_from(const map::Map& map, SegmentId first, double length_m) {
-  const bool main_only = is_main_road(map.segment(first));
   Stretch stretch;
-  for (SegmentId at = first; stretch.length_m < length_m; at = straight_on(map, at, main_only)) {
+  for (SegmentId at = first; stretch.length_m < length_m; at = straight_on(map, at)) {
     if (!at.valid() || std::ranges::count(stretch.segments, at) > 0) return std::nullopt;
     stretch.segments.push_back(at);
     stretch.length_m += map.segment(at).length_cm / 100.0;
+  }
+  return stretch;
+}
+
+std::optional<Stretch> stretch_around(const map::Map& map, Coordinate place, std::optional<float> heading,
+                                      double length_m) {
+  const map::Snap snap = map::snap(map, {place, heading});
+  if (!snap.placed()) return std::nullopt;
+  const map::Position middle = snap.positions().front();
+  Stretch stretch;
+  const auto extend = [&](SegmentId id, bool in_front) {
+    if (!id.valid() || std::ranges::count(stretch.segments, id) > 0) return false;
+    stretch.segments.insert(in_front ? stretch.segments.begin() : stretch.segments.end(), id);
+    stretch.length_m += map.segment(id).length_cm / 100.0;
+    return true;
+  };
+  extend(middle.segment, true);
+  const double ahead_m = stretch.length_m - map::part_cm(map.segment(middle.segment), middle.offset) / 100.0;
+  while (stretch.length_m - ahead_m < length_m / 2 && extend(straight_back(map, stretch.segments.front()), true)) {
+  }
+  while (stretch.length_m < length_m && extend(straight_on(map, stretch.segments.back()), false)) {
   }
   return stretch;
 }

@@ -8,6 +8,7 @@ namespace kestrel::sim {
 namespace {
 
 constexpr int64_t kMinuteMs = 60'000;
+constexpr double kStandstillMps = 0.5 / 3.6;
 
 // Speeds are the free-flow speed times exp(congestion). Congestion is a mean plus layers of noise, from whole districts
 // that change slowly down to single segments that change every minute. A layer lies within its amplitude.
@@ -72,12 +73,14 @@ Light light_of(uint64_t seed, const map::Segment& segment) {
 
 }  // namespace
 
-World::World(const Places& places, uint64_t seed) : places_(places), seed_(mix64(seed + 1)) {}
+World::World(const Places& places, uint64_t seed, std::optional<double> fixed_share)
+    : places_(places), seed_(mix64(seed + 1)), fixed_share_(fixed_share) {}
 
 double World::usual_speed_mps(SegmentId id, int64_t unix_ms) const {
   const map::Segment& segment = map().segment(id);
   const double free_flow_mps = segment.free_flow.kmh() / 3.6;
   if (segment.road_class == map::RoadClass::kFerry) return free_flow_mps;
+  if (fixed_share_) return free_flow_mps * *fixed_share_;
 
   const int64_t minute = unix_ms / kMinuteMs;
   const Coordinate place = map().junction(segment.tail);
@@ -100,40 +103,67 @@ int64_t World::red_for_ms(SegmentId id, int64_t unix_ms) const {
   return std::max<int64_t>(0, light.red_ms - (unix_ms + light.phase_ms) % light.cycle_ms);
 }
 
-map::Weight World::weight_at(SegmentId id, double speed_mps) const {
+double World::mean_red_ms(SegmentId id) const {
   const map::Segment& segment = map().segment(id);
-  double ms = segment.length_cm * 10.0 / speed_mps;
-  if (segment.has(map::Segment::kSignal)) {
-    const Light light = light_of(seed_, segment);
-    ms += 0.5 * light.red_ms * light.red_ms / light.cycle_ms;
-  }
+  if (!segment.has(map::Segment::kSignal)) return 0;
+  const Light light = light_of(seed_, segment);
+  return 0.5 * light.red_ms * light.red_ms / light.cycle_ms;
+}
+
+map::Weight World::weight_at(SegmentId id, double speed_mps) const {
+  const double ms = map().segment(id).length_cm * 10.0 / speed_mps + mean_red_ms(id);
   return {static_cast<uint32_t>(std::clamp<double>(ms, 1, map::Weight::kMaxMs))};
 }
 
-double World::jam_share(SegmentId id, int64_t unix_ms) const {
-  if (!maybe_jammed_[id.value % maybe_jammed_.size()].load(std::memory_order_acquire)) return 1;
+double World::speed_mps(SegmentId id, int64_t unix_ms) const {
+  const double usual_mps = usual_speed_mps(id, unix_ms);
+  if (!may_be_jammed(id)) return usual_mps;
   const std::shared_lock lock{mutex_};
   const auto found = jam_on_.find(id);
-  if (found == jam_on_.end()) return 1;
-  const Jam& jam = jams_[found->second];
-  return jam.from_ms <= unix_ms && unix_ms < jam.until_ms ? jam.speed_share : 1;
+  if (found == jam_on_.end() || !jams_[found->second.jam].is_on(unix_ms)) return usual_mps;
+  const Jam& jam = jams_[found->second.jam];
+  const double length_m = std::max(1U, map().segment(id).length_cm) / 100.0;
+  const double clear_share = std::clamp((found->second.to_head_m - jam.extent_m(unix_ms)) / length_m, 0.0, 1.0);
+  return 1 / (clear_share / usual_mps + (1 - clear_share) / std::max(kStandstillMps, jam.speed_share * usual_mps));
 }
 
-void World::add_jam(const Jam& jam) {
+double World::speed_at(SegmentId id, double along_m, int64_t unix_ms) const {
+  const double usual_mps = usual_speed_mps(id, unix_ms);
+  if (!may_be_jammed(id)) return usual_mps;
+  const std::shared_lock lock{mutex_};
+  const auto found = jam_on_.find(id);
+  if (found == jam_on_.end()) return usual_mps;
+  return usual_mps * jams_[found->second.jam].share_at(found->second.to_head_m - along_m, unix_ms);
+}
+
+size_t World::add_jam(const Jam& jam) {
   const std::unique_lock lock{mutex_};
+  double to_head_m = jam.stretch.length_m;
   for (const SegmentId driven : jam.stretch.segments) {
     for (const SegmentId id : map().leaving(map().segment(driven).tail)) {
       if (map().original_of(id) != map().original_of(driven)) continue;
-      jam_on_[id] = jams_.size();
+      jam_on_[id] = {jams_.size(), to_head_m};
       maybe_jammed_[id.value % maybe_jammed_.size()].store(true, std::memory_order_release);
     }
+    to_head_m -= map().segment(driven).length_cm / 100.0;
   }
   jams_.push_back(jam);
+  return jams_.size();
 }
 
-void World::end_jams(int64_t unix_ms) {
+std::map<size_t, Jam> World::running_jams(int64_t unix_ms) const {
+  const std::shared_lock lock{mutex_};
+  std::map<size_t, Jam> running;
+  for (size_t index = 0; index < jams_.size(); ++index) {
+    if (jams_[index].is_on(unix_ms)) running[index + 1] = jams_[index];
+  }
+  return running;
+}
+
+void World::end_jam(size_t number, int64_t unix_ms) {
   const std::unique_lock lock{mutex_};
-  for (Jam& jam : jams_) jam.until_ms = std::min(jam.until_ms, unix_ms);
+  Jam& jam = jams_.at(number - 1);
+  jam.until_ms = std::min(jam.until_ms, unix_ms);
 }
 
 }  // namespace kestrel::sim

@@ -49,6 +49,15 @@ class ClusterEngine final : public Engine {
     return answers;
   }
 
+  std::vector<int64_t> times_along(std::span<const sim::Stretch> stretches) override {
+    std::vector<Question> questions;
+    for (const sim::Stretch& stretch : stretches)
+      questions.push_back({Question::Kind::kDrive, stretch.waypoints(map_)});
+    std::vector<int64_t> times;
+    for (const Answer& one : answer(questions)) times.push_back(one.empty() ? kNoAnswer : one.front());
+    return times;
+  }
+
   uint32_t batches_failed() const override { return batches_failed_; }
 
  private:

@@ -22,6 +22,8 @@ class Engine {
   virtual void push(std::span<const std::vector<sim::Upload>> uploads, int64_t now_ms) = 0;
   // An answer is empty if its call failed.
   virtual std::vector<Answer> answer(std::span<const Question> questions) = 0;
+  // The time along each stretch, or kNoAnswer.
+  virtual std::vector<int64_t> times_along(std::span<const sim::Stretch> stretches) = 0;
   virtual uint32_t batches_failed() const = 0;
 };
 

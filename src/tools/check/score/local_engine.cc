@@ -2,11 +2,16 @@
 
 #include <tbb/parallel_for.h>
 
+#include "tools/check/score/true_drive.h"
+
 namespace kestrel::check {
 namespace {
 
 constexpr int64_t kStartMs = 1'800'000'017'000;
 constexpr int64_t kSnapshotPeriodMs = 5000;
+constexpr int64_t kLossPeriodMs = 100'000;
+constexpr int64_t kOutageMs = 15'000;
+constexpr int64_t kReplayMs = 30'000;
 
 }  // namespace
 
@@ -42,15 +47,39 @@ void LocalEngine::push(std::span<const std::vector<sim::Upload>> uploads, int64_
     }
   }
   traffic_.advance(fixes, now_ms);
-  if (now_ms < next_snapshot_ms_) return;
-  next_snapshot_ms_ = now_ms + kSnapshotPeriodMs;
+  recent_.emplace_back(now_ms, std::move(fixes));
+  while (recent_.front().first < now_ms - kReplayMs) recent_.pop_front();
+
+  const int64_t since_loss_ms = (now_ms - kStartMs) % kLossPeriodMs;
+  if (since_loss_ms % kSnapshotPeriodMs != 0 || (loses_owners_ && since_loss_ms > 0 && since_loss_ms < kOutageMs))
+    return;
   published_ = traffic_.speeds();
+  if (loses_owners_ && since_loss_ms == 0) restart(now_ms);
+}
+
+void LocalEngine::restart(int64_t now_ms) {
+  std::vector<traffic::Fix> replayed;
+  for (const auto& [received_ms, fixes] : recent_) replayed.insert(replayed.end(), fixes.begin(), fixes.end());
+  std::erase_if(replayed,
+                [&](const auto& fix) { return std::abs(fix.unix_ms - now_ms) >= traffic::kPackedTimeRangeMs; });
+  traffic_.restart_from_seals(now_ms);
+  traffic_.advance(replayed, now_ms, traffic::Use::kTracksOnly);
+}
+
+Weights LocalEngine::weights() const {
+  return [this](SegmentId id) { return map_.weight(id, published_[id]); };
+}
+
+std::vector<int64_t> LocalEngine::times_along(std::span<const sim::Stretch> stretches) {
+  std::vector<int64_t> times;
+  for (const sim::Stretch& stretch : stretches) times.push_back(time_along(map_, weights(), stretch));
+  return times;
 }
 
 std::vector<Answer> LocalEngine::answer(std::span<const Question> questions) {
-  const Weights weights = [&](SegmentId id) { return map_.weight(id, published_[id]); };
   std::vector<Answer> answers(questions.size());
-  tbb::parallel_for(size_t{0}, answers.size(), [&](size_t i) { answers[i] = solver_.snapped(questions[i], weights); });
+  tbb::parallel_for(size_t{0}, answers.size(),
+                    [&](size_t i) { answers[i] = solver_.snapped(questions[i], weights()); });
   return answers;
 }
 

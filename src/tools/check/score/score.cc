@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <cmath>
 
-#include "tools/check/score/controls.h"
-#include "tools/check/score/jams.h"
 #include "tools/check/score/local_engine.h"
 #include "tools/check/score/matching.h"
+#include "tools/check/score/planted_sites.h"
+#include "tools/check/score/recorded_sites.h"
+#include "tools/check/score/site_score.h"
+#include "tools/check/score/suburbs.h"
 #include "tools/check/score/travel_times.h"
 #include "tools/sim/demand.h"
 
@@ -18,14 +20,16 @@ namespace {
 
 constexpr int64_t kStepMs = 500;
 constexpr int64_t kAskPeriodMs = 1000;
-constexpr int64_t kControlPeriodMs = 5000;
-constexpr int64_t kChooseControlsWithinMs = 4000;
+constexpr int64_t kSitePeriodMs = 5000;
+constexpr int64_t kChooseSitesAtMs = 4000;
+// A recording starts with empty roads.
+constexpr int64_t kRecordedWarmUpMs = 240'000;
 // Travel times are asked from this long after the warm-up on.
 constexpr int64_t kSettleMs = 60'000;
 // Fixes count from this long after the start until this long before the end.
 constexpr int64_t kMatchingMarginMs = 30'000;
-constexpr int kTripsPerSecond = 2;
-constexpr int kMatchingCallsPerSecond = 4;
+constexpr int kTripsPerSecond = 1;
+constexpr int kMatchingCallsPerSecond = 2;
 
 // Drivers are simulated in groups, in parallel. The first group's fixes are the sample on which matching is scored.
 constexpr uint64_t kLeastGroups = 8;
@@ -61,10 +65,9 @@ class Trial {
         groups_(make_groups(world_, options.population)),
         queues_(sim::queue_sites(world_, options.population.drivers)),
         warm_up_ms_(to_ms(options.warm_up)),
-        length_ms_(warm_up_ms_ + JamScore::kWholeTrialMs),
-        start_ms_(engine_.start()),
-        jams_(world_, start_ms_ + warm_up_ms_, queues_),
-        controls_(world_, jams_.stretches(), queues_) {
+        length_ms_(warm_up_ms_ + kJamTrialMs),
+        start_ms_(engine_.start()) {
+    if (options.lose_nodes) local_.keep_losing_owners();
     for (Group& group : groups_) {
       for (sim::Fleet& fleet : group) fleet.skip(start_ms_);
     }
@@ -73,13 +76,14 @@ class Trial {
   pb::Score run() {
     for (int64_t ms = kStepMs; ms <= length_ms_; ms += kStepMs) {
       drive_until(ms);
-      if (ms % kAskPeriodMs == 0) ask_what_is_due(ms);
+      if (ms >= warm_up_ms_ - kSitePeriodMs && ms % kSitePeriodMs == 0) ask_sites(ms);
+      if (ms >= warm_up_ms_ + kSettleMs && ms % kAskPeriodMs == 0) ask_calls(ms);
       if (cluster_ && ms % 30'000 == 0) spdlog::info("{} of {} s", ms / 1000, length_ms_ / 1000);
     }
     matching_.add_to(score_);
     score_travel_times(world_, solver_, calls_, score_);
-    jams_.add_to(score_, solver_);
-    controls_.add_to(score_, solver_);
+    sites_->add_to(score_, true_traffic(world_));
+    if (!cluster_) score_suburbs(places_, world_.seed(), score_);
     score_.set_batches_failed(engine_.batches_failed());
     return score_;
   }
@@ -97,30 +101,36 @@ class Trial {
       }
     });
     for (const std::vector<sim::Upload>& of_group : uploads) {
-      jams_.observe(of_group, now_ms);
-      if (ms <= kChooseControlsWithinMs) controls_.observe(of_group);
+      if (sites_) {
+        sites_->observe(of_group);
+      } else {
+        first_uploads_.insert(first_uploads_.end(), of_group.begin(), of_group.end());
+      }
+    }
+    if (ms == kChooseSitesAtMs) {
+      sites_.emplace(world_.map(), plant_sites(world_, start_ms_ + warm_up_ms_, queues_, first_uploads_), start_ms_);
     }
     engine_.push(uploads, now_ms);
     // A cluster does not say where it put a fix, so the same matcher runs here on the sample.
     if (cluster_) local_.push(std::span{uploads}.first(1), now_ms);
   }
 
-  void ask_what_is_due(int64_t ms) {
-    std::vector<Inquiry*> due;
-    const auto take = [&](std::span<Inquiry> inquiries) {
-      for (Inquiry& inquiry : inquiries) due.push_back(&inquiry);
-    };
-    if (ms >= warm_up_ms_ - kControlPeriodMs) take(jams_.inquiries());
-    if (ms >= warm_up_ms_ && ms % kControlPeriodMs == 0) take(controls_.inquiries());
-    if (ms >= warm_up_ms_ + kSettleMs) take(make_calls());
+  // A cluster's answer counts from when it came.
+  int64_t answered_at(int64_t ms) const { return cluster_ ? std::max(unix_now_ms(), start_ms_ + ms) : start_ms_ + ms; }
 
+  void ask_sites(int64_t ms) {
+    const std::vector<int64_t> times = engine_.times_along(sites_->stretches());
+    score_.set_questions_failed(score_.questions_failed() + std::ranges::count(times, kNoAnswer));
+    sites_->reply(times, answered_at(ms));
+  }
+
+  void ask_calls(int64_t ms) {
+    const std::span<Inquiry> due = make_calls();
     std::vector<Question> questions(due.size());
     std::ranges::transform(due, questions.begin(), &Inquiry::question);
     std::vector<Answer> answers = engine_.answer(questions);
     score_.set_questions_failed(score_.questions_failed() + std::ranges::count_if(answers, &Answer::empty));
-    // A cluster's answer counts from when it came.
-    const int64_t now_ms = cluster_ ? std::max(unix_now_ms(), start_ms_ + ms) : start_ms_ + ms;
-    for (size_t i = 0; i < due.size(); ++i) due[i]->replies.push_back({now_ms, std::move(answers[i])});
+    for (size_t i = 0; i < due.size(); ++i) due[i].replies.push_back({answered_at(ms), std::move(answers[i])});
   }
 
   std::span<Inquiry> make_calls() {
@@ -151,11 +161,36 @@ class Trial {
   int64_t warm_up_ms_;
   int64_t length_ms_;
   int64_t start_ms_;
-  JamScore jams_;
-  ControlScore controls_;
+  std::vector<sim::Upload> first_uploads_;
+  std::optional<SiteScore> sites_;
   std::vector<Inquiry> calls_;
   pb::Score score_;
 };
+
+pb::Score score_recording(const map::Map& map, const ScoreOptions& options) {
+  const sim::Recording recording{map, options.recording};
+  const sim::Places places{map};
+  Solver solver{map};
+  LocalEngine engine{map, solver};
+  if (options.lose_nodes) engine.keep_losing_owners();
+  const int64_t start_ms = engine.start();
+  sim::RecordedFleet fleet{places, recording, options.probe_share, options.seed, start_ms};
+  SiteScore sites{map, recorded_sites(map, recording, fleet), start_ms};
+  for (int64_t ms = 1000; ms <= recording.length_ms(); ms += 1000) {
+    std::vector<sim::Upload> uploads;
+    fleet.advance(start_ms + ms, uploads);
+    sites.observe(uploads);
+    engine.push({&uploads, 1}, start_ms + ms);
+    if (ms >= kRecordedWarmUpMs && ms % kSitePeriodMs == 0)
+      sites.reply(engine.times_along(sites.stretches()), start_ms + ms);
+  }
+  pb::Score score;
+  sites.add_to(score, true_traffic(recording, start_ms));
+  const auto off = static_cast<uint32_t>(recording.samples_off_the_map());
+  add_share(score, "Recorded places left out, as off the map",
+            {off, off + static_cast<uint32_t>(recording.samples().size())});
+  return score;
+}
 
 std::string figure(bool present, double value, const std::string& unit) {
   if (!present) return "-";
@@ -164,7 +199,9 @@ std::string figure(bool present, double value, const std::string& unit) {
 
 }  // namespace
 
-pb::Score score(const map::Map& map, const ScoreOptions& options) { return Trial{map, options}.run(); }
+pb::Score score(const map::Map& map, const ScoreOptions& options) {
+  return options.recording.empty() ? Trial{map, options}.run() : score_recording(map, options);
+}
 
 bool passed(const pb::Score& score) {
   return std::ranges::none_of(score.measures(), [](const pb::Measure& row) { return row.has_met() && !row.met(); });
@@ -181,6 +218,7 @@ std::string to_text(const pb::Score& score) {
                         figure(row.has_without_live_traffic(), row.without_live_traffic(), row.unit()),
                         row.has_met() ? target : "");
   }
+  for (const std::string& line : score.cases()) text += line + '\n';
   if (score.questions_failed() + score.batches_failed() > 0) {
     text += fmt::format("{} calls and {} batches of probes failed\n", score.questions_failed(), score.batches_failed());
   }

@@ -15,10 +15,16 @@ struct ScoreOptions {
   uint64_t seed = 1;
   // Only its drivers and fix intervals are used.
   sim::PopulationOptions population;
-  // How long the drivers drive before the jams start. The run then lasts 285 s more.
+  // How long the drivers drive before the jams start. The run then lasts 515 s more.
   Duration warm_up = 60s;
   // The cluster to score, which should have no other feed. Without one, the run is in this process and does not wait.
   std::optional<client::Options> cluster;
+  // In this process only: see LocalEngine::keep_losing_owners.
+  bool lose_nodes = false;
+  // If set, these drives replace the simulator's, in this process, and only the watched roads are scored.
+  std::filesystem::path recording;
+  // Of a recording's cars.
+  double probe_share = 0.1;
 };
 
 pb::Score score(const map::Map& map, const ScoreOptions& options);

@@ -46,10 +46,6 @@ Weights true_weights(const sim::World& world, int64_t unix_ms) {
   return [&world, unix_ms](SegmentId id) { return world.weight(id, unix_ms); };
 }
 
-Weights free_flow_weights(const map::Map& map) {
-  return [&map](SegmentId id) { return map.weight(id, map.segment(id).free_flow); };
-}
-
 void score_travel_times(const sim::World& world, Solver& solver, std::span<const Inquiry> calls, pb::Score& score) {
   std::vector<Answer> truths(calls.size());
   std::vector<Answer> without_traffic(calls.size());

@@ -4,13 +4,13 @@
 #include <span>
 
 #include "tools/check/score/measure.h"
+#include "tools/check/score/true_drive.h"
 #include "tools/sim/world.h"
 
 namespace kestrel::check {
 
-// These borrow their argument.
+// Borrows the world.
 Weights true_weights(const sim::World& world, int64_t unix_ms);
-Weights free_flow_weights(const map::Map& map);
 
 // Each inquiry is a trip or a matching call, with one reply.
 void score_travel_times(const sim::World& world, Solver& solver, std::span<const Inquiry> calls, pb::Score& score);
