@@ -28,5 +28,5 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 # The program and the bundled libraries need the C library that they were built against.
 execute_process(COMMAND getconf GNU_LIBC_VERSION OUTPUT_VARIABLE libc OUTPUT_STRIP_TRAILING_WHITESPACE)
 string(REPLACE "glibc " "" libc_version "${libc}")
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= ${libc_version})")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= ${libc_version}), tzdata")
 include(CPack)

@@ -19,6 +19,7 @@ struct Options {
   std::filesystem::path out;
   prepare::BuildOptions build;
   std::string driving_side;
+  std::string time_zone;
   int threads = tbb::info::default_concurrency();
   bool json = false;
 };
@@ -46,13 +47,19 @@ int build(const Options& options) {
       options.driving_side.empty() ? std::nullopt : std::optional{options.driving_side == "left"};
 
   bar.show("reading", 0);
-  import::Imported imported =
-      import::read_osm(options.osm, [&bar](double done) { bar.show("reading", done); }, drives_on_left);
+  import::Imported imported = import::read_osm(options.osm, [&bar](double done) { bar.show("reading", done); },
+                                               {drives_on_left, options.time_zone});
+  const bool zone_in_doubt = imported.network.time_zones.size() > 1;
   prepare::build_map(std::move(imported.network), settings, options.out);
   bar.finish();
 
   fmt::print(stderr, "{} turn restrictions obeyed.{}\n{}", imported.report.restrictions,
              imported.report.skipped.empty() ? "" : " Skipped:", imported.report.text());
+  if (zone_in_doubt) {
+    fmt::print(stderr,
+               "The file does not tell its time zone, so each timed rule holds while it does in any zone that the map "
+               "may be in. Name the right one with --time-zone.\n");
+  }
   print_map_summary(options.out, {.json = options.json});
   return kExitOk;
 }
@@ -68,6 +75,8 @@ void add_options(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--driving-side", options.driving_side, "By default, the map's roundabouts decide")
       ->check(CLI::IsMember({"left", "right"}));
+  app.add_option("--time-zone", options.time_zone,
+                 "For timed rules, such as Europe/Lisbon. By default, found from the map");
   app.add_option("--threads", options.threads, "By default, one a core. The map is the same on any number")
       ->check(CLI::Range(1, 1024));
   app.add_flag("--json", options.json, "Print the summary as JSON");

@@ -20,6 +20,10 @@ Coordinate middle_of(const map::Map& map, RegionId id) {
 
 const char* driving_side(const map::Map& map) { return map.drives_on_left() ? "left" : "right"; }
 
+std::string_view time_zones(const map::Map& map) {
+  return {map.arrays().time_zones.data(), map.arrays().time_zones.size()};
+}
+
 void print_json(const map::Map& map, uintmax_t bytes) {
   std::vector<std::string> regions;
   for (const RegionId id : map.regions()) {
@@ -28,10 +32,11 @@ void print_json(const map::Map& map, uintmax_t bytes) {
                                   map.region(id).segments.size(), map.entries(id).size(), map.exits(id).size(),
                                   middle.lon(), middle.lat()));
   }
-  fmt::print(R"({{"id":"{}","bytes":{},"segments":{},"junctions":{},"cells":{},"drivingSide":"{}","regions":[{}]}})"
+  fmt::print(R"({{"id":"{}","bytes":{},"segments":{},"junctions":{},"cells":{},"drivingSide":"{}",)"
+             R"("timedRules":{},"timeZones":"{}","regions":[{}]}})"
              "\n",
              map.id(), bytes, map.segments().size(), map.junctions().size(), map.cells().size(), driving_side(map),
-             fmt::join(regions, ","));
+             map.arrays().timed_rules.size(), time_zones(map), fmt::join(regions, ","));
 }
 
 void print_regions(const map::Map& map) {
@@ -52,6 +57,9 @@ void print_map_summary(const std::filesystem::path& file, SummaryStyle style) {
   fmt::print("Map {}: {} segments, {} junctions, {} region{}, driving on the {}, {:.1f} MB in {}\n", map.id(),
              map.segments().size(), map.junctions().size(), map.regions().size(), map.regions().size() == 1 ? "" : "s",
              driving_side(map), static_cast<double>(bytes) / 1e6, file.string());
+  if (!map.arrays().timed_rules.empty()) {
+    fmt::print("{} timed rules, by the clock of {}\n", map.arrays().timed_rules.size(), time_zones(map));
+  }
   if (style.list_regions) print_regions(map);
 }
 

@@ -15,6 +15,7 @@ class Copies {
   // For cars that have entered a zone. `of` may be a copy itself.
   SegmentId add_for_zone(SegmentId of, std::span<const map::Turn> turns);
 
+  SegmentId first() const { return SegmentId{first_}; }
   // What a zone's copy stands for: an original, or a restriction's copy. Any other segment stands for itself.
   SegmentId model_of(SegmentId id) const { return id.value < first_ ? id : models_[id.value - first_]; }
 

@@ -36,7 +36,7 @@ class Cutter {
       if (kept == 0) report.skip("ways whose nodes are not in the file", way.id);
       if (kept != 0 && kept != way.node_count) report.skip("ways in part, as some nodes are not in the file", way.id);
     }
-    return {std::move(network_), std::move(barriers_)};
+    return {std::move(network_), std::move(kinds_), {.ways = extract_.timed_ways, .gates = std::move(timed_gates_)}};
   }
 
  private:
@@ -47,7 +47,7 @@ class Cutter {
     for (const Way& way : extract_.ways) {
       for_each_stretch(extract_, way, [&](Nodes stretch) {
         for (const NodeIndex node : stretch) {
-          const bool plain = uses[node] == Use::kNone && !extract_.nodes[node].rules.blocks_cars;
+          const bool plain = uses[node] == Use::kNone && extract_.nodes[node].rules.kind == NodeRules::Kind::kPlain;
           uses[node] = plain ? Use::kShape : Use::kJunction;
         }
         uses[stretch.front()] = uses[stretch.back()] = Use::kJunction;
@@ -67,7 +67,9 @@ class Cutter {
     for (const NodeIndex node : uses.ids()) {
       if (uses[node] != Use::kJunction) continue;
       junction_at_[node] = network_.junctions.add(extract_.nodes[node].place);
-      if (extract_.nodes[node].rules.blocks_cars) barriers_.push_back(junction_at_[node]);
+      kinds_.add(extract_.nodes[node].rules.kind);
+      if (kinds_.back() == NodeRules::Kind::kTimedGate)
+        timed_gates_[junction_at_[node]] = extract_.timed_gates.at(node);
     }
   }
 
@@ -85,7 +87,9 @@ class Cutter {
     size_t first = 0;
     for (size_t last = 1; last < stretch.size(); ++last) {
       if (!junction_at_[stretch[last]].valid()) continue;
-      add_road(way, stretch.subspan(first, last - first + 1));
+      // A node follows itself where its twin across the antimeridian was.
+      if (stretch[last] != stretch[last - 1] || last > first + 1)
+        add_road(way, stretch.subspan(first, last - first + 1));
       first = last;
     }
   }
@@ -96,15 +100,16 @@ class Cutter {
       network_.points.push_back(extract_.nodes[node].place);
       network_.point_nodes.push_back(extract_.node_ids[node]);
     }
-    const auto length_cm = static_cast<uint32_t>(std::min(length_m(nodes) * 100 + 0.5, 4e9));
+    const auto length_cm = static_cast<uint32_t>(std::min(extract_.length_m(nodes) * 100 + 0.5, 4e9));
     for (const size_t direction : {kForward, kBackward}) {
       const WayRules::Direction& rules = way.rules.directions[direction];
       if (!rules.open) continue;
       const bool reversed = direction == kBackward;
-      const int flags =
-          rules.flags | (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
+      const JunctionId head = junction_at_[reversed ? nodes.front() : nodes.back()];
+      const int flags = rules.flags | (kinds_[head] == NodeRules::Kind::kGate ? Segment::kGateAhead : 0) |
+                        (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
       network_.segments.add({.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
-                             .head = junction_at_[reversed ? nodes.front() : nodes.back()],
+                             .head = head,
                              .road = road,
                              .length_cm = length_cm,
                              .flags = static_cast<uint16_t>(flags),
@@ -121,23 +126,15 @@ class Cutter {
 
   // Unknown for a clipped ferry, whose duration covers more than the file holds.
   std::optional<map::Speed> timetabled_speed(const Way& way) const {
-    const auto found = [&](NodeIndex node) { return extract_.nodes[node].found; };
-    if (way.rules.duration_s == 0 || !std::ranges::all_of(extract_.nodes_of(way), found)) return std::nullopt;
-    return map::Speed::from_kmh(length_m(extract_.nodes_of(way)) / way.rules.duration_s * 3.6);
-  }
-
-  double length_m(Nodes nodes) const {
-    double length = 0;
-    for (size_t i = 1; i < nodes.size(); ++i) {
-      length += distance_m(extract_.nodes[nodes[i - 1]].place, extract_.nodes[nodes[i]].place);
-    }
-    return length;
+    if (way.rules.duration_s == 0 || !extract_.is_whole(way)) return std::nullopt;
+    return map::Speed::from_kmh(extract_.length_m(extract_.nodes_of(way)) / way.rules.duration_s * 3.6);
   }
 
   const Extract& extract_;
   IdVector<NodeIndex, JunctionId> junction_at_;
   map::RoadNetwork network_;
-  std::vector<JunctionId> barriers_;
+  IdVector<JunctionId, NodeRules::Kind> kinds_;
+  std::map<JunctionId, std::string> timed_gates_;
 };
 
 }  // namespace

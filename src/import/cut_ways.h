@@ -1,6 +1,7 @@
 #pragma once
 
 #include "import/extract.h"
+#include "import/timings.h"
 #include "map/road_network.h"
 
 namespace kestrel::import {
@@ -8,11 +9,11 @@ namespace kestrel::import {
 struct CutWays {
   // Has no turns yet. Roads ascend by OSM way, and segments by road, the forward one first.
   map::RoadNetwork network;
-  // The junctions that a car cannot pass, ascending.
-  std::vector<JunctionId> barriers;
+  IdVector<JunctionId, NodeRules::Kind> junction_kinds;
+  Timings timings;
 };
 
-// Cuts ways into roads, wherever they meet or end, and at barriers and restrictions' via nodes.
+// Cuts ways into roads, wherever they meet or end, and at barriers, gates, turning places and restrictions' via nodes.
 CutWays cut_ways(Extract extract, Report& report);
 
 }  // namespace kestrel::import

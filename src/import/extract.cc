@@ -20,15 +20,24 @@ void sort_by_unique_id(std::vector<T>& objects) {
   objects.erase(std::ranges::unique(objects, {}, &T::id).begin(), objects.end());
 }
 
+void tell(const Doubts& doubts, std::string_view whose, int64_t id, Report& report) {
+  if (doubts.unreadable)
+    report.skip(fmt::format("{}' rules that cannot be read, and so bar through traffic", whose), id);
+  if (doubts.holidays) report.skip(fmt::format("{}' rules for holidays, which count as ordinary days", whose), id);
+}
+
 class WayCollector {
  public:
   explicit WayCollector(Report& report) : report_(report) {}
 
   void add(const osmium::Way& way) {
     if (!is_route(way.tags())) return;
-    if (has_timed_rules(way.tags())) report_.skip("ways' rules that hold only at times", way.id());
-    const OrSkipped<WayRules> rules = way_rules(way.tags());
-    if (!rules) return report_.skip(rules.error(), way.id());
+    Doubts doubts;
+    const OrSkipped<ReadWay> read = way_rules(way.tags(), doubts);
+    if (!read) return report_.skip(read.error(), way.id());
+    tell(doubts, "ways", way.id(), report_);
+    const auto is_timed = [](const WayRules::Direction& one) { return (one.flags & map::Segment::kTimed) != 0; };
+    if (std::ranges::any_of(read->rules.directions, is_timed)) extract_.timed_ways.emplace(way.id(), read->timings);
     const size_t first = node_ids_.size();
     for (const osmium::NodeRef& node : way.nodes()) {
       if (node_ids_.size() == first || node_ids_.back() != node.ref()) node_ids_.push_back(node.ref());
@@ -41,13 +50,16 @@ class WayCollector {
                              .first_node = static_cast<uint32_t>(first),
                              .node_count = static_cast<uint32_t>(node_ids_.size() - first),
                              .name = name_index(road_name(way.tags())),
-                             .rules = *rules});
+                             .rules = read->rules});
   }
 
   void add(const osmium::Relation& relation) {
+    if (is_ferry(relation.tags())) return add_ferry(relation);
     if (!is_restriction(relation.tags())) return;
-    const OrSkipped<RestrictionRules> rules = restriction_rules(relation.tags());
+    Doubts doubts;
+    const OrSkipped<std::vector<RestrictionRules>> rules = restriction_rules(relation.tags(), doubts);
     if (!rules) return report_.skip(rules.error(), relation.id());
+    tell(doubts, "restrictions", relation.id(), report_);
     RestrictionRelation found{.id = relation.id(), .rules = *rules};
     for (const osmium::RelationMember& member : relation.members()) {
       const std::string_view role = member.role();
@@ -71,12 +83,22 @@ class WayCollector {
     }
     sort_by_unique_id(extract_.ways);
     sort_by_unique_id(extract_.restrictions);
+    sort_by_unique_id(extract_.ferries);
     number_names();
     number_nodes();
     return std::move(extract_);
   }
 
  private:
+  void add_ferry(const osmium::Relation& relation) {
+    FerryRelation& ferry = extract_.ferries.emplace_back(FerryRelation{relation.id(), ferry_rules(relation.tags())});
+    for (const osmium::RelationMember& member : relation.members()) {
+      const std::string_view role = member.role();
+      const bool sailed = !role.starts_with("platform") && !role.starts_with("stop");
+      if (member.type() == osmium::item_type::way && sailed) ferry.ways.push_back(member.ref());
+    }
+  }
+
   uint32_t name_index(std::string_view name) {
     return name_indexes_.try_emplace(std::string{name}, name_indexes_.size()).first->second;
   }
@@ -109,30 +131,64 @@ class WayCollector {
   std::unordered_map<std::string, uint32_t> name_indexes_{{"", 0}};
 };
 
-Extract read_ways(const std::filesystem::path& file, const Progress& progress, Report& report) {
+Extract read_ways(const OsmFile& file, const Progress& progress, Report& report) {
   WayCollector collector{report};
   const auto kinds = osmium::osm_entity_bits::way | osmium::osm_entity_bits::relation;
-  for_each_object(file, kinds, progress, [&](const osmium::OSMObject& object) {
+  CountryVotes countries;
+  file.for_each_object(kinds, progress, [&](const osmium::OSMObject& object) {
+    vote(object.tags(), countries);
     if (object.type() == osmium::item_type::way) collector.add(static_cast<const osmium::Way&>(object));
     if (object.type() == osmium::item_type::relation) collector.add(static_cast<const osmium::Relation&>(object));
   });
-  return std::move(collector).finish();
+  Extract extract = std::move(collector).finish();
+  extract.countries = std::move(countries);
+  return extract;
 }
 
-void read_nodes(const std::filesystem::path& file, const Progress& progress, Extract& extract) {
+void read_nodes(const OsmFile& file, const Progress& progress, Extract& extract, Report& report) {
   extract.nodes.resize(extract.node_ids.size());
   // The first wanted node at or after the last one read. In a sorted file it saves nearly every search.
   const auto begin = extract.node_ids.begin();
   const auto end = extract.node_ids.end();
   auto next = begin;
-  for_each_object(file, osmium::osm_entity_bits::node, progress, [&](const osmium::OSMObject& object) {
+  file.for_each_object(osmium::osm_entity_bits::node, progress, [&](const osmium::OSMObject& object) {
+    vote(object.tags(), extract.countries);
     const int64_t id = object.id();
     if ((next != end && *next < id) || (next != begin && next[-1] >= id)) next = std::lower_bound(begin, end, id);
     if (next == end || *next != id) return;
-    Node& node = extract.nodes[NodeIndex(next++ - begin)];
+    const NodeIndex index(next++ - begin);
     const osmium::Location place = static_cast<const osmium::Node&>(object).location();
-    if (place.valid() && !node.found) node = {{place.x(), place.y()}, node_rules(object.tags()), true};
+    if (!place.valid() || extract.nodes[index].found) return;
+    Doubts doubts;
+    const ReadNode read = node_rules(object.tags(), doubts);
+    tell(doubts, "barriers", id, report);
+    extract.nodes[index] = {{place.x(), place.y()}, read.rules, true};
+    if (read.rules.kind == NodeRules::Kind::kTimedGate) extract.timed_gates.emplace(index, read.shut);
   });
+}
+
+// OSM cuts a way at the antimeridian, and gives it twin nodes at 180 degrees east and west. The eastern one serves
+// both.
+void join_across_antimeridian(Extract& extract) {
+  constexpr int32_t kSlackUnits = 10;
+  std::multimap<int32_t, NodeIndex> eastern;
+  for (const NodeIndex node : extract.nodes.ids()) {
+    const Coordinate place = extract.nodes[node].place;
+    if (place.x >= kHalfTurnUnits - kSlackUnits) eastern.emplace(place.y, node);
+  }
+  if (eastern.empty()) return;
+  const auto twin_of = [&](NodeIndex node) {
+    const Coordinate place = extract.nodes[node].place;
+    if (place.x > kSlackUnits - kHalfTurnUnits) return node;
+    const auto twin = eastern.lower_bound(place.y - kSlackUnits);
+    return twin != eastern.end() && twin->first <= place.y + kSlackUnits ? twin->second : node;
+  };
+  std::ranges::transform(extract.way_nodes, extract.way_nodes.begin(), twin_of);
+  for (RestrictionRelation& restriction : extract.restrictions) {
+    for (int64_t& id : restriction.via_nodes) {
+      if (const NodeIndex via = extract.find_node(id); via.valid()) id = extract.node_ids[twin_of(via)];
+    }
+  }
 }
 
 }  // namespace
@@ -142,11 +198,23 @@ NodeIndex Extract::find_node(int64_t id) const {
   return found != node_ids.end() && *found == id ? NodeIndex(found - node_ids.begin()) : NodeIndex{};
 }
 
-Extract read_extract(const std::filesystem::path& file, const Progress& progress, Report& report) {
+double Extract::length_m(std::span<const NodeIndex> line) const {
+  double length = 0;
+  for (size_t i = 1; i < line.size(); ++i) length += distance_m(nodes[line[i - 1]].place, nodes[line[i]].place);
+  return length;
+}
+
+bool Extract::is_whole(const Way& way) const {
+  return std::ranges::all_of(nodes_of(way), [&](NodeIndex node) { return nodes[node].found; });
+}
+
+Extract read_extract(const std::filesystem::path& path, const Progress& progress, Report& report) {
   const Progress first_half = [&](double done) { progress(done / 2); };
   const Progress second_half = [&](double done) { progress((1 + done) / 2); };
+  const OsmFile file{path};
   Extract extract = read_ways(file, first_half, report);
-  read_nodes(file, second_half, extract);
+  read_nodes(file, second_half, extract, report);
+  join_across_antimeridian(extract);
   return extract;
 }
 

@@ -3,12 +3,14 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "import/read_osm.h"
 #include "import/tags.h"
+#include "import/time_zones.h"
 
 namespace kestrel::import {
 
@@ -33,16 +35,25 @@ struct Way {
 // A turn restriction as the file states it, by OSM ids. It goes via one node or via ways.
 struct RestrictionRelation {
   int64_t id = 0;
-  RestrictionRules rules;
+  std::vector<RestrictionRules> rules;
   std::vector<int64_t> from_ways;
   std::vector<int64_t> via_nodes;
   std::vector<int64_t> via_ways;
   std::vector<int64_t> to_ways;
 };
 
-// Nodes, ways and restrictions ascend by id, whatever their order in the file.
+struct FerryRelation {
+  int64_t id = 0;
+  FerryRules rules;
+  std::vector<int64_t> ways;
+};
+
+// Nodes, ways and relations ascend by id, whatever their order in the file.
 struct Extract {
   std::span<const NodeIndex> nodes_of(const Way& way) const { return {&way_nodes[way.first_node], way.node_count}; }
+  double length_m(std::span<const NodeIndex> line) const;
+  // Whether the file has all its nodes.
+  bool is_whole(const Way& way) const;
   // Invalid if no way has the node.
   NodeIndex find_node(int64_t id) const;
 
@@ -52,6 +63,11 @@ struct Extract {
   std::vector<NodeIndex> way_nodes;
   std::vector<std::string> names{""};
   std::vector<RestrictionRelation> restrictions;
+  std::vector<FerryRelation> ferries;
+  // By OSM id, for the ways that have segments with Segment::kTimed.
+  std::map<int64_t, std::array<Timing, 2>> timed_ways;
+  std::map<NodeIndex, std::string> timed_gates;
+  CountryVotes countries;
 };
 
 // Reads the file twice: its ways and relations, and then only the nodes that those ways name.

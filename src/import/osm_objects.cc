@@ -1,5 +1,7 @@
 #include "import/osm_objects.h"
 
+#include <expat.h>
+
 #include <fstream>
 #include <osmium/io/bzip2_compression.hpp>
 #include <osmium/io/gzip_compression.hpp>
@@ -7,6 +9,7 @@
 #include <osmium/io/xml_input.hpp>
 
 #include "base/error.h"
+#include "base/text.h"
 
 namespace kestrel::import {
 namespace {
@@ -26,26 +29,15 @@ const char* format_of(const std::filesystem::path& file) {
   fail(Code::kInvalidArgument, "{} is not an OpenStreetMap file; give one in PBF or XML format", file.string());
 }
 
-}  // namespace
+// An absolute path, because the library would take "-" for standard input and "http:..." for a download.
+osmium::io::File source_of(const std::filesystem::path& file) {
+  return osmium::io::File{std::filesystem::absolute(file).string(), format_of(file)};
+}
 
-void for_each_object(const std::filesystem::path& file, osmium::osm_entity_bits::type kinds, const Progress& progress,
-                     const std::function<void(const osmium::OSMObject&)>& visit) {
-  // An absolute path, because the library would take "-" for standard input and "http:..." for a download.
-  const osmium::io::File source{std::filesystem::absolute(file).string(), format_of(file)};
+template <typename Read>
+void blame_the_file(const std::filesystem::path& file, Read read) {
   try {
-    osmium::io::Reader reader{source, kinds, osmium::io::read_meta::no};
-    // Roads that were deleted or closed long ago would come back.
-    if (reader.header().has_multiple_object_versions()) {
-      fail(Code::kInvalidArgument, "{} is a history or a list of changes; give an extract of the map at one time",
-           file.string());
-    }
-    while (const osmium::memory::Buffer buffer = reader.read()) {
-      for (const osmium::OSMObject& object : buffer.select<osmium::OSMObject>()) {
-        if (object.visible()) visit(object);
-      }
-      progress(static_cast<double>(reader.offset()) / static_cast<double>(reader.file_size()));
-    }
-    reader.close();
+    read();
   } catch (const Failure&) {
     throw;
   } catch (const std::bad_alloc&) {
@@ -54,6 +46,59 @@ void for_each_object(const std::filesystem::path& file, osmium::osm_entity_bits:
     fail(Code::kInvalidArgument, "{} is cut short, damaged or not an OpenStreetMap file ({})", file.string(),
          problem.what());
   }
+}
+
+using Objects = std::set<std::pair<osmium::item_type, int64_t>>;
+
+void note_if_deleted(void* deleted, const char* element, const char** attributes) {
+  std::string_view id;
+  std::string_view action;
+  for (; *attributes != nullptr; attributes += 2) {
+    if (std::string_view{attributes[0]} == "id") id = attributes[1];
+    if (std::string_view{attributes[0]} == "action") action = attributes[1];
+  }
+  if (action != "delete") return;
+  static_cast<Objects*>(deleted)->emplace(osmium::char_to_item_type(element[0]), parse_number<int64_t>(id).value_or(0));
+}
+
+// JOSM saves what its user deleted with action="delete", which libosmium does not show. Bad XML is left for it to name.
+Objects deleted_in(const osmium::io::File& xml) {
+  Objects deleted;
+  const std::unique_ptr<XML_ParserStruct, void (*)(XML_Parser)> parser{XML_ParserCreate(nullptr), XML_ParserFree};
+  XML_SetUserData(parser.get(), &deleted);
+  XML_SetStartElementHandler(parser.get(), note_if_deleted);
+  const auto in = osmium::io::CompressionFactory::instance().create_decompressor(
+      xml.compression(), osmium::io::detail::open_for_reading(xml.filename()));
+  for (std::string text; !(text = in->read()).empty();) {
+    if (XML_Parse(parser.get(), text.data(), static_cast<int>(text.size()), 0) != XML_STATUS_OK) break;
+  }
+  return deleted;
+}
+
+}  // namespace
+
+OsmFile::OsmFile(std::filesystem::path file) : file_(std::move(file)) {
+  const osmium::io::File source = source_of(file_);
+  if (source.format() == osmium::io::file_format::xml) blame_the_file(file_, [&] { deleted_ = deleted_in(source); });
+}
+
+void OsmFile::for_each_object(osmium::osm_entity_bits::type kinds, const Progress& progress,
+                              const std::function<void(const osmium::OSMObject&)>& visit) const {
+  blame_the_file(file_, [&] {
+    osmium::io::Reader reader{source_of(file_), kinds, osmium::io::read_meta::no};
+    // Roads that were deleted or closed long ago would come back.
+    if (reader.header().has_multiple_object_versions()) {
+      fail(Code::kInvalidArgument, "{} is a history or a list of changes; give an extract of the map at one time",
+           file_.string());
+    }
+    while (const osmium::memory::Buffer buffer = reader.read()) {
+      for (const osmium::OSMObject& object : buffer.select<osmium::OSMObject>()) {
+        if (object.visible() && !deleted_.contains({object.type(), object.id()})) visit(object);
+      }
+      progress(static_cast<double>(reader.offset()) / static_cast<double>(reader.file_size()));
+    }
+    reader.close();
+  });
 }
 
 }  // namespace kestrel::import

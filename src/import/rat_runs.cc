@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "import/large_components.h"
 #include "import/through_roads.h"
 #include "import/turns.h"
 #include "map/strong_components.h"
@@ -16,9 +17,6 @@ using map::RoadNetwork;
 using map::Segment;
 using map::Turn;
 
-// In segments.
-constexpr uint32_t kSmallestNetwork = 1000;
-
 // A turn between a zone and a segment outside, in either direction.
 struct Gate {
   JunctionId junction;
@@ -26,8 +24,10 @@ struct Gate {
   bool inward;
 };
 
-bool may_be_through_road(const Segment& segment) {
-  return !is_local(segment) || (segment.has(Segment::kAccessRoad) && !segment.has(Segment::kDestinationOnly));
+bool may_be_through_road(const Segment& segment) { return !is_local(segment) || segment.has(Segment::kAccessRoad); }
+
+map::TurnFilter public_turns(const RoadNetwork& network) {
+  return [&](SegmentId from, SegmentId to) { return is_public_turn(network.segments[from], network.segments[to]); };
 }
 
 class Zones {
@@ -36,9 +36,12 @@ class Zones {
   Zones(const RoadNetwork& network, std::span<const SegmentId> through_roads)
       : network_(network),
         zones_(network.junctions.size()),
-        components_(map::strong_components(network, [&](SegmentId id) {
-          return !is_local(network.segments[id]) || std::ranges::binary_search(through_roads, id);
-        })) {
+        components_(map::strong_components(
+            network,
+            [&](SegmentId id) {
+              return !is_local(network.segments[id]) || std::ranges::binary_search(through_roads, id);
+            },
+            public_turns(network))) {
     find_inside();
     for (const SegmentId id : network.segments.ids()) {
       if (inside_[id]) zones_.union_set(network.segments[id].tail.value, network.segments[id].head.value);
@@ -71,11 +74,12 @@ class Zones {
  private:
   // A few public streets behind local roads belong to the zone, or a car could turn round in one and count as starting.
   void find_inside() {
-    const uint32_t largest = components_.sizes.empty() ? 0 : std::ranges::max(components_.sizes);
+    const std::vector<bool> large = large_components(network_, components_, public_turns(network_));
     inside_.reserve(network_.segments.size());
-    for (const uint32_t component : components_.of) {
-      inside_.push_back(component == map::StrongComponents::kNone ||
-                        components_.sizes[component] < std::min(largest, kSmallestNetwork));
+    for (const SegmentId id : network_.segments.ids()) {
+      const uint32_t component = components_.of[id];
+      inside_.push_back(!network_.segments[id].has(Segment::kDestinationOnly) &&
+                        (component == map::StrongComponents::kNone || !large[component]));
     }
   }
 
@@ -86,7 +90,7 @@ class Zones {
     for (const SegmentId from : network_.segments.ids()) {
       const Segment& segment = network_.segments[from];
       for (const Turn& turn : network_.turns_of(from)) {
-        if (inside_[turn.to] == inside_[from]) continue;
+        if (inside_[turn.to] == inside_[from] || !is_public_turn(segment, network_.segments[turn.to])) continue;
         const bool inward = inside_[turn.to] != 0;
         gates[zone_at(segment.head)].push_back({segment.head, inward ? from : turn.to, inward});
       }
@@ -134,19 +138,23 @@ void block_rat_runs(RoadNetwork& network, Copies& copies) {
     if (zones.is_in_shortcut(id)) copy_of[id] = std::exchange(next_copy, next_copy.next());
   }
 
+  const map::TurnFilter is_public = public_turns(network);
   std::vector<Turn> turns;
   for (const SegmentId id : before) {
     if (!copy_of[id].valid()) continue;
     turns.clear();
     for (const Turn& turn : network.turns_of(id)) {
-      if (zones.is_main(turn.to, id)) continue;
-      turns.push_back({copy_of[turn.to].valid() ? copy_of[turn.to] : turn.to, turn.cost_ms});
+      if (!is_public(id, turn.to)) {
+        turns.push_back(turn);
+      } else if (!zones.is_main(turn.to, id)) {
+        turns.push_back({copy_of[turn.to].valid() ? copy_of[turn.to] : turn.to, turn.cost_ms});
+      }
     }
     copies.add_for_zone(id, turns);
   }
   for (const SegmentId id : before) {
     for (Turn& turn : network.turns_of(id)) {
-      if (copy_of[turn.to].valid() && zones.is_main(id, turn.to)) turn.to = copy_of[turn.to];
+      if (copy_of[turn.to].valid() && is_public(id, turn.to) && zones.is_main(id, turn.to)) turn.to = copy_of[turn.to];
     }
   }
 }

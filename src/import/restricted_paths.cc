@@ -2,10 +2,19 @@
 
 #include <algorithm>
 
+#include "import/angles.h"
+
 namespace kestrel::import {
 
 using map::RoadNetwork;
 using map::Turn;
+
+namespace {
+
+// On a via way that is shorter than this, a U-turn only serves to get round the restriction.
+constexpr uint32_t kWidestMedianCm = 10'000;
+
+}  // namespace
 
 // The copies are the states of an Aho-Corasick automaton: a car is on the copy for the longest approach that its path
 // ends with. That keeps restrictions right where they overlap.
@@ -20,17 +29,44 @@ void copy_restricted_paths(RoadNetwork& network, const Restrictions& restriction
     return next;
   };
 
+  const auto original_of = [&](SegmentId id) {
+    return id.value < first_copy ? id : approaches[id.value - first_copy].back();
+  };
+
   for (const Path& driven : approaches) {
     std::vector<Turn> turns;
     for (const Turn& turn : network.turns_of(driven.back())) {
       if (restrictions.allow(driven, turn.to)) turns.push_back({state_after(driven, turn.to), turn.cost_ms});
     }
+    const map::Segment& via = network.segments[driven.back()];
+    const auto goes_back = [&](const Turn& turn) { return turns_back(via, network.segments[original_of(turn.to)]); };
+    if (via.length_cm < kWidestMedianCm && turns.size() > 1) std::erase_if(turns, goes_back);
     copies.add(driven.back(), turns);
   }
   for (const Path& driven : approaches) {
     if (driven.size() != 2) continue;
     for (Turn& turn : network.turns_of(driven.front())) {
       if (turn.to == driven.back()) turn.to = state_after({driven.front()}, turn.to);
+    }
+  }
+}
+
+void add_timed_bans(RoadNetwork& network, const Restrictions& restrictions, const Copies& copies,
+                    Schedules& schedules) {
+  const std::vector<Path> approaches = restrictions.approaches();
+  // Restrictions' copies were the first to be made.
+  const auto driven_by = [&](const SegmentId& model) -> std::span<const SegmentId> {
+    if (model < copies.first()) return {&model, 1};
+    return approaches[model.value - copies.first().value];
+  };
+  for (const SegmentId from : network.segments.ids()) {
+    const SegmentId model = copies.model_of(from);
+    const std::span<const Turn> turns = network.turns_of(from);
+    for (uint32_t turn = 0; turn < turns.size(); ++turn) {
+      const SegmentId next = copies.model_of(turns[turn].to);
+      for (const std::string& when : restrictions.bans(driven_by(model), driven_by(next).back())) {
+        network.timed_rules.push_back({.segment = from, .turn = turn, .when = schedules.index_of(when)});
+      }
     }
   }
 }

@@ -15,7 +15,7 @@ using Shape = RestrictionRules::Shape;
 constexpr size_t kMaxSearchSteps = 2000;
 
 template <typename T>
-bool contains(const std::vector<T>& items, T item) {
+bool contains(const std::vector<T>& items, const T& item) {
   return std::ranges::find(items, item) != items.end();
 }
 
@@ -67,8 +67,8 @@ bool runs_through(const RoadNetwork& network, SegmentId member, JunctionId junct
 // Finds the ways to drive from one `from` way, over the relation's via, onto one `to` way.
 class PathFinder {
  public:
-  PathFinder(const RoadNetwork& network, const RestrictionRelation& relation, int64_t to_way)
-      : network_(network), relation_(relation), to_(segments_of_way(network, to_way)) {
+  PathFinder(const RoadNetwork& network, const RestrictionRelation& relation, Shape shape, int64_t to_way)
+      : network_(network), relation_(relation), shape_(shape), to_(segments_of_way(network, to_way)) {
     for (const int64_t way : relation.via_ways) via_.push_back(segments_of_way(network, way));
   }
 
@@ -80,7 +80,7 @@ class PathFinder {
     }
     // Ways ought to end at the via. Where one runs through it, the named turn tells which half is meant.
     if (found_.size() > 1) {
-      std::erase_if(found_, [&](const Path& path) { return !has_shape(network_, path, relation_.rules.shape); });
+      std::erase_if(found_, [&](const Path& path) { return !has_shape(network_, path, shape_); });
     } else if (found_.size() == 1 && takes_other_half(found_.front())) {
       found_.clear();
     }
@@ -90,7 +90,7 @@ class PathFinder {
  private:
   // Of a one-way street that runs through the via, only one half can be driven, and it may not be the one meant.
   bool takes_other_half(const Path& path) const {
-    return belies_shape(network_, path, relation_.rules.shape) &&
+    return belies_shape(network_, path, shape_) &&
            (runs_through(network_, path.front(), network_.segments[path.front()].head) ||
             runs_through(network_, path.back(), network_.segments[path.back()].tail));
   }
@@ -125,6 +125,7 @@ class PathFinder {
 
   const RoadNetwork& network_;
   const RestrictionRelation& relation_;
+  Shape shape_;
   IdRange<SegmentId> to_;
   std::vector<IdRange<SegmentId>> via_;
   Path path_;
@@ -132,11 +133,11 @@ class PathFinder {
   size_t steps_ = 0;
 };
 
-OrSkipped<std::vector<Path>> paths_of(const RoadNetwork& network, const RestrictionRelation& relation) {
+OrSkipped<std::vector<Path>> paths_of(const RoadNetwork& network, const RestrictionRelation& relation, Shape shape) {
   std::vector<Path> paths;
   for (const int64_t from : relation.from_ways) {
     for (const int64_t to : relation.to_ways) {
-      for (Path& path : PathFinder{network, relation, to}.from(from)) paths.push_back(std::move(path));
+      for (Path& path : PathFinder{network, relation, shape, to}.from(from)) paths.push_back(std::move(path));
     }
   }
   if (!paths.empty()) return paths;
@@ -153,35 +154,45 @@ OrSkipped<std::vector<Path>> paths_of(const RoadNetwork& network, const Restrict
 Restrictions::Restrictions(const RoadNetwork& network, std::span<const RestrictionRelation> relations, Report& report)
     : ends_a_path_(network.segments.size()) {
   for (const RestrictionRelation& relation : relations) {
-    const OrSkipped<std::vector<Path>> paths = paths_of(network, relation);
-    if (!paths) {
-      report.skip(paths.error(), relation.id);
-      continue;
+    for (const RestrictionRules& rules : relation.rules) {
+      const OrSkipped<std::vector<Path>> paths = paths_of(network, relation, rules.shape);
+      if (!paths) {
+        report.skip(paths.error(), relation.id);
+        continue;
+      }
+      for (const Path& path : *paths) add(path, rules);
+      ++report.restrictions;
     }
-    for (const Path& path : *paths) add(path, relation.rules.only);
-    ++report.restrictions;
   }
 }
 
 // A ban holds at the path's last step. An "only" holds at every step.
-void Restrictions::add(const Path& path, bool only) {
+void Restrictions::add(const Path& path, const RestrictionRules& rules) {
   for (auto next = path.begin() + 1; next != path.end(); ++next) {
-    Choices& choices = choices_after_[Path{path.begin(), next}];
+    Choices& choices = choices_after_[Path{path.begin(), next}][rules.when];
     ends_a_path_[next[-1].value] = true;
-    if (only) choices.only.push_back(*next);
-    if (!only && next + 1 == path.end()) choices.banned.push_back(*next);
+    if (rules.only) choices.only.push_back(*next);
+    if (!rules.only && next + 1 == path.end()) choices.banned.push_back(*next);
   }
 }
 
-bool Restrictions::allow(std::span<const SegmentId> driven, SegmentId next) const {
-  if (!ends_a_path_[driven.back().value]) return true;
+std::vector<std::string> Restrictions::bans(std::span<const SegmentId> driven, SegmentId next) const {
+  std::vector<std::string> schedules;
+  if (!ends_a_path_[driven.back().value]) return schedules;
   for (; !driven.empty(); driven = driven.subspan(1)) {
     const auto found = choices_after_.find(Path{driven.begin(), driven.end()});
     if (found == choices_after_.end()) continue;
-    const Choices& choices = found->second;
-    if (contains(choices.banned, next) || !(choices.only.empty() || contains(choices.only, next))) return false;
+    for (const auto& [when, choices] : found->second) {
+      if (contains(choices.banned, next) || !(choices.only.empty() || contains(choices.only, next))) {
+        schedules.push_back(when);
+      }
+    }
   }
-  return true;
+  return schedules;
+}
+
+bool Restrictions::allow(std::span<const SegmentId> driven, SegmentId next) const {
+  return !contains(bans(driven, next), std::string{});
 }
 
 std::vector<Path> Restrictions::approaches() const {

@@ -1,9 +1,10 @@
 #include "import/tags.h"
 
-#include <algorithm>
-#include <initializer_list>
-#include <osmium/osm/tag.hpp>
+#include <fmt/format.h>
 
+#include <algorithm>
+
+#include "import/access.h"
 #include "import/values.h"
 
 namespace kestrel::import {
@@ -11,7 +12,6 @@ namespace {
 
 using map::RoadClass;
 using map::Segment;
-using Words = std::initializer_list<std::string_view>;
 
 struct Highway {
   std::string_view name;
@@ -34,123 +34,106 @@ constexpr double kShareOfLimit = 0.85;
 constexpr double kLinkShareOfUsual = 0.6;
 constexpr double kUnpavedKmh = 25;
 
-// A large car, as in OSRM's profile.
-constexpr double kCarHeightM = 2;
-constexpr double kCarWidthM = 1.9;
-constexpr double kCarWeightT = 2;
-
-// The keys for a car's access, the most specific first.
-const Words kCarKeys = {"motorcar", "motor_vehicle", "vehicle", "access"};
-
-bool is_one_of(std::string_view word, Words words) { return std::ranges::find(words, word) != words.end(); }
-
-// An object's tags as views, measured once, since most look-ups are for keys that are absent.
-class Tags {
- public:
-  explicit Tags(const osmium::TagList& list) {
-    for (const osmium::Tag& tag : list) pairs_.emplace_back(tag.key(), tag.value());
-  }
-
-  // The value of the key `stem` + `suffix`; empty if there is none.
-  std::string_view get(std::string_view stem, std::string_view suffix = "") const {
-    for (const auto& [key, value] : pairs_) {
-      if (key.size() == stem.size() + suffix.size() && key.starts_with(stem) && key.ends_with(suffix)) return value;
-    }
-    return {};
-  }
-  // Of each key, the form for `direction` goes before the plain one.
-  std::string_view first_of(Words keys, std::string_view direction = "") const {
-    for (const std::string_view key : keys) {
-      for (const std::string_view suffix : {direction, std::string_view{}}) {
-        if (const std::string_view value = get(key, suffix); !value.empty()) return value;
-      }
-    }
-    return {};
-  }
-  bool says_yes(std::string_view key) const { return !is_one_of(get(key), {"", "no"}); }
-
- private:
-  std::vector<std::pair<std::string_view, std::string_view>> pairs_;
-};
-
 constexpr std::string_view kDirectionSuffixes[] = {":forward", ":backward"};
 
-// From least to most allowed.
-enum class Access { kUnstated, kNo, kDestination, kYes };
+bool is_ferry(const Tags& tags) { return is_one_of(tags.get("route"), {"ferry", "shuttle_train"}); }
+bool is_path(std::string_view highway) {
+  return is_one_of(highway, {"track", "pedestrian", "path", "cycleway", "busway"});
+}
 
-Access access_named(std::string_view word) {
-  if (is_one_of(word, {"yes", "permissive", "designated", "public", "official", "motorcar"})) return Access::kYes;
-  if (is_one_of(word, {"destination", "customers", "customer", "delivery", "residents", "discouraged", "hov"})) {
-    return Access::kDestination;
+// Whether the tags name other traffic as its users, so that cars need a tag of their own.
+bool is_meant_for_others(const Tags& tags) {
+  if (is_ferry(tags)) {
+    const std::string_view kind = tags.get("ferry");
+    return is_path(kind) || is_one_of(kind, {"footway", "steps", "bridleway"}) ||
+           (is_one_of(kind, {"", "yes"}) && (tags.says_yes("foot") || tags.says_yes("bicycle")));
   }
-  const bool closed = is_one_of(
-      word, {"no", "private", "permit", "agricultural", "forestry", "emergency", "military", "emergency_vehicle", "psv",
-             "bus", "minibus", "taxi", "share_taxi", "foot", "bicycle", "restricted", "employees"});
-  return closed ? Access::kNo : Access::kUnstated;
-}
-
-// The first of `keys` that says anything decides, by the most generous word of its list.
-Access access_by(const Tags& tags, Words keys, std::string_view direction = "") {
-  for (const std::string_view key : keys) {
-    for (const std::string_view suffix : {direction, std::string_view{}}) {
-      const std::string_view value = tags.get(key, suffix);
-      if (value.empty()) continue;
-      Access access = Access::kUnstated;
-      for (const std::string_view word : items_of(value)) access = std::max(access, access_named(word));
-      if (access != Access::kUnstated) return access;
-    }
-  }
-  return Access::kUnstated;
-}
-
-Access car_access(const Tags& tags, std::string_view direction = "") { return access_by(tags, kCarKeys, direction); }
-
-bool car_fits(const Tags& tags, std::string_view direction = "") {
-  const auto height = length_m(tags.first_of({"maxheight:physical", "maxheight"}, direction));
-  const auto width = length_m(tags.first_of({"maxwidth:physical", "maxwidth"}, direction));
-  const auto weight = weight_t(tags.first_of({"maxweight"}, direction));
-  return height.value_or(kCarHeightM) >= kCarHeightM && width.value_or(kCarWidthM) >= kCarWidthM &&
-         weight.value_or(kCarWeightT) >= kCarWeightT;
-}
-
-bool is_for_carpools(const Tags& tags, std::string_view direction) {
-  const auto is_designated = [](std::string_view word) { return word == "designated"; };
-  const std::string_view lanes = tags.first_of({"hov:lanes"}, direction);
-  return is_designated(tags.get("hov")) || (!lanes.empty() && std::ranges::all_of(items_of(lanes, '|'), is_designated));
+  return is_one_of(tags.get("service"), {"bus", "busway"}) ||
+         (tags.get("highway") == "service" && tags.first_of({"bus", "psv"}) == "designated");
 }
 
 OrSkipped<Highway> highway_of(const Tags& tags) {
-  const bool signed_for_cars = access_by(tags, {"motorcar", "motor_vehicle"}) >= Access::kDestination;
-  if (is_one_of(tags.get("route"), {"ferry", "shuttle_train"})) {
-    if (tags.says_yes("foot") && car_access(tags) == Access::kUnstated) return skipped("ways not meant for cars");
-    return kFerry;
-  }
+  if (is_ferry(tags)) return kFerry;
   std::string_view name = tags.get("highway");
   if (name.ends_with("_link")) name.remove_suffix(5);
   const Highway* const known = std::ranges::find(kHighways, name, &Highway::name);
   if (known != std::end(kHighways)) return *known;
-  if (signed_for_cars && is_one_of(name, {"track", "pedestrian", "path", "cycleway", "busway"})) return kPath;
+  if (is_path(name)) return kPath;
   if (is_one_of(name, {"construction", "proposed"})) return skipped("ways not yet built");
   return skipped("ways not meant for cars");
 }
 
 bool is_roundabout(const Tags& tags) { return is_one_of(tags.get("junction"), {"roundabout", "circular"}); }
 
-std::string_view oneway_of(const Tags& tags) {
-  const auto stated = tags.first_of({"oneway:motorcar", "oneway:motor_vehicle", "oneway:vehicle", "oneway"});
-  const bool implied = is_roundabout(tags) || is_one_of(tags.get("highway"), {"motorway", "motorway_link"});
-  const bool overruled = is_one_of(stated, {"no", "false", "0", "-1", "reverse", "reversible", "alternating"});
-  return implied && !overruled ? "yes" : stated;
+bool goes_against(std::string_view oneway, size_t direction) {
+  return oneway == "reversible" ||
+         (direction == kForward ? is_one_of(oneway, {"-1", "reverse"}) : is_one_of(oneway, {"yes", "true", "1"}));
 }
 
-bool goes_against(std::string_view oneway, size_t direction) {
-  return direction == kForward ? is_one_of(oneway, {"-1", "reverse"}) : is_one_of(oneway, {"yes", "true", "1"});
+bool is_oneway_value(std::string_view word) {
+  return is_one_of(word, {"yes", "true", "1", "no", "false", "0", "-1", "reverse", "reversible", "alternating"});
+}
+
+// What one-way rules leave of a direction: all or nothing, or no through traffic if they cannot be read.
+Timeline<Access> oneway_access(const Tags& tags, size_t direction, Doubts& doubts) {
+  const auto under = [&](std::string_view oneway) {
+    return goes_against(oneway, direction) ? Access::kNo : Access::kYes;
+  };
+  const bool implied = is_roundabout(tags) || is_one_of(tags.get("highway"), {"motorway", "motorway_link"});
+  Timeline<Access> timeline{under(implied ? "yes" : "no")};
+  for (const std::string_view key : {"oneway", "oneway:vehicle", "oneway:motor_vehicle", "oneway:motorcar"}) {
+    if (is_oneway_value(tags.get(key))) timeline.set(under(tags.get(key)));
+    for (const Clause& clause : clauses_of(tags.get(key, ":conditional"), doubts)) {
+      const bool known = is_oneway_value(clause.value);
+      doubts.unreadable = doubts.unreadable || !known;
+      if (known && clause.readable) {
+        if (!clause.purpose) timeline.set(under(clause.value), clause.hours);
+      } else if (!known || under(clause.value) == Access::kNo) {
+        timeline.change_all([](Access was) { return std::min(was, Access::kDestination); });
+      }
+    }
+  }
+  return timeline;
+}
+
+Timeline<Access> way_access(const Tags& tags, std::string_view direction, Doubts& doubts) {
+  const bool path = !is_ferry(tags) && is_path(tags.get("highway"));
+  const Access unstated = path || is_meant_for_others(tags) ? Access::kNo : Access::kYes;
+  Timeline<Access> timeline = access_by(tags, path ? kMotorKeys : kCarKeys, direction, unstated, doubts);
+  if (path || is_ferry(tags))
+    timeline.change_all([](Access was) { return was == Access::kPrivate ? Access::kNo : was; });
+  return timeline;
+}
+
+bool is_closed_outright(const Tags& tags) {
+  return tags.says_yes("impassable") || tags.get("smoothness") == "impassable" || tags.get("status") == "impassable" ||
+         tags.get("service") == "emergency_access" || length_m(tags.get("width")).value_or(kCarWidthM) < kCarWidthM;
+}
+
+Timing timing_of(const Timeline<Access>& access, const Timeline<Access>& oneway, Access most) {
+  Timing timing;
+  for (const Timeline<Access>* timeline : {&access, &oneway}) {
+    std::string closed = timeline->schedule([](Access now) { return now == Access::kNo; });
+    if (!closed.empty()) timing.closed.push_back(std::move(closed));
+  }
+  if (most == Access::kYes) {
+    timing.limited = access.schedule([](Access now) { return now == Access::kPrivate || now == Access::kDestination; });
+  }
+  return timing;
+}
+
+uint16_t flags_of(Access most, const Timing& timing) {
+  return (most < Access::kYes ? Segment::kDestinationOnly : 0) | (most == Access::kPrivate ? Segment::kPrivate : 0) |
+         (timing.closed.empty() && timing.limited.empty() ? 0 : Segment::kTimed);
 }
 
 uint16_t flags_of(const Tags& tags) {
   const bool is_access_road =
       tags.get("highway") == "service" && !is_one_of(tags.get("service"), {"parking_aisle", "drive-through"});
-  return (is_access_road ? Segment::kAccessRoad : 0) | (tags.get("highway").ends_with("_link") ? Segment::kLink : 0) |
+  const bool no_stopping = tags.get("highway").starts_with("motorway") || tags.says_yes("motorroad") ||
+                           tags.says_yes("expressway") || is_ferry(tags);
+  return (no_stopping ? Segment::kNoStopping : 0) | (is_access_road ? Segment::kAccessRoad : 0) |
+         (tags.get("highway").ends_with("_link") ? Segment::kLink : 0) |
          (is_roundabout(tags) ? Segment::kRoundabout : 0) | (tags.says_yes("bridge") ? Segment::kBridge : 0) |
          (tags.says_yes("tunnel") && tags.get("tunnel") != "building_passage" ? Segment::kTunnel : 0);
 }
@@ -167,15 +150,66 @@ double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction)
   return unpaved ? std::min(kmh, kUnpavedKmh) : kmh;
 }
 
-bool blocks_cars(const Tags& tags) {
+// Unless its access tags say otherwise.
+bool lets_cars_pass(const Tags& tags) {
   const std::string_view barrier = tags.get("barrier");
-  // Only a plain "no", since a car park or a shop that is private may have its node on a public road.
-  if (barrier.empty()) return tags.first_of(kCarKeys) == "no";
-  if (tags.get("locked") == "yes" || !car_fits(tags)) return true;
-  if (const Access access = car_access(tags); access != Access::kUnstated) return access == Access::kNo;
-  if (barrier == "kerb") return tags.get("kerb") == "raised" && tags.get("highway") != "crossing";
-  return !is_one_of(barrier, {"no", "gate", "lift_gate", "swing_gate", "sliding_gate", "bump_gate", "toll_booth",
-                              "border_control", "cattle_grid", "entrance", "sally_port", "height_restrictor", "arch"});
+  if (barrier == "kerb") return tags.get("kerb") != "raised" || tags.get("highway") == "crossing";
+  return is_one_of(barrier, {"no", "gate", "lift_gate", "swing_gate", "sliding_gate", "bump_gate", "toll_booth",
+                             "border_control", "cattle_grid", "entrance", "sally_port", "height_restrictor", "arch"});
+}
+
+Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
+  if (tags.get("barrier").empty()) {
+    // Only a plain "no", since a car park or a shop that is private may have its node on a public road.
+    return Timeline{tags.first_of(kCarKeys) == "no" ? Access::kNo : Access::kYes};
+  }
+  if (!car_fits(tags)) return Timeline{Access::kNo};
+  Timeline<Access> timeline = access_by(tags, kCarKeys, "", lets_cars_pass(tags) ? Access::kYes : Access::kNo, doubts);
+  const Access usual = timeline.usual();
+  const Access locked = std::min(usual, Access::kPrivate);
+  if (const std::string_view hours = tags.get("opening_hours"); !hours.empty() && hours != "24/7") {
+    const Clause open = clause_during("", hours, doubts);
+    timeline.set(locked);
+    if (open.readable) timeline.set(usual, open.hours);
+  }
+  if (tags.get("locked") == "yes") timeline.set(locked);
+  for (const Clause& clause : clauses_of(tags.get("locked:conditional"), doubts)) {
+    if (clause.value != "no") timeline.set(locked, clause.readable ? clause.hours : "");
+    if (clause.value == "no" && clause.readable) timeline.set(usual, clause.hours);
+  }
+  return timeline;
+}
+
+// The opening hours that `day_on`, `day_off`, `hour_on` and `hour_off` stand for; empty without them.
+std::string hours_on_and_off(const Tags& tags) {
+  std::string hours{tags.get("day_on")};
+  if (!tags.get("day_off").empty()) hours += fmt::format("-{}", tags.get("day_off"));
+  if (tags.get("hour_on").empty()) return hours;
+  const std::vector<std::string_view> on = items_of(tags.get("hour_on"));
+  const std::vector<std::string_view> off = items_of(tags.get("hour_off"));
+  const auto time = [](std::string_view hour) { return fmt::format("{}{}", hour, hour.size() <= 2 ? ":00" : ""); };
+  for (size_t i = 0; i < on.size(); ++i) {
+    hours += fmt::format("{}{}-{}", i == 0 ? " " : ",", time(on[i]), i < off.size() ? time(off[i]) : "");
+  }
+  return hours;
+}
+
+// A restriction whose times cannot be read always holds.
+Timeline<std::string_view> restriction_values(const Tags& tags, Doubts& doubts) {
+  Timeline<std::string_view> timeline{""};
+  const auto add = [&](const Clause& clause) {
+    const bool lifts = is_one_of(clause.value, {"none", "no"});
+    if (clause.purpose || (lifts && !clause.readable)) return;
+    timeline.set(lifts ? "" : clause.value, clause.readable ? clause.hours : "");
+  };
+  const std::string hours = hours_on_and_off(tags);
+  for (const std::string_view key :
+       {"restriction", "restriction:vehicle", "restriction:motor_vehicle", "restriction:motorcar"}) {
+    const std::string_view value = tags.get(key);
+    if (!value.empty()) add(hours.empty() ? Clause{.value = value} : clause_during(value, hours, doubts));
+    std::ranges::for_each(clauses_of(tags.get(key, ":conditional"), doubts), add);
+  }
+  return timeline;
 }
 
 RestrictionRules::Shape shape_named(std::string_view restriction) {
@@ -188,78 +222,93 @@ RestrictionRules::Shape shape_named(std::string_view restriction) {
 
 }  // namespace
 
-bool is_route(const osmium::TagList& way) {
-  return way.has_key("highway") || way.has_tag("route", "ferry") || way.has_tag("route", "shuttle_train");
+bool is_route(const osmium::TagList& way) { return way.has_key("highway") || is_ferry(way); }
+
+bool is_ferry(const osmium::TagList& tags) {
+  return tags.has_tag("route", "ferry") || tags.has_tag("route", "shuttle_train");
 }
 
 bool is_restriction(const osmium::TagList& relation) {
   return std::string_view{relation.get_value_by_key("type", "")}.starts_with("restriction");
 }
 
-bool has_timed_rules(const osmium::TagList& tags) {
-  const auto concerns_cars = [](std::string_view word) {
-    return is_one_of(word, kCarKeys) ||
-           is_one_of(word, {"oneway", "restriction", "forward", "backward", "conditional"});
-  };
-  return std::any_of(tags.begin(), tags.end(), [&](const osmium::Tag& tag) {
-    const std::string_view key = tag.key();
-    return key.ends_with(":conditional") && std::ranges::all_of(items_of(key, ':'), concerns_cars);
-  });
-}
-
-OrSkipped<WayRules> way_rules(const osmium::TagList& list) {
+OrSkipped<ReadWay> way_rules(const osmium::TagList& list, Doubts& doubts) {
   const Tags tags{list};
   const OrSkipped<Highway> highway = highway_of(tags);
   if (!highway) return skipped(highway.error());
   if (tags.says_yes("area")) return skipped("ways that outline an area");
-  if (tags.says_yes("impassable") || tags.get("smoothness") == "impassable" || tags.get("status") == "impassable" ||
-      tags.get("service") == "emergency_access") {
-    return skipped("ways closed to cars");
-  }
-  const std::string_view oneway = oneway_of(tags);
-  if (oneway == "reversible") return skipped("ways whose direction changes with the time");
 
-  WayRules rules{.road_class = highway->road_class};
+  ReadWay read{.rules = {.road_class = highway->road_class}};
+  const std::array oneway{oneway_access(tags, kForward, doubts), oneway_access(tags, kBackward, doubts)};
   for (const size_t direction : {kForward, kBackward}) {
     const std::string_view suffix = kDirectionSuffixes[direction];
-    const Access access = car_access(tags, suffix);
-    if (access == Access::kNo || goes_against(oneway, direction) || !car_fits(tags, suffix)) continue;
-    const int limits = access == Access::kDestination || is_for_carpools(tags, suffix) ? Segment::kDestinationOnly : 0;
-    rules.directions[direction] = {.open = true,
-                                   .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
-                                   .flags = static_cast<uint16_t>(flags_of(tags) | limits)};
+    const Timeline<Access> access = way_access(tags, suffix, doubts);
+    const Access most = std::min({access.highest(), oneway[direction].highest(),
+                                  lane_access(tags, suffix, oneway[1 - direction].highest() == Access::kNo)});
+    if (most == Access::kNo || !car_fits(tags, suffix)) continue;
+    read.timings[direction] = timing_of(access, oneway[direction], most);
+    read.rules.directions[direction] = {
+        .open = true,
+        .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
+        .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction]))};
   }
-  if (std::ranges::none_of(rules.directions, &WayRules::Direction::open)) return skipped("ways closed to cars");
-  if (rules.road_class == RoadClass::kFerry) rules.duration_s = duration_s(tags.get("duration")).value_or(0);
-  return rules;
+  if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) || is_closed_outright(tags)) {
+    if (is_path(tags.get("highway")) || is_meant_for_others(tags)) return skipped("ways not meant for cars");
+    return skipped(tags.get("oneway") == "reversible" ? "ways that change direction at unknown times"
+                                                      : "ways closed to cars");
+  }
+  if (is_ferry(tags)) {
+    read.rules.takes_cars_by_default = tags.first_of(kCarKeys).empty();
+    read.rules.duration_s = duration_s(tags.get("duration")).value_or(0);
+  }
+  return read;
 }
 
-NodeRules node_rules(const osmium::TagList& list) {
+ReadNode node_rules(const osmium::TagList& list, Doubts& doubts) {
+  using enum NodeRules::Kind;
   if (list.empty()) return {};
   const Tags tags{list};
+  const Timeline<Access> access = node_access(tags, doubts);
+  std::string shut = access.schedule([](Access now) { return now != Access::kYes; });
+  const bool has_room = is_one_of(tags.get("highway"), {"turning_circle", "turning_loop", "mini_roundabout"});
+  const NodeRules::Kind kind = access.highest() == Access::kNo   ? kBarrier
+                               : access.highest() < Access::kYes ? kGate
+                               : !shut.empty()                   ? kTimedGate
+                               : has_room                        ? kTurningPlace
+                                                                 : kPlain;
   const bool signal = tags.get("highway") == "traffic_signals";
   const std::string_view facing = tags.first_of({"traffic_signals:direction", "direction"});
-  return {.blocks_cars = blocks_cars(tags), .signal = {signal && facing != "backward", signal && facing != "forward"}};
+  return {{kind, {signal && facing != "backward", signal && facing != "forward"}}, std::move(shut)};
 }
 
-OrSkipped<RestrictionRules> restriction_rules(const osmium::TagList& list) {
+FerryRules ferry_rules(const osmium::TagList& list) {
   const Tags tags{list};
-  const std::string_view value =
-      tags.first_of({"restriction:motorcar", "restriction:motor_vehicle", "restriction:vehicle", "restriction"});
-  if (tags.says_yes("hour_on") || tags.says_yes("day_on") || value.ends_with("_on_red") ||
-      (value.empty() && has_timed_rules(list))) {
-    return skipped("restrictions that hold only at times");
-  }
+  Doubts ignored;
+  return {.takes_cars = way_access(tags, "", ignored).highest() != Access::kNo,
+          .duration_s = static_cast<float>(duration_s(tags.get("duration")).value_or(0))};
+}
+
+OrSkipped<std::vector<RestrictionRules>> restriction_rules(const osmium::TagList& list, Doubts& doubts) {
+  const Tags tags{list};
   const auto names_cars = [](std::string_view word) {
     return is_one_of(word, {"motorcar", "motor_vehicle", "vehicle"});
   };
-  const bool for_cars =
-      is_one_of(tags.get("type"), {"restriction", "restriction:motorcar", "restriction:motor_vehicle"});
-  if (value.empty() || !for_cars || std::ranges::any_of(items_of(tags.get("except")), names_cars)) {
+  if (!is_one_of(tags.get("type"), {"restriction", "restriction:motorcar", "restriction:motor_vehicle"}) ||
+      std::ranges::any_of(items_of(tags.get("except")), names_cars)) {
     return skipped("restrictions not for cars");
   }
-  if (!value.starts_with("no_") && !value.starts_with("only_")) return skipped("restrictions of an unknown kind");
-  return RestrictionRules{.only = value.starts_with("only_"), .shape = shape_named(value)};
+  const Timeline<std::string_view> timeline = restriction_values(tags, doubts);
+  std::vector<RestrictionRules> all;
+  for (const std::string_view value : timeline.values()) {
+    if (value.empty()) continue;
+    if (value.ends_with("_on_red")) return skipped("restrictions that hold only at a red light");
+    if (!value.starts_with("no_") && !value.starts_with("only_")) return skipped("restrictions of an unknown kind");
+    all.push_back({.only = value.starts_with("only_"),
+                   .shape = shape_named(value),
+                   .when = timeline.schedule([&](std::string_view now) { return now == value; })});
+  }
+  if (all.empty()) return skipped("restrictions not for cars");
+  return all;
 }
 
 std::string_view road_name(const osmium::TagList& tags) {

@@ -4,9 +4,12 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <tl/expected.hpp>
+#include <vector>
 
+#include "import/conditions.h"
 #include "map/roads.h"
 
 namespace osmium {
@@ -33,13 +36,48 @@ struct WayRules {
 
   std::array<Direction, 2> directions;
   map::RoadClass road_class = map::RoadClass::kResidential;
+  // A ferry whose own tags do not say whether it takes cars.
+  bool takes_cars_by_default = false;
   // A ferry's time for the whole way, which then decides its speed; 0 if unknown.
   float duration_s = 0;
 };
 
+// The map::Schedules of one direction of a way.
+struct Timing {
+  // It is closed while any of these holds.
+  std::vector<std::string> closed;
+  // When it is closed to through traffic; empty for never.
+  std::string limited;
+};
+
+struct ReadWay {
+  WayRules rules;
+  std::array<Timing, 2> timings;
+};
+
 struct NodeRules {
-  bool blocks_cars = false;
+  enum class Kind : uint8_t {
+    kPlain,
+    kBarrier,
+    kGate,  // Only trips to or from the place behind it may pass.
+    kTimedGate,
+    kTurningPlace,
+  };
+
+  Kind kind = Kind::kPlain;
   std::array<bool, 2> signal{};
+};
+
+struct ReadNode {
+  NodeRules rules;
+  // The map::Schedule of when a timed gate is shut.
+  std::string shut;
+};
+
+// A relation of the ways that a ferry line takes.
+struct FerryRules {
+  bool takes_cars = true;
+  float duration_s = 0;
 };
 
 struct RestrictionRules {
@@ -48,17 +86,20 @@ struct RestrictionRules {
   // The turn is the only one allowed, not a banned one.
   bool only = false;
   Shape shape = Shape::kAny;
+  // A map::Schedule; empty for always.
+  std::string when;
 };
 
 // Whether the way is a road or a path of some kind, as opposed to a building, say.
 bool is_route(const osmium::TagList& way);
 bool is_restriction(const osmium::TagList& relation);
-// Whether a car's access, direction or turn depends on a condition such as the hour. No such rule is applied.
-bool has_timed_rules(const osmium::TagList& tags);
+bool is_ferry(const osmium::TagList& tags);
 
-OrSkipped<WayRules> way_rules(const osmium::TagList& tags);
-NodeRules node_rules(const osmium::TagList& tags);
-OrSkipped<RestrictionRules> restriction_rules(const osmium::TagList& tags);
+OrSkipped<ReadWay> way_rules(const osmium::TagList& tags, Doubts& doubts);
+ReadNode node_rules(const osmium::TagList& tags, Doubts& doubts);
+FerryRules ferry_rules(const osmium::TagList& tags);
+// Several, if the relation names different turns for different times.
+OrSkipped<std::vector<RestrictionRules>> restriction_rules(const osmium::TagList& tags, Doubts& doubts);
 
 // The road's name, or else its number.
 std::string_view road_name(const osmium::TagList& tags);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <queue>
 
+#include "import/turns.h"
+
 namespace kestrel::import {
 namespace {
 
@@ -39,6 +41,7 @@ class Search {
 
   void take(SegmentId from, const Turn& turn) {
     const map::Segment& onto = network_.segments[turn.to];
+    if (!is_public_turn(network_.segments[from], onto)) return;
     const uint32_t ms = time_ms(from) + turn.cost_ms + weight_of(onto.length_cm, onto.free_flow, onto.free_flow).ms();
     if (ms < time_ms(turn.to)) reach(turn.to, {ms, from});
   }

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "import/angles.h"
-
 namespace kestrel::import {
 namespace {
 
@@ -23,43 +21,59 @@ constexpr double kJunctionUTurnS = 30;
 // Low, as one crossing often has several signal nodes, and live speeds carry the queues.
 constexpr double kSignalS = 4;
 constexpr double kBoardFerryS = 600;
+// A sharper turn from one carriageway onto another is a U-turn.
+constexpr double kHairpinDegrees = 140;
+// Junctions that are closer than this are parts of one crossing, such as the two sides of a median.
+constexpr uint32_t kWithinCrossingCm = 3000;
+
+enum class Move : uint8_t { kOnward, kUTurn, kUTurnWithRoom };
 
 class TurnRules {
  public:
-  TurnRules(const RoadNetwork& network, std::span<const JunctionId> barriers, const Restrictions& restrictions)
-      : network_(network), barriers_(barriers), restrictions_(restrictions) {
+  TurnRules(const RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions)
+      : network_(network), kinds_(kinds), restrictions_(restrictions) {
     index_junctions();
     leaving_headings_.resize(network.segments.size());
     tbb::parallel_for(size_t{0}, network.segments.size(),
                       [&](size_t i) { leaving_headings_[SegmentId{i}] = leaving_heading(network, SegmentId{i}); });
   }
 
-  // Calls `visit` with each segment that may follow `from`, and whether `from` is a dead end.
+  // Calls `visit` with each segment that may follow `from`, and the kind of move.
   template <typename Visit>
   void for_each_next(SegmentId from, Visit visit) const {
     const Segment& arriving = network_.segments[from];
-    const bool blocked = std::ranges::binary_search(barriers_, arriving.head);
+    const NodeRules::Kind kind = kinds_[arriving.head];
     SegmentId back;
+    std::vector<SegmentId> hairpins;
     bool dead_end = true;
     for (const SegmentId to : leaving(arriving.head)) {
       if (!restrictions_.allow({&from, 1}, to)) continue;
       if (turns_back(arriving, network_.segments[to])) {
         back = to;
-      } else if (!blocked) {
-        visit(to, false);
+      } else if (kind == NodeRules::Kind::kBarrier) {
+        continue;
+      } else if (is_hairpin(from, to)) {
+        hairpins.push_back(to);
+      } else {
+        visit(to, Move::kOnward);
         dead_end = dead_end && is_way_out_of_bounds(arriving, network_.segments[to]);
       }
     }
-    if (back.valid() && (dead_end || has_room_to_turn(arriving))) visit(back, dead_end);
+    const bool has_room = dead_end || kind != NodeRules::Kind::kPlain;
+    const Move move = has_room ? Move::kUTurnWithRoom : Move::kUTurn;
+    for (const SegmentId to : hairpins) {
+      if (has_room || !is_fast(arriving) || !is_fast(network_.segments[to])) visit(to, move);
+    }
+    if (back.valid() && (has_room || may_turn_at_junction(arriving))) visit(back, move);
   }
 
-  uint32_t cost_ms(SegmentId from_id, double arriving_heading, SegmentId to_id, bool dead_end) const {
+  uint32_t cost_ms(SegmentId from_id, double arriving_heading, SegmentId to_id, Move move) const {
     const Segment& from = network_.segments[from_id];
     const Segment& to = network_.segments[to_id];
     double seconds = from.has(Segment::kSignal) ? kSignalS : 0;
     if (to.road_class == RoadClass::kFerry && from.road_class != RoadClass::kFerry) seconds += kBoardFerryS;
-    if (turns_back(from, to)) {
-      seconds += dead_end ? kDeadEndUTurnS : kJunctionUTurnS;
+    if (move != Move::kOnward) {
+      seconds += move == Move::kUTurnWithRoom ? kDeadEndUTurnS : kJunctionUTurnS;
     } else if (is_intersection(from.head) && !(from.has(Segment::kRoundabout) && to.has(Segment::kRoundabout))) {
       seconds += steering_s(turn_degrees(arriving_heading, leaving_headings_[to_id]));
     }
@@ -90,14 +104,36 @@ class TurnRules {
 
   bool is_intersection(JunctionId junction) const { return road_ends_[junction] >= 3; }
 
-  // A street that goes on only as a driveway or a ferry is a dead end to most cars.
-  static bool is_way_out_of_bounds(const Segment& from, const Segment& to) {
-    return (is_local(to) && !is_local(from)) ||
+  // A street that goes on only as a driveway, a ferry or a road that closes at times is a dead end to many cars.
+  bool is_way_out_of_bounds(const Segment& from, const Segment& to) const {
+    const bool same_way = network_.roads[from.road].osm_way == network_.roads[to.road].osm_way;
+    const auto begins = [&](Segment::Flag flag) { return to.has(flag) && !from.has(flag); };
+    return (is_local(to) && !is_local(from)) || begins(Segment::kDestinationOnly) || begins(Segment::kPrivate) ||
+           (to.has(Segment::kTimed) && !same_way) ||
            (to.road_class == RoadClass::kFerry && from.road_class != to.road_class);
   }
 
-  bool has_room_to_turn(const Segment& arriving) const {
-    return is_intersection(arriving.head) && arriving.road_class > RoadClass::kTrunk && !arriving.has(Segment::kLink);
+  static bool is_fast(const Segment& segment) { return segment.road_class <= RoadClass::kTrunk; }
+
+  bool may_turn_at_junction(const Segment& arriving) const {
+    const bool within_crossing = is_intersection(arriving.tail) && arriving.length_cm < kWithinCrossingCm;
+    return is_intersection(arriving.head) && !is_fast(arriving) && !arriving.has(Segment::kLink) && !within_crossing;
+  }
+
+  // The two directions of a road are neighbours.
+  bool is_one_way(SegmentId id) const {
+    const auto same_road = [&](SegmentId other) {
+      return network_.segments.ids().contains(other) && network_.segments[other].road == network_.segments[id].road;
+    };
+    return !same_road(id.next()) && !same_road(SegmentId{id.value - 1});
+  }
+
+  // Where two carriageways merge into a two-way road.
+  bool is_hairpin(SegmentId from, SegmentId to) const {
+    const auto one_way = [&](SegmentId id) { return is_one_way(id); };
+    return one_way(from) && one_way(to) && !std::ranges::all_of(leaving(network_.segments[from].head), one_way) &&
+           !network_.segments[to].has(Segment::kRoundabout) && !network_.segments[from].has(Segment::kRoundabout) &&
+           std::abs(turn_degrees(arriving_heading(network_, from), leaving_headings_[to])) > kHairpinDegrees;
   }
 
   double steering_s(double degrees) const {
@@ -107,7 +143,7 @@ class TurnRules {
   }
 
   const RoadNetwork& network_;
-  std::span<const JunctionId> barriers_;
+  const JunctionKinds& kinds_;
   const Restrictions& restrictions_;
   std::vector<uint32_t> first_leaving_;
   std::vector<SegmentId> leaving_;
@@ -117,13 +153,13 @@ class TurnRules {
 
 }  // namespace
 
-void add_turns(RoadNetwork& network, std::span<const JunctionId> barriers, const Restrictions& restrictions) {
-  const TurnRules rules{network, barriers, restrictions};
+void add_turns(RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions) {
+  const TurnRules rules{network, kinds, restrictions};
   const size_t count = network.segments.size();
 
   network.first_turn.assign(count + 1, 0);
   tbb::parallel_for(size_t{0}, count, [&](size_t from) {
-    rules.for_each_next(SegmentId{from}, [&](SegmentId, bool) { ++network.first_turn[from + 1]; });
+    rules.for_each_next(SegmentId{from}, [&](SegmentId, Move) { ++network.first_turn[from + 1]; });
   });
   std::partial_sum(network.first_turn.begin(), network.first_turn.end(), network.first_turn.begin());
 
@@ -134,8 +170,8 @@ void add_turns(RoadNetwork& network, std::span<const JunctionId> barriers, const
     const SegmentId from{index};
     const double heading = arriving_heading(network, from);
     uint32_t slot = network.first_turn[index];
-    rules.for_each_next(from, [&](SegmentId to, bool dead_end) {
-      network.turns[slot++] = Turn{to, rules.cost_ms(from, heading, to, dead_end)};
+    rules.for_each_next(from, [&](SegmentId to, Move move) {
+      network.turns[slot++] = Turn{to, rules.cost_ms(from, heading, to, move)};
     });
   });
 }

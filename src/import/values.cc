@@ -72,6 +72,12 @@ std::optional<double> sum_of(std::string_view text, std::span<const Named> units
   return total > 0 ? std::optional{total} : std::nullopt;
 }
 
+std::string with_decimal_point(std::string_view value) {
+  std::string text{value};
+  std::ranges::replace(text, ',', '.');
+  return text;
+}
+
 }  // namespace
 
 std::vector<std::string_view> items_of(std::string_view list, char separator) {
@@ -80,13 +86,14 @@ std::vector<std::string_view> items_of(std::string_view list, char separator) {
   return parts;
 }
 
-std::optional<double> length_m(std::string_view value) {
-  std::string text{value};
-  std::ranges::replace(text, ',', '.');
-  return sum_of(text, kLengthUnits);
-}
+std::optional<double> length_m(std::string_view value) { return sum_of(with_decimal_point(value), kLengthUnits); }
 
-std::optional<double> weight_t(std::string_view value) { return sum_of(value, kWeightUnits); }
+std::optional<double> weight_t(std::string_view value) {
+  // In "10,000 lbs" the comma parts thousands.
+  std::string text{value};
+  if (value.ends_with("lbs") || value.ends_with("kg")) std::erase(text, ',');
+  return sum_of(with_decimal_point(text), kWeightUnits);
+}
 
 std::optional<double> speed_limit_kmh(std::string_view value) {
   std::optional<double> lowest;

@@ -74,10 +74,11 @@ class OpeningHours::Parser {
     Rule rule;
     if (peek() == "24" && peek(1) == "/" && peek(2) == "7") at_ += 3;
     list(&Parser::starts_date, [&] { rule.dates.push_back(dates()); });
-    if (take("week")) list(&Parser::starts_number, [&] { rule.weeks.push_back(weeks()); });
-    take(":");
+    if (peek() == "week" && starts_number(1) && take("week"))
+      list(&Parser::starts_number, [&] { rule.weeks.push_back(weeks()); });
+    if (at_ > start) take(":");
     list(&Parser::starts_weekday, [&] { add_weekdays(rule.weekdays); });
-    take(":");
+    if (at_ > start) take(":");
     list(&Parser::starts_time, [&] { rule.minutes.push_back(minutes()); });
     rule.off = take("off") || take("closed");
     if (!rule.off) take("open");

@@ -61,7 +61,8 @@ InForce rules_in_force(const Map& map, RegionId region, int64_t unix_ms) {
     if (closes) in_force.closed.push_back(rule.segment);
     if (!closes) in_force.banned_turns.push_back(map.arrays().first_turn[rule.segment.value] + rule.turn);
   }
-  // Several rules may ban one turn.
+  // Several rules may say the same.
+  in_force.closed.erase(std::ranges::unique(in_force.closed).begin(), in_force.closed.end());
   in_force.banned_turns.erase(std::ranges::unique(in_force.banned_turns).begin(), in_force.banned_turns.end());
   return in_force;
 }

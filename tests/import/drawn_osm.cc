@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ctime>
 #include <fstream>
 #include <set>
 
+#include "base/text.h"
 #include "import/values.h"
+#include "map/schedule.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::import {
@@ -19,7 +22,12 @@ std::string tag_elements(std::string_view tags) {
   for (const std::string_view tag : items_of(tags, ',')) {
     if (tag.empty()) continue;
     const size_t equals = tag.find('=');
-    elements += fmt::format("<tag k='{}' v='{}'/>", tag.substr(0, equals), tag.substr(equals + 1));
+    const std::string value = fmt::to_string(fmt::join(split(tag.substr(equals + 1), '<'), "&lt;"));
+    if (equals == std::string_view::npos) {
+      elements.insert(elements.size() - 3, "," + value);
+    } else {
+      elements += fmt::format("<tag k='{}' v='{}'/>", tag.substr(0, equals), value);
+    }
   }
   return elements;
 }
@@ -74,6 +82,34 @@ std::string Streets::route(char from, char to) const {
   return "";
 }
 
+int64_t seconds_at(const std::string& time) {
+  std::tm parts{};
+  KESTREL_CHECK(strptime(time.c_str(), "%Y-%m-%d %H:%M", &parts) != nullptr);
+  return timegm(&parts);
+}
+
+Streets Streets::at(const std::string& time) const {
+  const auto holds = [&](uint32_t schedule) {
+    return schedule != map::TimedRule::kNone &&
+           map::Schedule::parse(network.schedules[schedule]).value().holds({seconds_at(time)});
+  };
+  std::set<std::pair<SegmentId, uint32_t>> in_force;
+  for (const map::TimedRule& rule : network.timed_rules) {
+    if (holds(rule.when) && !holds(rule.unless)) in_force.emplace(rule.segment, rule.turn);
+  }
+  Streets then = *this;
+  then.network.turns.clear();
+  for (const SegmentId id : network.segments.ids()) {
+    uint32_t index = 0;
+    for (const map::Turn& turn : network.turns_of(id)) {
+      if (in_force.contains({id, index++}) || in_force.contains({turn.to, map::TimedRule::kNone})) continue;
+      then.network.turns.push_back(turn);
+    }
+    then.network.first_turn[id.value + 1] = then.network.turns.size();
+  }
+  return then;
+}
+
 size_t Streets::copies() const {
   return std::ranges::count_if(network.segments, [](const Segment& road) { return road.has(Segment::kCopy); });
 }
@@ -90,6 +126,11 @@ DrawnOsm::DrawnOsm(const std::vector<std::string>& rows, Coordinate origin) {
         places_[rows[row][column]] = Plane{origin}.to_coordinate({50.0 * column, -100.0 * row});
     }
   }
+}
+
+DrawnOsm& DrawnOsm::move(char name, Metres by) {
+  places_[name] = Plane{places_[name]}.to_coordinate(by);
+  return *this;
 }
 
 DrawnOsm& DrawnOsm::node(char name, std::string_view tags) {
@@ -120,6 +161,14 @@ DrawnOsm& DrawnOsm::restriction(std::string_view tags, const std::vector<std::st
   return *this;
 }
 
+DrawnOsm& DrawnOsm::relation(std::string_view tags, const std::vector<std::string>& ways) {
+  std::string inside = tag_elements(tags);
+  for (const std::string& way : ways) inside += fmt::format("<member type='way' ref='{}' role=''/>", way_ids_[way]);
+  const int64_t id = id_shift_ + std::ssize(ways_and_relations_) + 1;
+  ways_and_relations_.push_back(fmt::format("<relation id='{}'>{}</relation>", id, inside));
+  return *this;
+}
+
 DrawnOsm& DrawnOsm::shift_ids(int64_t shift) {
   id_shift_ = shift;
   return *this;
@@ -140,16 +189,16 @@ std::string DrawnOsm::xml(const std::vector<std::string>& objects) {
   return fmt::format("<?xml version='1.0'?>\n<osm version='0.6'>\n{}\n</osm>\n", fmt::join(objects, "\n"));
 }
 
-Streets DrawnOsm::import(std::optional<bool> drives_on_left) const {
-  Streets streets = import_bytes(xml(objects()), drives_on_left);
+Streets DrawnOsm::import(const Locale& locale) const {
+  Streets streets = import_bytes(xml(objects()), locale);
   streets.id_shift = id_shift_;
   return streets;
 }
 
-Streets import_bytes(std::string_view bytes, std::optional<bool> drives_on_left) {
+Streets import_bytes(std::string_view bytes, const Locale& locale) {
   const test::TempDir folder;
   std::ofstream{folder / "map", std::ios::binary} << bytes;
-  return {read_osm(folder / "map", {}, drives_on_left)};
+  return {read_osm(folder / "map", {}, locale)};
 }
 
 }  // namespace kestrel::import

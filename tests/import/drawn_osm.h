@@ -30,6 +30,9 @@ struct Streets : Imported {
   // The junctions of the fastest route; empty if there is none.
   std::string route(char from, char to) const;
 
+  // Without the turns that timed rules take away at a local time, as in "2027-01-04 08:00", which is a Monday.
+  Streets at(const std::string& time) const;
+
   size_t copies() const;
   uint64_t skipped(std::string_view reason) const;
 
@@ -39,17 +42,23 @@ struct Streets : Imported {
   int64_t id_shift = 0;
 };
 
-// Tags are written "key=value,key=value".
+// Seconds since 1970, on the same clock.
+int64_t seconds_at(const std::string& time);
+
+// Tags are written "key=value,key=value". A value may have commas too.
 class DrawnOsm {
  public:
   // A column is 50 m wide and a row 100 m high.
   explicit DrawnOsm(const std::vector<std::string>& rows, Coordinate origin = Coordinate::from_degrees(-8, 41));
 
+  DrawnOsm& move(char name, Metres by);
   DrawnOsm& node(char name, std::string_view tags);
   // A residential street, unless the tags have a highway or a route. It may name nodes that are not drawn.
   DrawnOsm& way(std::string_view nodes, std::string_view tags = "");
   // Members are ways by their nodes, as in "AB", or nodes by their letters: the from, the vias and the to.
   DrawnOsm& restriction(std::string_view tags, const std::vector<std::string>& members);
+  // A relation of ways, by their nodes.
+  DrawnOsm& relation(std::string_view tags, const std::vector<std::string>& ways);
   // Adds `shift` to every id. Call it first.
   DrawnOsm& shift_ids(int64_t shift);
 
@@ -57,7 +66,7 @@ class DrawnOsm {
   std::vector<std::string> objects() const;
   static std::string xml(const std::vector<std::string>& objects);
 
-  Streets import(std::optional<bool> drives_on_left = {}) const;
+  Streets import(const Locale& locale = {}) const;
 
  private:
   std::map<char, Coordinate> places_;
@@ -68,6 +77,6 @@ class DrawnOsm {
 };
 
 // Imports a file with this content.
-Streets import_bytes(std::string_view bytes, std::optional<bool> drives_on_left = {});
+Streets import_bytes(std::string_view bytes, const Locale& locale = {});
 
 }  // namespace kestrel::import

@@ -77,6 +77,27 @@ TEST(Files, ATownIsTheSameAnywhereOnEarth) {
   }
 }
 
+TEST(Files, WaysMeetAtTheAntimeridianByTwinNodes) {
+  const Streets streets =
+      import_bytes(DrawnOsm::xml({"<node id='65' lon='179.999' lat='-17'/><node id='66' lon='180' lat='-17'/>",
+                                  "<node id='67' lon='-180' lat='-17'/><node id='68' lon='-179.999' lat='-17'/>",
+                                  "<way id='1'><nd ref='65'/><nd ref='66'/><tag k='highway' v='primary'/></way>",
+                                  "<way id='2'><nd ref='67'/><nd ref='68'/><tag k='highway' v='primary'/></way>"}));
+  EXPECT_EQ(streets.route('A', 'D'), "ABD");
+  EXPECT_EQ(streets.segment("BD").length_cm, streets.segment("AB").length_cm);
+}
+
+TEST(Files, WhatAnEditorHasMarkedAsDeletedIsGone) {
+  for (const std::string mark : {"action='delete'", "visible='false'"}) {
+    std::string xml = DrawnOsm::xml(town().objects());
+    for (const std::string_view object : {"<way id='3'", "<relation id='5'"})
+      xml.insert(xml.find(object) + object.size(), " " + mark);
+    const Streets streets = import_bytes(xml);
+    EXPECT_FALSE(streets.has("ED")) << mark;
+    EXPECT_EQ(streets.route('A', 'D'), "ABD") << mark;
+  }
+}
+
 TEST(Files, AClippedWayKeepsItsPartsAndBridgesNoGap) {
   const Streets streets = DrawnOsm{{"A B   C D"}}.way("xAByCDz").way("Dw").import();
   EXPECT_EQ(streets.route('A', 'B'), "AB");
@@ -137,7 +158,7 @@ TEST(RealMaps, PortoKeepsRightAndMaltaLeft) {
   const Streets porto{read_osm(*maps / "porto.osm.pbf")};
   EXPECT_FALSE(porto.network.drives_on_left);
   EXPECT_GT(porto.report.restrictions, 300);
-  EXPECT_LT(porto.copies(), porto.network.segments.size() / 20);
+  EXPECT_LT(porto.copies(), porto.network.segments.size() / 15);
   EXPECT_TRUE(read_osm(*maps / "malta.osm.pbf").network.drives_on_left);
 }
 

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -157,7 +158,7 @@ DrawnOsm shortcut(std::string_view tags) {
 
 TEST(RatRuns, LocalRoadsCarryNoThroughTrafficButCanBeReachedAndLeft) {
   EXPECT_EQ(shortcut("").import().route('A', 'D'), "ABXYCD");
-  for (const char* tags : {"access=destination", "highway=service"}) {
+  for (const char* tags : {"access=destination", "highway=service", "access=private"}) {
     const Streets streets = shortcut(tags).import();
     EXPECT_EQ(streets.route('A', 'D'), "ABCD");
     EXPECT_EQ(streets.route('A', 'Y'), "ABXY");
@@ -186,6 +187,51 @@ TEST(RatRuns, AStreetBehindLocalRoadsIsReachedThroughThem) {
   EXPECT_EQ(streets.route('A', 'D'), "ABCD");
 }
 
+TEST(RatRuns, AreBlockedOnASmallIslandToo) {
+  for (const char* tags : {"access=destination", "highway=service"}) {
+    std::vector<std::string> objects = shortcut(tags).objects();
+    for (int node = 1000; node < 2000; ++node) {
+      objects.push_back(fmt::format("<node id='{}' lon='{}' lat='40'/>", node, node / 1e3));
+      objects.push_back(fmt::format("<way id='{0}'><nd ref='{0}'/><nd ref='{1}'/><tag k='highway' v='primary'/></way>",
+                                    node, node + 1));
+    }
+    Streets streets = import_bytes(DrawnOsm::xml(objects));
+    EXPECT_FALSE(streets.allow("ABXYCD")) << tags;
+    EXPECT_TRUE(streets.allow("ABXY")) << tags;
+  }
+}
+
+TEST(PrivateRoads, AreNoShortcutToACarParkOrToADestinationOnlyStreet) {
+  for (const char* tags : {"highway=service", "access=destination"}) {
+    DrawnOsm osm{{"A B X Y C D", "", "", "", "  P     Q  "}};
+    const Streets streets =
+        osm.way("AB").way("BPQC").way("CD").way("BX", "access=private").way("XY", tags).way("YC", tags).import();
+    EXPECT_FALSE(streets.allow("ABXY")) << tags;
+    EXPECT_EQ(streets.route('A', 'Y'), "ABCY") << tags;
+    EXPECT_EQ(streets.route('A', 'X'), "ABX") << tags;
+  }
+}
+
+TEST(PrivateRoads, AreNoShortcutEvenFromAStreetThatLeadsNowhereElse) {
+  DrawnOsm osm{{"A B X Y C D", "", "", "", "  P     Q  "}};
+  osm.way("AB").way("BPQC").way("CD").way("BX", "oneway=yes").way("XY", "access=private,oneway=yes");
+  const Streets streets = osm.way("YC", "oneway=yes").import();
+  EXPECT_EQ(streets.route('A', 'D'), "ABCD");
+  EXPECT_EQ(streets.route('A', 'Y'), "ABXY");
+  EXPECT_TRUE(streets.allow("BXYCD"));
+}
+
+TEST(Gates, LetTripsInAndOutButNoneThrough) {
+  for (const char* tags :
+       {"barrier=gate,access=private", "barrier=lift_gate,motor_vehicle=destination", "barrier=gate,locked=yes"}) {
+    EXPECT_EQ(shortcut("").node('X', tags).import().route('A', 'D'), "ABCD") << tags;
+    const Streets estate = shortcut("").node('X', tags).node('Y', tags).way("XZ").way("ZY").import();
+    EXPECT_EQ(estate.route('A', 'D'), "ABCD") << tags;
+    EXPECT_EQ(estate.route('A', 'Z'), "ABXZ") << tags;
+    EXPECT_EQ(estate.route('Z', 'D'), "ZYCD") << tags;
+  }
+}
+
 TEST(RatRuns, ADrivewayNeedsNoCopies) {
   EXPECT_EQ(DrawnOsm({"A B C", "  D"}).way("ABC").way("BD", "highway=service").import().copies(), 0);
 }
@@ -199,9 +245,19 @@ TEST(RatRuns, BlockingThemCutsNoPlaceOff) {
     };
     const Streets open = town({"", "", "oneway=yes", "oneway=-1", "", "oneway=yes"});
     const Streets local = town({"", "", "oneway=yes", "oneway=-1", "highway=service", "highway=service,oneway=yes"});
+    const Streets limited = town({"", "access=private", "oneway=yes", "oneway=-1",
+                                  "access:conditional=destination @ Mo", "highway=service,oneway=yes"})
+                                .at("2027-01-04 12:00");
+    const Streets timed = town({"", "access:conditional=private @ Tu", "oneway=yes,access=destination", "oneway=-1",
+                                "access:conditional=destination @ Mo", "oneway=yes"})
+                              .at("2027-01-04 12:00");
     for (char from = 'A'; from <= 'L'; ++from) {
       for (char to = 'A'; to <= 'L'; ++to) {
-        ASSERT_TRUE(open.route(from, to).empty() || !local.route(from, to).empty()) << from << to << ", seed " << seed;
+        if (open.route(from, to).empty()) continue;
+        ASSERT_NE(local.route(from, to), "") << from << to << ", seed " << seed;
+        if (open.route(to, from).empty()) continue;
+        ASSERT_NE(limited.route(from, to), "") << from << to << ", seed " << seed;
+        ASSERT_NE(timed.route(from, to), "") << from << to << ", seed " << seed;
       }
     }
   }

@@ -1,4 +1,3 @@
-// map::segment_after_stop tells the importer's two kinds of copy apart by their turns and their order.
 #include "map/waypoints.h"
 
 #include <gtest/gtest.h>
@@ -43,6 +42,15 @@ TEST(AStop, LiftsNoRestrictionViaSeveralWays) {
   const map::Map map = test::make_map(streets.network);
   for (const char* banned : {"CBFGC", "JFGC"}) EXPECT_FALSE(allows_with_stops(map, streets, banned)) << banned;
   for (const char* free : {"CBFGK", "JFGK", "BFGC"}) EXPECT_TRUE(allows_with_stops(map, streets, free)) << free;
+}
+
+TEST(AStop, LiftsNoRestrictionThatLeavesNoWayOn) {
+  DrawnOsm osm{{"A B C D"}};
+  osm.way("AB", "oneway=yes").way("BC", "oneway=yes").way("CD", "oneway=yes");
+  const Streets streets = osm.restriction("restriction=no_straight_on", {"AB", "BC", "CD"}).import();
+  const map::Map map = test::make_map(streets.network);
+  EXPECT_FALSE(allows_with_stops(map, streets, "ABCD"));
+  EXPECT_TRUE(allows_with_stops(map, streets, "BCD"));
 }
 
 TEST(AStop, LetsACarOutOfAZoneButLiftsNoRestrictionThere) {

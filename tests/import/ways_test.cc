@@ -48,7 +48,7 @@ TEST(Ways, OneWaysAreStatedReversedOrImplied) {
 
 TEST(Ways, TheMostSpecificAccessTagDecides) {
   EXPECT_EQ(directions("access=no"), "");
-  EXPECT_EQ(directions("access=private"), "");
+  EXPECT_TRUE(with_way("access=yes,motorcar=private").segment("AB").has(Segment::kPrivate));
   EXPECT_EQ(directions("access=no,motor_vehicle=yes"), "<>");
   EXPECT_EQ(directions("access=yes,vehicle=no"), "");
   EXPECT_EQ(directions("motor_vehicle=no,motorcar=yes"), "<>");
@@ -61,10 +61,42 @@ TEST(Ways, TheMostSpecificAccessTagDecides) {
 }
 
 TEST(Ways, ThoseKeptForOtherVehiclesAreClosed) {
-  for (const char* tags : {"access=taxi", "motor_vehicle=share_taxi", "vehicle=minibus;bus", "access=foot",
-                           "access=bicycle", "access=emergency_vehicle", "status=impassable"}) {
+  for (const char* tags :
+       {"access=taxi", "motor_vehicle=share_taxi", "vehicle=minibus;bus", "access=foot", "access=bicycle",
+        "access=emergency_vehicle", "status=impassable", "motor_vehicle=hgv", "vehicle=goods",
+        "motor_vehicle=motorcycle;moped", "access=agricultural,forestry", "motor_vehicle=bus, taxi",
+        "highway=service,bus=designated", "highway=service,service=bus"}) {
     EXPECT_EQ(directions(tags), "") << tags;
   }
+}
+
+TEST(Ways, AnAccessValueThatIsNotKnownBarsThroughTrafficAndIsReported) {
+  const Streets streets = with_way("access=yes,motor_vehicle=autorizzati");
+  EXPECT_TRUE(streets.segment("AB").has(Segment::kPrivate));
+  EXPECT_EQ(streets.skipped("ways' rules that cannot be read, and so bar through traffic"), 1);
+  EXPECT_FALSE(with_way("access=bus,yes").segment("AB").has(Segment::kDestinationOnly));
+}
+
+TEST(Ways, ADirectionNeedsALaneForCars) {
+  for (const char* tags : {"lanes=2,lanes:psv=2", "oneway=yes,lanes=1,lanes:bus=1", "access:lanes=no|no",
+                           "oneway=yes,bus:lanes=designated"}) {
+    EXPECT_EQ(directions(tags), "") << tags;
+  }
+  for (const char* tags : {"lanes=2,lanes:psv:backward=1", "lanes=3,lanes:forward=2,lanes:bus:backward=1",
+                           "vehicle:lanes:backward=no", "psv:lanes:backward=designated"}) {
+    EXPECT_EQ(directions(tags), ">") << tags;
+  }
+  for (const char* tags : {"lanes=3,lanes:psv=1", "lanes=4,lanes:psv:backward=1", "access:lanes=|no",
+                           "bus:lanes=|designated", "lanes:psv=1", "highway=primary,bus=designated"}) {
+    EXPECT_EQ(directions(tags), "<>") << tags;
+  }
+}
+
+TEST(Ways, ThoseWhereNoCarStopsAreMarked) {
+  for (const char* tags : {"highway=motorway_link", "highway=trunk,motorroad=yes", "expressway=yes", "route=ferry"}) {
+    EXPECT_TRUE(with_way(tags).segment("AB").has(Segment::kNoStopping)) << tags;
+  }
+  EXPECT_FALSE(with_way("highway=trunk,motorroad=no").segment("AB").has(Segment::kNoStopping));
 }
 
 TEST(Ways, CarpoolRoadsCarryNoThroughTraffic) {
@@ -76,21 +108,14 @@ TEST(Ways, CarpoolRoadsCarryNoThroughTraffic) {
 }
 
 TEST(Ways, ThoseThatACarDoesNotFitAreClosed) {
-  for (const char* tags : {"maxwidth=1.7 m", "maxheight=1.8", "maxheight:physical=6 ft", "maxweight=1.5"}) {
+  for (const char* tags : {"maxwidth=1.7 m", "maxheight=1.8", "maxheight:physical=6 ft", "maxweight=1.5",
+                           "maxweight=1,5", "width=1.5", "maxlength=4", "maxwidth:physical=3,maxwidth=1.5"}) {
     EXPECT_EQ(directions(tags), "") << tags;
   }
   for (const char* tags : {"maxwidth=2", "maxheight=2", "maxheight=default", "maxheight=0", "maxweight=3.5 t"}) {
     EXPECT_EQ(directions(tags), "<>") << tags;
   }
   EXPECT_EQ(directions("maxheight:backward=1.8"), ">");
-}
-
-TEST(Ways, RulesThatHoldOnlyAtTimesAreReported) {
-  for (const char* tags : {"motor_vehicle:conditional=no @ (07:00-19:00)", "oneway:conditional=yes @ Su",
-                           "access:forward:conditional=no @ winter", "access=no,motorcar:conditional=yes @ Su"}) {
-    EXPECT_EQ(with_way(tags).skipped("ways' rules that hold only at times"), 1) << tags;
-  }
-  EXPECT_TRUE(with_way("hgv:conditional=no @ Su,oneway:bicycle:conditional=no @ Su").report.skipped.empty());
 }
 
 TEST(Nodes, StopCarsByTheirAccessTheirSizeOrTheirKerb) {
@@ -172,6 +197,22 @@ TEST(Ferries, ForPassengersCarryNoCars) {
   EXPECT_EQ(directions("route=ferry,foot=yes"), "");
   EXPECT_EQ(directions("route=ferry,motor_vehicle=no"), "");
   EXPECT_EQ(directions("route=ferry,foot=yes,motorcar=yes"), "<>");
+  EXPECT_EQ(directions("route=ferry,ferry=footway"), "");
+  EXPECT_EQ(directions("route=ferry,bicycle=yes"), "");
+  EXPECT_EQ(directions("route=ferry,ferry=primary,foot=yes"), "<>");
+}
+
+TEST(Ferries, TakeWhatTheirWaysLeaveUnsaidFromTheirRelation) {
+  const auto line = [](std::string_view way_tags, std::string_view relation_tags) {
+    DrawnOsm osm{{"A B       C           D"}};
+    return osm.way("AB").way("BC", way_tags).way("CD", "route=ferry").relation(relation_tags, {"BC", "CD"}).import();
+  };
+  const Streets timed = line("route=ferry", "route=ferry,duration=00:12");
+  EXPECT_EQ(timed.kmh("BC"), 5);
+  EXPECT_EQ(timed.kmh("DC"), 5);
+  EXPECT_EQ(line("route=ferry,duration=00:02", "route=ferry,duration=00:12").kmh("BC"), 12);
+  EXPECT_FALSE(line("route=ferry", "route=ferry,motor_vehicle=no").has("BC"));
+  EXPECT_TRUE(line("route=ferry,motorcar=yes", "route=ferry,foot=yes").has("BC"));
 }
 
 }  // namespace

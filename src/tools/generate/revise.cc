@@ -64,7 +64,7 @@ class Reviser {
 
  private:
   void read(kinds::type kind, const std::function<void(const osmium::OSMObject&)>& visit) const {
-    import::for_each_object(file_, kind, [](double) {}, visit);
+    import::OsmFile{file_}.for_each_object(kind, [](double) {}, visit);
   }
 
   template <typename T>

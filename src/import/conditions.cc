@@ -1,0 +1,111 @@
+#include "import/conditions.h"
+
+#include "base/text.h"
+#include "import/tag_list.h"
+#include "import/values.h"
+#include "map/schedule.h"
+
+namespace kestrel::import {
+namespace {
+
+// Splits at each of the separators that is outside brackets.
+std::vector<std::string_view> split_outside_brackets(std::string_view text, Words separators) {
+  std::vector<std::string_view> parts;
+  size_t start = 0;
+  int depth = 0;
+  for (size_t at = 0; at < text.size(); ++at) {
+    depth += text[at] == '(' ? 1 : text[at] == ')' ? -1 : 0;
+    for (const std::string_view separator : separators) {
+      if (depth != 0 || at < start || !text.substr(at).starts_with(separator)) continue;
+      parts.push_back(text.substr(start, at - start));
+      start = at + separator.size();
+    }
+  }
+  parts.push_back(text.substr(start));
+  return parts;
+}
+
+// Whether a car meets a condition such as "weight>3.5"; nothing if it is not of that form.
+std::optional<bool> car_meets(std::string_view condition) {
+  const size_t sign = condition.find_first_of("<>=");
+  const size_t rest = condition.find_first_not_of("<>=", sign);
+  if (rest == std::string_view::npos) return std::nullopt;
+  std::string_view property = trimmed(condition.substr(0, sign));
+  if (property.starts_with("max")) property.remove_prefix(3);
+  const bool weighs = is_one_of(property, {"weight", "weightrating", "axleload"});
+  const std::optional<double> bound = (weighs ? weight_t : length_m)(trimmed(condition.substr(rest)));
+  const double own = property == "axleload"    ? kCarWeightT / 2
+                     : weighs                  ? kCarWeightT
+                     : property == "length"    ? kCarLengthM
+                     : property == "height"    ? kCarHeightM
+                     : property == "width"     ? kCarWidthM
+                     : property == "wheels"    ? 4
+                     : property == "occupants" ? 1
+                                               : 0;
+  if (!bound || own == 0) return std::nullopt;
+  const char relation = own < *bound ? '<' : own > *bound ? '>' : '=';
+  return condition.substr(sign, rest - sign).find(relation) != std::string_view::npos;
+}
+
+void add_hours(Clause& clause, std::string_view text, Doubts& doubts) {
+  const std::optional<map::OpeningHours> hours = map::OpeningHours::parse(text);
+  clause.readable = clause.readable && hours;
+  if (!hours) return;
+  doubts.holidays = doubts.holidays || hours->names_holidays();
+  clause.hours += (clause.hours.empty() ? "" : "&") + std::string{text};
+}
+
+// Returns false if no car meets the condition.
+bool add_condition(Clause& clause, std::string_view condition, Doubts& doubts) {
+  condition = trimmed(condition);
+  if (const auto parts = split_outside_brackets(condition, {" AND ", " and "}); parts.size() > 1) {
+    return std::ranges::all_of(parts, [&](std::string_view part) { return add_condition(clause, part, doubts); });
+  }
+  if (condition.starts_with('(') && condition.ends_with(')')) {
+    return add_condition(clause, condition.substr(1, condition.size() - 2), doubts);
+  }
+  if (const std::optional<bool> met = car_meets(condition)) return *met;
+  if (const std::optional<Access> purpose = access_named(condition)) {
+    if (*purpose != Access::kYes) clause.purpose = purpose;
+    return *purpose != Access::kNo;
+  }
+  add_hours(clause, condition, doubts);
+  return true;
+}
+
+// A semicolon may also be within a list of values, or within opening hours that lack their brackets.
+std::vector<std::string_view> clause_texts(std::string_view conditional) {
+  std::vector<std::string_view> texts;
+  for (const std::string_view part : split_outside_brackets(conditional, {";"})) {
+    if (trimmed(part).empty()) continue;
+    const bool goes_on = !texts.empty() && (texts.back().find('@') == std::string_view::npos ||
+                                            map::OpeningHours::parse(part).has_value());
+    if (goes_on) texts.back() = {texts.back().begin(), part.end()};
+    if (!goes_on) texts.push_back(part);
+  }
+  return texts;
+}
+
+}  // namespace
+
+std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts) {
+  std::vector<Clause> clauses;
+  if (conditional.empty()) return clauses;
+  for (const std::string_view text : clause_texts(conditional)) {
+    const size_t at = text.find('@');
+    Clause clause{.value = trimmed(text.substr(0, at)), .readable = at != std::string_view::npos};
+    if (clause.readable && !add_condition(clause, text.substr(at + 1), doubts)) continue;
+    doubts.unreadable = doubts.unreadable || !clause.readable;
+    clauses.push_back(std::move(clause));
+  }
+  return clauses;
+}
+
+Clause clause_during(std::string_view value, std::string_view hours, Doubts& doubts) {
+  Clause clause{.value = value};
+  add_hours(clause, hours, doubts);
+  doubts.unreadable = doubts.unreadable || !clause.readable;
+  return clause;
+}
+
+}  // namespace kestrel::import

@@ -1,0 +1,77 @@
+// The values of `:conditional` tags, such as "no @ (Mo-Fr 07:00-19:00); destination @ (weight>3.5)".
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "import/car.h"
+
+namespace kestrel::import {
+
+// What to tell the user about an object's tags.
+struct Doubts {
+  bool unreadable = false;
+  bool holidays = false;
+};
+
+struct Clause {
+  std::string_view value;
+  // As a line of a map::Schedule has them; empty for always.
+  std::string hours;
+  // Whom it is for, as in "yes @ delivery".
+  std::optional<Access> purpose;
+  bool readable = true;
+};
+
+// The clauses that may hold for a car, in order. The last one that holds counts.
+std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts);
+// One clause for plain opening hours.
+Clause clause_during(std::string_view value, std::string_view hours, Doubts& doubts);
+
+// A value that may depend on the time.
+template <typename T>
+class Timeline {
+ public:
+  explicit Timeline(T usual) : steps_{{"", usual}} {}
+
+  // Overrules all that was set before, during `hours`.
+  void set(T value, const std::string& hours = "") {
+    if (hours.empty()) steps_.clear();
+    steps_.push_back({hours, value});
+  }
+  template <typename Change>
+  void change_all(Change change) {
+    for (Step& step : steps_) step.value = change(step.value);
+  }
+
+  T usual() const { return steps_.front().value; }
+  T highest() const { return std::ranges::max(steps_, {}, &Step::value).value; }
+  std::set<T> values() const {
+    std::set<T> values;
+    for (const Step& step : steps_) values.insert(step.value);
+    return values;
+  }
+
+  // The map::Schedule of when the value passes `test`; empty if it always or never does.
+  template <typename Test>
+  std::string schedule(Test test) const {
+    if (std::ranges::none_of(steps_, test, &Step::value) || std::ranges::all_of(steps_, test, &Step::value)) return "";
+    std::string text;
+    for (const Step& step : steps_) text += (test(step.value) ? "\n+" : "\n-") + step.hours;
+    return text.substr(1);
+  }
+
+ private:
+  struct Step {
+    std::string hours;
+    T value;
+  };
+
+  std::vector<Step> steps_;
+};
+
+}  // namespace kestrel::import

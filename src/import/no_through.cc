@@ -1,0 +1,280 @@
+#include "import/no_through.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "import/large_components.h"
+#include "import/turns.h"
+
+namespace kestrel::import {
+namespace {
+
+using map::RoadNetwork;
+using map::Segment;
+using map::Turn;
+using Marks = IdVector<SegmentId, uint8_t>;
+
+struct Link {
+  SegmentId from;
+  SegmentId to;
+  Limit limit;
+};
+
+// A turn that through traffic may not take while `when` holds and `unless` does not.
+struct Entrance {
+  Limit when;
+  Limit unless = kNever;
+};
+
+// How each segment stands to the main network, which is the roads that through traffic can go round on.
+class Survey {
+ public:
+  Survey(const RoadNetwork& network, const Copies& copies, const Limits& limits)
+      : network_(network), copies_(copies), limits_(limits), free_(main_network()), reached_(free_) {
+    list_links();
+    mark_reached();
+    spread(free_, [](const Link& link) { return link.limit == kNever; });
+    mark_leading_out();
+    mark_schedules();
+  }
+
+  bool is_present(SegmentId from, SegmentId to) const { return limits_.present(from, to); }
+
+  // Whether the turn ends a passage: it comes off limited roads, onto one that a car can reach without them.
+  bool is_exit(SegmentId from, SegmentId to) const {
+    return is_reached(to) && (!is_reached(from) || limit_of(from, to) != kNever);
+  }
+  bool leads_to_exit(SegmentId id) const { return leading_out_[id] != 0; }
+
+  std::optional<Entrance> entrance(SegmentId from, SegmentId to) const {
+    if (!is_present(from, to)) return std::nullopt;
+    const Limit limit = limit_of(from, to);
+    if (limit == kNever) {
+      const bool commits = free_[from] != 0 && ahead_[to] != kNever && leads_to_exit(to);
+      return commits ? std::optional{Entrance{ahead_[to]}} : std::nullopt;
+    }
+    if (!is_reached(to) && !leads_to_exit(to)) return std::nullopt;
+    if (free_[from] != 0) return Entrance{limit};
+    const Limit own = way_out_[from];
+    return own != kNever && own != limit ? std::optional{Entrance{limit, own}} : std::nullopt;
+  }
+
+  bool is_reached(SegmentId id) const { return reached_[copies_.model_of(id)] != 0; }
+  bool is_limited(SegmentId from, SegmentId to) const { return limit_of(from, to) != kNever; }
+
+ private:
+  Limit limit_of(SegmentId from, SegmentId to) const {
+    if (const Limit limit = limits_.of_segment(to); limit != kNever) return limit;
+    const Limit gate = limits_.of_gate_ahead(from);
+    return gate != kNever && !turns_back(network_.segments[from], network_.segments[to]) ? gate
+                                                                                         : limits_.of_segment(from);
+  }
+
+  // Of large components that only limited roads join, the largest is main and the others lie behind those roads.
+  Marks main_network() const {
+    const auto all = [](SegmentId) { return true; };
+    map::StrongComponents open = map::strong_components(
+        network_, all, [&](SegmentId from, SegmentId to) { return is_present(from, to) && !is_limited(from, to); });
+    // Only public streets count, or the inside of a large estate could pass for a network.
+    for (const SegmentId id : open.of.ids()) {
+      const Segment& segment = network_.segments[id];
+      if (segment.has(Segment::kZoneCopy) || is_local(segment)) --open.sizes[open.of[id]];
+    }
+    const std::vector<bool> large = large_components(network_, open, limits_.present);
+    const map::StrongComponents joined = map::strong_components(network_, all, limits_.present);
+    std::map<uint32_t, uint32_t> largest;
+    for (const SegmentId id : open.of.ids()) {
+      const uint32_t component = open.of[id];
+      if (!large[component] || open.sizes[component] < 2) continue;
+      uint32_t& best = largest.try_emplace(joined.of[id], component).first->second;
+      if (open.sizes[component] > open.sizes[best]) best = component;
+    }
+    std::vector<bool> is_main(open.sizes.size());
+    for (const auto& [whole, component] : largest) is_main[component] = true;
+    Marks main;
+    for (const uint32_t component : open.of) main.push_back(is_main[component] ? 1 : 0);
+    return main;
+  }
+
+  void list_links() {
+    for (const SegmentId from : free_.ids()) {
+      for (const Turn& turn : network_.turns_of(from)) {
+        if ((free_[from] != 0 && free_[turn.to] != 0) || !is_present(from, turn.to)) continue;
+        links_.push_back({from, turn.to, limit_of(from, turn.to)});
+      }
+    }
+    std::ranges::stable_sort(links_, {}, &Link::to);
+  }
+
+  void mark_reached() {
+    std::vector<SegmentId> open;
+    const auto take = [&](SegmentId from, SegmentId to) {
+      if (reached_[to] != 0 || !is_present(from, to) || is_limited(from, to)) return;
+      reached_[to] = 1;
+      open.push_back(to);
+    };
+    for (const Link& link : links_) {
+      if (reached_[link.from] != 0) take(link.from, link.to);
+    }
+    while (!open.empty()) {
+      const SegmentId from = open.back();
+      open.pop_back();
+      for (const Turn& turn : network_.turns_of(from)) take(from, turn.to);
+    }
+    for (const SegmentId id : reached_.ids()) reached_[copies_.model_of(id)] |= reached_[id];
+  }
+
+  // Offers `take` every link, and again those into the `from` of each link that it took, nearest first.
+  template <typename Take>
+  void go_backward(Take take) const {
+    std::deque<SegmentId> open;
+    const auto offer = [&](const Link& link) {
+      if (take(link)) open.push_back(link.from);
+    };
+    std::ranges::for_each(links_, offer);
+    for (; !open.empty(); open.pop_front()) {
+      std::ranges::for_each(std::ranges::equal_range(links_, open.front(), {}, &Link::to), offer);
+    }
+  }
+
+  template <typename Passes>
+  void spread(Marks& marks, Passes passes) const {
+    go_backward([&](const Link& link) {
+      return marks[link.to] != 0 && passes(link) && std::exchange(marks[link.from], 1) == 0;
+    });
+  }
+
+  void mark_leading_out() {
+    leading_out_.resize(free_.size());
+    const auto is_off_main = [&](const Link& link) { return free_[link.from] == 0 || !is_reached(link.from); };
+    for (const Link& link : links_) {
+      if (is_off_main(link) && is_exit(link.from, link.to)) leading_out_[link.from] = 1;
+    }
+    spread(leading_out_, is_off_main);
+  }
+
+  void mark_schedules() {
+    const auto first_come = [&](IdVector<SegmentId, Limit>& limits, auto limit_by) {
+      limits.assign(free_.size(), kNever);
+      go_backward([&](const Link& link) {
+        if (free_[link.from] != 0 || limits[link.from] != kNever) return false;
+        limits[link.from] = limit_by(link);
+        return limits[link.from] != kNever;
+      });
+    };
+    first_come(ahead_, [&](const Link& link) { return link.limit != kNever ? link.limit : ahead_[link.to]; });
+    first_come(way_out_, [&](const Link& link) {
+      const Limit limit = free_[link.to] != 0 ? link.limit : way_out_[link.to];
+      const auto fits = [&](Limit other) { return other == kNever || other == limit; };
+      return fits(link.limit) && fits(limits_.of_segment(link.from)) ? limit : kNever;
+    });
+  }
+
+  const RoadNetwork& network_;
+  const Copies& copies_;
+  const Limits& limits_;
+  // Leads to the main network, and is reached from it, with no limited turn. A model is reached if a copy of it is.
+  Marks free_;
+  Marks reached_;
+  Marks leading_out_;
+  // For segments that are not free: the limit that lies ahead, and one limit that alone stands in the way out.
+  IdVector<SegmentId, Limit> ahead_;
+  IdVector<SegmentId, Limit> way_out_;
+  // The turns, by where they lead, except those within the main network.
+  std::vector<Link> links_;
+};
+
+// Numbers copies as they are first asked for.
+class Layer {
+ public:
+  Layer(const RoadNetwork& network, const Survey& survey) : network_(network), survey_(survey) {}
+
+  // The turn as a car takes it that has entered.
+  Turn inward(Turn turn) {
+    if (!survey_.leads_to_exit(turn.to)) return turn;
+    const auto [entry, is_new] = copy_of_.try_emplace(turn.to, network_.segments.size() + copied_.size());
+    if (is_new) copied_.push_back(turn.to);
+    return {entry->second, turn.cost_ms};
+  }
+
+  // What each copy copies, and its turns.
+  std::vector<std::pair<SegmentId, std::vector<Turn>>> finish() && {
+    std::vector<std::pair<SegmentId, std::vector<Turn>>> copies;
+    while (copies.size() < copied_.size()) {
+      const SegmentId from = copied_[copies.size()];
+      std::vector<Turn> turns;
+      for (const Turn& turn : network_.turns_of(from)) {
+        if (!survey_.is_present(from, turn.to)) {
+          turns.push_back(turn);
+        } else if (!survey_.is_exit(from, turn.to)) {
+          turns.push_back(inward(turn));
+        }
+      }
+      copies.emplace_back(from, std::move(turns));
+    }
+    return copies;
+  }
+
+ private:
+  const RoadNetwork& network_;
+  const Survey& survey_;
+  std::map<SegmentId, SegmentId> copy_of_;
+  std::vector<SegmentId> copied_;
+};
+
+bool has_any(const RoadNetwork& network, const Limits& limits) {
+  for (const SegmentId id : network.segments.ids()) {
+    if (limits.of_segment(id) != kNever || limits.of_gate_ahead(id) != kNever) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Limits destination_limits(const RoadNetwork& network) {
+  return {.of_segment =
+              [&](SegmentId id) {
+                const Segment& segment = network.segments[id];
+                return segment.has(Segment::kDestinationOnly) && !segment.has(Segment::kPrivate) ? kAlways : kNever;
+              },
+          .present = [&](SegmentId from,
+                         SegmentId to) { return !is_private_turn(network.segments[from], network.segments[to]); }};
+}
+
+Limits private_limits(const RoadNetwork& network) {
+  const auto always_if = [&](Segment::Flag flag) {
+    return [&network, flag](SegmentId id) { return network.segments[id].has(flag) ? kAlways : kNever; };
+  };
+  return {.of_segment = always_if(Segment::kPrivate), .of_gate_ahead = always_if(Segment::kGateAhead)};
+}
+
+void keep_out_through_traffic(RoadNetwork& network, Copies& copies, const Limits& limits) {
+  if (!has_any(network, limits)) return;
+  const Survey survey{network, copies, limits};
+  Layer layer{network, survey};
+  std::vector<uint32_t> first_turn{0};
+  std::vector<Turn> turns;
+  turns.reserve(network.turns.capacity());
+  for (const SegmentId from : network.segments.ids()) {
+    for (const Turn& turn : network.turns_of(from)) {
+      const std::optional<Entrance> entrance = survey.entrance(from, turn.to);
+      if (entrance && entrance->when != kAlways) {
+        const auto index = static_cast<uint32_t>(turns.size() - first_turn.back());
+        network.timed_rules.push_back({from, index, entrance->when, entrance->unless});
+      }
+      if (!entrance || entrance->when != kAlways) turns.push_back(turn);
+      if (entrance && !(survey.is_limited(from, turn.to) && survey.is_reached(turn.to))) {
+        turns.push_back(layer.inward(turn));
+      }
+    }
+    first_turn.push_back(turns.size());
+  }
+  const auto inside = std::move(layer).finish();
+  network.first_turn = std::move(first_turn);
+  network.turns = std::move(turns);
+  for (const auto& [of, its_turns] : inside) copies.add_for_zone(of, its_turns);
+}
+
+}  // namespace kestrel::import

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <initializer_list>
+#include <osmium/osm/tag.hpp>
+#include <string_view>
+#include <vector>
+
+namespace kestrel::import {
+
+using Words = std::initializer_list<std::string_view>;
+
+inline bool is_one_of(std::string_view word, Words words) { return std::ranges::find(words, word) != words.end(); }
+
+// An object's tags as views, measured once, since most look-ups are for keys that are absent.
+class Tags {
+ public:
+  explicit Tags(const osmium::TagList& list) {
+    for (const osmium::Tag& tag : list) pairs_.emplace_back(tag.key(), tag.value());
+  }
+
+  // The value of the key `stem` + `middle` + `end`; empty if there is none.
+  std::string_view get(std::string_view stem, std::string_view middle = "", std::string_view end = "") const {
+    for (const auto& [key, value] : pairs_) {
+      if (key.size() == stem.size() + middle.size() + end.size() && key.starts_with(stem) &&
+          key.substr(stem.size()).starts_with(middle) && key.ends_with(end)) {
+        return value;
+      }
+    }
+    return {};
+  }
+  // Of each key, the form for `direction` goes before the plain one.
+  std::string_view first_of(Words keys, std::string_view direction = "") const {
+    for (const std::string_view key : keys) {
+      for (const std::string_view suffix : {direction, std::string_view{}}) {
+        if (const std::string_view value = get(key, suffix); !value.empty()) return value;
+      }
+    }
+    return {};
+  }
+  bool says_yes(std::string_view key) const { return !is_one_of(get(key), {"", "no"}); }
+
+ private:
+  std::vector<std::pair<std::string_view, std::string_view>> pairs_;
+};
+
+}  // namespace kestrel::import

@@ -1,0 +1,39 @@
+#include "import/timings.h"
+
+#include "import/no_through.h"
+
+namespace kestrel::import {
+
+using map::Segment;
+
+uint32_t Schedules::index_of(const std::string& text) {
+  const auto [entry, is_new] = indexes_.try_emplace(text, texts_.size());
+  if (is_new) texts_.push_back(text);
+  return entry->second;
+}
+
+void add_timings(map::RoadNetwork& network, const Timings& timings, Copies& copies, Schedules& schedules) {
+  const Timing untimed;
+  const auto timing_of = [&](SegmentId id) -> const Timing& {
+    const Segment& segment = network.segments[id];
+    if (!segment.has(Segment::kTimed)) return untimed;
+    return timings.ways.at(network.roads[segment.road].osm_way)[segment.has(Segment::kReversed) ? kBackward : kForward];
+  };
+  const auto of_segment = [&](SegmentId id) {
+    const std::string& limited = timing_of(id).limited;
+    return limited.empty() ? kNever : schedules.index_of(limited);
+  };
+  const auto of_gate_ahead = [&](SegmentId id) {
+    const auto gate = timings.gates.find(network.segments[id].head);
+    return gate == timings.gates.end() ? kNever : schedules.index_of(gate->second);
+  };
+  keep_out_through_traffic(network, copies, {of_segment, of_gate_ahead});
+
+  for (const SegmentId id : network.segments.ids()) {
+    for (const std::string& closed : timing_of(id).closed) {
+      network.timed_rules.push_back({.segment = id, .when = schedules.index_of(closed)});
+    }
+  }
+}
+
+}  // namespace kestrel::import

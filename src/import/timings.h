@@ -1,0 +1,33 @@
+// From the schedules of ways and gates to a network's timed rules.
+#pragma once
+
+#include <map>
+
+#include "import/copies.h"
+#include "import/tags.h"
+
+namespace kestrel::import {
+
+struct Timings {
+  // By OSM id.
+  std::map<int64_t, std::array<Timing, 2>> ways;
+  // When each is shut.
+  std::map<JunctionId, std::string> gates;
+};
+
+// Adds each schedule to a network once. Borrows the network.
+class Schedules {
+ public:
+  explicit Schedules(map::RoadNetwork& network) : texts_(network.schedules) {}
+
+  uint32_t index_of(const std::string& text);
+
+ private:
+  std::vector<std::string>& texts_;
+  std::map<std::string, uint32_t> indexes_;
+};
+
+// Makes the last copies and turns that a network gets, and its first timed rules.
+void add_timings(map::RoadNetwork& network, const Timings& timings, Copies& copies, Schedules& schedules);
+
+}  // namespace kestrel::import
