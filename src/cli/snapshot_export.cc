@@ -19,14 +19,14 @@ int export_snapshot(const Options& options) {
   ClusterMaps maps{options.maps, options.cluster};
   const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls,
                                 options.cluster.credentials.read()};
-  const auto [snapshot, map, speeds] = value_or_fail(reader.read(wanted));
-  const snapshot::ExportedRows rows = snapshot::export_graph(map, speeds, options.out);
+  const snapshot::WholeSnapshot whole = value_or_fail(reader.read(wanted));
+  const snapshot::ExportedRows rows = snapshot::export_graph(whole, options.out);
   if (options.json) {
-    fmt::print("{{\"snapshot\":\"{}\",\"map\":\"{}\",\"segments\":{},\"turns\":{}}}\n", snapshot->id(), map.id(),
-               rows.segments, rows.turns);
+    fmt::print("{{\"snapshot\":\"{}\",\"map\":\"{}\",\"segments\":{},\"turns\":{}}}\n", whole.snapshot->id(),
+               whole.map.id(), rows.segments, rows.turns);
   } else {
-    fmt::print("Snapshot {}: {} segments and {} turns in {}, of map {}\n", snapshot->id(), rows.segments, rows.turns,
-               options.out.string(), map.id());
+    fmt::print("Snapshot {}: {} segments and {} turns in {}, of map {}\n", whole.snapshot->id(), rows.segments,
+               rows.turns, options.out.string(), whole.map.id());
   }
   return kExitOk;
 }

@@ -14,7 +14,10 @@ struct Path {
   uint16_t from(size_t at) const { return at == 0 ? start_offset : 0; }
   uint16_t to(size_t at) const { return at + 1 == segments.size() ? end_offset : Position::kEnd; }
 
-  uint32_t driving_ms(size_t at, Weight weight) const { return weight.part_ms(to(at)) - weight.part_ms(from(at)); }
+  // With the wait at the segment's head, unless the path ends on it.
+  uint32_t driving_ms(size_t at, Weight weight) const {
+    return (at + 1 == segments.size() ? weight.part_ms(end_offset) : weight.ms()) - weight.part_ms(from(at));
+  }
   uint32_t length_cm(const Map& map, size_t at) const {
     return part_cm(map.segment(segments[at]), to(at)) - part_cm(map.segment(segments[at]), from(at));
   }

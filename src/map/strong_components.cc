@@ -9,7 +9,7 @@ namespace {
 class Tarjan {
  public:
   Tarjan(const RoadNetwork& network, const std::function<bool(SegmentId)>& included, const TurnFilter& open)
-      : network_(network), is_open_(open), rank_(network.segments.size()) {
+      : network_(network), is_open_(open), rank_(std::max<size_t>(network.first_turn.size(), 1) - 1) {
     for (const SegmentId id : rank_.ids()) rank_[id] = included(id) ? kUnseen : kFinished;
     components_.of.resize(rank_.size(), StrongComponents::kNone);
   }

@@ -17,6 +17,7 @@ struct StrongComponents {
   std::vector<uint32_t> sizes;
 };
 
+// Reads only the network's turns.
 // Over the turns between the segments that `included` accepts, and of those only the ones that `open` does.
 using TurnFilter = std::function<bool(SegmentId from, SegmentId to)>;
 StrongComponents strong_components(const RoadNetwork& network, const std::function<bool(SegmentId)>& included,

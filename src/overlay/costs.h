@@ -44,11 +44,12 @@ class RegionCosts {
   std::shared_ptr<const uint32_t> words_;
 };
 
-// Takes one weight, or one speed, for each of layout->segments(), and keeps no reference to them.
+// Takes one weight, or one speed, for each of layout->segments(), and keeps no reference to them. `waits`
+// has as many, or none.
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
                                              std::span<const map::Weight> weights);
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
-                                             std::span<const map::Speed> speeds);
+                                             std::span<const map::Speed> speeds, std::span<const map::Wait> waits = {});
 
 // All that the rest of the map needs to know of a region: the fastest way through it from each entry to each exit.
 // A way through starts at the entry's head and includes the whole exit, so no weight is shared between regions, and
@@ -96,6 +97,8 @@ struct Costs {
   std::shared_ptr<const TopCosts> top;
   // One for each region of the map: null unless held, and else from the same weights as its border in `top`.
   IdVector<RegionId, std::shared_ptr<const RegionCosts>> regions;
+  // Of every region, held or not.
+  map::MapBarriers barriers;
 };
 
 }  // namespace kestrel::overlay

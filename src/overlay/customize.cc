@@ -205,9 +205,10 @@ class Customizer {
 std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const RegionLayout> layout, size_t weight_count,
                                                     const auto& weight_of) {
   KESTREL_CHECK(weight_count == layout->segments().size());
+  const uint32_t kept_bits = layout->barriers() ? ~map::Weight::kClosedBit : ~0U;
   const auto write_weights = [&](const Cell& leaf, uint32_t* out) {
     for (uint32_t i = 0, end = leaf.segments.size(); i < end; ++i) {
-      out[i] = weight_of(leaf.segments[i], leaf.first_weight + i).bits;
+      out[i] = weight_of(leaf.segments[i], leaf.first_weight + i).bits & kept_bits;
     }
   };
   std::shared_ptr<uint32_t> words = layout->tree().pool->take();
@@ -224,10 +225,11 @@ std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout>
 }
 
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
-                                             std::span<const map::Speed> speeds) {
+                                             std::span<const map::Speed> speeds, std::span<const map::Wait> waits) {
   const map::Map& map = layout->map();
-  return customize_region(std::move(layout), speeds.size(),
-                          [&](SegmentId id, size_t index) { return map.weight(id, speeds[index]); });
+  return customize_region(std::move(layout), speeds.size(), [&](SegmentId id, size_t index) {
+    return map.weight(id, speeds[index]).with(waits.empty() ? map::Wait{} : waits[index]);
+  });
 }
 
 std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders) {

@@ -4,8 +4,12 @@
 
 namespace kestrel::overlay {
 
-RegionLayout::RegionLayout(map::Map map, RegionId region, uint32_t leaf_segments)
-    : map_(std::move(map)), region_(region), tree_(CellTree::of_region(map_, region, leaf_segments)) {}
+RegionLayout::RegionLayout(map::Map map, RegionId region, std::shared_ptr<const map::Barriers> barriers,
+                           uint32_t leaf_segments)
+    : map_(std::move(map)),
+      region_(region),
+      barriers_(std::move(barriers)),
+      tree_(CellTree::of_region(map_, region, barriers_.get(), leaf_segments)) {}
 
 size_t RegionLayout::bytes() const { return tree_->bytes; }
 

@@ -1,10 +1,11 @@
-// The part of the overlay that follows from the roads alone. Build it once a map, and keep it for every snapshot.
+// The part of the overlay that follows from the roads alone. Keep it from one snapshot to the next, until the
+// map or the barriers change.
 #pragma once
 
 #include <cstddef>
 #include <memory>
 
-#include "map/map.h"
+#include "map/barriers.h"
 
 namespace kestrel::overlay {
 
@@ -18,10 +19,13 @@ class RegionLayout {
 
   // Runs in parallel, in the caller's TBB arena. All nodes must agree on `leaf_segments`, or they break ties
   // differently.
-  RegionLayout(map::Map map, RegionId region, uint32_t leaf_segments = kLeafSegments);
+  RegionLayout(map::Map map, RegionId region, std::shared_ptr<const map::Barriers> barriers = nullptr,
+               uint32_t leaf_segments = kLeafSegments);
 
   const map::Map& map() const { return map_; }
   RegionId region() const { return region_; }
+  // The layout lacks the turns that these ban. If there are any, they alone say which closed segments may be entered.
+  const std::shared_ptr<const map::Barriers>& barriers() const { return barriers_; }
   IdRange<SegmentId> segments() const { return map_.region(region_).segments; }
   size_t bytes() const;
 
@@ -30,6 +34,7 @@ class RegionLayout {
  private:
   map::Map map_;
   RegionId region_;
+  std::shared_ptr<const map::Barriers> barriers_;
   std::shared_ptr<const CellTree> tree_;
 };
 

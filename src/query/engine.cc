@@ -15,9 +15,9 @@ constexpr int kQuickRestarts = 8;
 constexpr Duration kLeastTimeToWait = 500ms;
 constexpr Duration kWaitPause = 100ms;
 
-MatrixJob job_for(const map::Map& map, const v1::MatrixRequest& request) { return {map, request}; }
-RouteJob job_for(const map::Map& map, const v1::RouteRequest& request) { return {map, request}; }
-NavigateJob job_for(const map::Map& map, const v1::NavigateRequest& request) { return {map, request}; }
+MatrixJob job_for(const overlay::Costs& costs, const v1::MatrixRequest& request) { return {costs, request}; }
+RouteJob job_for(const overlay::Costs& costs, const v1::RouteRequest& request) { return {costs, request}; }
+NavigateJob job_for(const overlay::Costs& costs, const v1::NavigateRequest& request) { return {costs, request}; }
 
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   const StagedPtr newest = shelf.newest();
@@ -35,7 +35,7 @@ template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choices(terms.floor, terms.home, scope_.now())[0];
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  auto job = job_for(staged->costs.map(), request);
+  auto job = job_for(staged->costs, request);
   if (job.solve_here(staged->costs, search_)) return done(reply(job, *staged, request.refuse_degraded()));
   scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
 }
@@ -43,7 +43,7 @@ void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
 template <Job J>
 net::Task<> Engine::run_across_regions(const typename J::Request& request, J first, StagedPtr pinned, Terms terms,
                                        Done<typename J::Response> done) {
-  PinnedJob<J> work{pinned, pinned, std::move(first)};
+  PinnedJob<J> work{pinned, std::move(first)};
   Error failure = no_snapshot(shelf_, terms.floor);
   for (int restart = 0; scope_.now() + (restart > kQuickRestarts ? kLeastTimeToWait : 0ms) < terms.deadline;
        ++restart) {
@@ -68,12 +68,11 @@ net::Task<Result<>> Engine::solve_under_any(const typename J::Request& request, 
     if (!staged) break;
     const bool same_map = staged->map_key == work.staged->map_key;
     if (staged != choices[0] && same_map && solved.error().code != Code::kAborted) break;
-    if (!same_map) {
-      work.job.emplace(job_for(staged->costs.map(), request));
-      work.made_for = staged;
+    if (staged != work.staged) {
+      work.job.emplace(job_for(staged->costs, request));
+      work.staged = staged;
+      if (work.job->solve_here(staged->costs, search_)) co_return Result<>{};
     }
-    work.staged = staged;
-    if (!same_map && work.job->solve_here(staged->costs, search_)) co_return Result<>{};
     AcrossRegions regions{*staged, search_, replicas_, terms.deadline};
     solved = co_await work.job->solve(regions);
     if (solved) break;

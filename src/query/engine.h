@@ -35,8 +35,6 @@ class Engine {
  private:
   template <Job J>
   struct PinnedJob {
-    // The job borrows its map from the first of these, and was last tried under the second.
-    StagedPtr made_for;
     StagedPtr staged;
     std::optional<J> job;
   };

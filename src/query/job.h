@@ -6,8 +6,9 @@
 
 namespace kestrel::query {
 
-// One call, from its points to its reply. Making a job places its points, and it borrows the map and the request. The
-// Engine then solves it under one snapshot, again from the start if that fails, and asks once for its reply.
+// One call, from its points to its reply. Making a job places its points, and it borrows the request and one
+// snapshot's costs. The Engine then solves it under those, again from the start if that fails, and asks once for its
+// reply.
 template <typename J>
 concept Job = requires(J job, const overlay::Costs& costs, overlay::Search& search, AcrossRegions& regions,
                        std::vector<Coordinate>& places) {

@@ -22,6 +22,17 @@ std::shared_ptr<const overlay::RegionLayout> Layouts::region(const map::Map& map
   return maps_[map.id()].regions.emplace(id, layout).first->second;
 }
 
+std::shared_ptr<const overlay::RegionLayout> Layouts::region(const map::Map& map, RegionId id,
+                                                             const std::shared_ptr<const map::Barriers>& barriers) {
+  std::unique_lock lock{mutex_};
+  const auto& kept = maps_[map.id()].regions;
+  if (kept.contains(id) && kept.at(id)->barriers() == barriers) return kept.at(id);
+  lock.unlock();
+  const auto layout = std::make_shared<const overlay::RegionLayout>(map, id, barriers);
+  lock.lock();
+  return maps_[map.id()].regions[id] = layout;
+}
+
 std::vector<RegionId> Layouts::built(const std::string& map_id) const {
   const std::lock_guard lock{mutex_};
   std::vector<RegionId> regions;

@@ -20,6 +20,9 @@ class Layouts {
   // These build what is not there yet, which takes up to seconds.
   std::shared_ptr<const overlay::TopLayout> top(const map::Map& map);
   std::shared_ptr<const overlay::RegionLayout> region(const map::Map& map, RegionId id);
+  // The same for a layout with exactly these barriers, which takes the place of the region's other one.
+  std::shared_ptr<const overlay::RegionLayout> region(const map::Map& map, RegionId id,
+                                                      const std::shared_ptr<const map::Barriers>& barriers);
 
   // The regions of a map that have their layouts, ascending.
   std::vector<RegionId> built(const std::string& map_id) const;

@@ -29,14 +29,22 @@ void list_placements(const Side& side, const std::vector<map::Snap>& snaps,
   }
 }
 
+std::vector<map::Snap> place_all(const overlay::Costs& costs, const Points& points, overlay::Direction direction,
+                                 MovedPoints& moved) {
+  std::vector<map::Snap> snaps = snap_all(costs.map(), points);
+  const std::string_view side = direction == overlay::Direction::kFromSource ? "source" : "target";
+  for (int i = 0; i < points.size(); ++i) clear_barriers(costs, points[i], direction, snaps[i], side, i, moved);
+  return snaps;
+}
+
 }  // namespace
 
-MatrixJob::MatrixJob(const map::Map& map, const Request& request)
+MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request)
     : request_(request),
-      source_snaps_(snap_all(map, request.sources())),
-      target_snaps_(snap_all(map, request.targets())),
-      sources_(map, source_snaps_, overlay::Direction::kFromSource),
-      targets_(map, target_snaps_, overlay::Direction::kToTarget) {}
+      source_snaps_(place_all(costs, request.sources(), overlay::Direction::kFromSource, moved_)),
+      target_snaps_(place_all(costs, request.targets(), overlay::Direction::kToTarget, moved_)),
+      sources_(costs.map(), source_snaps_, overlay::Direction::kFromSource),
+      targets_(costs.map(), target_snaps_, overlay::Direction::kToTarget) {}
 
 bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
   if (!has_pairs()) return true;
@@ -106,6 +114,7 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   for (const auto& [side, snaps] : {std::pair{"source", &source_snaps_}, {"target", &target_snaps_}}) {
     for (size_t i = 0; i < snaps->size(); ++i) list_if_off_road((*snaps)[i], side, i, *response->mutable_off_road());
   }
+  response->mutable_moved()->Swap(&moved_);
   if (request_.with_positions()) {
     list_placements(sources_, source_snaps_, *response->mutable_source_positions());
     list_placements(targets_, target_snaps_, *response->mutable_target_positions());

@@ -10,7 +10,7 @@ class MatrixJob {
   using Request = v1::MatrixRequest;
   using Response = v1::MatrixResponse;
 
-  MatrixJob(const map::Map& map, const Request& request);
+  MatrixJob(const overlay::Costs& costs, const Request& request);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -28,6 +28,7 @@ class MatrixJob {
   void list_points_without_answers(Response& response) const;
 
   const Request& request_;
+  MovedPoints moved_;
   std::vector<map::Snap> source_snaps_;
   std::vector<map::Snap> target_snaps_;
   Side sources_;

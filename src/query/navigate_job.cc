@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "map/geometry.h"
+#include "map/open_places.h"
 
 namespace kestrel::query {
 namespace {
@@ -69,13 +70,14 @@ std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, s
 
 }  // namespace
 
-NavigateJob::NavigateJob(const map::Map& map, const Request& request)
-    : map_(map),
+NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request)
+    : map_(costs.map()),
+      costs_(costs),
       request_(request),
       segments_(request.segments().begin(), request.segments().end()),
       problem_(find_remainder()),
-      best_request_(best_route_request(map, request, remainder_)),
-      best_(map, *best_request_, remainder_.segments.empty() ? SegmentId{} : remainder_.segments.front()) {}
+      best_request_(best_route_request(map_, request, remainder_)),
+      best_(costs, *best_request_, remainder_.segments.empty() ? SegmentId{} : remainder_.segments.front()) {}
 
 Result<std::string_view> NavigateJob::find_remainder() {
   if (request_.map() != map_.id()) return "other_map";
@@ -84,7 +86,12 @@ Result<std::string_view> NavigateJob::find_remainder() {
       return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at, segments_[at]);
     }
   }
-  const std::vector<Candidate> ends = candidates(map_, client::pin_of(request_.destination()));
+  const map::Pin destination = client::pin_of(request_.destination());
+  std::vector<Candidate> ends = candidates(map_, destination);
+  if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
+    map::end_clear_of(map_, costs_.barriers, destination, moved);
+    for (const map::Position position : moved.positions()) ends.push_back({0, position});
+  }
   const auto end = std::ranges::find(ends, map_.original_of(segments_.back()),
                                      [](const Candidate& one) { return one.position.segment; });
   if (end == ends.end()) return "other_destination";
@@ -129,7 +136,7 @@ bool NavigateJob::needs_confirming() {
   if (!best_route_ || remainder_.segments.empty() || !saves_enough(*best_route_)) return false;
   map::Snap start{.place = client::place_of(request_.position())};
   for (const map::Path& tail : {remainder_, least_remainder_}) start.add({tail.segments.front(), tail.start_offset});
-  from_route_.emplace(map_, *best_request_, start);
+  from_route_.emplace(costs_, *best_request_, start);
   return true;
 }
 
@@ -152,7 +159,9 @@ void NavigateJob::measure(v1::Remainder& remainder) {
   for (size_t at = 0; at < weights_.size(); ++at) {
     const RegionId region = map_.region_of(remainder_.segments[at]);
     if (regions_.back() != region) regions_.push_back(region);
-    if (at > 0 && weights_[at].closed()) return remainder.set_problem("closed");
+    if (at > 0 && !costs_.barriers.allows(map_, {remainder_.segments[at], remainder_.segments[at - 1]}, weights_[at])) {
+      return remainder.set_problem("closed");
+    }
   }
   remainder.set_duration_ms(time_ms(remainder_));
   remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);

@@ -11,7 +11,7 @@ class NavigateJob {
   using Request = v1::NavigateRequest;
   using Response = v1::NavigateResponse;
 
-  NavigateJob(const map::Map& map, const Request& request);
+  NavigateJob(const overlay::Costs& costs, const Request& request);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -31,6 +31,7 @@ class NavigateJob {
   uint32_t time_ms(const map::Path& tail) const;
 
   const map::Map& map_;
+  const overlay::Costs& costs_;
   const Request& request_;
   std::vector<SegmentId> segments_;
   // A tail of `segments_`, and empty if there is a problem.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/open_places.h"
+
 namespace kestrel::query {
 
 std::vector<map::Snap> snap_all(const map::Map& map, const Points& points) {
@@ -11,6 +13,19 @@ std::vector<map::Snap> snap_all(const map::Map& map, const Points& points) {
   std::vector<map::Snap> snaps(pins.size());
   map::snap(map, pins, snaps);
   return snaps;
+}
+
+void clear_barriers(const overlay::Costs& costs, const v1::Point& point, overlay::Direction direction, map::Snap& snap,
+                    std::string_view side, int index, MovedPoints& moved) {
+  if (!costs.barriers.any()) return;
+  const auto clear = direction == overlay::Direction::kFromSource ? map::start_clear_of : map::end_clear_of;
+  if (!clear(costs.map(), costs.barriers, client::pin_of(point), snap)) return;
+  v1::Moved& entry = *moved.Add();
+  entry.set_side(std::string{side});
+  entry.set_index(index);
+  entry.set_lon(snap.place.lon());
+  entry.set_lat(snap.place.lat());
+  entry.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
 }
 
 std::string off_map_reason(const v1::Point& point) {

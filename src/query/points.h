@@ -10,9 +10,13 @@
 namespace kestrel::query {
 
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
+using MovedPoints = google::protobuf::RepeatedPtrField<v1::Moved>;
 
 // For points that have passed check_request.
 std::vector<map::Snap> snap_all(const map::Map& map, const Points& points);
+// Moves a point as the snapshot's barriers require, and lists it in `moved` if its place has changed.
+void clear_barriers(const overlay::Costs& costs, const v1::Point& point, overlay::Direction direction, map::Snap& snap,
+                    std::string_view side, int index, MovedPoints& moved);
 // Why a point has no place.
 std::string off_map_reason(const v1::Point& point);
 

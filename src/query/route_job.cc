@@ -39,20 +39,43 @@ void start_on(const map::Map& map, SegmentId driving, map::Snap& start) {
 
 }  // namespace
 
-RouteJob::RouteJob(const map::Map& map, const Request& request, SegmentId driving) : map_(map), request_(request) {
-  std::vector<map::Snap> snaps = snap_all(map, request.points());
-  if (driving.valid()) start_on(map, driving, snaps.front());
-  add_legs(snaps);
+RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, SegmentId driving)
+    : map_(costs.map()), request_(request) {
+  std::vector<map::Snap> snaps = snap_all(map_, request.points());
+  std::vector<map::Snap> departures = departures_from(costs, snaps);
+  if (driving.valid()) start_on(map_, driving, departures.front());
+  add_legs(costs, std::move(snaps), departures);
 }
 
-RouteJob::RouteJob(const map::Map& map, const Request& request, const map::Snap& start) : map_(map), request_(request) {
-  std::vector<map::Snap> snaps = snap_all(map, request.points());
-  snaps.front() = start;
-  add_legs(snaps);
+RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const map::Snap& start)
+    : map_(costs.map()), request_(request) {
+  std::vector<map::Snap> snaps = snap_all(map_, request.points());
+  std::vector<map::Snap> departures = departures_from(costs, snaps);
+  departures.front() = start;
+  add_legs(costs, std::move(snaps), departures);
 }
 
-void RouteJob::add_legs(std::span<const map::Snap> snaps) {
-  for (int point = 0; point < request_.points_size(); ++point) add_stops(point, snaps[point]);
+// A waypoint is listed as moved if its arrival is.
+std::vector<map::Snap> RouteJob::departures_from(const overlay::Costs& costs, std::span<const map::Snap> snaps) {
+  std::vector<map::Snap> departures{snaps.begin(), snaps.end()};
+  MovedPoints unlisted;
+  for (int point = 0; point + 1 < request_.points_size(); ++point) {
+    clear_barriers(costs, request_.points(point), overlay::Direction::kFromSource, departures[point], "point", point,
+                   point == 0 ? moved_ : unlisted);
+  }
+  return departures;
+}
+
+void RouteJob::add_legs(const overlay::Costs& costs, std::vector<map::Snap> snaps,
+                        std::span<const map::Snap> departures) {
+  snaps.front() = departures.front();
+  for (int point = 0; point < request_.points_size(); ++point) {
+    if (point > 0) {
+      clear_barriers(costs, request_.points(point), overlay::Direction::kToTarget, snaps[point], "point", point,
+                     moved_);
+    }
+    add_stops(point, snaps[point], departures[point]);
+  }
   if (!std::ranges::all_of(snaps, &map::Snap::placed)) return;
   for (size_t from = 0; from < stops_.size(); ++from) {
     for (const Stop& to : std::ranges::equal_range(stops_, stops_[from].point + 1, {}, &Stop::point)) {
@@ -64,15 +87,16 @@ void RouteJob::add_legs(std::span<const map::Snap> snaps) {
   }
 }
 
-void RouteJob::add_stops(int point, const map::Snap& snap) {
+void RouteJob::add_stops(int point, const map::Snap& snap, const map::Snap& departure) {
   const bool is_waypoint = point > 0 && point + 1 < request_.points_size();
-  if (!request_.continue_straight() || !is_waypoint || !snap.placed()) return stops_.push_back({point, snap});
-  for (map::Pass& pass : map::passes_at(map_, snap)) stops_.push_back({point, snap, std::move(pass)});
+  if (!request_.continue_straight() || !is_waypoint || !snap.placed())
+    return stops_.push_back({point, snap, departure});
+  for (map::Pass& pass : map::passes_at(map_, snap)) stops_.push_back({point, snap, snap, std::move(pass)});
 }
 
 Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
-  if (!stop.pass) return {map_, {&stop.snap, 1}, direction};
   const bool leaves = direction == overlay::Direction::kFromSource;
+  if (!stop.pass) return {map_, {leaves ? &stop.departure : &stop.snap, 1}, direction};
   return {map_, leaves ? std::vector{stop.pass->departure} : stop.pass->arrivals, stop.snap.place, direction};
 }
 
@@ -153,6 +177,7 @@ Result<v1::RouteResponse> RouteJob::reply() {
     }
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
+  response->mutable_moved()->Swap(&moved_);
   response->set_duration_ms(time_ms);
   response->set_distance_m(static_cast<double>(length_cm) / 100);
   response->set_polyline(map::encode_polyline(line));

@@ -12,9 +12,9 @@ class RouteJob {
   using Response = v1::RouteResponse;
 
   // A car that is under way gives the segment that it is `driving`, whose copy may bind it to a restriction.
-  RouteJob(const map::Map& map, const Request& request, SegmentId driving = {});
+  RouteJob(const overlay::Costs& costs, const Request& request, SegmentId driving = {});
   // Starts from exactly the positions of `start`, wherever the first point is.
-  RouteJob(const map::Map& map, const Request& request, const map::Snap& start);
+  RouteJob(const overlay::Costs& costs, const Request& request, const map::Snap& start);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -30,7 +30,9 @@ class RouteJob {
   // One way to pass a point: by any of its positions, or by one pass if the car must leave as it arrived.
   struct Stop {
     int point = 0;
+    // Where the car arrives, and where it leaves from. They differ only at a barrier.
     map::Snap snap;
+    map::Snap departure;
     std::optional<map::Pass> pass;
   };
   struct Leg {
@@ -44,14 +46,16 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
-  void add_legs(std::span<const map::Snap> snaps);
-  void add_stops(int point, const map::Snap& snap);
+  std::vector<map::Snap> departures_from(const overlay::Costs& costs, std::span<const map::Snap> snaps);
+  void add_legs(const overlay::Costs& costs, std::vector<map::Snap> snaps, std::span<const map::Snap> departures);
+  void add_stops(int point, const map::Snap& snap, const map::Snap& departure);
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   // The legs of the fastest way past every point, in driving order.
   Result<std::vector<const Leg*>> fastest_legs() const;
 
   const map::Map& map_;
   const Request& request_;
+  MovedPoints moved_;
   // By point.
   std::vector<Stop> stops_;
   // From each stop to each of the next point's, by point. Empty if a point is off the map.

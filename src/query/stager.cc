@@ -111,10 +111,16 @@ Result<> Stager::stage_newest(Holdings holdings) {
   const auto top = top_costs(*map, *snapshot, last);
   if (!top) return error_of(top);
   next.costs.top = *top;
+  for (const RegionId region : map->regions()) {
+    const bool is_same =
+        last != nullptr && last->snapshot->seal(region).barriers() == snapshot->seal(region).barriers();
+    const auto barriers = is_same ? last->costs.barriers.of(region) : feed_.barriers(*map, *snapshot, region);
+    if (!barriers) return error_of(barriers);
+    next.costs.barriers.set(region, *barriers);
+  }
 
   IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map->regions().size());
-  tbb::parallel_for_each(regions,
-                         [&](RegionId region) { costs[region] = region_costs(*map, *snapshot, region, last); });
+  tbb::parallel_for_each(regions, [&](RegionId region) { costs[region] = region_costs(*map, next, region, last); });
   for (const auto& region : costs) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
@@ -148,16 +154,17 @@ Result<std::shared_ptr<const overlay::TopCosts>> Stager::top_costs(const map::Ma
   return overlay::customize(layouts_.top(map), borders_);
 }
 
-Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const map::Map& map,
-                                                                         const snapshot::Snapshot& snapshot,
+Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const map::Map& map, const Staged& next,
                                                                          RegionId region, const Staged* last) {
-  if (last != nullptr && last->holds(region) &&
+  const snapshot::Snapshot& snapshot = *next.snapshot;
+  const std::shared_ptr<const map::Barriers>& barriers = next.costs.barriers.of(region);
+  if (last != nullptr && last->holds(region) && last->costs.barriers.of(region) == barriers &&
       last->snapshot->seal(region).speeds() == snapshot.seal(region).speeds()) {
     return last->costs.regions[region];
   }
-  const Result<std::vector<map::Speed>> speeds = feed_.speeds(map, snapshot, region);
+  const Result<snapshot::RegionSpeeds> speeds = feed_.speeds(map, snapshot, region);
   if (!speeds) return error_of(speeds);
-  return overlay::customize(layouts_.region(map, region), std::span<const map::Speed>{*speeds});
+  return overlay::customize(layouts_.region(map, region, barriers), speeds->speeds, speeds->waits);
 }
 
 }  // namespace kestrel::query

@@ -37,9 +37,8 @@ class Stager {
   Result<> stage_newest(Holdings holdings);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
-  Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map,
-                                                                   const snapshot::Snapshot& snapshot, RegionId region,
-                                                                   const Staged* last);
+  Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map, const Staged& next,
+                                                                   RegionId region, const Staged* last);
 
   const map::Library& maps_;
   const snapshot::Feed& feed_;

@@ -9,6 +9,7 @@
 
 #include "base/draft_file.h"
 #include "base/hash.h"
+#include "snapshot/barrier_format.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides.h"
 #include "snapshot/packed_bytes.h"
@@ -18,6 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint32_t kVersion = 2;
 constexpr std::string_view kChangesMagic = "KAR1";
 constexpr std::string_view kMapsFolder = "maps";
 // Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
@@ -33,15 +35,59 @@ fs::path map_file_of(const fs::path& folder, const std::string& map_id) {
   return folder / kMapsFolder / (map_id + ".map");
 }
 
-AllSpeeds free_flow(const map::Map& map) {
-  AllSpeeds speeds;
-  speeds.reserve(map.segments().size());
-  for (const SegmentId id : map.segments()) speeds.push_back(map.segment(id).free_flow);
-  return speeds;
+Conditions free_flow(const map::Map& map) {
+  Conditions conditions{.map = map, .waits = AllWaits(map.segments().size())};
+  conditions.speeds.reserve(map.segments().size());
+  for (const SegmentId id : map.segments()) conditions.speeds.push_back(map.segment(id).free_flow);
+  return conditions;
 }
 
-uint64_t hash_of(const AllSpeeds& speeds) {
-  return hash64({reinterpret_cast<const char*>(speeds.data()), speeds.size()});
+// Of speeds or waits, which are a byte each.
+std::string_view bytes_of(const auto& values) { return {reinterpret_cast<const char*>(values.data()), values.size()}; }
+
+std::string changes_between(std::string_view before, std::string_view after) {
+  std::vector<uint8_t> changes(after.size());
+  std::ranges::transform(after, before, changes.begin(), std::minus{});
+  return pack_bytes(kChangesMagic, changes);
+}
+
+bool apply_changes(std::string_view blob, auto& values) {
+  const Result<std::vector<uint8_t>> changes = unpack_bytes(kChangesMagic, blob, values.size());
+  auto* const bytes = reinterpret_cast<uint8_t*>(values.data());
+  if (changes) std::transform(changes->begin(), changes->end(), bytes, bytes, std::plus{});
+  return changes.has_value();
+}
+
+std::string blob_of(const std::shared_ptr<const map::Barriers>& barriers) {
+  return barriers ? encode_barriers(*barriers) : "";
+}
+
+// Of the values and not of their blobs, which another version of zstd may write differently.
+uint64_t rules_hash_of(const Conditions& conditions) {
+  std::vector<uint64_t> hashes{hash64(bytes_of(conditions.waits))};
+  const auto add = [&hashes](const auto& list) {
+    hashes.push_back(hash64({reinterpret_cast<const char*>(list.data()), std::span{list}.size_bytes()}));
+  };
+  for (const RegionId region : conditions.map.regions()) {
+    const auto& barriers = conditions.barriers.of(region);
+    if (!barriers) continue;
+    add(barriers->banned);
+    add(barriers->cut_off);
+    for (const auto& stuck : barriers->stuck) hashes.push_back(uint64_t{stuck.segment.value} << 8 | stuck.way_out);
+  }
+  return hash64({reinterpret_cast<const char*>(hashes.data()), std::span{hashes}.size_bytes()});
+}
+
+bool apply(const pb::ArchivedSnapshot& stored, Conditions& conditions) {
+  if (stored.version() > kVersion || !apply_changes(stored.changes(), conditions.speeds)) return false;
+  if (!stored.wait_changes().empty() && !apply_changes(stored.wait_changes(), conditions.waits)) return false;
+  for (const auto& [region, blob] : stored.barriers()) {
+    const auto barriers = blob.empty() ? nullptr : decode_barriers(conditions.map, blob);
+    if (!barriers || region >= conditions.map.regions().size()) return false;
+    conditions.barriers.set(RegionId{region}, *barriers);
+  }
+  return hash64(bytes_of(conditions.speeds)) == stored.hash() &&
+         (stored.version() == 0 || rules_hash_of(conditions) == stored.rules_hash());
 }
 
 // The file appears whole and synced, or not at all.
@@ -84,30 +130,35 @@ bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file
 
 size_t ArchiveWriter::add(WholeSnapshot whole) {
   const Snapshot& snapshot = *whole.snapshot;
-  AllSpeeds& speeds = whole.speeds;
+  whole.waits.resize(whole.speeds.size());
   const fs::path file = snapshot_file(folder_, snapshot.id());
   // A later snapshot is no base: if this one's file was removed and is being written again, that one may rest on it.
-  if (chain_length_ == kMaxChainLength || last_id_ >= snapshot.id() || last_map_id_ != whole.map.id() ||
+  if (chain_length_ == kMaxChainLength || last_id_ >= snapshot.id() || last_.map.id() != whole.map.id() ||
       !holds(last_id_) || snapshot_file(folder_, last_id_).parent_path() != file.parent_path()) {
     last_id_ = 0;
-    last_map_id_ = whole.map.id();
-    last_speeds_ = free_flow(whole.map);
+    last_ = free_flow(whole.map);
     chain_length_ = 0;
   }
-  std::vector<uint8_t> changes(speeds.size());
-  for (const SegmentId id : speeds.ids()) changes[id.value] = speeds[id].code - last_speeds_[id].code;
 
   pb::ArchivedSnapshot stored;
   stored.set_id(snapshot.id());
-  stored.set_map(last_map_id_);
+  stored.set_version(kVersion);
+  stored.set_map(whole.map.id());
   stored.set_base(last_id_);
-  stored.set_changes(pack_bytes(kChangesMagic, changes));
-  stored.set_hash(hash_of(speeds));
+  stored.set_changes(changes_between(bytes_of(last_.speeds), bytes_of(whole.speeds)));
+  stored.set_hash(hash64(bytes_of(whole.speeds)));
+  if (whole.waits != last_.waits)
+    stored.set_wait_changes(changes_between(bytes_of(last_.waits), bytes_of(whole.waits)));
+  for (const RegionId region : whole.map.regions()) {
+    std::string blob = blob_of(whole.barriers.of(region));
+    if (blob != blob_of(last_.barriers.of(region))) (*stored.mutable_barriers())[region.value] = std::move(blob);
+  }
+  stored.set_rules_hash(rules_hash_of(whole));
   *stored.mutable_overrides() = list_overrides(snapshot);
   write_file(file, stored);
 
   last_id_ = snapshot.id();
-  last_speeds_ = std::move(speeds);
+  last_ = std::move(whole);
   ++chain_length_;
   return stored.ByteSizeLong();
 }
@@ -133,13 +184,9 @@ Archived read_archived(const fs::path& folder, SnapshotId id) {
     chain.push_back(read_file(folder, chain.back().base()));
   }
 
-  Archived archived{.map = map::Map::open(map_file_of(folder, chain.front().map())),
-                    .overrides = chain.front().overrides()};
-  AllSpeeds& speeds = archived.speeds = free_flow(archived.map);
+  Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
   for (; !chain.empty(); chain.pop_back()) {
-    const Result<std::vector<uint8_t>> changes = unpack_bytes(kChangesMagic, chain.back().changes(), speeds.size());
-    for (size_t i = 0; changes && i < changes->size(); ++i) speeds[SegmentId{i}].code += (*changes)[i];
-    if (!changes || hash_of(speeds) != chain.back().hash()) {
+    if (!apply(chain.back(), archived)) {
       fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());
     }
   }

@@ -36,14 +36,11 @@ class ArchiveWriter {
   std::optional<map::Map> open_map_;
   // The last that was added, and how many files it takes to read it.
   SnapshotId last_id_ = 0;
-  std::string last_map_id_;
-  AllSpeeds last_speeds_;
+  Conditions last_;
   int chain_length_ = 0;
 };
 
-struct Archived {
-  map::Map map;
-  AllSpeeds speeds;
+struct Archived : Conditions {
   v1::ListOverridesResponse overrides;
 };
 

@@ -51,20 +51,21 @@ uint64_t write_table(const DraftFile& draft, std::string_view header, IdRange<Se
 
 }  // namespace
 
-ExportedRows export_graph(const map::Map& map, const IdVector<SegmentId, map::Speed>& speeds,
-                          const std::filesystem::path& folder) {
+ExportedRows export_graph(const Conditions& conditions, const std::filesystem::path& folder) {
+  const map::Map& map = conditions.map;
   const auto segment_row = [&](SegmentId id, fmt::appender out) {
     const map::Segment& segment = map.segment(id);
     const std::span<const int64_t> nodes = map.point_nodes(segment.road);
     const bool reversed = segment.has(map::Segment::kReversed);
-    fmt::format_to(out, FMT_COMPILE("{},{},{},{},{}\n"), id.value, map.weight(id, speeds[id]).ms(),
+    fmt::format_to(out, FMT_COMPILE("{},{},{},{},{}\n"), id.value, conditions.weight(id).driving_ms(),
                    map.road(segment.road).osm_way, reversed ? nodes.back() : nodes.front(),
                    reversed ? nodes.front() : nodes.back());
   };
   const auto turn_rows = [&](SegmentId from, fmt::appender out) {
+    const uint32_t wait_ms = conditions.weight(from).wait_ms();
     for (const map::Turn& turn : map.turns(from)) {
-      if (speeds[turn.to].is_closed()) continue;
-      fmt::format_to(out, FMT_COMPILE("{},{},{}\n"), from.value, turn.to.value, turn.cost_ms);
+      if (!conditions.allows({turn.to, from})) continue;
+      fmt::format_to(out, FMT_COMPILE("{},{},{}\n"), from.value, turn.to.value, wait_ms + turn.cost_ms);
     }
   };
   std::filesystem::create_directories(folder);

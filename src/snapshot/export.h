@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 
-#include "map/map.h"
+#include "snapshot/conditions.h"
 
 namespace kestrel::snapshot {
 
@@ -12,10 +12,9 @@ struct ExportedRows {
   uint64_t turns = 0;
 };
 
-// Writes segments.csv and turns.csv into `folder`, which is made if need be: the graph that answers under these speeds
-// are exact on. A file appears whole or not at all, and never beside one of an earlier export. Throws a Failure if
-// either cannot be written.
-ExportedRows export_graph(const map::Map& map, const IdVector<SegmentId, map::Speed>& speeds,
-                          const std::filesystem::path& folder);
+// Writes segments.csv and turns.csv into `folder`, which is made if need be: the graph that answers under these
+// conditions are exact on. A file appears whole or not at all, and never beside one of an earlier export. Throws a
+// Failure if either cannot be written.
+ExportedRows export_graph(const Conditions& conditions, const std::filesystem::path& folder);
 
 }  // namespace kestrel::snapshot

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "snapshot/barrier_format.h"
 #include "snapshot/format.h"
 #include "snapshot/remote_origin.h"
 
@@ -96,7 +97,7 @@ Result<std::vector<SnapshotId>> Feed::kept_ids() const {
   return std::vector<SnapshotId>{kept->ids().begin(), kept->ids().end()};
 }
 
-Result<std::vector<map::Speed>> Feed::speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const {
+Result<RegionSpeeds> Feed::speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const {
   if (const Result<> same = check_map(snapshot.manifest, map.id()); !same) return error_of(same);
   pb::GetBlobRequest request;
   request.set_hash(snapshot.seal(region).speeds());
@@ -114,6 +115,16 @@ Result<std::vector<std::string>> Feed::borders(const Snapshot& snapshot, std::sp
   std::vector<std::string> borders;
   for (const store::Bytes& blob : *blobs) borders.push_back(*blob);
   return borders;
+}
+
+Result<std::shared_ptr<const map::Barriers>> Feed::barriers(const map::Map& map, const Snapshot& snapshot,
+                                                            RegionId region) const {
+  pb::GetBlobRequest request;
+  request.set_hash(snapshot.seal(region).barriers());
+  if (request.hash() == 0) return nullptr;
+  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, {request}));
+  if (!blobs) return error_of(blobs);
+  return decode_barriers(map, *blobs->front());
 }
 
 }  // namespace kestrel::snapshot

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cluster/view_source.h"
-#include "map/map.h"
 #include "net/router.h"
+#include "snapshot/conditions.h"
 #include "snapshot/snapshot.h"
 
 namespace kestrel::snapshot {
@@ -47,9 +47,12 @@ class Feed {
   // Every snapshot that the cluster still keeps, ascending.
   Result<std::vector<SnapshotId>> kept_ids() const;
   // One for each of the region's segments, overrides included. Fails as check_map does.
-  Result<std::vector<map::Speed>> speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const;
+  Result<RegionSpeeds> speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const;
   // For overlay::BorderCosts::from_bytes: one for each of `regions`, all fetched at once.
   Result<std::vector<std::string>> borders(const Snapshot& snapshot, std::span<const RegionId> regions) const;
+  // Null if the region has none.
+  Result<std::shared_ptr<const map::Barriers>> barriers(const map::Map& map, const Snapshot& snapshot,
+                                                        RegionId region) const;
 
  private:
   struct Parts;

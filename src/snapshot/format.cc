@@ -9,6 +9,7 @@ namespace kestrel::snapshot {
 namespace {
 
 constexpr std::string_view kSpeedsMagic = "KSP1";
+constexpr std::string_view kSpeedsAndWaitsMagic = "KSP2";
 constexpr std::string_view kEvidenceMagic = "KEV1";
 
 }  // namespace
@@ -25,6 +26,7 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
   for (const pb::Seal& seal : manifest.seals()) {
     stored.coverage.emplace_back(seal.coverage());
     stored.blobs.insert(stored.blobs.end(), {seal.speeds(), seal.border()});
+    if (seal.barriers() != 0) stored.blobs.push_back(seal.barriers());
     stored.recent_blobs.push_back(seal.evidence());
   }
   stored.coverage.emplace_back(manifest.overrides().coverage());
@@ -68,23 +70,29 @@ Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent) {
   return snapshot;
 }
 
-std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds) {
+std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds,
+                          std::span<const map::Wait> waits) {
   map.check_not_overwritten();
   const IdRange<SegmentId> segments = map.region(region).segments;
-  KESTREL_CHECK(speeds.size() == segments.size());
-  std::vector<uint8_t> drops(speeds.size());
-  for (size_t i = 0; i < drops.size(); ++i) drops[i] = map.segment(segments[i]).free_flow.code - speeds[i].code;
-  return pack_bytes(kSpeedsMagic, drops);
+  KESTREL_CHECK(speeds.size() == segments.size() && (waits.empty() || waits.size() == speeds.size()));
+  std::vector<uint8_t> bytes(speeds.size() + waits.size());
+  for (size_t i = 0; i < speeds.size(); ++i) bytes[i] = map.segment(segments[i]).free_flow.code - speeds[i].code;
+  std::ranges::transform(waits, bytes.data() + speeds.size(), &map::Wait::seconds);
+  return pack_bytes(waits.empty() ? kSpeedsMagic : kSpeedsAndWaitsMagic, bytes);
 }
 
-Result<std::vector<map::Speed>> decode_speeds(const map::Map& map, RegionId region, std::string_view blob) {
+Result<RegionSpeeds> decode_speeds(const map::Map& map, RegionId region, std::string_view blob) {
   map.check_not_overwritten();
   const IdRange<SegmentId> segments = map.region(region).segments;
-  return unpack_bytes(kSpeedsMagic, blob, segments.size()).map([&](const std::vector<uint8_t>& drops) {
-    std::vector<map::Speed> speeds(drops.size());
-    for (size_t i = 0; i < drops.size(); ++i) speeds[i].code = map.segment(segments[i]).free_flow.code - drops[i];
-    return speeds;
-  });
+  const size_t waits = blob.starts_with(kSpeedsAndWaitsMagic) ? segments.size() : 0;
+  const auto bytes = unpack_bytes(waits == 0 ? kSpeedsMagic : kSpeedsAndWaitsMagic, blob, segments.size() + waits);
+  if (!bytes) return error_of(bytes);
+  RegionSpeeds decoded{std::vector<map::Speed>(segments.size()), std::vector<map::Wait>(waits)};
+  for (size_t i = 0; i < segments.size(); ++i) {
+    decoded.speeds[i].code = map.segment(segments[i]).free_flow.code - (*bytes)[i];
+  }
+  for (size_t i = 0; i < waits; ++i) decoded.waits[i].seconds = (*bytes)[segments.size() + i];
+  return decoded;
 }
 
 std::string encode_evidence(std::span<const uint8_t> evidence) { return pack_bytes(kEvidenceMagic, evidence); }

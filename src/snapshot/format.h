@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "map/map.h"
+#include "snapshot/conditions.h"
 #include "snapshot/snapshot.h"
 #include "store/manifest.h"
 
@@ -34,8 +34,9 @@ Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent);
 inline bool is_blank(const pb::Seal& seal) { return seal.speeds() == 0; }
 
 // Both hold one byte for each of a region's segments. Decoding fails on a foreign version or a wrong size.
-std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds);
-Result<std::vector<map::Speed>> decode_speeds(const map::Map& map, RegionId region, std::string_view blob);
+std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds,
+                          std::span<const map::Wait> waits = {});
+Result<RegionSpeeds> decode_speeds(const map::Map& map, RegionId region, std::string_view blob);
 std::string encode_evidence(std::span<const uint8_t> evidence);
 Result<std::vector<uint8_t>> decode_evidence(const map::Map& map, RegionId region, std::string_view blob);
 

@@ -53,12 +53,13 @@ Result<std::vector<SetSpeed>> decode_override(std::string_view blob) {
 }
 
 void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region, std::span<map::Speed> region_speeds,
-                    std::span<uint8_t> region_evidence) {
+                    std::span<uint8_t> region_evidence, std::span<map::Wait> region_waits) {
   auto next = std::ranges::lower_bound(speeds, region.first, {}, &SetSpeed::segment);
   for (; next != speeds.end() && region.contains(next->segment); ++next) {
     const uint32_t index = region.index_of(next->segment);
     if (!region_speeds[index].is_closed()) region_speeds[index] = next->speed;
     region_evidence[index] = 0;
+    if (!region_waits.empty()) region_waits[index] = {};
   }
 }
 

@@ -29,9 +29,10 @@ struct SetSpeed {
 std::string encode_override(std::span<const SetSpeed> speeds);
 Result<std::vector<SetSpeed>> decode_override(std::string_view blob);
 
-// Applies an override to one region's speeds, and clears their evidence. What is closed stays closed.
+// Applies an override to one region's speeds, and clears their evidence and their waits, if any. What is closed stays
+// closed.
 void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region, std::span<map::Speed> region_speeds,
-                    std::span<uint8_t> region_evidence);
+                    std::span<uint8_t> region_evidence, std::span<map::Wait> region_waits = {});
 
 // Neither removed nor expired.
 inline bool is_active(const pb::Override& entry) { return entry.blob() != 0; }

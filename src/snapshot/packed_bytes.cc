@@ -26,4 +26,12 @@ Result<std::vector<uint8_t>> unpack_bytes(std::string_view magic, std::string_vi
   return bytes;
 }
 
+Result<std::vector<uint8_t>> unpack_bytes(std::string_view magic, std::string_view blob) {
+  constexpr uint64_t kMostBytes = 256 << 20;
+  const std::string_view frame = blob.substr(std::min(magic.size(), blob.size()));
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > kMostBytes) return error(Code::kDataLoss, "a blob is not of the format {}", magic);
+  return unpack_bytes(magic, blob, size);
+}
+
 }  // namespace kestrel::snapshot

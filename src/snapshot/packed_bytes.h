@@ -15,5 +15,7 @@ namespace kestrel::snapshot {
 std::string pack_bytes(std::string_view magic, std::span<const uint8_t> bytes);
 // Fails with `data_loss` unless the blob has that magic and holds `size` bytes.
 Result<std::vector<uint8_t>> unpack_bytes(std::string_view magic, std::string_view blob, size_t size);
+// The same for any size up to 256 MiB.
+Result<std::vector<uint8_t>> unpack_bytes(std::string_view magic, std::string_view blob);
 
 }  // namespace kestrel::snapshot

@@ -17,12 +17,18 @@ Result<WholeSnapshot> Reader::read(SnapshotId id) const {
   if (!map)
     return error(map.error().code, "snapshot {} is of map {}: {}", (*snapshot)->id(), map_id, map.error().message);
 
-  WholeSnapshot whole{*snapshot, *map};
+  WholeSnapshot whole{{*map}, *snapshot};
   whole.speeds.reserve(map->segments().size());
+  whole.waits.reserve(map->segments().size());
   for (const RegionId region : map->regions()) {
-    const Result<std::vector<map::Speed>> speeds = feed_.speeds(*map, **snapshot, region);
-    if (!speeds) return error_of(speeds);
-    whole.speeds.insert(whole.speeds.end(), speeds->begin(), speeds->end());
+    const Result<RegionSpeeds> own = feed_.speeds(*map, **snapshot, region);
+    if (!own) return error_of(own);
+    const auto barriers = feed_.barriers(*map, **snapshot, region);
+    if (!barriers) return error_of(barriers);
+    whole.speeds.insert(whole.speeds.end(), own->speeds.begin(), own->speeds.end());
+    whole.waits.insert(whole.waits.end(), own->waits.begin(), own->waits.end());
+    whole.waits.resize(whole.speeds.size());
+    whole.barriers.set(region, *barriers);
   }
   return whole;
 }

@@ -11,14 +11,9 @@
 
 namespace kestrel::snapshot {
 
-// The speed of every segment of a map, for Map::weight.
-using AllSpeeds = IdVector<SegmentId, map::Speed>;
-
 // A snapshot with all that it takes to recompute its answers.
-struct WholeSnapshot {
+struct WholeSnapshot : Conditions {
   SnapshotPtr snapshot;
-  map::Map map;
-  AllSpeeds speeds;
 };
 
 // Gives the map with an id.

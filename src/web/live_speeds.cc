@@ -31,7 +31,7 @@ void LiveSpeeds::fetch(RegionId id) {
   const uint64_t hash = snapshot_->seal(id).speeds();
   if (hash == region.hash && !region.speeds.empty()) return;
   region.hash = hash;
-  region.speeds = feed_.speeds(map_, *snapshot_, id).value_or(std::vector<map::Speed>{});
+  region.speeds = feed_.speeds(map_, *snapshot_, id).value_or(snapshot::RegionSpeeds{}).speeds;
 }
 
 }  // namespace kestrel::web

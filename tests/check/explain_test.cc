@@ -19,7 +19,7 @@ v1::Point point_at(Coordinate place) {
 
 TEST(Explain, ShowsEachRoadWithItsSpeedAndTime) {
   const test::Town town{"A-1-B-C-2-D"};
-  snapshot::Archived archived{town.map(), snapshot::AllSpeeds(6, map::Speed::from_kmh(36))};
+  snapshot::Archived archived{{town.map(), snapshot::AllSpeeds(6, map::Speed::from_kmh(36))}};
   archived.speeds[town.segment("BC")] = map::Speed::from_kmh(6);
 
   const auto explanation = explain(archived, point_at(town.place('1')), point_at(town.place('2'))).value();

@@ -84,7 +84,7 @@ class VerifyTest : public testing::Test {
     const map::Map& map = id == kOfNextMap ? next_town_.map() : town_.map();
     snapshot::AllSpeeds speeds(map.segments().size(), map::Speed::from_kmh(36));
     if (id == kJammed) speeds[town_.segment("BC")] = map::Speed::from_kmh(18);
-    return snapshot::WholeSnapshot{.map = map, .speeds = speeds};
+    return snapshot::WholeSnapshot{{.map = map, .speeds = speeds}};
   }
 
   pb::Verdict verify_file() const { return verify(std::bind_front(&VerifyTest::read, this), {file_, false, 2}); }

@@ -4,7 +4,7 @@ import csv
 import json
 import unittest
 
-from harness import ClusterTest, post, run, succeed, wait_for
+from harness import ClusterTest, run, succeed, wait_for
 
 
 def decode_polyline(text):
@@ -48,10 +48,15 @@ class OverridesTest(ClusterTest):
         self.assertGreater(detour["durationMs"], self.usual["durationMs"])
         self.assertNotIn(leaving["segments"][0], detour["segments"])
         floor = {"minSnapshot": detour["snapshot"]["id"]}
-        self.assertEqual(
-            self.call("Route", {"points": [on_it, self.trip[1]], **floor})["polyline"], leaving["polyline"]
-        )
-        self.assertEqual(post(self.url, "Route", {"points": [self.trip[0], on_it], **floor})[1]["code"], "not_found")
+        self.assertGreater(self.call("Route", {"points": [on_it, self.trip[1]], **floor})["durationMs"], 0)
+        pickup = self.call("Route", {"points": [self.trip[0], on_it], "withPositions": True, **floor})
+        self.assertEqual([(moved["side"], moved["index"]) for moved in pickup["moved"]], [("point", 1)])
+        self.assertNotIn(leaving["segments"][0], pickup["segments"])
+        archive = self.folder / "closed"
+        succeed("snapshot", "archive", "--once", "--url", self.url, "--map", self.map, "--out", archive)
+        ends = ["--from", json.dumps(self.trip[0]), "--to", json.dumps(on_it)]
+        explained = json.loads(succeed("explain", pickup["snapshot"]["id"], "--archive", archive, *ends, "--json"))
+        self.assertEqual(explained["durationMs"], pickup["durationMs"])
         self.assertIn("works: close", self.override("list"))
         self.remove("works", detour)
 

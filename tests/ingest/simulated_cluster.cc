@@ -215,7 +215,7 @@ map::Speed SimulatedCluster::speed(SegmentId segment) {
   snapshot::pb::GetBlobRequest request;
   request.set_hash(newest()->seal(region).speeds());
   const std::string blob = value_or_fail(call(*query, snapshot::kGetBlob, request)).blob();
-  return value_or_fail(snapshot::decode_speeds(on, region, blob))[on.region(region).segments.index_of(segment)];
+  return value_or_fail(snapshot::decode_speeds(on, region, blob)).speeds[on.region(region).segments.index_of(segment)];
 }
 
 std::string SimulatedCluster::degraded_reason() const {

@@ -7,11 +7,12 @@ namespace kestrel::test {
 
 // A snapshot with every region held. The borders go through their bytes, as they do in a cluster.
 inline overlay::Costs all_costs(const map::Map& map, const Weights& weights,
-                                uint32_t leaf_segments = overlay::RegionLayout::kLeafSegments) {
-  overlay::Costs costs;
+                                uint32_t leaf_segments = overlay::RegionLayout::kLeafSegments,
+                                const map::MapBarriers& barriers = {}) {
+  overlay::Costs costs{.barriers = barriers};
   overlay::Borders borders;
   for (const RegionId region : map.regions()) {
-    const auto layout = std::make_shared<const overlay::RegionLayout>(map, region, leaf_segments);
+    const auto layout = std::make_shared<const overlay::RegionLayout>(map, region, barriers.of(region), leaf_segments);
     const std::span own{weights.data() + layout->segments().first.value, layout->segments().size()};
     const std::string bytes = border_costs(*costs.regions.emplace_back(customize(layout, own))).to_bytes();
     borders.add(

@@ -20,12 +20,14 @@ using Positions = std::vector<map::Position>;
 Weights random_weights(const map::Map& map, Random& random) {
   const uint64_t style = random.below(5);
   const double closed_share = random.chance(0.5) ? 0 : random.uniform(0, 0.2);
+  const double waiting_share = random.chance(0.5) ? 0 : random.uniform();
   Weights weights = test::free_flow_weights(map);
   for (map::Weight& weight : weights) {
     if (style == 1) weight.bits = 1 + random.below(2);  // Ties everywhere.
     if (style == 2) weight.bits = 1 + random.below(100'000);
     if (style == 3) weight.bits = random.chance(0.3) ? map::Weight::kMaxMs - random.below(3) : 1;
     if (style == 4) weight.bits = std::max<uint32_t>(1, map::Weight::kMaxMs >> random.below(31));
+    if (random.chance(waiting_share)) weight = weight.with({static_cast<uint8_t>(random.below(128))});
     if (random.chance(closed_share)) weight.bits |= map::Weight::kClosedBit;
   }
   return weights;

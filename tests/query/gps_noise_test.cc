@@ -114,7 +114,7 @@ class GpsNoise : public testing::TestWithParam<const char*> {
 
   template <typename Job>
   Result<typename Job::Response> answer(const typename Job::Request& request) {
-    Job job{map_, request};
+    Job job{costs_, request};
     EXPECT_TRUE(job.solve_here(costs_, search_));
     return job.reply();
   }

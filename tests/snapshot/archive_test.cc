@@ -37,7 +37,7 @@ class Archive : public testing::Test {
   void write(SnapshotId id) {
     const auto snapshot = std::make_shared<Snapshot>();
     snapshot->manifest.set_id(id);
-    writer_.add({snapshot, value_or_fail(writer_.keep_map(served_)), added_[id]});
+    writer_.add({{value_or_fail(writer_.keep_map(served_)), added_[id]}, snapshot});
   }
   void expect_failure(SnapshotId id, const std::string& cause) const {
     EXPECT_THAT([&] { read_archived(folder_, id); }, testing::ThrowsMessage<Failure>(testing::HasSubstr(cause)));
@@ -60,6 +60,25 @@ TEST_F(Archive, GivesBackEverySnapshotWithNothingButItsFolder) {
   add(-5s);
   for (const auto& [id, speeds] : added_) EXPECT_EQ(read_archived(folder_, id).speeds, speeds);
   expect_failure(added_.begin()->first + 1, "cannot read snapshot");
+}
+
+TEST_F(Archive, KeepsWaitsAndBarriersAsTheyComeAndGo) {
+  const map::Map map = value_or_fail(writer_.keep_map(served_));
+  const auto barriers = std::make_shared<map::Barriers>(
+      map::Barriers{.banned = {{SegmentId{1}, SegmentId{3}}}, .stuck = {{SegmentId{1}, 7}}, .cut_off = {SegmentId{2}}});
+  for (int step = 0; step < 8; ++step) {
+    const auto snapshot = std::make_shared<Snapshot>();
+    snapshot->manifest.set_id(next_id(0, kMorningMs + step * 5000, 1));
+    Conditions conditions{map, AllSpeeds(map.segments().size(), {50}), AllWaits(map.segments().size())};
+    conditions.waits[SegmentId{2}].seconds = step / 2 % 3;
+    if (step % 4 != 0) conditions.barriers.set(RegionId{0}, barriers);
+    writer_.add({conditions, snapshot});
+
+    const Archived read = read_archived(folder_, snapshot->id());
+    EXPECT_EQ(read.waits, conditions.waits);
+    ASSERT_EQ(read.barriers.any(), step % 4 != 0);
+    EXPECT_TRUE(!read.barriers.any() || *read.barriers.of(RegionId{0}) == *barriers);
+  }
 }
 
 TEST_F(Archive, IsWholeOnceRemovedFilesAreWrittenAgain) {

@@ -25,7 +25,12 @@ TEST(Format, EverySpeedComesBack) {
   for (const RegionId region : map.regions()) {
     std::vector<map::Speed> speeds(map.region(region).segments.size());
     for (map::Speed& speed : speeds) speed.code = random.below(256);
-    EXPECT_EQ(decode_speeds(map, region, encode_speeds(map, region, speeds)).value(), speeds);
+    EXPECT_EQ(decode_speeds(map, region, encode_speeds(map, region, speeds)).value().speeds, speeds);
+    std::vector<map::Wait> waits(speeds.size());
+    for (map::Wait& wait : waits) wait.seconds = random.below(128);
+    const RegionSpeeds both = decode_speeds(map, region, encode_speeds(map, region, speeds, waits)).value();
+    EXPECT_EQ(both.speeds, speeds);
+    EXPECT_EQ(both.waits, waits);
   }
 }
 
@@ -92,7 +97,7 @@ TEST(Export, AClosedSegmentKeepsItsWeightAndLosesItsIncomingTurns) {
   speeds[town.segment("BC")] = map::Speed::closed();
   const test::TempDir folder;
 
-  EXPECT_EQ(export_graph(town.map(), speeds, folder / "out").segments, 4);
+  EXPECT_EQ(export_graph({town.map(), speeds}, folder / "out").segments, 4);
 
   const auto row = [&](const char* name, int weight_ms) {
     const int64_t way = town.map().road(town.map().segment(town.segment(name)).road).osm_way;
@@ -107,6 +112,21 @@ TEST(Export, AClosedSegmentKeepsItsWeightAndLosesItsIncomingTurns) {
   EXPECT_THAT(turns, Not(HasSubstr(fmt::format(",{},", town.segment("BC")))));
 }
 
+TEST(Export, AWaitIsInTheTurnsAndABannedTurnIsLeftOut) {
+  const test::Town town{"A-B-C"};
+  Conditions conditions{town.map(), AllSpeeds(4, map::Speed::from_kmh(36)), AllWaits(4)};
+  const SegmentId ab = town.segment("AB"), ba = town.segment("BA"), bc = town.segment("BC");
+  conditions.waits[ab] = {25};
+  conditions.barriers.set(kFirst, std::make_shared<map::Barriers>(map::Barriers{.banned = {{ba, ab}}}));
+  const test::TempDir folder;
+
+  export_graph(conditions, folder.path());
+
+  EXPECT_THAT(text_of(folder / "segments.csv"), HasSubstr(fmt::format("\n{},10000,", ab)));
+  EXPECT_THAT(text_of(folder / "turns.csv"), HasSubstr(fmt::format("\n{},{},25000\n", ab, bc)));
+  EXPECT_THAT(text_of(folder / "turns.csv"), Not(HasSubstr(fmt::format("\n{},{},", ab, ba))));
+}
+
 TEST(Export, LeavesTheEarlierSegmentsIfTheTurnsCannotBeWritten) {
   const test::Town town{"A-B-C"};
   const test::TempDir folder;
@@ -114,7 +134,7 @@ TEST(Export, LeavesTheEarlierSegmentsIfTheTurnsCannotBeWritten) {
   std::filesystem::create_directory(folder / "turns.csv");
   const IdVector<SegmentId, map::Speed> speeds(4, map::Speed::from_kmh(18));
 
-  EXPECT_THROW(export_graph(town.map(), speeds, folder.path()), Failure);
+  EXPECT_THROW(export_graph({town.map(), speeds}, folder.path()), Failure);
 
   EXPECT_EQ(text_of(folder / "segments.csv"), "earlier");
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator{folder.path()}, {}), 2);

@@ -8,8 +8,11 @@ namespace kestrel::ingest {
 
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   auto& [speeds, evidence] = draft.estimate;
-  for (const OverrideSpeeds& set : overrides)
-    snapshot::apply_override(*set, map_.region(region_).segments, speeds, evidence);
+  std::vector<map::Wait> waits;
+  const IdRange<SegmentId> segments = map_.region(region_).segments;
+  for (const OverrideSpeeds& set : overrides) snapshot::apply_override(*set, segments, speeds, evidence, waits);
+  keeper_.update(overrides, draft.seal.made_unix_ms());
+  for (const SegmentId id : keeper_.closed_by_rules()) speeds[segments.index_of(id)] = map::Speed::closed();
 
   Sealed sealed{.seal = std::move(draft.seal)};
   const auto add_blob = [&sealed](std::string blob, store::BlobHash previous_hash) {
@@ -18,18 +21,21 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
     return hash;
   };
   snapshot::pb::Seal& seal = sealed.seal;
-  seal.set_speeds(add_blob(snapshot::encode_speeds(map_, region_, speeds), previous.speeds()));
+  seal.set_speeds(add_blob(snapshot::encode_speeds(map_, region_, speeds, waits), previous.speeds()));
   seal.set_evidence(add_blob(snapshot::encode_evidence(evidence), previous.evidence()));
-  const bool same_speeds = seal.speeds() == previous.speeds();
-  seal.set_border(same_speeds ? previous.border() : add_blob(border_of(speeds), previous.border()));
+  seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), previous.barriers()) : 0);
+  const bool is_same = seal.speeds() == previous.speeds() && seal.barriers() == previous.barriers();
+  seal.set_border(is_same ? previous.border() : add_blob(border_of(speeds, waits), previous.border()));
   return sealed;
 }
 
-std::string Sealer::border_of(const std::vector<map::Speed>& speeds) {
+std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits) {
   // With no way in or no way out, nothing passes through.
   if (map_.entries(region_).empty() || map_.exits(region_).empty()) return overlay::BorderCosts{}.to_bytes();
-  if (!layout_) layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_);
-  return overlay::border_costs(*overlay::customize(layout_, speeds)).to_bytes();
+  if (!layout_ || layout_->barriers() != keeper_.barriers()) {
+    layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, keeper_.barriers());
+  }
+  return overlay::border_costs(*overlay::customize(layout_, speeds, waits)).to_bytes();
 }
 
 }  // namespace kestrel::ingest

@@ -4,13 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "ingest/owner/barrier_keeper.h"
 #include "ingest/owner/tracker.h"
 #include "overlay/layout.h"
-#include "snapshot/overrides.h"
 
 namespace kestrel::ingest {
-
-using OverrideSpeeds = std::shared_ptr<const std::vector<snapshot::SetSpeed>>;
 
 // A seal, and the blobs that it names.
 struct Sealed {
@@ -22,15 +20,16 @@ struct Sealed {
 // Makes the blobs of one region's seals. It does no I/O. Use it from one thread at a time.
 class Sealer {
  public:
-  Sealer(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
+  Sealer(map::Map map, RegionId region) : map_(std::move(map)), region_(region), keeper_(map_, region) {}
 
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
 
  private:
-  std::string border_of(const std::vector<map::Speed>& speeds);
+  std::string border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits);
 
   const map::Map map_;
   const RegionId region_;
+  BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
   std::shared_ptr<const overlay::RegionLayout> layout_;
 };

@@ -7,11 +7,11 @@ namespace kestrel::ingest {
 namespace {
 
 Result<traffic::Estimate> decode(const map::Map& map, const StoredEstimate& stored) {
-  Result<std::vector<map::Speed>> speeds = snapshot::decode_speeds(map, stored.region, stored.speeds);
+  Result<snapshot::RegionSpeeds> speeds = snapshot::decode_speeds(map, stored.region, stored.speeds);
   if (!speeds) return error_of(speeds);
   Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, stored.evidence);
   if (!evidence) return error_of(evidence);
-  return traffic::Estimate{std::move(*speeds), std::move(*evidence)};
+  return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence)};
 }
 
 }  // namespace

@@ -49,8 +49,8 @@ T checked(size_t count, std::string_view what) {
 // Builds a tree bottom-up: each cell's boundaries follow from its children's.
 class TreeBuilder {
  public:
-  TreeBuilder(const map::Map& map, RegionId region, uint32_t leaf_segments)
-      : map_(map), region_(region), leaf_segments_(leaf_segments) {}
+  TreeBuilder(const map::Map& map, RegionId region, const map::Barriers* barriers, uint32_t leaf_segments)
+      : map_(map), region_(region), barriers_(barriers), leaf_segments_(leaf_segments) {}
 
   std::shared_ptr<const CellTree> build() {
     const CellId root = region_.valid() ? map_.region(region_).cell : CellId{0};
@@ -190,7 +190,7 @@ class TreeBuilder {
   }
 
   LeafForks forks_of(const Draft& leaf) const {
-    return {map_, leaf.junctions, std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size)};
+    return {map_, barriers_, leaf.junctions, std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size)};
   }
 
   std::shared_ptr<const CellTree> finish() const {
@@ -221,6 +221,7 @@ class TreeBuilder {
 
   const map::Map& map_;
   RegionId region_;
+  const map::Barriers* barriers_;
   uint32_t leaf_segments_;
   std::unordered_map<CellId, RegionId> region_at_;
   // The entries of all leaves, leaf by leaf.
@@ -235,12 +236,13 @@ class TreeBuilder {
 
 }  // namespace
 
-std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region, uint32_t leaf_segments) {
-  return TreeBuilder{map, region, leaf_segments}.build();
+std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region, const map::Barriers* barriers,
+                                                    uint32_t leaf_segments) {
+  return TreeBuilder{map, region, barriers, leaf_segments}.build();
 }
 
 std::shared_ptr<const CellTree> CellTree::above_regions(const map::Map& map) {
-  return TreeBuilder{map, RegionId{}, 0}.build();
+  return TreeBuilder{map, RegionId{}, nullptr, 0}.build();
 }
 
 std::vector<SegmentId> ordered_entries(const map::Map& map, RegionId region) {

@@ -28,6 +28,9 @@ constexpr Side opposite(Side side) { return side == kLeft ? kRight : kLeft; }
 // std::min returns a reference, which g++ turns into branches that no predictor can guess.
 constexpr uint32_t sooner(uint32_t a, uint32_t b) { return a < b ? a : b; }
 
+// A weight's time, or more than kNoPath if it is closed.
+constexpr uint32_t time_to_enter(map::Weight weight) { return weight.ms() | (weight.bits & map::Weight::kClosedBit); }
+
 // Some consecutive rows or columns.
 struct Run {
   uint32_t end() const { return first + size; }
@@ -43,7 +46,7 @@ struct Fork {
   static constexpr uint16_t kBanned = 0xffff;
   static constexpr uint32_t kBaseMs = 256;
 
-  // The time of a turn and of `onto_ms` more, or kNoPath. A closed weight's bits alone are more than that.
+  // The time of a turn and of `onto_ms` more, or kNoPath.
   uint32_t time_of(uint32_t way, uint32_t onto_ms) const {
     const uint32_t if_banned = extra_ms[way] == kBanned ? kNoPath : 0;
     return sooner((base * kBaseMs + extra_ms[way] + onto_ms) | if_banned, kNoPath);
@@ -190,7 +193,8 @@ inline size_t matrix_words(const Cell& cell) {
 
 struct CellTree {
   // Both throw a Failure if a cell has more than 65,535 rows or columns.
-  static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region, uint32_t leaf_segments);
+  static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region, const map::Barriers* barriers,
+                                                   uint32_t leaf_segments);
   static std::shared_ptr<const CellTree> above_regions(const map::Map& map);
 
   const Cell& root() const { return cells[0]; }

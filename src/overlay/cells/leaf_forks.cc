@@ -40,11 +40,22 @@ bool add_turn(Fork& fork, uint32_t to, uint32_t cost_ms) {
 
 }  // namespace
 
+LeafForks::LeafForks(const map::Map& map, const map::Barriers* barriers, IdRange<JunctionId> junctions,
+                     std::span<const SegmentId> entries)
+    : map_(map), junctions_(junctions), segments_(map.leaving(junctions)), entries_(entries) {
+  if (barriers == nullptr) return;
+  const auto first_onto = [&](SegmentId id) {
+    return std::ranges::lower_bound(barriers->banned, id, {}, &map::TurnKey::to);
+  };
+  banned_ = {first_onto(segments_.first), first_onto(segments_.last)};
+}
+
 void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
   const SegmentId id = vertex < segments_.size() ? segments_[vertex] : entries_[vertex - segments_.size()];
   if (!junctions_.contains(map_.segment(id).head)) return;
   std::optional<Fork> fork;
   for (const map::Turn& turn : map_.turns(id)) {
+    if (std::ranges::binary_search(banned_, map::TurnKey{turn.to, id})) continue;
     const uint32_t to = segments_.index_of(turn.to);
     if (fork && add_turn(*fork, to, turn.cost_ms)) continue;
     if (fork) use(*fork);

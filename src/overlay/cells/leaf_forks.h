@@ -9,8 +9,9 @@ namespace kestrel::overlay {
 // The turns at a leaf's junctions: those of its entries, and of its segments that end inside it.
 class LeafForks {
  public:
-  LeafForks(const map::Map& map, IdRange<JunctionId> junctions, std::span<const SegmentId> entries)
-      : map_(map), junctions_(junctions), segments_(map.leaving(junctions)), entries_(entries) {}
+  // `barriers` may be null.
+  LeafForks(const map::Map& map, const map::Barriers* barriers, IdRange<JunctionId> junctions,
+            std::span<const SegmentId> entries);
 
   struct Counts {
     size_t forks = 0;
@@ -34,6 +35,7 @@ class LeafForks {
   IdRange<JunctionId> junctions_;
   IdRange<SegmentId> segments_;
   std::span<const SegmentId> entries_;
+  std::span<const map::TurnKey> banned_;
 };
 
 }  // namespace kestrel::overlay

@@ -52,7 +52,7 @@ uint32_t next_vertex(CellCosts leaf, uint32_t from, uint32_t time, Strided times
     uint32_t attaining = 0;
     for (uint32_t way = 0; way < Fork::kWays; ++way) {
       const uint32_t to = sooner(fork->first_to + way, last);
-      attaining |= (fork->time_of(way, leaf.weight(to).bits) + times[to] == time ? 1U : 0U) << way;
+      attaining |= (fork->time_of(way, time_to_enter(leaf.weight(to))) + times[to] == time ? 1U : 0U) << way;
     }
     if (attaining != 0) return fork->first_to + std::countr_zero(attaining);
     KESTREL_CHECK(fork->more != 0);

@@ -82,8 +82,8 @@ class Checker {
       const std::span<const SegmentId> path = left.first(stated.segment_count());
       const bool goes_on = request.continue_straight() && i > 0;
       const Positions starts = goes_on ? going_on_from(client::position_of(answer.legs(i - 1).end()))
-                                       : departures_at(map_, request.points(i), rule_);
-      const Positions ends = arrivals_at(map_, request.points(i + 1), rule_);
+                                       : departures_at(map_, request.points(i), rule_, weights_.barriers());
+      const Positions ends = arrivals_at(map_, request.points(i + 1), rule_, weights_.barriers());
       if (!is_among(stated.start(), starts) || !is_among(stated.end(), ends)) {
         return difference("leg {}: it does not start and end where {}", i,
                           goes_on ? "the last one ended and the map places its point" : "the map places its points");
@@ -118,13 +118,13 @@ class Checker {
  private:
   Result<std::vector<Positions>> place_side(std::string_view side, const Repeated<v1::Point>& points,
                                             const Repeated<v1::Placement>& stated,
-                                            Positions (*place)(const map::Map&, const v1::Point&,
-                                                               const map::SnapRule&)) {
+                                            Positions (*place)(const map::Map&, const v1::Point&, const map::SnapRule&,
+                                                               const map::MapBarriers&)) {
     if (stated.size() != points.size())
       return difference("{} placements for {} {}s", stated.size(), points.size(), side);
     std::vector<Positions> placed;
     for (int i = 0; i < points.size(); ++i) {
-      const Positions& positions = placed.emplace_back(place(map_, points[i], rule_));
+      const Positions& positions = placed.emplace_back(place(map_, points[i], rule_, weights_.barriers()));
       const auto is_right = [&](const v1::Position& position) { return is_among(position, positions); };
       if (stated[i].positions_size() != std::ssize(positions) ||
           !std::ranges::all_of(stated[i].positions(), is_right)) {
@@ -137,8 +137,10 @@ class Checker {
 
   bool has_every_leg(const v1::RouteRequest& request) {
     for (int i = 0; i + 1 < request.points_size(); ++i) {
-      const Positions from = departures_at(map_, request.points(i), rule_);
-      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1), rule_)) == kNoAnswer) return false;
+      const Positions from = departures_at(map_, request.points(i), rule_, weights_.barriers());
+      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1), rule_, weights_.barriers())) ==
+          kNoAnswer)
+        return false;
     }
     return true;
   }
@@ -150,10 +152,11 @@ class Checker {
   // The least time past all points, for a car that leaves each as it arrived.
   int64_t straight_ms(const v1::RouteRequest& request) {
     if (request.points().empty()) return kNoAnswer;
-    std::vector<std::pair<int64_t, Positions>> cars{{0, departures_at(map_, request.points(0), rule_)}};
+    std::vector<std::pair<int64_t, Positions>> cars{
+        {0, departures_at(map_, request.points(0), rule_, weights_.barriers())}};
     for (int i = 1; i < request.points_size(); ++i) {
       std::vector<std::pair<int64_t, Positions>> arrived;
-      for (const map::Position end : arrivals_at(map_, request.points(i), rule_)) {
+      for (const map::Position end : arrivals_at(map_, request.points(i), rule_, weights_.barriers())) {
         int64_t least_ms = INT64_MAX;
         for (const auto& [before_ms, starts] : cars) {
           const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, {end});
@@ -189,7 +192,7 @@ class Checker {
       const auto turns = map_.turns(path[i]);
       const auto turn = std::ranges::find(turns, path[i + 1], &map::Turn::to);
       if (turn == turns.end()) return difference("no turn leads from segment {} to {}", path[i], path[i + 1]);
-      if (weights_(turn->to).closed()) return difference("it enters the closed segment {}", turn->to);
+      if (!weights_.allows(map_, path[i], turn->to)) return difference("it enters the closed segment {}", turn->to);
       drive.time_ms += int64_t{weights_(path[i]).ms()} + turn->cost_ms;
       drive.length_cm += map_.segment(path[i]).length_cm;
       regions_.insert({map_.region_of(path[i]), map_.region_of(turn->to)});

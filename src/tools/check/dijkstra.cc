@@ -44,11 +44,8 @@ class Dijkstra::Goal {
   Goal(const Weights& weights, Direction direction, const Positions& start, const Positions& end)
       : direct_ms_(direction == Direction::kForward ? direct_ms(weights, start, end) : direct_ms(weights, end, start)) {
     for (const map::Position place : end) {
-      if (direction == Direction::kBackward) {
-        remainders_.emplace_back(place.segment, after_ms(weights, place));
-      } else if (!weights(place.segment).closed()) {
-        remainders_.emplace_back(place.segment, before_ms(weights, place));
-      }
+      const bool is_source = direction == Direction::kBackward;
+      remainders_.emplace_back(place.segment, is_source ? after_ms(weights, place) : before_ms(weights, place));
     }
   }
 
@@ -114,7 +111,7 @@ std::optional<Path> Dijkstra::path(const Weights& weights, const Positions& sour
     for (const map::Position start : source) {
       if (direct_ms(weights, {start}, {end}) == best_ms) return Path{start, end, {end.segment}};
     }
-    if (weights(end.segment).closed() || uint64_t{time_ms_[end.segment]} + before_ms(weights, end) != best_ms) continue;
+    if (uint64_t{time_ms_[end.segment]} + before_ms(weights, end) != best_ms) continue;
     Path path{.end = end, .segments = {end.segment}};
     walk_back(weights, source, path);
     std::ranges::reverse(path.segments);
@@ -129,7 +126,7 @@ void Dijkstra::walk_back(const Weights& weights, const Positions& source, Path& 
     const SegmentId at = path.segments.back();
     const auto leads_here = [&](SegmentId from, uint64_t at_its_head_ms) {
       return std::ranges::any_of(map_.turns(from), [&](const map::Turn& turn) {
-        return turn.to == at && at_its_head_ms + turn.cost_ms == time_ms_[at];
+        return turn.to == at && at_its_head_ms + turn.cost_ms == time_ms_[at] && weights.allows(map_, from, at);
       });
     };
     for (const map::Position start : source) {
@@ -138,9 +135,8 @@ void Dijkstra::walk_back(const Weights& weights, const Positions& source, Path& 
       return path.segments.push_back(start.segment);
     }
     const std::span<const SegmentId> candidates = arrivals_.at(map_.segment(at).tail);
-    const auto before = std::ranges::find_if(candidates, [&](SegmentId id) {
-      return !weights(id).closed() && leads_here(id, uint64_t{time_ms_[id]} + weights(id).ms());
-    });
+    const auto before = std::ranges::find_if(
+        candidates, [&](SegmentId id) { return leads_here(id, uint64_t{time_ms_[id]} + weights(id).ms()); });
     KESTREL_CHECK(before != candidates.end());
     path.segments.push_back(*before);
   }
@@ -148,11 +144,8 @@ void Dijkstra::walk_back(const Weights& weights, const Positions& source, Path& 
 
 void Dijkstra::label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals) {
   for (const map::Position place : start) {
-    if (direction == Direction::kForward) {
-      go_on_from(place.segment, after_ms(weights, place), direction);
-    } else if (!weights(place.segment).closed()) {
-      go_on_from(place.segment, before_ms(weights, place), direction);
-    }
+    const bool is_source = direction == Direction::kForward;
+    go_on_from(weights, place.segment, is_source ? after_ms(weights, place) : before_ms(weights, place), direction);
   }
 
   for (auto unsettled = goals.begin(); unsettled != goals.end() && !queue_.empty();) {
@@ -161,20 +154,21 @@ void Dijkstra::label(const Weights& weights, Direction direction, const Position
     const SegmentId id{static_cast<uint32_t>(queue_.back())};
     queue_.pop_back();
     if (time_ms > time_ms_[id]) continue;
-    const map::Weight weight = weights(id);
-    if (!weight.closed()) go_on_from(id, uint64_t{time_ms} + weight.ms(), direction);
+    go_on_from(weights, id, uint64_t{time_ms} + weights(id).ms(), direction);
     while (unsettled != goals.end() && unsettled->is_settled(time_ms_, time_ms)) ++unsettled;
   }
 }
 
-void Dijkstra::go_on_from(SegmentId id, uint64_t time_ms, Direction direction) {
+void Dijkstra::go_on_from(const Weights& weights, SegmentId id, uint64_t time_ms, Direction direction) {
   if (direction == Direction::kForward) {
-    for (const map::Turn& turn : map_.turns(id)) offer(turn.to, time_ms + turn.cost_ms);
+    for (const map::Turn& turn : map_.turns(id)) {
+      if (weights.allows(map_, id, turn.to)) offer(turn.to, time_ms + turn.cost_ms);
+    }
     return;
   }
   for (const SegmentId before : arrivals_.at(map_.segment(id).tail)) {
     for (const map::Turn& turn : map_.turns(before)) {
-      if (turn.to == id) offer(before, time_ms + turn.cost_ms);
+      if (turn.to == id && weights.allows(map_, before, id)) offer(before, time_ms + turn.cost_ms);
     }
   }
 }

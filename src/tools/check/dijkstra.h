@@ -7,11 +7,28 @@
 #include <span>
 #include <vector>
 
-#include "map/map.h"
+#include "snapshot/conditions.h"
 
 namespace kestrel::check {
 
-using Weights = std::function<map::Weight(SegmentId)>;
+// What a search needs to know of a snapshot. Borrows what it is made from.
+class Weights {
+ public:
+  template <std::invocable<SegmentId> WeightOf>
+  Weights(WeightOf weight_of) : weight_of_(std::move(weight_of)) {}
+  Weights(const snapshot::Conditions& conditions)
+      : weight_of_([&conditions](SegmentId id) { return conditions.weight(id); }), barriers_(conditions.barriers) {}
+
+  map::Weight operator()(SegmentId id) const { return weight_of_(id); }
+  bool allows(const map::Map& map, SegmentId from, SegmentId to) const {
+    return barriers_.allows(map, {to, from}, weight_of_(to));
+  }
+  const map::MapBarriers& barriers() const { return barriers_; }
+
+ private:
+  std::function<map::Weight(SegmentId)> weight_of_;
+  map::MapBarriers barriers_;
+};
 
 // Everywhere that one point may be. Empty for a point off the map.
 using Positions = std::vector<map::Position>;
@@ -67,7 +84,7 @@ class Dijkstra {
   // Leaves the labels in place.
   void label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals);
   void walk_back(const Weights& weights, const Positions& source, Path& path) const;
-  void go_on_from(SegmentId id, uint64_t time_ms, Direction direction);
+  void go_on_from(const Weights& weights, SegmentId id, uint64_t time_ms, Direction direction);
   void offer(SegmentId id, uint64_t time_ms);
   void clear();
 

@@ -11,7 +11,7 @@ pb::Step step_of(const snapshot::Archived& archived, const Path& path, size_t in
   const map::Map& map = archived.map;
   const SegmentId id = path.segments[index];
   const map::Segment& segment = map.segment(id);
-  const map::Weight weight = map.weight(id, archived.speeds[id]);
+  const map::Weight weight = archived.weight(id);
   const uint16_t from = index == 0 ? path.start.offset : 0;
   const uint16_t to = index + 1 == path.segments.size() ? path.end.offset : map::Position::kEnd;
 
@@ -19,6 +19,7 @@ pb::Step step_of(const snapshot::Archived& archived, const Path& path, size_t in
   for (const map::Turn& turn : map.turns(path.segments[std::max<size_t>(index, 1) - 1])) {
     if (turn.to == id) turn_ms = std::min(turn_ms, turn.cost_ms);
   }
+  if (index > 0) turn_ms += archived.weight(path.segments[index - 1]).wait_ms();
 
   pb::Step step;
   step.set_segment(id.value);
@@ -35,15 +36,14 @@ pb::Step step_of(const snapshot::Archived& archived, const Path& path, size_t in
 }  // namespace
 
 Result<pb::Explanation> explain(const snapshot::Archived& archived, const v1::Point& from, const v1::Point& to) {
-  const Positions source = departures_at(archived.map, from);
-  const Positions target = arrivals_at(archived.map, to);
+  const Positions source = departures_at(archived.map, from, map::kSnapRule, archived.barriers);
+  const Positions target = arrivals_at(archived.map, to, map::kSnapRule, archived.barriers);
   if (source.empty() || target.empty()) {
     const v1::Point& point = source.empty() ? from : to;
     return error(Code::kNotFound, "no road is near lon {}, lat {}", point.lon(), point.lat());
   }
   const Arrivals arrivals{archived.map};
-  const Weights weights = [&](SegmentId id) { return archived.map.weight(id, archived.speeds[id]); };
-  const std::optional<Path> path = Dijkstra{arrivals}.path(weights, source, target);
+  const std::optional<Path> path = Dijkstra{arrivals}.path(archived, source, target);
   if (!path) return error(Code::kNotFound, "no open roads lead from the first point to the second");
 
   pb::Explanation explanation;

@@ -1,6 +1,7 @@
 #include "tools/check/placing.h"
 
 #include "client/points.h"
+#include "map/open_places.h"
 
 namespace kestrel::check {
 namespace {
@@ -14,14 +15,19 @@ map::Snap snap_point(const map::Map& map, const v1::Point& point, const map::Sna
 
 }  // namespace
 
-Positions departures_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
-  const map::Snap snap = snap_point(map, point, rule);
+Positions departures_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
+                        const map::MapBarriers& barriers) {
+  map::Snap snap = snap_point(map, point, rule);
+  if (snap.placed()) map::start_clear_of(map, barriers, client::pin_of(point), snap);
   return {snap.positions().begin(), snap.positions().end()};
 }
 
-Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
+Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
+                      const map::MapBarriers& barriers) {
+  map::Snap snap = snap_point(map, point, rule);
+  if (snap.placed()) map::end_clear_of(map, barriers, client::pin_of(point), snap);
   Positions arrivals;
-  map::append_arrivals(map, snap_point(map, point, rule), arrivals);
+  map::append_arrivals(map, snap, arrivals);
   return arrivals;
 }
 

@@ -8,8 +8,10 @@
 namespace kestrel::check {
 
 // Where a trip from the point may start, and where a trip to it may end.
-Positions departures_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule);
-Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule);
+Positions departures_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule,
+                        const map::MapBarriers& barriers = {});
+Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule,
+                      const map::MapBarriers& barriers = {});
 
 // A position on an original, and the same place on each of its copies.
 Positions with_copies(const map::Map& map, map::Position position);

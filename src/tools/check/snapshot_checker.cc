@@ -30,8 +30,7 @@ Result<Coverage> SnapshotChecker::check(const snapshot::WholeSnapshot& snapshot,
     arrivals_ = shared_.of(map);
     dijkstra_.emplace(*arrivals_);
   }
-  const Weights weights = [&](SegmentId segment) { return map.weight(segment, snapshot.speeds[segment]); };
-  return check_answer(map, weights, *dijkstra_, call);
+  return check_answer(map, snapshot, *dijkstra_, call);
 }
 
 }  // namespace kestrel::check

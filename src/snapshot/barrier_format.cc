@@ -1,0 +1,68 @@
+#include "snapshot/barrier_format.h"
+
+#include <ranges>
+
+#include "snapshot/barriers.pb.h"
+#include "snapshot/packed_bytes.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+using Steps = google::protobuf::RepeatedField<uint32_t>;
+
+constexpr std::string_view kMagic = "KBA1";
+
+void write_steps(const auto& ascending, const auto& segment_of, Steps& steps) {
+  uint32_t last = 0;
+  for (const auto& entry : ascending) {
+    const SegmentId id = std::invoke(segment_of, entry);
+    steps.Add(id.value - std::exchange(last, id.value));
+  }
+}
+
+// Stops at the first segment that the map lacks.
+std::vector<SegmentId> read_steps(const map::Map& map, const Steps& steps) {
+  std::vector<SegmentId> ids;
+  uint64_t id = 0;
+  for (const uint32_t step : steps) {
+    if ((id += step) >= map.segments().size()) break;
+    ids.emplace_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+std::string encode_barriers(const map::Barriers& barriers) {
+  pb::Barriers stored;
+  write_steps(barriers.banned, &map::TurnKey::to, *stored.mutable_banned_to_steps());
+  for (const auto [to, from] : barriers.banned) stored.add_banned_from_offsets(int64_t{from.value} - to.value);
+  write_steps(barriers.stuck, &map::Barriers::Stuck::segment, *stored.mutable_stuck_steps());
+  for (const auto& stuck : barriers.stuck) stored.mutable_ways_out()->push_back(static_cast<char>(stuck.way_out));
+  write_steps(barriers.cut_off, std::identity{}, *stored.mutable_cut_off_steps());
+  const std::string bytes = stored.SerializeAsString();
+  return pack_bytes(kMagic, {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
+}
+
+Result<std::shared_ptr<const map::Barriers>> decode_barriers(const map::Map& map, std::string_view blob) {
+  const Result<std::vector<uint8_t>> bytes = unpack_bytes(kMagic, blob);
+  if (!bytes) return error_of(bytes);
+  pb::Barriers stored;
+  const bool parsed = stored.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
+  const std::vector<SegmentId> onto = read_steps(map, stored.banned_to_steps());
+  const std::vector<SegmentId> stuck = read_steps(map, stored.stuck_steps());
+  map::Barriers barriers{.cut_off = read_steps(map, stored.cut_off_steps())};
+  if (!parsed || std::ssize(onto) != stored.banned_from_offsets_size() || stuck.size() != stored.ways_out().size() ||
+      std::ssize(barriers.cut_off) != stored.cut_off_steps_size()) {
+    return error(Code::kDataLoss, "a {} blob does not fit the map", kMagic);
+  }
+  for (int i = 0; i < std::ssize(onto); ++i) {
+    barriers.banned.push_back(
+        {onto[i], SegmentId{onto[i].value + static_cast<uint32_t>(stored.banned_from_offsets(i))}});
+  }
+  for (size_t i = 0; i < stuck.size(); ++i)
+    barriers.stuck.push_back({stuck[i], static_cast<uint8_t>(stored.ways_out()[i])});
+  return std::make_shared<const map::Barriers>(std::move(barriers));
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,226 @@
+// Closures and banned turns, from their plan to a call's reply.
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "map/barrier_planner.h"
+#include "map/geometry.h"
+#include "overlay/all_costs.h"
+#include "query/matrix_job.h"
+#include "query/route_job.h"
+#include "snapshot/barrier_format.h"
+#include "support/maps.h"
+#include "support/town.h"
+#include "tools/check/answers.h"
+
+namespace kestrel::query {
+namespace {
+
+// A snapshot at free flow. Its barriers go through their bytes, as they do in a cluster.
+class Closures {
+ public:
+  Closures(const map::Map& map, std::vector<SegmentId> closed, std::vector<map::TurnKey> ruled_out = {})
+      : conditions_{map} {
+    std::ranges::sort(closed);
+    std::ranges::sort(ruled_out);
+    test::Weights weights;
+    for (const SegmentId id : map.segments()) {
+      conditions_.speeds.add(std::ranges::binary_search(closed, id) ? map::Speed::closed() : map.segment(id).free_flow);
+      weights.add(conditions_.weight(id));
+    }
+    for (const RegionId region : map.regions()) {
+      const map::Barriers planned = map::BarrierPlanner{map, region}.plan(closed, ruled_out);
+      conditions_.barriers.set(region,
+                               value_or_fail(snapshot::decode_barriers(map, snapshot::encode_barriers(planned))));
+      EXPECT_EQ(*conditions_.barriers.of(region), planned);
+    }
+    costs_ = test::all_costs(map, weights, overlay::RegionLayout::kLeafSegments, conditions_.barriers);
+  }
+
+  const snapshot::Conditions& conditions() const { return conditions_; }
+
+  // Both have the checker recompute the answer.
+  v1::MatrixResponse matrix(v1::MatrixRequest request) {
+    request.set_with_positions(true);
+    sim::pb::RecordLine call;
+    *call.mutable_matrix()->mutable_answer() = value_or_fail(solve<MatrixJob>(request));
+    *call.mutable_matrix()->mutable_request() = request;
+    recompute(call);
+    return call.matrix().answer();
+  }
+  Result<v1::RouteResponse> route(const std::vector<v1::Point>& points) {
+    sim::pb::RecordLine call;
+    v1::RouteRequest& request = *call.mutable_route()->mutable_request();
+    request.mutable_points()->Add(points.begin(), points.end());
+    request.set_with_positions(true);
+    Result<v1::RouteResponse> answer = solve<RouteJob>(request);
+    if (answer) *call.mutable_route()->mutable_answer() = *answer;
+    recompute(call);
+    return answer;
+  }
+
+ private:
+  template <Job J>
+  Result<typename J::Response> solve(const typename J::Request& request) {
+    J job{costs_, request};
+    EXPECT_TRUE(job.solve_here(costs_, search_));
+    return job.reply();
+  }
+  void recompute(const sim::pb::RecordLine& call) {
+    const check::Arrivals arrivals{conditions_.map};
+    check::Dijkstra dijkstra{arrivals};
+    const auto checked = check::check_answer(conditions_.map, conditions_, dijkstra, call);
+    EXPECT_TRUE(checked) << checked.error().message;
+  }
+
+  snapshot::Conditions conditions_;
+  overlay::Costs costs_;
+  overlay::Search search_;
+};
+
+v1::Point point_on(const map::Map& map, map::Position position, bool with_heading) {
+  const map::Pose pose = map::pose_at(map, position);
+  v1::Point point;
+  point.set_lon(pose.place.lon());
+  point.set_lat(pose.place.lat());
+  if (with_heading) point.set_heading(pose.heading);
+  return point;
+}
+
+// B-P-Q-C is the high street, with two dead ends off it. Every short road takes 10 s.
+class HighStreet : public testing::TestWithParam<uint32_t> {
+ protected:
+  Closures closing(std::initializer_list<std::string_view> names) const {
+    std::vector<SegmentId> closed;
+    for (const std::string_view name : names) closed.push_back(town.segment(name));
+    return {town.map(), closed};
+  }
+  Closures all_closed() const { return closing({"BP", "PB", "PQ", "QP", "QC", "CQ"}); }
+  v1::Point at(std::string_view name, double share, bool with_heading = false) const {
+    return point_on(town.map(), town.position(name, share), with_heading);
+  }
+  double seconds(Closures closures, const v1::Point& from, const v1::Point& to) const {
+    return std::round(value_or_fail(closures.route({from, to})).duration_ms() / 1000.0);
+  }
+
+  test::Town town{R"(
+    W-X-----Y-Z
+    | |     | |
+    A-B-P-Q-C-D
+        | |
+        S T)",
+                  {.build = {.region_segments = GetParam(), .leaf_junctions = 2}}};
+};
+
+TEST_P(HighStreet, ADriverInsideLeavesByTheNearestWayWhateverTheTarget) {
+  EXPECT_EQ(seconds(all_closed(), at("PQ", 0.3), at("AB", 0.5)), 3 + 10 + 5);
+  EXPECT_EQ(seconds(all_closed(), at("PQ", 0.3, true), at("CD", 0.5)), 3 + 10 + 10 + 30 + 10 + 5);
+  EXPECT_EQ(seconds(all_closed(), at("PQ", 0.7), at("CD", 0.5)), 3 + 10 + 5);
+}
+
+TEST_P(HighStreet, ADriverAtTheMouthGoesRound) {
+  EXPECT_EQ(seconds(all_closed(), at("BP", 0), at("CD", 0.5)), 10 + 30 + 10 + 5);
+  EXPECT_EQ(seconds(all_closed(), at("BP", 0.1, true), at("CD", 0.5)), 1 + 10 + 30 + 10 + 5);
+}
+
+TEST_P(HighStreet, NobodyDrivesThrough) {
+  EXPECT_EQ(seconds(all_closed(), at("AB", 0.5, true), at("CD", 0.5)), 5 + 10 + 30 + 10 + 5);
+}
+
+TEST_P(HighStreet, APickupInsideIsMetAtTheCornerAndTheReplySaysSo) {
+  v1::MatrixRequest request;
+  *request.add_sources() = at("AB", 0.5, true);
+  *request.add_targets() = at("CD", 0.5);
+  *request.add_targets() = at("BP", 0.3);
+  const v1::MatrixResponse reply = all_closed().matrix(request);
+  EXPECT_NEAR(reply.durations_ms(1), 5000, 100);
+  ASSERT_EQ(reply.moved_size(), 1);
+  EXPECT_EQ(reply.moved(0).side(), "target");
+  EXPECT_EQ(reply.moved(0).index(), 1);
+  EXPECT_NEAR(reply.moved(0).distance_m(), 30, 1);
+  EXPECT_NEAR(reply.moved(0).lon(), town.place('B').lon(), 1e-6);
+  EXPECT_EQ(all_closed().route({request.sources(0), request.targets(1)})->moved_size(), 1);
+}
+
+TEST_P(HighStreet, APickupOnAStreetClosedOneWayIsReachedFromTheOtherEnd) {
+  const auto route = closing({"PQ"}).route({at("AB", 0.5, true), at("PQ", 0.5, true)});
+  EXPECT_NEAR(value_or_fail(route).duration_ms(), 1000 * (5 + 10 + 30 + 10 + 10 + 5), 100);
+  EXPECT_EQ(route->moved_size(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(RegionsOfUpTo, HighStreet, testing::Values(1000, 8));
+
+using OneRegion = HighStreet;
+
+TEST_P(OneRegion, ASideStreetThatIsShutInIsLeftButNotEntered) {
+  EXPECT_EQ(seconds(all_closed(), at("SP", 0.5), at("AB", 0.5)), 5 + 10 + 5);
+  EXPECT_EQ(all_closed().route({at("AB", 0.5), at("SP", 0.5)})->moved_size(), 1);
+}
+
+TEST_P(OneRegion, ABannedTurnIsNotMade) {
+  const map::TurnKey turn{town.segment("BP"), town.segment("AB")};
+  EXPECT_EQ(seconds(closing({}), at("AB", 0.5, true), at("CD", 0.5)), 5 + 30 + 5);
+  EXPECT_EQ(seconds({town.map(), {}, {turn}}, at("AB", 0.5, true), at("CD", 0.5)), 5 + 10 + 30 + 10 + 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(RegionsOfUpTo, OneRegion, testing::Values(1000));
+
+TEST(Barriers, AnswersEqualDijkstraAndEnterNoClosedRoadFromOpenGround) {
+  for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    std::vector<SegmentId> closed;
+    std::vector<map::TurnKey> ruled_out;
+    for (const SegmentId id : map.segments()) {
+      if (Random{seed, map.original_of(id).value}.chance(0.03 * (seed % 10))) closed.push_back(id);
+      for (const map::Turn& turn : map.turns(id)) {
+        if (random.chance(0.05 * (seed % 3))) ruled_out.push_back({turn.to, id});
+      }
+    }
+    Closures closures{map, closed, ruled_out};
+    for (const SegmentId from : map.segments()) {
+      if (closures.conditions().barriers.way_out_cm(map, from)) continue;
+      for (const map::Turn& turn : map.turns(from)) {
+        const bool is_barred =
+            std::ranges::count(closed, turn.to) + std::ranges::count(ruled_out, map::TurnKey{turn.to, from}) > 0;
+        ASSERT_FALSE(is_barred && closures.conditions().allows({turn.to, from}));
+      }
+    }
+    const auto any_point = [&] {
+      return point_on(map, {SegmentId{random.below(map.segments().size())}, static_cast<uint16_t>(random.below(65536))},
+                      random.chance(0.5));
+    };
+    v1::MatrixRequest request;
+    for (int i = 0; i < 12; ++i) {
+      *request.add_sources() = any_point();
+      *request.add_targets() = any_point();
+    }
+    const v1::MatrixResponse times = closures.matrix(request);
+    for (int i = 0; i < 12; ++i) {
+      const auto route = closures.route({request.sources(i), request.targets(i)});
+      ASSERT_EQ(route ? static_cast<int>(route->duration_ms()) : -1, times.durations_ms(i * 13));
+      std::ignore = closures.route({any_point(), any_point(), any_point()});
+    }
+  }
+}
+
+TEST(Barriers, OnAGridEveryDriverGetsATimeToEveryPickupWhateverIsClosed) {
+  const map::Map map = test::make_map(test::grid_network(24, 24));
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Random random{seed};
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      if (random.chance(0.06 * seed)) closed.push_back(id);
+    }
+    v1::MatrixRequest request;
+    for (int i = 0; i < 60; ++i) {
+      const map::Position place{closed[random.below(closed.size())], static_cast<uint16_t>(random.below(65536))};
+      *request.add_sources() = *request.add_targets() = point_on(map, place, random.chance(0.5));
+    }
+    EXPECT_THAT(Closures(map, closed).matrix(request).durations_ms(), testing::Each(testing::Ge(0))) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::query
