@@ -1,6 +1,7 @@
 #include "tools/check/score/matching.h"
 
 #include <array>
+#include <utility>
 
 #include "tools/check/score/local_engine.h"
 
@@ -29,7 +30,8 @@ void MatchingScore::expect(const sim::Fleet& fleet, std::span<const sim::Upload>
 void MatchingScore::on_match(RegionId region, const traffic::Match& match) {
   const auto found = fixes_.find(key_of(match.driver, match.unix_ms));
   if (found == fixes_.end() || map_.region_of(found->second.truth.position.segment) != region) return;
-  found->second.matched = match.position;
+  // A new owner matches the last fixes again, only to find their drivers.
+  if (!std::exchange(found->second.decided, true)) found->second.matched = match.position;
 }
 
 bool MatchingScore::is_on_true_path(const Expected& fix, double slack_m) const {

@@ -28,6 +28,7 @@ class MatchingScore {
     const sim::Fleet* fleet = nullptr;
     sim::Truth truth;
     std::optional<map::Position> matched;
+    bool decided = false;
   };
 
   // Whether the car drove the matched segment within `slack_m` before or after its true position.
