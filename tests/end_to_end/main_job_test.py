@@ -121,6 +121,11 @@ class MainJob(ClusterTest):
         print("jam", file=self.simulate.stdin, flush=True)
         wait_for("the jam to show", lambda: "is in answers after" in self.log.read_text())
 
+        print("jams", file=self.simulate.stdin, flush=True)
+        wait_for("the jam to be listed", lambda: "jam 1 from" in self.log.read_text())
+        print("clear jam=1\njams", file=self.simulate.stdin, flush=True)
+        wait_for("the jam to end", lambda: "no jam is running" in self.log.read_text())
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -104,7 +104,8 @@ TEST(World, AWeightHoldsTheMeanWaitAtTheLight) {
   for (int i = 0; i < kArrivals; ++i) waited_ms += world.red_for_ms(id, kNoon + i * 997);
   const double rolling_ms = map.segment(id).length_cm * 10 / world.speed_mps(id, kNoon);
   EXPECT_GT(waited_ms / kArrivals, 2000);
-  EXPECT_NEAR(world.weight(id, kNoon).ms(), rolling_ms + waited_ms / kArrivals, 100);
+  EXPECT_NEAR(world.weight(id, kNoon).driving_ms(), rolling_ms, 1);
+  EXPECT_NEAR(world.weight(id, kNoon).wait_ms(), waited_ms / kArrivals, 600) << "waits are whole seconds";
 }
 
 }  // namespace

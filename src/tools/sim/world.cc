@@ -111,8 +111,9 @@ double World::mean_red_ms(SegmentId id) const {
 }
 
 map::Weight World::weight_at(SegmentId id, double speed_mps) const {
-  const double ms = map().segment(id).length_cm * 10.0 / speed_mps + mean_red_ms(id);
-  return {static_cast<uint32_t>(std::clamp<double>(ms, 1, map::Weight::kMaxMs))};
+  const double ms = map().segment(id).length_cm * 10.0 / speed_mps;
+  const map::Weight driving{static_cast<uint32_t>(std::clamp<double>(ms, 1, map::Weight::kMaxMs))};
+  return driving.with(map::Wait::from_seconds(mean_red_ms(id) / 1000));
 }
 
 double World::speed_mps(SegmentId id, int64_t unix_ms) const {

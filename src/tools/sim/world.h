@@ -40,7 +40,7 @@ class World {
   int64_t red_for_ms(SegmentId id, int64_t unix_ms) const;
   double mean_red_ms(SegmentId id) const;
 
-  // The mean time to drive a segment, the mean wait at its light included. Turns cost what the map says.
+  // The mean time to drive a segment, and the mean wait at its light. Turns cost what the map says.
   map::Weight weight(SegmentId id, int64_t unix_ms) const { return weight_at(id, speed_mps(id, unix_ms)); }
   map::Weight usual_weight(SegmentId id, int64_t unix_ms) const { return weight_at(id, usual_speed_mps(id, unix_ms)); }
 

@@ -61,7 +61,8 @@ TrueDrive true_drive(const map::Map& map, const TrueTraffic& traffic, const sim:
 }
 
 int64_t time_along(const map::Map& map, const Weights& weights, const sim::Stretch& stretch) {
-  int64_t ms = weights(stretch.segments.back()).part_ms(stretch.end_offset);
+  const map::Weight last = weights(stretch.segments.back());
+  int64_t ms = stretch.end_offset == map::Position::kEnd ? last.ms() : last.part_ms(stretch.end_offset);
   for (size_t i = 0; i + 1 < stretch.segments.size(); ++i) {
     ms += weights(stretch.segments[i]).ms() + turn_after(map, stretch, i).cost_ms;
   }

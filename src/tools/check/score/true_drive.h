@@ -28,7 +28,8 @@ struct TrueDrive {
 
 TrueDrive true_drive(const map::Map& map, const TrueTraffic& traffic, const sim::Stretch& stretch, int64_t enters_ms);
 
-// The time along exactly these segments, turns included.
+// The time along exactly these segments, turns included. A stretch that takes in all of its last segment is driven
+// through, so the wait there counts too.
 int64_t time_along(const map::Map& map, const Weights& weights, const sim::Stretch& stretch);
 
 Weights free_flow_weights(const map::Map& map);
