@@ -1,4 +1,4 @@
-// How well the roads fit one pin. Shared by the two steps of snapping.
+// How well the roads fit one pin.
 #pragma once
 
 #include <algorithm>

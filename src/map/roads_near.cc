@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "map/pin_scores.h"
 #include "map/snap.h"
 #include "map/tile_search.h"
 
@@ -70,6 +71,24 @@ std::span<NearRoad> roads_near(const Map& map, Coordinate place, float radius_m,
     vicinity.for_each_piece(tiles, tile, roads.limit_m2(), [&](const NearPiece& piece) { roads.offer(piece); });
   });
   return roads.finish(vicinity.metres_per_x());
+}
+
+std::vector<NearPosition> positions_near(const Map& map, const Pin& pin, float radius_m) {
+  const Tiles& tiles = map.arrays().tiles;
+  const PinScores scores{map, pin};
+  std::vector<NearPosition> found;
+  const auto add = [&](const NearPiece& piece) {
+    const float agreement = scores.agreement(scores.step_of(piece));
+    const Position forward{WayWord::segment(piece.word(kForwardRow)), piece.offset()};
+    const Position backward{WayWord::segment(piece.word(kBackwardRow)),
+                            static_cast<uint16_t>(Position::kEnd - forward.offset)};
+    if (forward.segment.valid() && agreement >= 0) found.push_back({forward, std::sqrt(piece.square_m2)});
+    if (backward.segment.valid() && agreement <= 0) found.push_back({backward, std::sqrt(piece.square_m2)});
+  };
+  for_each_tile(tiles, scores.vicinity().box(radius_m),
+                [&](const Tile& tile) { scores.vicinity().for_each_piece(tiles, tile, radius_m * radius_m, add); });
+  std::ranges::stable_sort(found, {}, &NearPosition::distance_m);
+  return found;
 }
 
 std::vector<SegmentId> segments_in_box(const Map& map, Coordinate south_west, Coordinate north_east) {

@@ -73,6 +73,15 @@ struct NearRoad {
 // The work grows with the square of the radius.
 std::span<NearRoad> roads_near(const Map& map, Coordinate place, float radius_m, std::span<NearRoad> nearest);
 
+struct NearPosition {
+  Position position;
+  float distance_m = 0;
+};
+
+// The nearest place on each straight piece of an original within `radius_m`, nearest first. Leaves out those where a
+// car would face away from the pin's heading. Unlike roads_near, it finds both sides of a hairpin.
+std::vector<NearPosition> positions_near(const Map& map, const Pin& pin, float radius_m);
+
 // The original segments, ascending, whose road touches a box. The box crosses the antimeridian if its west edge has
 // the greater longitude.
 std::vector<SegmentId> segments_in_box(const Map& map, Coordinate south_west, Coordinate north_east);

@@ -35,32 +35,18 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
   return route;
 }
 
-struct Candidate {
-  // Lower is likelier. Both directions of a road share one, as do the roads at a junction.
-  int rank = 0;
-  map::Position position;
-};
-
-// Where a pin may be, likeliest first: where it snaps, and then on any road close by that fits its heading.
-std::vector<Candidate> candidates(const map::Map& map, const map::Pin& pin) {
+// Where a pin may be, likeliest first: where it snaps, and then anywhere close by.
+std::vector<map::NearPosition> candidates(const map::Map& map, const map::Pin& pin) {
   const map::Snap snap = map::snap(map, pin);
-  std::vector<Candidate> found;
-  int rank = 0;
-  for (const map::Position position : snap.positions()) found.push_back({rank, position});
-  std::array<map::NearRoad, 16> roads;
-  for (const map::NearRoad& road : map::roads_near(map, pin.place, kOnRouteWithinM, roads)) {
-    const double heading = pin.heading.value_or(0) * kRadiansPerDegree;
-    const double along = pin.heading ? std::sin(heading) * road.east + std::cos(heading) * road.north : 0;
-    ++rank;
-    if (road.forward.valid() && along >= 0) found.push_back({rank, road.forward_position()});
-    if (road.backward.valid() && along <= 0) found.push_back({rank, road.backward_position()});
-  }
+  std::vector<map::NearPosition> found;
+  constexpr float kBeforeAllM = -1;
+  for (const map::Position position : snap.positions()) found.push_back({position, kBeforeAllM});
+  std::ranges::copy(map::positions_near(map, pin, kOnRouteWithinM), std::back_inserter(found));
   return found;
 }
 
 // The part of a route that lies ahead of a driver on its segment `at`. One who has just passed its end has arrived.
 std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, size_t at, map::Position driver) {
-  if (map.original_of(route.segments[at]) != driver.segment) return std::nullopt;
   const std::span<const SegmentId> segments = route.segments.subspan(at);
   if (segments.size() > 1 || driver.offset <= route.end_offset) return {{segments, driver.offset, route.end_offset}};
   const uint32_t beyond_cm = map::Path{segments, route.end_offset, driver.offset}.length_cm(map, 0);
@@ -87,31 +73,38 @@ Result<std::string_view> NavigateJob::find_remainder() {
     }
   }
   const map::Pin destination = client::pin_of(request_.destination());
-  std::vector<Candidate> ends = candidates(map_, destination);
+  std::vector<map::NearPosition> ends = candidates(map_, destination);
   if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
     map::end_clear_of(map_, costs_.barriers, destination, moved);
-    for (const map::Position position : moved.positions()) ends.push_back({0, position});
+    for (const map::Position position : moved.positions()) ends.push_back({position});
   }
   const auto end = std::ranges::find(ends, map_.original_of(segments_.back()),
-                                     [](const Candidate& one) { return one.position.segment; });
+                                     [](const map::NearPosition& one) { return one.position.segment; });
   if (end == ends.end()) return "other_destination";
+  find_driver({segments_, 0, end->position.offset});
+  return remainder_.segments.empty() ? "off_route" : "";
+}
 
+void NavigateJob::find_driver(const map::Path& route) {
+  std::vector<SegmentId> originals(segments_.size());
+  std::ranges::transform(segments_, originals.begin(), [&](SegmentId id) { return map_.original_of(id); });
   map::Pin driver = client::pin_of(request_.position());
   driver.rule = &kDriverRule;
-  int rank_found = std::numeric_limits<int>::max();
+  float nearest_m = std::numeric_limits<float>::max();
   passed_ = segments_.size();
-  for (const auto& [rank, position] : candidates(map_, driver)) {
-    for (size_t at = 0; at < segments_.size(); ++at) {
-      const std::optional<map::Path> ahead = ahead_of(map_, {segments_, 0, end->position.offset}, at, position);
+  for (const auto& [position, distance_m] : candidates(map_, driver)) {
+    for (size_t at = 0; at < originals.size(); ++at) {
+      if (originals[at] != position.segment) continue;
+      const std::optional<map::Path> ahead = ahead_of(map_, route, at, position);
       if (!ahead) continue;
       passed_ = std::min(passed_, at);
-      if (rank > rank_found) continue;
-      if (rank < rank_found || ahead->segments.size() < least_remainder_.segments.size()) least_remainder_ = *ahead;
+      if (distance_m > nearest_m) continue;
+      if (remainder_.segments.empty() || ahead->segments.size() < least_remainder_.segments.size())
+        least_remainder_ = *ahead;
       if (ahead->segments.size() > remainder_.segments.size()) remainder_ = *ahead;
-      rank_found = rank;
+      nearest_m = distance_m;
     }
   }
-  return remainder_.segments.empty() ? "off_route" : "";
 }
 
 bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {

@@ -26,6 +26,7 @@ class NavigateJob {
   bool saves_enough(const v1::RouteResponse& route) const;
   // Takes the best route's answer, and makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
+  void find_driver(const map::Path& route);
   void measure(v1::Remainder& remainder);
   // Takes a tail of the remainder.
   uint32_t time_ms(const map::Path& tail) const;
