@@ -358,7 +358,26 @@ class CheckerTest(unittest.TestCase):
         def score_other_direction(story, score_m):
             roads_of_source(story)[1] = CANDIDATES[1]._replace(score_m=score_m)
 
+        def near_junction(story, along_m, *positions, third_arm_m=0):
+            """Moves the source to some metres from the start of its road, where one-way segment 9 arrives."""
+            arms = [
+                Candidate(1, 0, 0, False, False, 100, 0, 0, 8, 8),
+                Candidate(2, 0, 0, True, False, 100, 1, 0, 8, -8),
+                Candidate(9, 5, 0, False, False, 100, 1, third_arm_m, 8, 8),
+            ]
+            roads_of_source(story)[:] = [
+                CANDIDATES[0]._replace(share=along_m / 100, ends=(arms, [])),
+                CANDIDATES[1]._replace(share=1 - along_m / 100, ends=([], arms)),
+            ]
+            story.place("source", positions=[{"segment": segment, "offset": offset} for segment, offset in positions])
+
+        on_road, at_junction = [(1, 3277), (2, 62258)], [(1, 0), (2, 65535), (9, 65535)]
         for name, plant, broken in [
+            ("at a junction", lambda s: near_junction(s, 5, *at_junction), set()),
+            ("short of a junction", lambda s: near_junction(s, 5, *on_road), {allowed, complete}),
+            ("too far from a junction", lambda s: near_junction(s, 7, *at_junction), {allowed, complete}),
+            ("a missing arm", lambda s: near_junction(s, 5, *at_junction[:2]), {complete}),
+            ("an unlikely arm", lambda s: near_junction(s, 5, *at_junction, third_arm_m=11), {allowed}),
             (
                 "offset",
                 lambda s: s.place("source", positions=[{**FORWARD, "offset": 13_300}, BACKWARD]),

@@ -7,7 +7,7 @@ from record import Scores
 from roads import DEFAULT_RADIUS_M, points_of
 
 # No road can win that is further off than the answer's by more than all penalties together.
-PENALTIES_M = 60 + 40 + 15 + 500
+PENALTIES_M = 100 + 500 + 500
 
 
 def placements(call):

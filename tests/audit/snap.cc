@@ -17,11 +17,13 @@
 #include <iostream>
 #include <limits>
 #include <numbers>
+#include <numeric>
 #include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -32,6 +34,7 @@ constexpr double kEarthRadiusM = 6'371'008.8;
 // Scores this close may be in either order.
 constexpr double kDoubtM = 0.05;
 constexpr double kOtherDirectionM = 20;
+constexpr uint32_t kJunctionCm = 600;
 
 struct Coordinate {
   int32_t lon;
@@ -39,8 +42,17 @@ struct Coordinate {
 };
 
 struct Segment {
-  enum Flag : uint16_t { kAgainstPoints = 1, kCopy = 2, kTunnel = 1 << 5, kTinyIsland = 1 << 8 };
-  enum Class : uint8_t { kMotorway = 0, kFerry = 9 };
+  enum Flag : uint16_t {
+    kAgainstPoints = 1,
+    kCopy = 2,
+    kLink = 1 << 3,
+    kTunnel = 1 << 5,
+    kBridge = 1 << 6,
+    kDestinationOnly = 1 << 7,
+    kTinyIsland = 1 << 8,
+    kNoStopping = 1 << 12
+  };
+  enum Class : uint8_t { kMotorway = 0, kTrunk = 1, kFerry = 9 };
   uint32_t tail;
   uint32_t head;
   uint32_t road;
@@ -84,6 +96,43 @@ class Map {
   }
 
   std::string_view bytes_;
+};
+
+// The segments that start or end at each junction.
+class Junctions {
+ public:
+  explicit Junctions(std::span<const Segment> segments) : segments_{segments}, ids_(2 * segments.size()) {
+    uint32_t last = 0;
+    for (const Segment& segment : segments) last = std::max({last, segment.tail, segment.head});
+    first_.resize(last + 2);
+    for (const Segment& segment : segments) ++first_[segment.tail], ++first_[segment.head];
+    std::partial_sum(first_.begin(), first_.end(), first_.begin());
+    for (uint32_t id = 0; id < segments.size(); ++id) {
+      for (const uint32_t junction : {segments[id].tail, segments[id].head}) ids_[--first_[junction]] = id;
+    }
+  }
+
+  std::span<const uint32_t> segments_at(uint32_t junction) const {
+    return std::span{ids_}.subspan(first_[junction], first_[junction + 1] - first_[junction]);
+  }
+
+  // A junction, and all that short roads join to it.
+  std::vector<uint32_t> one_with(uint32_t junction) const {
+    std::vector<uint32_t> group{junction};
+    for (size_t next = 0; next < group.size(); ++next) {
+      for (const uint32_t id : segments_at(group[next])) {
+        for (const uint32_t end : {segments_[id].tail, segments_[id].head}) {
+          if (segments_[id].length_cm < kJunctionCm && std::ranges::count(group, end) == 0) group.push_back(end);
+        }
+      }
+    }
+    return group;
+  }
+
+ private:
+  std::span<const Segment> segments_;
+  std::vector<uint32_t> first_;
+  std::vector<uint32_t> ids_;
 };
 
 // Metres east and north.
@@ -145,7 +194,7 @@ class Point {
   }
 
   // Prints the candidates on the roads that may win.
-  void print(const Map& map) const {
+  void print(const Map& map, const Junctions& junctions) const {
     const char* separator = "";
     std::cout << '[';
     for (const Candidate& candidate : candidates_) {
@@ -154,27 +203,83 @@ class Point {
         return other.score_m <= best_m_ + kDoubtM && map.segments()[other.segment].road == segment.road;
       });
       if (!may_win) continue;
-      const bool is_against = segment.flags & Segment::kAgainstPoints;
-      const double share = share_of_line(map.line_of(segment), candidate);
-      std::cout << separator << '[' << candidate.segment << ',' << segment.road << ',' << candidate.piece << ','
-                << is_against << ',' << bool(segment.flags & Segment::kCopy) << ',' << segment.length_cm / 100.0 << ','
-                << (is_against ? 1 - share : share) << ',' << candidate.score_m << ',' << candidate.distance_m << ','
-                << candidate.right_m << ']';
+      const double share_along = share_of_line(map.line_of(segment), candidate);
+      const double share = segment.flags & Segment::kAgainstPoints ? 1 - share_along : share_along;
+      std::cout << separator << '[';
+      print_fields(segment, candidate, share);
+      std::cout << ",[";
+      // Wider than the rule, which leaves the doubtful ones to the checker.
+      if (std::min(share, 1 - share) * segment.length_cm < 2 * kJunctionCm) {
+        print_end(map, junctions, segment, false);
+        std::cout << ',';
+        print_end(map, junctions, segment, true);
+      }
+      std::cout << "]]";
       separator = ",";
     }
     std::cout << "]\n";
   }
 
  private:
+  static void print_fields(const Segment& segment, const Candidate& candidate, double share) {
+    std::cout << candidate.segment << ',' << segment.road << ',' << candidate.piece << ','
+              << bool(segment.flags & Segment::kAgainstPoints) << ',' << bool(segment.flags & Segment::kCopy) << ','
+              << segment.length_cm / 100.0 << ',' << share << ',' << candidate.score_m << ',' << candidate.distance_m
+              << ',' << candidate.right_m;
+  }
+
+  // Prints the ways into and out of the junction at a segment's tail or head. Their score is their penalty alone, and
+  // their distance is that junction's.
+  void print_end(const Map& map, const Junctions& junctions, const Segment& road, bool is_head) const {
+    const double distance_m = line_from(map, road, is_head).first.length();
+    const char* separator = "";
+    std::cout << '[';
+    for (const uint32_t junction : junctions.one_with(is_head ? road.head : road.tail)) {
+      for (const uint32_t id : junctions.segments_at(junction)) {
+        uint32_t original = id;
+        while (map.segments()[original].flags & Segment::kCopy) --original;
+        const Segment& segment = map.segments()[original];
+        for (const bool arrives : {false, true}) {
+          if ((arrives ? segment.head : segment.tail) != junction) continue;
+          const auto [place, away] = line_from(map, segment, arrives);
+          const Vector forward = arrives ? Vector{-away.x, -away.y} : away;
+          const double score_m = penalty_m(segment, forward) + (segment.flags & Segment::kDestinationOnly ? 100 : 0);
+          std::cout << std::exchange(separator, ",") << '[';
+          print_fields(map.segments()[id], {id, 0, 0, score_m, distance_m, forward.x * place.y - forward.y * place.x},
+                       arrives);
+          std::cout << ']';
+        }
+      }
+    }
+    std::cout << ']';
+  }
+
+  // Where a segment's head or tail is, and the unit vector that leads from there along the road.
+  std::pair<Vector, Vector> line_from(const Map& map, const Segment& segment, bool is_head) const {
+    const auto line = map.line_of(segment);
+    const bool from_last = is_head != bool(segment.flags & Segment::kAgainstPoints);
+    const auto point = [&](size_t index) { return towards(line[from_last ? line.size() - 1 - index : index]); };
+    for (size_t index = 1; index < line.size(); ++index) {
+      const Vector away = point(index) - point(0);
+      if (away.length() > 0) return {point(0), {away.x / away.length(), away.y / away.length()}};
+    }
+    return {point(0), {0, 0}};
+  }
+
   Vector towards(Coordinate place) const { return {(place.lon - lon_) * east_m_, (place.lat - lat_) * north_m_}; }
   double worst_of_interest_m() const { return best_m_ + kOtherDirectionM + 2 * kDoubtM; }
 
   double penalty_m(const Segment& segment, Vector forward) const {
     const double island_m = segment.flags & Segment::kTinyIsland ? 500 : 0;
     const bool is_tunnel = segment.flags & Segment::kTunnel;
-    if (has_heading_) return island_m + (is_tunnel ? 5 : 0) + 30 * (1 - forward.dot(heading_));
-    const bool is_flyover = segment.road_class == Segment::kMotorway || segment.road_class == Segment::kFerry;
-    return island_m + (is_tunnel ? 40 : 0) + (is_flyover ? 15 : 0);
+    const bool is_ferry = segment.road_class == Segment::kFerry;
+    if (has_heading_) return island_m + (is_tunnel ? 5 : 0) + (is_ferry ? 100 : 0) + 30 * (1 - forward.dot(heading_));
+    const bool is_trunk = segment.road_class == Segment::kTrunk;
+    const bool is_bridge = segment.flags & Segment::kBridge;
+    const bool is_fast =
+        segment.road_class == Segment::kMotorway || segment.flags & Segment::kNoStopping || (is_trunk && is_bridge);
+    const bool is_raised = is_bridge || (is_trunk && segment.flags & Segment::kLink);
+    return island_m + (is_tunnel ? 100 : 0) + std::max({is_ferry * 500, is_fast * 100, is_raised * 20});
   }
 
   double share_of_line(std::span<const Coordinate> line, const Candidate& candidate) const {
@@ -240,7 +345,8 @@ int main(int argc, char** argv) try {
   }
   find_candidates(map, points);
   std::cout << std::setprecision(12);
-  for (const Point& point : points) point.print(map);
+  const Junctions junctions{map.segments()};
+  for (const Point& point : points) point.print(map, junctions);
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

@@ -10,16 +10,16 @@ from resnap import score
 from snap_rules import Candidate
 
 UNITS_PER_M = 1e7 / 111_195
-AGAINST_POINTS, TUNNEL, TINY_ISLAND = 1, 32, 256
-MOTORWAY, RESIDENTIAL = 0, 6
+AGAINST_POINTS, TUNNEL, BRIDGE, TINY_ISLAND = 1, 32, 64, 256
+MOTORWAY, RESIDENTIAL, FERRY = 0, 6, 9
 
 
 def map_file(flags, road_class):
     """Two roads that run east for 100 m: a two-way street 8 m north of the equator, and a one-way road 2 m south."""
-    segments = [(0, 0, RESIDENTIAL), (0, AGAINST_POINTS, RESIDENTIAL), (1, flags, road_class)]
+    segments = [(0, 1, 0, 0, RESIDENTIAL), (1, 0, 0, AGAINST_POINTS, RESIDENTIAL), (2, 3, 1, flags, road_class)]
     points = [(east_m, north_m) for north_m in (8, -2) for east_m in (-25, 75)]
     sections = {
-        2: b"".join(struct.pack("<4IHBB", 0, 0, road, 10_000, *kind, 1) for road, *kind in segments) + bytes(4),
+        2: b"".join(struct.pack("<4IHBB", *each[:3], 10_000, *each[3:], 1) for each in segments) + bytes(4),
         5: b"".join(struct.pack("<q2I", 1, first_point, 0) for first_point in (0, 2, 4)),
         6: b"".join(struct.pack("<2i", *(round(m * UNITS_PER_M) for m in point)) for point in points),
     }
@@ -42,12 +42,14 @@ class SnapTest(unittest.TestCase):
         for point, flags, road_class, scores in [
             ({}, 0, RESIDENTIAL, {2: 2}),
             ({}, 0, MOTORWAY, {0: 8, 1: 8}),
+            ({}, BRIDGE, RESIDENTIAL, {0: 8, 1: 8}),
+            ({"heading": 90}, 0, FERRY, {0: 8}),
             ({}, TUNNEL, RESIDENTIAL, {0: 8, 1: 8}),
             ({"heading": 90}, TUNNEL, MOTORWAY, {2: 7}),
             ({"heading": 60}, 0, RESIDENTIAL, {2: 6}),
             ({"heading": 270}, 0, RESIDENTIAL, {1: 8}),
             ({"heading": 90}, TINY_ISLAND, RESIDENTIAL, {0: 8}),
-            ({"radiusM": 5}, TINY_ISLAND, MOTORWAY, {2: 517}),
+            ({"radiusM": 5}, TINY_ISLAND, MOTORWAY, {2: 602}),
             ({"radiusM": 1}, 0, RESIDENTIAL, {}),
         ]:
             with self.subTest(point=point, flags=flags, road_class=road_class):
@@ -57,6 +59,12 @@ class SnapTest(unittest.TestCase):
     def test_each_direction_has_its_own_offset_and_side(self):
         found = [(round(each.share, 2), round(each.right_m)) for each in candidates({}, TUNNEL)]
         self.assertEqual(found, [(0.25, 8), (0.75, -8)])
+
+    def test_a_place_near_a_junction_has_its_ways_in_and_out(self):
+        point = {"lon": -22 * UNITS_PER_M / 1e7, "lat": 12 * UNITS_PER_M / 1e7, "heading": 90}
+        arms = [Candidate(*arm) for arm in candidates(point)[0].ends[0]]
+        found = {arm.segment: (arm.share, round(arm.score_m), round(arm.distance_m), round(arm.right_m)) for arm in arms}
+        self.assertEqual(found, {0: (0, 0, 5, -4), 1: (1, 60, 5, 4)})
 
 
 if __name__ == "__main__":
