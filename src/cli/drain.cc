@@ -23,13 +23,18 @@ int drain(const Options& options) {
   const auto ask = [&] { return caller.call(options.any.url, cluster::kDrain, request, 5s); };
 
   const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
-  for (uint32_t left = value_or_fail(ask()).regions_left(); left > 0 && !options.undo;) {
-    if (BootClock::now() > deadline)
-      fail(Code::kAborted, "{} still holds {} regions, and goes on draining", options.node, left);
+  const auto is_handed_over = [&](const cluster::pb::DrainResponse& state) {
+    return options.undo || state.regions_left() == 0;
+  };
+  for (cluster::pb::DrainResponse state = value_or_fail(ask()); !state.saved() || !is_handed_over(state);) {
+    if (BootClock::now() > deadline) {
+      if (!state.saved()) fail(Code::kUnavailable, "the change is not saved yet; is a majority of ingest nodes up?");
+      fail(Code::kAborted, "{} still holds {} regions, and goes on draining", options.node, state.regions_left());
+    }
     std::this_thread::sleep_for(250ms);
-    // A change of controller is waited out.
+    // A change of leader is waited out.
     const auto answer = ask();
-    if (answer || answer.error().code == Code::kNotFound) left = value_or_fail(answer).regions_left();
+    if (answer || answer.error().code == Code::kNotFound) state = value_or_fail(answer);
   }
   if (options.json) {
     fmt::print("{{\"drained\":{}}}\n", !options.undo);

@@ -10,20 +10,20 @@ namespace kestrel::cluster {
 namespace {
 
 constexpr Duration kHeartbeatTimeout = 1s;
-// With no answer straight from the controller for this long, a node tries every ingest node.
-constexpr Duration kDoubtAfter = 2 * kHeartbeatPeriod + 50ms;
+// With no answer straight from a fit leader for this long, a node tries every ingest node.
+constexpr Duration kDoubtAfter = 2 * timers::kHeartbeatPeriod + 50ms;
 constexpr Duration kRelayTimeout = 2s;
 
-tl::unexpected<Error> no_controller() {
+tl::unexpected<Error> no_leader() {
   return tl::unexpected{
-      Error{Code::kUnavailable, "this node is in touch with no controller; are the ingest nodes running?", 500ms}};
+      Error{Code::kUnavailable, "this node is in touch with no leader; are the ingest nodes running?", 500ms}};
 }
 
 }  // namespace
 
 class Directory::Link {
  public:
-  Link(net::Loop& loop, net::Router& router, DirectoryOptions options, ViewSource& views)
+  Link(net::Loop& loop, net::Router& router, DirectoryOptions options, ViewSource& views, Leadership& leadership)
       : options_(std::move(options)),
         views_(views),
         start_(mix64(loop.now().time_since_epoch().count()) ^ loop.unix_ms()),
@@ -31,7 +31,7 @@ class Directory::Link {
     if (options_.ingest_urls.empty())
       fail(Code::kInvalidArgument, "a node needs the ingest nodes' URLs: give --ingest");
     if (options_.self.role() == pb::INGEST) {
-      candidate_.emplace(loop, options_, allegiance_, views_);
+      candidate_.emplace(loop, options_, allegiance_, views_, leadership);
       scope_.serve(router, kHeartbeat, [this](const auto& call) { serve_heartbeat(call); });
     }
     scope_.serve(router, kStatus, [this](const auto& call) {
@@ -42,9 +42,9 @@ class Directory::Link {
     });
     router.handle(kGetView, [&views](const auto& call) {
       const ViewPtr view = views.view();
-      view->empty() ? call.reply(no_controller()) : call.reply(view->to_wire(call.request().known_layout_hash()));
+      view->empty() ? call.reply(no_leader()) : call.reply(view->to_wire(call.request().known_layout_hash()));
     });
-    scope_.every(kHeartbeatPeriod, [this] { beat(); });
+    scope_.every(timers::kHeartbeatPeriod, [this] { beat(); });
   }
 
   const DirectoryOptions& options() const { return options_; }
@@ -80,12 +80,23 @@ class Directory::Link {
     heartbeat.set_term(allegiance_.term);
     heartbeat.set_orphaned(allegiance_.is_orphaned(scope_.now()));
     heartbeat.set_known_layout_hash(known->layout_hash());
+    heartbeat.set_leader_is_fit(allegiance_.is_fit);
+    heartbeat.set_drained(std::ranges::count(known->layout().drained(), options_.self.name()) != 0);
+    if (candidate_) hear_self(heartbeat, *known);
     for (const std::string& url : listeners()) {
       scope_.call(url, kHeartbeat, heartbeat, kHeartbeatTimeout,
                   [this, url, known](Result<pb::HeartbeatResponse> response) {
                     response ? follow(url, std::move(*response), *known) : complain(response.error());
                   });
     }
+  }
+
+  void hear_self(pb::HeartbeatRequest& heartbeat, const ClusterView& known) {
+    const size_t members = members_().size();
+    heartbeat.set_fit(
+        candidate_->examine_self(heartbeat.report(), members > 0 ? members : options_.ingest_urls.size()));
+    auto answer = candidate_->hear(heartbeat);
+    if (answer && *answer) follow(options_.self.url(), std::move(**answer), known);
   }
 
   // A controller has the shapes of the maps that it places. That of a wanted map also has its shares, and so stays.
@@ -98,25 +109,28 @@ class Directory::Link {
     shapes.erase(std::remove_if(shapes.begin(), shapes.end(), is_known), shapes.end());
   }
 
-  // Ingest nodes always call each other, which is how two controllers find out.
+  // Ingest nodes always call each other, which is how two leaders find out.
   std::set<std::string> listeners() const {
     const bool is_sure = allegiance_.term != 0 && scope_.now() - heard_directly_ < kDoubtAfter;
     std::set<std::string> urls;
     if (!is_sure || candidate_) urls.insert(options_.ingest_urls.begin(), options_.ingest_urls.end());
-    if (candidate_) urls.insert(options_.self.url());
     for (std::string& url : members_()) urls.insert(std::move(url));
     if (!is_sure) {  // The ingest nodes may have changed since this node started.
       for (std::string& url : views_.view()->urls_of(pb::INGEST)) urls.insert(std::move(url));
     }
-    if (allegiance_.term != 0) urls.insert(allegiance_.controller);
+    if (allegiance_.term != 0) urls.insert(allegiance_.leader);
+    urls.erase(options_.self.url());
     return urls;
   }
 
   void follow(const std::string& source, pb::HeartbeatResponse response, const ClusterView& known) {
     if (response.term() < allegiance_.term) return;
-    if (response.controller() != allegiance_.controller) spdlog::info("the controller is at {}", response.controller());
-    allegiance_ = {response.term(), response.controller(), scope_.now()};
-    if (source == response.controller()) heard_directly_ = scope_.now();
+    if (response.leader() != allegiance_.leader) spdlog::info("the leader is at {}", response.leader());
+    const Instant now = scope_.now();
+    const Instant fit_at = response.leader_is_fit() || response.term() > allegiance_.term ? now : allegiance_.fit_at;
+    allegiance_ = {response.term(), response.leader(), now, response.leader_is_fit(), fit_at};
+    // An unfit leader may be cut off from its peers, and so not know that they have chosen another.
+    if (source == response.leader()) heard_directly_ = response.leader_is_fit() ? now : Instant{};
     if (!response.has_view()) return;
     Result<ClusterView> view = ClusterView::from(std::move(*response.mutable_view()), known);
     if (!view) return complain(view.error());
@@ -135,13 +149,13 @@ class Directory::Link {
     answer ? call.reply(*answer) : relay(kHeartbeat, call);
   }
 
-  // Passes a call on to the controller. Relaying heartbeats keeps a node in the cluster when only its own link to the
-  // controller has failed.
+  // Passes a call on to the leader. Relaying heartbeats keeps a node in the cluster when only its own link to the
+  // leader has failed.
   template <typename In, typename Out>
   void relay(const net::Method<In, Out>& method, const net::Call<In, Out>& call) {
-    if (call.request().relayed() || allegiance_.is_orphaned(scope_.now())) return call.reply(no_controller());
+    if (call.request().relayed() || allegiance_.is_orphaned(scope_.now())) return call.reply(no_leader());
     call.request().set_relayed(true);
-    scope_.call(allegiance_.controller, method, call.request(), std::min(kRelayTimeout, call.deadline() - scope_.now()),
+    scope_.call(allegiance_.leader, method, call.request(), std::min(kRelayTimeout, call.deadline() - scope_.now()),
                 [call](const Result<Out>& result) { call.reply(result); });
   }
 
@@ -160,7 +174,7 @@ class Directory::Link {
 };
 
 Directory::Directory(net::Loop& loop, net::Router& router, DirectoryOptions options)
-    : link_(std::make_unique<Link>(loop, router, std::move(options), *this)) {}
+    : link_(std::make_unique<Link>(loop, router, std::move(options), *this, leadership_)) {}
 
 Directory::~Directory() = default;
 

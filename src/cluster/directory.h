@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/timers.h"
+#include "cluster/leadership.h"
 #include "cluster/view_source.h"
 #include "net/router.h"
 
@@ -17,11 +19,12 @@ struct DirectoryOptions {
   // The map that the node was started with, and the number of segments in each of its regions. Reports tell of others.
   std::string map_id;
   std::vector<uint32_t> region_segments;
+  Duration snapshot_period = timers::kSnapshotPeriod;
 };
 
-// A node's link to the cluster: it sends the node's report to the controller five times a second, and keeps the view
+// A node's link to the cluster: it sends the node's report to the leader five times a second, and keeps the view
 // that comes back. If none does, the last view stands. It serves GetView, Status and Drain, and on an ingest node it
-// also stands for controller.
+// also stands for leader.
 //
 // Every method may be called from any thread. Destroy it on its loop, or after that has stopped.
 class Directory : public ViewSource {
@@ -32,6 +35,7 @@ class Directory : public ViewSource {
 
   const pb::Node& self() const;
   const std::vector<std::string>& ingest_urls() const;
+  const Leadership& leadership() const { return leadership_; }
 
   // `reporter` adds a role's part to each report. It runs on the directory's loop, must not block, and is never
   // removed.
@@ -43,6 +47,7 @@ class Directory : public ViewSource {
 
  private:
   class Link;
+  Leadership leadership_;
   std::unique_ptr<Link> link_;
 };
 

@@ -8,7 +8,7 @@ namespace kestrel::cluster {
 // Any node answers with the view that it has, or `unavailable` if it has none.
 constexpr net::Method<pb::GetViewRequest, pb::View> kGetView{"/kestrel.cluster.pb.Cluster/GetView", net::Access::kView};
 
-// Any node passes these on to the controller. Draining is idempotent: repeat it until no regions are left.
+// Any node passes these on to the leader. Draining is idempotent: repeat it until it is saved and no regions are left.
 constexpr net::Method<pb::StatusRequest, pb::Status> kStatus{"/kestrel.cluster.pb.Cluster/Status", net::Access::kView};
 constexpr net::Method<pb::DrainRequest, pb::DrainResponse> kDrain{"/kestrel.cluster.pb.Cluster/Drain",
                                                                   net::Access::kAdmin};

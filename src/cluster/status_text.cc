@@ -86,7 +86,7 @@ std::string status_text(const pb::Status& status, size_t most_regions) {
       {"Snapshot", fmt::format("{} served, {} committed", number_or_dash(status.servable_snapshot()),
                                number_or_dash(status.committed_snapshot()))},
       {"Backlog", fmt::format("{} probes", status.backlog())},
-      {"Controller", status.controller()}};
+      {"Leader", status.controller()}};
   std::ranges::copy(map_rows(status), std::inserter(summary, summary.begin() + 1));
   for (const std::string& problem : status.problems()) summary.push_back({"PROBLEM", problem});
   return fmt::format("{}\n{}\n{}", table(summary), node_table(status), region_table(status, most_regions));

@@ -17,14 +17,14 @@ struct IngestOptions {
   std::filesystem::path data;
   // For calls to other nodes.
   net::Credentials credentials;
-  Duration snapshot_period = 5s;
+  Duration snapshot_period = timers::kSnapshotPeriod;
   store::Budgets budgets;
   // For the regions that this node adopts.
   int threads = 2;
 };
 
 // All that an ingest node does: it holds a replica of the majority store, serves PushProbes, CheckReceipt, the override
-// calls and snapshots, takes its turn at publishing, and adopts regions that no traffic node advances.
+// calls and snapshots, publishes while it is the leader, and adopts regions that no traffic node advances.
 //
 // It runs on threads of its own. Make it before the server starts, and destroy it after the server and the directory's
 // loop have stopped.
@@ -42,7 +42,7 @@ class IngestRole {
   // Whether it would refuse a batch that another ingest node may take: it is catching up, lacks the map, or has a full
   // disk. A node that is only cut off is not unfit, since it could reach no other.
   bool is_unfit() const;
-  // If it is the publisher, it starts a round now. Its successor then has a whole period to notice that it has gone.
+  // If it is the leader, it starts a round now, so that no snapshot is late while its successor takes over.
   void publish_early();
 
  private:

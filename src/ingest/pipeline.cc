@@ -19,7 +19,8 @@ std::vector<std::string> other_members(const snapshot::IngestGroup& peers) {
 }  // namespace
 
 Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-                   Workers& workers, const cluster::ViewSource& views, const PipelineOptions& options)
+                   Workers& workers, const cluster::ViewSource& views, const cluster::Leadership& leadership,
+                   const PipelineOptions& options)
     : replica_(replica),
       store_(loop, own_first(options)),
       peers_(loop, router, options.self_url, [&replica] { return replica.status()->members; }),
@@ -27,8 +28,8 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       origin_(store_),
       relay_(loop, bulletin_, origin_),
       fitter_(loop, store_, maps, workers),
-      publisher_(loop, store_, bulletin_, peers_, views, maps, std::bind_front(&OverrideFitter::fit, &fitter_),
-                 options.snapshot_period),
+      publisher_(loop, store_, bulletin_, peers_, views, leadership, maps,
+                 std::bind_front(&OverrideFitter::fit, &fitter_), options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
       intake_(loop, router, maps, replica, peers_, bulletin_),
       overrides_(loop, router, maps, replica, workers, peers_, bulletin_),
@@ -44,9 +45,11 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
 
 void Pipeline::add_to(cluster::pb::Report& report) const {
   adopted_.add_to(report);
+  publisher_.add_to(report);
   if (const snapshot::SnapshotPtr snapshot = newest()) {
     report.set_snapshot(snapshot->id());
     report.set_famine(snapshot->places.famine().describe());
+    *report.mutable_drained() = snapshot->manifest.drained();
     if (const std::optional<Instant> as_of = snapshot->as_of())
       report.set_snapshot_age_ms(to_ms(scope_.now() - *as_of));
   }

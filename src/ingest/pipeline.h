@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/timers.h"
 #include "ingest/intake/intake.h"
 #include "ingest/loss_watch.h"
 #include "ingest/map_desk.h"
@@ -16,7 +17,7 @@ namespace kestrel::ingest {
 struct PipelineOptions {
   std::string self_url;
   std::vector<std::string> ingest_urls;
-  Duration snapshot_period = 5s;
+  Duration snapshot_period = timers::kSnapshotPeriod;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.
@@ -24,7 +25,7 @@ struct PipelineOptions {
 class Pipeline {
  public:
   Pipeline(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica, Workers& workers,
-           const cluster::ViewSource& views, const PipelineOptions& options);
+           const cluster::ViewSource& views, const cluster::Leadership& leadership, const PipelineOptions& options);
 
   // Any thread may call these.
   snapshot::SnapshotPtr newest() const { return bulletin_.newest(); }

@@ -13,7 +13,7 @@ std::vector<std::string> Vitals::reasons_not_ready() const {
 
   // Every role takes queries, and passes them on by its view.
   const cluster::pb::Layout& layout = view->layout();
-  if (view->empty()) reasons.emplace_back("it has not heard from the controller");
+  if (view->empty()) reasons.emplace_back("it has not heard from the leader");
   const auto bare = std::ranges::count_if(layout.regions(), [](const auto& one) { return one.replicas().empty(); });
   if (self.role() == cluster::pb::QUERY && bare > 0) {
     reasons.push_back(fmt::format("{} of {} regions have no replica", bare, layout.regions_size()));

@@ -26,6 +26,7 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
     Result<pb::Manifest> manifest = from_stored(*stored);
     if (!manifest) return error_of(manifest);
     basis.last_id_ = std::max(basis.last_id_, stored->id);
+    basis.last_term_ = std::max(basis.last_term_, stored->term);
     basis.known_.push_back({std::move(*manifest), stored, stored->covered_anywhere()});
   }
   if (basis.known_.empty()) {

@@ -15,6 +15,7 @@ class Basis {
   static Result<Basis> from(const store::Accepted& accepted, const map::Map& initial);
 
   SnapshotId last_id() const { return last_id_; }
+  uint64_t last_term() const { return last_term_; }
   // The newest committed manifest, or a blank one.
   const pb::Manifest& committed() const { return committed_; }
   // Whether a manifest of this map has been accepted, and so may have been committed.
@@ -33,6 +34,7 @@ class Basis {
   };
 
   SnapshotId last_id_ = 0;
+  uint64_t last_term_ = 0;
   pb::Manifest committed_;
   // The committed one comes first.
   std::vector<Known> known_;

@@ -23,6 +23,7 @@ SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher) {
 
 store::Manifest to_stored(const pb::Manifest& manifest) {
   store::Manifest stored{.id = manifest.id(), .payload = manifest.SerializeAsString(), .map = stored_key(manifest)};
+  stored.term = manifest.term();
   for (const pb::Seal& seal : manifest.seals()) {
     stored.coverage.emplace_back(seal.coverage());
     stored.blobs.insert(stored.blobs.end(), {seal.speeds(), seal.border()});

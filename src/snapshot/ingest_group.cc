@@ -8,7 +8,7 @@ namespace kestrel::snapshot {
 namespace {
 
 constexpr Duration kAskEvery = 500ms;
-constexpr Duration kLivelyFor = 2s;
+constexpr Duration kTimeout = 2s;
 
 }  // namespace
 
@@ -24,39 +24,27 @@ IngestGroup::IngestGroup(net::Loop& loop, net::Router& router, std::string self_
   scope_.every(kAskEvery, [this] { ask_all(); });
 }
 
-std::vector<std::string> IngestGroup::lively() const {
-  std::vector<std::string> urls = members();
-  std::erase_if(urls, [this](const std::string& url) {
-    return url != self_url_ && (!peers_.contains(url) || scope_.now() - peers_.at(url).answered > kLivelyFor);
-  });
-  return urls;
-}
-
 void IngestGroup::ask_all() {
   const std::vector<std::string> urls = members();
-  std::erase_if(peers_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
+  std::erase_if(offsets_ms_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
   take_median();
   for (const std::string& url : urls) {
     if (url == self_url_) continue;
     const auto note = [this, url, sent = scope_.now()](const Result<pb::GetTimeReply>& reply) {
-      if (!reply) return;
-      Peer& peer = peers_[url];
-      peer.answered = scope_.now();
       // A reply that waited, as in a paused node's socket, does not say when the clock was read.
-      const Duration round_trip = peer.answered - sent;
-      if (round_trip < kLivelyFor) peer.offset_ms = reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2);
+      const Duration round_trip = scope_.now() - sent;
+      if (!reply || round_trip >= kTimeout) return;
+      offsets_ms_[url] = reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2);
       take_median();
     };
-    scope_.call(url, kGetTime, pb::Empty{}, kLivelyFor, note);
+    scope_.call(url, kGetTime, pb::Empty{}, kTimeout, note);
   }
 }
 
 void IngestGroup::take_median() {
   const int64_t own = own_offset_ms();
   std::vector<int64_t> offsets{own};
-  for (const auto& [url, peer] : peers_) {
-    if (peer.offset_ms) offsets.push_back(*peer.offset_ms);
-  }
+  for (const auto& [url, offset_ms] : offsets_ms_) offsets.push_back(offset_ms);
   std::ranges::sort(offsets);
   offset_ms_ = std::clamp(own, offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
 }

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <functional>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,7 +10,7 @@
 
 namespace kestrel::snapshot {
 
-// What an ingest node knows of the others: which of them answer, and what time they think it is.
+// The ingest nodes, and what time they think it is.
 //
 // Belongs to its loop, apart from the constructor and unix_ms().
 class IngestGroup {
@@ -22,26 +21,19 @@ class IngestGroup {
 
   const std::string& self_url() const { return self_url_; }
   std::vector<std::string> members() const { return members_(); }
-  // The members that have answered in the last two seconds, this one included.
-  std::vector<std::string> lively() const;
 
   // The cluster's calendar: the median of the members' clocks, so that a minority's may step or be wrong.
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + offset_ms_; }
 
  private:
-  struct Peer {
-    Instant answered;
-    // Its calendar less our BootClock, which stays true while it is away.
-    std::optional<int64_t> offset_ms;
-  };
-
   int64_t own_offset_ms() const { return scope_.loop().unix_ms() - to_ms(scope_.now().time_since_epoch()); }
   void ask_all();
   void take_median();
 
   const std::string self_url_;
   const std::function<std::vector<std::string>()> members_;
-  std::map<std::string, Peer> peers_;
+  // Each other member's calendar less our BootClock, which stays true while it is away.
+  std::map<std::string, int64_t> offsets_ms_;
   std::atomic<int64_t> offset_ms_{0};
   net::Scope scope_;
 };

@@ -21,7 +21,6 @@ constexpr net::Method<pb::OrderMapRequest, pb::Empty> kOrderMap{"/kestrel.snapsh
                                                                 net::Access::kAdmin};
 
 constexpr net::Method<pb::SealRequest, pb::SealReply> kSeal{"/kestrel.snapshot.pb.Snapshots/Seal"};
-constexpr net::Method<pb::Empty, pb::Empty> kPingOwner{"/kestrel.snapshot.pb.Snapshots/PingOwner"};
 constexpr net::Method<pb::Empty, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};
 
 }  // namespace kestrel::snapshot

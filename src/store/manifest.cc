@@ -12,7 +12,8 @@ Manifest Manifest::from(const pb::Manifest& stored) {
           .blobs = {stored.blobs().begin(), stored.blobs().end()},
           .recent_blobs = {stored.recent_blobs().begin(), stored.recent_blobs().end()},
           .payload = stored.payload(),
-          .map = MapKey{stored.map()}};
+          .map = MapKey{stored.map()},
+          .term = stored.term()};
 }
 
 void Manifest::save(pb::Manifest& stored) const {
@@ -23,10 +24,11 @@ void Manifest::save(pb::Manifest& stored) const {
   stored.mutable_recent_blobs()->Add(recent_blobs.begin(), recent_blobs.end());
   stored.set_payload(payload);
   stored.set_map(map.value);
+  stored.set_term(term);
 }
 
 bool Manifest::follows(const Manifest& earlier) const {
-  if (id <= earlier.id) return false;
+  if (id <= earlier.id || term < earlier.term) return false;
   if (map != earlier.map) return covered_everywhere().covers(earlier.covered_anywhere());
   return std::ranges::equal(coverage, earlier.coverage,
                             [](const Coverage& now, const Coverage& before) { return now.covers(before); });

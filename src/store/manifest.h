@@ -20,8 +20,8 @@ struct Manifest {
   static Manifest from(const pb::Manifest& stored);
   void save(pb::Manifest& stored) const;
 
-  // True if the id is higher and no region's coverage is lower. If the map has changed, each region must cover
-  // what any of the earlier ones did.
+  // True if the id is higher, and neither the term nor any region's coverage is lower. If the map has changed, each
+  // region must cover what any of the earlier ones did.
   bool follows(const Manifest& earlier) const;
   // What every region covers. Batches within it are in the snapshot, and may be trimmed once it is committed.
   Coverage covered_everywhere() const;
@@ -38,6 +38,8 @@ struct Manifest {
   std::vector<BlobHash> recent_blobs;
   std::string payload;
   MapKey map = kFirstMap;
+  // Of the leader that made it.
+  uint64_t term = 0;
 };
 
 using ManifestPtr = std::shared_ptr<const Manifest>;

@@ -24,7 +24,7 @@ class Switching : public testing::Test {
   }
 
   void run_for(Duration duration) {
-    for (const Instant end = now_ + duration; now_ < end; now_ += Controller::kTick) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += timers::kLeaderTick) {
       beat("ingest", pb::INGEST);
       for (int i = 0; i < kQueryNodes; ++i) beat(fmt::format("query-{}", i), pb::QUERY);
       controller_.tick(1, now_);
@@ -84,7 +84,7 @@ class Switching : public testing::Test {
   uint64_t sequence_ = 0;
   const DirectoryOptions options_{.map_id = "old", .region_segments = {100, 100}};
   KnownNodes roster_{options_.map_id, options_.region_segments};
-  Controller controller_{options_, roster_, {}, {}, now_};
+  Controller controller_{options_, roster_, {}, now_};
 };
 
 TEST_F(Switching, ABusyRegionHasItsReplicasBeforeTheCallsCome) {
@@ -92,7 +92,7 @@ TEST_F(Switching, ABusyRegionHasItsReplicasBeforeTheCallsCome) {
   ASSERT_GT(needed, 2 * kLeastReplicas);
   EXPECT_FALSE(view().places(kNew));
   want_new_map();
-  for (int step = 0; step < 100 && !view().is_ready_for(kNew); ++step) run_for(Controller::kTick);
+  for (int step = 0; step < 100 && !view().is_ready_for(kNew); ++step) run_for(timers::kLeaderTick);
   EXPECT_TRUE(view().is_ready_for(kNew));
   EXPECT_GE(view().replicas(RegionId{2}, kNew).size(), needed - 1);
   EXPECT_EQ(view().replicas(RegionId{0}, kNew).size(), kLeastReplicas);
@@ -111,7 +111,7 @@ TEST_F(Switching, CallsMoveOnlyOnceTheFirstSnapshotIsStagedAndTheOldMapThenGoes)
   EXPECT_EQ(view().layout().map(), "old");
 
   ++staged;
-  run_for(Controller::kTick);
+  run_for(timers::kLeaderTick);
   EXPECT_EQ(view().layout().map(), "new");
   EXPECT_EQ(view().servable_snapshot(), staged);
   EXPECT_FALSE(view().replicas(RegionId{0}, kOld).empty());

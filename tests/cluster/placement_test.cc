@@ -196,13 +196,13 @@ TEST(Placement, NoRegionMovesWhenAllTrafficNodesStall) {
 TEST(Placement, NoRegionMovesWhenTrafficNodesRecoverFromAnOutageInTurn) {
   Settled cluster;
   cluster.conditions["traffic-0"].matcher_stuck = cluster.conditions["traffic-1"].matcher_stuck = true;
-  cluster.moves = 0;
-  cluster.world.run_for(40s);
+  const std::vector<RegionId> before = cluster.view().regions_of("traffic-0");
+  const auto has_moved = [&] { return cluster.view().regions_of("traffic-0") != before; };
+  EXPECT_FALSE(cluster.world.run_until(has_moved, 40s));
   cluster.conditions["traffic-0"].matcher_stuck = false;
-  cluster.world.run_for(8s);
+  EXPECT_FALSE(cluster.world.run_until(has_moved, 8s));
   cluster.conditions["traffic-1"].matcher_stuck = false;
-  cluster.world.run_for(30s);
-  EXPECT_EQ(cluster.moves, 0);
+  EXPECT_FALSE(cluster.world.run_until(has_moved, 30s));
 }
 
 TEST(Placement, DrainsANodeWithNoRegionEverShort) {
@@ -215,10 +215,12 @@ TEST(Placement, DrainsANodeWithNoRegionEverShort) {
   EXPECT_TRUE(cluster.world.run_until(is_done, 30s));
   EXPECT_EQ(cluster.drain("query-1").value().regions_left(), 0);
 
-  // It is remembered through a restart of every node but one ingest node.
-  cluster.world.run_for(1s);
+  // The store remembers it through a restart of every node.
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.drained.contains("query-1"); }, 1s));
+  cluster.world.run_for(SimulatedCluster::kSnapshotPeriod);
+  EXPECT_TRUE(cluster.drain("query-1").value().saved());
   EXPECT_EQ(cluster.misrouted, 0);
-  for (simulation::Machine* machine : std::span{cluster.machines()}.subspan(1)) machine->kill();
+  for (simulation::Machine* machine : cluster.machines()) machine->kill();
   for (simulation::Machine* machine : cluster.machines()) machine->start();
   cluster.world.run_for(30s);
   EXPECT_TRUE(is_done());
@@ -227,9 +229,18 @@ TEST(Placement, DrainsANodeWithNoRegionEverShort) {
   EXPECT_TRUE(cluster.world.run_until([&] { return cluster.replicas_on("query-1") > 0; }, 15s));
 }
 
+TEST(Placement, DrainsANodeThatIsDown) {
+  Settled cluster;
+  cluster.machine("query-1").cut_power();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.drain("query-1").value().regions_left(), 0);
+  cluster.machine("query-1").start();
+  EXPECT_FALSE(cluster.world.run_until([&] { return cluster.replicas_on("query-1") > 0; }, 30s));
+}
+
 TEST(Placement, RefusesADrainThatCannotBeDone) {
   Settled cluster{{.traffic = 1}};
-  EXPECT_THAT(cluster.drain("query-99").error().message, HasSubstr("no live node is named 'query-99'"));
+  EXPECT_THAT(cluster.drain("query-99").error().message, HasSubstr("no node is named 'query-99'"));
   EXPECT_THAT(cluster.drain("ingest-1").error().message, HasSubstr("is an ingest node"));
   EXPECT_THAT(cluster.drain("traffic-0").error().message, HasSubstr("no other node can take"));
 }

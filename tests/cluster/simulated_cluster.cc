@@ -47,14 +47,35 @@ class SimulatedCluster::Program {
   void fill(pb::Report& report) {
     const Instant now = cluster_.world.now();
     report.set_warning(conditions_.warning);
-    if (!conditions_.matcher_stuck) matched_at_ = now;
+    if (!conditions_.matcher_stuck) conditions_.matched_at = now;
+    report.set_problem(conditions_.problem);
+    report.set_stopping(conditions_.stopping);
+    if (directory.self().role() == pb::INGEST) play_publisher(report);
     report.set_snapshot(std::max(Duration{0}, (now - conditions_.staging).time_since_epoch()) / kSnapshotPeriod);
     for (const auto& [region, ready_at] : ready_at_) {
       if (!holds(region)) continue;
       pb::RegionReport& one = *report.add_regions();
       one.set_region(region.value);
       one.set_load(static_cast<float>(conditions_.load[region]));
-      one.set_age_ms(to_ms(now - matched_at_));
+      one.set_age_ms(to_ms(now - conditions_.matched_at));
+    }
+  }
+
+  void play_publisher(pb::Report& report) {
+    const std::optional<Mandate> mandate = directory.leadership().mandate();
+    if (mandate) cluster_.drained = with_drains(cluster_.drained, mandate->drains);
+    report.mutable_drained()->Add(cluster_.drained.begin(), cluster_.drained.end());
+    const ViewPtr view = directory.view();
+    for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{mandate ? view->region_count() : 0}}) {
+      const pb::Node* owner = view->owner(region);
+      if (owner == nullptr) continue;
+      const Duration idle = cluster_.world.now() - cluster_.conditions[owner->name()].matched_at - kSnapshotPeriod;
+      if (idle < timers::kOwnerPatience / 2) continue;
+      pb::SlowOwner& verdict = *report.add_slow_owners();
+      verdict.set_url(owner->url());
+      verdict.set_map(key_of_map(view->layout().map()).value);
+      verdict.set_region(region.value);
+      verdict.set_stalled(idle > timers::kOwnerPatience);
     }
   }
 
@@ -62,7 +83,6 @@ class SimulatedCluster::Program {
   Conditions& conditions_;
   uint64_t followed_ = 0;
   std::map<RegionId, Instant> ready_at_;
-  Instant matched_at_;
 };
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const Shape& shape)
@@ -87,6 +107,7 @@ void SimulatedCluster::add_node(pb::Role role, int index) {
   self.set_role(role);
   self.set_url(url_of(self.name()));
   self.set_machine(shape_.machines == 0 ? self.name() : std::to_string(index % shape_.machines));
+  if (shape_.self_first && role == pb::INGEST) std::swap(options.ingest_urls[0], options.ingest_urls[index]);
   self.set_threads(kThreads);
   self.set_max_segments(shape_.max_segments);
   machines_.push_back(&world.add_machine(

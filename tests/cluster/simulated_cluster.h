@@ -17,6 +17,8 @@ struct Shape {
   // Query nodes are dealt round this many machines; 0 gives each its own.
   int machines = 0;
   uint64_t max_segments = 0;
+  // Each ingest node has itself first in its list of them.
+  bool self_first = false;
 };
 
 // What a test can set on a node, and what callers have put on it.
@@ -24,6 +26,10 @@ struct Conditions {
   // How long after a snapshot is committed the node has staged it.
   Duration staging = 300ms;
   bool matcher_stuck = false;
+  // When it last was not.
+  Instant matched_at;
+  std::string problem;
+  bool stopping = false;
   std::string warning;
   std::map<RegionId, double> load;
 };
@@ -66,6 +72,8 @@ class SimulatedCluster {
 
   simulation::World world;
   std::map<std::string, Conditions> conditions;
+  // What the store holds. A leader commits to it at once.
+  std::set<std::string> drained;
   // Regions that nodes have begun to load or to own.
   uint64_t moves = 0;
   // Times that the client would have sent a call to a running node that does not hold the region.

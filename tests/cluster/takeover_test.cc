@@ -1,4 +1,4 @@
-// The controller's own faults. All times are simulated.
+// The election of the leader, and placement through its faults. All times are simulated.
 #include <gtest/gtest.h>
 
 #include "cluster/methods.h"
@@ -18,7 +18,7 @@ class Takeover : public testing::Test {
   }
 
   bool is_replaced(const Machine& old) {
-    return cluster_.world.run_until([&] { return &cluster_.controller() != &old; }, 5s);
+    return cluster_.world.run_until([&] { return &cluster_.controller() != &old; }, 3s);
   }
   bool stays_whole(Duration duration) {
     return !cluster_.world.run_until([&] { return !cluster_.is_whole(); }, duration);
@@ -68,6 +68,45 @@ TEST_F(Takeover, ANodeThatCannotReachTheControllerIsHeardThroughOthers) {
   EXPECT_EQ(cluster_.view_of("query-2")->servable_snapshot(), cluster_.newest_snapshot());
 }
 
+TEST_F(Takeover, NodesLeaveALeaderThatIsCutFromItsPeers) {
+  Machine& old = cluster_.controller();
+  for (Machine* peer : std::span{cluster_.machines()}.first(3)) {
+    cluster_.world.network().cut(old, *peer);
+    cluster_.world.network().cut(*peer, old);
+  }
+  // The peers pass calls on by their views, which must never lack the query nodes.
+  const auto has_bare_view = [&](const char* name) { return cluster_.view_of(name)->replicas(RegionId{0}).empty(); };
+  const auto any_has = [&] {
+    return std::ranges::any_of(std::array{"ingest-0", "ingest-1", "ingest-2"}, has_bare_view);
+  };
+  EXPECT_FALSE(cluster_.world.run_until(any_has, 3s));
+  EXPECT_NE(&cluster_.controller(), &old);
+  EXPECT_FALSE(cluster_.world.run_until(any_has, 30s));
+  cluster_.world.network().mend_all();
+  EXPECT_TRUE(stays_whole(10s));
+  EXPECT_EQ(cluster_.moves, 0);
+}
+
+TEST_F(Takeover, ALeaderThatCannotPublishOrIsStoppingIsReplaced) {
+  cluster_.conditions[cluster_.call("query-0", kStatus, {}).value().controller()].problem = "its disk is failing";
+  EXPECT_TRUE(is_replaced(cluster_.controller()));
+  cluster_.conditions[cluster_.call("query-0", kStatus, {}).value().controller()].stopping = true;
+  EXPECT_TRUE(is_replaced(cluster_.controller()));
+  const uint64_t term = cluster_.view().term();
+  EXPECT_TRUE(stays_whole(30s));
+  EXPECT_EQ(cluster_.view().term(), term);
+}
+
+TEST_F(Takeover, OneIngestNodeGoesOnPlacing) {
+  for (int i = 0; i < 2; ++i) {
+    Machine& old = cluster_.controller();
+    old.cut_power();
+    EXPECT_TRUE(is_replaced(old));
+  }
+  cluster_.machine("query-4").cut_power();
+  EXPECT_TRUE(cluster_.world.run_until([&] { return cluster_.is_whole(); }, 4s));
+}
+
 TEST_F(Takeover, TheLastViewStandsWithNoIngestNodeAtAll) {
   for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) cluster_.machine(name).kill();
   EXPECT_TRUE(stays_whole(60s));
@@ -75,6 +114,30 @@ TEST_F(Takeover, TheLastViewStandsWithNoIngestNodeAtAll) {
   cluster_.machine("ingest-2").start();
   EXPECT_TRUE(stays_whole(11s));
   EXPECT_EQ(cluster_.view().servable_snapshot(), cluster_.newest_snapshot());
+}
+
+TEST(Election, NodesThatEachListThemselvesFirstChooseOneLeader) {
+  SimulatedCluster cluster{1, {.self_first = true}};
+  cluster.world.run_for(10s);
+  for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) {
+    EXPECT_EQ(cluster.call(name, kStatus, {}).value().controller(), cluster.call("query-0", kStatus, {})->controller());
+  }
+}
+
+TEST(Election, ALeaderIsReplacedWithinThreeSecondsThoughAnotherNodeDiesWithIt) {
+  Duration longest{};
+  for (const uint64_t seed : simulation::seeds(20)) {
+    SimulatedCluster cluster{seed, {.ingest = 5, .query = 3, .regions = 2}};
+    cluster.world.run_for(cluster.world.between(10s, 11s));
+    Machine& old = cluster.controller();
+    const Instant lost = cluster.world.now();
+    for (Machine* machine : {&old, cluster.machines()[seed % 5]})
+      seed % 2 == 0 ? machine->pause() : machine->cut_power();
+    const auto is_replaced = [&] { return cluster.view_of("query-0")->controller() != old.url(); };
+    EXPECT_TRUE(cluster.world.run_until(is_replaced, 3s)) << "seed " << seed;
+    longest = std::max(longest, cluster.world.now() - lost);
+  }
+  fmt::print("the slowest takeover took {} ms\n", to_ms(longest));
 }
 
 void inject_fault(SimulatedCluster& cluster) {

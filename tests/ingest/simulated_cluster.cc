@@ -56,15 +56,20 @@ struct SimulatedCluster::IngestNode {
         replica(machine, machine.router(), (disk.attach(machine), disk),
                 {.url = machine.url(), .seeds = cluster.ingest_urls_, .random_seed = cluster.world.random()()}),
         workers(machine, cluster),
-        pipeline(machine, machine.router(), maps, replica, workers, cluster.views_,
+        directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::INGEST)),
+        pipeline(machine, machine.router(), maps, replica, workers, views, directory.leadership(),
                  {machine.url(), cluster.ingest_urls_}) {
     maps.add(next_map());
+    directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
+    directory.on_change([&](const cluster::ViewPtr& view) { views.publish(cluster.with_assignments(*view)); });
     pipeline.on_newest([&](const snapshot::SnapshotPtr& newest) { cluster.history.note_snapshot(*newest, machine); });
   }
 
   map::Library maps;
   store::Replica replica;
   SimulatedWorkers workers;
+  cluster::Directory directory;
+  cluster::ViewSource views;
   Pipeline pipeline;
 };
 
@@ -72,7 +77,9 @@ struct SimulatedCluster::TrafficNode {
   TrafficNode(Machine& machine, SimulatedCluster& cluster)
       : store(machine, cluster.ingest_urls_),
         workers(machine, cluster),
-        owners(machine, machine.router(), maps, store, workers, machine.url()) {
+        owners(machine, machine.router(), maps, store, workers, machine.url()),
+        directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::TRAFFIC)) {
+    directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
     maps.add(next_map());
   }
 
@@ -80,6 +87,7 @@ struct SimulatedCluster::TrafficNode {
   store::StoreClient store;
   SimulatedWorkers workers;
   Owners owners;
+  cluster::Directory directory;
 };
 
 struct SimulatedCluster::QueryNode {
@@ -145,7 +153,6 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count) : world(s
   }
   query = &add<QueryNode>(world, "http://query:1", *this);
   sender_ = &add<Sender>(world, "http://sender:1", *this);
-  assign(traffic);
 
   bool initialized = false;
   net::Scope& scope = sender_->program<Sender>()->scope();
@@ -169,19 +176,37 @@ SegmentId SimulatedCluster::street(size_t block, const map::Map& on) {
   return map::snap(on, {.place = middle, .heading = 90}).positions().front().segment;
 }
 
+cluster::DirectoryOptions SimulatedCluster::directory_options(const Machine& machine, cluster::pb::Role role) const {
+  cluster::DirectoryOptions options{.ingest_urls = ingest_urls_, .map_id = map().id()};
+  options.self.set_name(machine.url());
+  options.self.set_url(machine.url());
+  options.self.set_role(role);
+  for (const RegionId region : map().regions()) options.region_segments.push_back(map().region(region).segments.size());
+  return options;
+}
+
 void SimulatedCluster::assign(const std::vector<Machine*>& owners) {
-  cluster::pb::Layout layout;
   owners_ = owners;
-  for (const Machine* owner : owners) {
-    cluster::pb::Node& node = *layout.add_nodes();
-    node.set_url(owner->url());
-    node.set_role(cluster::pb::TRAFFIC);
+  for (Machine* machine : ingest) {
+    if (!machine->is_up()) continue;
+    auto& node = *machine->program<IngestNode>();
+    node.views.publish(with_assignments(*node.directory.view()));
+  }
+}
+
+cluster::ClusterView SimulatedCluster::with_assignments(const cluster::ClusterView& view) const {
+  if (!owners_ || view.empty()) return view;
+  cluster::pb::Layout layout;
+  *layout.mutable_nodes() = view.nodes();
+  std::vector<cluster::NodeIndex> owners;
+  for (int index = 0; index < view.nodes().size(); ++index) {
+    if (std::ranges::count(*owners_, view.node(index).url(), &Machine::url) != 0) owners.push_back(index);
   }
   const auto place = [&](const map::Map& placed, auto& into) {
     into.set_map(placed.id());
     for (const RegionId region : placed.regions()) {
       cluster::pb::RegionPlacement& placement = *into.add_regions();
-      if (!owners.empty()) placement.set_owner(region.value % owners.size());
+      if (!owners.empty()) placement.set_owner(owners[region.value % owners.size()]);
     }
   };
   place(newest_map(), layout);
@@ -191,17 +216,17 @@ void SimulatedCluster::assign(const std::vector<Machine*>& owners) {
     other.set_ready(*other_map_ready_);
   }
   cluster::pb::View wire;
-  wire.set_term(views_.view()->term() + 1);
+  wire.set_term(view.term());
   wire.set_layout(layout.SerializeAsString());
   wire.set_layout_hash(hash64(wire.layout()));
-  views_.publish(cluster::ClusterView::from(wire, {}).value());
+  return cluster::ClusterView::from(wire, {}).value();
 }
 
 snapshot::SnapshotPtr SimulatedCluster::newest() const { return query->program<QueryNode>()->bulletin.newest(); }
 
 void SimulatedCluster::place_both_maps(bool ready) {
   other_map_ready_ = ready;
-  assign(std::vector{owners_});
+  assign(owners_.value_or(traffic));
 }
 
 const map::Map& SimulatedCluster::newest_map() const {
@@ -232,6 +257,14 @@ Machine& SimulatedCluster::publisher() const { return *ingest[snapshot::publishe
 
 void SimulatedCluster::publish_early(Machine& ingest_node) {
   ingest_node.program<IngestNode>()->pipeline.publish_early();
+}
+
+std::vector<Machine*> SimulatedCluster::leaders() const {
+  std::vector<Machine*> leaders;
+  std::ranges::copy_if(ingest, std::back_inserter(leaders), [](Machine* machine) {
+    return machine->is_up() && machine->program<IngestNode>()->directory.leadership().mandate();
+  });
+  return leaders;
 }
 
 size_t SimulatedCluster::regions_owned_by(Machine& traffic_node) {

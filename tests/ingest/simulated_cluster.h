@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "cluster/view_source.h"
+#include "cluster/directory.h"
 #include "ingest/history.h"
 #include "map/map.h"
 #include "simulation/world/faulty_disk.h"
@@ -11,7 +11,7 @@
 namespace kestrel::ingest {
 
 // The production pipeline in a simulated world: ingest nodes, two traffic nodes, a query node's feed, and a sender
-// whose drivers go east along one street through every region. The test plays the controller.
+// whose drivers go east along one street through every region. The leader places the regions, until the test does.
 class SimulatedCluster {
  public:
   static constexpr double kFreeFlowKmh = 36;
@@ -38,7 +38,7 @@ class SimulatedCluster {
   // An eastbound segment of the street.
   static SegmentId street(size_t block, const map::Map& on = map());
 
-  // Spreads the regions over these traffic nodes. With none, there are no owners.
+  // From now on, spreads the regions over those of these traffic nodes that the leader takes to be alive.
   void assign(const std::vector<simulation::Machine*>& owners);
   // From now on, places both maps and says whether the query nodes are ready for the one that is not served.
   void place_both_maps(bool ready);
@@ -52,6 +52,8 @@ class SimulatedCluster {
   simulation::Machine& publisher() const;
   size_t regions_sealed_by(const simulation::Machine& machine) const;
   static void publish_early(simulation::Machine& ingest_node);
+  // The nodes that take themselves for the leader.
+  std::vector<simulation::Machine*> leaders() const;
   static size_t regions_owned_by(simulation::Machine& traffic_node);
   Duration longest_wait(Instant since) const { return history.longest_wait(since, world.now()); }
 
@@ -80,10 +82,12 @@ class SimulatedCluster {
   struct QueryNode;
   class Sender;
 
+  cluster::DirectoryOptions directory_options(const simulation::Machine& machine, cluster::pb::Role role) const;
+  cluster::ClusterView with_assignments(const cluster::ClusterView& view) const;
+
   simulation::SimulatedLog log_{world};
   std::vector<std::string> ingest_urls_;
-  cluster::ViewSource views_;
-  std::vector<simulation::Machine*> owners_;
+  std::optional<std::vector<simulation::Machine*>> owners_;
   std::optional<bool> other_map_ready_;
   simulation::Machine* sender_ = nullptr;
 };

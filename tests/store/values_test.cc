@@ -54,6 +54,8 @@ TEST(Manifest, OfAnotherMapMustCoverWhatEveryRegionDid) {
   const Manifest earlier{.id = 1, .coverage = {low, high}};
   EXPECT_FALSE((Manifest{.id = 2, .coverage = {high, low}}.follows(earlier)));
   EXPECT_TRUE((Manifest{.id = 2, .coverage = {low, high}}.follows(earlier)));
+  EXPECT_FALSE((Manifest{.id = 2, .term = 7}.follows({.id = 1, .term = 8})));
+  EXPECT_TRUE((Manifest{.id = 2, .term = 8}.follows({.id = 1, .term = 8})));
 
   const MapKey other = key_of_map("other");
   EXPECT_TRUE((Manifest{.id = 2, .coverage = {high, high, high}, .map = other}.follows(earlier)));

@@ -4,37 +4,69 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace kestrel::cluster {
 namespace {
 
-// Long enough for the last node's takeover to be heard of before the next node's turn comes.
-constexpr Duration kTurn = 3 * kHeartbeatPeriod;
-constexpr int kRankBits = 8;
+// A term's low bits are a hash of its leader's URL, so that no two nodes pick the same one.
+constexpr int kLeaderBits = 24;
+// If leader after leader commits nothing, the work is slow. Each then gets more time, up to this many times as much.
+constexpr int kMostBackOff = 4;
 
 }  // namespace
 
 Candidate::Candidate(net::Loop& loop, const DirectoryOptions& options, const Allegiance& allegiance,
-                     const ViewSource& views)
+                     const ViewSource& views, Leadership& leadership)
     : options_(options),
       allegiance_(allegiance),
       views_(views),
-      rank_(std::ranges::find(options.ingest_urls, options.self.url()) - options.ingest_urls.begin()),
+      leadership_(leadership),
       roster_(options.map_id, options.region_segments),
       wanted_since_(loop.now()),
+      ingest_nodes_(options.ingest_urls.size()),
       scope_(loop) {
-  scope_.every(Controller::kTick, [this] { tick(); });
+  scope_.every(timers::kLeaderTick, [this] { tick(); });
+}
+
+bool Candidate::examine_self(const pb::Report& report, size_t ingest_nodes) {
+  const Instant now = scope_.now();
+  ingest_nodes_ = ingest_nodes;
+  const size_t peers = std::ranges::count_if(roster_.members(), [&](const auto& entry) {
+    return entry.second.node.role() == pb::INGEST && is_present(entry.second, now);
+  });
+  const bool is_fit = report.problem().empty() && !report.stopping() && 2 * (peers + 1) > ingest_nodes;
+  fit_since_ = is_fit ? std::optional{fit_since_.value_or(now)} : std::nullopt;
+
+  stored_term_ = report.stored_term();
+  if (std::exchange(followed_term_, allegiance_.term) != allegiance_.term) {
+    progressed_ = now;
+    ++leaders_tried_;
+  }
+  if (std::exchange(snapshot_, report.snapshot()) != report.snapshot()) {
+    progressed_ = now;
+    leaders_tried_ = 0;
+  }
+  return is_fit;
 }
 
 std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::HeartbeatRequest& heartbeat) {
-  if (const Result<> heard = roster_.hear(heartbeat, scope_.now()); !heard) return error_of(heard);
+  const Instant now = scope_.now();
+  const bool is_new = !roster_.has_heard_lately(heartbeat.node().name(), now);
+  if (const Result<> heard = roster_.hear(heartbeat, now); !heard) return error_of(heard);
   highest_term_ = std::max(highest_term_, heartbeat.term());
   if (!controller_) return std::nullopt;
-  // The node would ignore this term, and the controller of its own is gone.
-  if (heartbeat.term() > term_ && heartbeat.orphaned()) term_ = next_term();
+  // It has been following another leader, and so the rest of that one's nodes are about to come.
+  if (is_new && heartbeat.term() != term_ && !heartbeat.orphaned()) controller_->wait_for_reports(now);
+  // The node would ignore this term, although the leader of its own is gone, or is the worse of the two.
+  if (heartbeat.term() > term_ && (heartbeat.orphaned() || (fit_since_ && !heartbeat.leader_is_fit()))) {
+    term_ = next_term();
+  }
 
   pb::HeartbeatResponse response;
   response.set_term(term_);
-  response.set_controller(options_.self.url());
+  response.set_leader(options_.self.url());
+  response.set_leader_is_fit(fit_since_.has_value());
   const ClusterView& view = controller_->view();
   // A node that has just come back would take a view without it as an order to drop its regions.
   if (view.term() == term_ && view.find(heartbeat.node().name()) != nullptr) {
@@ -45,40 +77,64 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
 
 void Candidate::tick() {
   const Instant now = scope_.now();
+  defend_term(now);
+  const std::string_view reason = controller_ ? "" : reason_to_take_over(now);
+  if (reason.empty()) wanted_since_ = now;
+  if (now - wanted_since_ > timers::kHeartbeatPeriod + timers::kHeartbeatRound * place_in_line(now)) {
+    spdlog::info("taking over as leader: {}", reason);
+    term_ = next_term();
+    controller_.emplace(options_, roster_, *views_.view(), now);
+  }
+  if (controller_) controller_->tick(term_, now);
+  leadership_.set(controller_ ? std::optional{Mandate{term_, controller_->drains()}} : std::nullopt);
+}
+
+void Candidate::defend_term(Instant now) {
   if (controller_ && allegiance_.term > term_ && !allegiance_.is_orphaned(now)) {
-    spdlog::info("giving way to the controller at {}", allegiance_.controller);
+    spdlog::info("giving way to the leader at {}", allegiance_.leader);
     controller_.reset();
   }
-  if (controller_ || !is_wanted()) wanted_since_ = now;
-  if (now - wanted_since_ > patience()) take_over();
-  if (controller_) controller_->tick(term_, now);
+  // If the leader of the stored term were there, this node would have heard from it by now.
+  if (!controller_ || stored_term_ <= term_) outranked_since_ = now;
+  if (now - outranked_since_ > timers::kLeaderSilent) term_ = next_term();
 }
 
-// A node that alone misses the controller is most likely cut off itself.
-bool Candidate::is_wanted() const {
-  const Instant now = scope_.now();
-  const auto agrees = [&](const auto& entry) {
-    const auto& [name, member] = entry;
-    return name != options_.self.name() && member.orphaned && now - member.heard < kTurn;
+std::string_view Candidate::reason_to_take_over(Instant now) const {
+  const bool is_orphaned = allegiance_.is_orphaned(now);
+  // A node that alone misses the leader is most likely cut off itself.
+  const auto agrees = [&](const auto& entry) { return entry.second.orphaned && is_present(entry.second, now); };
+  if (is_orphaned && (ingest_nodes_ == 1 || std::ranges::any_of(roster_.members(), agrees))) return "none answers";
+  if (!fit_since_) return {};
+  if (!is_orphaned && now - std::max(*fit_since_, allegiance_.fit_at) > timers::kLeaderSilent) {
+    return "the last one cannot publish";
+  }
+  const Duration patience =
+      timers::leader_patience(options_.snapshot_period) * std::min(leaders_tried_ + 1, kMostBackOff);
+  return now - std::max(*fit_since_, progressed_) > patience ? "the last one commits no snapshots" : "";
+}
+
+// The line goes by URL, whatever order the nodes were listed in. It starts after the leader, so each node gets a try.
+int Candidate::place_in_line(Instant now) const {
+  const auto rank = [this](bool is_fit, std::string_view url) {
+    return std::tuple{!is_fit, url <= allegiance_.leader, url};
   };
-  return allegiance_.is_orphaned(now) &&
-         (options_.ingest_urls.size() == 1 || std::ranges::any_of(roster_.members(), agrees));
+  return static_cast<int>(std::ranges::count_if(roster_.members(), [&](const auto& entry) {
+    const Member& member = entry.second;
+    return member.node.role() == pb::INGEST && is_present(member, now) &&
+           rank(member.fit, member.node.url()) < rank(fit_since_.has_value(), options_.self.url());
+  }));
 }
 
-Duration Candidate::patience() const { return kHeartbeatPeriod + kTurn * static_cast<int64_t>(rank_); }
-
-void Candidate::take_over() {
-  spdlog::info("taking over as controller");
-  const ViewPtr last = views_.view();
-  const auto& drained = last->layout().drained();
-  term_ = next_term();
-  controller_.emplace(options_, roster_, *last, std::set<std::string>{drained.begin(), drained.end()}, scope_.now());
+// Whether it is another node, and has just been heard from.
+bool Candidate::is_present(const Member& member, Instant now) const {
+  return now - member.heard < timers::kHeartbeatRound && member.node.name() != options_.self.name();
 }
 
-// No two nodes pick the same term. The calendar only helps terms to go on rising when every node has restarted.
+// The calendar lets terms go on rising after every node has restarted, before a majority can say what is stored.
 uint64_t Candidate::next_term() const {
-  const uint64_t last = std::max({term_, highest_term_, allegiance_.term}) >> kRankBits;
-  return std::max<uint64_t>(last + 1, std::max<int64_t>(0, scope_.loop().unix_ms()) / 1000) << kRankBits | rank_;
+  const uint64_t last = std::max({term_, highest_term_, stored_term_, allegiance_.term}) >> kLeaderBits;
+  const uint64_t count = std::max<uint64_t>(last + 1, std::max<int64_t>(0, scope_.loop().unix_ms()) / 1000);
+  return count << kLeaderBits | hash64(options_.self.url()) % (1U << kLeaderBits);
 }
 
 }  // namespace kestrel::cluster

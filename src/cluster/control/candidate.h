@@ -7,47 +7,69 @@
 
 namespace kestrel::cluster {
 
-// When a node last heard from a controller, and which that was.
+// The leader that a node follows, and when it last heard from it.
 struct Allegiance {
-  static constexpr Duration kOrphanedAfter = 1s;
-
-  bool is_orphaned(Instant now) const { return term == 0 || now - heard > kOrphanedAfter; }
+  bool is_orphaned(Instant now) const { return term == 0 || now - heard > timers::kLeaderSilent; }
 
   uint64_t term = 0;
-  std::string controller;
+  std::string leader;
   Instant heard;
+  // What the leader last said of itself.
+  bool is_fit = false;
+  // When it was last fit, or else first heard from.
+  Instant fit_at;
 };
 
-// An ingest node's standing for controller. When the controller falls silent, the ingest nodes take over in turn.
-// Two controllers at once do no harm, and the
-// one with the lower term gives way when it hears of the other.
+// An ingest node's standing for leader, which is the cluster's only election. A node is fit if it could publish: it has
+// no problem, is not stopping, and hears most ingest nodes. The others take over in turn, the fit ones first:
+//  - from a leader that is silent, if one more node of any role misses it. So placement needs no majority;
+//  - if they are fit, from a leader that is not, or that commits nothing.
+//
+// Two leaders at once do no harm. Views are only advice, the store refuses the manifests of the lower term, and that
+// leader gives way when it hears from the other.
 class Candidate {
  public:
   // Borrows all that it is given.
-  Candidate(net::Loop& loop, const DirectoryOptions& options, const Allegiance& allegiance, const ViewSource& views);
+  Candidate(net::Loop& loop, const DirectoryOptions& options, const Allegiance& allegiance, const ViewSource& views,
+            Leadership& leadership);
 
-  // Null unless this node is the controller.
+  // Null unless this node is the leader.
   Controller* controller() { return controller_ ? &*controller_ : nullptr; }
 
-  // Notes any node's heartbeat. The controller also has an answer to it.
+  // Takes this node's own report, and returns whether the node is fit.
+  bool examine_self(const pb::Report& report, size_t ingest_nodes);
+  // Notes any node's heartbeat. The leader also has an answer to it.
   std::optional<Result<pb::HeartbeatResponse>> hear(const pb::HeartbeatRequest& heartbeat);
 
  private:
   void tick();
-  bool is_wanted() const;
-  Duration patience() const;
-  void take_over();
+  void defend_term(Instant now);
+  // Empty if the leader is to stay.
+  std::string_view reason_to_take_over(Instant now) const;
+  int place_in_line(Instant now) const;
+  bool is_present(const Member& member, Instant now) const;
   uint64_t next_term() const;
 
   const DirectoryOptions& options_;
   const Allegiance& allegiance_;
   const ViewSource& views_;
-  size_t rank_;
+  Leadership& leadership_;
   KnownNodes roster_;
   std::optional<Controller> controller_;
   uint64_t term_ = 0;
   uint64_t highest_term_ = 0;
   Instant wanted_since_;
+
+  size_t ingest_nodes_;
+  std::optional<Instant> fit_since_;
+  // The highest term in the store, and since when that has been above this node's own.
+  uint64_t stored_term_ = 0;
+  Instant outranked_since_;
+  // The newest snapshot, when it came or the leader last changed, and how often that has changed since it came.
+  SnapshotId snapshot_ = 0;
+  uint64_t followed_term_ = 0;
+  Instant progressed_;
+  int leaders_tried_ = 0;
 
   net::Scope scope_;
 };

@@ -10,8 +10,6 @@
 namespace kestrel::cluster {
 namespace {
 
-// Time enough for every live node's heartbeat to arrive.
-constexpr Duration kSettle = 3 * kHeartbeatPeriod;
 constexpr Duration kLongestGathering = 5s;
 // Each new layout goes to every node, so a large cluster gets them less often.
 constexpr Duration kPlanPeriod = 100ms;
@@ -19,15 +17,13 @@ constexpr Duration kPlanPeriodForEachNode = 1ms;
 
 }  // namespace
 
-Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last,
-                       std::set<std::string> drained, Instant now)
+Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last, Instant now)
     : options_(options),
       roster_(roster),
-      drained_(std::move(drained)),
       maps_(roster, last.layout().map()),
       rollout_(last.servable_snapshot()),
       last_tick_(now),
-      next_plan_(now + kSettle),
+      next_plan_(now + timers::kHeartbeatRound),
       gather_until_(last.servable_snapshot() == 0 ? now + kLongestGathering : now) {
   roster_.forget_roll_calls();
 }
@@ -43,22 +39,24 @@ void Controller::tick(uint64_t term, Instant now) {
 
 bool Controller::is_ready_to_plan(Instant now) {
   // When this node has been paused, or hears nobody, it is more likely at fault than all the others at once.
-  const bool was_paused = now - std::exchange(last_tick_, now) > kSettle;
-  const bool is_cut_off = living_.size() > 2 && std::ranges::none_of(roster_.members(), [&](const auto& entry) {
-                            return entry.first != options_.self.name() && now - entry.second.heard < kSettle;
-                          });
-  if (was_paused || is_cut_off) next_plan_ = now + kSettle;
+  const bool was_paused = now - std::exchange(last_tick_, now) > timers::kHeartbeatRound;
+  const bool is_cut_off =
+      living_.size() > 2 && std::ranges::none_of(roster_.members(), [&](const auto& entry) {
+        return entry.first != options_.self.name() && now - entry.second.heard < timers::kHeartbeatRound;
+      });
+  if (was_paused || is_cut_off) wait_for_reports(now);
 
   // The first nodes of a new cluster would otherwise be given every region, only to hand most of them over.
   if (view_.empty() && now < gather_until_ &&
       std::exchange(gathered_, roster_.members().size()) != roster_.members().size()) {
-    next_plan_ = now + kSettle;
+    wait_for_reports(now);
   }
   return now >= next_plan_;
 }
 
 void Controller::plan(Instant now) {
-  const std::vector<const Member*> before = std::exchange(living_, roster_.call_roll(now, drained_));
+  const std::vector<const Member*> before = std::exchange(living_, roster_.call_roll(now, drained()));
+  roster_.take_verdicts_of(options_.self.name());
   for (const Member* member : before) {
     if (!member->alive) spdlog::warn("{} has gone silent", member->node.name());
   }
@@ -69,10 +67,20 @@ void Controller::plan(Instant now) {
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }
 
+std::set<std::string> Controller::drained() const {
+  if (roster_.saved_drained()) return with_drains(*roster_.saved_drained(), drains_);
+  // Every ingest node has restarted, and no majority has said yet what is stored.
+  std::set<std::string> names;
+  for (const auto& [name, member] : roster_.members()) {
+    if (member.says_drained) names.insert(name);
+  }
+  return with_drains(std::move(names), drains_);
+}
+
 pb::Layout Controller::layout() const {
   pb::Layout layout;
   for (const Member* member : living_) *layout.add_nodes() = member->node;
-  for (const std::string& name : drained_) layout.add_drained(name);
+  for (const std::string& name : drained()) layout.add_drained(name);
   maps_.write(layout);
   return layout;
 }
@@ -93,26 +101,33 @@ void Controller::update_view(uint64_t term, bool planned) {
 
 Result<pb::DrainResponse> Controller::drain(const pb::DrainRequest& request) {
   const std::string& name = request.node();
-  if (view_.empty()) return error(Code::kUnavailable, "the controller has only just taken over");
+  if (view_.empty()) return error(Code::kUnavailable, "the leader has only just taken over");
+  if (const Result<> sound = check_drain(name, request.undo()); !sound) return error_of(sound);
+  drains_[name] = !request.undo();
   pb::DrainResponse response;
   response.set_regions_left(view_.regions_of(name).size());
-  if (request.undo() && drained_.erase(name) > 0) return response;
+  response.set_saved(roster_.saved_drained() && roster_.saved_drained()->contains(name) != request.undo());
+  return response;
+}
 
-  const pb::Node* node = view_.find(name);
-  if (node == nullptr) return error(Code::kNotFound, "no live node is named '{}'; `kestrel status` lists them", name);
-  if (request.undo()) return response;
-  if (node->role() == pb::INGEST) {
+Result<> Controller::check_drain(const std::string& name, bool undo) const {
+  const std::set<std::string> already = drained();
+  if (already.contains(name) || (undo && drains_.contains(name))) return {};
+  const auto known = roster_.members().find(name);
+  if (known == roster_.members().end()) {
+    return error(Code::kNotFound, "no node is named '{}'; `kestrel status` lists them", name);
+  }
+  const pb::Role role = known->second.node.role();
+  if (role == pb::INGEST) {
     return error(Code::kInvalidArgument,
                  "{} is an ingest node, which holds no regions; change the store's members instead", name);
   }
-  const std::vector<const Member*> workers = workers_among(living_, node->role(), key_of_map(maps_.served()));
-  const bool has_successor = std::ranges::any_of(workers, [&](const Member* member) {
-    return member->node.name() != name && !drained_.contains(member->node.name());
-  });
-  if (!has_successor)
-    return error(Code::kFailedPrecondition, "no other node can take {}'s regions; start one first", name);
-  drained_.insert(name);
-  return response;
+  if (undo || !known->second.alive) return {};
+  const bool has_successor = std::ranges::any_of(
+      workers_among(living_, role, key_of_map(maps_.served())),
+      [&](const Member* member) { return member->node.name() != name && !already.contains(member->node.name()); });
+  if (has_successor) return {};
+  return error(Code::kFailedPrecondition, "no other node can take {}'s regions; start one first", name);
 }
 
 pb::Status Controller::status(Instant now) const {

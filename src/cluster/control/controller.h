@@ -7,33 +7,34 @@
 
 namespace kestrel::cluster {
 
-// One ingest node's term as controller: it turns the roster into views. It does no I/O.
+// The part of the leader that places regions: it turns the roster into views. It does no I/O.
 class Controller {
  public:
-  static constexpr Duration kTick = 50ms;
+  // Borrows the options and the roster. From `last` it needs only the snapshot and the map being served.
+  Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last, Instant now);
 
-  // Borrows the options and the roster. Of the last controller's work it needs only `drained`, and from
-  // `last` the snapshot and the map being served.
-  Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last,
-             std::set<std::string> drained, Instant now);
-
-  // Call it every kTick.
+  // Call it every timers::kLeaderTick.
   void tick(uint64_t term, Instant now);
+  // Plans nothing until every live node has had time to report.
+  void wait_for_reports(Instant now) { next_plan_ = now + timers::kHeartbeatRound; }
   // Empty until the controller has heard who holds what.
   const ClusterView& view() const { return view_; }
 
   Result<pb::DrainResponse> drain(const pb::DrainRequest& request);
+  const Drains& drains() const { return drains_; }
   pb::Status status(Instant now) const;
 
  private:
   bool is_ready_to_plan(Instant now);
   void plan(Instant now);
+  std::set<std::string> drained() const;
+  Result<> check_drain(const std::string& name, bool undo) const;
   pb::Layout layout() const;
   void update_view(uint64_t term, bool planned);
 
   const DirectoryOptions& options_;
   KnownNodes& roster_;
-  std::set<std::string> drained_;
+  Drains drains_;
   MapPlanner maps_;
   Rollout rollout_;
 

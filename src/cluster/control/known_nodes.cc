@@ -52,7 +52,7 @@ KnownNodes::KnownNodes(const std::string& map_id, std::span<const uint32_t> regi
 Result<> KnownNodes::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
   const auto [place, is_new] = members_.try_emplace(heartbeat.node().name());
   Member& member = place->second;
-  if (!is_new && member.node.url() != heartbeat.node().url() && now - member.heard < kDeadAfter) {
+  if (!is_new && member.node.url() != heartbeat.node().url() && now - member.heard < timers::kDeadAfter) {
     return error(Code::kAlreadyExists, "the node at {} is also named {}; give each its own --name", member.node.url(),
                  place->first);
   }
@@ -71,7 +71,18 @@ Result<> KnownNodes::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
   member.sequence = heartbeat.sequence();
   member.heard = now;
   member.orphaned = heartbeat.orphaned();
+  member.fit = heartbeat.fit();
+  member.says_drained = heartbeat.drained();
+  if (member.node.role() == pb::INGEST && member.report.snapshot() > drained_as_of_) {
+    drained_as_of_ = member.report.snapshot();
+    saved_drained_.emplace(member.report.drained().begin(), member.report.drained().end());
+  }
   return {};
+}
+
+bool KnownNodes::has_heard_lately(const std::string& name, Instant now) const {
+  const auto found = members_.find(name);
+  return found != members_.end() && now - found->second.heard < timers::kDeadAfter;
 }
 
 void KnownNodes::note_maps(pb::Report& report) {
@@ -95,13 +106,25 @@ std::vector<const Member*> KnownNodes::call_roll(Instant now, const std::set<std
                 [&](const auto& entry) { return !entry.second.alive && now - entry.second.heard > kRemembered; });
   std::vector<const Member*> living;
   for (auto& [name, member] : members_) {
-    const bool was_alive = std::exchange(member.alive, now - member.heard < kDeadAfter);
+    const bool was_alive = std::exchange(member.alive, now - member.heard < timers::kDeadAfter);
     member.newcomer = member.alive && !was_alive;
     member.index = living.size();
     member.node.set_draining(drained.contains(name) || (member.alive && member.report.stopping()));
     if (member.alive) living.push_back(&member);
   }
   return living;
+}
+
+void KnownNodes::take_verdicts_of(const std::string& leader) {
+  const auto judge = members_.find(leader);
+  for (auto& [name, member] : members_) {
+    member.slow_on.clear();
+    if (judge == members_.end() || member.node.role() != pb::TRAFFIC) continue;
+    for (const pb::SlowOwner& verdict : judge->second.report.slow_owners()) {
+      if (verdict.url() != member.node.url()) continue;
+      member.slow_on[{MapKey{verdict.map()}, RegionId{verdict.region()}}] = verdict.stalled();
+    }
+  }
 }
 
 void KnownNodes::forget_roll_calls() {

@@ -2,18 +2,16 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "base/clock.h"
+#include "base/timers.h"
 #include "cluster/view.h"
 
 namespace kestrel::cluster {
-
-constexpr Duration kHeartbeatPeriod = 200ms;
-constexpr Duration kDeadAfter = 1500ms;
 
 // A node, as its last heartbeat showed it.
 struct Member {
@@ -31,11 +29,15 @@ struct Member {
   uint64_t sequence = 0;
   Instant heard;
   bool orphaned = false;
+  bool fit = false;
+  bool says_drained = false;
 
   // As of the last roll call.
   bool alive = false;
   bool newcomer = false;  // It was not alive at the one before.
   NodeIndex index = 0;    // Among the living.
+  // The regions whose seals it is slow with, by the leader's verdict, and whether it has stalled on each.
+  std::map<std::pair<MapKey, RegionId>, bool> slow_on;
 };
 
 using Members = std::span<const Member* const>;
@@ -51,10 +53,15 @@ class KnownNodes {
   Result<> hear(const pb::HeartbeatRequest& heartbeat, Instant now);
   // Decides who is alive, and returns them by name.
   std::vector<const Member*> call_roll(Instant now, const std::set<std::string>& drained);
+  // Takes the verdicts on owners from the report of the node with that name.
+  void take_verdicts_of(const std::string& leader);
   // Makes every member a newcomer at the next roll call.
   void forget_roll_calls();
 
   const std::map<std::string, Member>& members() const { return members_; }
+  bool has_heard_lately(const std::string& name, Instant now) const;
+  // As the newest snapshot that an ingest node has reported names them. Empty if none has reported one.
+  const std::optional<std::set<std::string>>& saved_drained() const { return saved_drained_; }
   // As the newest snapshot that any node has heard of gives them.
   const pb::Maps& maps() const { return maps_; }
   // Null if no node has described that map.
@@ -64,6 +71,8 @@ class KnownNodes {
   void note_maps(pb::Report& report);
 
   pb::Maps maps_;
+  SnapshotId drained_as_of_ = 0;
+  std::optional<std::set<std::string>> saved_drained_;
   std::map<std::string, pb::MapShape> shapes_;
   std::map<std::string, Member> members_;
 };

@@ -10,8 +10,8 @@ namespace {
 using Ownership = OwnerPlanner::Ownership;
 
 constexpr Duration kLoadSmoothing = 30s;
-// Three snapshots' time, and well within the two minutes that a probe may take to reach one.
-constexpr Duration kStalledAfter = 15s;
+// After all owners have been slow at once, how long it is before any of them loses a region.
+constexpr Duration kRecoveryTime = 15s;
 // A new owner replays half a minute of probes, so moves for the sake of balance are few and far apart.
 constexpr Duration kMovePeriod = 2s;
 constexpr Duration kLeastTenure = 20s;
@@ -23,19 +23,9 @@ constexpr double kLoadOfSize = 0.5;
 
 double weight(const Ownership& one) { return one.load + kLoadOfSize * one.size; }
 
-void observe(Ownership& one, double blend, Instant now) {
-  const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
-  if (report == nullptr) return;
-  one.load += blend * (report->load() - one.load);
-  const Instant complete_as_of =
-      report->has_age_ms() ? one.owner->heard - std::chrono::milliseconds{report->age_ms()} : Instant{};
-  // The slack of a second is for the heartbeat's time on the way.
-  const bool more_complete = complete_as_of > one.complete_as_of + 1s;
-  if (more_complete) one.complete_as_of = complete_as_of;
-  // An owner that works through a burst may not be complete for long, but its backlog shrinks.
-  if (more_complete || report->backlog() < one.backlog) one.advanced = now;
-  one.backlog = report->backlog();
-}
+bool is_slow(const Ownership& one) { return one.owner->slow_on.contains({one.map, one.region}); }
+
+bool is_stalled(const Ownership& one) { return is_slow(one) && one.owner->slow_on.at({one.map, one.region}); }
 
 // The decisions of one step.
 class Round {
@@ -50,7 +40,7 @@ class Round {
     for (const Ownership& one : regions_) {
       if (Taker* taker = taker_of(one)) {
         taker->weight += weight(one);
-        taker->stalling |= now_ - one.advanced > kStalledAfter / 2;
+        taker->stalling |= is_slow(one);
       }
     }
   }
@@ -103,8 +93,6 @@ class Round {
     bool benched = false;
   };
 
-  bool is_stalled(const Ownership& one) const { return now_ - one.advanced > kStalledAfter; }
-
   // Null if the region has no owner, or one that is draining.
   Taker* taker_of(const Ownership& one) {
     const auto found = one.owner != nullptr ? takers_.find(one.owner->index) : takers_.end();
@@ -122,7 +110,7 @@ class Round {
     if (Taker* former = taker_of(one)) former->weight -= weight(one);
     taker.weight += weight(one);
     one.owner = taker.member;
-    one.since = one.advanced = now_;
+    one.since = now_;
   }
 
   IdVector<RegionId, Ownership>& regions_;
@@ -150,14 +138,16 @@ void OwnerPlanner::plan(Members nodes, Instant now) {
           nodes, [&](const Member* member) { return member->report_on(one.map, one.region) != nullptr; });
       if (worker == nodes.end()) continue;
       one.owner = *worker;
-      one.since = one.advanced = now;
+      one.since = now;
     }
-    observe(one, blend, now);
+    if (const pb::RegionReport* report = one.owner->report_on(one.map, one.region)) {
+      one.load += blend * (report->load() - one.load);
+    }
   }
 
   Round round{regions_, bench_, nodes, now};
   // Owners get going again one after another, and the first must not be given the regions of the rest.
-  if (round.is_outage()) recovered_at_ = now + kStalledAfter;
+  if (round.is_outage()) recovered_at_ = now + kRecoveryTime;
   round.place_the_needy(now >= recovered_at_);
   if (now >= std::max(next_move_, recovered_at_)) {
     round.rebalance();

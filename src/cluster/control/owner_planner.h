@@ -7,7 +7,8 @@
 
 namespace kestrel::cluster {
 
-// Decides which traffic node owns each region. It does no I/O.
+// Decides which traffic node owns each region. It takes the verdicts on stalled owners from snapshot::Crews, and
+// does no I/O.
 class OwnerPlanner {
  public:
   struct Ownership {
@@ -19,10 +20,6 @@ class OwnerPlanner {
     double load = 0;
     const Member* owner = nullptr;
     Instant since;
-    // The last sign that the owner is getting on, and the state that it then reached.
-    Instant advanced;
-    Instant complete_as_of;
-    uint64_t backlog = 0;
   };
 
   // Until when each start of a node is given no regions that others can keep.

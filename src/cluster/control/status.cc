@@ -10,7 +10,7 @@ using NodesByName = std::map<std::string, pb::NodeStatus*>;
 pb::NodeStatus describe_node(const Member& member, Instant now) {
   pb::NodeStatus status;
   *status.mutable_node() = member.node;
-  status.set_alive(now - member.heard < kDeadAfter);
+  status.set_alive(now - member.heard < timers::kDeadAfter);
   status.set_silent_ms(to_ms(now - member.heard));
   status.set_load(status.alive() ? static_cast<float>(member.load()) : 0);
   *status.mutable_report() = member.report;

@@ -115,7 +115,7 @@ class Start {
 
   bool wait_for_service() {
     return wait_until([&] { return check_placement().and_then([&] { return check_nodes_ready(); }); }) &&
-           !signals_.wait(2 * kHeartbeatPeriod);  // For every node to hear of the placement.
+           !signals_.wait(2 * timers::kHeartbeatPeriod);  // For every node to hear of the placement.
   }
 
  private:

@@ -15,7 +15,6 @@ Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, s
                Workers& workers, std::string_view self_url)
     : shop_{maps, loop, store, workers, snapshot::owner_at(self_url)}, scope_(loop) {
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
-  scope_.serve(router, snapshot::kPingOwner, [](const auto& call) { call.reply(call.request()); });
   scope_.every(kTidyEvery, [this] { tidy_and_report(); });
 }
 

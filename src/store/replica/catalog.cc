@@ -28,7 +28,7 @@ Result<> Catalog::may_accept(const Manifest& manifest) const {
   for (const ManifestPtr& earlier : furthest()) {
     if (manifest.follows(*earlier) || manifest == *earlier) continue;
     return error(Code::kAborted, "manifest {} does not follow {}: its {} is not higher; build on what was accepted",
-                 manifest.id, earlier->id, manifest.id <= earlier->id ? "id" : "coverage");
+                 manifest.id, earlier->id, manifest.id <= earlier->id ? "id" : "term or coverage");
   }
   return {};
 }

@@ -12,6 +12,7 @@ void Network::call(Machine& from, std::string_view url, net::Request request,
       done(error(Code::kUnavailable, "there is no {}", name));
     });
   }
+  if (!blocked_.empty() && blocked_.contains({from.url(), to->url()})) return;
   const size_t bytes = request.body.size();
   carry(from, *to, bytes, [this, &from, to, request = std::move(request), done = std::move(done)]() mutable {
     serve(from, *to, std::move(request), std::move(done));

@@ -26,7 +26,12 @@ class Network {
   // In one direction. Of the messages sent meanwhile, half are lost and half arrive once the link is back.
   void cut(const Machine& from, const Machine& to) { cut_.emplace(from.url(), to.url()); }
   void mend(const Machine& from, const Machine& to) { cut_.erase({from.url(), to.url()}); }
-  void mend_all() { cut_.clear(); }
+  // As a firewall would: calls from one to the other are lost, while those the other way round are answered.
+  void block_calls(const Machine& from, const Machine& to) { blocked_.emplace(from.url(), to.url()); }
+  void mend_all() {
+    cut_.clear();
+    blocked_.clear();
+  }
 
   uint64_t messages() const { return messages_; }
   uint64_t bytes() const { return bytes_; }
@@ -45,6 +50,7 @@ class Network {
   World& world_;
   Weather weather_;
   std::set<std::pair<std::string, std::string>> cut_;
+  std::set<std::pair<std::string, std::string>> blocked_;
   uint64_t messages_ = 0;
   uint64_t bytes_ = 0;
 };

@@ -1,0 +1,73 @@
+// The timers that a promise rests on, and the sums that tie them to it. docs/promises.md states the promises.
+#pragma once
+
+#include "base/clock.h"
+
+namespace kestrel::timers {
+
+// The promises. The first three are for the default snapshot period.
+constexpr Duration kStuckLeaderReplacedWithin = 15s;
+constexpr Duration kLostOwnersProbesInSnapshotWithin = 10s;
+constexpr Duration kRecoveredWithin = 20s;
+constexpr Duration kLeaderReplacedWithin = 3s;
+constexpr Duration kProbeInSnapshotWithin = 120s;
+
+// How often the leader looks at what has changed.
+constexpr Duration kLeaderTick = 50ms;
+constexpr Duration kHeartbeatPeriod = 200ms;
+// Time enough for every live node's heartbeat to arrive.
+constexpr Duration kHeartbeatRound = 3 * kHeartbeatPeriod;
+// A node that is silent for this long loses its regions.
+constexpr Duration kDeadAfter = 1500ms;
+// A leader that is silent for this long, or says that it cannot publish, is replaced.
+constexpr Duration kLeaderSilent = 1s;
+
+constexpr Duration kSnapshotPeriod = 5s;
+constexpr Duration kMaxSnapshotPeriod = 15s;
+// How long a round waits for a late seal.
+constexpr Duration seal_patience(Duration period) { return period * 3 / 5; }
+// A leader that commits nothing for this long is replaced.
+constexpr Duration leader_patience(Duration period) { return period + seal_patience(period) + 1500ms; }
+
+// How long, beyond one period, a region's seals may stand still before it gets help: under one owner, and however often
+// the owner changes.
+constexpr Duration kOwnerPatience = 7s;
+constexpr Duration kRegionPatience = 15s;
+// How long, beyond one period, an owner goes on working unasked.
+constexpr Duration kOwnersHold = 20s;
+// Senders must wait once a region's backlog would take this long to match.
+constexpr Duration kMaxTimeToClear = 30s;
+
+// Not timers, but what the sums leave for work: for a new owner to restore, replay and seal its region, and for a
+// committed snapshot to come into service.
+constexpr Duration kOwnerStartAllowance = 3s;
+constexpr Duration kSpreadAllowance = 5s;
+
+// The others notice and agree, the first in line lets its turn pass, and the second takes over.
+constexpr Duration kElection = 2 * kHeartbeatPeriod + kHeartbeatRound + kLeaderTick;
+// The new leader hears who holds what, and every node gets its view.
+constexpr Duration kFirstView = kHeartbeatRound + kHeartbeatPeriod;
+static_assert(kLeaderSilent + kElection + kFirstView <= kLeaderReplacedWithin);
+
+static_assert(leader_patience(kSnapshotPeriod) + kElection + seal_patience(kSnapshotPeriod) <=
+              kStuckLeaderReplacedWithin);
+
+// The owner is lost just before it would have sealed. Its successor's first seal is committed as soon as it comes.
+static_assert(kSnapshotPeriod + kDeadAfter + kHeartbeatPeriod + 4 * kLeaderTick + kOwnerStartAllowance <=
+              kLostOwnersProbesInSnapshotWithin);
+
+// After a power cut, the owners just miss one round.
+static_assert(kLeaderReplacedWithin + kOwnerStartAllowance + kSnapshotPeriod + seal_patience(kSnapshotPeriod) +
+                  kSpreadAllowance <=
+              kRecoveredWithin);
+
+// At the longest period, in turn: the leader is stuck, the region's owners are stuck until the round after their time
+// is up, the adopter clears a full backlog, and it just misses a round.
+static_assert(leader_patience(kMaxSnapshotPeriod) + kElection + (2 * kMaxSnapshotPeriod + kRegionPatience) +
+                  kMaxTimeToClear + kMaxSnapshotPeriod <=
+              kProbeInSnapshotWithin);
+
+// Owners outlast a stuck leader, so that its successor has nothing to replay.
+static_assert(leader_patience(kMaxSnapshotPeriod) + kElection <= kMaxSnapshotPeriod + kOwnersHold);
+
+}  // namespace kestrel::timers

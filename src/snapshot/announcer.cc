@@ -1,0 +1,58 @@
+#include "snapshot/announcer.h"
+
+#include <algorithm>
+
+#include "snapshot/format.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+// Time for the leader's own announcement, which alone has the new ages.
+constexpr Duration kAnnounceWithin = 1s;
+// The ingest nodes' calendars differ by less, unless most of them have stepped.
+constexpr int64_t kCalendarSlackMs = 5'000;
+
+std::optional<Instant> instant_of(int64_t then_unix_ms, int64_t unix_ms, Instant now) {
+  if (then_unix_ms == 0 || then_unix_ms > unix_ms + kCalendarSlackMs) return std::nullopt;
+  return now - std::chrono::milliseconds{std::max<int64_t>(0, unix_ms - then_unix_ms)};
+}
+
+bool was_complete(const Freshness& freshness) { return freshness.complete_as_of.has_value(); }
+
+// Until a region has been complete once since every node restarted, its fixes may be from before, and the calendar
+// cannot date them: nothing shows how far it was set back meanwhile.
+bool can_date_fixes(const Snapshot& earlier, const Snapshot& later, RegionId region) {
+  return earlier.manifest.map() == later.manifest.map() ? was_complete(earlier.freshness[region])
+                                                        : std::ranges::all_of(earlier.freshness, was_complete);
+}
+
+}  // namespace
+
+bool Announcer::announce(Snapshot snapshot) {
+  snapshot.freshness.resize(snapshot.manifest.seals_size());
+  const SnapshotPtr earlier = bulletin_.newest();
+  bool awaits_dating = false;
+  for (const RegionId region : snapshot.freshness.ids()) {
+    Freshness& freshness = snapshot.freshness[region];
+    const int64_t fixes_unix_ms = snapshot.seal(region).fixes_unix_ms();
+    if (freshness.fixes_as_of) continue;  // Its owner has dated them.
+    if (earlier && can_date_fixes(*earlier, snapshot, region)) {
+      freshness.fixes_as_of = instant_of(fixes_unix_ms, peers_.unix_ms(), scope_.now());
+    } else {
+      awaits_dating |= fixes_unix_ms != 0;
+    }
+  }
+  // Only once all regions are complete: query nodes cannot keep in step through a quick succession of snapshots.
+  awaits_dating &= std::ranges::all_of(snapshot.freshness, was_complete);
+  bulletin_.post(std::move(snapshot));
+  return awaits_dating;
+}
+
+void Announcer::note_committed(const store::ManifestPtr& stored) {
+  scope_.after(kAnnounceWithin, [this, stored] {
+    if (const SnapshotPtr newest = bulletin_.newest(); newest && newest->id() >= stored->id) return;
+    if (Result<pb::Manifest> manifest = from_stored(*stored)) announce({.manifest = std::move(*manifest)});
+  });
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "cluster/view.h"
+
+namespace kestrel::snapshot {
+
+// Seals of a map that is not served yet are under no promise, so a slow owner is simply waited for.
+enum class Haste { kPromised, kCanWait };
+
+// One node's work on one region.
+struct Worker {
+  // Empty if nobody has this place in the crew.
+  std::string url;
+  // Tells its replies from those of an earlier worker.
+  uint64_t number = 0;
+  bool asking = false;
+  bool has_been_asked = false;
+  // Of the last request.
+  std::optional<Code> failure;
+  bool has_advanced = false;
+  // It has once sealed all that there was.
+  bool has_been_current = false;
+  // Both start at its hiring.
+  Instant advanced;
+  Instant caught_up;
+};
+
+// Those who are asked for one region's seals.
+struct Crew {
+  std::array<Worker*, 3> workers() { return {&owner, &adopter, &former}; }
+
+  // The traffic node that the view names.
+  Worker owner;
+  // An ingest node, for as long as the owner is missing, stuck or far behind.
+  Worker adopter;
+  // The owner before, until this one has caught up.
+  Worker former;
+  size_t adoptions = 0;
+  // Adopters in a row that were given up on.
+  int failed_adoptions = 0;
+  Instant advanced;
+};
+
+// The crews of one map's regions. This is the only judge of owners, and it goes by their seals. It has a region adopted
+// itself, and its verdicts tell the controller when to give one to another traffic node. It does no I/O.
+//
+// An adopter replays the logs, which loads the store. If that is why the owner is slow, adopting makes more owners
+// slow. So regions are taken from live owners only a few at a time, and faster as that is seen to help.
+class Crews {
+ public:
+  Crews(std::string self_url, Duration period) : self_url_(std::move(self_url)), period_(period) {}
+
+  void begin_round(MapKey map, size_t regions, Haste haste, Instant now);
+  // Hires and dismisses a region's workers, as the view and their progress call for.
+  void review(RegionId region, const cluster::ClusterView& view, Instant now);
+  void reset() { crews_.clear(); }
+
+  Crew& operator[](RegionId region) { return crews_[region]; }
+  // Null if that worker has been dismissed.
+  Worker* find(RegionId region, uint64_t number);
+  // Returns whether the seal shows progress.
+  bool note_seal(RegionId region, Worker& worker, bool covers_more, std::optional<Instant> complete_as_of,
+                 Instant ordered, Instant now);
+
+  // The owners that were not getting on when the round began.
+  std::vector<cluster::pb::SlowOwner> verdicts() const;
+
+ private:
+  void forgive(Duration time);
+  Worker hire(std::string url, Instant now);
+  void review_adopter(RegionId region, const cluster::ClusterView& view, Instant now);
+  bool is_owner_slow(const Crew& crew) const;
+  bool can_start_adopter() const;
+  bool has_adopter_failed(const Crew& crew) const;
+  Duration idle_for(const Worker& worker) const { return round_began_ - worker.advanced - period_; }
+
+  const std::string self_url_;
+  const Duration period_;
+  MapKey map_;
+  Haste haste_ = Haste::kPromised;
+  Instant round_began_;
+  IdVector<RegionId, Crew> crews_;
+  uint64_t hired_ = 0;
+};
+
+}  // namespace kestrel::snapshot

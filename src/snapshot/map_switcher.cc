@@ -1,0 +1,58 @@
+#include "snapshot/map_switcher.h"
+
+#include "base/timers.h"
+#include "snapshot/map_history.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::snapshot {
+
+net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb::Manifest& served) {
+  const std::string next_id{next_map(served)};
+  const cluster::ViewPtr view = views_.view();
+  const bool is_accepted = round.basis.has_manifest_of(next_id);
+  if (next_id.empty() || !(is_accepted || view->places(key_of_map(next_id)))) {
+    orders_ = nullptr;
+    co_return error(Code::kUnavailable, "no next map is placed");
+  }
+  Result<pb::Manifest> next = co_await next_manifest(served, is_accepted);
+  if (!next) co_return error_of(next);
+  std::vector<pb::SealRequest> requests = round.seal_requests(*next, served.map(), bridge_, peers_.unix_ms());
+  for (pb::SealRequest& request : requests) {
+    if (const Result<> inherited = bridge_.inherit(served, request); !inherited) co_return error_of(inherited);
+  }
+
+  if (!orders_) orders_ = std::make_unique<SealOrders>(loop_, views_, peers_, round.period);
+  // Until then, waiting for these seals would only delay the served map's.
+  const bool is_due = is_accepted || (view->is_ready_for(key_of_map(next_id)) && orders_->all_have_started());
+  const auto sealing = orders_->order(std::move(requests), timers::seal_patience(round.period) * 3 / 2,
+                                      is_accepted ? Haste::kPromised : Haste::kCanWait);
+  if (is_due) co_await sealing;
+  if (!is_accepted && !(is_due && orders_->all_are_met())) {
+    co_return error(Code::kUnavailable, "map {} is not ready", next_id);
+  }
+  co_return round.with_seals(std::move(*next), *orders_);
+}
+
+// With blank seals. Fitting all the overrides at once can take long, so it is done only if there is no way back.
+net::Task<Result<pb::Manifest>> MapSwitcher::next_manifest(const pb::Manifest& served, bool is_accepted) {
+  const Result<map::Map> map = maps_.find(next_map(served));
+  if (!map) co_return error_of(map);
+  if (!is_accepted && !are_all_fitted(served.overrides(), map->id())) {
+    co_return error(Code::kUnavailable, "the overrides are being fitted to map {}", map->id());
+  }
+  pb::Manifest next = switched_to(served, map->id(), map->regions().size());
+  const Result<> fitted = co_await fit_overrides_(next);
+  if (!fitted) co_return error_of(fitted);
+  co_return next;
+}
+
+bool MapSwitcher::may_put_off(const Basis& basis, const pb::Manifest& served) const {
+  const std::string_view next_id = next_map(served);
+  if (next_id.empty()) return true;
+  // An earlier leader may have committed it, and nodes that have heard so should not have to go back.
+  if (maps_.find(next_id) && maps_.find(served.map())) return !basis.has_manifest_of(next_id);
+  // This node cannot carry the traffic over. Most others can, and take over if it publishes nothing.
+  return !views_.view()->is_ready_for(key_of_map(next_id));
+}
+
+}  // namespace kestrel::snapshot

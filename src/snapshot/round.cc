@@ -1,0 +1,58 @@
+#include "snapshot/round.h"
+
+#include "base/timers.h"
+#include "snapshot/format.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+// Whether the region has not been complete since every node restarted.
+bool is_undated(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId region) {
+  return !heard || (heard->manifest.map() == manifest.map() && !heard->freshness[region].complete_as_of);
+}
+
+}  // namespace
+
+std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, std::string_view other_map,
+                                                  MapBridge& bridge, int64_t unix_ms) const {
+  std::vector<pb::SealRequest> requests;
+  for (const pb::Seal& previous : manifest.seals()) {
+    const RegionId region{requests.size()};
+    pb::SealRequest& request = requests.emplace_back();
+    request.set_map(manifest.map());
+    request.set_region(region.value);
+    *request.mutable_previous() = previous;
+    basis.at_least(manifest.map(), region).save(*request.mutable_at_least());
+    for (const uint64_t blob : overrides_for(manifest.overrides(), region)) request.add_overrides(blob);
+    request.set_unix_ms(unix_ms);
+    request.set_rewrite(blobs_lost.has_value());
+    request.set_hold_ms(to_ms(period + timers::kOwnersHold));
+    *request.mutable_selection() = bridge.selection(manifest, region);
+    request.set_other_map(std::string{other_map});
+    request.set_undated(!is_blank(previous) && is_undated(heard, manifest, region));
+  }
+  return requests;
+}
+
+Result<Snapshot> Round::with_seals(pb::Manifest manifest, const SealOrders& orders) const {
+  IdVector<RegionId, Freshness> freshness(manifest.seals_size());
+  for (const RegionId region : freshness.ids()) {
+    const int index = static_cast<int>(region.value);
+    const std::optional<Offer> offer = orders.best(region, basis.at_least(manifest.map(), region));
+    const pb::Manifest* kept = basis.far_enough(manifest.map(), region);
+    // Only the committed manifest's blobs are sure to be there.
+    const bool can_keep = kept != nullptr && (!blobs_lost || kept->id() == basis.committed().id());
+    if (offer && offer->ordered >= blobs_lost) {
+      *manifest.mutable_seals(index) = offer->seal;
+      freshness[region] = offer->freshness;
+    } else if (can_keep) {
+      *manifest.mutable_seals(index) = kept->seals(index);
+    } else {
+      return error(Code::kUnavailable, "waiting for the regions' seals");
+    }
+  }
+  return Snapshot{std::move(manifest), std::move(freshness)};
+}
+
+}  // namespace kestrel::snapshot
