@@ -1,9 +1,13 @@
 #include "traffic/carry_over.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <utility>
 
+#include "map/geometry.h"
 #include "map/same_road.h"
+#include "map/snap.h"
 
 namespace kestrel::traffic {
 
@@ -24,6 +28,7 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
     const map::Segment& segment = from_.segment(id);
     if (!segment.has(map::Segment::kCopy) && is_near(segment.road)) carry(segment, speed, evidence);
   }
+  for (const Spell& spell : estimate.spells) carry(spell, segments);
 }
 
 // Spares the search for most roads of a neighbouring region.
@@ -45,8 +50,45 @@ void CarryOver::carry(const map::Segment& segment, map::Speed speed, uint8_t evi
   }
 }
 
+// The nearest place on any of some segments of the new map.
+std::optional<map::Position> CarryOver::carry(map::Position position, std::span<const SegmentId> onto) const {
+  constexpr float kMovedM = 50;
+  std::array<map::NearRoad, 16> nearest;
+  for (const map::NearRoad& road : map::roads_near(to_, map::pose_at(from_, position).place, kMovedM, nearest)) {
+    for (const map::Position found : {road.forward_position(), road.backward_position()}) {
+      if (std::ranges::count(onto, found.segment) != 0) return found;
+    }
+  }
+  return std::nullopt;
+}
+
+// Where a mark's segment was cut, it keeps its two ends: a queue covers what lies between its marks.
+void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
+  for (const Spell::Mark& mark : std::exchange(spell.marks, {})) {
+    const SegmentId id = source[mark.index];
+    const map::Segment& segment = from_.segment(id);
+    if (!is_near(segment.road)) continue;
+    std::vector<SegmentId> onto;
+    for (const map::Overlap& overlap : map::find_road(to_, map::OsmRoad::of(from_, segment.road))) {
+      const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
+      if (segments_.contains(found)) onto.push_back(found);
+    }
+    for (const uint16_t offset : {mark.from, mark.to}) {
+      const std::optional<map::Position> found = carry({id, offset}, onto);
+      if (!found) continue;
+      const uint32_t index = segments_.index_of(found->segment);
+      if (spell.marks.empty() || spell.marks.back().index != index)
+        spell.marks.push_back({index, found->offset, found->offset, mark.since, mark.until});
+      Spell::Mark& last = spell.marks.back();
+      last.to = std::max(last.to, found->offset);
+      last.until = mark.until;
+    }
+  }
+  if (!spell.marks.empty()) spells_.push_back(std::move(spell));
+}
+
 Estimate CarryOver::estimate() const {
-  Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size())};
+  Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_};
   for (const SegmentId id : segments_) {
     const Known& known = known_[segments_.index_of(to_.original_of(id))];
     const map::Speed free_flow = to_.segment(id).free_flow;

@@ -5,6 +5,8 @@
 //   traffic.restore(carry.estimate(), made_unix_ms);
 #pragma once
 
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "map/map.h"
@@ -15,6 +17,7 @@ namespace kestrel::traffic {
 
 // The parts of a segment that was cut each get its speed. Segments that were joined add up their times, with free flow
 // for any part of which nothing is known. Speeds with no evidence, which are priors and overrides, stay behind.
+// Drivers who are held up keep their places.
 //
 // Use from one thread at a time. Keeps copies of the maps, and 16 bytes for each segment of the region.
 class CarryOver {
@@ -37,12 +40,15 @@ class CarryOver {
 
   bool is_near(RoadId road) const;
   void carry(const map::Segment& segment, map::Speed speed, uint8_t evidence);
+  std::optional<map::Position> carry(map::Position position, std::span<const SegmentId> onto) const;
+  void carry(Spell spell, IdRange<SegmentId> source);
 
   map::Map from_;
   map::Map to_;
   RegionId region_;
   IdRange<SegmentId> segments_;
   std::vector<Known> known_;
+  std::vector<Spell> spells_;
 };
 
 }  // namespace kestrel::traffic

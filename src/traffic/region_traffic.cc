@@ -22,6 +22,8 @@ constexpr size_t kFixesWorthThreads = 20'000;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
+// A faster queue is ordinary traffic.
+constexpr float kQueuePace = 3;
 static_assert(kJamEvidence > Flow::kMostEvidence);
 
 }  // namespace
@@ -52,11 +54,7 @@ class RegionTraffic::Parts {
     }
     now_unix_ms_ = made_unix_ms;
     flow_.restore(estimate);
-    for (const SegmentId id : segments_) {
-      const uint32_t index = segments_.index_of(id);
-      if (estimate.evidence[index] != kJamEvidence || estimate.speeds[index].is_closed()) continue;
-      jams_.restore({index, metres_per_second(map_.segment(id).free_flow) / metres_per_second(estimate.speeds[index])});
-    }
+    jams_.restore(estimate.spells);
     return {};
   }
 
@@ -95,15 +93,20 @@ class RegionTraffic::Parts {
 
   Estimate estimate() {
     places_.close_round(now_unix_ms_.value_or(0));
-    std::vector<Jams::Jammed> jammed = jams_.find();
-    std::erase_if(jammed, [&](Jams::Jammed jam) { return !flow_.is_unusual(jam.index, jam.pace); });
+    std::vector<Spell> spells;
+    std::vector<Jams::Jammed> jammed = jams_.find(spells);
+    std::erase_if(jammed, [&](const Jams::Jammed& jam) {
+      return jam.speed_m_s * kQueuePace > metres_per_second(map_.segment(segments_[jam.index]).free_flow);
+    });
     // What was learned in a jam would outlast it.
     for (const Jams::Jammed& jam : jammed) flow_.forget(jam.index);
     Estimate estimate = flow_.estimate(places_);
+    estimate.spells = std::move(spells);
     for (const Jams::Jammed& jam : jammed) {
-      const map::Speed speed = map::Speed::from_kmh(map_.segment(segments_[jam.index]).free_flow.kmh() / jam.pace);
-      if (speed.code >= estimate.speeds[jam.index].code) continue;
-      estimate.speeds[jam.index] = speed;
+      const float usual_m_s = metres_per_second(estimate.speeds[jam.index]);
+      if (jam.speed_m_s >= usual_m_s) continue;
+      estimate.speeds[jam.index] =
+          map::Speed::from_kmh(3.6F / (jam.share / jam.speed_m_s + (1 - jam.share) / usual_m_s));
       estimate.evidence[jam.index] = kJamEvidence;
     }
     for (const uint32_t copy : copies_) {
@@ -142,9 +145,7 @@ class RegionTraffic::Parts {
     counts_.unmatched += output.counts.unmatched;
     counts_.stale += output.counts.stale;
     output.counts = {};
-    output.observations.passages.clear();
-    output.observations.complaints.clear();
-    output.observations.waits.clear();
+    output.observations.clear();
     output.matches.clear();
   }
 

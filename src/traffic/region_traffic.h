@@ -18,6 +18,7 @@
 #include "map/map.h"
 #include "traffic/fix.h"
 #include "traffic/places.h"
+#include "traffic/spell.h"
 
 namespace kestrel::traffic {
 
@@ -36,13 +37,15 @@ struct Match {
 // The evidence byte of a jammed segment.
 constexpr uint8_t kJamEvidence = 255;
 
-// Both have one entry for each of the region's segments, in order.
+// The speeds and the evidence have one entry for each of the region's segments, in order.
 struct Estimate {
   // Never closed.
   std::vector<map::Speed> speeds;
   // How much driving stands behind each speed. With 0 the speed is a prior, and `restore` ignores it: so set the byte
   // to 0 where something else replaces the speed.
   std::vector<uint8_t> evidence;
+  // The drivers who are held up, from which the jams follow.
+  std::vector<Spell> spells;
 };
 
 // Totals since construction.
@@ -50,7 +53,7 @@ struct Counts {
   uint64_t fixes = 0;
   uint64_t matched = 0;
   uint64_t unmatched = 0;
-  // Repeated, or overtaken by a later fix of the same driver.
+  // Repeated, or overtaken by later fixes that show how the driver went.
   uint64_t stale = 0;
   // Not a total: the drivers being followed now.
   uint64_t tracks = 0;

@@ -198,16 +198,6 @@ TEST(Takeover, KeepsSpeedsAndJams) {
   }
 }
 
-TEST(Takeover, ARankIsNoJamThoughItsCarsAreAllNewToTheOwner) {
-  Scene scene{kAvenue, main_roads()};
-  scene.add_stream({.route = "CD", .phases = {{15, 6}, {0, 200}}}, 30, 0.1);
-  scene.add_stream({.route = "CD", .phases = {{15, 5}, {0, 55}, {1, 12}, {0, 100}}}, 3, 0.1);
-  scene.run_until(60);
-  scene.take_over();
-  scene.run_until(120);
-  EXPECT_GT(scene.lowest_kmh("CD"), 0.75 * kFreeKmh);
-}
-
 TEST(Takeover, AReplayAddsNoEvidence) {
   Scene scene{kAvenue, main_roads()};
   scene.add_stream({.route = "ABCDEFG", .phases = {{8}}}, 10, 1);

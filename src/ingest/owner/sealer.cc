@@ -1,13 +1,15 @@
 #include "ingest/owner/sealer.h"
 
 #include "base/hash.h"
+#include "ingest/owner/stored_estimate.h"
 #include "overlay/costs.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
 
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
-  auto& [speeds, evidence] = draft.estimate;
+  std::vector<map::Speed>& speeds = draft.estimate.speeds;
+  std::vector<uint8_t>& evidence = draft.estimate.evidence;
   std::vector<map::Wait> waits;
   const IdRange<SegmentId> segments = map_.region(region_).segments;
   for (const OverrideSpeeds& set : overrides) snapshot::apply_override(*set, segments, speeds, evidence, waits);
@@ -22,7 +24,7 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
   };
   snapshot::pb::Seal& seal = sealed.seal;
   seal.set_speeds(add_blob(snapshot::encode_speeds(map_, region_, speeds, waits), previous.speeds()));
-  seal.set_evidence(add_blob(snapshot::encode_evidence(evidence), previous.evidence()));
+  seal.set_evidence(add_blob(encode_evidence(draft.estimate), previous.evidence()));
   seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), previous.barriers()) : 0);
   const bool is_same = seal.speeds() == previous.speeds() && seal.barriers() == previous.barriers();
   seal.set_border(is_same ? previous.border() : add_blob(border_of(speeds, waits), previous.border()));

@@ -1,20 +1,119 @@
 #include "ingest/owner/stored_estimate.h"
 
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "ingest/owner/evidence.pb.h"
 #include "snapshot/format.h"
+#include "traffic/arithmetic.h"
 #include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
 namespace {
 
+using traffic::Spell;
+
+constexpr std::string_view kMagic = "KEV2";
+constexpr float kHundredths = 100;
+enum SpellFlag : uint32_t { kDroveIn = 1, kIsAside = 2, kGotAway = 4 };
+
+void encode(const Spell& spell, pb::Spells& out) {
+  out.add_driver(spell.driver);
+  out.add_since(-spell.since);
+  out.add_heard(-spell.heard);
+  out.add_spent_s(std::lround(spell.spent_s));
+  out.add_gained_m(static_cast<int32_t>(std::lround(spell.gained_m)));
+  out.add_creeping(std::lround(spell.creeping * kHundredths));
+  out.add_moved_up(std::lround(spell.moved_up * kHundredths));
+  out.add_flags(spell.drove_in * kDroveIn | spell.is_aside * kIsAside | spell.got_away * kGotAway);
+  out.add_mark_count(spell.marks.size());
+  for (const Spell::Mark& mark : spell.marks) {
+    out.add_mark_index(mark.index);
+    out.add_mark_from(mark.from);
+    out.add_mark_to(mark.to);
+    out.add_mark_since(-mark.since);
+    out.add_mark_until(-mark.until);
+  }
+}
+
+bool is_whole(const pb::Spells& in, size_t segments) {
+  const auto all_have = [](int64_t size, const auto&... columns) { return ((columns.size() == size) && ...); };
+  return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
+                  in.flags(), in.mark_count()) &&
+         all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
+                  in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
+         std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
+}
+
+std::vector<Spell> decode(const pb::Spells& in) {
+  std::vector<Spell> spells;
+  for (int i = 0, mark = 0; i < in.driver_size(); ++i) {
+    spells.push_back({.driver = in.driver(i),
+                      .since = -in.since(i),
+                      .heard = -in.heard(i),
+                      .spent_s = static_cast<float>(in.spent_s(i)),
+                      .gained_m = static_cast<float>(in.gained_m(i)),
+                      .creeping = static_cast<float>(in.creeping(i)) / kHundredths,
+                      .moved_up = static_cast<float>(in.moved_up(i)) / kHundredths,
+                      .drove_in = (in.flags(i) & kDroveIn) != 0,
+                      .is_aside = (in.flags(i) & kIsAside) != 0,
+                      .got_away = (in.flags(i) & kGotAway) != 0});
+    for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
+      spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),
+                                     static_cast<uint16_t>(in.mark_to(mark)), -in.mark_since(mark),
+                                     -in.mark_until(mark)});
+    }
+  }
+  return spells;
+}
+
+// The first format says where the jams are, but not who is in them. Each is taken for two cars that have just left it.
+std::vector<Spell> spells_for_jams(const traffic::Estimate& estimate) {
+  constexpr int32_t kLastedS = 600;
+  std::vector<Spell> spells;
+  for (uint32_t index = 0; index < estimate.evidence.size(); ++index) {
+    if (estimate.evidence[index] != traffic::kJamEvidence) continue;
+    for (const uint32_t driver : {2 * index, 2 * index + 1}) {
+      spells.push_back({.driver = driver,
+                        .since = -kLastedS,
+                        .spent_s = kLastedS,
+                        .gained_m = kLastedS * traffic::metres_per_second(estimate.speeds[index]),
+                        .creeping = 1,
+                        .drove_in = true,
+                        .got_away = true,
+                        .marks = {{.index = index, .to = map::Position::kEnd}}});
+    }
+  }
+  return spells;
+}
+
 Result<traffic::Estimate> decode(const map::Map& map, const StoredEstimate& stored) {
   Result<snapshot::RegionSpeeds> speeds = snapshot::decode_speeds(map, stored.region, stored.speeds);
   if (!speeds) return error_of(speeds);
-  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, stored.evidence);
+  const bool is_first_format = !stored.evidence.starts_with(kMagic);
+  pb::Evidence held;
+  if (is_first_format) {
+    held.set_segments(stored.evidence);
+  } else if (!held.ParseFromString(stored.evidence.substr(kMagic.size())) ||
+             !is_whole(held.spells(), speeds->speeds.size())) {
+    return error(Code::kDataLoss, "a {} blob is damaged", kMagic);
+  }
+  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, held.segments());
   if (!evidence) return error_of(evidence);
-  return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence)};
+  traffic::Estimate estimate{std::move(speeds->speeds), std::move(*evidence), decode(held.spells())};
+  if (is_first_format) estimate.spells = spells_for_jams(estimate);
+  return estimate;
 }
 
 }  // namespace
+
+std::string encode_evidence(const traffic::Estimate& estimate) {
+  pb::Evidence evidence;
+  evidence.set_segments(snapshot::encode_evidence(estimate.evidence));
+  for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
+  return std::string{kMagic} + evidence.SerializeAsString();
+}
 
 std::vector<EstimateSource> sources_for(const snapshot::pb::SealRequest& request) {
   const auto& inherited = request.inheritance().sources();

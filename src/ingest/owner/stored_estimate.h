@@ -19,6 +19,9 @@ struct StoredEstimate {
   std::string evidence;
 };
 
+// The blob for a seal's evidence: all of an estimate but its speeds. evidence.proto gives the format.
+std::string encode_evidence(const traffic::Estimate& estimate);
+
 // The region's own last seal if it has one, and else those that it inherits from, if any.
 std::vector<EstimateSource> sources_for(const snapshot::pb::SealRequest& request);
 

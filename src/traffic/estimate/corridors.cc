@@ -1,5 +1,7 @@
 #include "traffic/estimate/corridors.h"
 
+#include <utility>
+
 #include "map/geometry.h"
 #include "traffic/match/vec.h"
 
@@ -37,9 +39,10 @@ float fit(const map::Map& map, SegmentId from, SegmentId to, float metres_per_x)
 // Each segment picks its best continuation, and where several pick the same one, the best of them keeps it.
 Corridors::Corridors(const map::Map& map, RegionId region) {
   const IdRange<SegmentId> segments = map.region(region).segments;
-  links_.assign(segments.size(), {kEnd, kEnd});
+  links_.resize(segments.size());
   std::vector<float> fit_behind(segments.size(), kLeastFit);
   for (const SegmentId id : segments) {
+    links_[segments.index_of(id)].length_m = static_cast<float>(map.segment(id).length_cm) / 100;
     if (map.segment(id).has(map::Segment::kCopy)) continue;
     const float metres_per_x = Frame::metres_per_x_at(map.junction(map.segment(id).head));
     std::pair<float, uint32_t> best{kLeastFit, kEnd};
@@ -49,10 +52,26 @@ Corridors::Corridors(const map::Map& map, RegionId region) {
     }
     const auto [best_fit, ahead] = best;
     if (ahead == kEnd || best_fit <= fit_behind[ahead]) continue;
-    if (const uint32_t rival = links_[ahead][kBehind]; rival != kEnd) links_[rival][kAhead] = kEnd;
+    if (const uint32_t rival = links_[ahead].next[kBehind]; rival != kEnd) links_[rival].next[kAhead] = kEnd;
     fit_behind[ahead] = best_fit;
-    links_[ahead][kBehind] = segments.index_of(id);
-    links_[segments.index_of(id)][kAhead] = ahead;
+    links_[ahead].next[kBehind] = segments.index_of(id);
+    links_[segments.index_of(id)].next[kAhead] = ahead;
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    if (links_[index].next[kBehind] == kEnd) measure(index);
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    if (links_[index].corridor != kEnd) continue;
+    links_[std::exchange(links_[index].next[kBehind], kEnd)].next[kAhead] = kEnd;
+    measure(index);
+  }
+}
+
+void Corridors::measure(uint32_t first) {
+  float start_m = 0;
+  for (uint32_t index = first; index != kEnd; index = links_[index].next[kAhead]) {
+    links_[index].corridor = first;
+    links_[index].start_m = std::exchange(start_m, start_m + links_[index].length_m);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -8,7 +9,7 @@
 namespace kestrel::traffic {
 
 // Chains a region's segments into the roads that a driver would call one: a jam runs along these. Segments are counted
-// from the region's first, and only originals are chained. A chain may be a ring.
+// from the region's first, and only originals are chained. A ring is cut somewhere.
 class Corridors {
  public:
   static constexpr uint32_t kEnd = UINT32_MAX;
@@ -16,10 +17,21 @@ class Corridors {
 
   Corridors(const map::Map& map, RegionId region);
 
-  uint32_t next(uint32_t index, Way way) const { return links_[index][way]; }
+  struct Link {
+    float end_m() const { return start_m + length_m; }
+
+    std::array<uint32_t, 2> next{kEnd, kEnd};
+    // The corridor's first segment, and the distance from its start.
+    uint32_t corridor = kEnd;
+    float start_m = 0;
+    float length_m = 0;
+  };
+  const Link& operator[](uint32_t index) const { return links_[index]; }
 
  private:
-  std::vector<std::array<uint32_t, 2>> links_;
+  void measure(uint32_t first);
+
+  std::vector<Link> links_;
 };
 
 }  // namespace kestrel::traffic

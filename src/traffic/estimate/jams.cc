@@ -2,197 +2,197 @@
 
 #include <algorithm>
 #include <tuple>
-#include <utility>
 
 #include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {
 namespace {
 
-constexpr uint32_t kClockStartS = 100'000;
-// With the period of snapshots, this bounds how long a jam outlasts its last witness.
-constexpr float kWitnessLastsS = 75;
-// After a while a witness starts to lose this share of its weight.
-constexpr float kFreshS = 15;
-constexpr float kWeightLost = 0.8F;
-constexpr float kInheritedLastsS = 45;
-// A car that was about to leave when the jam began proves nothing.
-constexpr float kOnsetS = 2;
-
 // A driver weighs 1 at most.
 constexpr float kWeightNeeded = 1.55F;
-constexpr float kSinglePasserWeight = 0.7F;
-// Among sixty cars at a rank a few always seem to creep, and downtown a passer may have been in the next street. So
-// neither settles the matter, and both raise the weight needed. As much doubt as one device can cause is overlooked.
-constexpr float kStanderDoubt = 0.5F;
-constexpr float kUnsurePasserDoubt = 0.7F;
-constexpr float kDoubtOverlooked = 0.7F;
-constexpr float kDoubtMemoryS = 30;
-
-// To get through is to drive this share of a segment faster than this, with no longer stop than a red light.
-constexpr float kPassedShare = 0.3F;
-constexpr float kPassedPace = 3.2F;
-constexpr float kPassedStoodS = 100;
-
-// Witnesses this far apart along a road are in one jam, unless a segment has a crowd of its own.
+constexpr float kAsideWeight = 0.5F;
+// Probe cars this far apart along a corridor are in one queue, unless somebody has got through between them.
 constexpr float kTogetherM = 300;
-constexpr size_t kCrowd = 12;
-// A jam is taken to reach this far beyond its witnesses, over segments with no passer and little doubt.
-constexpr float kBeyondM = 350;
-constexpr float kTaperM = 150;
-constexpr float kBarringDoubt = 1.5F;
-constexpr int kMaxSegmentsWalked = 40;
+// A queue that all its probe cars have left is taken to last this long.
+constexpr float kOutlastsS = 100;
+constexpr float kDissolvesS = 30;
+constexpr float kShortM = 100;
+constexpr float kRecentS = 30;
+constexpr float kAheadM = 60;
+constexpr float kAheadCreepM = 250;
+constexpr float kBehindCreepM = 100;
+constexpr float kBehindM = 20;
+constexpr float kGapShare = 0.5F;
+constexpr float kLeastSpeed = 0.14F;
+constexpr float kPriorM = 5;
+constexpr float kOrderM = 25;
+constexpr int32_t kOrderS = 10;
+constexpr size_t kMostCompared = 64;
+
+bool only_stands(const Spell& spell) { return spell.moved_up < 0.5F && spell.creeping < 0.05F; }
 
 }  // namespace
 
-void Jams::Defence::note_passer(DriverTag driver, Second when) {
-  const size_t slot = passers[0] == driver ? 0 : 1;
-  if (when <= passed[slot]) return;
-  passed[slot] = when;
-  passers[slot] = driver;
-  if (passed[1] <= passed[0]) return;
-  std::swap(passed[0], passed[1]);
-  std::swap(passers[0], passers[1]);
+struct Jams::Queue {
+  const Trace* tail = nullptr;
+  const Trace* head = nullptr;
+  float weight = 0;
+  float speed_m_s = 0;
+  // How far it is presumed to reach beyond its probe cars.
+  float ahead_m = 0;
+  float behind_m = 0;
+  int32_t since = INT32_MAX;
+  bool is_over = true;
+};
+
+Jams::Jams(const map::Map& map, RegionId region) : corridors_(map, region), spells_(map, region) {}
+
+void Jams::restore(std::span<const Spell> spells) {
+  for (const Spell& spell : spells) spells_.restore(spell);
 }
 
-float Jams::Defence::doubt_at(Second now) const {
-  return doubt * faded(static_cast<float>(now - doubted) / kDoubtMemoryS);
-}
-
-void Jams::Defence::add_doubt(float more, Second now) {
-  doubt = doubt_at(now) + more;
-  doubted = now;
-}
-
-Jams::Jams(const map::Map& map, RegionId region)
-    : segments_(map.region(region).segments), corridors_(map, region), now_s_(kClockStartS) {
-  defences_.reserve(segments_.size());
-  for (const SegmentId id : segments_) {
-    const map::Segment& segment = map.segment(id);
-    defences_.push_back({metres_per_second(segment.free_flow), static_cast<float>(segment.length_cm) / 100});
-  }
-}
-
-Jams::Second Jams::seconds_ago(float age_s) const {
-  return static_cast<Second>(now_s_ - std::min<double>(age_s, kClockStartS));
-}
-
-void Jams::add(const Observations& observations) {
-  for_each_in(segments_, observations.passages, defences_,
-              [&](const Passage& passage, Defence& defence) { add(passage, defence); });
-  for_each_in(segments_, observations.waits, defences_, [&](const Wait& wait, Defence& defence) {
-    defence.add_doubt(kStanderDoubt * wait.seconds / kDoubtMemoryS, seconds_ago(0));
-  });
-  for (const Complaint& complaint : observations.complaints) {
-    if (!segments_.contains(complaint.segment) || complaint.age_s > kWitnessLastsS) continue;
-    witnesses_.push_back({segments_.index_of(complaint.segment), complaint.driver, complaint.weight,
-                          seconds_ago(complaint.age_s), seconds_ago(complaint.age_s + complaint.lasted_s - kOnsetS),
-                          complaint.pace});
-  }
-}
-
-void Jams::add(const Passage& passage, Defence& defence) {
-  const bool got_through =
-      passage.left_briskly && !passage.was_held_up && passage.driven_m > kPassedShare * defence.length_m &&
-      passage.moving_s * defence.free_flow_m_s < kPassedPace * passage.driven_m && passage.stood_s < kPassedStoodS;
-  if (!got_through) return;
-  if (passage.is_certain) {
-    defence.note_passer(passage.driver, seconds_ago(passage.age_s));
-  } else if (std::exchange(defence.unsure_passer, passage.driver) != passage.driver) {
-    defence.add_doubt(kUnsurePasserDoubt * faded(passage.age_s / kDoubtMemoryS), seconds_ago(0));
-  }
-}
-
-// Leaves each driver's latest word on each segment, if it still stands.
-void Jams::drop_void_witnesses() {
-  const auto order = [](const Witness& w) { return std::pair{uint64_t{w.index} << 16 | w.driver, w.heard}; };
-  const auto news = witnesses_.begin() + static_cast<ptrdiff_t>(sorted_);
-  std::ranges::stable_sort(news, witnesses_.end(), {}, order);
-  std::ranges::inplace_merge(witnesses_, news, {}, order);
-
-  const Second oldest = seconds_ago(kWitnessLastsS);
-  sorted_ = 0;
-  for (size_t i = 0; i < witnesses_.size(); ++i) {
-    const Witness& witness = witnesses_[i];
-    const bool is_replaced = i + 1 < witnesses_.size() && order(witnesses_[i + 1]).first == order(witness).first;
-    if (is_replaced || witness.heard < oldest) continue;
-    if (defences_[witness.index].passed[1] <= witness.since) witnesses_[sorted_++] = witness;
-  }
-  witnesses_.resize(sorted_);
-}
-
-std::span<const Jams::Witness> Jams::witnesses_on(uint32_t index) const {
-  return std::ranges::equal_range(witnesses_, index, {}, &Witness::index);
-}
-
-// Calls visit(segment, the share of it that is within `reach_m`, counting less towards the end) along a segment's
-// corridor, both ways, up to the first that `passers` drivers have got through after `since`.
-template <typename Visit>
-void Jams::walk(uint32_t from, float reach_m, Second since, size_t passers, Visit visit) const {
-  for (const Corridors::Way way : {Corridors::kAhead, Corridors::kBehind}) {
-    float left_m = reach_m;
-    uint32_t index = corridors_.next(from, way);
-    for (int count = 0; count < kMaxSegmentsWalked && index != Corridors::kEnd && left_m > 0; ++count) {
-      const Defence& defence = defences_[index];
-      if (defence.passed[passers - 1] > since) break;
-      const float within_m = std::min(left_m, defence.length_m);
-      visit(index, within_m / std::max(defence.length_m, 1.F) * ramp(left_m - within_m / 2, 0, kTaperM));
-      left_m -= defence.length_m;
-      index = corridors_.next(index, way);
+std::vector<Jams::Trace> Jams::traces_of(std::span<const Spell> spells) const {
+  std::vector<Trace> traces;
+  for (const Spell& spell : spells) {
+    const float weight = weight_of(spell);
+    if (weight == 0) continue;
+    for (const Spell::Mark& mark : spell.marks) {
+      const Corridors::Link& link = corridors_[mark.index];
+      const auto metres = [&](float offset) { return link.start_m + link.length_m * offset / map::Position::kEnd; };
+      traces.push_back({link.corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell});
     }
   }
+  std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.corridor, t.from_m, t.spell}; });
+  return traces;
 }
 
-float Jams::confirmed_pace(uint32_t index, Second since) {
-  nearby_.clear();
-  float needed = kWeightNeeded + (defences_[index].passed[0] > since ? kSinglePasserWeight : 0);
-  const auto hear = [&](uint32_t other, float) {
-    needed += std::max(0.F, defences_[other].doubt_at(seconds_ago(0)) - kDoubtOverlooked);
-    std::ranges::copy(witnesses_on(other), std::back_inserter(nearby_));
-  };
-  hear(index, 1);
-  if (nearby_.size() < kCrowd) walk(index, kTogetherM, since, 2, hear);
+bool Jams::is_joined(const Trace& behind, const Trace& ahead) const {
+  const float gap_m = ahead.from_m - behind.to_m;
+  if (behind.corridor != ahead.corridor || gap_m > kTogetherM) return false;
+  return gap_m <= 0 ||
+         reach(behind, Corridors::kAhead, gap_m, std::max(behind.spell->since, ahead.spell->since)) == gap_m;
+}
 
-  // A driver's latest word counts, so one who has since sped up or stopped is no witness.
-  std::ranges::sort(nearby_, {}, [](const Witness& w) { return std::tuple{w.driver, ~w.heard, w.index}; });
-  nearby_.erase(std::ranges::unique(nearby_, {}, &Witness::driver).begin(), nearby_.end());
-  std::erase_if(nearby_, [](const Witness& w) { return w.weight == 0; });
-  for (const Witness& witness : nearby_) {
-    needed -= witness.weight *
-              (1 - kWeightLost * ramp(static_cast<float>(seconds_ago(0) - witness.heard), kFreshS, kWitnessLastsS));
+// How far one gets from a trace, up to a segment that somebody has got through after `since`.
+float Jams::reach(const Trace& from, Corridors::Way way, float most_m, int32_t since) const {
+  const Corridors::Link* link = &corridors_[from.mark->index];
+  float reached_m = way == Corridors::kAhead ? link->end_m() - from.to_m : from.from_m - link->start_m;
+  while (reached_m + 1 < most_m) {
+    const uint32_t next = link->next[way];
+    if (next == Corridors::kEnd || spells_.passed(next) > spells_.now() + since) return reached_m;
+    link = &corridors_[next];
+    reached_m += link->length_m;
   }
-  if (needed > 0) return 0;
-  // The lower median, so that one of two cannot exaggerate.
-  const auto median = nearby_.begin() + static_cast<ptrdiff_t>((nearby_.size() - 1) / 2);
-  std::ranges::nth_element(nearby_, median, {}, &Witness::pace);
-  return median->pace;
+  return most_m;
 }
 
-std::vector<Jams::Jammed> Jams::find() {
-  drop_void_witnesses();
-  const bool has_run_out = now_s_ > kClockStartS + kInheritedLastsS;
-  std::erase_if(inherited_, [&](Jammed jam) { return has_run_out || defences_[jam.index].passed[1] >= kClockStartS; });
+// Cars park anywhere, but join a queue at its tail. So of those that only stand, the most that did so count.
+float Jams::weight_in_order(std::span<Trace> standing) {
+  std::ranges::sort(standing, {}, [](const Trace& t) { return std::pair{t.spell->since, t.spell->driver}; });
+  standing = standing.last(std::min(standing.size(), kMostCompared));
+  float most = 0;
+  for (Trace& joiner : standing) {
+    float before = 0;
+    for (const Trace& earlier : std::span{standing.data(), &joiner}) {
+      if (joiner.to_m < earlier.to_m + kOrderM || joiner.spell->since < earlier.spell->since + kOrderS)
+        before = std::max(before, earlier.weight);
+    }
+    most = std::max(most, joiner.weight += before);
+  }
+  return most;
+}
 
+Jams::Queue Jams::pool(std::span<const Trace> traces) {
+  Queue queue;
+  float open_m = 0;
+  for (const Trace& trace : traces) {
+    if (trace.spell->is_aside) continue;
+    if (queue.tail == nullptr) queue.tail = queue.head = &trace;
+    open_m += std::max(0.F, trace.from_m - queue.head->to_m);
+    if (trace.to_m > queue.head->to_m) queue.head = &trace;
+  }
+  if (queue.tail == nullptr) return queue;
+
+  // Each driver counts once, by its latest spell.
+  members_.assign(traces.begin(), traces.end());
+  std::ranges::sort(members_, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.mark->until, -t.to_m}; });
+  members_.erase(std::ranges::unique(members_, {}, [](const Trace& t) { return t.spell->driver; }).begin(),
+                 members_.end());
+
+  standing_.clear();
+  float spent_s = 0;
+  float gained_m = 0;
+  float creeping = 0;
+  float cars = 0;
+  float held = 0;
+  bool is_head_known = false;
+  const Trace* latest = nullptr;
+  for (const Trace& member : members_) {
+    const Spell& spell = *member.spell;
+    if (spell.is_aside) {
+      queue.weight -= kAsideWeight * member.weight;
+      continue;
+    }
+    const bool has_left = spell.got_away || member.mark->until < spell.heard;
+    const auto age_s = static_cast<float>(-member.mark->until);
+    const float share = member.weight * faded(age_s / kRecentS);
+    if (only_stands(spell)) {
+      standing_.push_back(member);
+    } else {
+      queue.weight += member.weight;
+    }
+    queue.since = std::min(queue.since, spell.since);
+    queue.is_over &= has_left;
+    if (latest == nullptr || member.mark->until > latest->mark->until) latest = &member;
+    is_head_known |= spell.got_away && member.mark == &spell.marks.back() && member.to_m > queue.head->to_m - 50;
+    spent_s += share * spell.spent_s;
+    gained_m += share * (spell.gained_m + kPriorM * (1 - spell.moved_up));
+    creeping += member.weight * spell.creeping;
+    held += member.weight;
+    ++cars;
+  }
+  if (latest == nullptr) return queue;
+  queue.weight += weight_in_order(standing_);
+  // Cars get away at its head while a queue lasts, and short of that when it dissolves.
+  const bool is_short = latest->spell->got_away && latest->mark == &latest->spell->marks.back() &&
+                        latest->to_m < queue.head->to_m - kShortM;
+  queue.is_over &= static_cast<float>(-latest->mark->until) > (is_short ? kDissolvesS : kOutlastsS);
+  queue.speed_m_s = std::max(gained_m / std::max(spent_s, 1e-3F), kLeastSpeed);
+  const float gap_m = kGapShare * open_m / std::max(cars - 1, 1.F);
+  queue.ahead_m = is_head_known ? 0 : gap_m + kAheadM + kAheadCreepM * square(creeping / held);
+  queue.behind_m = gap_m + kBehindM + kBehindCreepM * square(creeping / held);
+  return queue;
+}
+
+void Jams::cover(const Queue& queue, std::vector<Jammed>& jammed) const {
+  const float from_m = queue.tail->from_m - reach(*queue.tail, Corridors::kBehind, queue.behind_m, queue.since);
+  const float to_m = queue.head->to_m + reach(*queue.head, Corridors::kAhead, queue.ahead_m, queue.since);
+  uint32_t index = queue.tail->mark->index;
+  while (corridors_[index].start_m > from_m + 1 && corridors_[index].next[Corridors::kBehind] != Corridors::kEnd)
+    index = corridors_[index].next[Corridors::kBehind];
+  for (; index != Corridors::kEnd && corridors_[index].start_m < to_m - 1;
+       index = corridors_[index].next[Corridors::kAhead]) {
+    const Corridors::Link& link = corridors_[index];
+    const float within_m = std::min(to_m, link.end_m()) - std::max(from_m, link.start_m);
+    if (within_m > 0) jammed.push_back({index, within_m / link.length_m, queue.speed_m_s});
+  }
+}
+
+std::vector<Jams::Jammed> Jams::find(std::vector<Spell>& saved) {
+  saved = spells_.review();
+  const std::vector<Trace> traces = traces_of(saved);
   std::vector<Jammed> jammed;
-  std::vector<Jammed> presumed = inherited_;
-  for (size_t first = 0; first < witnesses_.size();) {
-    const uint32_t index = witnesses_[first].index;
-    Second since = UINT32_MAX;
-    for (; first < witnesses_.size() && witnesses_[first].index == index; ++first) {
-      if (witnesses_[first].weight > 0) since = std::min(since, witnesses_[first].since);
+  for (size_t first = 0, end = 0; first < traces.size(); first = end) {
+    const Trace* foremost = &traces[first];
+    for (end = first + 1; end < traces.size() && is_joined(*foremost, traces[end]); ++end) {
+      if (traces[end].to_m > foremost->to_m) foremost = &traces[end];
     }
-    const float pace = since == UINT32_MAX ? 0 : confirmed_pace(index, since);
-    if (pace == 0) continue;
-    jammed.push_back({index, pace});
-    walk(index, kBeyondM, since, 1, [&](uint32_t other, float share) {
-      if (defences_[other].doubt_at(seconds_ago(0)) < kBarringDoubt)
-        presumed.push_back({other, 1 + (pace - 1) * share});
-    });
+    if (end - first == 1) continue;
+    const Queue queue = pool(std::span{traces}.subspan(first, end - first));
+    if (queue.weight >= kWeightNeeded && !queue.is_over) cover(queue, jammed);
   }
-  // A segment's own witnesses come first, and then the slowest jam that is presumed to reach it.
-  std::ranges::sort(presumed, std::greater{}, &Jammed::pace);
-  jammed.insert(jammed.end(), presumed.begin(), presumed.end());
-  std::ranges::stable_sort(jammed, {}, &Jammed::index);
+  // Where two queues reach one segment, the one that costs more time counts.
+  std::ranges::sort(jammed, {}, [](const Jammed& jam) { return std::pair{jam.index, jam.speed_m_s / jam.share}; });
   jammed.erase(std::ranges::unique(jammed, {}, &Jammed::index).begin(), jammed.end());
   return jammed;
 }

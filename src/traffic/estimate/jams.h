@@ -1,87 +1,61 @@
 #pragma once
 
-#include <array>
 #include <span>
 #include <vector>
 
-#include "base/huge_pages.h"
 #include "traffic/estimate/corridors.h"
-#include "traffic/estimate/observations.h"
+#include "traffic/estimate/spells.h"
 
 namespace kestrel::traffic {
 
-// Finds jams by weighing witnesses. Several drivers must be held up on one stretch of road, and their word falls when
-// two others get through: so parked cars and taxi ranks jam nothing, and one device can neither make nor end a jam.
+// Finds jams as queues: drivers who are held up one behind another along a corridor, and whom nobody gets past. A
+// queue's speed is the distance that its cars gain over the time that they spend in it, standing included.
+// It takes several drivers to make a queue and two to disprove one, so one device can do neither.
 // Segments are counted from the region's first.
 class Jams {
  public:
+  // The part of a segment that is in a queue.
   struct Jammed {
     uint32_t index = 0;
-    float pace = 0;
+    float share = 0;
+    float speed_m_s = 0;
   };
 
   Jams(const map::Map& map, RegionId region);
 
   // Takes observations on any segments, and keeps the region's.
-  void add(const Observations& observations);
-  void pass_time(float elapsed_s) { now_s_ += elapsed_s; }
+  void add(const Observations& observations) { spells_.add(observations); }
+  void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }
 
-  // Carries a jam over from an earlier estimate, for as long as its witnesses need to be heard again. Call it first.
-  void restore(Jammed jammed) { inherited_.push_back(jammed); }
+  // Goes on from the spells of an earlier estimate. Call it first.
+  void restore(std::span<const Spell> spells);
 
-  // Ascending, each segment once.
-  std::vector<Jammed> find();
+  // Returns the jammed segments, ascending and each once. Replaces `saved` with all that `restore` needs.
+  std::vector<Jammed> find(std::vector<Spell>& saved);
 
  private:
-  // Whole seconds on a clock that starts well above 0.
-  using Second = uint32_t;
-
-  struct Witness {
-    uint32_t index = 0;
-    DriverTag driver = 0;
+  // A spell's mark, measured along its corridor.
+  struct Trace {
+    uint32_t corridor = 0;
+    float from_m = 0;
+    float to_m = 0;
     float weight = 0;
-    Second heard = 0;
-    // Anyone who gets through after this has overtaken the witness.
-    Second since = 0;
-    float pace = 0;
+    const Spell::Mark* mark = nullptr;
+    const Spell* spell = nullptr;
   };
-  // What speaks against a jam on one segment.
-  struct alignas(32) Defence {
-    void note_passer(DriverTag driver, Second when);
-    float doubt_at(Second now) const;
-    void add_doubt(float more, Second now);
+  struct Queue;
 
-    float free_flow_m_s = 0;
-    float length_m = 0;
-    // The latest two drivers who surely got through, the later one first.
-    std::array<Second, 2> passed{};
-    std::array<DriverTag, 2> passers{};
-    // The latest who seemed to, under poor GPS.
-    DriverTag unsure_passer = 0;
-    // Such passers and cars that stand about, counted in witnesses as of `doubted`.
-    float doubt = 0;
-    Second doubted = 0;
-  };
-  static_assert(sizeof(Defence) == 32);
+  std::vector<Trace> traces_of(std::span<const Spell> spells) const;
+  bool is_joined(const Trace& behind, const Trace& ahead) const;
+  static float weight_in_order(std::span<Trace> standing);
+  Queue pool(std::span<const Trace> traces);
+  float reach(const Trace& from, Corridors::Way way, float most_m, int32_t since) const;
+  void cover(const Queue& queue, std::vector<Jammed>& jammed) const;
 
-  Second seconds_ago(float age_s) const;
-  void add(const Passage& passage, Defence& defence);
-  void drop_void_witnesses();
-  std::span<const Witness> witnesses_on(uint32_t index) const;
-  template <typename Visit>
-  void walk(uint32_t from, float reach_m, Second since, size_t passers, Visit visit) const;
-  // The pace of the jam around a segment with witnesses, or 0 if they do not prove one.
-  float confirmed_pace(uint32_t index, Second since);
-
-  IdRange<SegmentId> segments_;
   Corridors corridors_;
-  HugeVector<Defence> defences_;
-  // The first `sorted_` are in order of segment and driver.
-  std::vector<Witness> witnesses_;
-  size_t sorted_ = 0;
-  std::vector<Witness> nearby_;
-  std::vector<Jammed> inherited_;
-  double now_s_;
+  Spells spells_;
+  std::vector<Trace> members_;
+  std::vector<Trace> standing_;
 };
 
 }  // namespace kestrel::traffic

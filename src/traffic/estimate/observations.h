@@ -3,11 +3,13 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <variant>
 #include <vector>
 
 #include "base/huge_pages.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
+#include "map/roads.h"
 
 namespace kestrel::traffic {
 
@@ -40,28 +42,57 @@ struct Passage {
   bool was_held_up = false;
 };
 
-// A driver's word that it is held up on a segment. It replaces that driver's earlier word on the segment.
-struct Complaint {
-  SegmentId segment;
-  // Up to 1, for a driver who is surely crawling. 0 takes the word back.
-  float weight = 0;
-  float pace = 0;
-  float age_s = 0;
-  // Anyone who got through within this time before it has overtaken the driver.
+// What a driver who is going slowly has done since its previous report.
+struct Hold {
+  map::Position position;
+  // Unlike a tag, this tells all of a region's drivers apart.
+  uint32_t driver = 0;
+  float seconds = 0;
+  // Negative where GPS error seems to move the car back.
+  float gained_m = 0;
+  // Since it first slowed.
   float lasted_s = 0;
-  DriverTag driver = 0;
+  float age_s = 0;
+  // From 0 to 1: how sure it is that the car is creeping now, and that it has moved up since it first slowed.
+  float creeping = 0;
+  float moved_up = 0;
+  // False for a car that has been slow ever since it was first heard.
+  bool drove_in = false;
+  // Whether it has gained more than GPS error explains since it last had. If not, it is still where it was then.
+  bool has_moved = false;
+  // Whether this is the first report since it slowed.
+  bool is_first = false;
 };
 
-// A car has stood on a segment for a while, for whatever reason.
-struct Wait {
+// A driver who was going slowly has got away.
+struct Getaway {
+  uint32_t driver = 0;
+  float age_s = 0;
+};
+
+// A driver has gone from one end of a segment to the other.
+struct Pass {
   SegmentId segment;
+  uint32_t driver = 0;
   float seconds = 0;
+  // How long ago it ended.
+  float age_s = 0;
+  // False where GPS is so poor that the driver may have been in the next street.
+  bool is_certain = true;
 };
 
 struct Observations {
+  void clear() {
+    passages.clear();
+    passes.clear();
+    held.clear();
+  }
+
   std::vector<Passage> passages;
-  std::vector<Complaint> complaints;
-  std::vector<Wait> waits;
+  // Of drivers who are under way.
+  std::vector<Pass> passes;
+  // Of those who have slowed, until they get away. Each driver's are in order.
+  std::vector<std::variant<Hold, Pass, Getaway>> held;
 };
 
 // Calls visit(observation, its segment's record) for the observations on `segments`, loading the records ahead.

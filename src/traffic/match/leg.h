@@ -33,8 +33,6 @@ struct Leg {
   float jitter_m = 0;
   // How long ago it ended.
   float age_s = 0;
-  // False for a late upload or a wrong clock.
-  bool is_current = true;
   DriverTag driver = 0;
 };
 

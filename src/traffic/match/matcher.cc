@@ -8,10 +8,10 @@ namespace {
 
 // After a longer gap the path is anyone's guess.
 constexpr int64_t kLongestLegMs = 75'000;
+// One leg tells too little of a longer gap to make the fixes in it needless, should they come late.
+constexpr int64_t kGapMs = 20'000;
 // A clock this far ahead is wrong, and may be put right at any time.
 constexpr int64_t kClockAheadMs = 5'000;
-// A fix whose time is further than this from the present says nothing of who stands about now.
-constexpr int64_t kCurrentWithinMs = 30'000;
 
 // What the unusual explanations of a fix cost. They are tried only when the usual one costs more than the first.
 constexpr float kLooseCost = 6;
@@ -40,14 +40,27 @@ bool is_far_off(const Track& track, const Sighting& sighting) {
 
 }  // namespace
 
+void Track::note_time(int64_t unix_ms) {
+  if (unix_ms - seen_unix_ms > kGapMs) {
+    gap_from_unix_ms = seen_unix_ms;
+    gap_until_unix_ms = unix_ms;
+  }
+  seen_unix_ms = std::max(seen_unix_ms, unix_ms);
+}
+
 void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms) {
   ++output_.counts.fixes;
   if (is_stale(track, fix, now_unix_ms)) {
     ++output_.counts.stale;
     return;
   }
-  if (!continues(track, fix)) track = {.driver = track.driver};
-  track.seen_unix_ms = fix.unix_ms;
+  track.note_time(fix.unix_ms);
+  if (!continues(track, fix)) {
+    track = {.driver = track.driver,
+             .seen_unix_ms = fix.unix_ms,
+             .gap_from_unix_ms = track.gap_from_unix_ms,
+             .gap_until_unix_ms = track.gap_until_unix_ms};
+  }
 
   track.receiver.hear(fix);
   const Sighting sighting = track.motion.sight(fix, track.receiver);
@@ -62,7 +75,6 @@ void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms)
                 .error_m = sighting.error_m,
                 .jitter_m = track.receiver.jitter_m(sighting.elapsed_s),
                 .age_s = static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms)) * 1e-3F,
-                .is_current = std::abs(now_unix_ms - fix.unix_ms) < kCurrentWithinMs,
                 .driver = static_cast<DriverTag>(track.driver)};
   report(track, leg, use);
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
@@ -90,13 +102,11 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
   return search_.has_found();
 }
 
-// Complaints count even in a replay, as a driver's word counts once however often it is given.
 void Matcher::report(Track& track, const Leg& leg, Use use) {
-  std::vector<Passage>& passages = output_.observations.passages;
-  const size_t before = passages.size();
-  track.jam_sense.add(graph_[leg.path.to.piece], leg, output_.observations);
-  track.meter.add(graph_, leg, track.jam_sense, passages);
-  if (use == Use::kTracksOnly) passages.resize(before);
+  Observations& out = use == Use::kEvidence ? output_.observations : unused_;
+  track.holds.add(graph_, leg, static_cast<uint32_t>(track.driver), out);
+  track.meter.add(graph_, leg, track.holds, out.passages);
+  if (use == Use::kTracksOnly) unused_.clear();
 }
 
 void Matcher::list(const Fix& fix, std::optional<Spot> spot) {

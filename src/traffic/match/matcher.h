@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "traffic/match/beam_search.h"
-#include "traffic/match/jam_sense.h"
+#include "traffic/match/hold_meter.h"
 #include "traffic/match/motion.h"
 #include "traffic/match/trip_meter.h"
 #include "traffic/region_traffic.h"
@@ -12,17 +12,24 @@ namespace kestrel::traffic {
 
 // All that is known of one driver.
 struct alignas(64) Track {
+  // Whether a fix that later ones have overtaken tells of a time of which nothing is known.
+  bool lacks(int64_t unix_ms) const { return unix_ms > gap_from_unix_ms && unix_ms < gap_until_unix_ms; }
+  void note_time(int64_t unix_ms);
+
   // Best first. Empty while the driver is on no known road.
   std::vector<Hypothesis> hypotheses;
   DriverHash driver = 0;
   // Of the latest fix, matched or not.
   int64_t seen_unix_ms = 0;
+  // The latest long time without a fix, which may be all time before the first.
+  int64_t gap_from_unix_ms = 0;
+  int64_t gap_until_unix_ms = 0;
   // Whether the latest fix fitted nothing that was known.
   bool was_wild = false;
   Receiver receiver;
   Motion motion;
   TripMeter meter;
-  JamSense jam_sense;
+  HoldMeter holds;
 };
 
 // Follows drivers along the roads, one fix at a time, and reports what they did. It decides each fix at once by the
@@ -53,6 +60,7 @@ class Matcher {
   BeamSearch search_;
   bool lists_matches_;
   Output output_;
+  Observations unused_;
 };
 
 }  // namespace kestrel::traffic

@@ -16,6 +16,7 @@ constexpr size_t kSmallestIndex = 64;
 // How many fixes lie between one step of prefetching and the next.
 constexpr size_t kStride = 4;
 constexpr size_t kFixesToRebuild = 2;
+constexpr DriverHash kSpareTracks = 7;
 
 void prefetch_all(const void* start, size_t bytes) {
   for (size_t at = 0; at < bytes; at += 64) prefetch(static_cast<const char*>(start) + at);
@@ -37,10 +38,24 @@ void Shard::advance(int64_t now_unix_ms) {
     // Rebuilding a track takes only its last few fixes.
     const bool is_superseded =
         use == Use::kTracksOnly && i + kFixesToRebuild < jobs_.size() && jobs_[i + kFixesToRebuild].track == track;
-    if (!is_superseded) matcher_.follow(tracks_[track], fix, use, now_unix_ms);
     was_heard_[track] = true;
+    if (is_superseded) {
+      tracks_[track].note_time(fix.unix_ms);
+    } else {
+      matcher_.follow(tracks_[track_for(fix, track)], fix, use, now_unix_ms);
+    }
   }
   queue_.clear();
+}
+
+// Fixes that come late, into a gap in a driver's track, are followed on a spare track. That may have a gap of its own.
+uint32_t Shard::track_for(const Fix& fix, uint32_t track) {
+  for (DriverHash spare = 1; spare <= kSpareTracks && tracks_[track].lacks(fix.unix_ms); ++spare) {
+    // Observations name a driver by the low 32 bits.
+    track = find_or_add(fix.driver ^ spare << 32);
+    was_heard_[track] = true;
+  }
+  return track;
 }
 
 size_t Shard::home_of(DriverHash driver) const { return mix64(driver) & (index_.size() - 1); }

@@ -69,7 +69,7 @@ Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
 
 }  // namespace
 
-void TripMeter::add(const PieceGraph& graph, const Leg& leg, const JamSense& sense, std::vector<Passage>& out) {
+void TripMeter::add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense, std::vector<Passage>& out) {
   if (!leg.path.is_known() || !sense.has_driven()) {
     *this = {};
     return;

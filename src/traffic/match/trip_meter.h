@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "traffic/match/jam_sense.h"
+#include "traffic/match/hold_meter.h"
 
 namespace kestrel::traffic {
 
@@ -10,7 +10,7 @@ namespace kestrel::traffic {
 class TripMeter {
  public:
   // Reports nothing of a car that has driven nowhere yet: it is parked, and only its GPS error moves.
-  void add(const PieceGraph& graph, const Leg& leg, const JamSense& sense, std::vector<Passage>& out);
+  void add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense, std::vector<Passage>& out);
 
  private:
   void resume_on(SegmentId segment);

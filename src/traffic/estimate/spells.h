@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <unordered_map>
+#include <vector>
+
+#include "map/map.h"
+#include "traffic/estimate/observations.h"
+#include "traffic/spell.h"
+
+namespace kestrel::traffic {
+
+// The record of who has been held up where in one region, less what later drivers have disproved by getting through.
+// Every observation counts for its own time, whenever it arrives. Borrows the map.
+class Spells {
+ public:
+  Spells(const map::Map& map, RegionId region);
+
+  // Takes observations on any segments, and keeps the region's.
+  void add(const Observations& observations);
+  void pass_time(float elapsed_s) { now_s_ += elapsed_s; }
+  int32_t now() const { return seconds_ago(0); }
+
+  // Drops what is disproved or too old, and returns the rest, with times that count from the present.
+  std::vector<Spell> review();
+  // When the latest driver who got through a segment entered it.
+  int32_t passed(uint32_t index) const { return gates_[index].passers[0].entered; }
+
+  // Takes a spell whose times count from the present. Call it first.
+  void restore(Spell spell);
+
+ private:
+  struct Passer {
+    int32_t entered = INT32_MIN;
+    DriverTag driver = 0;
+    uint8_t took_s = 0;
+    // Kept in the first only: by how many the passers under poor GPS have lately outnumbered the drivers held up.
+    uint8_t lead = 0;
+  };
+  // The latest two drivers who got through a segment, the later one first.
+  struct Gate {
+    std::array<Passer, 2> passers;
+  };
+  struct Crossing {
+    uint32_t index = 0;
+    Passer passer;
+    bool is_certain = true;
+  };
+  struct Open {
+    Spell spell;
+    // The segments crossed since the car was last slow. They are part of the queue if it slows again.
+    boost::container::small_vector<Crossing, 2> run;
+  };
+
+  int32_t seconds_ago(float age_s) const;
+  Crossing crossing_of(const Pass& pass) const;
+  uint32_t key_of(uint32_t driver, int32_t time) const;
+  void add(const Hold& hold);
+  void add(const Pass& pass);
+  void add(const Getaway& getaway);
+  void extend(Open& open, const Hold& hold);
+  void place(Open& open, const Hold& hold, int32_t time);
+  static void mark(Spell& spell, Spell::Mark mark);
+  void close(uint32_t key, int32_t time);
+  void let_through(const Crossing& crossing);
+  // Whether anything is left of it.
+  bool review(Spell& spell) const;
+
+  const map::Map& map_;
+  IdRange<SegmentId> segments_;
+  HugeVector<Gate> gates_;
+  std::unordered_map<uint32_t, Open> open_;
+  std::vector<Spell> closed_;
+  double now_s_ = 0;
+};
+
+// From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
+float weight_of(const Spell& spell);
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,166 @@
+#include "traffic/match/hold_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::traffic {
+namespace {
+
+// A car has got away once it has made up for its spell, or has driven further than a queue moves up in one green.
+constexpr float kGetawayM = 200;
+constexpr float kQueuePace = 7;
+constexpr float kRollM = 45;
+constexpr float kRollErrors = 2;
+constexpr float kSlowPace = 3.2F;
+// A car has driven once it has gone this far without slowing: by its speedometer, or in GPS errors.
+constexpr float kDrivenM = 25;
+constexpr float kDrivenErrors = 6;
+// With more error, a car may be in the next street.
+constexpr float kCertainErrorM = 16;
+
+constexpr float kShortLegS = 10;
+
+constexpr float kReportEveryS = 3;
+constexpr float kReportStandingEveryS = 10;
+constexpr float kCreepMemoryS = 30;
+constexpr float kPlaceMemoryS = 60;
+constexpr float kBlindErrorM = 20;
+// In errors of the reported speed: its mean at a standstill, as it is never negative, and the most that one counts.
+constexpr float kStandstillErrors = 0.4F;
+constexpr float kMostSpeedErrors = 3;
+// Doubt turns into certainty between these many standard deviations.
+constexpr float kCreepFrom = 0.5F;
+constexpr float kCreepTo = 3.1F;
+constexpr float kPlaceErrors = 1;
+constexpr float kMovedFrom = 2.F;
+constexpr float kMovedTo = 4.F;
+// What braking and pulling away add to a single stop.
+constexpr float kOneStopM = 6;
+// A car that did not drive in must gain more than the cars at a rank do.
+constexpr float kRankSpeed = 0.3F;
+
+// Under poor GPS, the speeds reported at the ends of a short leg beat the positions, even where they disagree.
+bool goes_by_speeds(const Leg& leg) {
+  return leg.error_m >= kCertainErrorM && leg.from_m_s >= 0 && leg.to_m_s >= 0 && leg.elapsed_s <= kShortLegS;
+}
+
+float gain_m(const Leg& leg) {
+  if (!goes_by_speeds(leg)) return leg.path.length_m;
+  const float speed_m_s = (leg.from_m_s + leg.to_m_s) / 2;
+  const float excess_m_s = kStandstillErrors * std::max(0.F, 1.4F * leg.speed_error_m_s - speed_m_s);
+  return (speed_m_s - excess_m_s) * leg.elapsed_s;
+}
+
+}  // namespace
+
+void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
+  if (!leg.path.is_known()) {
+    entered_ = {};
+    float& clock_s = run_s_ > 0 || !spell_.is_on ? run_s_ : spell_.lasted_s;
+    clock_s += leg.elapsed_s;
+    return;
+  }
+  entered_s_ += leg.elapsed_s;
+  if (leg.path.from.piece != leg.path.to.piece) list_passes(graph, leg, driver, out);
+
+  const Piece& piece = graph[leg.path.to.piece];
+  const bool has_speeds = leg.has_speedometer() || goes_by_speeds(leg);
+  const float surely_m_s =
+      has_speeds ? leg.to_m_s - leg.speed_error_m_s : (leg.path.length_m - leg.jitter_m) / leg.elapsed_s;
+  if (surely_m_s * kSlowPace > piece.free_flow_m_s()) return add_fast(piece, leg, driver, out);
+  // Such a phone cannot tell a queue from ordinary driving.
+  if (leg.to_m_s < 0 && leg.error_m > kBlindErrorM) return;
+
+  add_slow(leg);
+  if (spell_.is_reported && spell_.lasted_s - spell_.reported_s < (has_driven_ ? kReportEveryS : kReportStandingEveryS))
+    return;
+  Hold hold = report(leg);
+  hold.position = graph.position_of(leg.path.to);
+  hold.driver = driver;
+  out.held.emplace_back(hold);
+}
+
+void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
+  const float s_per_m = leg.elapsed_s / std::max(leg.path.length_m, 1.F);
+  float left_m = leg.path.length_m + leg.path.from.along_m;
+  Turns::Reader turns{leg.path.turns};
+  for (PieceId at = leg.path.from.piece; at != leg.path.to.piece || !turns.done();) {
+    const Piece& piece = graph[at];
+    at = piece.next(turns.take(piece));
+    left_m -= piece.length_m;
+    if (!piece.ends_segment) continue;
+    spell_.ran_light |= piece.signal && spell_.is_on;
+    const float ago_s = std::clamp(left_m * s_per_m, 0.F, leg.elapsed_s);
+    if (piece.segment == entered_) {
+      const Pass pass{piece.segment, driver, entered_s_ - ago_s, leg.age_s + ago_s, leg.error_m < kCertainErrorM};
+      if (spell_.is_on) {
+        out.held.emplace_back(pass);
+      } else if (s_per_m * piece.free_flow_m_s() < kSlowPace) {
+        out.passes.push_back(pass);
+      }
+    }
+    entered_ = graph[at].segment;
+    entered_s_ = ago_s;
+  }
+}
+
+void HoldMeter::add_slow(const Leg& leg) {
+  // The leg in which a car slows is no part of a new spell, unless it is too long to leave out.
+  const bool was_slow = spell_.is_on && run_s_ == 0;
+  if (spell_.is_on || !leg.has_speedometer()) {
+    spell_.lasted_s += leg.elapsed_s + (spell_.is_on ? run_s_ : 0);
+    spell_.gained_m += spell_.is_on ? gain_m(leg) + run_m_ : 0;
+  }
+  spell_.is_on = true;
+  spell_.ran_light = false;
+  run_s_ = run_m_ = 0;
+  if (!was_slow) return;
+
+  const float long_kept = kPlaceMemoryS / (kPlaceMemoryS + leg.elapsed_s);
+  spell_.slow_s = spell_.slow_s * long_kept + leg.elapsed_s;
+  spell_.slow_m = spell_.slow_m * long_kept + leg.path.length_m;
+  if (leg.to_m_s < 0) return;
+  const float kept = kCreepMemoryS / (kCreepMemoryS + leg.elapsed_s);
+  // Fixes in quick succession share their errors.
+  const float share = ramp(leg.elapsed_s, 0, 4);
+  const float errors = std::min(leg.to_m_s / leg.speed_error_m_s, kMostSpeedErrors) - kStandstillErrors;
+  spell_.creep = spell_.creep * kept + errors * share;
+  spell_.samples = spell_.samples * kept + share;
+}
+
+void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out) {
+  run_s_ += leg.elapsed_s;
+  run_m_ += gain_m(leg);
+  has_driven_ |= run_m_ > (leg.has_speedometer() ? kDrivenM + leg.error_m : kDrivenErrors * leg.error_m);
+  if (!spell_.is_on) return;
+  const bool has_made_up = (spell_.gained_m + run_m_) * kQueuePace > (spell_.lasted_s + run_s_) * piece.free_flow_m_s();
+  const bool is_clear = run_m_ > kRollM + (leg.has_speedometer() ? 0 : kRollErrors * leg.error_m);
+  if (run_m_ < kGetawayM && !(is_clear && (has_made_up || spell_.ran_light))) return;
+  out.held.emplace_back(Getaway{driver, leg.age_s});
+  spell_ = {};
+}
+
+Hold HoldMeter::report(const Leg& leg) {
+  const float by_speeds = square(ramp(spell_.creep / std::sqrt(spell_.samples + 2), kCreepFrom, kCreepTo));
+  const float by_places =
+      spell_.samples > 0 ? 0
+                         : ramp((spell_.slow_m - (has_driven_ ? kOneStopM : kRankSpeed * spell_.slow_s)) / leg.error_m,
+                                kMovedFrom, kMovedTo);
+  const float excused_m = has_driven_ ? kOneStopM : kRankSpeed * spell_.lasted_s;
+  const float moved_up = ramp((spell_.gained_m - excused_m) / leg.error_m, kMovedFrom, kMovedTo);
+  const float creeping = std::max(by_speeds, by_places);
+  spell_.is_crawling = creeping > 0.5F;
+  const bool has_moved = spell_.gained_m - spell_.placed_m > kPlaceErrors * leg.error_m;
+  if (has_moved) spell_.placed_m = spell_.gained_m;
+  return {.seconds = spell_.lasted_s - std::exchange(spell_.reported_s, spell_.lasted_s),
+          .gained_m = spell_.gained_m - std::exchange(spell_.reported_m, spell_.gained_m),
+          .lasted_s = spell_.lasted_s,
+          .age_s = leg.age_s,
+          .creeping = creeping,
+          .moved_up = moved_up,
+          .drove_in = has_driven_,
+          .has_moved = has_moved,
+          .is_first = !std::exchange(spell_.is_reported, true)};
+}
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "traffic/match/leg.h"
+
+namespace kestrel::traffic {
+
+// Measures the time that one driver spends, and the distance that it gains, from when it slows until it gets away.
+// Standing and moving up both belong to such a spell. Whether a spell is a jam, a red light or a rest is left to Jams,
+// which sees all the drivers.
+class HoldMeter {
+ public:
+  void add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
+
+  // Whether the car is surely moving at a crawl, as opposed to having stopped once.
+  bool is_held_up() const { return spell_.is_crawling; }
+  // False for a car that has been slow ever since it was first heard.
+  bool has_driven() const { return has_driven_; }
+
+ private:
+  struct Spell {
+    // Both up to the latest slow leg.
+    float lasted_s = 0;
+    float gained_m = 0;
+    // How much of those has been reported.
+    float reported_s = 0;
+    float reported_m = 0;
+    // What had been gained when the car was last reported to have moved.
+    float placed_m = 0;
+    // Sums that fade: of the reported speeds above a standstill's, counted in their errors, and of their number.
+    float creep = 0;
+    float samples = 0;
+    // Likewise of the time and the distance of legs that were slow throughout.
+    float slow_s = 0;
+    float slow_m = 0;
+    bool is_on = false;
+    // Whether it has gone past traffic lights since its latest slow leg.
+    bool ran_light = false;
+    bool is_reported = false;
+    bool is_crawling = false;
+  };
+
+  void list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
+  void add_slow(const Leg& leg);
+  void add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out);
+  Hold report(const Leg& leg);
+
+  Spell spell_;
+  // Since the latest slow leg.
+  float run_s_ = 0;
+  float run_m_ = 0;
+  // The segment that the car was last seen to enter, and how long ago.
+  SegmentId entered_;
+  float entered_s_ = 0;
+  bool has_driven_ = false;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,43 @@
+// What is known of the drivers who are held up. It is all that a region's next owner needs to keep its jams.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+
+namespace kestrel::traffic {
+
+// One driver's time from slowing down until getting away. Times are seconds on any one clock: in an Estimate, 0 is when
+// that was made.
+struct Spell {
+  // The part of one segment on which the driver was slow.
+  struct Mark {
+    bool operator==(const Mark&) const = default;
+
+    // Counted from the region's first segment.
+    uint32_t index = 0;
+    // Offsets, as in a map::Position.
+    uint16_t from = 0;
+    uint16_t to = 0;
+    int32_t since = 0;
+    int32_t until = 0;
+  };
+  bool operator==(const Spell&) const = default;
+
+  uint32_t driver = 0;
+  int32_t since = 0;
+  int32_t heard = 0;
+  // The time spent and the distance gained, in sums that fade.
+  float spent_s = 0;
+  float gained_m = 0;
+  // As in a Hold.
+  float creeping = 0;
+  float moved_up = 0;
+  bool drove_in = false;
+  // Others have driven past it, so it is at a kerb or a rank.
+  bool is_aside = false;
+  bool got_away = false;
+  // The last is where the driver was last slow.
+  boost::container::small_vector<Mark, 2> marks;
+};
+
+}  // namespace kestrel::traffic

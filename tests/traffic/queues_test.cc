@@ -1,0 +1,219 @@
+// Jams as they are on the street: cars stop and go, or stand, phones are poor, and uploads come late.
+#include <gtest/gtest.h>
+
+#include "traffic/scene.h"
+
+namespace kestrel::traffic {
+namespace {
+
+using map::RoadClass;
+
+// 200 m from each junction to the next. The queues' heads are on DE.
+constexpr std::string_view kAvenue = "A-B-C-D-E-F-G";
+constexpr std::string_view kRoute = "ABCDEFG";
+constexpr double kCarM = 11;
+// What is left of 120 s after a snapshot has been made and has spread.
+constexpr int kShowsWithinS = 110;
+
+struct Road {
+  double m_s() const { return kmh / 3.6; }
+  test::TownOptions options() const {
+    return {.column_m = 100, .kmh = kmh, .edit = [road_class = road_class](std::string_view, map::Segment& segment) {
+              segment.road_class = road_class;
+            }};
+  }
+
+  RoadClass road_class = RoadClass::kPrimary;
+  double kmh = 54;
+};
+constexpr Road kMain;
+constexpr std::array kRoads{Road{RoadClass::kMotorway, 100}, kMain, Road{RoadClass::kTertiary, 40},
+                            Road{RoadClass::kResidential, 25}, Road{RoadClass::kService, 15}};
+
+// The estimated time from C to F, beyond free flow.
+double delay_s(const Scene& scene, const Road& road) {
+  return 720 / scene.kmh("CD") + 720 / scene.kmh("DE") + 720 / scene.kmh("EF") - 3 * 720 / road.kmh;
+}
+
+// The car that drives in and halts `place` cars behind the head of a queue at 700 m, `place` times 2 s after 200 s.
+Car joining(const Road& road, int place) {
+  const double drives_s = (700 - kCarM * place) / road.m_s();
+  return {std::string{kRoute}, 200 + 2 * place - drives_s, {{road.m_s(), drives_s}}};
+}
+constexpr int kThirdJoinsS = 204;
+
+void add_standstill(Scene& scene, const Road& road, int cars, double seconds) {
+  for (int place = 0; place < cars; ++place) {
+    Car car = joining(road, place);
+    car.phases.insert(car.phases.end(), {{0, seconds}, {road.m_s()}});
+    scene.add(car);
+  }
+}
+
+TEST(Queues, StopAndGoShowsOnEveryClassOfRoadAndDoesNotFlicker) {
+  for (const Road& road : kRoads) {
+    for (uint64_t seed = 1; seed <= 12; ++seed) {
+      Random random{seed};
+      const double mean_m_s = random.uniform(1, 3) / 3.6;
+      std::vector<Car::Phase> waves;
+      for (int wave = 0; wave < 30; ++wave) {
+        const double stands_s = random.uniform(10, 60);
+        const double rolls_s = random.uniform(5, 10);
+        waves.insert(waves.end(), {{0, stands_s}, {mean_m_s * (stands_s + rolls_s) / rolls_s, rolls_s}});
+      }
+      Scene scene{kAvenue, road.options()};
+      for (int place = 0; place < 20; ++place) {
+        Car car = joining(road, place);
+        car.phases.insert(car.phases.end(), waves.begin(), waves.end());
+        car.has_sensors = seed % 4 != 0;
+        scene.add(car);
+      }
+      const double true_delay_s = 20 * kCarM * (1 / mean_m_s - 1 / road.m_s());
+      for (int second = kThirdJoinsS + kShowsWithinS + 1; second < 500; second += 5) {
+        scene.run_until(second);
+        ASSERT_GT(delay_s(scene, road), true_delay_s / 2)
+            << road.kmh << " km/h, seed " << seed << ", " << second << " s";
+      }
+    }
+  }
+}
+
+TEST(Queues, AStandstillShowsOnEveryClassOfRoadForAsLongAsItLasts) {
+  for (const Road& road : kRoads) {
+    for (const int cars : {3, 20}) {
+      Scene scene{kAvenue, road.options()};
+      add_standstill(scene, road, cars, 2400);
+      for (int second = kThirdJoinsS + kShowsWithinS + 1; second < 2600; second += 5) {
+        scene.run_until(second);
+        ASSERT_LT(scene.kmh("DE"), 3) << road.kmh << " km/h, " << cars << " cars, " << second << " s";
+      }
+      scene.run_until(2780);
+      EXPECT_GT(scene.kmh("DE"), 0.7 * road.kmh) << road.kmh << " km/h, " << cars << " cars";
+    }
+  }
+}
+
+TEST(Queues, AStandstillShowsInTimeWheneverItsOwnerIsReplaced) {
+  for (int replaced_s = 215; replaced_s < 400; replaced_s += 20) {
+    Scene scene{kAvenue, kMain.options()};
+    add_standstill(scene, kMain, 4, 2000);
+    for (int second = 200; second < 1500; second += 5) {
+      scene.run_until(second);
+      if (second == replaced_s) scene.take_over();
+      if (second < kThirdJoinsS + kShowsWithinS) continue;
+      ASSERT_LT(scene.kmh("DE"), 3) << "replaced at " << replaced_s << ", " << second << " s";
+    }
+  }
+}
+
+TEST(Queues, TwoCreepingCarsShowThoughTheirPhonesGiveNoSpeedOrHeading) {
+  for (const Road& road : {kMain, kRoads[3]}) {
+    for (const double m_s : {0.5, 0.7, 1.0, 1.5}) {
+      for (const bool drives_in : {true, false}) {
+        // Cars that appear from nowhere and are this slow may be at a rank.
+        if (m_s < 0.6 && !drives_in) continue;
+        Scene scene{kAvenue, road.options()};
+        for (int place = 0; place < 2; ++place) {
+          Car car = drives_in ? joining(road, 8 + place) : Car{"DEFG", 216.0 + 2 * place, {}};
+          car.phases.push_back({m_s, 400});
+          car.has_sensors = false;
+          scene.add(car);
+        }
+        scene.run_until(218 + kShowsWithinS);
+        EXPECT_LT(scene.lowest_kmh("DE"), road.kmh / 3) << road.kmh << " km/h, " << m_s << " m/s, " << drives_in;
+      }
+    }
+  }
+}
+
+TEST(Queues, EarlierPassersDoNotDelayAJamOnABusyRoadWithPoorGps) {
+  Scene scene{kAvenue, kMain.options()};
+  // At 400 s, all who are between C and F slow to 1 m/s, and so do those who get there later.
+  for (double start_s = 0; start_s < 500; start_s += 1.5) {
+    const double fast_s = std::max(400 - start_s, 400.0 / 15);
+    scene.add({.route = std::string{kRoute},
+               .start_s = start_s,
+               .phases = {{15, fast_s}, {fast_s < 1000.0 / 15 ? 1.0 : 15, 300}},
+               .error_m = 35});
+  }
+  scene.run_until(400);
+  EXPECT_LT(delay_s(scene, kMain), 15);
+  scene.run_until(430);
+  EXPECT_GT(delay_s(scene, kMain), (600 - 40) / 2);
+}
+
+// Eight cars creep from 100 s to 160 s, and go on creeping. The fixes of that minute are uploaded at `lands_s`, and the
+// next ones, up to 164 s, at once.
+void add_late_batch(Scene& scene, double lands_s, bool has_next) {
+  scene.add_stream({"DEFG", 100, {{1.5, 60}}}, 8, 0.5);
+  for (const auto& [at_s, fix] : std::exchange(scene.uploads(), {})) {
+    if (at_s < 156) scene.upload(fix, lands_s);
+    if (at_s >= 156 && has_next) scene.upload(fix, 164);
+  }
+}
+
+TEST(LateBatch, ShowsItsJamAfterTheNextBatchHasOvertakenIt) {
+  Scene scene{kAvenue, kMain.options()};
+  add_late_batch(scene, 166, true);
+  scene.run_until(170);
+  EXPECT_LT(scene.kmh("DE"), 10);
+}
+
+TEST(LateBatch, ShowsItsJamAMinuteOrTwoLate) {
+  for (const int late_s : {60, 120}) {
+    Scene scene{kAvenue, kMain.options()};
+    add_late_batch(scene, 160 + late_s, false);
+    scene.run_until(165 + late_s);
+    EXPECT_LT(scene.kmh("DE"), 10) << late_s;
+    scene.run_until(500);
+    EXPECT_GT(scene.kmh("DE"), 0.7 * kMain.kmh) << late_s;
+  }
+}
+
+TEST(LateBatch, YieldsToDriversWhoHaveGotThroughSince) {
+  Scene scene{kAvenue, kMain.options()};
+  add_late_batch(scene, 240, false);
+  scene.add_stream({std::string{kRoute}, 130, {{15}}}, 2, 20);
+  scene.run_until(300);
+  EXPECT_GT(scene.lowest_kmh("DE"), 0.7 * kMain.kmh);
+}
+
+TEST(Queues, AreGoneSoonAfterTheSecondCarGetsThrough) {
+  Scene scene{kAvenue, kMain.options()};
+  add_standstill(scene, kMain, 20, 300);
+  // The queue's own phones fall silent before it moves.
+  std::erase_if(scene.uploads(), [](const auto& upload) { return upload.first > 400; });
+  scene.add_stream({std::string{kRoute}, 410, {{15}}}, 2, 60);
+  scene.run_until(490);
+  EXPECT_LT(scene.kmh("DE"), 3);
+  scene.run_until(470 + 1000 / 15 + 10);
+  EXPECT_LT(delay_s(scene, kMain), 10);
+}
+
+TEST(Queues, ARankThatOthersHavePassedIsNoJamForTheNextOwner) {
+  Scene scene{kAvenue, kMain.options()};
+  for (int place = 0; place < 20; ++place) {
+    Car taxi = joining(kMain, place);
+    for (int moves = 0; moves < 15; ++moves) taxi.phases.insert(taxi.phases.end(), {{0, 50}, {2, 3.5}});
+    scene.add(taxi);
+  }
+  scene.add_stream({std::string{kRoute}, 180, {{15}}}, 6, 15);
+  scene.run_until(330);
+  scene.take_over();
+  scene.run_until(900);
+  for (const char* segment : {"CD", "DE"}) EXPECT_GT(scene.lowest_kmh(segment), 0.7 * kMain.kmh) << segment;
+}
+
+TEST(Queues, CarsThatParkInNoOrderAreNoStandstill) {
+  const Road& road = kRoads[3];
+  Scene scene{kAvenue, road.options()};
+  double start_s = 0;
+  for (const double parks_m : {680, 630, 760, 720}) {
+    scene.add({std::string{kRoute}, start_s += 100, {{road.m_s(), parks_m / road.m_s()}, {0, 1000}}});
+  }
+  scene.run_until(1000);
+  EXPECT_GT(scene.lowest_kmh("DE"), 0.7 * road.kmh);
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
