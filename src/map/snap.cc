@@ -40,6 +40,13 @@ class Snapper {
   // False only for a place that is too far from both ends of its road to count as a junction. It needs no segment.
   bool may_be_at_junction() const { return to_end_at_least_m_ < pin_.rule->junction_m; }
 
+  // The junction's roads are among those that the search came upon.
+  void prefetch_segments() const {
+    for (size_t index = 0; index < std::min(seen_count_, seen_.size()); ++index) {
+      prefetch(map_.arrays().segments.data() + (seen_[index] & WayWord::kSegmentMask));
+    }
+  }
+
  private:
   void search(float reach_m) {
     // A square root may round down to the reach.
@@ -55,6 +62,8 @@ class Snapper {
   }
 
   void consider(const NearPiece& piece) {
+    seen_[seen_count_++ % seen_.size()] = piece.word(kForwardRow);
+    seen_[seen_count_++ % seen_.size()] = piece.word(kBackwardRow);
     const float distance_m = std::sqrt(piece.square_m2);
     if (distance_m > best_score_) return;
     const Step step = scores_.step_of(piece);
@@ -95,6 +104,9 @@ class Snapper {
   Snap& snap_;
   PinScores scores_;
   float best_score_ = std::numeric_limits<float>::max();
+  // The latest way words.
+  std::array<uint32_t, 16> seen_;
+  size_t seen_count_ = 0;
   float to_end_at_least_m_ = std::numeric_limits<float>::max();
 };
 
@@ -109,7 +121,7 @@ void snap_batch(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps
     Snapper snapper{map, pins[index], snaps[index]};
     snapper.run();
     if (!snapper.may_be_at_junction()) continue;
-    prefetch(&map.segment(snaps[index].slots[0].segment));
+    snapper.prefetch_segments();
     near_ends[near_end_count++] = index;
   }
   for (const size_t index : std::span{near_ends}.first(near_end_count)) {
