@@ -67,6 +67,11 @@ static_assert(leader_patience(kMaxSnapshotPeriod) + kElection + (2 * kMaxSnapsho
                   kMaxTimeToClear + kMaxSnapshotPeriod <=
               kProbeInSnapshotWithin);
 
+// Or the owner is stuck, and the adopter is only half as fast.
+static_assert((2 * kMaxSnapshotPeriod + kOwnerPatience) + 2 * kMaxTimeToClear + kMaxSnapshotPeriod +
+                  kOwnerStartAllowance <=
+              kProbeInSnapshotWithin);
+
 // Owners outlast a stuck leader, so that its successor has nothing to replay.
 static_assert(leader_patience(kMaxSnapshotPeriod) + kElection <= kMaxSnapshotPeriod + kOwnersHold);
 

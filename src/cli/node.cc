@@ -5,10 +5,10 @@
 
 #include "base/memory.h"
 #include "base/process.h"
+#include "base/timers.h"
 #include "cli/command.h"
 #include "cli/daemon_options.h"
 #include "cli/security_options.h"
-#include "ingest/intake/admission.h"
 
 namespace kestrel::cli {
 namespace {
@@ -64,7 +64,7 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
 
 void add_timing(CLI::App& app, node::NodeOptions& node) {
   add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots",
-              ingest::kMaxSnapshotPeriod);
+              timers::kMaxSnapshotPeriod);
   add_seconds(app, "--stop-delay", node.stop_delay,
               "Seconds between failing /ready and closing the port, when stopping");
   add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer",

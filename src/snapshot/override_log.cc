@@ -14,22 +14,6 @@ constexpr int kMaxReads = 16;
 // Well within what one call to the store can carry.
 constexpr size_t kMaxBlobBytes = size_t{16} << 20;
 
-// Version 0.1 wrote only the blob and the regions, for the one map that it knew.
-void add_first_fit(pb::Override& entry, const std::string& map_id) {
-  if (!is_active(entry) || !entry.fits().empty()) return;
-  pb::OverrideFit& fit = *entry.add_fits();
-  fit.set_map(map_id);
-  fit.set_blob(entry.blob());
-  *fit.mutable_regions() = entry.regions();
-  fit.set_segments(entry.about().segments());
-}
-
-// A change of version 0.1 can be read only with the map that it was made on.
-bool is_legible(const pb::Order& change, const pb::Manifest& manifest) {
-  return !is_active(change.override()) || !change.roads().empty() || change.map() == manifest.map() ||
-         change.map() == manifest.maps().previous();
-}
-
 net::Task<bool> is_lost(store::StoreClient& store, store::BlobHash hash) {
   const Result<std::string> blob = co_await store.get_blob(hash);
   co_return !blob && blob.error().code == Code::kNotFound;
@@ -42,8 +26,8 @@ net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view byt
     enter_map_order(manifest, change.map_order());
     co_return Result<>{};
   }
-  if (!parsed || !is_legible(change, manifest)) {
-    spdlog::error("passing over a change of overrides that is damaged, or for a map that this cluster lacks");
+  if (!parsed || (is_active(change.override()) && change.override().fits().empty())) {
+    spdlog::error("passing over a change of overrides that is damaged");
     co_return Result<>{};
   }
   if (is_active(change.override())) {
@@ -51,7 +35,6 @@ net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view byt
     if (!stored) co_return error_of(stored);
     const Result<> named = co_await put_override_roads(store, change.roads(), *change.mutable_override());
     if (!named) co_return named;
-    add_first_fit(*change.mutable_override(), change.map());
   }
   enter_override(*manifest.mutable_overrides(), change.override());
   co_return Result<>{};
@@ -60,7 +43,6 @@ net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view byt
 }  // namespace
 
 net::Task<Result<>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest) {
-  for (pb::Override& entry : *manifest.mutable_overrides()->mutable_overrides()) add_first_fit(entry, manifest.map());
   store::pb::Coverage& coverage = *manifest.mutable_overrides()->mutable_coverage();
   for (int reads = 0; reads < kMaxReads; ++reads) {
     std::vector<store::Cursor> cursors{{orders_region(manifest), store::Coverage{coverage}}};

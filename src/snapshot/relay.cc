@@ -31,14 +31,14 @@ net::Task<Result<SnapshotPtr>> Relay::snapshot(SnapshotId id) {
 }
 
 net::Future<Result<store::Bytes>> Relay::blob(const pb::GetBlobRequest& request) {
-  const net::Future<Result<store::Bytes>> future;
   if (const auto kept = blobs_.find(request.hash()); kept != blobs_.end()) {
+    const net::Future<Result<store::Bytes>> future;
     future.set(kept->second);
     return future;
   }
-  if (!waiting_.contains(request.hash())) scope_.spawn(fetch(request));
-  waiting_[request.hash()].push_back(future);
-  return future;
+  const auto wait = fetches_.join(request.hash());
+  if (wait.is_first) scope_.spawn(fetch(request));
+  return wait.outcome;
 }
 
 net::Task<> Relay::fetch(pb::GetBlobRequest request) {
@@ -51,8 +51,7 @@ net::Task<> Relay::fetch(pb::GetBlobRequest request) {
     bytes_ += (*blob)->size();
     evict();
   }
-  const auto waiters = waiting_.extract(request.hash());
-  for (const auto& waiter : waiters.mapped()) waiter.set(blob);
+  fetches_.finish(request.hash(), blob);
 }
 
 void Relay::evict() {

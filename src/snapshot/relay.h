@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "net/shared_fetches.h"
 #include "snapshot/bulletin.h"
 #include "store/disk.h"
 #include "store/manifest.h"
@@ -49,7 +50,7 @@ class Relay {
 
   const Bulletin& bulletin_;
   Origin& origin_;
-  std::map<store::BlobHash, std::vector<net::Future<Result<store::Bytes>>>> waiting_;
+  net::SharedFetches<store::BlobHash, Result<store::Bytes>> fetches_;
   std::map<store::BlobHash, store::Bytes> blobs_;
   std::deque<Kept> oldest_first_;
   size_t bytes_ = 0;

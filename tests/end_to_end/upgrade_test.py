@@ -1,8 +1,8 @@
-"""A data folder that Kestrel 0.1.0 wrote opens whole, and its cluster can then take a new map.
+"""A data folder that Kestrel 0.3.0 wrote opens whole, and its cluster can then take a new map.
 
 The archive holds a generated extract, its map, and the folder of a lone ingest node. That had a closure and simulated
-traffic, and was killed just after it had acknowledged one more batch. An ingest node is known by its URL, so this one
-has a loopback address to itself.
+traffic, and was killed just after it had acknowledged one more batch and one more override. An ingest node is known
+by its URL, so this one has a loopback address to itself.
 """
 
 import hashlib
@@ -20,7 +20,7 @@ from harness import command, free_ports, get, post, stop, succeed, wait_for
 class Upgrade(unittest.TestCase):
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
-        with tarfile.open(Path(__file__).with_name("data_of_0.1.0.tar.xz")) as archive:
+        with tarfile.open(Path(__file__).with_name("data_of_0.3.0.tar.xz")) as archive:
             archive.extractall(self.folder)
         self.facts = json.loads((self.folder / "facts.json").read_text())
         self.url = f"http://127.0.0.1:{free_ports()}"
@@ -44,8 +44,9 @@ class Upgrade(unittest.TestCase):
         self.assertEqual(hashlib.sha256(exported).hexdigest(), self.facts["exportSha256"])
 
         listed = json.loads(self.tool("override", "list", "--json")).get("overrides", [])
-        unexpired = [("works", 2, True)] if time.time() * 1000 < self.facts["overrideExpiresUnixMs"] else []
-        self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], unexpired)
+        unexpired = time.time() * 1000 < self.facts["overrideExpiresUnixMs"]
+        expected = [("works", 2, True), ("unpublished", 3, True)] if unexpired else []
+        self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], expected)
 
     def test_its_snapshots_batches_and_overrides_outlast_the_upgrade_and_a_switch(self):
         self.check_nothing_is_lost()

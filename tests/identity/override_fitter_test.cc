@@ -40,21 +40,6 @@ class OverrideFitterTest : public testing::Test {
     return value_or_fail(plan_override(before_, request, 0)).change;
   }
 
-  // All that version 0.1 wrote, with its blob spelt out.
-  pb::Order closure_of_version_0_1(const std::string& segment) const {
-    pb::Order change;
-    change.set_map(before_.id());
-    const auto id = static_cast<char>(test::segment_named(before_, segment).value);
-    change.set_speeds(std::string{"KOV1\x0a\x01"} + id + "\x12\x01" + '\0');
-    pb::Override& entry = *change.mutable_override();
-    entry.mutable_about()->set_name(segment);
-    entry.mutable_about()->set_action("close");
-    entry.mutable_about()->set_segments(1);
-    entry.set_blob(hash64(change.speeds()));
-    entry.add_regions(0);
-    return change;
-  }
-
   void append(const pb::Order& change) {
     const std::string bytes = change.SerializeAsString();
     value_or_fail(store_.append(0, {{snapshot::orders_region(manifest_), bytes}}));
@@ -125,23 +110,6 @@ TEST_F(OverrideFitterTest, AChangeThatComesAfterItsMapHasGoneStillHolds) {
   append(closure("late", {'C', 'B'}));
   ASSERT_TRUE(publish());
   EXPECT_THAT(closed(), ElementsAre("BA", "CB"));
-}
-
-TEST_F(OverrideFitterTest, RecordsOfVersion01HoldWhetherPublishedOrStillInTheLog) {
-  const pb::Order published = closure_of_version_0_1("ABC");
-  value_or_fail(store_.run(store_.client().put_blob(published.speeds())));
-  *manifest_.mutable_overrides()->add_overrides() = published.override();
-  append(closure_of_version_0_1("DE"));
-  ASSERT_TRUE(publish());
-  EXPECT_THAT(closed(), ElementsAre("ABC", "DE"));
-
-  ASSERT_TRUE(switch_to(after_));
-  append(closure_of_version_0_1("FC"));
-  ASSERT_TRUE(publish());
-  EXPECT_THAT(closed(), ElementsAre("AB", "BC", "FC"));
-
-  ASSERT_TRUE(switch_to(before_));
-  EXPECT_THAT(closed(), ElementsAre("ABC", "DE", "FC"));
 }
 
 TEST_F(OverrideFitterTest, AMissingMapFileHoldsUpOnlyTheSwitch) {

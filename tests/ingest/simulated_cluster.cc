@@ -267,6 +267,10 @@ std::vector<Machine*> SimulatedCluster::leaders() const {
   return leaders;
 }
 
+std::string SimulatedCluster::leader_of(Machine& traffic_node) {
+  return traffic_node.program<TrafficNode>()->directory.view()->controller();
+}
+
 size_t SimulatedCluster::regions_owned_by(Machine& traffic_node) {
   cluster::pb::Report report;
   traffic_node.program<TrafficNode>()->owners.add_to(report);

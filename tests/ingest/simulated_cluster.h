@@ -54,6 +54,8 @@ class SimulatedCluster {
   static void publish_early(simulation::Machine& ingest_node);
   // The nodes that take themselves for the leader.
   std::vector<simulation::Machine*> leaders() const;
+  // The URL of the one whose view a traffic node has.
+  static std::string leader_of(simulation::Machine& traffic_node);
   static size_t regions_owned_by(simulation::Machine& traffic_node);
   Duration longest_wait(Instant since) const { return history.longest_wait(since, world.now()); }
 

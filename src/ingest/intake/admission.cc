@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/timers.h"
 #include "traffic/fix.h"
 
 namespace kestrel::ingest {
@@ -9,11 +10,6 @@ namespace {
 
 // Until there is a seal to go by.
 constexpr double kAssumedFixesPerS = 400'000;
-
-constexpr Duration kOwnerTakeover = 25s;
-constexpr Duration kSealAndPublish = 15s;
-// Leaves room for an ingest node that adopts the backlog and is half as fast.
-static_assert(kOwnerTakeover + 2 * kMaxTimeToClear + kMaxSnapshotPeriod + kSealAndPublish < 120s);
 
 }  // namespace
 
@@ -37,7 +33,7 @@ Admission::Admission(const IdVector<RegionId, store::Backlog>& backlog, const sn
 
 Result<> Admission::admit(std::span<const RegionId> regions) const {
   for (const RegionId region : regions) {
-    if (!time_to_clear_.ids().contains(region) || time_to_clear_[region] <= kMaxTimeToClear) continue;
+    if (!time_to_clear_.ids().contains(region) || time_to_clear_[region] <= timers::kMaxTimeToClear) continue;
     Error wait{Code::kResourceExhausted, fmt::format("region {} has {:.0f} s of probes to match; send this batch later",
                                                      region, to_seconds(time_to_clear_[region]))};
     wait.retry_after = 2s;

@@ -8,14 +8,8 @@
 
 namespace kestrel::ingest {
 
-// The store refuses a region's batches once one has waited this long, but a burst can pile up faster than that shows.
-// So senders also wait once a backlog would take this long to match.
-constexpr Duration kMaxTimeToClear = 30s;
-
-// A probe may just miss one snapshot, so a longer period would break the two-minute promise.
-constexpr Duration kMaxSnapshotPeriod = 15s;
-
 // Which regions can take more probes, given their backlogs and the speed of their owners. Immutable.
+// The store refuses a region's batches once one has waited too long, but a burst can pile up faster than that shows.
 class Admission {
  public:
   // Admits everything.

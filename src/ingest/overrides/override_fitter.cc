@@ -72,10 +72,11 @@ net::Task<Result<>> OverrideFitter::fit_one(pb::Override& entry, std::string map
   co_return Result<>{};
 }
 
-// An override of version 0.1 has only its segments, from which its roads are named once and for all.
+// An override that lacks its roads has them named again from its segments.
 net::Task<Result<std::string>> OverrideFitter::roads_of(pb::Override& entry) {
   Result<std::string> roads = co_await snapshot::get_override_roads(store_, entry);
   if (roads || roads.error().code != Code::kNotFound) co_return roads;
+  if (entry.fits().empty()) co_return roads;
 
   const Result<map::Map> map = maps_.find(entry.fits(0).map());
   if (!map) co_return error_of(map);

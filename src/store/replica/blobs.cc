@@ -74,14 +74,12 @@ net::Task<Result<std::string>> Blobs::get(BlobHash hash) {
 
 net::Task<Result<>> Blobs::hold(BlobHash hash, MemberId first) {
   if (renew(hash)) co_return Result<>{};
-  if (const auto [fetching, is_first] = fetches_.try_emplace(hash); !is_first) {
-    const net::Future<Result<>> shared = fetching->second.emplace_back();
-    co_return co_await shared;
+  const auto wait = fetches_.join(hash);
+  if (wait.is_first) {
+    const Result<> fetched = co_await fetch(hash, first);
+    fetches_.finish(hash, fetched);
   }
-  const Result<> fetched = co_await fetch(hash, first);
-  const auto finished = fetches_.extract(hash);
-  for (const net::Future<Result<>>& waiter : finished.mapped()) waiter.set(fetched);
-  co_return fetched;
+  co_return co_await wait.outcome;
 }
 
 void Blobs::trim(const std::vector<BlobHash>& named) {

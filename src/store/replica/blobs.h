@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 
+#include "net/shared_fetches.h"
 #include "store/manifest.h"
 #include "store/replica/member_links.h"
 
@@ -48,8 +49,7 @@ class Blobs {
   std::map<BlobHash, Held> held_;
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
-  // Who is waiting for each fetch that is under way.
-  std::map<BlobHash, std::vector<net::Future<Result<>>>> fetches_;
+  net::SharedFetches<BlobHash, Result<>> fetches_;
 };
 
 }  // namespace kestrel::store
