@@ -75,6 +75,7 @@ std::vector<std::vector<Zone>> zones_of_countries(const std::vector<Zone>& zones
     }
   }
   std::vector<std::vector<Zone>> countries;
+  countries.reserve(named.size());
   for (auto& [country, its_zones] : named) countries.push_back(std::move(its_zones));
   return countries;
 }
