@@ -24,7 +24,7 @@ one-way, so they need no repair afterwards. At 20 million segments 0.2% are mark
 ## Hardness
 
 Blocks are 75 m, and 56 m downtown, which gives a mean segment of about 92 m against Porto's 112 m. The first measurement
-already passed, so density was never tuned to the test. [The manual](../docs/maps.md#how-hard-they-are) has the figures.
+already passed, so density was never tuned to the test. The figures are at the end of this page.
 
 Porto's mean number of settled segments is far above its median, and it moved from 16,411 to 15,175 when a small change
 to the import changed the 400 sampled calls. So the test compares both the mean and the median. It samples only from the
@@ -42,3 +42,17 @@ largest strong component, since one unreachable driver would make Dijkstra settl
 Arterials keep the topology of a square lattice, and the only diagonals are motorways. There are no villages or country
 roads between metros, so the cuts between them are a few motorways, sparser than real ones. Traffic always keeps right,
 and there are no ferries or barriers. The real maps and the import's drawn tests cover those last three.
+
+## How hard the maps were at release 0.3.0
+
+| | Porto | `--segments 20000000` |
+|---|---|---|
+| Segments | 153,399 | 20,216,333 |
+| Segments that Dijkstra settles for 50 drivers within 3 km, mean | 15,175 | 24,833 |
+| The same, median | 9,179 | 19,458 |
+| Bytes a segment of one snapshot's cell costs | 36 | 69 |
+| Segments within 55 km of the largest downtown | | 3.7 million |
+
+The Dijkstra rows come from
+`KESTREL_REAL_DATA=DIR build/release/generate_test --gtest_also_run_disabled_tests --gtest_filter='Hardness.*'`.
+`kestrel_bench overlay --map MAP` prints the bytes, and `kestrel map info MAP` the regions' sizes.

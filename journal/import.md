@@ -75,3 +75,15 @@ Roundabouts are one-way, so their direction tells. That gives left for Malta, an
 The file is read twice, ways first, so that only roads' nodes are kept, in one sorted array. Peak memory is about 145
 bytes a segment at both 20 and 60 million. Of 17 s at 20 million segments on 8 threads, reading and cutting ways took
 9.5 s, turns 1.7 s, and zones and renumbering 5.6 s. Decoding, sorting and turns run in parallel; the rest does not.
+
+## Time and memory at release 0.3.0
+
+Single runs at commit `c6ad3f0`, on a shared, busy 32-core AMD EPYC VM with AVX-512. The import is the step "reading" of
+`kestrel map build --threads 8`.
+
+| Segments | `map generate` | File | Import |
+|---|---|---|---|
+| 20 million | 5 s, 0.1 GB | 140 MB | 19 s, 3.0 GB |
+| 60 million | 13 s, 0.3 GB | 424 MB | 64 s, 8.7 GB |
+
+The whole `map build` of 60 million segments took 259 s and 10 GB on those 8 threads, for a map of 6.8 GB.
