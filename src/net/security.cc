@@ -79,6 +79,8 @@ Result<> Security::check(const Request& request, Access access) const {
   return check_not_from_another_site(request, access, *this);
 }
 
+bool Security::presents_secret(const Request& request) const { return is_token(token_in(request), secret); }
+
 const std::string* Security::allowed_origin(const Request& request, Access access) const {
   if (allowed_origins.empty() || access > Access::kQuery) return nullptr;
   const auto origin = request.headers.find("Origin");

@@ -32,6 +32,7 @@ struct Credentials {
 struct Security {
   // Fails with `unauthenticated` or `permission_denied`.
   Result<> check(const Request& request, Access access) const;
+  bool presents_secret(const Request& request) const;
   // The entry of `allowed_origins` that lets the calling page make a call of this class, or null.
   const std::string* allowed_origin(const Request& request, Access access) const;
 

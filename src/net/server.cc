@@ -22,8 +22,8 @@ struct Worker {
   LoopThread thread;
 };
 
-// Connections beyond the limit are told why they are refused, unless there are this many of them.
-constexpr size_t kMostBeingRefused = 256;
+// Beyond the limit, for other nodes and for connections that are being refused. Further ones are closed unread.
+constexpr size_t kSpareConnections = 16'384;
 
 // The usual soft limit of 1,024 files exists for the sake of select(), which nothing here uses.
 void allow_many_files() {
@@ -47,7 +47,7 @@ void check_safe(const Address& address, const Security& security) {
 using Workers = std::ranges::subrange<std::deque<Worker>::iterator>;
 
 // Moves a connection that has not been read from to whichever of the workers has fewest.
-void adopt(Workers workers, Service& service, Tcp protocol, auto& from, const std::optional<Error>& refusal = {},
+void adopt(Workers workers, Service& service, Tcp protocol, auto& from, bool beyond_limit,
            Callback<void(Socket&)> to_ordinary = {}) {
   Worker& worker =
       *std::ranges::min_element(workers, {}, [](const Worker& one) { return one.census.connections.load(); });
@@ -56,8 +56,9 @@ void adopt(Workers workers, Service& service, Tcp protocol, auto& from, const st
   ErrorCode problem;
   if (socket.assign(protocol, from.release(), problem)) return;
   ++worker.census.connections;
-  loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service, worker.census, refusal),
-             to_ordinary = std::move(to_ordinary)]() mutable { connection->start(std::move(to_ordinary)); });
+  loop.post(
+      [connection = std::make_shared<ServerConnection>(loop, std::move(socket), service, worker.census, beyond_limit),
+       to_ordinary = std::move(to_ordinary)]() mutable { connection->start(std::move(to_ordinary)); });
 }
 
 // Runs on the last worker's loop, whose pending operation owns it once it has started.
@@ -108,17 +109,17 @@ class Listener : public std::enable_shared_from_this<Listener> {
     size_t total = 0;
     for (const Worker& worker : workers_) total += worker.census.connections;
     const size_t limit = service_.options.max_connections;
-    if (total >= limit + kMostBeingRefused) return;
-    std::optional<Error> refusal;
-    if (total >= limit)
-      refusal = Error{Code::kUnavailable, fmt::format("the node has its limit of {} connections", limit), 1s};
+    if (total >= limit + kSpareConnections) return;
+    const bool beyond_limit = total >= limit;
 
     const auto first_express = workers_.end() - static_cast<ptrdiff_t>(service_.options.express_threads);
     const Workers ordinary{workers_.begin(), first_express};
     const Tcp protocol = endpoint_.protocol();
-    if (first_express == workers_.end()) return adopt(ordinary, service_, protocol, accepted, refusal);
-    adopt({first_express, workers_.end()}, service_, protocol, accepted, refusal,
-          [&service = service_, ordinary, protocol](Socket& socket) { adopt(ordinary, service, protocol, socket); });
+    if (first_express == workers_.end()) return adopt(ordinary, service_, protocol, accepted, beyond_limit);
+    adopt({first_express, workers_.end()}, service_, protocol, accepted, beyond_limit,
+          [&service = service_, ordinary, protocol, beyond_limit](Socket& socket) {
+            adopt(ordinary, service, protocol, socket, beyond_limit);
+          });
   }
 
   Service& service_;
@@ -130,6 +131,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
 }  // namespace
 
 struct Server::Parts {
+  explicit Parts(ServerOptions options) : service(std::move(options)) {}
+
   Service service;
   std::deque<Worker> workers;
   std::shared_ptr<Listener> listener;
@@ -137,7 +140,8 @@ struct Server::Parts {
   std::string url;
 };
 
-Server::Server(ServerOptions options) : parts_(std::make_unique<Parts>()) {
+Server::Server(ServerOptions settings) : parts_(std::make_unique<Parts>(std::move(settings))) {
+  ServerOptions& options = parts_->service.options;
   Address address = value_or_fail(Address::parse(options.listen));
   check_safe(address, options.security);
   options.security.check_host = address.is_loopback();
@@ -151,7 +155,6 @@ Server::Server(ServerOptions options) : parts_(std::make_unique<Parts>()) {
   for (size_t i = 0; i < options.express_threads; ++i) {
     parts_->workers.emplace_back(fmt::format("express-{}", i), options.credentials).thread.asio().send_all_express();
   }
-  parts_->service.options = std::move(options);
   parts_->listener = std::make_shared<Listener>(address, parts_->service, parts_->workers);
   address.port = parts_->listener->port();
   parts_->url = address.url();

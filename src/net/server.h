@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "net/call_counts.h"
 #include "net/router.h"
@@ -22,9 +23,13 @@ struct ServerOptions {
   size_t max_body_bytes = size_t{16} << 20;
   // For requests to kNode methods, which carry whole regions.
   size_t max_node_body_bytes = size_t{256} << 20;
-  // For all the large bodies that are being received at one time.
-  size_t max_receiving_bytes = size_t{512} << 20;
+  // For all the large bodies that clients are sending at one time. Nodes have twice as much of their own.
+  size_t max_receiving_bytes = size_t{256} << 20;
+  // For all the responses that clients have not yet taken.
+  size_t max_unsent_bytes = size_t{256} << 20;
+  // Beyond this only nodes are let in, and calls to these paths are answered once.
   size_t max_connections = 16'384;
+  std::vector<std::string> monitoring_paths{"/live", "/metrics"};
   // How long a connection may go without sending a whole request or taking a response.
   Duration idle_timeout = 120s;
 };
@@ -34,7 +39,7 @@ class Server {
  public:
   // Takes the port and starts the loops, but accepts nothing yet. Throws a Failure if the port is in use, or if the
   // address is beyond loopback and there is no secret.
-  explicit Server(ServerOptions options);
+  explicit Server(ServerOptions settings);
   ~Server();
 
   // With the port that was taken.

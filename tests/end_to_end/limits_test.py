@@ -17,11 +17,15 @@ from harness import PATIENCE_S, ClusterTest, get, post, wait_for
 MIB = 1 << 20
 MEMORY_CAP = 1536 * MIB
 CPU_CAP_S = 120
-BODY, RECEIVING, BATCH, SIDE, PAIRS, CONNECTIONS = 16 * MIB, 512 * MIB, 100_000, 10_000, 1_000_000, 16_384
+BODY, UNSENT, BATCH, SIDE, PAIRS, CONNECTIONS = 16 * MIB, 256 * MIB, 100_000, 10_000, 1_000_000, 16_384
 
 
 def data_bytes(pid):
     return int(re.search(r"VmData:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
+
+
+def resident_bytes(pid):
+    return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
 
 
 class Limits(ClusterTest):
@@ -43,7 +47,7 @@ class Limits(ClusterTest):
 
     def tearDown(self):
         for url in self.urls:
-            wait_for(f"{url} to answer again", lambda: get(f"{url}/live")[0] != 503)
+            wait_for(f"{url} to answer again", lambda: get(f"{url}/ready")[0] == 200)
             self.call("Matrix", self.trip, url)
 
     def assert_refused(self, method, body, cause):
@@ -51,8 +55,8 @@ class Limits(ClusterTest):
         self.assertEqual((status, reply["code"]), (400, "invalid_argument"), reply)
         self.assertRegex(reply["message"], cause)
 
-    def connect(self):
-        address = urlsplit(self.url)
+    def connect(self, url=None):
+        address = urlsplit(url or self.url)
         return self.enterContext(socket.create_connection((address.hostname, address.port), PATIENCE_S))
 
     def test_header(self):
@@ -82,19 +86,29 @@ class Limits(ClusterTest):
                         self.assertEqual(status, 400, text)
                         self.assertIn(b"items is over the limit", text)
 
-    def test_bodies_being_received_at_once(self):
-        head = f"POST /kestrel.v1.Kestrel/Matrix HTTP/1.1\r\nContent-Length: {BODY}\r\nExpect: 100-continue\r\n\r\n"
-        for _ in range(RECEIVING // BODY):
-            connection = self.connect()
-            connection.sendall(head.encode())
-            self.assertIn(b" 100 ", connection.recv(100))
-            connection.sendall(b" " * (BODY - 1))
-        connection = self.connect()
-        connection.sendall(head.encode())
-        self.assertIn(b" 429 ", connection.recv(100))
-        self.call("Matrix", self.trip)
+    def test_slow_uploads_hold_up_neither_batches_nor_snapshots(self):
+        head = f"POST /kestrel.v1.Kestrel/PushProbes HTTP/1.1\r\nContent-Length: {BODY}\r\n\r\n".encode()
+        for url in (node["url"] for node in self.nodes if node["role"] == "ingest"):
+            for _ in range(32):
+                with contextlib.suppress(ConnectionError):
+                    self.connect(url).sendall(head + b" " * (BODY - 1))
+        probes = [{"driver": f"d{i}", "unixMs": int(time.time() * 1000), **self.point} for i in range(5000)]
+        receipt = self.call("PushProbes", {"probes": probes})["receipt"]
+        wait_for("a snapshot", lambda: "snapshotId" in self.call("CheckReceipt", {"receipt": receipt}))
         self.doCleanups()
         wait_for("room again", lambda: post(self.url, "Matrix", json.dumps(self.trip).encode().ljust(BODY))[0] == 200)
+
+    def test_answers_that_are_not_read(self):
+        body = json.dumps({"sources": [self.middles[0]] * 1000, "targets": [self.middles[1]] * 1000}).encode()
+        head = "POST /kestrel.v1.Kestrel/Matrix HTTP/1.1\r\nContent-Type: application/json\r\n"
+        before = resident_bytes(self.nodes[0]["pid"])
+        for _ in range(80):
+            connection = self.connect()
+            connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+            self.assertRegex(connection.recv(20), b" (200|429) ")
+        self.assertLess(resident_bytes(self.nodes[0]["pid"]) - before, UNSENT + 150 * MIB)
+        self.call("Matrix", self.trip)
+        self.doCleanups()
 
     def test_batch(self):
         probes = [{"driver": f"d{i}", "unixMs": int(time.time() * 1000), **self.point} for i in range(BATCH + 1)]
@@ -115,11 +129,12 @@ class Limits(ClusterTest):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         for served in range(CONNECTIONS + 1):
             connection = self.connect()
-            connection.sendall(b"GET /live HTTP/1.1\r\n\r\n")
+            connection.sendall(b"GET /ready HTTP/1.1\r\n\r\n")
             if b" 200 " not in (reply := connection.recv(1000)):
                 break
         self.assertRegex(reply, rb"(?s) 503 .*Retry-After: 1.*limit of 16384 connections")
         self.assertGreater(served, CONNECTIONS - 500, "other nodes hold only a few")
+        self.assertEqual(get(f"{self.url}/live")[0], 200)
         self.doCleanups()
 
 

@@ -2,10 +2,12 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <deque>
+#include <thread>
 
 #include "net/echo_server.h"
 
@@ -28,6 +30,7 @@ class RawClient {
   RawClient(const RawClient&) = delete;
   ~RawClient() { close(socket_); }
 
+  int descriptor() const { return socket_; }
   RawClient& send(std::string_view bytes) {
     EXPECT_EQ(::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
     return *this;
@@ -60,7 +63,7 @@ constexpr std::string_view kOk = "HTTP/1.1 200 OK\r\n";
 struct HttpTest : testing::Test {
   std::string answer_to(std::string_view bytes) const { return RawClient{url}.send(bytes).finish().read(); }
 
-  EchoServer echo{{.max_header_bytes = 1'000, .max_body_bytes = 200'000, .max_receiving_bytes = 300'000}};
+  EchoServer echo{{.max_header_bytes = 1'000, .max_body_bytes = 200'000}};
   std::string url = echo.start();
 };
 
@@ -150,20 +153,76 @@ TEST_F(HttpTest, KeepsTheConnectionAfterASmallRefusal) {
               AllOf(StartsWith("HTTP/1.1 501"), EndsWith(kOne)));
 }
 
-TEST_F(HttpTest, LimitsTheBodiesBeingReceived) {
-  const std::string_view header = "POST /test/Echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 200000\r\n\r\n";
-  RawClient first{url};
-  EXPECT_THAT(first.send(header).read("\r\n\r\n"), HasSubstr("100 Continue"));
-  EXPECT_THAT(answer_to(header), AllOf(StartsWith("HTTP/1.1 429"), HasSubstr("Retry-After: 1")));
-  first.send(std::string(200'000, ' ')).read("}");
-  EXPECT_THAT(answer_to(header), HasSubstr("100 Continue"));
+// A server with little room, a call for nodes, and pages of any size.
+struct CrowdedServer : testing::Test {
+  static constexpr Method<Text, Text> kBetweenNodes{"/test/Node"};
+  static constexpr size_t kLargeBytes = size_t{24} << 20;  // More than the kernel's buffers take.
+
+  CrowdedServer() {
+    echo.router.handle(kBetweenNodes, [](const TextCall& call) { call.reply(text("stored")); });
+    echo.router.handle("GET", "/large", Access::kQuery, [](const ExchangePtr& exchange) {
+      exchange->respond(make_response(200, kTextType, std::string(kLargeBytes, 'x')));
+    });
+    echo.router.handle("GET", "/live", Access::kOpen,
+                       [](const ExchangePtr& exchange) { exchange->respond(make_response(200, kTextType, "live")); });
+    url = echo.start();
+  }
+
+  RawClient& connect() { return clients.emplace_back(url); }
+  Result<Text> call_as_node(size_t bytes) const {
+    return LoopThread{"node", {"secret"}}.call(url, kBetweenNodes, text(std::string(bytes, 'x')), kPatience);
+  }
+  std::string status_of_get(std::string_view path) {
+    return connect().send(fmt::format("GET {} HTTP/1.1\r\n\r\n", path)).read("\r\n");
+  }
+
+  EchoServer echo{{.security = {.secret = "secret"},
+                   .max_receiving_bytes = 1'000'000,
+                   .max_unsent_bytes = 3 * kLargeBytes,
+                   .max_connections = 20}};
+  std::string url;
+  std::deque<RawClient> clients;
+};
+
+TEST_F(CrowdedServer, AnnouncingABodyTakesNoRoom) {
+  const std::string_view header = "POST /test/Echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 900000\r\n\r\n";
+  for (int i = 0; i < 10; ++i) EXPECT_THAT(connect().send(header).read("\r\n\r\n"), HasSubstr("100 Continue"));
+  EXPECT_THAT(connect().send(post(std::string(200'000, ' ') + "{}")).read("\r\n"), kOk);
 }
 
-TEST(HttpLimits, TellsAConnectionTooManyWhyItIsRefused) {
-  EchoServer echo{{.max_connections = 1}};
-  RawClient first{echo.start()};
-  EXPECT_THAT(first.send(post(kOne)).read(kOne), StartsWith(kOk));
-  EXPECT_THAT(RawClient{echo.server.url()}.send(post(kOne)).read(), HasSubstr("limit of 1 connections"));
+TEST_F(CrowdedServer, StalledUploadsHoldUpNoNodeAndAreSoonDropped) {
+  const std::string request = post(std::string(300'000, ' ') + "{}");
+  for (int i = 0; i < 10; ++i) connect().send(request.substr(0, request.size() - 2));
+  EXPECT_TRUE(call_as_node(900'000));
+  // Some are refused at once and others for their pace, until half of the room is free. That is room for one at most.
+  int refused = 0;
+  std::vector<pollfd> sockets;
+  for (const RawClient& client : clients) sockets.push_back({client.descriptor(), POLLIN});
+  for (const Instant end = BootClock::now() + kPatience; refused < 9 && BootClock::now() < end;
+       std::this_thread::sleep_for(10ms)) {
+    refused = poll(sockets.data(), sockets.size(), 0);
+  }
+  EXPECT_GE(refused, 9);
+}
+
+TEST_F(CrowdedServer, UnreadAnswersAreCappedAndSoonDropped) {
+  EXPECT_EQ(status_of_get("/large"), kOk);
+  EXPECT_EQ(status_of_get("/large"), kOk);
+  EXPECT_THAT(status_of_get("/large"), StartsWith("HTTP/1.1 429"));
+  EXPECT_THAT(connect().send(post(kOne)).read(kOne), StartsWith(kOk));
+  const auto is_answered = [&] { return RawClient{url}.send("GET /large HTTP/1.1\r\n\r\n").read("\r\n") == kOk; };
+  for (const Instant end = BootClock::now() + kPatience; !is_answered(); std::this_thread::sleep_for(200ms))
+    ASSERT_LT(BootClock::now(), end);
+}
+
+TEST_F(CrowdedServer, AtTheConnectionLimitNodesAndMonitoringGetIn) {
+  for (int i = 0; i < 20; ++i) EXPECT_THAT(connect().send(post(kOne)).read(kOne), StartsWith(kOk));
+  for (int silent = 0; silent < 400; ++silent) connect();
+  EXPECT_THAT(connect().send(post(kOne, "Authorization: Bearer secret\r\n")).read(),
+              HasSubstr("limit of 20 connections"));
+  EXPECT_THAT(connect().send("GET /live HTTP/1.1\r\n\r\n").read(),
+              AllOf(StartsWith(kOk), HasSubstr("Connection: close")));
+  EXPECT_TRUE(call_as_node(10));
 }
 
 TEST(HttpLimits, ClosesAConnectionThatNeverFinishesItsRequest) {

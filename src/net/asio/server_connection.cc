@@ -14,7 +14,10 @@ constexpr size_t kMostUnanswered = 8'192;
 constexpr size_t kMostUnsentBytes = size_t{4} << 20;
 
 constexpr size_t kPeekedBytes = 2048;
-constexpr size_t kSmallBodyBytes = size_t{64} << 10;
+// A client's body gets memory as it arrives, so that announcing a large one takes nothing from others.
+constexpr size_t kFirstBodyBytes = kFreeBytes;
+// A response of this size takes no more than the refusal that would replace it.
+constexpr size_t kRefusalBytes = 256;
 // Closing with input unread would reset the connection, and the caller might never see the last response.
 constexpr Duration kLinger = 5s;
 // A caller that has just connected, or just been answered, may be about to send.
@@ -31,17 +34,15 @@ void append_status_line(std::string& out, int status) {
 
 }  // namespace
 
-ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census,
-                                   std::optional<Error> refusal)
+ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, bool beyond_limit)
     : Wire(loop, std::move(socket), service.tls.get()),
       service_(service),
       census_(census),
-      refusal_(std::move(refusal)),
+      beyond_limit_(beyond_limit),
       parser_(service.options.max_header_bytes),
       last_progress_(loop.now()) {}
 
 ServerConnection::~ServerConnection() {
-  service_.receiving_bytes -= charged_bytes_;
   census_.started.erase(this);
   --census_.connections;
 }
@@ -49,7 +50,16 @@ ServerConnection::~ServerConnection() {
 void ServerConnection::start(Callback<void(Socket&)> to_ordinary) {
   census_.started.insert(this);
   watch_idleness();
-  to_ordinary && !refusal_ ? open_if_express(std::move(to_ordinary)) : open_as_server();
+  if (beyond_limit_) {
+    auto& waiting = census_.beyond_limit;
+    std::erase_if(waiting, [](const auto& one) { return one.expired() || !one.lock()->beyond_limit_; });
+    waiting.push_back(shared_as<ServerConnection>());
+    if (waiting.size() > kMostBeyondLimit) {
+      waiting.front().lock()->close("beyond the limit");
+      waiting.pop_front();
+    }
+  }
+  to_ordinary ? open_if_express(std::move(to_ordinary)) : open_as_server();
 }
 
 // It only peeks, since a TLS session cannot change loops once it has begun.
@@ -83,16 +93,18 @@ size_t ServerConnection::on_bytes(std::string_view bytes) {
 }
 
 bool ServerConnection::wants_bytes() const {
-  return closing_ ||
-         (!(in_turn_ && unanswered_ > 0) && unanswered_ < kMostUnanswered && unsent_bytes() < kMostUnsentBytes);
+  const bool must_read_first =
+      unsent_bytes() >= kMostUnsentBytes || (!output_share_.is_empty() && output_share_.is_crowded());
+  return closing_ || (!(in_turn_ && unanswered_ > 0) && unanswered_ < kMostUnanswered && !must_read_first);
 }
 
 void ServerConnection::advance() {
   if (!parser_->is_header_done()) return;
-  if (!skipping_ && !body_limit_) take_header();
+  if (!skipping_ && !body_share_) take_header();
   if (!skipping_) {
-    if (const Result<> checked = check_body(parser_->message.body.size()); !checked)
-      answer_unread(error_response(checked.error()));
+    const std::string& body = parser_->message.body;
+    const Result<> fits = check_body_size(body.size()).and_then([&] { return charge_body(body.capacity()); });
+    if (!fits) answer_unread(error_response(fits.error()));
   }
   if (skipping_) parser_->message.body.clear();
   if (!parser_->is_done()) return;
@@ -107,40 +119,55 @@ void ServerConnection::take_header() {
 }
 
 Result<> ServerConnection::check_header() {
-  if (refusal_) return tl::unexpected{*refusal_};
+  if (Result<> admitted = check_connection_limit(); !admitted) return admitted;
   const ServerOptions& options = service_.options;
   const Result<const Router::Route*> route = service_.router->find(parser_->message.verb, parser_->message.path());
   if (!route) return error_of(route);
   route_ = (*route)->number;
-  const Access access = (*route)->access;
-  if (Result<> allowed = options.security.check(parser_->message, access); !allowed) return allowed;
+  access_ = (*route)->access;
+  if (Result<> allowed = options.security.check(parser_->message, access_); !allowed) return allowed;
   if (parser_->is_encoded) return error(Code::kUnimplemented, "compressed requests are not supported; send identity");
 
-  body_limit_ = access == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
+  body_share_.emplace(service_.allowances.for_request(access_));
   const uint64_t size = parser_->content_length().value_or(0);
-  if (Result<> checked = check_body(size); !checked) return checked;
-  parser_->message.body.reserve(size);
+  const uint64_t reserved = access_ == Access::kNode ? size : std::min(size, kFirstBodyBytes);
+  if (Result<> fits = check_body_size(size).and_then([&] { return charge_body(reserved); }); !fits) return fits;
+  parser_->message.body.reserve(reserved);
   if (parser_->expects_continue) outbox() += "HTTP/1.1 100 Continue\r\n\r\n";
   return {};
 }
 
-Result<> ServerConnection::check_body(size_t size) {
-  if (size > *body_limit_) {
-    return error(Code::kInvalidArgument, "a body of {} bytes is over the limit of {}; split the request", size,
-                 *body_limit_);
+// A client that holds the secret is told from a node by its plain requests.
+Result<> ServerConnection::check_connection_limit() {
+  if (!beyond_limit_) return {};
+  const ServerOptions& options = service_.options;
+  if (parser_->call != 0 && options.security.presents_secret(parser_->message)) beyond_limit_ = false;
+  if (!beyond_limit_ || std::ranges::count(options.monitoring_paths, parser_->message.path()) > 0) return {};
+  return tl::unexpected{
+      Error{Code::kUnavailable, fmt::format("the node has its limit of {} connections", options.max_connections), 1s}};
+}
+
+Result<> ServerConnection::check_body_size(size_t size) const {
+  const ServerOptions& options = service_.options;
+  const size_t limit = access_ == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
+  if (size <= limit) return {};
+  return error(Code::kInvalidArgument, "a body of {} bytes is over the limit of {}; split the request", size, limit);
+}
+
+Result<> ServerConnection::charge_body(size_t bytes) {
+  if (!body_share_->try_set(bytes)) {
+    return tl::unexpected{Error{Code::kResourceExhausted, "the node is receiving too many large requests at once", 1s}};
   }
-  if (size <= std::max(kSmallBodyBytes, charged_bytes_)) return {};
-  const size_t more = size - std::exchange(charged_bytes_, size);
-  if (service_.receiving_bytes.fetch_add(more) + more <= service_.options.max_receiving_bytes) return {};
-  return tl::unexpected{Error{Code::kResourceExhausted, "the node is receiving too many large requests at once", 1s}};
+  if (!body_share_->is_empty()) watch_pace();
+  return {};
 }
 
 void ServerConnection::answer_unread(const Response& response) {
   // Reading past the body saves the connection, which is worth it if the body is small or other calls are under way.
-  const bool is_small = !parser_->chunked() && parser_->content_length().value_or(0) <= kSmallBodyBytes;
-  const bool stays_open = (is_small || parser_->call != 0) && !parser_->expects_continue && !refusal_;
+  const bool is_small = !parser_->chunked() && parser_->content_length().value_or(0) <= kFreeBytes;
+  const bool stays_open = (is_small || parser_->call != 0) && !parser_->expects_continue;
   skipping_ = true;
-  service_.receiving_bytes -= std::exchange(charged_bytes_, 0);
+  body_share_.reset();
   std::string{}.swap(parser_->message.body);
   respond(issue_ticket(stays_open && parser_->keep_alive()), response);
 }
@@ -160,11 +187,11 @@ void ServerConnection::dispatch() {
 }
 
 void ServerConnection::next_request() {
-  if (charged_bytes_ > 0) service_.receiving_bytes -= std::exchange(charged_bytes_, 0);
   parser_.emplace(service_.options.max_header_bytes);
-  body_limit_.reset();
+  body_share_.reset();
   origin_ = nullptr;
   route_ = 0;
+  access_ = Access::kOpen;
   skipping_ = false;
   last_progress_ = last_read();
 }
@@ -172,13 +199,25 @@ void ServerConnection::next_request() {
 ServerConnection::Ticket ServerConnection::issue_ticket(bool keep_alive) {
   ++unanswered_;
   in_turn_ = parser_->call == 0;
-  if (in_turn_ && service_.leaving.load(std::memory_order_relaxed)) keep_alive = false;
+  if (beyond_limit_ || (in_turn_ && service_.leaving.load(std::memory_order_relaxed))) keep_alive = false;
   if (!keep_alive) closing_ = true;
-  return {parser_->call, keep_alive, parser_->message.verb == "HEAD", origin_, route_, last_read()};
+  return {parser_->call, keep_alive, parser_->message.verb == "HEAD", origin_, route_, access_, last_read()};
 }
 
 void ServerConnection::respond(Ticket ticket, const Response& response) {
   --unanswered_;
+  const bool may_refuse = Allowances::may_refuse_response(ticket.access) && response.body.size() > kRefusalBytes;
+  if (may_refuse && !output_share_.try_set(output_bytes() + response.body.size())) {
+    write_response(ticket,
+                   error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s}));
+  } else {
+    write_response(ticket, response);
+  }
+  if (Allowances::counts_response(ticket.access)) output_share_.set(output_bytes());
+  if (!output_share_.is_empty()) watch_pace();
+}
+
+void ServerConnection::write_response(const Ticket& ticket, const Response& response) {
   census_.calls.count(ticket.route, response.status, loop().now() - ticket.arrived);
   if (is_closed()) return;
   std::string& out = outbox();
@@ -193,6 +232,7 @@ void ServerConnection::respond(Ticket ticket, const Response& response) {
 
 void ServerConnection::on_sent() {
   last_progress_ = loop().now();
+  if (!output_share_.is_empty()) output_share_.set(output_bytes());
   resume_reading();
   if (!closing_ || unanswered_ > 0 || unsent_bytes() > 0) return;
   if (input_ended_) return close("done");
@@ -209,10 +249,28 @@ void ServerConnection::on_end_of_input() {
 
 // The timer also keeps the connection alive while it neither reads nor writes.
 void ServerConnection::watch_idleness() {
-  const Duration timeout = refusal_ ? kLinger : service_.options.idle_timeout;
+  const Duration timeout = beyond_limit_ ? kLinger : service_.options.idle_timeout;
   if (unanswered_ > 0 && unsent_bytes() == 0) last_progress_ = loop().now();  // The wait is ours.
   if (loop().now() >= last_progress_ + timeout) return close("idle");
   idle_timer_ = loop().at(last_progress_ + timeout, [self = shared_as<ServerConnection>()] { self->watch_idleness(); });
+}
+
+// Runs for as long as the connection has a share of a budget.
+void ServerConnection::watch_pace() {
+  if (std::exchange(watches_pace_, true)) return;
+  loop().after(kPacePeriod, [this, alive = weak_from_this(), moved_before = moved_bytes()] {
+    const auto self = alive.lock();
+    if (!self || is_closed()) return;
+    watches_pace_ = false;
+    const bool is_slow = moved_bytes() - moved_before < kLeastPaceBytes;
+    const bool holds_body = body_share_ && !body_share_->is_empty();
+    if (is_slow && !output_share_.is_empty() && output_share_.is_crowded()) return close("too slow");
+    if (is_slow && holds_body && access_ != Access::kNode && body_share_->is_crowded()) {
+      answer_unread(
+          error_response({Code::kResourceExhausted, "this request is too slow for a node that is short of room", 1s}));
+    }
+    if (holds_body || !output_share_.is_empty()) watch_pace();
+  });
 }
 
 void ServerConnection::on_closed(std::string_view /*reason*/) {

@@ -81,6 +81,7 @@ void Wire::read() {
     if (problem == asio::error::eof || problem == asio::ssl::error::stream_truncated) return on_end_of_input();
     if (problem) return close(problem.message());
     filled_ += count;
+    moved_ += count;
     last_read_ = loop_.now();
     reading_ = false;
     resume_reading();
@@ -118,6 +119,7 @@ void Wire::write() {
   auto on_written = [this, self = shared_from_this()](ErrorCode problem, size_t count) {
     if (problem) return close(problem.message());
     sent_ += count;
+    moved_ += count;
     write();
     on_sent();
   };

@@ -21,6 +21,10 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   bool is_closed() const { return closed_; }
   size_t unsent_bytes() const { return queued_.size() + sending_.size() - sent_; }
+  // What those take in memory, which for a message is all of it until its last byte has left.
+  size_t output_bytes() const { return queued_.size() + sending_.size(); }
+  // Read and written so far.
+  size_t moved_bytes() const { return moved_; }
   // Calls on_closed(), once.
   void close(std::string_view reason);
 
@@ -67,6 +71,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   std::unique_ptr<asio::ssl::stream<Socket&>> tls_;
   bool open_ = false;
   bool closed_ = false;
+  size_t moved_ = 0;
 
   std::string input_;
   size_t taken_ = 0;

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "net/byte_budget.h"
+#include "net/security.h"
+
+namespace kestrel::net {
+
+// The memory for a server's messages, by who sends them. Nodes have their own, so that clients cannot use up what the
+// cluster needs to work.
+struct Allowances {
+  Allowances(size_t receiving_bytes, size_t unsent_bytes)
+      : from_clients(receiving_bytes), from_nodes(2 * receiving_bytes), to_clients(unsent_bytes) {}
+
+  ByteBudget& for_request(Access access) { return access == Access::kNode ? from_nodes : from_clients; }
+  // Responses to operators and nodes are bounded only for each connection.
+  static bool counts_response(Access access) { return access < Access::kAdmin; }
+  // Whether a response that finds no room may give way to a refusal. An acknowledgement may not, nor the view, which
+  // nodes follow.
+  static bool may_refuse_response(Access access) { return access == Access::kQuery || access == Access::kOpen; }
+
+  ByteBudget from_clients;
+  ByteBudget from_nodes;
+  ByteBudget to_clients;
+};
+
+}  // namespace kestrel::net

@@ -1,0 +1,50 @@
+// How a server bounds the memory that its callers can make it hold. Nothing here knows a protocol.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+
+#include "base/clock.h"
+
+namespace kestrel::net {
+
+// What every connection may hold each way without drawing on a budget.
+constexpr size_t kFreeBytes = size_t{64} << 10;
+
+// While a budget is crowded, a holder that moves fewer bytes than this in that time gives up its share.
+constexpr size_t kLeastPaceBytes = size_t{1} << 20;
+constexpr Duration kPacePeriod = 2s;
+
+// Bytes that many connections share. Any thread may use it, and it must outlive its shares.
+class ByteBudget {
+ public:
+  // One holder's part, which goes back when it is destroyed. It belongs to one thread.
+  class Share {
+   public:
+    explicit Share(ByteBudget& budget) : budget_(budget) {}
+    Share(const Share&) = delete;
+    ~Share() { set(0); }
+
+    // Fails, and changes nothing, if the holder would grow beyond what is left. Those of over 1 MiB leave the last
+    // quarter to others, so that ordinary batches and answers pass while the largest are refused.
+    bool try_set(size_t bytes);
+    // For bytes that are held anyway.
+    void set(size_t bytes);
+
+    bool is_empty() const { return bytes_ == 0; }
+    // Whether over half of the whole budget is taken.
+    bool is_crowded() const { return budget_.taken_ > budget_.limit_ / 2; }
+
+   private:
+    ByteBudget& budget_;
+    size_t bytes_ = 0;
+  };
+
+  explicit ByteBudget(size_t limit) : limit_(limit) {}
+
+ private:
+  const size_t limit_;
+  std::atomic<size_t> taken_{0};
+};
+
+}  // namespace kestrel::net
