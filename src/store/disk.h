@@ -59,6 +59,10 @@ class Disk {
   // Here and in a Change, both ends of a range have the bulk prefix or neither has.
   virtual void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) = 0;
 
+  // Takes the bytes of erased bulk rows out of every file, in the background. A row's bytes may outlast it until all
+  // that were written between the same two calls are erased too.
+  virtual void purge() {}
+
   // Files never hold up the table. Writing and removing take effect in the order of the calls.
   virtual void write_file(std::string name, Bytes bytes, Done<> done) = 0;
   virtual void read_file(std::string name, Done<std::string> done) = 0;

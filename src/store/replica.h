@@ -20,9 +20,12 @@ struct Backlog {
 };
 
 struct ReplicaStatus {
-  // Whether the node counts towards majorities, and in words what it is doing or waiting for.
+  // Whether the node counts towards majorities, and in words what it is doing or waiting for. That is "serving"
+  // only while it also holds the whole history, so that another node's disk may be lost.
   bool counts = false;
   std::string state;
+  // Tells this store from any other. 0 until the node knows its cluster.
+  uint64_t cluster = 0;
   bool hears_majority = false;
   // The ingest nodes' URLs, sorted. Empty until the node knows its cluster.
   std::vector<std::string> members;

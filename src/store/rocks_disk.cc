@@ -2,7 +2,6 @@
 
 #include <rocksdb/env.h>
 
-#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <shared_mutex>
@@ -49,9 +48,10 @@ class RocksDisk final : public Disk {
 
   void write(std::vector<Change> changes, Done<> done) override {
     run(table_writer_, std::move(done), [this, changes = std::move(changes)] {
-      const auto erases_bulk = [](const Change& change) { return !change.value && change.key[0] == kBulkPrefix; };
       Result<> written = with_table([&](Table& table) { return result_of(table.write(changes)); });
-      if (std::ranges::any_of(changes, erases_bulk)) reclaim_soon();
+      for (const Change& change : changes) {
+        if (change.key[0] == kBulkPrefix) has_bulk_changed_ = true;
+      }
       return written;
     });
   }
@@ -59,6 +59,15 @@ class RocksDisk final : public Disk {
   void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) override {
     run(readers_, std::move(done), [this, from = std::move(from), until = std::move(until), max_bytes] {
       return with_table([&](Table& table) { return table.scan(from, until, max_bytes); });
+    });
+  }
+
+  void purge() override {
+    if (is_purging_.exchange(true)) return;
+    boost::asio::post(cleaner_, [this] {
+      const std::shared_lock lock{table_mutex_};
+      if (table_ && has_bulk_changed_.exchange(false)) table_->purge();
+      is_purging_ = false;
     });
   }
 
@@ -145,20 +154,13 @@ class RocksDisk final : public Disk {
     return {};
   }
 
-  void reclaim_soon() {
-    if (reclaim_due_.exchange(true)) return;
-    boost::asio::post(cleaner_, [this] {
-      reclaim_due_ = false;
-      const std::shared_lock lock{table_mutex_};
-      if (table_) table_->reclaim();
-    });
-  }
-
   net::Loop& loop_;
   const fs::path folder_;
   std::shared_mutex table_mutex_;
   std::unique_ptr<Table> table_;
-  std::atomic<bool> reclaim_due_{false};
+  // An earlier run may have left some.
+  std::atomic<bool> has_bulk_changed_{true};
+  std::atomic<bool> is_purging_{false};
   // Each may hand work to those before it, and they stop in reverse.
   Threads cleaner_{1};
   Threads readers_{2};

@@ -103,13 +103,16 @@ net::Task<Result<>> Blobs::fetch(BlobHash hash, MemberId first) {
   std::ranges::partition(sources, [&](const Member& member) { return member.id == first; });
   pb::BlobName name;
   name.set_hash(hash);
+  std::optional<Error> doubt;
   for (const Member& source : sources) {
     Result<pb::Blob> blob = co_await scope_.call(source.url, wire::kGetBlob, name, kFetchTimeout);
+    if (!blob && blob.error().code != Code::kNotFound && peers_.is_up(source.id)) doubt = blob.error();
     if (!blob) continue;
     const Result<BlobHash> stored = co_await put(std::move(*blob->mutable_data()));
     if (!stored) co_return error_of(stored);
     if (*stored == hash) co_return Result<>{};
   }
+  if (doubt) co_return error(Code::kUnavailable, "cannot fetch the blob {}: {}", file_name(hash), doubt->message);
   co_return error(Code::kNotFound, "no ingest node that is up has the blob {}", file_name(hash));
 }
 

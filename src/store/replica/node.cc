@@ -238,6 +238,7 @@ void Node::trim() {
                 (has_less_than(3) && would_help) || can_make_room);
   logs_.trim(has_less_than(2));
   blobs_.trim(catalog_.named_blobs());
+  storage_.after_sync([this] { disk_.purge(); });
 }
 
 void Node::report_status() {
@@ -247,6 +248,7 @@ void Node::report_status() {
   status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{
       .counts = check_reached(Phase::kCounting).has_value(),
       .state = state(),
+      .cluster = roster_.cluster(),
       .hears_majority = phase_ >= Phase::kJoining && peers_.hears_quorum(),
       .members = urls_of(roster_.membership().everyone()),
       .backlog = logs_.backlog(),
@@ -267,6 +269,8 @@ void Node::set_state(std::string state) {
 std::string Node::state() const {
   if (phase_ >= Phase::kJoining && !roster_.membership().lists(roster_.self().id)) return "no longer a member";
   if (phase_ == Phase::kCounting && !peers_.hears_quorum()) return "cut off from a majority of ingest nodes";
+  if (phase_ == Phase::kCounting && !snapshots_.holds_history())
+    return "copying older snapshots from the other ingest nodes";
   return state_;
 }
 

@@ -35,7 +35,8 @@ net::Task<Result<>> Recovery::catch_up(Duration patience) {
 }
 
 net::Task<Result<pb::PeerReply>> Recovery::on_catch_up(pb::CatchUpRequest&) {
-  const Result<> done = co_await catch_up(kPatience);
+  Result<> done = co_await catch_up(kPatience);
+  if (done) done = co_await fetch_history();
   co_return done.map([] { return pb::PeerReply{}; });
 }
 
@@ -56,6 +57,17 @@ net::Task<Result<>> Recovery::fetch_live_blobs(const std::set<BlobHash>& on_offe
     if (!on_offer.contains(blob)) continue;
     const Result<> held = co_await blobs_.hold(blob);
     if (!held) co_return held;
+  }
+  co_return Result<>{};
+}
+
+// What no node has, or this one has no room for, must not hold up a change of members.
+net::Task<Result<>> Recovery::fetch_history() {
+  const std::vector<BlobHash> named = catalog_.named_blobs();
+  for (const BlobHash blob : named) {
+    if (blobs_.has(blob)) continue;
+    const Result<> held = co_await blobs_.hold(blob);
+    if (!held && held.error().code == Code::kUnavailable) co_return held;
   }
   co_return Result<>{};
 }

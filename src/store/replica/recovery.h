@@ -19,6 +19,7 @@ class Recovery {
   // waits up to `patience` for more witnesses than it needs.
   net::Task<Result<>> catch_up(Duration patience);
 
+  // For a change of members. It also copies the history, since those who hold that may be about to leave.
   net::Task<Result<pb::PeerReply>> on_catch_up(pb::CatchUpRequest&);
 
  private:
@@ -26,6 +27,7 @@ class Recovery {
   // Both fail if the only holder of something is gone.
   net::Task<Result<>> fetch_live_blobs(const std::set<BlobHash>& on_offer);
   net::Task<Result<>> wait_for_logs(const Coverage& ends);
+  net::Task<Result<>> fetch_history();
 
   net::Scope& scope_;
   Storage& storage_;

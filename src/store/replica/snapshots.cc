@@ -143,15 +143,22 @@ net::Task<> Snapshots::follow_catalogs() {
 
 // One at a time and newest first, so that a node that was away takes little from the others.
 net::Task<> Snapshots::fetch_named_blobs() {
+  std::set<BlobHash> lost;  // No member has these, so nothing is gained by waiting for them.
   while (true) {
-    co_await scope_.sleep(kBackfillPeriod);
-    const Instant list_is_stale = scope_.now() + kBackfillPeriod;
+    bool is_whole = true;
+    const std::set<BlobHash> lost_before = std::exchange(lost, {});
     const std::vector<BlobHash> named = catalog_.named_blobs();
     for (const BlobHash blob : named) {
       if (blobs_.has(blob)) continue;
-      co_await blobs_.hold(blob);  // If no peer has it now, the next round asks again.
-      if (scope_.now() > list_is_stale) break;
+      if (!lost_before.contains(blob)) holds_history_ = false;
+      const Result<> held = co_await blobs_.hold(blob);  // If no peer has it now, the next round asks again.
+      if (held) continue;
+      const bool is_lost = held.error().code == Code::kNotFound && peers_.others_up() == peers_.others();
+      if (is_lost || lost_before.contains(blob)) lost.insert(blob);
+      is_whole &= lost.contains(blob);
     }
+    holds_history_ = is_whole;
+    co_await scope_.sleep(kBackfillPeriod);
   }
 }
 

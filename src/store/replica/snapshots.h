@@ -13,6 +13,8 @@ class Snapshots {
 
   // Starts fetching, in the background, whatever this node has missed.
   void start();
+  // Whether this node has every blob of the kept manifests that any member has. At most a few seconds old.
+  bool holds_history() const { return holds_history_; }
 
   net::Task<Result<pb::PeerReply>> on_hold(pb::HoldRequest& request);
   net::Task<Result<pb::PeerReply>> on_propose(pb::ProposeRequest& request);
@@ -36,6 +38,7 @@ class Snapshots {
   MemberLinks& peers_;
   Catalog& catalog_;
   Blobs& blobs_;
+  bool holds_history_ = false;
 };
 
 }  // namespace kestrel::store

@@ -41,6 +41,14 @@ rocksdb::DBOptions database_options() {
   return options;
 }
 
+// Each write replaces a few small rows, whose old values stay in memory until a flush.
+rocksdb::ColumnFamilyOptions small_row_options() {
+  rocksdb::ColumnFamilyOptions options;
+  options.write_buffer_size = 2 << 20;
+  options.max_write_buffer_number = 16;
+  return options;
+}
+
 // Values go to blob files, which compaction never rewrites: it deletes a file once all of its keys are erased.
 rocksdb::ColumnFamilyOptions bulk_options() {
   rocksdb::ColumnFamilyOptions options;
@@ -65,7 +73,7 @@ Table::~Table() {
 }
 
 Status Table::open(const std::filesystem::path& folder) {
-  const std::vector<rocksdb::ColumnFamilyDescriptor> families{{rocksdb::kDefaultColumnFamilyName, {}},
+  const std::vector<rocksdb::ColumnFamilyDescriptor> families{{rocksdb::kDefaultColumnFamilyName, small_row_options()},
                                                               {"bulk", bulk_options()}};
   rocksdb::DB* opened = nullptr;
   Status status = rocksdb::DB::Open(database_options(), folder, families, &families_, &opened);
@@ -111,6 +119,9 @@ Result<std::vector<Disk::Row>> Table::scan(const std::string& from, const std::s
   return result_of(row->status()).map([&] { return std::move(rows); });
 }
 
-void Table::reclaim() { db_->CompactRange({}, families_[1], nullptr, nullptr).PermitUncheckedError(); }
+// The log is shared, and stays until every family has been flushed.
+void Table::purge() {
+  if (db_->Flush({}, families_).ok()) db_->CompactRange({}, families_[1], nullptr, nullptr).PermitUncheckedError();
+}
 
 }  // namespace kestrel::store::rocks

@@ -23,9 +23,9 @@ class Table {
   rocksdb::Status write(const std::vector<Disk::Change>& changes);
   Result<std::vector<Disk::Row>> scan(const std::string& from, const std::string& until, size_t max_bytes) const;
 
-  // Frees the space of erased bulk rows now, even if no more is written. It rewrites only keys. If it fails, the next
+  // Ends the write-ahead log, and deletes the files of erased bulk rows. It rewrites only keys. If it fails, the next
   // write does too.
-  void reclaim();
+  void purge();
 
  private:
   rocksdb::ColumnFamilyHandle* family_of(const std::string& key) const {

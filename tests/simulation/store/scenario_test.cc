@@ -333,14 +333,27 @@ TEST_F(StoreStory, OnASmallDiskOldSnapshotsGiveWayToTheProbesOfAReplay) {
   EXPECT_TRUE(cluster_->node(kA).replica().status()->history_cut_to);
 }
 
-TEST_F(StoreStory, AWipedNodeFetchesTheHistoryAgain) {
+TEST_F(StoreStory, NewMembersCopyTheHistoryBeforeTheOldOnesLeave) {
+  begin(3, 3);
+  const Manifest first = seal(1);
+  ASSERT_TRUE(commit(first));
+  for (SnapshotId id = 2; id <= 6; ++id) ASSERT_TRUE(commit(seal(id)));
+  cluster_->begin_change({3, 4, 5}, 1min);
+  ASSERT_TRUE(cluster_->world().run_until([&] { return !cluster_->is_changing(); }, 2min));
+  for (const size_t node : {kA, kB, kC}) machine(node).kill();
+  client_->add_nodes(cluster_->urls({3, 4, 5}));
+  EXPECT_TRUE(cluster_->run(client_->get_blob(first.blobs[0])));
+}
+
+TEST_F(StoreStory, AWipedNodeHoldsTheHistoryOnceItSaysServing) {
   const Manifest first = seal(1);
   ASSERT_TRUE(commit(first));
   for (SnapshotId id = 2; id <= 6; ++id) ASSERT_TRUE(commit(seal(id)));
   for (const size_t node : {kA, kB, kC}) {
     cluster_->replace_disk(node, {});
     machine(node).start();
-    wait(10s);
+    const auto is_serving = [&] { return cluster_->node(node).replica().status()->state == "serving"; };
+    ASSERT_TRUE(cluster_->world().run_until(is_serving, 10s));
   }
   EXPECT_TRUE(cluster_->run(client_->committed(1)) && cluster_->run(client_->get_blob(first.blobs[0])));
 }
