@@ -11,6 +11,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kTimeToStage = 5min;
 constexpr Duration kWantLasts = 3s;
+// An operator who stages a map again at once has been told that the nodes still have it.
+constexpr Duration kTimeToRestage = 10s;
 
 // The files that are named after a map and have this extension.
 std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
@@ -98,10 +100,15 @@ void MapFolder::reopen_newest() {
 }
 
 void MapFolder::keep_only(const std::set<std::string>& map_ids) {
+  const Instant now = BootClock::now();
   for (const fs::path& file : files_in(folder_, ".map")) {
     const std::string id = file.stem();
-    const bool is_new = fs::file_time_type::clock::now() - fs::last_write_time(file) < kTimeToStage;
-    if (map_ids.contains(id) || id == library_.initial().id() || is_new) continue;
+    if (map_ids.contains(id)) last_named_[id] = now;
+    const bool may_be_needed = last_named_.contains(id)
+                                   ? now - last_named_[id] < kTimeToRestage
+                                   : fs::file_time_type::clock::now() - fs::last_write_time(file) < kTimeToStage;
+    if (may_be_needed || id == library_.initial().id()) continue;
+    last_named_.erase(id);
     spdlog::info("removing {}, which the cluster no longer needs", file.string());
     fs::remove(file);
     library_.remove(id);

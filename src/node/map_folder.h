@@ -35,8 +35,8 @@ class MapFolder {
   // throws a Failure. Returns whether the library has the map.
   bool reopen(const std::string& map_id);
   void reopen_newest();
-  // Removes all other maps, except the initial one and any that has arrived so lately that it may be about to be
-  // staged.
+  // Removes all other maps, except the initial one, any that was named a moment ago, and any that was never named and
+  // has arrived so lately that it may be about to be staged. For one thread.
   void keep_only(const std::set<std::string>& map_ids);
 
  private:
@@ -44,6 +44,7 @@ class MapFolder {
 
   const std::filesystem::path folder_;
   map::Library library_;
+  std::map<std::string, Instant> last_named_;
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<ChunkReader>> readers_;
   uint64_t room_wanted_ = 0;
