@@ -44,15 +44,6 @@ void check_held(const Status& status, const std::string& map_id) {
        map_id);
 }
 
-// An older node would read and seal the wrong regions.
-void check_versions(const Status& status) {
-  for (const NodeStatus& node : status.nodes()) {
-    if (!node.alive() || node.report().has_maps()) continue;
-    fail(Code::kFailedPrecondition, "{} is only starting, or runs Kestrel 0.1 and must be upgraded first",
-         node.node().name());
-  }
-}
-
 // With the troubles of the nodes that lack the map, such as a full disk.
 std::string progress_in(const Status& status, const std::string& map_id) {
   std::string text = status.map_progress();
@@ -70,7 +61,7 @@ class Session {
 
   Status status() const {
     Status status = call(cluster::kStatus, {});
-    if (status.maps().as_of() == 0) fail(Code::kUnavailable, "the cluster has no snapshot yet, or runs Kestrel 0.1");
+    if (status.maps().as_of() == 0) fail(Code::kUnavailable, "the cluster has no snapshot yet");
     return status;
   }
 
@@ -129,7 +120,6 @@ int stage(const Options& options) {
   const std::string id = map::Map::open(options.file).id();
   const Session session{options};
   const Status before = session.status();
-  check_versions(before);
   if (!is_held(before, id)) session.upload(id);
   OrderMapRequest request;
   request.set_stage(id);
@@ -166,7 +156,6 @@ int switch_map(const Options& options) {
     fail(Code::kFailedPrecondition, "no map is staged; run `kestrel map stage FILE` first");
   }
   const std::string& id = before.maps().staged().empty() ? before.maps().committed() : before.maps().staged();
-  check_versions(before);
   check_held(before, id);
   OrderMapRequest request;
   request.set_switch_to(id);
@@ -206,7 +195,8 @@ void add_stage_options(CLI::App& app, Options& options) {
 
 void add_switch_options(CLI::App& app, Options& options) {
   add_options(app, options);
-  app.add_flag("--force", options.force, "Switch even if the new map lacks much of the area, or the old map is lost");
+  app.add_flag("--force", options.force,
+               "Switch even if the new map lacks much of the area or a closed road, or the old map is lost");
 }
 
 const Command kStage{"map stage", "Copy a new map to every node of a running cluster", add_stage_options, stage};

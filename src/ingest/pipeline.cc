@@ -31,9 +31,9 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       publisher_(loop, store_, bulletin_, peers_, views, leadership, maps,
                  std::bind_front(&OverrideFitter::fit, &fitter_), options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
-      intake_(loop, router, maps, replica, peers_, bulletin_),
+      intake_(loop, router, maps, replica, peers_, bulletin_, options.secret),
       overrides_(loop, router, maps, replica, workers, peers_, bulletin_),
-      map_orders_(loop, router, maps, replica, peers_, bulletin_),
+      map_orders_(loop, router, maps, replica, store_, workers, peers_, bulletin_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);

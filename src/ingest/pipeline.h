@@ -18,6 +18,8 @@ struct PipelineOptions {
   std::string self_url;
   std::vector<std::string> ingest_urls;
   Duration snapshot_period = timers::kSnapshotPeriod;
+  // The cluster's secret, which keys the hash of drivers' ids.
+  std::string secret;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.

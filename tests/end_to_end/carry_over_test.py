@@ -5,7 +5,7 @@ import json
 import subprocess
 import unittest
 
-from harness import PATIENCE_S, ClusterTest, command, stop, succeed, wait_for
+from harness import PATIENCE_S, ClusterTest, command, run, stop, succeed, wait_for
 
 
 class CarryOverTest(ClusterTest):
@@ -55,8 +55,11 @@ class CarryOverTest(ClusterTest):
         self.close("early", early)
         self.tool("map", "stage", next_map)
         self.close("late", late)
+        refused = run("map", "switch", "--url", self.url)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertRegex(refused.stderr, r"override 'early' \(OSM way \d+.*override 'late'.*--force")
         wait_for("the warning", lambda: self.tool("override", "list").count("the staged map") == 2)
-        self.tool("map", "switch")
+        self.tool("map", "switch", "--force")
 
         answers.append(self.answer_on(next_map))
         new_ways, open_after = self.export(answers[-1]["snapshot"]["id"])

@@ -60,6 +60,20 @@ class OverridesTest(ClusterTest):
         self.assertIn("works: close", self.override("list"))
         self.remove("works", detour)
 
+    def test_an_empty_speed_file_replaces_the_last_one(self):
+        succeed("snapshot", "export", "newest", "--url", self.url, "--map", self.map, "--out", self.folder / "export")
+        with open(self.folder / "export/segments.csv") as rows:
+            driven = [row for row in csv.DictReader(rows) if int(row["segment"]) in self.usual["segments"]]
+        feed = self.folder / "feed.csv"
+        feed.write_text("".join(f"{row['from_osm_node']},{row['to_osm_node']},5\n" for row in driven))
+        self.override("load", "emptied", feed, "--for", "1h")
+        slowed = self.route_once_changed(self.usual)
+        feed.write_text("")
+        self.override("load", "emptied", feed, "--for", "1h")
+        wait_for("the old speeds to go", lambda: self.route(self.trip)["durationMs"] == self.usual["durationMs"])
+        self.assertGreater(slowed["durationMs"], self.usual["durationMs"])
+        self.override("remove", "emptied")
+
     def test_an_answer_under_a_speed_file_is_explained_from_the_archive(self):
         succeed("snapshot", "export", "newest", "--url", self.url, "--map", self.map, "--out", self.folder / "export")
         with open(self.folder / "export/segments.csv") as rows:

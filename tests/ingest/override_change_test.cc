@@ -144,6 +144,8 @@ TEST_F(Overrides, RowsThatMatchNothingAreCountedWithTheirReason) {
   EXPECT_THAT(skipped, testing::ElementsAre(HasSubstr("2 from line 2: a node is on no road"),
                                             HasSubstr("1 from line 3: the road is one-way"),
                                             HasSubstr("1 from line 5: no road joins")));
+  for (const char* empty : {"", "\r\n", "from,to,kmh\n", "# no jams\n"})
+    EXPECT_THAT(kmh(speed_file(empty)), testing::IsEmpty());
   EXPECT_THAT(refusal(speed_file("1,2,9\n")), HasSubstr("no row of the speed file matches"));
   EXPECT_THAT(refusal(speed_file("65,66,9\n65,66,fast\n")), HasSubstr("line 2"));
   EXPECT_THAT(refusal(speed_file("65,66,-9\n")), HasSubstr("negative"));

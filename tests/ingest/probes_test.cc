@@ -72,6 +72,19 @@ TEST(PackBatch, LeavesOutAndCountsOnlyWhatIsKnownNotToBeACar) {
   EXPECT_EQ(fixes_in(batch.entry.part(0)), cars.size());
 }
 
+TEST(PackBatch, HashesDriversUnderTheClustersKey) {
+  const test::Town town{"A-B"};
+  v1::PushProbesRequest request;
+  add_probe(request, town.place('A'));
+  const auto stored = [&](const DriverHasher& hasher) {
+    return std::string{pack_batch(town.map(), request, kNow, store::kFirstMap, hasher)->entry.part(0).bytes};
+  };
+  EXPECT_EQ(stored({"secret", 1}), stored({"secret", 1}));
+  EXPECT_NE(stored({"secret", 1}), stored({"secret", 2}));
+  EXPECT_NE(stored({"secret", 1}), stored({"other", 1}));
+  EXPECT_NE(DriverHasher{}("d-1"), DriverHasher{}("d-2"));
+}
+
 TEST(PackBatch, GivesAProbeOnABorderToBothRegions) {
   const map::Map map = test::make_map(test::grid_network(30, 30), {.region_segments = 2'000});
   const SegmentId crossing = map.exits(RegionId{0}).front();

@@ -7,8 +7,8 @@
 namespace kestrel::ingest {
 
 Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin)
-    : maps_(maps), replica_(replica), peers_(peers), bulletin_(bulletin), scope_(loop) {
+               const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin, std::string secret)
+    : maps_(maps), replica_(replica), peers_(peers), bulletin_(bulletin), secret_(std::move(secret)), scope_(loop) {
   router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
                      [this](const auto& exchange) { push(exchange); });
   router.handle(client::kCheckReceipt, [this](const auto& call) { call.reply(check(call.request())); });
@@ -61,7 +61,7 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
   v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
   request.Clear();
   return exchange.decode(request).and_then([this] { return packing(); }).and_then([&](const Packing& by) {
-    return pack_batch(by.map, request, peers_.unix_ms(), by.stored_key);
+    return pack_batch(by.map, request, peers_.unix_ms(), by.stored_key, {secret_, replica_.status()->cluster});
   });
 }
 

@@ -17,7 +17,7 @@ namespace kestrel::ingest {
 class Intake {
  public:
   Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-         const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin);
+         const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin, std::string secret);
 
   // Whether it knows and has the map to pack batches by. Any thread.
   bool has_map() const { return packing().has_value(); }
@@ -43,6 +43,7 @@ class Intake {
   store::Replica& replica_;
   const snapshot::IngestGroup& peers_;
   const snapshot::Bulletin& bulletin_;
+  const std::string secret_;
 
   mutable std::mutex mutex_;
   Admission admission_;

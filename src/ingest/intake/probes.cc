@@ -36,7 +36,7 @@ Result<> check_time(int64_t unix_ms, int64_t now_unix_ms) {
 
 }  // namespace
 
-Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms) {
+Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const DriverHasher& hash_driver) {
   if (probe.driver().empty()) return reject("driver is missing");
   if (probe.driver().size() > kMaxDriverBytes) return reject("driver is longer than {} bytes", kMaxDriverBytes);
   if (!Coordinate::in_range(probe.lon(), probe.lat())) {
@@ -50,7 +50,7 @@ Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms) {
   }
   if (!std::isfinite(probe.accuracy())) return reject("accuracy {} must be a number of metres", probe.accuracy());
   return traffic::Fix{
-      .driver = traffic::hash_driver(probe.driver()),
+      .driver = hash_driver(probe.driver()),
       .unix_ms = probe.unix_ms(),
       .place = Coordinate::from_degrees(probe.lon(), probe.lat()),
       .heading = if_given(probe.has_heading(), probe.heading()),
@@ -66,7 +66,7 @@ std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& f
 }
 
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
-                               MapKey stored_key) {
+                               MapKey stored_key, const DriverHasher& hash_driver) {
   if (request.probes_size() > kMaxProbesInBatch) {
     return reject("{} probes exceed {}; split the batch", request.probes_size(), kMaxProbesInBatch);
   }
@@ -77,7 +77,7 @@ Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest&
   v1::PushProbesResponse reply;
   std::vector<RegionId> regions;
   const auto add = [&](const v1::Probe& probe) -> Result<> {
-    const Result<traffic::Fix> fix = to_fix(probe, now_unix_ms);
+    const Result<traffic::Fix> fix = to_fix(probe, now_unix_ms, hash_driver);
     if (!fix) return error_of(fix);
     const std::span<const RegionId> near = regions_for(map, *fix);
     if (near.empty()) return reject("off the map: no road is near lon {}, lat {}", probe.lon(), probe.lat());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "ingest/intake/driver_hasher.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/map.h"
 #include "store/entry.h"
@@ -20,7 +21,7 @@ constexpr Duration kMaxProbeLead = 5min;
 
 // Fails with the reason that the sender is given, which never holds the driver's id. Phones give a negative heading,
 // speed or accuracy when they have none, so that is no error.
-Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms);
+Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const DriverHasher& hash_driver = {});
 
 // Only cars count towards speeds. Other vehicles' probes are accepted, counted as ignored, and not stored.
 bool is_car(const v1::Probe& probe);
@@ -38,6 +39,6 @@ struct PackedBatch {
 
 // A bad probe costs the batch nothing but itself. Fails only if there are too many.
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
-                               MapKey stored_key = store::kFirstMap);
+                               MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {});
 
 }  // namespace kestrel::ingest

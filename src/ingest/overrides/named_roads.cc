@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/hash.h"
 #include "map/mixed_speed.h"
@@ -80,6 +81,12 @@ void for_each_road(const pb::OverrideRoads& stored, Visit visit) {
     visit(map::OsmRoad{take_step(stored.way_steps(road), last.way), nodes, points}, speed_at(2 * road),
           speed_at(2 * road + 1));
   }
+}
+
+double share_found(const map::Map& map, const map::OsmRoad& road) {
+  double share = 0;
+  for (const map::Overlap& overlap : map::find_road(map, road)) share += overlap.share_of_sought;
+  return share;
 }
 
 // Gathers the parts of segments that an override covers.
@@ -183,6 +190,18 @@ Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std:
     for_each_road(stored, [&](const auto&... road) { fitting.add_road(road...); });
     for (const v1::Box& box : stored.boxes()) fitting.add_box(box);
     return std::move(fitting).finish();
+  });
+}
+
+Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map::Map& next,
+                                              std::string_view roads_blob) {
+  return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
+    std::set<int64_t> ways;
+    for_each_road(stored, [&](const map::OsmRoad& road, auto forward, auto backward) {
+      if (forward != map::Speed::closed() && backward != map::Speed::closed()) return;
+      if (share_found(next, road) < kEnoughFound * share_found(served, road)) ways.insert(road.way);
+    });
+    return std::vector<int64_t>{ways.begin(), ways.end()};
   });
 }
 

@@ -27,4 +27,9 @@ struct Fitted {
 // parts, with free flow for those that are not named. Boxes take whatever touches them in this map.
 Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob);
 
+// The OSM ways of the roads that a blob closes in `served` and that `next` lacks, wholly or in part. Such a road may
+// only have been drawn anew, and would then be open. Ascending, and each once.
+Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map::Map& next,
+                                              std::string_view roads_blob);
+
 }  // namespace kestrel::ingest

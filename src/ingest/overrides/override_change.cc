@@ -83,7 +83,10 @@ Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, v1::S
     *reply.add_skipped() = skipped;
     reasons += fmt::format("; {} from line {} on: {}", skipped.count(), skipped.first_line(), skipped.reason());
   }
-  if (file->rows_used == 0) return error(Code::kInvalidArgument, "no row of the speed file matches a road{}", reasons);
+  // A feed with nothing to report sends no rows, and that replaces its last file. Rows that all miss are another map's.
+  if (file->rows_used == 0 && !file->skipped.empty()) {
+    return error(Code::kInvalidArgument, "no row of the speed file matches a road{}", reasons);
+  }
   return std::move(file->speeds);
 }
 

@@ -1,0 +1,61 @@
+"""What nodes no longer need leaves their disks and their memory."""
+
+import contextlib
+import re
+import time
+import unittest
+from pathlib import Path
+
+from harness import ClusterTest, succeed, wait_for
+
+PACKED_FIX_BYTES = 16
+# The top 40 bits of the XXH3-64 of "d-17", little-endian.
+UNKEYED_HASH = bytes.fromhex("35a2af757e")
+
+
+class Retention(ClusterTest):
+    node_flags = ("--probe-history", 4, "--snapshot-period", 0.5)
+
+    def ingest_nodes(self):
+        return [node for node in self.nodes if node["role"] == "ingest"]
+
+    def stored(self):
+        """The bytes of all the ingest nodes' tables and write-ahead logs."""
+        found = b""
+        for node in self.ingest_nodes():
+            for file in Path(node["data"]).glob("store/table/*"):
+                with contextlib.suppress(FileNotFoundError):
+                    found += file.read_bytes()
+        return found
+
+    def push_one_fix(self):
+        """Returns its packed form, which is known by being stored many times in a row."""
+        probe = {"driver": "d-17", "unixMs": int(time.time() * 1000), **self.middles[0]}
+        self.call("PushProbes", {"probes": [probe] * 50})
+        runs = (match[1] for match in re.finditer(rb"(?s)(.{%d})\1{45}" % PACKED_FIX_BYTES, self.stored()))
+        return 2 * next(run for run in runs if len(set(run)) > 4)
+
+    def test_a_position_leaves_every_file(self):
+        fix = self.push_one_fix()
+        wait_for("the position to go", lambda: fix not in self.stored())
+
+    def test_a_driver_cannot_be_found_by_hashing_an_id(self):
+        self.assertNotIn(UNKEYED_HASH, self.push_one_fix())
+
+    def test_maps_of_earlier_switches_are_let_go(self):
+        for seed in range(4):
+            osm, built = self.folder / "next.osm.pbf", self.folder / "next.map"
+            succeed("map", "revise", self.osm, "--share", 0.01, "--seed", seed, "--out", osm)
+            succeed("map", "build", osm, "--out", built)
+            succeed("map", "stage", built, "--url", self.url)
+            succeed("map", "switch", "--url", self.url)
+
+        def most_mapped():
+            listings = (Path(f"/proc/{node['pid']}/maps").read_text() for node in self.ingest_nodes())
+            return max(len(set(re.findall(r"/maps/(\w+)\.", listing))) for listing in listings)
+
+        wait_for("only the served and the previous map to stay", lambda: most_mapped() == 2)
+
+
+if __name__ == "__main__":
+    unittest.main()
