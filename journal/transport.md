@@ -60,3 +60,19 @@ A call whose deadline has passed stays on its connection as a marker, because a 
 otherwise have its late answer taken for the next call's. Markers count against the peer's limits, which bounds memory.
 Closing at every missed deadline would open a connection for each call. So a connection is retired only after a second
 of total silence, since after a partition TCP may back off for minutes where a new connection gets through at once.
+
+## The cost of a call
+
+`build/release/kestrel_bench transport` makes calls that do no work, from one thread to another over loopback. The
+figures are CPU time, encoding and the kernel included, at commit `56329d3` on a busy, shared 32-core AMD EPYC VM with
+AVX-512. Repeats on that machine differ by a factor of two or more.
+
+| Call | Server, 16 in flight | Caller, 16 in flight | Server, one at a time |
+|---|---|---|---|
+| Single travel time | 2.4 µs | 2.3 µs | 17 µs |
+| Matching call | 4.8 µs | 3.7 µs | 21 µs |
+| Matching call under TLS | 8.0 µs | 7.6 µs | 20 µs |
+| Matching call as JSON | 14.5 µs | 20.4 µs | 34 µs |
+
+A call that arrives alone pays mostly for waking a thread, which hides the cost of TLS. So a few busy threads take less
+CPU than many idle ones.

@@ -135,7 +135,8 @@ net::Task<Result<>> MapDesk::check_closures_hold(pb::Manifest manifest, std::str
       continue;
     if (!served || !next) co_return error_of(served ? next : served);
     Result<std::string> roads = co_await snapshot::get_override_roads(store_, entry);
-    if (!roads) co_return error(roads.error().code, "override '{}': {}", entry.about().name(), roads.error().message);
+    // The next snapshot names the roads of an override that has only segments.
+    if (!roads) co_return error(Code::kUnavailable, "cannot check the closures yet: {}", roads.error().message);
     auto job = [served = *served, next = *next, roads = std::move(*roads)] {
       return closed_ways_lost(served, next, roads);
     };
