@@ -32,6 +32,8 @@ struct Spell {
   // As in a Hold.
   float creeping = 0;
   float moved_up = 0;
+  // The tag of the first driver who got past it, or 0.
+  uint16_t overtaker = 0;
   bool drove_in = false;
   // Others have driven past it, so it is at a kerb or a rank.
   bool is_aside = false;

@@ -88,6 +88,22 @@ TEST_P(MapSwitch, AJamIsCarriedOverWhenNoProbeIsLeftToShowIt) {
   EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(18)));
 }
 
+TEST_P(MapSwitch, AStandstillOutlastsARestartOfItsOwnersAndASwitch) {
+  cluster_.drivers.kmh = 0;
+  world_.run_for(2min);
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(4)));
+  for (Machine* owner : cluster_.traffic) {
+    owner->kill();
+    owner->start();
+  }
+  world_.run_for(20s);
+  order(switch_order());
+  ASSERT_TRUE(comes_to(new_));
+  // Longer than any evidence stands, so the new owners must know these cars for the same ones.
+  world_.run_for(6min);
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(4)));
+}
+
 TEST_P(MapSwitch, BatchesPackedForTheOldMapCountUnderTheNewOne) {
   order(switch_order());
   cluster_.place_both_maps(false);

@@ -197,7 +197,7 @@ TEST(Queues, ARankThatOthersHavePassedIsNoJamForTheNextOwner) {
     for (int moves = 0; moves < 15; ++moves) taxi.phases.insert(taxi.phases.end(), {{0, 50}, {2, 3.5}});
     scene.add(taxi);
   }
-  scene.add_stream({std::string{kRoute}, 180, {{15}}}, 6, 15);
+  scene.add_stream({std::string{kRoute}, 180, {{15}}}, 8, 10);
   scene.run_until(330);
   scene.take_over();
   scene.run_until(900);

@@ -27,6 +27,7 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_creeping(std::lround(spell.creeping * kHundredths));
   out.add_moved_up(std::lround(spell.moved_up * kHundredths));
   out.add_flags(spell.drove_in * kDroveIn | spell.is_aside * kIsAside | spell.got_away * kGotAway);
+  out.add_overtaker(spell.overtaker);
   out.add_mark_count(spell.marks.size());
   for (const Spell::Mark& mark : spell.marks) {
     out.add_mark_index(mark.index);
@@ -40,7 +41,7 @@ void encode(const Spell& spell, pb::Spells& out) {
 bool is_whole(const pb::Spells& in, size_t segments) {
   const auto all_have = [](int64_t size, const auto&... columns) { return ((columns.size() == size) && ...); };
   return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
-                  in.flags(), in.mark_count()) &&
+                  in.overtaker(), in.flags(), in.mark_count()) &&
          all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
                   in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
          std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
@@ -56,6 +57,7 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .gained_m = static_cast<float>(in.gained_m(i)),
                       .creeping = static_cast<float>(in.creeping(i)) / kHundredths,
                       .moved_up = static_cast<float>(in.moved_up(i)) / kHundredths,
+                      .overtaker = static_cast<uint16_t>(in.overtaker(i)),
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
                       .is_aside = (in.flags(i) & kIsAside) != 0,
                       .got_away = (in.flags(i) & kGotAway) != 0});

@@ -12,6 +12,8 @@ namespace {
 constexpr float kLeastFit = 0.3F;
 constexpr float kFitPerClass = 0.2F;
 constexpr float kSameNameFit = 0.3F;
+// How far back the cars wait for one red light.
+constexpr float kLightsQueueM = 150;
 
 Vec direction(Coordinate from, Coordinate to, float metres_per_x) {
   const Vec line = Frame{from, metres_per_x}.to_metres(to);
@@ -43,6 +45,8 @@ Corridors::Corridors(const map::Map& map, RegionId region) {
   std::vector<float> fit_behind(segments.size(), kLeastFit);
   for (const SegmentId id : segments) {
     links_[segments.index_of(id)].length_m = static_cast<float>(map.segment(id).length_cm) / 100;
+    if (map.segment(id).road_class <= map::RoadClass::kTrunk && !map.segment(id).has(map::Segment::kLink))
+      links_[segments.index_of(id)].halts = kNever;
     if (map.segment(id).has(map::Segment::kCopy)) continue;
     const float metres_per_x = Frame::metres_per_x_at(map.junction(map.segment(id).head));
     std::pair<float, uint32_t> best{kLeastFit, kEnd};
@@ -65,6 +69,15 @@ Corridors::Corridors(const map::Map& map, RegionId region) {
     links_[std::exchange(links_[index].next[kBehind], kEnd)].next[kAhead] = kEnd;
     measure(index);
   }
+  for (const SegmentId id : segments) {
+    if (map.segment(id).has(map::Segment::kSignal)) note_lights(segments.index_of(id));
+  }
+}
+
+void Corridors::note_lights(uint32_t at) {
+  const float from_m = links_[at].end_m() - kLightsQueueM;
+  for (uint32_t index = at; index != kEnd && links_[index].end_m() > from_m; index = links_[index].next[kBehind])
+    links_[index].halts = kForLights;
 }
 
 void Corridors::measure(uint32_t first) {

@@ -17,6 +17,9 @@ class Corridors {
 
   Corridors(const map::Map& map, RegionId region);
 
+  // Why a car would halt on a segment if there were no jam.
+  enum Halts : uint8_t { kNever, kAtKerb, kForLights };
+
   struct Link {
     float end_m() const { return start_m + length_m; }
 
@@ -25,11 +28,13 @@ class Corridors {
     uint32_t corridor = kEnd;
     float start_m = 0;
     float length_m = 0;
+    Halts halts = kAtKerb;
   };
   const Link& operator[](uint32_t index) const { return links_[index]; }
 
  private:
   void measure(uint32_t first);
+  void note_lights(uint32_t at);
 
   std::vector<Link> links_;
 };

@@ -1,60 +1,36 @@
 #include "traffic/estimate/jams.h"
 
 #include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
 #include <tuple>
-
-#include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {
 namespace {
 
-// A driver weighs 1 at most.
-constexpr float kWeightNeeded = 1.55F;
-constexpr float kAsideWeight = 0.5F;
-// Probe cars this far apart along a corridor are in one queue, unless somebody has got through between them.
+// A driver weighs 1 at most. A jam takes the first weight in all, and each of its queues the second.
+constexpr float kJamWeight = 1.55F;
+constexpr float kQueueWeight = 0.6F;
+// Probe cars this far apart are in one jam, along a corridor and round corners, unless somebody has got through
+// between.
 constexpr float kTogetherM = 300;
-// A queue that all its probe cars have left is taken to last this long.
-constexpr float kOutlastsS = 100;
-constexpr float kDissolvesS = 30;
-constexpr float kShortM = 100;
-constexpr float kRecentS = 30;
-constexpr float kAheadM = 60;
-constexpr float kAheadCreepM = 250;
-constexpr float kBehindCreepM = 100;
-constexpr float kBehindM = 20;
-constexpr float kGapShare = 0.5F;
-constexpr float kLeastSpeed = 0.14F;
-constexpr float kPriorM = 5;
-constexpr float kOrderM = 25;
-constexpr int32_t kOrderS = 10;
-constexpr size_t kMostCompared = 64;
+constexpr float kRoundCornersM = 150;
+constexpr size_t kMostSearched = 40;
 
-bool only_stands(const Spell& spell) { return spell.moved_up < 0.5F && spell.creeping < 0.05F; }
+bool is_live(const Queue& queue) { return !queue.is_over && queue.weight >= kQueueWeight; }
 
 }  // namespace
 
-struct Jams::Queue {
-  const Trace* tail = nullptr;
-  const Trace* head = nullptr;
-  float weight = 0;
-  float speed_m_s = 0;
-  // How far it is presumed to reach beyond its probe cars.
-  float ahead_m = 0;
-  float behind_m = 0;
-  int32_t since = INT32_MAX;
-  bool is_over = true;
-};
-
-Jams::Jams(const map::Map& map, RegionId region) : corridors_(map, region), spells_(map, region) {}
+Jams::Jams(const map::Map& map, RegionId region)
+    : map_(map), segments_(map.region(region).segments), corridors_(map, region), spells_(map, region, corridors_) {}
 
 void Jams::restore(std::span<const Spell> spells) {
   for (const Spell& spell : spells) spells_.restore(spell);
 }
 
-std::vector<Jams::Trace> Jams::traces_of(std::span<const Spell> spells) const {
+std::vector<Trace> Jams::traces_of(std::span<const Spell> spells) const {
   std::vector<Trace> traces;
   for (const Spell& spell : spells) {
-    const float weight = weight_of(spell);
+    const float weight = spells_.weight_of(spell);
     if (weight == 0) continue;
     for (const Spell::Mark& mark : spell.marks) {
       const Corridors::Link& link = corridors_[mark.index];
@@ -66,11 +42,10 @@ std::vector<Jams::Trace> Jams::traces_of(std::span<const Spell> spells) const {
   return traces;
 }
 
-bool Jams::is_joined(const Trace& behind, const Trace& ahead) const {
+bool Jams::are_joined(const Trace& behind, const Trace& ahead) const {
   const float gap_m = ahead.from_m - behind.to_m;
   if (behind.corridor != ahead.corridor || gap_m > kTogetherM) return false;
-  return gap_m <= 0 ||
-         reach(behind, Corridors::kAhead, gap_m, std::max(behind.spell->since, ahead.spell->since)) == gap_m;
+  return reach(behind, Corridors::kAhead, gap_m, std::max(behind.spell->since, ahead.spell->since)) >= gap_m;
 }
 
 // How far one gets from a trace, up to a segment that somebody has got through after `since`.
@@ -79,117 +54,112 @@ float Jams::reach(const Trace& from, Corridors::Way way, float most_m, int32_t s
   float reached_m = way == Corridors::kAhead ? link->end_m() - from.to_m : from.from_m - link->start_m;
   while (reached_m + 1 < most_m) {
     const uint32_t next = link->next[way];
-    if (next == Corridors::kEnd || spells_.passed(next) > spells_.now() + since) return reached_m;
+    if (next == Corridors::kEnd || is_passed(next, since)) return reached_m;
     link = &corridors_[next];
     reached_m += link->length_m;
   }
   return most_m;
 }
 
-// Cars park anywhere, but join a queue at its tail. So of those that only stand, the most that did so count.
-float Jams::weight_in_order(std::span<Trace> standing) {
-  std::ranges::sort(standing, {}, [](const Trace& t) { return std::pair{t.spell->since, t.spell->driver}; });
-  standing = standing.last(std::min(standing.size(), kMostCompared));
-  float most = 0;
-  for (Trace& joiner : standing) {
-    float before = 0;
-    for (const Trace& earlier : std::span{standing.data(), &joiner}) {
-      if (joiner.to_m < earlier.to_m + kOrderM || joiner.spell->since < earlier.spell->since + kOrderS)
-        before = std::max(before, earlier.weight);
+std::vector<Queue> Jams::queues_of(std::span<const Trace> traces, Owners& owners) const {
+  std::vector<Queue> queues;
+  for (size_t first = 0, end = 0; first < traces.size(); first = end) {
+    const Trace* foremost = &traces[first];
+    for (end = first + 1; end < traces.size() && are_joined(*foremost, traces[end]); ++end) {
+      if (traces[end].to_m > foremost->to_m) foremost = &traces[end];
     }
-    most = std::max(most, joiner.weight += before);
+    const std::span<const Trace> stretch = traces.subspan(first, end - first);
+    if (stretch.size() == 1 && stretch[0].weight < kQueueWeight) continue;
+    Queue queue{stretch};
+    if (!is_live(queue)) continue;
+    for (uint32_t index = queue.tail.mark->index;
+         index != Corridors::kEnd && corridors_[index].start_m <= queue.head.to_m;
+         index = corridors_[index].next[Corridors::kAhead]) {
+      owners[index] = queues.size();
+    }
+    queues.push_back(std::move(queue));
   }
-  return most;
+  return queues;
 }
 
-Jams::Queue Jams::pool(std::span<const Trace> traces) {
-  Queue queue;
-  float open_m = 0;
-  for (const Trace& trace : traces) {
-    if (trace.spell->is_aside) continue;
-    if (queue.tail == nullptr) queue.tail = queue.head = &trace;
-    open_m += std::max(0.F, trace.from_m - queue.head->to_m);
-    if (trace.to_m > queue.head->to_m) queue.head = &trace;
-  }
-  if (queue.tail == nullptr) return queue;
-
-  // Each driver counts once, by its latest spell.
-  members_.assign(traces.begin(), traces.end());
-  std::ranges::sort(members_, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.mark->until, -t.to_m}; });
-  members_.erase(std::ranges::unique(members_, {}, [](const Trace& t) { return t.spell->driver; }).begin(),
-                 members_.end());
-
-  standing_.clear();
-  float spent_s = 0;
-  float gained_m = 0;
-  float creeping = 0;
-  float cars = 0;
-  float held = 0;
-  bool is_head_known = false;
-  const Trace* latest = nullptr;
-  for (const Trace& member : members_) {
-    const Spell& spell = *member.spell;
-    if (spell.is_aside) {
-      queue.weight -= kAsideWeight * member.weight;
-      continue;
+// Searches the roads onward from a queue's head, breadth first.
+void Jams::find_ways(size_t from, const Queue& queue, const Owners& owners, std::vector<Way>& ways) const {
+  struct Step {
+    uint32_t index = 0;
+    size_t parent = 0;
+    float reached_m = 0;
+  };
+  std::vector<Step> steps{{queue.head.mark->index, 0, corridors_[queue.head.mark->index].end_m() - queue.head.to_m}};
+  for (size_t at = 0; at < steps.size() && steps.size() < kMostSearched; ++at) {
+    const Step step = steps[at];
+    if (step.reached_m > kRoundCornersM) continue;
+    for (const map::Turn& turn : map_.turns(segments_[step.index])) {
+      const SegmentId next = map_.original_of(turn.to);
+      if (!segments_.contains(next) || map_.segment(next).road == map_.segment(segments_[step.index]).road) continue;
+      const uint32_t index = segments_.index_of(next);
+      if (const auto owner = owners.find(index); owner != owners.end()) {
+        Way& way = ways.emplace_back(from, owner->second);
+        for (size_t back = at; back != 0; back = steps[back].parent) way.path.push_back(steps[back].index);
+      } else if (!is_passed(index, queue.since) && std::ranges::count(steps, index, &Step::index) == 0) {
+        steps.push_back({index, at, step.reached_m + corridors_[index].length_m});
+      }
     }
-    const bool has_left = spell.got_away || member.mark->until < spell.heard;
-    const auto age_s = static_cast<float>(-member.mark->until);
-    const float share = member.weight * faded(age_s / kRecentS);
-    if (only_stands(spell)) {
-      standing_.push_back(member);
-    } else {
-      queue.weight += member.weight;
-    }
-    queue.since = std::min(queue.since, spell.since);
-    queue.is_over &= has_left;
-    if (latest == nullptr || member.mark->until > latest->mark->until) latest = &member;
-    is_head_known |= spell.got_away && member.mark == &spell.marks.back() && member.to_m > queue.head->to_m - 50;
-    spent_s += share * spell.spent_s;
-    gained_m += share * (spell.gained_m + kPriorM * (1 - spell.moved_up));
-    creeping += member.weight * spell.creeping;
-    held += member.weight;
-    ++cars;
   }
-  if (latest == nullptr) return queue;
-  queue.weight += weight_in_order(standing_);
-  // Cars get away at its head while a queue lasts, and short of that when it dissolves.
-  const bool is_short = latest->spell->got_away && latest->mark == &latest->spell->marks.back() &&
-                        latest->to_m < queue.head->to_m - kShortM;
-  queue.is_over &= static_cast<float>(-latest->mark->until) > (is_short ? kDissolvesS : kOutlastsS);
-  queue.speed_m_s = std::max(gained_m / std::max(spent_s, 1e-3F), kLeastSpeed);
-  const float gap_m = kGapShare * open_m / std::max(cars - 1, 1.F);
-  queue.ahead_m = is_head_known ? 0 : gap_m + kAheadM + kAheadCreepM * square(creeping / held);
-  queue.behind_m = gap_m + kBehindM + kBehindCreepM * square(creeping / held);
-  return queue;
+}
+
+// Queues that lead into each other stand or fall together, and a driver counts once among them.
+std::vector<bool> Jams::prove(std::span<const Queue> queues, std::span<const Way> ways) {
+  boost::disjoint_sets_with_storage<> groups{queues.size()};
+  for (const Way& way : ways) groups.union_set(way.from, way.to);
+  std::vector<float> weights(queues.size());
+  std::vector<std::tuple<size_t, uint32_t, float>> words;
+  for (size_t queue = 0; queue < queues.size(); ++queue) {
+    const size_t group = groups.find_set(queue);
+    weights[group] -= queues[queue].doubt;
+    for (const Trace& member : queues[queue].members) words.emplace_back(group, member.spell->driver, member.weight);
+  }
+  std::ranges::sort(words, std::greater{});
+  const auto who = [](const auto& word) { return std::pair{std::get<0>(word), std::get<1>(word)}; };
+  words.erase(std::ranges::unique(words, {}, who).begin(), words.end());
+  for (const auto& [group, driver, weight] : words) weights[group] += weight;
+
+  std::vector<bool> proven(queues.size());
+  for (size_t queue = 0; queue < queues.size(); ++queue) proven[queue] = weights[groups.find_set(queue)] >= kJamWeight;
+  return proven;
 }
 
 void Jams::cover(const Queue& queue, std::vector<Jammed>& jammed) const {
-  const float from_m = queue.tail->from_m - reach(*queue.tail, Corridors::kBehind, queue.behind_m, queue.since);
-  const float to_m = queue.head->to_m + reach(*queue.head, Corridors::kAhead, queue.ahead_m, queue.since);
-  uint32_t index = queue.tail->mark->index;
+  const float from_m = queue.tail.from_m - reach(queue.tail, Corridors::kBehind, queue.behind_m, queue.since);
+  const float to_m = queue.head.to_m + reach(queue.head, Corridors::kAhead, queue.ahead_m, queue.since);
+  uint32_t index = queue.tail.mark->index;
   while (corridors_[index].start_m > from_m + 1 && corridors_[index].next[Corridors::kBehind] != Corridors::kEnd)
     index = corridors_[index].next[Corridors::kBehind];
   for (; index != Corridors::kEnd && corridors_[index].start_m < to_m - 1;
        index = corridors_[index].next[Corridors::kAhead]) {
     const Corridors::Link& link = corridors_[index];
     const float within_m = std::min(to_m, link.end_m()) - std::max(from_m, link.start_m);
-    if (within_m > 0) jammed.push_back({index, within_m / link.length_m, queue.speed_m_s});
+    if (within_m > 0)
+      jammed.push_back(
+          {index, within_m / link.length_m, queue.speed_m_s(std::max(from_m, link.start_m) + within_m / 2)});
   }
 }
 
 std::vector<Jams::Jammed> Jams::find(std::vector<Spell>& saved) {
   saved = spells_.review();
-  const std::vector<Trace> traces = traces_of(saved);
+  Owners owners;
+  const std::vector<Queue> queues = queues_of(traces_of(saved), owners);
+  std::vector<Way> ways;
+  for (size_t queue = 0; queue < queues.size(); ++queue) find_ways(queue, queues[queue], owners, ways);
+  const std::vector<bool> proven = prove(queues, ways);
+
   std::vector<Jammed> jammed;
-  for (size_t first = 0, end = 0; first < traces.size(); first = end) {
-    const Trace* foremost = &traces[first];
-    for (end = first + 1; end < traces.size() && is_joined(*foremost, traces[end]); ++end) {
-      if (traces[end].to_m > foremost->to_m) foremost = &traces[end];
-    }
-    if (end - first == 1) continue;
-    const Queue queue = pool(std::span{traces}.subspan(first, end - first));
-    if (queue.weight >= kWeightNeeded && !queue.is_over) cover(queue, jammed);
+  for (size_t queue = 0; queue < queues.size(); ++queue) {
+    if (proven[queue]) cover(queues[queue], jammed);
+  }
+  for (const Way& way : ways) {
+    if (!proven[way.from] || queues[way.from].ahead_m == 0 || way.from == way.to) continue;
+    for (const uint32_t index : way.path)
+      jammed.push_back({index, 1, queues[way.from].speed_m_s(queues[way.from].head.to_m)});
   }
   // Where two queues reach one segment, the one that costs more time counts.
   std::ranges::sort(jammed, {}, [](const Jammed& jam) { return std::pair{jam.index, jam.speed_m_s / jam.share}; });

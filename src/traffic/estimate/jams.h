@@ -1,9 +1,11 @@
 #pragma once
 
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "traffic/estimate/corridors.h"
+#include "traffic/estimate/queue.h"
 #include "traffic/estimate/spells.h"
 
 namespace kestrel::traffic {
@@ -11,7 +13,7 @@ namespace kestrel::traffic {
 // Finds jams as queues: drivers who are held up one behind another along a corridor, and whom nobody gets past. A
 // queue's speed is the distance that its cars gain over the time that they spend in it, standing included.
 // It takes several drivers to make a queue and two to disprove one, so one device can do neither.
-// Segments are counted from the region's first.
+// Segments are counted from the region's first. Borrows the map.
 class Jams {
  public:
   // The part of a segment that is in a queue.
@@ -34,28 +36,29 @@ class Jams {
   std::vector<Jammed> find(std::vector<Spell>& saved);
 
  private:
-  // A spell's mark, measured along its corridor.
-  struct Trace {
-    uint32_t corridor = 0;
-    float from_m = 0;
-    float to_m = 0;
-    float weight = 0;
-    const Spell::Mark* mark = nullptr;
-    const Spell* spell = nullptr;
+  // A way from one queue's head to the next queue, which is on another corridor.
+  struct Way {
+    size_t from = 0;
+    size_t to = 0;
+    // The segments in between.
+    std::vector<uint32_t> path;
   };
-  struct Queue;
+  // Which queue each segment with a trace is in.
+  using Owners = std::unordered_map<uint32_t, size_t>;
 
   std::vector<Trace> traces_of(std::span<const Spell> spells) const;
-  bool is_joined(const Trace& behind, const Trace& ahead) const;
-  static float weight_in_order(std::span<Trace> standing);
-  Queue pool(std::span<const Trace> traces);
+  bool are_joined(const Trace& behind, const Trace& ahead) const;
+  std::vector<Queue> queues_of(std::span<const Trace> traces, Owners& owners) const;
+  void find_ways(size_t from, const Queue& queue, const Owners& owners, std::vector<Way>& ways) const;
+  static std::vector<bool> prove(std::span<const Queue> queues, std::span<const Way> ways);
+  bool is_passed(uint32_t index, int32_t since) const { return spells_.passed(index) > spells_.now() + since; }
   float reach(const Trace& from, Corridors::Way way, float most_m, int32_t since) const;
   void cover(const Queue& queue, std::vector<Jammed>& jammed) const;
 
+  const map::Map& map_;
+  IdRange<SegmentId> segments_;
   Corridors corridors_;
   Spells spells_;
-  std::vector<Trace> members_;
-  std::vector<Trace> standing_;
 };
 
 }  // namespace kestrel::traffic

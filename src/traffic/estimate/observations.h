@@ -56,7 +56,7 @@ struct Hold {
   // From 0 to 1: how sure it is that the car is creeping now, and that it has moved up since it first slowed.
   float creeping = 0;
   float moved_up = 0;
-  // False for a car that has been slow ever since it was first heard.
+  // False for a car that has been no faster than a taxi rank ever since it was first heard.
   bool drove_in = false;
   // Whether it has gained more than GPS error explains since it last had. If not, it is still where it was then.
   bool has_moved = false;

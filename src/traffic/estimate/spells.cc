@@ -30,6 +30,14 @@ constexpr float kMoveUpWeight = 0.7F;
 constexpr float kStandFromS = 70;
 constexpr float kStandToS = 100;
 constexpr float kStandWeight = 0.65F;
+constexpr float kPatienceNever = 0.4F;
+constexpr float kPatienceKerb = 0.8F;
+constexpr float kNeverWeight = 0.8F;
+constexpr float kEarlyWeight = 0.2F;
+constexpr float kEarlyFromS = 12;
+constexpr float kEarlyToS = 35;
+constexpr float kOvertakenShare = 0.55F;
+constexpr float kSureCreep = 0.4F;
 constexpr float kOrdinaryWeight = 0.55F;
 
 bool follows(const map::Segment& from, const map::Segment& to) { return from.head == to.tail && from.road != to.road; }
@@ -50,16 +58,24 @@ void shift(Spell& spell, int32_t seconds) {
 
 }  // namespace
 
-float weight_of(const Spell& spell) {
-  const auto lasted_s = static_cast<float>(spell.heard - spell.since);
-  const float creeps = spell.creeping * ramp(lasted_s, kCreepFromS, kCreepToS) * (spell.drove_in ? 1 : spell.moved_up);
-  const float moves_up = kMoveUpWeight * spell.moved_up * ramp(lasted_s, kMoveUpFromS, kMoveUpToS);
-  const float stands = spell.drove_in ? kStandWeight * ramp(lasted_s, kStandFromS, kStandToS) : 0;
-  return std::max({creeps, moves_up, stands});
-}
+Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
+    : map_(map), segments_(map.region(region).segments), corridors_(corridors), gates_(segments_.size()) {}
 
-Spells::Spells(const map::Map& map, RegionId region)
-    : map_(map), segments_(map.region(region).segments), gates_(segments_.size()) {}
+float Spells::weight_of(const Spell& spell) const {
+  if (spell.marks.empty()) return 0;
+  const auto lasted_s = static_cast<float>(spell.heard - spell.since);
+  const Corridors::Halts halts = corridors_[spell.marks.back().index].halts;
+  const float patience = std::array{kPatienceNever, kPatienceKerb, 1.F}[halts];
+  const float creeps =
+      spell.creeping * ramp(lasted_s, kCreepFromS, kCreepToS) * (spell.overtaker == 0 ? 1 : kOvertakenShare);
+  const float moves_up = kMoveUpWeight * spell.moved_up * ramp(lasted_s / patience, kMoveUpFromS, kMoveUpToS);
+  const float early = halts == Corridors::kForLights || spell.overtaker != 0
+                          ? 0
+                          : kEarlyWeight * ramp(lasted_s, kEarlyFromS, kEarlyToS);
+  const float stands = halts == Corridors::kNever ? kNeverWeight * ramp(lasted_s, kEarlyFromS, kEarlyToS)
+                                                  : kStandWeight * ramp(lasted_s, kStandFromS, kStandToS);
+  return std::max({creeps, moves_up, stands, early});
+}
 
 int32_t Spells::seconds_ago(float age_s) const {
   return static_cast<int32_t>(std::floor(now_s_ - std::min(age_s, 1e6F)));
@@ -135,7 +151,7 @@ void Spells::extend(Open& open, const Hold& hold) {
   }
 
   place(open, hold, time);
-  if (const float weight = weight_of(spell); weight > 0 && !spell.is_aside) {
+  if (const float weight = weight_of(spell); weight > 0 && spell.drove_in && !spell.is_aside) {
     uint8_t& lead = gates_[spell.marks.back().index].passers[0].lead;
     lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * hold.seconds));
   }
@@ -149,15 +165,14 @@ void Spells::place(Open& open, const Hold& hold, int32_t time) {
   if (!spell.marks.empty() && spell.marks.back().until <= time) {
     Spell::Mark& last = spell.marks.back();
     const map::Position was{segments_[last.index], last.to};
-    if (last.index == index ? !hold.has_moved
-                            : (!hold.has_moved || hold.moved_up == 0) && are_near(map_, was, hold.position)) {
+    has_entered |= follows(map_.segment(was.segment), map_.segment(hold.position.segment));
+    const bool has_jumped = last.index != index && !has_entered;
+    const bool stays = has_jumped ? hold.creeping < kSureCreep : !hold.has_moved;
+    if (stays && (last.index == index || are_near(map_, was, hold.position))) {
       last.until = time;
       return;
     }
-    if (last.index != index && !has_entered) {
-      has_entered = follows(map_.segment(was.segment), map_.segment(hold.position.segment));
-      if (!has_entered) spell.marks.pop_back();
-    }
+    if (has_jumped) spell.marks.pop_back();
   }
   for (const Crossing& crossing : std::exchange(open.run, {})) {
     const int32_t left = crossing.passer.entered + crossing.passer.took_s;
@@ -196,7 +211,11 @@ bool Spells::review(Spell& spell) const {
   const int32_t oldest = now() - kStandsS;
   const auto is_void = [&](Spell::Mark& mark) {
     const Passer& second = gates_[mark.index].passers[1];
-    spell.is_aside |= mark.since < second.entered && mark.until > second.entered + second.took_s;
+    for (const Passer& passer : gates_[mark.index].passers) {
+      if (passer.entered <= mark.since || passer.entered + passer.took_s >= mark.until) continue;
+      if (spell.overtaker == 0) spell.overtaker = std::max<DriverTag>(passer.driver, 1);
+      spell.is_aside |= spell.overtaker != std::max<DriverTag>(passer.driver, 1);
+    }
     return mark.until < std::max(oldest, second.entered);
   };
   spell.marks.erase(std::remove_if(spell.marks.begin(), spell.marks.end(), is_void), spell.marks.end());

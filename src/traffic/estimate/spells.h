@@ -5,16 +5,17 @@
 #include <vector>
 
 #include "map/map.h"
+#include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
 
 // The record of who has been held up where in one region, less what later drivers have disproved by getting through.
-// Every observation counts for its own time, whenever it arrives. Borrows the map.
+// Every observation counts for its own time, whenever it arrives. Borrows the map and the corridors.
 class Spells {
  public:
-  Spells(const map::Map& map, RegionId region);
+  Spells(const map::Map& map, RegionId region, const Corridors& corridors);
 
   // Takes observations on any segments, and keeps the region's.
   void add(const Observations& observations);
@@ -23,6 +24,8 @@ class Spells {
 
   // Drops what is disproved or too old, and returns the rest, with times that count from the present.
   std::vector<Spell> review();
+  // From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
+  float weight_of(const Spell& spell) const;
   // When the latest driver who got through a segment entered it.
   int32_t passed(uint32_t index) const { return gates_[index].passers[0].entered; }
 
@@ -68,13 +71,11 @@ class Spells {
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;
+  const Corridors& corridors_;
   HugeVector<Gate> gates_;
   std::unordered_map<uint32_t, Open> open_;
   std::vector<Spell> closed_;
   double now_s_ = 0;
 };
-
-// From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
-float weight_of(const Spell& spell);
 
 }  // namespace kestrel::traffic

@@ -15,6 +15,7 @@ constexpr float kSlowPace = 3.2F;
 // A car has driven once it has gone this far without slowing: by its speedometer, or in GPS errors.
 constexpr float kDrivenM = 25;
 constexpr float kDrivenErrors = 6;
+constexpr float kSkippedErrors = 12;
 // With more error, a car may be in the next street.
 constexpr float kCertainErrorM = 16;
 
@@ -37,7 +38,8 @@ constexpr float kMovedTo = 4.F;
 // What braking and pulling away add to a single stop.
 constexpr float kOneStopM = 6;
 // A car that did not drive in must gain more than the cars at a rank do.
-constexpr float kRankSpeed = 0.3F;
+constexpr float kRankSpeed = 0.35F;
+constexpr float kRankErrors = 4;
 
 // Under poor GPS, the speeds reported at the ends of a short leg beat the positions, even where they disagree.
 bool goes_by_speeds(const Leg& leg) {
@@ -54,8 +56,10 @@ float gain_m(const Leg& leg) {
 }  // namespace
 
 void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
+  if (spell_.is_on) spell_.shift = spell_.shift + leg.step;
   if (!leg.path.is_known()) {
     entered_ = {};
+    has_driven_ |= leg.to_m_s < 0 && leg.step.length() > kSkippedErrors * leg.error_m;
     float& clock_s = run_s_ > 0 || !spell_.is_on ? run_s_ : spell_.lasted_s;
     clock_s += leg.elapsed_s;
     return;
@@ -143,11 +147,11 @@ void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Ob
 Hold HoldMeter::report(const Leg& leg) {
   const float by_speeds = square(ramp(spell_.creep / std::sqrt(spell_.samples + 2), kCreepFrom, kCreepTo));
   const float by_places =
-      spell_.samples > 0 ? 0
-                         : ramp((spell_.slow_m - (has_driven_ ? kOneStopM : kRankSpeed * spell_.slow_s)) / leg.error_m,
-                                kMovedFrom, kMovedTo);
-  const float excused_m = has_driven_ ? kOneStopM : kRankSpeed * spell_.lasted_s;
-  const float moved_up = ramp((spell_.gained_m - excused_m) / leg.error_m, kMovedFrom, kMovedTo);
+      spell_.samples > 0 ? 0 : ramp((spell_.slow_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
+  // Errors add up in the gain of a car that stands for long, but not in the straight line.
+  const float progress_m = goes_by_speeds(leg) ? spell_.gained_m : std::min(spell_.gained_m, spell_.shift.length());
+  const float moved_up = ramp((progress_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
+  const bool outruns_ranks = spell_.gained_m > kRankSpeed * spell_.lasted_s + kRankErrors * leg.error_m;
   const float creeping = std::max(by_speeds, by_places);
   spell_.is_crawling = creeping > 0.5F;
   const bool has_moved = spell_.gained_m - spell_.placed_m > kPlaceErrors * leg.error_m;
@@ -158,7 +162,7 @@ Hold HoldMeter::report(const Leg& leg) {
           .age_s = leg.age_s,
           .creeping = creeping,
           .moved_up = moved_up,
-          .drove_in = has_driven_,
+          .drove_in = has_driven_ || outruns_ranks,
           .has_moved = has_moved,
           .is_first = !std::exchange(spell_.is_reported, true)};
 }

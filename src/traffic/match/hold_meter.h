@@ -21,7 +21,9 @@ class HoldMeter {
     // Both up to the latest slow leg.
     float lasted_s = 0;
     float gained_m = 0;
-    // How much of those has been reported.
+    // The straight line from the first slow fix to the latest.
+    Vec shift;
+    // How much of the first two has been reported.
     float reported_s = 0;
     float reported_m = 0;
     // What had been gained when the car was last reported to have moved.

@@ -23,6 +23,8 @@ struct Leg {
   }
 
   Path path;
+  // The straight line between the fixes.
+  Vec step;
   float elapsed_s = 0;
   // As reported at either end. Negative if unknown.
   float from_m_s = -1;

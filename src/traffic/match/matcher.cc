@@ -68,6 +68,7 @@ void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms)
   search_.finish(track.hypotheses);
 
   const Leg leg{.path = search_.best_path(),
+                .step = track.motion.step_to(sighting),
                 .elapsed_s = sighting.elapsed_s,
                 .from_m_s = track.motion.reported_m_s(),
                 .to_m_s = fix.speed_m_s,

@@ -14,6 +14,9 @@ class Motion {
   int64_t unix_ms() const { return unix_ms_; }
   float reported_m_s() const { return reported_m_s_; }
 
+  // From the latest matched fix, or nothing before the first.
+  Vec step_to(const Sighting& sighting) const { return unix_ms_ == 0 ? Vec{} : -sighting.frame.to_metres(place_); }
+
   Sighting sight(const Fix& fix, const Receiver& receiver) const;
 
   // What normally happens between two fixes.

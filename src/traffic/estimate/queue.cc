@@ -1,0 +1,157 @@
+#include "traffic/estimate/queue.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "traffic/arithmetic.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// Cars at a rank are this close together.
+constexpr float kRankGapM = 30;
+constexpr float kDoubtPerAside = 0.1F;
+// A car has overtaken another if it came this much later and is this far ahead.
+constexpr int32_t kLaterS = 10;
+constexpr float kFurtherM = 25;
+constexpr size_t kMostCompared = 64;
+
+// Older evidence counts for less in the speed.
+constexpr float kRecentS = 30;
+constexpr float kNearM = 150;
+constexpr float kHeadKnownS = 90;
+// A car that has yet to move up is credited with this much.
+constexpr float kCreditM = 5;
+constexpr float kUnseenM = 30;
+constexpr float kLeftShare = 0.5F;
+constexpr float kLeastSpeed = 0.14F;
+
+// A queue reaches beyond its outermost probe cars by a share of the mean gap between them, and by these distances. The
+// last two are for cars that creep, which must have road to gain.
+constexpr float kGapShare = 0.5F;
+constexpr float kAheadM = 60;
+constexpr float kBehindM = 20;
+constexpr float kAheadCreepM = 250;
+constexpr float kBehindCreepM = 100;
+
+// Cars get away within this distance of a queue's head while it lasts, and further back when it dissolves.
+constexpr float kHeadM = 100;
+// How long it is taken to last in either case, once all its probe cars have left.
+constexpr float kOutlastsS = 100;
+constexpr float kDissolvesS = 30;
+
+bool has_overtaken(const Trace& one, const Trace& other) {
+  return one.spell->since > other.spell->since + kLaterS && one.to_m > other.to_m + kFurtherM;
+}
+
+bool only_stands(const Spell& spell) { return spell.moved_up < 0.5F && spell.creeping < 0.05F; }
+
+bool stands_aside(const Spell& spell) { return spell.is_aside || !spell.drove_in; }
+
+bool got_away_here(const Trace& trace) { return trace.spell->got_away && trace.mark == &trace.spell->marks.back(); }
+
+}  // namespace
+
+Queue::Queue(std::span<const Trace> traces) : members(traces.begin(), traces.end()) {
+  std::ranges::sort(members, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.mark->until, -t.to_m}; });
+  members.erase(std::ranges::unique(members, {}, [](const Trace& t) { return t.spell->driver; }).begin(),
+                members.end());
+  leave_out_ranks();
+  if (members.empty()) return;
+  measure_extent(traces);
+  is_over = has_ended();
+  weigh_order();
+  for (const Trace& member : members) weight += member.weight;
+  weight -= doubt;
+}
+
+// A car that has drawn up right behind one that stands aside has joined it, unless it went past another such car first.
+void Queue::leave_out_ranks() {
+  std::vector<Trace> aside;
+  for (const Trace& member : members) {
+    if (stands_aside(*member.spell)) aside.push_back(member);
+  }
+  if (aside.empty()) return;
+  std::ranges::sort(members, {}, [](const Trace& t) { return std::pair{-t.to_m, t.spell->driver}; });
+  std::vector<Trace> kept;
+  float rank_tail_m = 1e9;
+  for (const Trace& member : members) {
+    const auto is_overtaken = [&](const Trace& other) { return other.is_present() && has_overtaken(member, other); };
+    const bool has_joined = member.to_m > rank_tail_m - kRankGapM && std::ranges::none_of(aside, is_overtaken);
+    if (!has_joined && !stands_aside(*member.spell)) {
+      kept.push_back(member);
+    } else {
+      rank_tail_m = member.to_m;
+      doubt += kDoubtPerAside * member.weight;
+    }
+  }
+  members = std::move(kept);
+}
+
+// Cars park anywhere, but join a queue at its tail. So those that only stand weigh as the most of them that did so.
+void Queue::weigh_order() {
+  const auto others = std::ranges::partition(members, [](const Trace& t) { return only_stands(*t.spell); });
+  const std::span<Trace> standing{members.begin(), others.begin()};
+  if (standing.size() < 2 || standing.size() > kMostCompared) return;
+  std::ranges::sort(standing, {}, [](const Trace& t) { return std::pair{t.spell->since, t.spell->driver}; });
+  std::vector<float> in_order(standing.size());
+  float all = 0;
+  for (size_t joiner = 0; joiner < standing.size(); ++joiner) {
+    for (size_t earlier = 0; earlier < joiner; ++earlier) {
+      if (!has_overtaken(standing[joiner], standing[earlier]))
+        in_order[joiner] = std::max(in_order[joiner], in_order[earlier]);
+    }
+    in_order[joiner] += standing[joiner].weight;
+    all += standing[joiner].weight;
+  }
+  const float share = std::ranges::max(in_order) / all;
+  for (Trace& member : standing) member.weight *= share;
+}
+
+void Queue::measure_extent(std::span<const Trace> traces) {
+  std::ranges::sort(members, {}, [](const Trace& t) { return t.spell->driver; });
+  float gaps_m = 0;
+  for (const Trace& trace : traces) {
+    if (!std::ranges::binary_search(members, trace.spell->driver, {}, [](const Trace& t) { return t.spell->driver; }))
+      continue;
+    if (tail.mark == nullptr) tail = head = trace;
+    gaps_m += std::max(0.F, trace.from_m - head.to_m);
+    if (trace.to_m > head.to_m) head = trace;
+  }
+  float all = 0;
+  float creeping = 0;
+  bool is_head_known = false;
+  for (const Trace& member : members) {
+    all += member.weight;
+    creeping += member.weight * member.spell->creeping;
+    is_head_known |= got_away_here(member) && member.to_m > head.to_m - kHeadM / 2 && -member.mark->until < kHeadKnownS;
+    since = std::min(since, member.spell->since);
+  }
+  const float gap_m = kGapShare * gaps_m / static_cast<float>(std::max<size_t>(members.size() - 1, 1));
+  const float creep = square(creeping / all) * ramp(all, 1, 2);
+  ahead_m = is_head_known ? 0 : gap_m + kAheadM + kAheadCreepM * creep;
+  if (std::ranges::none_of(members, &Trace::is_present)) ahead_m *= kLeftShare;
+  behind_m = gap_m + kBehindM + kBehindCreepM * creep;
+}
+
+float Queue::speed_m_s(float at_m) const {
+  float spent_s = 0;
+  float gained_m = 0;
+  for (const Trace& member : members) {
+    const float share = member.weight * faded(static_cast<float>(-member.mark->until) / kRecentS) *
+                        faded(std::abs(member.to_m - at_m) / kNearM);
+    spent_s += share * member.spell->spent_s;
+    gained_m += share * (member.spell->gained_m + kCreditM * (1 - member.spell->moved_up));
+  }
+  const float least_m_s = std::max(kUnseenM / static_cast<float>(1 - since), kLeastSpeed);
+  return std::max(gained_m / std::max(spent_s, 1e-6F), least_m_s);
+}
+
+bool Queue::has_ended() const {
+  if (std::ranges::any_of(members, &Trace::is_present)) return false;
+  const Trace& last = *std::ranges::max_element(members, {}, [](const Trace& t) { return t.mark->until; });
+  const bool has_dissolved = got_away_here(last) && last.to_m < head.to_m - kHeadM;
+  return static_cast<float>(-last.mark->until) > (has_dissolved ? kDissolvesS : kOutlastsS);
+}
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,62 @@
+#include "ingest/owner/stored_estimate.h"
+
+#include <gtest/gtest.h>
+
+#include "snapshot/format.h"
+#include "support/town.h"
+
+namespace kestrel::ingest {
+namespace {
+
+constexpr int64_t kMadeMs = 1'800'000'000'000;
+
+class StoredEstimateTest : public testing::Test {
+ protected:
+  Result<traffic::Estimate> open(const std::string& evidence) const {
+    const std::string speeds = snapshot::encode_speeds(town_.map(), RegionId{0}, estimate_.speeds, {});
+    return estimate_from(town_.map(), {{RegionId{0}, speeds, evidence}}, town_.map(), RegionId{0});
+  }
+
+  const test::Town town_{"A---B---C"};
+  const uint32_t ab_ = town_.segment("AB").value;
+  traffic::RegionTraffic traffic_{town_.map(), RegionId{0}, {}};
+  traffic::Estimate estimate_ = traffic_.estimate();
+};
+
+TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
+  estimate_.spells = {{.driver = 4'000'000'000,
+                       .since = -900,
+                       .heard = -3,
+                       .spent_s = 60,
+                       .gained_m = -2,
+                       .creeping = 0.25F,
+                       .moved_up = 1,
+                       .overtaker = 77,
+                       .drove_in = true,
+                       .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
+                      {.driver = 2, .is_aside = true},
+                      {.driver = 3, .got_away = true, .marks = {{.index = 1}}}};
+  EXPECT_EQ(open(encode_evidence(estimate_)).value().spells, estimate_.spells);
+}
+
+TEST_F(StoredEstimateTest, AJamInTheFirstFormatIsKeptForAWhile) {
+  estimate_.speeds[ab_] = map::Speed::from_kmh(5);
+  estimate_.evidence[ab_] = traffic::kJamEvidence;
+  ASSERT_TRUE(traffic_.restore(open(snapshot::encode_evidence(estimate_.evidence)).value(), kMadeMs));
+  traffic_.advance(kMadeMs + 45'000);
+  EXPECT_NEAR(traffic_.estimate().speeds[ab_].kmh(), 5, 0.5);
+  EXPECT_GT(traffic_.estimate().speeds[town_.segment("BC").value].kmh(), 30);
+  traffic_.advance(kMadeMs + 300'000);
+  EXPECT_GT(traffic_.estimate().speeds[ab_].kmh(), 30);
+}
+
+TEST_F(StoredEstimateTest, RefusesDamagedEvidence) {
+  estimate_.spells = {{.driver = 1, .marks = {{.index = 1}}}};
+  const std::string whole = encode_evidence(estimate_);
+  EXPECT_EQ(open(whole.substr(0, whole.size() - 1)).error().code, Code::kDataLoss);
+  estimate_.spells[0].marks[0].index = 4;
+  EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
