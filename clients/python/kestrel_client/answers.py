@@ -28,6 +28,14 @@ class Snapshot:
         )
 
 
+# By ("source", "target" or "point", index).
+Moves = dict[tuple[str, int], tuple[float, float]]
+
+
+def read_moves(reply: Json) -> Moves:
+    return {(at["side"], at.get("index", 0)): (at.get("lon", 0), at.get("lat", 0)) for at in reply.get("moved", [])}
+
+
 @dataclass(frozen=True)
 class Matrix:
     """A row a source and a column a target. A pair with no answer is infinite, so it sorts last."""
@@ -37,6 +45,8 @@ class Matrix:
     distances: Floats | None
     # Why a point has no answers, by ("source" or "target", index).
     problems: dict[tuple[str, int], str]
+    # The new (lon, lat) of each point that a closure has moved.
+    moved: Moves = field(default_factory=dict)
 
     @staticmethod
     def read(reply: Json, rows: int) -> "Matrix":
@@ -47,7 +57,7 @@ class Matrix:
         distances = table(reply["distancesM"], 1) if "distancesM" in reply else None
         listed = reply.get("unplaced", []) + reply.get("unreachable", [])
         problems = {(point["side"], point.get("index", 0)): point["reason"] for point in listed}
-        return Matrix(Snapshot.read(reply), table(reply["durationsMs"], 1000), distances, problems)
+        return Matrix(Snapshot.read(reply), table(reply["durationsMs"], 1000), distances, problems, read_moves(reply))
 
 
 @dataclass(frozen=True)
@@ -58,6 +68,7 @@ class Route:
     # Encoded, with precision 6.
     polyline: str = field(repr=False)
     segments: list[int] = field(repr=False)
+    moved: Moves = field(default_factory=dict)
 
     @property
     def coordinates(self) -> Floats:
@@ -74,7 +85,8 @@ class Route:
     @staticmethod
     def read(reply: Json, snapshot: Snapshot) -> "Route":
         duration = reply.get("durationMs", 0) / 1000
-        return Route(snapshot, duration, reply.get("distanceM", 0.0), reply["polyline"], reply.get("segments", []))
+        line, segments = reply["polyline"], reply.get("segments", [])
+        return Route(snapshot, duration, reply.get("distanceM", 0.0), line, segments, read_moves(reply))
 
 
 @dataclass(frozen=True)

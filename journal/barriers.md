@@ -1,0 +1,48 @@
+# Waits, timed rules and closures in one change of format
+
+## The problem
+
+Three needs all asked for turn costs that change with the snapshot.
+
+- A red light's wait was spread over its segment, so a pickup before the light paid a share of it.
+- `:conditional` turn bans, one-ways and gates were never applied.
+- A closure only took away the turns into its segments. Tiny made-up maps showed what followed: a driver in the middle of
+  a closed way with side streets had no route, a driver at its mouth was sent through it, and a pickup on it got -1 for all
+  50 drivers.
+
+## Options
+
+These were weighed on paper. Only the chosen ones were built, so there are no timings of the others.
+
+| For | Option | Why not, or why |
+|---|---|---|
+| Waits | A cost for every turn in the snapshot | 2.5 turns a segment, and nothing measures a wait by the turn |
+| | A wait for each segment, added to the arcs out of it | The wait of a region's entry lies in another region's seal, so regions of different ages would share a weight |
+| | **The wait is part of the segment's weight, and left out of a time partway along it** | The same sums. The overlay does not change, and the export moves the wait into `turns.csv`, where the published rule puts it |
+| Keeping it | A second array beside the weights | One more cache line for each driver |
+| | **Seven bits of the weight's word, under a flag** | A segment with a wait has 23 bits of time left, which is 2.3 hours. A longer one gets no wait |
+| Bans | A mask for each group of turns in every snapshot | 1.4 bytes a segment in each snapshot, and a load in every kernel, for something that changes a few times an hour |
+| | **Build the region's layout without the banned turns, and again when they change** | No search or kernel knows of bans |
+| Leaving a closure | Move the driver to the nearest open road | Loses the time to get there, and puts a driver on the opposite carriageway |
+| | Allow every turn between closed segments | A driver at the mouth, or 10 m in, drives through the whole closure whenever that is quicker |
+| | **Allow only the turn that is on the nearest way out** | One backward search from open ground |
+| Who works it out | Every node, from the closed segments | The algorithm would become a stored format, and a node would need the speeds of regions that it does not hold to place a point |
+| | **The region's owner, into a blob that every query node fetches** | Old snapshots have no such blob, and so verify under their own rule |
+
+## What "open ground" is
+
+The first idea was "any open segment". The sample map refuted it: the side streets off the closed way are open dead ends.
+So the planner takes strong components with and without the closures. A segment that could reach the main network before
+and cannot now is *stuck*, like a closed one, and is entered only on another's way out. Otherwise an open one-way street
+that leads only into a closure would let through traffic in.
+
+## Wrong guesses
+
+- That a region could treat all roads beyond its border as open ground. With regions of 8 segments the two sides chose
+  different ways out, and a driver in the middle had no route. Each region now looks 16 turns beyond its border.
+- That closed and waiting could never be set together. The property test set both, and the vector kernel lost the closed bit.
+
+## Left
+
+Two overrides that meet at a region's border are each known only to the regions that they touch. A way out that needs both
+may be missed, and that driver then has no route.
