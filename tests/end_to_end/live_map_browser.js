@@ -1,11 +1,11 @@
 // Uses the live map of live_map_test.py's town as a person would.
-// usage: node live_map_browser.js CHROMIUM URL TOKEN SECRET ROAD_NAME
+// usage: node live_map_browser.js CHROMIUM URL TOKEN SECRET ROAD_NAME NODE_PID
 /* global map */
 import assert from 'node:assert/strict';
 
 import {chromium} from 'playwright-core';
 
-const [executablePath, url, token, secret, roadName] = process.argv.slice(2);
+const [executablePath, url, token, secret, roadName, nodePid] = process.argv.slice(2);
 const CENTRE = [10, 45];
 // Only ends a test that hangs. Nothing here measures speed.
 const PATIENCE_MS = 300_000;
@@ -20,7 +20,7 @@ const faults = [];
 page.on('pageerror', (error) => faults.push(error.message));
 page.on('request', (request) => new URL(request.url()).origin === url || faults.push(`fetched ${request.url()}`));
 page.on('console', (message) =>
-  message.type() !== 'error' || /status of 40[13]/.test(message.text()) || faults.push(message.text()));
+  message.type() !== 'error' || /status of (40[134]|429|503)/.test(message.text()) || faults.push(message.text()));
 
 const pixelOf = (place) => page.evaluate((at) => Object.values(map.project(at)), place);
 const click = async (place) => page.mouse.click(...(await pixelOf(place)));
@@ -41,11 +41,15 @@ async function giveToken(text, call) {
   return response.json();
 }
 
+const findMap = () => page.evaluate(async () => void (globalThis.map = (await import('/web/main.js')).view.map));
+const ageShown = async () => Number((await page.textContent('#citation')).match(/([\d.]+) s old/)[1]);
+
 async function logIn() {
   await page.goto(`${url}/#14/45/10`);
   await giveToken('not-the-right-token', /Overview/);
+  await page.locator('#login-wrong', {hasText: 'wrong'}).waitFor();
   await giveToken(token, /Overview/);
-  await page.evaluate(async () => void (globalThis.map = (await import('/web/main.js')).view.map));
+  await findMap();
   await drawn('speeds', 100, 100);
   await page.locator('#nodes tr', {hasText: /traffic-0.*%.*probes/}).waitFor();
   await page.locator('#nodes td:nth-child(3)', {hasText: /[1-9]/}).first().waitFor();
@@ -72,14 +76,106 @@ async function findsARoute() {
   await click(CENTRE);
   await click([10.005, 45.002]);
   await page.locator('#detail', {hasText: /^for 6\d\d m$/}).waitFor();
-  await drawn('route-4', 1);
+  await drawn('route-14', 1);
+}
+
+async function aMistypedTokenCostsNothing() {
+  await choose('Jam');
+  await click(CENTRE);
+  await giveToken('not-the-secret', /Order/);
+  await page.locator('#login-wrong', {hasText: 'wrong'}).waitFor();
+  await page.click('#login button[formnovalidate]');
+  await page.waitForResponse((response) => /Status/.test(response.url()) && response.ok());
+  assert.equal(await page.isVisible('#login'), false);
+}
+
+async function jamsTheRoadAndDirectionOfTheRoute() {
+  const [west, east, south, north] = [[9.9985, 45.002], [10.0065, 45.002], [10.0025, 44.9955], [10.0025, 45.0035]];
+  for (const [from, to] of [[west, east], [east, west], [south, north], [north, south]]) {
+    await choose('Route');
+    await click(from);
+    await click(to);
+    await page.locator('#detail', {hasText: /^for [68]\d\d m$/}).waitFor();
+    await choose('Jam');
+    const ordered = page.waitForResponse((response) => /Order/.test(response.url()) && response.ok());
+    await click(from.map((degrees, axis) => degrees + 0.4 * (to[axis] - degrees)));
+    if (from === west) await giveToken(secret, /Order/);
+    const {line} = await (await ordered).json();
+    const [along, across] = from[1] === to[1] ? ['lon', 'lat'] : ['lat', 'lon'];
+    const at = (place, name) => place[name === 'lon' ? 0 : 1];
+    assert.ok(line.every((place) => Math.abs(place[across] - at(from, across)) < 1e-5), JSON.stringify(line));
+    assert.equal(Math.sign(line.at(-1)[along] - line[0][along]), Math.sign(at(to, along) - at(from, along)));
+  }
+  const layers = await page.evaluate(() => map.getLayersOrder());
+  assert.ok(layers.findLastIndex((id) => id.startsWith('route')) < layers.indexOf('speeds'));
+}
+
+async function jamsOutliveAReload() {
+  await page.reload();
+  await findMap();
+  await drawn('jams-28', 4);
+  await page.click('#end-jams');
+  await page.locator('#notice', {hasText: 'jams have ended'}).waitFor();
+}
+
+async function roadsStayWhileTilesAreRefused() {
+  await drawn('speeds', 100, 100);
+  const refusals = new Map();
+  await page.route(/web\/tiles/, (route) => {
+    refusals.set(route.request().url(), (refusals.get(route.request().url()) ?? 0) + 1);
+    return route.fulfill({status: 429});
+  });
+  while (Math.max(...refusals.values()) < 4) await page.waitForResponse(/web\/tiles/);
+  assert.ok((await page.evaluate(() => map.queryRenderedFeatures({layers: ['speeds']}).length)) >= 100);
+  await page.unroute(/web\/tiles/);
+  await page.waitForResponse((response) => refusals.has(response.url()) && response.ok());
+  await page.waitForFunction(() => map.isSourceLoaded('speeds'), undefined, {polling: 500});
+}
+
+async function anAnswerAgesWhileItsNodeIsFrozen() {
+  await choose('Match');
+  await click(CENTRE);
+  await page.locator('#citation', {hasText: 's old'}).waitFor();
+  process.kill(Number(nodePid), 'SIGSTOP');
+  try {
+    await page.locator('#lost', {hasText: 'lost'}).waitFor();
+    const before = await ageShown();
+    await page.waitForTimeout(3000);
+    assert.ok((await ageShown()) > before);
+  } finally {
+    process.kill(Number(nodePid), 'SIGCONT');
+  }
+  await page.locator('#lost').waitFor({state: 'hidden'});
+}
+
+async function saysWhereAPickupWent() {
+  await choose('Match');
+  await page.evaluate(() => void map.jumpTo({center: [10.045, 45], zoom: 13}));
+  await click([10.034, 45]);
+  await page.locator('#remark', {hasText: /^The pickup was moved 7\d\d m/}).waitFor();
+  await click([10.05, 45]);
+  await page.locator('#notice', {hasText: 'no road near'}).waitFor();
+  await page.evaluate((center) => void map.jumpTo({center, zoom: 14}), CENTRE);
+}
+
+async function fitsAPhone() {
+  await page.setViewportSize({width: 390, height: 720});
+  await page.evaluate((center) => void map.resize().jumpTo({center, zoom: 14}), [10, 44.999]);
+  await choose('Match');
+  await click(CENTRE);
+  await page.locator('#drivers li').nth(49).waitFor({state: 'attached'});
+  await choose('Jam');
+  await click(CENTRE);
+  await page.locator('#notice', {hasText: 'glowing'}).waitFor();
+  assert.ok((await page.locator('#drivers').boundingBox()).height >= 100);
+  if (process.env.SHOT) await page.screenshot({path: process.env.SHOT});
 }
 
 // Asks for a trip within the jam's first segment, which no detour can shorten.
 async function showsAJam() {
   await choose('Jam');
-  await click(CENTRE);
-  const {line: [start, next]} = await giveToken(secret, /Order/);
+  const [ordered] = await Promise.all([page.waitForResponse(/Order/), click([10.001, 45])]);
+  const {line: [start, next]} = await ordered.json();
   const along = (share) => ['lon', 'lat'].map((axis) => start[axis] + share * (next[axis] - start[axis]));
   await page.evaluate((center) => void map.jumpTo({center, zoom: 17}), along(0.5));
   await choose('Route');
@@ -100,8 +196,12 @@ async function showsCellsAndRegions() {
   await drawn('region-names', 1);
 }
 
+const showsSpeeds = () => choose('Speeds');
+
 try {
-  for (const step of [logIn, roadNamesStayText, ranksDrivers, findsARoute, showsAJam, showsCellsAndRegions]) {
+  for (const step of [logIn, roadNamesStayText, ranksDrivers, findsARoute, roadsStayWhileTilesAreRefused,
+    saysWhereAPickupWent, anAnswerAgesWhileItsNodeIsFrozen, aMistypedTokenCostsNothing,
+    jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, showsAJam, showsCellsAndRegions, showsSpeeds, fitsAPhone]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

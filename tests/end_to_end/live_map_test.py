@@ -76,6 +76,8 @@ class Demo(unittest.TestCase):
         up += ["--", "--demo-simulator", cls.simulator]
         cls.addClassCleanup(stop, subprocess.Popen(up))
         wait_for("the cluster", (data / "cluster.json").exists)
+        nodes = json.loads((data / "cluster.json").read_text())["nodes"]
+        (cls.pid,) = [node["pid"] for node in nodes if node["url"] == cls.url]
         simulate = command("simulate", "--map", town, "--url", cls.url, "--token-file", folder / "secret")
         simulate += ["--drivers", "4000", "--listen", cls.simulator]
         cls.addClassCleanup(stop, subprocess.Popen(simulate, stdin=subprocess.DEVNULL))
@@ -95,7 +97,7 @@ class Demo(unittest.TestCase):
         browser = shutil.which("chromium")
         self.assertTrue(browser, "chromium is not on the PATH")
         script = Path(__file__).with_name("live_map_browser.js")
-        subprocess.run(["node", script, browser, self.url, TOKEN, SECRET, ROAD_NAME], check=True)
+        subprocess.run(["node", script, browser, self.url, TOKEN, SECRET, ROAD_NAME, str(self.pid)], check=True)
 
 
 if __name__ == "__main__":

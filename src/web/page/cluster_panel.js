@@ -6,8 +6,9 @@ import * as units from './units.js';
 /** @param {Replies['Status']} status */
 export function showStatus(status) {
   const alive = status.nodes.filter((node) => node.alive).length;
-  const backlog = units.count(Number(status.backlog ?? 0));
-  show('cluster-summary', `${alive} of ${status.nodes.length} up, ${backlog} probes waiting`);
+  // Matching is too quick for a burst to show as unmatched probes. Each ingest node has a copy of those that wait.
+  const waiting = Math.max(0, ...status.nodes.map(({report}) => Number(report?.backlogBytes ?? 0)));
+  show('cluster-summary', `${alive} of ${status.nodes.length} up, ${units.bytes(waiting)} of probes await a snapshot`);
   byId('nodes').replaceChildren(...status.nodes.map((node) => nodeRow(node, status)));
   showProblems(status.problems ?? []);
 }

@@ -12,41 +12,48 @@ const BURST_PROBES = 500_000;
  * @returns {Record<string, Tool>}
  */
 export function demoTools(view) {
-  /** @type {Set<GeoJSON.Feature>} */
-  const jams = new Set();
+  let nextEnd = 0;
 
-  function drawJams() {
-    view.draw('jams', [...jams]);
-    byId('end-jams').hidden = jams.size === 0;
+  /**
+   * Every reply lists the jams that are running, whoever ordered them.
+   * @param {string} line
+   */
+  async function order(line, quiet = false) {
+    const {jams = []} = await call('Order', {line}, {quiet});
+    view.draw('jams', jams.map((running) => lineFeature(running.line.map(toLonLat))));
+    byId('end-jams').hidden = jams.length === 0;
+    clearTimeout(nextEnd);
+    if (jams.length > 0) nextEnd = setTimeout(listJams, 1000 * (1 + Math.min(...jams.map(({leftS = 0}) => leftS))));
   }
 
-  /** @param {LonLat} place */
-  async function jam(place) {
-    const {line = []} = await call('Order', {line: `jam ${place} seconds=${JAM_SECONDS}`});
-    const stretch = lineFeature(line.map(toLonLat));
-    jams.add(stretch);
-    setTimeout(() => jams.delete(stretch) && drawJams(), JAM_SECONDS * 1000);
-    drawJams();
+  function listJams() {
+    order('jams', true).catch(() => undefined);
+  }
+
+  /** @param {LonLat} clicked */
+  async function jam(clicked) {
+    const road = view.roadAt(clicked);
+    const heading = road?.heading === undefined ? '' : ` heading=${road.heading.toFixed(0)}`;
+    await order(`jam ${road?.place ?? clicked}${heading} seconds=${JAM_SECONDS}`);
     show('notice', 'The glowing road is jammed one way for 5 minutes. Kestrel learns of it only from drivers’ fixes.');
   }
 
   async function endJams() {
-    await call('Order', {line: 'clear'});
-    jams.clear();
-    drawJams();
+    await order('clear');
     show('notice', 'The jams have ended. Speeds recover as drivers pass.');
   }
 
   /** @param {LonLat} place */
   async function burst(place) {
-    await call('Order', {line: `burst ${place} probes=${BURST_PROBES}`});
-    show('notice', `A crowd is uploading ${BURST_PROBES.toLocaleString('en')} fixes at once. Watch the backlog.`);
+    await order(`burst ${place} probes=${BURST_PROBES}`);
+    show('notice', `A crowd is uploading ${BURST_PROBES.toLocaleString('en')} fixes at once. Watch the Cluster panel.`);
   }
 
   byId('end-jams').onclick = () => endJams().catch((problem) => show('notice', messageOf(problem)));
   for (const choice of document.querySelectorAll('.demo')) choice.removeAttribute('hidden');
+  listJams();
   return {
-    jam: {hint: 'Click near a main road to jam it.', click: jam},
+    jam: {hint: 'Click a road, or your route, to jam it.', click: jam},
     burst: {hint: 'Click where a stadium empties.', click: burst},
   };
 }

@@ -25,6 +25,30 @@ export function moved([lon, lat], metres, radians) {
   return [((lon + east + 540) % 360) - 180, lat + degrees * Math.cos(radians)];
 }
 
+/**
+ * The nearest place on some lines, and their heading there in degrees. Nothing if they have no length.
+ * @param {number[][][]} lines
+ * @param {LonLat} to
+ */
+export function nearestOn(lines, [lon, lat]) {
+  const squeeze = Math.cos((lat * Math.PI) / 180);
+  let best;
+  for (const line of lines) {
+    for (let i = 1; i < line.length; ++i) {
+      const [x, y] = [(line[i - 1][0] - lon) * squeeze, line[i - 1][1] - lat];
+      const [east, north] = [(line[i][0] - lon) * squeeze - x, line[i][1] - lat - y];
+      if (east === 0 && north === 0) continue;
+      const share = Math.min(Math.max(-(x * east + y * north) / (east ** 2 + north ** 2), 0), 1);
+      const distance = Math.hypot(x + share * east, y + share * north);
+      if (best && best.distance <= distance) continue;
+      /** @type {LonLat} */
+      const place = [lon + (x + share * east) / squeeze, lat + y + share * north];
+      best = {distance, place, heading: ((Math.atan2(east, north) * 180) / Math.PI + 360) % 360};
+    }
+  }
+  return best;
+}
+
 /** @param {string} text An encoded polyline of precision 6. */
 export function decodePolyline(text) {
   let index = 0;

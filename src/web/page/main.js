@@ -1,4 +1,4 @@
-import {call} from './api.js';
+import {call, NodeLost, pause} from './api.js';
 import {regionLabels, showNoStatus, showStatus} from './cluster_panel.js';
 import {demoTools} from './demo_tools.js';
 import {messageOf, onChoice, show} from './dom.js';
@@ -8,7 +8,7 @@ import {Question} from './question.js';
 import {routeTool} from './route_tool.js';
 
 const POLL_MS = 1000;
-// If snapshots stop, the answer on show must still be seen to age.
+// If snapshots stop, the answer on show may still become degraded.
 const LONGEST_WITHOUT_REFRESH_MS = 10_000;
 
 /**
@@ -37,16 +37,18 @@ function offerTools(view, tools) {
  */
 async function followCluster(refresh) {
   let last = {snapshot: '', at: -Infinity};
-  for (; ; await new Promise((resume) => setTimeout(resume, POLL_MS))) {
+  for (; ; await pause(POLL_MS)) {
     if (document.hidden) continue;
     try {
       const status = await call('Status');
+      show('lost', '');
       showStatus(status);
       const now = {snapshot: status.servableSnapshot ?? '', at: performance.now()};
       if (now.snapshot === last.snapshot && now.at - last.at < LONGEST_WITHOUT_REFRESH_MS) continue;
       last = now;
       refresh(status);
     } catch (problem) {
+      show('lost', problem instanceof NodeLost ? 'This page’s node is lost. What you see is no longer live.' : '');
       showNoStatus(messageOf(problem));
     }
   }

@@ -1,15 +1,29 @@
 // The map: its roads, and what is drawn over them.
-import {credentials} from './api.js';
+import {fetchTile} from './api.js';
 import {byId, element, onChoice} from './dom.js';
-import {toLonLat} from './geo.js';
+import {nearestOn, toLonLat} from './geo.js';
 import * as maplibre from './maplibre-gl.mjs';
-import {mapStyle, RAMP, VIEWS} from './style.js';
+import {mapStyle, RAMP, STREET_ZOOM, TILE_SCHEME, VIEWS} from './style.js';
 
 const FIRST_ZOOM = 13;
 // The width that the panel of calls covers.
 const PANEL_PX = 330;
+// A click so near to the route means the route.
+const ON_ROUTE_PX = 12;
+
+maplibre.addProtocol(TILE_SCHEME, async ({url}, {signal}) =>
+  ({data: await fetchTile(url.replace(`${TILE_SCHEME}://`, 'web/tiles/'), signal)}));
+
+/** @param {GeoJSON.Feature} feature */
+function linesOf({geometry}) {
+  if (geometry.type === 'LineString') return [geometry.coordinates];
+  return geometry.type === 'MultiLineString' ? geometry.coordinates : [];
+}
 
 export class MapView {
+  /** @type {GeoJSON.Feature[]} */
+  #route = [];
+
   /** @param {Replies['Overview']} overview */
   constructor(overview) {
     this.map = new maplibre.Map({
@@ -23,7 +37,6 @@ export class MapView {
       dragRotate: false,
       doubleClickZoom: false,
       attributionControl: false,
-      transformRequest: (url) => ({url, headers: credentials()}),
     });
     this.map.on('mousemove', ({point}) => this.#describeRoadAt(point));
     this.map.on('mouseout', () => (byId('tooltip').hidden = true));
@@ -48,7 +61,22 @@ export class MapView {
    * @param {GeoJSON.Feature[]} features
    */
   draw(source, features) {
+    if (source === 'route') this.#route = features;
     /** @type {maplibre.GeoJSONSource} */ (this.map.getSource(source)).setData({type: 'FeatureCollection', features});
+  }
+
+  /**
+   * The place on the route or the road that a click means. It has a heading where the drawing shows a direction.
+   * @param {LonLat} clicked
+   * @returns {{place: LonLat, heading?: number} | undefined}
+   */
+  roadAt(clicked) {
+    const pixel = this.map.project(clicked);
+    const onRoute = nearestOn(this.#route.flatMap(linesOf), clicked);
+    if (onRoute && this.map.project(onRoute.place).dist(pixel) <= ON_ROUTE_PX) return onRoute;
+    const road = this.#roadUnder(pixel);
+    const onRoad = road && nearestOn(linesOf(road), clicked);
+    return onRoad && (this.map.getZoom() >= STREET_ZOOM ? onRoad : {place: onRoad.place});
   }
 
   /** Skips a turn while the map is moving or loading, so that a slow node or browser is never given a backlog. */
@@ -65,10 +93,15 @@ export class MapView {
   }
 
   /** @param {{x: number, y: number}} point */
-  #describeRoadAt({x, y}) {
+  #roadUnder({x, y}) {
     const nearest = (/** @type {number} */ px) => this.map.queryRenderedFeatures([[x - px, y - px], [x + px, y + px]])
       .find((feature) => feature.sourceLayer === 'roads' && feature.layer.type === 'line');
-    const road = this.map.isMoving() ? undefined : nearest(0.5) ?? nearest(5);
+    return nearest(0.5) ?? nearest(5);
+  }
+
+  /** @param {{x: number, y: number}} point */
+  #describeRoadAt({x, y}) {
+    const road = this.map.isMoving() ? undefined : this.#roadUnder({x, y});
     const tooltip = byId('tooltip');
     tooltip.hidden = !road;
     if (!road) return;

@@ -2,7 +2,7 @@
 import {call} from './api.js';
 import {bar, byId, element} from './dom.js';
 import {decodePolyline, lineFeature, moved, pointFeature, toLonLat, toPoint} from './geo.js';
-import {change} from './question.js';
+import {change, remarkOn} from './question.js';
 import * as units from './units.js';
 
 const DRIVERS = 50;
@@ -54,21 +54,25 @@ class Match {
         ({index, durationMs, distanceM: reply.distancesM[index], place: toLonLat(reply.sourcePositions[index])}))
       .filter((driver) => driver.durationMs >= 0)
       .sort((a, b) => a.durationMs - b.durationMs);
+    if (reply.unplaced?.some(({side}) => side === 'target')) throw new Error('There is no road near that place.');
     if (ranked.length === 0) throw new Error('No driver can reach that place. Click nearer to a road.');
     const firstMs = (this.#firstMs ??= reply.durationsMs);
     return {
       snapshot: reply.snapshot,
       durationMs: ranked[0].durationMs,
       detail: `for the best of ${ranked.length}`,
-      draw: () => this.#draw(ranked, firstMs),
+      remark: remarkOn('The pickup', reply, ({side}) => side === 'target'),
+      draw: () => this.#draw(toLonLat(reply.targetPositions[0]), ranked, firstMs),
     };
   }
 
   /**
+   * @param {LonLat} pickup
    * @param {Driver[]} ranked
    * @param {number[]} firstMs
    */
-  #draw(ranked, firstMs) {
+  #draw(pickup, ranked, firstMs) {
+    this.view.draw('stops', [pointFeature(pickup, {label: 'P', fill: '#ffb454'})]);
     const fill = (/** @type {number} */ rank) => (rank === 0 ? '#7cc4ff' : rank < 10 ? '#f1f5fa' : '#93a1b5');
     this.view.draw('drivers', ranked.map(({place}, i) => pointFeature(place, {label: String(i + 1), fill: fill(i)})));
     const longestMs = ranked[ranked.length - 1].durationMs;

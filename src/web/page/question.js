@@ -1,4 +1,5 @@
 // The one question on show. It is asked again under each new snapshot, so that its answer can be watched.
+import {NodeLost} from './api.js';
 import {byId, element, messageOf, show} from './dom.js';
 import * as units from './units.js';
 
@@ -7,6 +8,7 @@ import * as units from './units.js';
  * @property {Snapshot} snapshot
  * @property {number} durationMs
  * @property {string} detail
+ * @property {string} remark What the user should know of where the points were put.
  * @property {() => void} draw
  */
 
@@ -16,13 +18,29 @@ export function change(ms) {
   return element('span', ms > 0 ? 'worse' : 'better', `${ms > 0 ? '+' : '−'}${units.duration(Math.abs(ms))}`);
 }
 
+/**
+ * Says so if a point was put somewhere else than it was clicked.
+ * @param {string} name
+ * @param {Displaced} reply
+ * @param {(point: Displacement) => boolean} isIt
+ */
+export function remarkOn(name, {moved = [], offRoad = []}, isIt) {
+  const [closed, far] = [moved.find(isIt), offRoad.find(isIt)];
+  const away = units.distance((closed ?? far)?.distanceM ?? 0);
+  if (closed) return `${name} is on a closed road, and was moved ${away} to an open one.`;
+  return far ? `${name} was moved ${away} to the nearest road.` : '';
+}
+
 export class Question {
   /** @type {{ask: () => Promise<Answer>, firstMs?: number, busy?: boolean, failed?: boolean} | undefined} */
   #current;
+  /** @type {{snapshot: Snapshot, askedAt: number} | undefined} */
+  #cited;
 
   /** @param {import('./map_view.js').MapView} view */
   constructor(view) {
     this.view = view;
+    setInterval(() => this.#cite(), 1000);
   }
 
   /** @param {() => Promise<Answer>} [ask] With none, there is no question. */
@@ -36,9 +54,12 @@ export class Question {
     const asked = this.#current;
     if (!asked || asked.busy) return;
     asked.busy = true;
-    const answer = await asked.ask().catch(messageOf);
+    const askedAt = performance.now();
+    // The last answer outlives its node, and goes on ageing.
+    const outlives = (/** @type {unknown} */ problem) => problem instanceof NodeLost && this.#cited;
+    const answer = await asked.ask().catch((problem) => (outlives(problem) ? undefined : messageOf(problem)));
     asked.busy = false;
-    if (asked !== this.#current) return;
+    if (asked !== this.#current || answer === undefined) return;
     if (typeof answer === 'string') {
       this.#erase();
       show('notice', answer);
@@ -46,11 +67,21 @@ export class Question {
       if (asked.failed) show('notice', '');
       asked.firstMs ??= answer.durationMs;
       present(answer, asked.firstMs);
+      this.#cited = {snapshot: answer.snapshot, askedAt};
+      this.#cite();
     }
     asked.failed = typeof answer === 'string';
   }
 
+  #cite() {
+    if (!this.#cited) return;
+    const {snapshot, askedAt} = this.#cited;
+    const ageMs = Number(snapshot.ageMs ?? 0) + performance.now() - askedAt;
+    show('citation', `Snapshot ${snapshot.id}${snapshot.degraded ? '' : `, ${units.age(ageMs)} old`}`);
+  }
+
   #erase() {
+    this.#cited = undefined;
     this.view.draw('route', []);
     this.view.draw('drivers', []);
     byId('drivers').replaceChildren();
@@ -62,13 +93,12 @@ export class Question {
  * @param {Answer} answer
  * @param {number} firstMs
  */
-function present({snapshot, durationMs, detail, draw}, firstMs) {
+function present({snapshot, durationMs, detail, remark, draw}, firstMs) {
   byId('answer').hidden = false;
   show('headline', units.duration(durationMs));
   byId('change').replaceChildren(change(durationMs - firstMs));
   show('detail', detail);
-  const age = snapshot.degraded ? '' : `, ${units.age(Number(snapshot.ageMs ?? 0))} old`;
-  show('citation', `Snapshot ${snapshot.id}${age}`);
+  show('remark', remark);
   show('degraded', snapshot.degraded ? `Degraded: ${snapshot.degradedReason}` : '');
   draw();
 }

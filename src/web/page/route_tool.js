@@ -1,5 +1,6 @@
-import {call} from './api.js';
+import {call, Refusal} from './api.js';
 import {decodePolyline, lineFeature, pointFeature, toPoint} from './geo.js';
+import {remarkOn} from './question.js';
 import * as units from './units.js';
 
 /**
@@ -13,9 +14,14 @@ export function routeTool(view, question) {
 
   /** @param {LonLat[]} ends */
   async function ask(ends) {
-    const {snapshot, durationMs = 0, distanceM = 0, polyline} = await call('Route', {points: ends.map(toPoint)});
+    const reply = await call('Route', {points: ends.map(toPoint)}).catch((problem) => {
+      const isNoRoute = problem instanceof Refusal && problem.code === 'not_found';
+      throw isNoRoute ? new Error('No road joins these two places. Click nearer to a road.') : problem;
+    });
+    const {snapshot, durationMs = 0, distanceM = 0, polyline} = reply;
+    const remark = ['A', 'B'].map((name, at) => remarkOn(name, reply, ({index = 0}) => index === at)).join(' ').trim();
     const draw = () => view.draw('route', [lineFeature(decodePolyline(polyline))]);
-    return {snapshot, durationMs, detail: `for ${units.distance(distanceM)}`, draw};
+    return {snapshot, durationMs, detail: `for ${units.distance(distanceM)}`, remark, draw};
   }
 
   return {

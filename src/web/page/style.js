@@ -3,7 +3,8 @@
 /** @typedef {import('./maplibre-gl.mjs').ExpressionSpecification} Expression */
 /** @typedef {import('./maplibre-gl.mjs').LayerSpecification} Layer */
 
-const STREET_ZOOM = 14;
+export const STREET_ZOOM = 14;
+export const TILE_SCHEME = 'kestrel';
 const LAST_TILE_ZOOM = 15;
 const GROUND = '#0b1017';
 const ACCENT = '#7cc4ff';
@@ -137,7 +138,7 @@ function discs(source, radius, fullZoom) {
 /** @returns {import('./maplibre-gl.mjs').StyleSpecification} */
 export function mapStyle() {
   const tiles = (/** @type {string} */ theme) => /** @type {import('./maplibre-gl.mjs').SourceSpecification} */ (
-    {type: 'vector', maxzoom: LAST_TILE_ZOOM, tiles: [`${new URL('web/tiles', location.href)}/${theme}/{z}/{x}/{y}`]});
+    {type: 'vector', maxzoom: LAST_TILE_ZOOM, tiles: [`${TILE_SCHEME}://${theme}/{z}/{x}/{y}`]});
   /** @type {import('./maplibre-gl.mjs').SourceSpecification} */
   const drawn = {type: 'geojson', generateId: true, data: {type: 'FeatureCollection', features: []}};
   return {
@@ -149,10 +150,11 @@ export function mapStyle() {
     layers: [
       {id: 'ground', type: 'background', paint: {'background-color': GROUND}},
       line('jams', '#ff2d5570', 28, 14),
+      // The route is an outline, so that its roads keep their colours.
+      line('route', ACCENT, 14), line('route', GROUND, 9),
       roads('speeds', 'speeds', SPEED_COLOUR),
       roads('regions', 'cells', colourBy('region')),
       roads('cells', 'cells', colourBy('cell')),
-      line('route', GROUND, 8), line('route', ACCENT, 4),
       ROAD_NAMES, REGION_NAMES,
       ...discs('drivers', 10, 12), ...discs('stops', 13, 3),
     ],

@@ -20,19 +20,36 @@ interface NodeStatus {
   report?: {cores?: number; snapshotAgeMs?: string; backlogBytes?: string; problem?: string};
 }
 
+interface Displacement {
+  side: string;
+  index?: number;
+  distanceM?: number;
+}
+
+interface Displaced {
+  moved?: Displacement[];
+  offRoad?: Displacement[];
+}
+
 interface Replies {
-  Matrix: {snapshot: Snapshot; durationsMs: number[]; distancesM: number[]; sourcePositions: Place[]};
-  Route: {snapshot: Snapshot; durationMs?: number; distanceM?: number; polyline: string};
+  Matrix: Displaced & {
+    snapshot: Snapshot;
+    durationsMs: number[];
+    distancesM: number[];
+    sourcePositions: Place[];
+    targetPositions: Place[];
+    unplaced?: Displacement[];
+  };
+  Route: Displaced & {snapshot: Snapshot; durationMs?: number; distanceM?: number; polyline: string};
   Status: {
     map?: string;
     servableSnapshot?: string;
-    backlog?: string;
     nodes: NodeStatus[];
     regions: {segments?: number; replicas?: string[]; owner?: string; backlog?: string}[];
     problems?: string[];
   };
   Overview: {map: string; southWest: Place; northEast: Place; downtown: Place; regions: Place[]; demo?: boolean};
-  Order: {line?: Place[]};
+  Order: {jams?: {line: Place[]; leftS?: number}[]};
 }
 
 type LonLat = [number, number];
