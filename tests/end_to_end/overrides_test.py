@@ -2,6 +2,7 @@
 
 import csv
 import json
+import math
 import unittest
 
 from harness import ClusterTest, run, succeed, wait_for
@@ -38,7 +39,9 @@ class OverridesTest(ClusterTest):
 
     def test_a_closed_road_may_be_left_but_not_entered(self):
         line = decode_polyline(self.usual["polyline"])
-        here, there = line[len(line) // 2], line[len(line) // 2 + 1]
+        # The longest step, since a point within a few metres of a junction is met at the junction.
+        middle = line[len(line) // 4 : -len(line) // 4]
+        here, there = max(zip(middle, middle[1:]), key=lambda step: math.dist(*step))
         on_it = {"lon": (here[0] + there[0]) / 2, "lat": (here[1] + there[1]) / 2}
         leaving = self.route([on_it, self.trip[1]])
 
