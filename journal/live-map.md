@@ -67,3 +67,18 @@ use the browser's fonts, so there are no glyph files.
 - A mistyped command got only "A subcommand is required". `HEAD`, which health checks use, got 501.
 - Six commands had no `--json`.
 - In Python, a numeric driver id or `time.time() * 1000` failed a whole batch, and a route's line came only encoded.
+
+## What a new user met
+
+The page was tried in a browser as a new user would, and eight things misled.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A jam lay on another road or direction in 7 of 16 tries | The simulator picked a main road nearby at random | The page sends the place and heading of the route, or of the line under the pointer |
+| The route hid the jam's colour | It was drawn over the roads | It is an outline under them |
+| An answer stayed "3.6 s old" after its node had died | The age was drawn once, and a status call waited 65 s | The age ticks in the page, and a status call waits 5 s |
+| A black map after 7 s of 429 | MapLibre does not ask again for a tile that failed | A protocol handler asks until it succeeds, so the tile never fails |
+| A burst showed as "0 probes waiting" | Matching 500,000 fixes takes less than one poll | The headline gives the probes that no snapshot covers yet |
+| A reload lost the jams | The page kept the list | Every order's reply lists them |
+| A mistyped admin token replaced the good query token | One slot, written before the node had judged it | A slot for each purpose, written once the node has taken the token |
+| The driver list was 0 px high on a phone | It was the only part that could shrink | The panel scrolls |

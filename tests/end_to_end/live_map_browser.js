@@ -168,7 +168,6 @@ async function fitsAPhone() {
   await click(CENTRE);
   await page.locator('#notice', {hasText: 'glowing'}).waitFor();
   assert.ok((await page.locator('#drivers').boundingBox()).height >= 100);
-  if (process.env.SHOT) await page.screenshot({path: process.env.SHOT});
 }
 
 // Asks for a trip within the jam's first segment, which no detour can shorten.
