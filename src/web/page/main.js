@@ -1,7 +1,7 @@
 import {call, NodeLost, pause} from './api.js';
 import {regionLabels, showNoStatus, showStatus} from './cluster_panel.js';
 import {demoTools} from './demo_tools.js';
-import {messageOf, onChoice, show} from './dom.js';
+import {byId, messageOf, onChoice, show} from './dom.js';
 import {MapView} from './map_view.js';
 import {matchTool} from './match_tool.js';
 import {Question} from './question.js';
@@ -65,6 +65,8 @@ async function reloadOnceMapChanges(drawn) {
 
 async function start() {
   show('hint', 'Reading the map…');
+  // On a phone the open panel would leave no room for the map.
+  byId('cluster').toggleAttribute('open', matchMedia('(width >= 800px)').matches);
   const overview = await call('Overview');
   const view = new MapView(overview);
   await view.ready;
