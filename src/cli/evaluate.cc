@@ -28,6 +28,7 @@ void print(const evaluate::pb::Evaluation& result) {
   if (result.trips_compared() == 0) return;
   fmt::print("\n{:<16}{:>12}{:>12}{:>12}{:>12}\n", "", "median error", "median", "90th pct.", "bias");
   print_errors("Live traffic", result.live());
+  print_errors("  on its route", result.same_route());
   print_errors("No live traffic", result.free_flow());
 }
 

@@ -24,10 +24,12 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
   for (const SegmentId id : segments) {
     const map::Speed speed = estimate.speeds[segments.index_of(id)];
     const uint8_t evidence = estimate.evidence[segments.index_of(id)];
-    if (evidence == 0 || speed.is_closed()) continue;
+    const map::Wait wait = estimate.waits.empty() ? map::Wait{} : estimate.waits[segments.index_of(id)];
+    if ((evidence == 0 && wait.seconds == 0) || speed.is_closed()) continue;
     const map::Segment& segment = from_.segment(id);
-    if (!segment.has(map::Segment::kCopy) && is_near(segment.road)) carry(segment, speed, evidence);
+    if (!segment.has(map::Segment::kCopy) && is_near(segment.road)) carry(segment, speed, evidence, wait);
   }
+  lasting_.insert(lasting_.end(), estimate.lasting.begin(), estimate.lasting.end());
   for (const Spell& spell : estimate.spells) carry(spell, segments);
 }
 
@@ -38,12 +40,17 @@ bool CarryOver::is_near(RoadId road) const {
   });
 }
 
-void CarryOver::carry(const map::Segment& segment, map::Speed speed, uint8_t evidence) {
+void CarryOver::carry(const map::Segment& segment, map::Speed speed, uint8_t evidence, map::Wait wait) {
+  constexpr double kSameJunctionM = 15;
   for (const map::Overlap& overlap : map::find_road(to_, map::OsmRoad::of(from_, segment.road))) {
     const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
     if (!segments_.contains(found)) continue;
     const auto share = static_cast<float>(overlap.share_of_found);
     Known& known = known_[segments_.index_of(found)];
+    if (distance_m(from_.junction(segment.head), to_.junction(to_.segment(found).head)) < kSameJunctionM) {
+      known.wait.seconds = std::max(known.wait.seconds, wait.seconds);
+    }
+    if (evidence == 0) continue;
     known.speed.add(share, speed);
     if (evidence == kJamEvidence) known.jammed_hours_per_km += share / static_cast<float>(speed.kmh());
     known.evidence += share * static_cast<float>(evidence);
@@ -88,7 +95,8 @@ void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
 }
 
 Estimate CarryOver::estimate() const {
-  Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_};
+  Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_,
+                    std::vector<map::Wait>(known_.size()), lasting_};
   for (const SegmentId id : segments_) {
     const Known& known = known_[segments_.index_of(to_.original_of(id))];
     const map::Speed free_flow = to_.segment(id).free_flow;
@@ -97,6 +105,7 @@ Estimate CarryOver::estimate() const {
     const auto evidence = static_cast<uint8_t>(std::min(std::round(known.evidence / whole), kJamEvidence - 1.0));
 
     const uint32_t index = segments_.index_of(id);
+    estimate.waits[index] = known.wait;
     estimate.evidence[index] = is_jammed ? kJamEvidence : evidence;
     estimate.speeds[index] = estimate.evidence[index] == 0 ? free_flow : known.speed.speed(free_flow);
   }

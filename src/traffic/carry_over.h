@@ -19,7 +19,7 @@ namespace kestrel::traffic {
 // for any part of which nothing is known. Speeds with no evidence, which are priors and overrides, stay behind.
 // Drivers who are held up keep their places.
 //
-// Use from one thread at a time. Keeps copies of the maps, and 16 bytes for each segment of the region.
+// Use from one thread at a time. Keeps copies of the maps, and 20 bytes for each segment of the region.
 class CarryOver {
  public:
   CarryOver(map::Map from, map::Map to, RegionId region);
@@ -36,10 +36,12 @@ class CarryOver {
     map::MixedSpeed speed;
     float jammed_hours_per_km = 0;
     float evidence = 0;
+    // No sum: that of the part which ends where the segment does.
+    map::Wait wait;
   };
 
   bool is_near(RoadId road) const;
-  void carry(const map::Segment& segment, map::Speed speed, uint8_t evidence);
+  void carry(const map::Segment& segment, map::Speed speed, uint8_t evidence, map::Wait wait);
   std::optional<map::Position> carry(map::Position position, std::span<const SegmentId> onto) const;
   void carry(Spell spell, IdRange<SegmentId> source);
 
@@ -48,6 +50,7 @@ class CarryOver {
   RegionId region_;
   IdRange<SegmentId> segments_;
   std::vector<Known> known_;
+  std::vector<LastingPace> lasting_;
   std::vector<Spell> spells_;
 };
 

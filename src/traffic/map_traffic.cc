@@ -18,7 +18,9 @@ RegionTraffic MapTraffic::new_region(RegionId region) const {
 void MapTraffic::restart_from_seals(int64_t now_unix_ms) {
   for (const RegionId region : map_.regions()) {
     const Estimate sealed = regions_[region].estimate();
+    const Places::Memory places = regions_[region].places().memory();
     regions_[region] = new_region(region);
+    regions_[region].restore(places, now_unix_ms, false);
     value_or_fail(regions_[region].restore(sealed, now_unix_ms));
   }
 }
@@ -37,13 +39,16 @@ void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms, Use us
   });
 }
 
-IdVector<SegmentId, map::Speed> MapTraffic::speeds() {
-  IdVector<SegmentId, map::Speed> speeds(map_.segments().size());
+IdVector<SegmentId, map::Weight> MapTraffic::weights() {
+  IdVector<SegmentId, map::Weight> weights(map_.segments().size());
   tbb::parallel_for(size_t{0}, regions_.size(), [&](size_t index) {
-    const RegionId region{index};
-    std::ranges::copy(regions_[region].estimate().speeds, speeds.data() + map_.region(region).segments.first.value);
+    const Estimate estimate = regions_[RegionId{index}].estimate();
+    const IdRange<SegmentId> segments = map_.region(RegionId{index}).segments;
+    for (size_t at = 0; at < segments.size(); ++at) {
+      weights[segments[at]] = map_.weight(segments[at], estimate.speeds[at]).with(estimate.waits[at]);
+    }
   });
-  return speeds;
+  return weights;
 }
 
 }  // namespace kestrel::traffic

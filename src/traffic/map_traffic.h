@@ -23,7 +23,7 @@ class MapTraffic {
   // Forgets all that a seal does not hold, as when every region gets a new owner.
   void restart_from_seals(int64_t now_unix_ms);
 
-  IdVector<SegmentId, map::Speed> speeds();
+  IdVector<SegmentId, map::Weight> weights();
 
  private:
   RegionTraffic new_region(RegionId region) const;

@@ -108,9 +108,15 @@ class RegionTraffic::Parts {
       estimate.speeds[jam.index] =
           map::Speed::from_kmh(3.6F / (jam.share / jam.speed_m_s + (1 - jam.share) / usual_m_s));
       estimate.evidence[jam.index] = kJamEvidence;
+      // The jam's time includes the standing at the lights.
+      const float length_m = static_cast<float>(map_.segment(segments_[jam.index]).length_cm) / 100;
+      const float delay_s = length_m / metres_per_second(estimate.speeds[jam.index]) - length_m / usual_m_s;
+      estimate.waits[jam.index] =
+          map::Wait::from_seconds(static_cast<float>(estimate.waits[jam.index].seconds) - delay_s);
     }
     for (const uint32_t copy : copies_) {
       estimate.speeds[copy] = estimate.speeds[copy - 1];
+      estimate.waits[copy] = estimate.waits[copy - 1];
       estimate.evidence[copy] = estimate.evidence[copy - 1];
     }
     return estimate;

@@ -17,6 +17,7 @@
 #include "base/error.h"
 #include "map/map.h"
 #include "traffic/fix.h"
+#include "traffic/lasting_pace.h"
 #include "traffic/places.h"
 #include "traffic/spell.h"
 
@@ -46,6 +47,9 @@ struct Estimate {
   std::vector<uint8_t> evidence;
   // The drivers who are held up, from which the jams follow.
   std::vector<Spell> spells;
+  // One for each segment. `restore` takes none too.
+  std::vector<map::Wait> waits;
+  std::vector<LastingPace> lasting;
 };
 
 // Totals since construction.

@@ -69,6 +69,7 @@ TEST(Evaluation, LiveTrafficLearnsWhatTheMapGetsWrong) {
   EXPECT_NEAR(result.median_match_distance_m(), 2, 1);
   EXPECT_NEAR(result.free_flow().median_signed(), -0.5, 0.01);
   EXPECT_LT(result.live().median_absolute(), 0.15);
+  EXPECT_NEAR(result.same_route().median_signed(), result.live().median_signed(), 0.05);
 }
 
 // Stepping through these years a minute at a time would take hours.
@@ -85,7 +86,7 @@ TEST(Evaluation, SkipsIdleYears) {
   }
   const pb::Evaluation result = evaluate(town.map(), trips, {});
   EXPECT_EQ(result.fixes_matched(), 11 * result.trips_replayed());
-  EXPECT_NEAR(result.live().median_signed(), result.free_flow().median_signed(), 0.05) << "nothing is remembered";
+  EXPECT_NEAR(result.live().median_signed(), 0, 0.1) << "the last speeds stand while there is no feed";
 }
 
 }  // namespace

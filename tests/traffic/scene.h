@@ -50,7 +50,10 @@ class Scene {
   // Replaces the estimator by one restored from the last estimate.
   void take_over();
 
-  double kmh(std::string_view segment) const { return estimate_.speeds[town_.segment(segment).value].kmh(); }
+  // Over the whole segment, with the wait at its end.
+  double kmh(std::string_view segment) const { return kmh(town_.segment(segment)); }
+  double wait_s(std::string_view segment) const { return estimate_.waits[town_.segment(segment).value].seconds; }
+  double moving_kmh(std::string_view segment) const { return estimate_.speeds[town_.segment(segment).value].kmh(); }
   // The lowest speed that any estimate so far gave the segment.
   double lowest_kmh(std::string_view segment) const { return lowest_kmh_[town_.segment(segment).value]; }
   // Of all fixes made by `add`, the share placed on the right segment, or within 15 m of the truth on a joining one.
@@ -62,6 +65,7 @@ class Scene {
 
  private:
   RegionTraffic make_traffic();
+  double kmh(SegmentId id) const;
   void judge(const Match& match);
 
   test::Town town_;

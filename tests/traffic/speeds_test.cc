@@ -32,8 +32,8 @@ TEST(Speeds, FollowTheCarsAndThenFadeBack) {
   scene.add_stream({.route = "ABCDEFG", .phases = {{8}}}, 30, 10);
   scene.run_until(300);
   EXPECT_NEAR(scene.kmh("CD"), 8 * 3.6, 2.5);
-  scene.add_stream({.route = "GFEDCBA", .start_s = 300, .phases = {{15}}}, 100, 10);
-  scene.run_until(1300);
+  scene.add_stream({.route = "GFEDCBA", .start_s = 300, .phases = {{15}}}, 330, 10);
+  scene.run_until(3600);
   EXPECT_NEAR(scene.kmh("CD"), kFreeKmh, 3);
 }
 
@@ -47,6 +47,49 @@ TEST(Speeds, StandWhileTheFeedIsAwayAndMoveOnWhenItIsBack) {
   scene.add_stream({.route = "ABCDEFG", .start_s = 3600, .phases = {{15}}}, 30, 10);
   scene.run_until(3720);
   EXPECT_NEAR(scene.kmh("CD"), kFreeKmh, 6);
+}
+
+// Nobody is slow enough to be in a queue at 14 km/h, and cars are too far apart for one at 11.
+TEST(Speeds, SlowRoadsShowInProportion) {
+  for (const double kmh : {36, 22, 14, 11}) {
+    Scene scene{kAvenue, main_roads()};
+    scene.add_stream({"ABCDEFG", 0, {{15, 400.0 / 15}, {kmh / 3.6, 200 / kmh * 3.6}, {15}}}, 10, 70);
+    for (int second = 400; second <= 700; second += 50) {
+      scene.run_until(second);
+      const double share_of_delay = (kFreeKmh / scene.kmh("CD") - 1) / (kFreeKmh / kmh - 1);
+      EXPECT_GT(share_of_delay, 0.55) << kmh << " km/h at " << second;
+      EXPECT_LT(share_of_delay, 1.2) << kmh << " km/h at " << second;
+    }
+  }
+}
+
+TEST(Speeds, MildStopAndGoShowsInProportion) {
+  Scene scene{kAvenue, main_roads()};
+  scene.add_stream({"ABCDEFG", 0, {{15, 33}, {0, 20}, {15}}}, 15, 25);
+  scene.run_until(350);
+  EXPECT_NEAR(scene.kmh("CD"), 200 / 33.3 * 3.6, 5);
+}
+
+TEST(Speeds, SuburbsWithNoProbesDoNotFollowTheCentre) {
+  test::TownOptions options = main_roads();
+  options.build.leaf_junctions = 2;
+  Scene scene{"A-B-C-D-E-F-G-H-I-J-K-L-M" + std::string(50, '-') + "N-O-P-Q-R", options};
+  scene.add_stream({.route = "ABCDEFGHIJKLM", .phases = {{7.5}}}, 90, 10);
+  scene.run_until(900);
+  EXPECT_LT(scene.kmh("GF"), 0.7 * kFreeKmh);
+  EXPECT_GT(scene.kmh("PQ"), 0.95 * kFreeKmh);
+}
+
+TEST(Speeds, AThinlyDrivenDistrictRemembersItsPaceThroughATakeover) {
+  Scene scene{kAvenue, main_roads()};
+  scene.add_stream({.route = "ABCD", .phases = {{7.5}}}, 30, 20);
+  scene.add_stream({.route = "FG", .start_s = 600, .phases = {{0, 900}}}, 3, 1);
+  scene.run_until(1400);
+  const double before_kmh = scene.kmh("CB");
+  EXPECT_LT(before_kmh, 0.8 * kFreeKmh);
+  scene.take_over();
+  scene.run_until(1405);
+  EXPECT_NEAR(scene.kmh("CB"), before_kmh, 2);
 }
 
 TEST(Speeds, AverageTimesAndNotSpotSpeeds) {
@@ -92,8 +135,12 @@ TEST(Speeds, ARedLightCostsItsMeanWaitAndIsNoJam) {
   EXPECT_GT(scene.lowest_kmh("CD"), kFreeKmh / 3);
   EXPECT_GT(scene.lowest_kmh("DE"), 0.8 * kFreeKmh);
 
+  EXPECT_NEAR(scene.wait_s("CD"), 10, 2);
+  EXPECT_NEAR(scene.moving_kmh("CD"), kFreeKmh, 4) << "a trip that ends before the light does not pay its wait";
+
   scene.take_over();
   scene.run_until(1205);
+  EXPECT_NEAR(scene.wait_s("CD"), 10, 2);
   EXPECT_NEAR(scene.kmh("CD"), 200 / 23.3 * 3.6, 5);
 }
 

@@ -10,7 +10,7 @@ namespace kestrel::ingest {
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   std::vector<map::Speed>& speeds = draft.estimate.speeds;
   std::vector<uint8_t>& evidence = draft.estimate.evidence;
-  std::vector<map::Wait> waits;
+  std::vector<map::Wait>& waits = draft.estimate.waits;
   const IdRange<SegmentId> segments = map_.region(region_).segments;
   for (const OverrideSpeeds& set : overrides) snapshot::apply_override(*set, segments, speeds, evidence, waits);
   keeper_.update(overrides, draft.seal.made_unix_ms());

@@ -70,6 +70,31 @@ std::vector<Spell> decode(const pb::Spells& in) {
   return spells;
 }
 
+void encode(std::span<const traffic::LastingPace> all, pb::LastingPaces& out) {
+  traffic::LastingPace last;
+  for (const traffic::LastingPace& one : all) {
+    out.add_row_steps(one.row - last.row);
+    out.add_column_steps(one.column - last.column);
+    out.add_group(one.group);
+    out.add_pace(std::lround(one.pace * kHundredths));
+    out.add_weight(std::lround(one.weight * kHundredths));
+    last = one;
+  }
+}
+
+std::vector<traffic::LastingPace> decode(const pb::LastingPaces& in) {
+  const int count =
+      std::min({in.row_steps_size(), in.column_steps_size(), in.group_size(), in.pace_size(), in.weight_size()});
+  std::vector<traffic::LastingPace> all;
+  traffic::LastingPace last;
+  for (int i = 0; i < count; ++i) {
+    last = {last.row + in.row_steps(i), last.column + in.column_steps(i), in.group(i),
+            static_cast<float>(in.pace(i)) / kHundredths, static_cast<float>(in.weight(i)) / kHundredths};
+    all.push_back(last);
+  }
+  return all;
+}
+
 // The first format says where the jams are, but not who is in them. Each is taken for two cars that have just left it.
 std::vector<Spell> spells_for_jams(const traffic::Estimate& estimate) {
   constexpr int32_t kLastedS = 600;
@@ -103,7 +128,8 @@ Result<traffic::Estimate> decode(const map::Map& map, const StoredEstimate& stor
   }
   Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, held.segments());
   if (!evidence) return error_of(evidence);
-  traffic::Estimate estimate{std::move(speeds->speeds), std::move(*evidence), decode(held.spells())};
+  traffic::Estimate estimate{std::move(speeds->speeds), std::move(*evidence), decode(held.spells()),
+                             std::move(speeds->waits), decode(held.lasting())};
   if (is_first_format) estimate.spells = spells_for_jams(estimate);
   return estimate;
 }
@@ -114,6 +140,7 @@ std::string encode_evidence(const traffic::Estimate& estimate) {
   pb::Evidence evidence;
   evidence.set_segments(snapshot::encode_evidence(estimate.evidence));
   for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
+  encode(estimate.lasting, *evidence.mutable_lasting());
   return std::string{kMagic} + evidence.SerializeAsString();
 }
 

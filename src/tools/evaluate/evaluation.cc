@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "map/geometry.h"
+#include "map/path.h"
 #include "tools/check/dijkstra.h"
 #include "tools/check/placing.h"
 #include "traffic/map_traffic.h"
@@ -24,6 +25,9 @@ constexpr int64_t kLongestGapMs = 60'000;
 constexpr int64_t kLongestIdleMs = 6 * 3'600'000;
 constexpr int64_t kShortestTripMs = 60'000;
 constexpr double kShortestTripM = 300;
+// Near enough to pin the route, and so far apart that GPS error cannot put one behind the one before.
+constexpr double kWaypointsApartM = 150;
+constexpr double kMostWinding = 1.5;
 
 double quantile(std::vector<double> values, double share) {
   if (values.empty()) return 0;
@@ -62,9 +66,18 @@ void cut_idle_times(std::vector<Trip>& trips) {
   }
 }
 
+struct Waypoint {
+  int64_t unix_ms = 0;
+  check::Positions positions;
+  // From fix to fix, since the waypoint before.
+  double driven_m = 0;
+};
+
 struct Question {
   Fix start;
   Fix end;
+  // Where the matcher saw the car pass.
+  std::vector<Waypoint> route;
 };
 
 class Comparison {
@@ -88,29 +101,42 @@ class Comparison {
 
 class Replay {
  public:
-  // `fixes` are in order of time.
   Replay(const map::Map& map, std::vector<Fix> fixes)
       : map_(map),
         fixes_(std::move(fixes)),
-        match_distances_m_(fixes_.size(), -1),
-        traffic_(map, [this](RegionId, const traffic::Match& match) { note(match); }) {}
-
-  // As a snapshot of that moment would have them.
-  const IdVector<SegmentId, map::Speed>& speeds_at(int64_t unix_ms) {
-    while (now_ms_ < unix_ms) step_towards(unix_ms);
-    if (now_ms_ - estimated_ms_ >= kSpeedsLastMs) estimate();
-    return speeds_;
+        matches_(fixes_.size()),
+        traffic_(map, [this](RegionId, const traffic::Match& match) { note(match); }) {
+    std::ranges::sort(fixes_, {}, key_of);
   }
 
+  // As a snapshot of that moment would have them.
+  const IdVector<SegmentId, map::Weight>& weights_at(int64_t unix_ms) {
+    while (now_ms_ < unix_ms) step_towards(unix_ms);
+    if (now_ms_ - estimated_ms_ >= kSpeedsLastMs) estimate();
+    return weights_;
+  }
+
+  void run_to_end() {
+    if (!fixes_.empty()) weights_at(fixes_.back().unix_ms + kStepMs);
+  }
+  std::optional<map::Position> match_of(const Fix& fix) const { return matches_[index_of(key_of(fix))]; }
+
   void finish(pb::Evaluation& evaluation) {
-    if (!fixes_.empty()) speeds_at(fixes_.back().unix_ms + kStepMs);
-    std::erase(match_distances_m_, -1);
+    run_to_end();
+    std::vector<double> distances_m;
+    for (size_t i = 0; i < fixes_.size(); ++i) {
+      if (matches_[i]) distances_m.push_back(distance_m(fixes_[i].place, map::pose_at(map_, *matches_[i]).place));
+    }
     evaluation.set_fixes_replayed(fixes_.size());
-    evaluation.set_fixes_matched(match_distances_m_.size());
-    evaluation.set_median_match_distance_m(quantile(match_distances_m_, 0.5));
+    evaluation.set_fixes_matched(distances_m.size());
+    evaluation.set_median_match_distance_m(quantile(distances_m, 0.5));
   }
 
  private:
+  using Key = std::pair<int64_t, traffic::DriverHash>;
+  static Key key_of(const Fix& fix) { return {fix.unix_ms, fix.driver}; }
+  size_t index_of(Key key) const { return std::ranges::lower_bound(fixes_, key, {}, key_of) - fixes_.begin(); }
+
   // Skips quickly over the nights in a record.
   void step_towards(int64_t unix_ms) {
     const int64_t next_ms = sent_ < fixes_.size() ? std::min(fixes_[sent_].unix_ms, unix_ms) : unix_ms;
@@ -122,26 +148,23 @@ class Replay {
   }
 
   void estimate() {
-    speeds_ = traffic_.speeds();
+    weights_ = traffic_.weights();
     estimated_ms_ = now_ms_;
   }
 
   void note(const traffic::Match& match) {
     if (!match.position) return;
-    const auto fix = std::ranges::lower_bound(fixes_, std::pair{match.unix_ms, match.driver}, {},
-                                              [](const Fix& one) { return std::pair{one.unix_ms, one.driver}; });
-    const double apart_m = distance_m(fix->place, map::pose_at(map_, *match.position).place);
     const std::lock_guard lock{mutex_};
-    match_distances_m_[fix - fixes_.begin()] = apart_m;
+    matches_[index_of({match.unix_ms, match.driver})] = match.position;
   }
 
   const map::Map& map_;
   std::vector<Fix> fixes_;
   std::mutex mutex_;
-  // Beside the fixes; -1 for one that is not matched.
-  std::vector<double> match_distances_m_;
+  // Beside the fixes.
+  std::vector<std::optional<map::Position>> matches_;
   traffic::MapTraffic traffic_;
-  IdVector<SegmentId, map::Speed> speeds_;
+  IdVector<SegmentId, map::Weight> weights_;
   size_t sent_ = 0;
   int64_t now_ms_ = kReplayStartMs - kStepMs;
   int64_t estimated_ms_ = 0;
@@ -155,10 +178,49 @@ v1::Point point_at(const Fix& fix) {
   return point;
 }
 
+// A leg that is much longer than the car's track comes of a wrong match or of a change to the roads, and is left out.
+void compare_route(const map::Map& map, std::span<const Waypoint> route, const check::Weights& weights,
+                   check::Dijkstra& dijkstra, Comparison& comparison) {
+  int64_t answer_ms = 0;
+  int64_t real_ms = 0;
+  for (size_t leg = 1; leg < route.size(); ++leg) {
+    const Waypoint& from = route[leg - 1];
+    const Waypoint& to = route[leg];
+    const std::optional<check::Path> path = dijkstra.path(weights, from.positions, to.positions);
+    if (!path) continue;
+    const uint64_t length_cm = map::Path{path->segments, path->start.offset, path->end.offset}.length_cm(map);
+    if (static_cast<double>(length_cm) / 100 > kMostWinding * to.driven_m) continue;
+    answer_ms += dijkstra.time_ms(weights, from.positions, to.positions);
+    real_ms += to.unix_ms - from.unix_ms;
+  }
+  if (real_ms >= kShortestTripMs) comparison.add(answer_ms, real_ms);
+}
+
+// The held-out trips are matched in a replay of their own, whose speeds are not used.
+void trace_routes(const map::Map& map, const std::vector<Trip>& trips, std::vector<Question>& questions) {
+  std::vector<Fix> fixes;
+  for (const Question& question : questions) std::ranges::copy(trips[question.start.driver], std::back_inserter(fixes));
+  Replay replay{map, std::move(fixes)};
+  replay.run_to_end();
+  for (Question& question : questions) {
+    Coordinate last_waypoint;
+    Coordinate last_fix = question.start.place;
+    double driven_m = 0;
+    for (const Fix& fix : driving_part(trips[question.start.driver])) {
+      driven_m += distance_m(std::exchange(last_fix, fix.place), fix.place);
+      const std::optional<map::Position> position = replay.match_of(fix);
+      if (!position || distance_m(last_waypoint, fix.place) < kWaypointsApartM) continue;
+      question.route.push_back({fix.unix_ms, check::with_copies(map, *position), std::exchange(driven_m, 0)});
+      last_waypoint = fix.place;
+    }
+  }
+}
+
 void ask(const map::Map& map, std::span<const Question> questions, Replay& replay, pb::Evaluation& evaluation) {
   const check::Arrivals arrivals{map};
   check::Dijkstra dijkstra{arrivals};
   Comparison live;
+  Comparison same_route;
   Comparison free_flow;
   for (const Question& question : questions) {
     const check::Positions from = check::departures_at(map, point_at(question.start));
@@ -166,13 +228,15 @@ void ask(const map::Map& map, std::span<const Question> questions, Replay& repla
     const int64_t free_ms =
         dijkstra.time_ms([&](SegmentId id) { return map.weight(id, map.segment(id).free_flow); }, from, to);
     if (free_ms == check::kNoAnswer) continue;
-    const auto& speeds = replay.speeds_at(question.start.unix_ms);
+    const check::Weights weights = [&now = replay.weights_at(question.start.unix_ms)](SegmentId id) { return now[id]; };
     const int64_t real_ms = question.end.unix_ms - question.start.unix_ms;
-    live.add(dijkstra.time_ms([&](SegmentId id) { return map.weight(id, speeds[id]); }, from, to), real_ms);
+    live.add(dijkstra.time_ms(weights, from, to), real_ms);
+    compare_route(map, question.route, weights, dijkstra, same_route);
     free_flow.add(free_ms, real_ms);
   }
   evaluation.set_trips_compared(live.count());
   live.write(*evaluation.mutable_live());
+  same_route.write(*evaluation.mutable_same_route());
   free_flow.write(*evaluation.mutable_free_flow());
 }
 
@@ -205,9 +269,9 @@ pb::Evaluation evaluate(const map::Map& map, std::vector<Trip> trips, const Eval
       fixes.insert(fixes.end(), trip.begin(), trip.end());
     }
   }
-  std::ranges::sort(fixes, {}, [](const Fix& fix) { return std::pair{fix.unix_ms, fix.driver}; });
   std::ranges::sort(questions, {}, [](const Question& question) { return question.start.unix_ms; });
 
+  trace_routes(map, trips, questions);
   Replay replay{map, std::move(fixes)};
   ask(map, questions, replay, evaluation);
   replay.finish(evaluation);

@@ -1,17 +1,28 @@
 #include "traffic/estimate/zones.h"
 
+#include <cmath>
 #include <set>
+#include <utility>
 
 namespace kestrel::traffic {
 namespace {
 
-constexpr uint32_t kLeafSegments = 128;
-// How many well-observed segments a parent's pace counts for.
-constexpr float kParentWeight = 12;
+constexpr uint32_t kZoneSegments = 128;
+constexpr double kZoneAcrossM = 2000;
+constexpr int kPatchBits = 16;
+// A patch's say falls by e with each kReachM, and ends at kFurthestM.
+constexpr double kReachM = 600;
+constexpr double kFurthestM = 4 * kReachM;
+constexpr float kLastingMemoryS = 1800;
+
+// Weights count well-observed segments. However busy a patch is, it counts for no more than this.
+constexpr float kMostPatchWeight = 20;
+// What each pace counts for in the one that is shrunk towards it.
+constexpr float kFreeFlowWeight = 2;
+constexpr float kLastingWeight = 4;
+constexpr float kNearbyWeight = 12;
 // How much the other groups of roads in a zone say about one group.
 constexpr float kOtherGroups = 0.3F;
-// How many free flow counts for in the whole region.
-constexpr float kRootWeight = 10;
 
 Zones::Paces shrink(const std::array<Tally, kRoadGroups>& evidence, const Zones::Paces& parent, float parent_weight) {
   // Relative to the parent, so that groups with different paces can inform each other.
@@ -35,38 +46,122 @@ std::vector<Square> squares_of(const map::Map& map, const map::Cell& cell) {
   return {squares.begin(), squares.end()};
 }
 
+double across_m(const map::Map& map, const map::Cell& cell) {
+  const Coordinate first = map.junction(cell.junctions.first);
+  double furthest_m = 0;
+  const Plane plane{first};
+  for (const JunctionId junction : cell.junctions) {
+    const Metres away = plane.to_metres(map.junction(junction));
+    furthest_m = std::max({furthest_m, std::abs(away.east), std::abs(away.north)});
+  }
+  return furthest_m;
+}
+
+Coordinate middle_of(const map::Map& map, const map::Cell& cell) {
+  const Plane plane{map.junction(cell.junctions.first)};
+  Metres mean;
+  for (const JunctionId junction : cell.junctions) {
+    const Metres away = plane.to_metres(map.junction(junction));
+    mean = {mean.east + away.east / cell.junctions.size(), mean.north + away.north / cell.junctions.size()};
+  }
+  return plane.to_coordinate(mean);
+}
+
+void add_scaled(const Zones::Evidence& more, float scale, Zones::Evidence& total) {
+  for (size_t group = 0; group < kRoadGroups; ++group) {
+    total[group] = {total[group].sum + more[group].sum * scale, total[group].weight + more[group].weight * scale};
+  }
+}
+
 }  // namespace
 
 Zones::Zones(const map::Map& map, RegionId region) {
   const IdRange<SegmentId> all = map.region(region).segments;
-  std::vector<std::pair<CellId, uint32_t>> open{{map.region(region).cell, 0}};
+  std::vector<CellId> open{map.region(region).cell};
   while (!open.empty()) {
-    const auto [id, parent] = open.back();
+    const map::Cell& cell = map.cell(open.back());
     open.pop_back();
-    const map::Cell& cell = map.cell(id);
     const IdRange<SegmentId> segments = map.leaving(cell.junctions);
-    const bool is_leaf = cell.is_leaf() || segments.size() <= kLeafSegments;
-    if (!is_leaf) {
-      open.emplace_back(cell.right, zones_.size());
-      open.emplace_back(cell.left, zones_.size());
+    if (segments.size() == 0) continue;
+    if (!cell.is_leaf() && (segments.size() > kZoneSegments || across_m(map, cell) > kZoneAcrossM)) {
+      open.insert(open.end(), {cell.right, cell.left});
+      continue;
     }
-    zones_.push_back({all.index_of(segments.first), all.index_of(segments.last), parent, is_leaf});
-    if (is_leaf) zones_.back().squares = squares_of(map, cell);
+    const Coordinate middle = middle_of(map, cell);
+    const auto [at, is_new] = patch_at_.try_emplace({middle.y >> kPatchBits, middle.x >> kPatchBits}, patches_.size());
+    if (is_new) patches_.push_back({middle});
+    zones_.push_back({all.index_of(segments.first), all.index_of(segments.last), at->second, squares_of(map, cell)});
+  }
+  link_patches();
+}
+
+void Zones::link_patches() {
+  const int rows = static_cast<int>(kFurthestM / kMetresPerUnit / (1 << kPatchBits)) + 1;
+  for (const auto& [at, index] : patch_at_) {
+    Patch& patch = patches_[index];
+    const int columns = static_cast<int>(rows / std::max(std::cos(patch.centre.lat() * kRadiansPerDegree), 0.1));
+    const Plane plane{patch.centre};
+    for (int row = at.first - rows; row <= at.first + rows; ++row) {
+      const auto end = patch_at_.upper_bound({row, at.second + columns});
+      for (auto other = patch_at_.lower_bound({row, at.second - columns}); other != end; ++other) {
+        const Metres away = plane.to_metres(patches_[other->second].centre);
+        const double apart_m = std::hypot(away.east, away.north);
+        if (apart_m > kFurthestM) continue;
+        patch.neighbours.push_back({other->second, static_cast<float>(std::exp(-apart_m / kReachM))});
+      }
+    }
   }
 }
 
-void Zones::settle() {
-  for (size_t index = zones_.size() - 1; index > 0; --index) {
-    for (size_t group = 0; group < kRoadGroups; ++group) {
-      Tally& total = zones_[zones_[index].parent].evidence[group];
-      total = {total.sum + zones_[index].evidence[group].sum, total.weight + zones_[index].evidence[group].weight};
+std::vector<Zones::Evidence> Zones::pool(Evidence Patch::* kind) const {
+  std::vector<Evidence> pooled(patches_.size());
+  for (const Patch& patch : patches_) {
+    float weight = 0;
+    for (const Tally& group : patch.*kind) weight += group.weight;
+    if (weight == 0) continue;
+    const float scale = kMostPatchWeight / (kMostPatchWeight + weight);
+    for (const auto& [index, say] : patch.neighbours) add_scaled(patch.*kind, say * scale, pooled[index]);
+  }
+  return pooled;
+}
+
+void Zones::settle(float memory_s) {
+  for (const Zone& zone : zones_) {
+    Patch& patch = patches_[zone.patch];
+    add_scaled(zone.evidence, 1, patch.recent);
+    patch.faded_s = std::max(patch.faded_s, zone.faded_s);
+  }
+  for (Patch& patch : patches_) {
+    for (Tally& group : patch.lasting) group.fade(std::exp(-patch.faded_s / kLastingMemoryS));
+    add_scaled(patch.recent, 1 - std::exp(-patch.faded_s / memory_s), patch.lasting);
+  }
+  const std::vector<Evidence> recent = pool(&Patch::recent);
+  const std::vector<Evidence> lasting = pool(&Patch::lasting);
+  std::vector<Paces> nearby(patches_.size());
+  for (size_t index = 0; index < patches_.size(); ++index) {
+    nearby[index] = shrink(recent[index], shrink(lasting[index], {1, 1, 1}, kFreeFlowWeight), kLastingWeight);
+    patches_[index].recent = {};
+    patches_[index].faded_s = 0;
+  }
+  for (Zone& zone : zones_) zone.pace = shrink(std::exchange(zone.evidence, {}), nearby[zone.patch], kNearbyWeight);
+}
+
+std::vector<LastingPace> Zones::lasting() const {
+  std::vector<LastingPace> all;
+  for (const auto& [at, index] : patch_at_) {
+    for (uint32_t group = 0; group < kRoadGroups; ++group) {
+      const Tally& tally = patches_[index].lasting[group];
+      if (tally.weight > 0) all.push_back({at.first, at.second, group, tally.sum / tally.weight, tally.weight});
     }
   }
-  for (Zone& zone : zones_) {
-    const bool is_root = &zone == zones_.data();
-    zone.pace = is_root ? shrink(zone.evidence, {1, 1, 1}, kRootWeight)
-                        : shrink(zone.evidence, zones_[zone.parent].pace, kParentWeight);
-    zone.evidence = {};
+  return all;
+}
+
+void Zones::restore(std::span<const LastingPace> lasting) {
+  for (const LastingPace& one : lasting) {
+    const auto found = patch_at_.find({one.row, one.column});
+    if (found != patch_at_.end() && one.group < kRoadGroups)
+      patches_[found->second].lasting[one.group].add(one.pace, one.weight);
   }
 }
 

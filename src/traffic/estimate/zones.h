@@ -2,10 +2,12 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/square.h"
 #include "map/map.h"
+#include "traffic/lasting_pace.h"
 
 namespace kestrel::traffic {
 
@@ -40,35 +42,63 @@ struct Tally {
 
 // The pace to expect of a road with no probes: that of similar roads around it.
 //
-// The map's nested cells are the neighbourhoods. Evidence is summed up their tree, and each cell's pace is then its own
-// mean, shrunk towards its parent's. So a busy district speaks for itself, and an empty one follows the city.
+// A zone is a small cell of the map, and a patch holds the zones of one square of 730 m. A zone's pace is its own mean,
+// shrunk towards that of the patches nearby; that towards theirs over the last half hour; and that towards free flow.
+// So a busy district speaks for itself, a thinly driven one remembers, and one that is far from any probe is left
+// alone.
 class Zones {
  public:
   using Paces = std::array<float, kRoadGroups>;
+  using Evidence = std::array<Tally, kRoadGroups>;
 
   struct Zone {
     // Counted from the region's first segment.
     uint32_t first_segment = 0;
     uint32_t end_segment = 0;
-    uint32_t parent = 0;
-    bool is_leaf = false;
-    std::array<Tally, kRoadGroups> evidence{};
-    Paces pace{1, 1, 1};
-    // Of a leaf: where its roads start, and the time for which its evidence has yet to fade.
+    uint32_t patch = 0;
+    // Where its roads start.
     std::vector<Square> squares;
+    Evidence evidence{};
+    Paces pace{1, 1, 1};
+    // By how much its evidence has faded since the last `settle`, and has yet to fade.
+    float faded_s = 0;
     float unfaded_s = 0;
   };
 
   Zones(const map::Map& map, RegionId region);
 
-  // Parents come before their children, and the leaves cover the region.
+  // They cover the region.
   std::span<Zone> all() { return zones_; }
 
-  // Sets every zone's pace from the leaves' evidence, and clears the evidence.
-  void settle();
+  // Sets every zone's pace from the evidence, and clears the evidence. That has a memory of `memory_s`.
+  void settle(float memory_s);
+
+  std::vector<LastingPace> lasting() const;
+  // Passes over those of patches that the region does not have.
+  void restore(std::span<const LastingPace> lasting);
 
  private:
+  struct Patch {
+    struct Neighbour {
+      uint32_t patch = 0;
+      float weight = 0;
+    };
+
+    Coordinate centre;
+    // With itself.
+    std::vector<Neighbour> neighbours;
+    Evidence recent{};
+    Evidence lasting{};
+    float faded_s = 0;
+  };
+
+  void link_patches();
+  std::vector<Evidence> pool(Evidence Patch::* kind) const;
+
   std::vector<Zone> zones_;
+  std::vector<Patch> patches_;
+  // By row and column.
+  std::map<std::pair<int32_t, int32_t>, uint32_t> patch_at_;
 };
 
 }  // namespace kestrel::traffic

@@ -35,7 +35,7 @@ std::optional<traffic::Fix> stored_fix(const sim::Upload& upload, int64_t receiv
 }
 
 LocalEngine::LocalEngine(const map::Map& map, Solver& solver, const traffic::MapTraffic::OnMatch& on_match)
-    : map_(map), solver_(solver), traffic_(map, on_match), published_(traffic_.speeds()) {}
+    : map_(map), solver_(solver), traffic_(map, on_match), published_(traffic_.weights()) {}
 
 int64_t LocalEngine::start() { return kStartMs; }
 
@@ -53,7 +53,7 @@ void LocalEngine::push(std::span<const std::vector<sim::Upload>> uploads, int64_
   const int64_t since_loss_ms = (now_ms - kStartMs) % kLossPeriodMs;
   if (since_loss_ms % kSnapshotPeriodMs != 0 || (loses_owners_ && since_loss_ms > 0 && since_loss_ms < kOutageMs))
     return;
-  published_ = traffic_.speeds();
+  published_ = traffic_.weights();
   if (loses_owners_ && since_loss_ms == 0) restart(now_ms);
 }
 
@@ -67,7 +67,7 @@ void LocalEngine::restart(int64_t now_ms) {
 }
 
 Weights LocalEngine::weights() const {
-  return [this](SegmentId id) { return map_.weight(id, published_[id]); };
+  return [this](SegmentId id) { return published_[id]; };
 }
 
 std::vector<int64_t> LocalEngine::times_along(std::span<const sim::Stretch> stretches) {

@@ -37,7 +37,7 @@ class LocalEngine final : public Engine {
   const map::Map& map_;
   Solver& solver_;
   traffic::MapTraffic traffic_;
-  IdVector<SegmentId, map::Speed> published_;
+  IdVector<SegmentId, map::Weight> published_;
   bool loses_owners_ = false;
   // What a new owner would replay, with the times at which it was received.
   std::deque<std::pair<int64_t, std::vector<traffic::Fix>>> recent_;

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+namespace kestrel::traffic {
+
+// The last half hour's mean pace of one group of roads in one patch: see estimate/zones.h. It holds on any map.
+struct LastingPace {
+  int32_t row = 0;
+  int32_t column = 0;
+  uint32_t group = 0;
+  float pace = 1;
+  float weight = 0;
+};
+
+}  // namespace kestrel::traffic
