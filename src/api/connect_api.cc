@@ -21,7 +21,7 @@ void serve_query(net::Router& router, const net::Method<In, Out>& method, Front&
   router.handle(method, [&front, &method](const net::Call<In, Out>& call) {
     front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
       if (!answer) return call.reply(error_of(answer));
-      call.reply(*answer, raise_floor(call.exchange(), answer->snapshot().id()));
+      call.reply(*answer, snapshot_header(answer->snapshot().id()));
     });
   });
 }

@@ -1,4 +1,4 @@
-// How a plain HTTP client's snapshots are kept from going backwards with no effort of its own.
+// The Kestrel-Snapshot header, by which an answer names its snapshot and a call may carry a floor.
 #pragma once
 
 #include "base/ids.h"
@@ -6,11 +6,8 @@
 
 namespace kestrel::api {
 
-// The newest snapshot that the caller is known to have seen: by its connection, its cookies or its Kestrel-Snapshot
-// header.
+// 0 if the request has no such header. Throws a Failure if it is malformed.
 SnapshotId floor_of(const net::Exchange& exchange);
-
-// Notes that the caller is being answered from `id`, and gives the headers for that answer.
-net::Headers raise_floor(net::Exchange& exchange, SnapshotId id);
+net::Headers snapshot_header(SnapshotId id);
 
 }  // namespace kestrel::api

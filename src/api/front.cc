@@ -11,20 +11,33 @@ namespace {
 // The longest that a call is worked on, whatever its caller allows. A small call outlasts the loss of every replica of
 // a region, or of the view.
 constexpr Duration kQuickPatience = 3s;
-// A receipt can name a snapshot before any replica has staged it, and busy nodes take seconds over that.
+// A floor can name a snapshot that is not in service yet, and busy nodes take seconds to stage it.
 constexpr Duration kStagingPatience = 10s;
 constexpr Duration kBulkPatience = 30s;
 constexpr Duration kIngestPatience = 10s;
+// How often a waiting call looks at the timetable: in the doubt about a switch's instant, and until its floor comes.
+constexpr Duration kDoubtPause = 500us;
+constexpr Duration kFloorPause = 20ms;
+
+tl::unexpected<Error> unsure() {
+  return error(Code::kUnavailable, "this node cannot be sure which snapshot is in service, for lack of a lease");
+}
 
 }  // namespace
 
-Front::PerLoop::PerLoop(net::Loop& loop, const cluster::Directory& directory)
-    : balancer(loop, directory, client::Seeds{.ingest = directory.ingest_urls()}) {}
+// A query node that reaches none of a region's replicas may still reach an ingest node that does.
+Front::PerLoop::PerLoop(net::Loop& loop, const cluster::Directory& directory, const query::QueryRole* queries)
+    : balancer(loop, directory,
+               client::Seeds{.query = queries != nullptr ? directory.ingest_urls() : std::vector<std::string>{},
+                             .ingest = directory.ingest_urls()}),
+      scope(loop) {
+  if (queries != nullptr) lease.emplace(queries->lease());
+}
 
 Front::Front(const map::Library& maps, std::span<net::Loop* const> server_loops, const cluster::Directory& directory,
              query::QueryRole* queries)
     : maps_(maps), directory_(directory), queries_(queries) {
-  for (net::Loop* loop : server_loops) per_loop_.try_emplace(loop, *loop, directory);
+  for (net::Loop* loop : server_loops) per_loop_.try_emplace(loop, *loop, directory, queries);
 }
 
 template <typename In>
@@ -56,15 +69,46 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   const query::Terms terms{.floor = floor,
                            .home = served.home_of(request),
                            .deadline = std::min(exchange.deadline(), exchange.arrived() + patience)};
+  request.set_min_snapshot(floor);
+  queries_ != nullptr ? answer_or_wait(method, exchange, request, terms, std::move(done))
+                      : pass_on(method, exchange, request, terms, std::move(done));
+}
+
+template <typename In, typename Out>
+void Front::answer_or_wait(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
+                           query::Terms terms, query::Done<Out> done) {
+  PerLoop& own = per_loop_.at(&exchange.loop());
+  const Instant now = own.scope.now();
+  const snapshot::Timetable::Slot& slot = own.lease->timetable().at(now);
+  const bool is_sure = slot.is_sure(now);
+  Duration pause = 0ms;
+  if (!is_sure && !slot.has_lapsed(now)) pause = kDoubtPause + (now - slot.lease_until) / 4;
+  if (is_sure && terms.floor > slot.snapshot && queries_->has_heard_of(terms.floor)) pause = kFloorPause;
+  if (pause > 0ms && now + pause < terms.deadline) {
+    own.scope.after(pause, [this, &method, &exchange, &request, terms, done = std::move(done)]() mutable {
+      answer_or_wait(method, exchange, request, terms, std::move(done));
+    });
+    return;
+  }
+  terms.in_service = slot.snapshot;
+  if (is_sure) terms.floor = std::max(terms.floor, slot.snapshot);
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
-  if (queries_ != nullptr && (exchange.session().multiplexed || queries_->is_at_home(terms))) {
+  const bool retries = exchange.session().multiplexed;
+  if (terms.floor != 0 && (retries || queries_->is_at_home(terms))) {
     return queries_->answer(exchange.loop(), request, terms, std::move(done));
   }
-  request.set_min_snapshot(terms.floor);
+  retries ? done(unsure()) : pass_on(method, exchange, request, terms, std::move(done));
+}
+
+// The request keeps the caller's own floor. A higher one would let a node with no lease answer it.
+template <typename In, typename Out>
+void Front::pass_on(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
+                    const query::Terms& terms, query::Done<Out> done) {
+  const bool bulk = client::is_bulk(request);
   if (bulk && queries_ != nullptr) return queries_->pass_on(exchange.loop(), method, request, terms, std::move(done));
   const client::Effort effort = bulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
-  own.balancer.call(terms.home.replicas(), method, request, effort, std::move(done));
+  per_loop_.at(&exchange.loop()).balancer.call(terms.home.replicas(), method, request, effort, std::move(done));
 }
 
 template void Front::answer(decltype(client::kMatrix)&, const net::Exchange&, v1::MatrixRequest&,

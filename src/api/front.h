@@ -21,8 +21,9 @@ class Front {
   const map::Library& maps() const { return maps_; }
   Result<map::Map> served_map() const { return maps_.find(served_id(*directory_.view())); }
 
-  // Checks the request, and answers it under a snapshot no older than the caller's floor. The request must live as
-  // long as `done` does, which may be called on another thread and should pass the answer's id to raise_floor.
+  // Checks the request, and answers it under the snapshot in service. If this node cannot be sure which that is, it
+  // answers only a call with a floor, from no older snapshot. The exchange and the request must live as long as `done`
+  // does, which may be called on another thread.
   template <typename In, typename Out>
   void answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
               std::type_identity_t<query::Done<Out>> done);
@@ -45,12 +46,20 @@ class Front {
 
   // What one loop's calls share.
   struct PerLoop {
-    PerLoop(net::Loop& loop, const cluster::Directory& directory);
+    PerLoop(net::Loop& loop, const cluster::Directory& directory, const query::QueryRole* queries);
 
     client::Balancer balancer;
     std::optional<Served> served;
+    std::optional<snapshot::LeaseHolder::Reader> lease;
+    net::Scope scope;
   };
 
+  template <typename In, typename Out>
+  void answer_or_wait(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
+                      query::Terms terms, query::Done<Out> done);
+  template <typename In, typename Out>
+  void pass_on(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
+               const query::Terms& terms, query::Done<Out> done);
   std::string served_id(const cluster::ClusterView& view) const;
   // Takes no lock unless the view has changed since this loop last asked.
   const Served& served_now(PerLoop& own) const;

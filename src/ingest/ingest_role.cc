@@ -34,9 +34,9 @@ struct IngestRole::Parts {
         disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store")),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
-        pipeline(
-            pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
-            {directory.self().url(), directory.ingest_urls(), options.snapshot_period, options.credentials.token}) {
+        pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
+                 {directory.self().url(), directory.ingest_urls(), options.snapshot_period, options.credentials.token,
+                  snapshot::this_voter(directory.self().name(), directory.self().url())}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.learn_members_from([this] { return replica.status()->members; });
   }

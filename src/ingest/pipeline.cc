@@ -16,6 +16,12 @@ std::vector<std::string> other_members(const snapshot::IngestGroup& peers) {
   return urls;
 }
 
+snapshot::pb::Voter voter_of(const PipelineOptions& options) {
+  snapshot::pb::Voter voter = options.voter;
+  voter.set_url(options.self_url);
+  return voter;
+}
+
 }  // namespace
 
 Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
@@ -28,10 +34,11 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       origin_(store_),
       relay_(loop, bulletin_, origin_),
       fitter_(loop, store_, maps, workers),
-      publisher_(loop, store_, bulletin_, peers_, views, leadership, maps,
-                 std::bind_front(&OverrideFitter::fit, &fitter_), options.snapshot_period),
+      switcher_(loop, router, voter_of(options), views, switcher_hooks()),
+      publisher_(loop, store_, bulletin_, peers_, views, leadership, maps, std::bind_front(&Pipeline::complete, this),
+                 options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
-      intake_(loop, router, maps, replica, peers_, bulletin_, options.secret),
+      intake_(loop, router, maps, replica, peers_, bulletin_, switcher_, options.secret),
       overrides_(loop, router, maps, replica, workers, peers_, bulletin_),
       map_orders_(loop, router, maps, replica, store_, workers, peers_, bulletin_),
       scope_(loop) {
@@ -41,6 +48,17 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
     const store::ManifestPtr committed = replica_.newest_committed();
     if (committed && std::exchange(noted, committed) != committed) publisher_.note_committed(committed);
   });
+}
+
+snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
+  return {.members = [this] { return replica_.status()->members; },
+          .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
+          .hurry = [this] { publisher_.hurry(); }};
+}
+
+net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
+  switcher_.enrol(manifest);
+  return fitter_.fit(manifest);
 }
 
 void Pipeline::add_to(cluster::pb::Report& report) const {
@@ -68,6 +86,7 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
         "snapshots over {:.0f} s old may no longer be exportable; free some disk space, or raise --snapshot-disk",
         to_seconds(*status->history_cut_to)));
   }
+  if (std::string problem = switcher_.status().problem; !problem.empty()) report.set_warning(std::move(problem));
   if (!status->counts || !status->hears_majority) report.set_problem(status->state);
 }
 

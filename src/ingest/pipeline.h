@@ -10,6 +10,7 @@
 #include "ingest/overrides/override_fitter.h"
 #include "ingest/owner/owners.h"
 #include "snapshot/publisher.h"
+#include "snapshot/service/switcher.h"
 #include "snapshot/store_origin.h"
 
 namespace kestrel::ingest {
@@ -20,6 +21,8 @@ struct PipelineOptions {
   Duration snapshot_period = timers::kSnapshotPeriod;
   // The cluster's secret, which keys the hash of drivers' ids.
   std::string secret;
+  // By default one that has only its URL.
+  snapshot::pb::Voter voter;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.
@@ -40,6 +43,9 @@ class Pipeline {
   void add_to(cluster::pb::Report& report) const;
 
  private:
+  snapshot::Switcher::Hooks switcher_hooks();
+  net::Task<Result<>> complete(snapshot::pb::Manifest& manifest);
+
   store::Replica& replica_;
   store::StoreClient store_;
   snapshot::IngestGroup peers_;
@@ -47,6 +53,7 @@ class Pipeline {
   snapshot::StoreOrigin origin_;
   snapshot::Relay relay_;
   OverrideFitter fitter_;
+  snapshot::Switcher switcher_;
   snapshot::Publisher publisher_;
   Owners adopted_;
   Intake intake_;

@@ -14,8 +14,6 @@ namespace kestrel::net {
 
 // What the requests of one connection share.
 struct Session {
-  // The newest snapshot that this connection has been answered from. Handlers keep it.
-  std::atomic<uint64_t> snapshot_floor{0};
   // True if the caller is Kestrel's own transport, whose connections carry many clients' calls.
   std::atomic<bool> multiplexed{false};
 };

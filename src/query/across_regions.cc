@@ -35,7 +35,7 @@ net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out
   if (site == kHere) {
     reply.set(work_on(request, staged_, search_));
   } else {
-    // One round only: if no replica has this snapshot, the caller tries its other one.
+    // One round only: if no replica has this snapshot, the caller starts again.
     const client::Effort effort{deadline_, is_bulk(request) ? net::Lane::kBulk : net::Lane::kQuick, false};
     replicas_.call(client::Destination::holder_of(site).on(staged_.map_key), method, request, effort,
                    [reply](Result<Out> result) { reply.set(std::move(result)); });

@@ -20,7 +20,7 @@ RouteJob job_for(const overlay::Costs& costs, const v1::RouteRequest& request) {
 NavigateJob job_for(const overlay::Costs& costs, const v1::NavigateRequest& request) { return {costs, request}; }
 
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
-  const StagedPtr newest = shelf.newest();
+  const StagedPtr newest = shelf.choose(0);
   if (!newest) return {Code::kUnavailable, "this node has no snapshot yet"};
   return {Code::kUnavailable,
           fmt::format("snapshot {} or later is asked for, and this node's newest is {}", floor, newest->id())};
@@ -33,7 +33,7 @@ Engine::Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& v
 
 template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
-  const StagedPtr staged = shelf_.choices(terms.floor, terms.home, scope_.now())[0];
+  const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
   auto job = job_for(staged->costs, request);
   if (job.solve_here(staged->costs, search_)) return done(reply(job, *staged, request.refuse_degraded()));
@@ -48,7 +48,7 @@ net::Task<> Engine::run_across_regions(const typename J::Request& request, J fir
   for (int restart = 0; scope_.now() + (restart > kQuickRestarts ? kLeastTimeToWait : 0ms) < terms.deadline;
        ++restart) {
     if (restart > 0) co_await scope_.sleep(restart > kQuickRestarts ? kWaitPause : kRestartPause);
-    const Result<> solved = co_await solve_under_any(request, work, terms);
+    const Result<> solved = co_await solve_under_newest(request, work, terms);
     if (solved) co_return done(reply(*work.job, *work.staged, request.refuse_degraded()));
     failure = solved.error();
     if (failure.code != Code::kAborted) break;
@@ -58,26 +58,17 @@ net::Task<> Engine::run_across_regions(const typename J::Request& request, J fir
   done(tl::unexpected{std::move(failure)});
 }
 
-// The second choice is tried if the replicas lack the first, or if it is of another map and so has other replicas.
+// Replicas drop a snapshot soon after the switch from it, so the call may have to move to the next.
 template <Job J>
-net::Task<Result<>> Engine::solve_under_any(const typename J::Request& request, PinnedJob<J>& work,
-                                            const Terms& terms) {
-  Result<> solved = tl::unexpected{no_snapshot(shelf_, terms.floor)};
-  const std::array<StagedPtr, 2> choices = shelf_.choices(terms.floor, terms.home, scope_.now());
-  for (const StagedPtr& staged : choices) {
-    if (!staged) break;
-    const bool same_map = staged->map_key == work.staged->map_key;
-    if (staged != choices[0] && same_map && solved.error().code != Code::kAborted) break;
-    if (staged != work.staged) {
-      work.job.emplace(job_for(staged->costs, request));
-      work.staged = staged;
-      if (work.job->solve_here(staged->costs, search_)) co_return Result<>{};
-    }
-    AcrossRegions regions{*staged, search_, replicas_, terms.deadline};
-    solved = co_await work.job->solve(regions);
-    if (solved) break;
+net::Task<Result<>> Engine::solve_under_newest(const typename J::Request& request, PinnedJob<J>& work,
+                                               const Terms& terms) {
+  if (const StagedPtr staged = shelf_.choose(work.staged->id(), terms.in_service); staged && staged != work.staged) {
+    work.job.emplace(job_for(staged->costs, request));
+    work.staged = staged;
+    if (work.job->solve_here(staged->costs, search_)) co_return Result<>{};
   }
-  co_return solved;
+  AcrossRegions regions{*work.staged, search_, replicas_, terms.deadline};
+  co_return co_await work.job->solve(regions);
 }
 
 template <Job J>

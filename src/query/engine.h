@@ -7,14 +7,6 @@
 
 namespace kestrel::query {
 
-// What a caller asks of an answer, besides its points.
-struct Terms {
-  // No older snapshot may be used.
-  SnapshotId floor = 0;
-  Home home;
-  Instant deadline;
-};
-
 template <typename Response>
 using Done = Callback<void(Result<Response>)>;
 
@@ -40,7 +32,7 @@ class Engine {
   };
 
   template <Job J>
-  net::Task<Result<>> solve_under_any(const typename J::Request& request, PinnedJob<J>& work, const Terms& terms);
+  net::Task<Result<>> solve_under_newest(const typename J::Request& request, PinnedJob<J>& work, const Terms& terms);
   // `first` was made for the map of `pinned`.
   template <Job J>
   net::Task<> run_across_regions(const typename J::Request& request, J first, StagedPtr pinned, Terms terms,

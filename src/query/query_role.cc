@@ -9,6 +9,14 @@ namespace {
 // Reading and answering a request, which the meter cannot time.
 constexpr Duration kTransportCost = 6us;
 constexpr uint32_t kMaxBulkQueue = 64;
+// How long a node that has started is not ready, while it waits to become one of the query nodes that vote.
+constexpr Duration kLongestJoining = 15s;
+
+std::vector<std::string> ingest_urls_of(const cluster::Directory& directory) {
+  std::vector<std::string> urls = directory.view()->urls_of(cluster::pb::INGEST);
+  urls.insert(urls.end(), directory.ingest_urls().begin(), directory.ingest_urls().end());
+  return urls;
+}
 
 }  // namespace
 
@@ -40,8 +48,18 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
                      cluster::Directory& directory, const QueryOptions& options)
     : feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
-      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size() - options.express_loops),
-              [&directory] { directory.report_now(); }) {
+      lease_thread_("lease", options.credentials),
+      lease_(lease_thread_.loop(), router, snapshot::this_voter(directory.self().name(), directory.self().url()),
+             [&directory] { return ingest_urls_of(directory); }),
+      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size() - options.express_loops), [this, &directory] {
+        tell_staging(directory.self().machine());
+        directory.report_now();
+      }) {
+  lease_.on_change([this, &directory, told = SnapshotId{0}](const snapshot::Timetable& timetable) mutable {
+    shelf_.set_in_service(timetable.current.snapshot);
+    stager_.follow(timetable);
+    if (std::exchange(told, timetable.current.snapshot) != timetable.current.snapshot) directory.report_now();
+  });
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
     const bool is_express = workers_.size() > server_loops.size() - options.express_loops;
@@ -69,6 +87,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
 QueryRole::~QueryRole() {
   feed_.cancel();
   feed_thread_.stop();
+  lease_thread_.stop();
   for (net::LoopThread& thread : bulk_threads_) thread.stop();
 }
 
@@ -120,41 +139,61 @@ void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& met
 }
 
 void QueryRole::follow(const cluster::ClusterView& view, const std::string& self_name) {
-  shelf_.set_servable(view.servable_snapshot());
   Holdings holdings;
   for (const std::string& map_id : view.placed_maps())
     holdings[map_id] = view.regions_of(self_name, key_of_map(map_id));
   stager_.hold(std::move(holdings));
 }
 
+void QueryRole::tell_staging(const std::string& machine) {
+  const StagedPtr newest = shelf_.newest();
+  snapshot::pb::Staging staging;
+  staging.set_snapshot(newest->id());
+  for (const RegionId region : newest->regions()) staging.add_regions(region.value);
+  staging.set_machine(machine);
+  lease_.set_staging(std::move(staging));
+}
+
 void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& report) {
   const Instant now = BootClock::now();
   const MapKey served = key_of_map(view.layout().map());
   const IdVector<RegionId, double>& loads = meter_.sample(served, view.region_count(), now);
-  const StagedPtr newest = shelf_.newest();
   for (const std::string& map_id : view.placed_maps()) {
     const MapKey map = key_of_map(map_id);
-    for (const RegionId region : ready_regions(map_id, newest.get(), now)) {
+    for (const RegionId region : ready_regions(map_id)) {
       cluster::pb::RegionReport& held = *report.add_regions();
       held.set_map(map.value);
       held.set_region(region.value);
       if (map == served && loads.ids().contains(region)) held.set_load(static_cast<float>(loads[region]));
     }
   }
+  report_lease(report, now);
+  const StagedPtr newest = shelf_.newest();
   if (!newest) return;
   report.set_snapshot(newest->id());
   if (const std::optional<Instant> as_of = newest->snapshot->as_of()) report.set_snapshot_age_ms(to_ms(now - *as_of));
 }
 
-// Of a map that is yet to be staged, or no longer is, a region is ready once its layout is.
-std::vector<RegionId> QueryRole::ready_regions(const std::string& map_id, const Staged* newest, Instant now) const {
-  const snapshot::SnapshotPtr current = newest != nullptr ? newest->snapshot : feed_.newest();
-  if (current && current->manifest.map() != map_id) return stager_.prepared(map_id);
-  std::vector<RegionId> regions;
-  if (newest == nullptr) return regions;
-  for (const RegionId region : newest->costs.regions.ids()) {
-    if (shelf_.is_ready_for({newest->map_key, region}, now)) regions.push_back(region);
+void QueryRole::report_lease(cluster::pb::Report& report, Instant now) {
+  const snapshot::Timetable::Slot slot = lease_.timetable().at(now);
+  report.set_in_service(slot.snapshot);
+  if (slot.has_lapsed(now)) {
+    report.set_problem(slot.snapshot == 0 ? "it knows of no snapshot in service"
+                                          : "it has no lease from most ingest nodes, or from most query nodes");
+    return;
   }
+  leased_since_ = leased_since_.value_or(now);
+  if (!lease_.has_joined() && now < *leased_since_ + kLongestJoining) report.set_problem("it is joining the voters");
+}
+
+// Of a map that is yet to be served, or no longer is, a region is ready once its layout is.
+std::vector<RegionId> QueryRole::ready_regions(const std::string& map_id) const {
+  const StagedPtr answering = shelf_.choose(0);
+  const StagedPtr staged = answering ? answering : shelf_.newest();
+  const snapshot::SnapshotPtr current = staged ? staged->snapshot : feed_.newest();
+  if (current && current->manifest.map() != map_id) return stager_.prepared(map_id);
+  std::vector<RegionId> regions = staged ? staged->regions() : std::vector<RegionId>{};
+  std::erase_if(regions, [&](RegionId region) { return !shelf_.is_ready_for({staged->map_key, region}); });
   return regions;
 }
 

@@ -8,6 +8,7 @@
 #include "query/load_meter.h"
 #include "query/shedder.h"
 #include "query/stager.h"
+#include "snapshot/service/lease_holder.h"
 
 namespace kestrel::query {
 
@@ -31,13 +32,18 @@ class QueryRole {
   ~QueryRole();
 
   // Whether this node has the call's home region under a snapshot that is new enough.
-  bool is_at_home(const Terms& terms) const { return shelf_.is_at_home(terms.floor, terms.home, BootClock::now()); }
+  bool is_at_home(const Terms& terms) const { return shelf_.is_at_home(terms); }
+  const snapshot::LeaseHolder& lease() const { return lease_; }
   // Null until one is heard of.
   snapshot::SnapshotPtr newest_heard() const { return feed_.newest(); }
-  // Null until one is staged.
+  bool has_heard_of(SnapshotId id) const {
+    const snapshot::SnapshotPtr newest = feed_.newest();
+    return newest && newest->id() >= id;
+  }
+  // The one that it answers from. Null until it has one.
   snapshot::SnapshotPtr newest_snapshot() const {
-    const StagedPtr newest = shelf_.newest();
-    return newest ? newest->snapshot : nullptr;
+    const StagedPtr answering = shelf_.choose(0);
+    return answering ? answering->snapshot : nullptr;
   }
 
   // Call it on `loop`, one of the server's. `done` may be called on another thread. See Engine::answer.
@@ -73,7 +79,9 @@ class QueryRole {
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
   void follow(const cluster::ClusterView& view, const std::string& self_name);
-  std::vector<RegionId> ready_regions(const std::string& map_id, const Staged* newest, Instant now) const;
+  void tell_staging(const std::string& machine);
+  std::vector<RegionId> ready_regions(const std::string& map_id) const;
+  void report_lease(cluster::pb::Report& report, Instant now);
   void report(const cluster::ClusterView& view, cluster::pb::Report& report);
 
   Shelf shelf_;
@@ -83,6 +91,10 @@ class QueryRole {
   std::deque<net::LoopThread> bulk_threads_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::unique_ptr<Worker>> bulk_workers_;
+  // When it first had a lease.
+  std::optional<Instant> leased_since_;
+  net::LoopThread lease_thread_;
+  snapshot::LeaseHolder lease_;
   Stager stager_;
 };
 

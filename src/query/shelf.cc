@@ -1,76 +1,63 @@
 #include "query/shelf.h"
 
+#include <algorithm>
+
 namespace kestrel::query {
 
-void Shelf::put(StagedPtr staged, Instant now) {
-  StagedPtr retired;  // Freed after the lock is.
-  const std::scoped_lock lock{mutex_};
-  KESTREL_CHECK(!newer_ || staged->id() >= newer_->id());
-  if (newer_ && staged->id() == newer_->id()) {
-    retired = std::exchange(newer_, std::move(staged));
-    return;
+std::vector<RegionId> Staged::regions() const {
+  std::vector<RegionId> held;
+  for (const RegionId region : costs.regions.ids()) {
+    if (holds(region)) held.push_back(region);
   }
-  retired = std::exchange(older_, std::exchange(newer_, std::move(staged)));
-  newer_since_ = now;
+  return held;
 }
 
-void Shelf::make_room(Instant now) {
-  StagedPtr retired;
+void Shelf::put(StagedPtr staged) {
   const std::scoped_lock lock{mutex_};
-  if (newer_ && is_rolled_out(now)) retired = std::move(older_);
+  const auto place = std::ranges::lower_bound(staged_, staged->id(), {}, &Staged::id);
+  // What it replaces is freed after the lock is.
+  (place != staged_.end() && (*place)->id() == staged->id() ? *place : *staged_.emplace(place)).swap(staged);
 }
 
-void Shelf::set_servable(SnapshotId id) {
+void Shelf::keep_only(std::span<const SnapshotId> ids) {
+  const StagedPtr answering = choose(0);
+  std::vector<StagedPtr> before;
   const std::scoped_lock lock{mutex_};
-  servable_ = id;
+  before = staged_;
+  std::erase_if(staged_,
+                [&](const StagedPtr& one) { return one != answering && std::ranges::count(ids, one->id()) == 0; });
 }
 
-std::array<StagedPtr, 2> Shelf::choices(SnapshotId floor, Home home, Instant now) const {
+StagedPtr Shelf::choose(SnapshotId floor, SnapshotId in_service) const {
+  const SnapshotId ceiling = std::max(in_service, in_service_.load());
   const std::scoped_lock lock{mutex_};
-  if (!newer_ || newer_->id() < floor) return {};
-  if (!older_ || older_->id() < floor) return {newer_, nullptr};
-  const bool only_newer_holds = newer_->holds(home) && !older_->holds(home);
-  if (is_rolled_out(now) || only_newer_holds) return {newer_, older_};
-  return {older_, newer_};
+  const auto above = std::ranges::upper_bound(staged_, ceiling, {}, &Staged::id);
+  return above != staged_.begin() && above[-1]->id() >= floor ? above[-1] : nullptr;
 }
 
-bool Shelf::is_at_home(SnapshotId floor, Home home, Instant now) const {
-  const std::scoped_lock lock{mutex_};
-  if (!newer_ || newer_->id() < floor) return false;
-  if (newer_->map_key == home.map_key) return !home.region.valid() || newer_->holds(home);
-  // Either a switch has left this node behind, or the view does not show one yet.
-  if (newer_->id() < servable_) return false;
-  // `home` says nothing of the newer snapshot's regions, so it counts only if the older one would be used.
-  const bool uses_older = older_ && older_->id() >= floor && !is_rolled_out(now);
-  return !uses_older || older_->holds(home);
+bool Shelf::is_at_home(const Terms& terms) const {
+  const StagedPtr staged = choose(terms.floor, terms.in_service);
+  // Around a change of maps, `home` says nothing of the snapshot's regions.
+  return staged && (staged->map_key != terms.home.map_key || !terms.home.region.valid() || staged->holds(terms.home));
 }
 
-bool Shelf::is_ready_for(Home region, Instant now) const {
-  const std::scoped_lock lock{mutex_};
-  if (!newer_ || !newer_->holds(region)) return false;
-  const bool is_first_ever = servable_ == 0;
-  return (older_ && (older_->map_key != newer_->map_key || older_->holds(region))) || is_first_ever ||
-         is_rolled_out(now);
+bool Shelf::is_ready_for(Home region) const {
+  const StagedPtr coming = newest();
+  const StagedPtr answering = in_service_ == 0 ? coming : choose(0);
+  return answering && answering->holds(region) && (coming->map_key != region.map_key || coming->holds(region));
 }
 
-bool Shelf::is_behind() const {
-  const std::scoped_lock lock{mutex_};
-  return !newer_ || newer_->id() < servable_ || servable_ == 0;
-}
-
-bool Shelf::is_rolled_out(Instant now) const {
-  return servable_ >= newer_->id() || now - newer_since_ >= kRolloutDeadline;
-}
+bool Shelf::is_behind() const { return in_service_ == 0 || !find(in_service_); }
 
 StagedPtr Shelf::find(SnapshotId id) const {
   const std::scoped_lock lock{mutex_};
-  if (newer_ && newer_->id() == id) return newer_;
-  return older_ && older_->id() == id ? older_ : nullptr;
+  const auto found = std::ranges::find(staged_, id, &Staged::id);
+  return found == staged_.end() ? nullptr : *found;
 }
 
 StagedPtr Shelf::newest() const {
   const std::scoped_lock lock{mutex_};
-  return newer_;
+  return staged_.empty() ? nullptr : staged_.back();
 }
 
 }  // namespace kestrel::query

@@ -1,9 +1,11 @@
 // The snapshots that a query node can answer from.
 #pragma once
 
-#include <array>
+#include <atomic>
 #include <memory>
 #include <mutex>
+#include <span>
+#include <vector>
 
 #include "client/node_chooser.h"
 #include "overlay/costs.h"
@@ -20,11 +22,23 @@ struct Home {
   RegionId region;
 };
 
+// What a caller asks of an answer, besides its points.
+struct Terms {
+  // No older snapshot may be used.
+  SnapshotId floor = 0;
+  Home home;
+  Instant deadline;
+  // A snapshot that has come into service, which the shelf may not have been told yet.
+  SnapshotId in_service = 0;
+};
+
 // One snapshot with its map and its costs. Immutable: a call pins one and sees nothing else.
 struct Staged {
   SnapshotId id() const { return snapshot->id(); }
   bool holds(RegionId region) const { return costs.regions[region] != nullptr; }
   bool holds(Home home) const { return home.map_key == map_key && home.region.valid() && holds(home.region); }
+  // Those that it holds, ascending.
+  std::vector<RegionId> regions() const;
 
   snapshot::SnapshotPtr snapshot;
   overlay::Costs costs;
@@ -33,42 +47,32 @@ struct Staged {
 
 using StagedPtr = std::shared_ptr<const Staged>;
 
-// Keeps the two newest staged snapshots. Every method may be called from any thread.
+// Keeps the snapshot in service and those to come, usually two in all. Every method may be called from any thread.
 class Shelf {
  public:
-  // Until the controller says that enough replicas have the newer snapshot, only clients that have seen it get it: a
-  // floor raised sooner could be one that no replica of another region can meet. This bounds that wait.
-  static constexpr Duration kRolloutDeadline = 5s;
+  // Adds a snapshot, or replaces one with the same id and other regions.
+  void put(StagedPtr staged);
+  // Drops the others, but not the one that it answers from.
+  void keep_only(std::span<const SnapshotId> ids);
+  void set_in_service(SnapshotId id) { in_service_ = id; }
 
-  // Adds a newer snapshot, or replaces the newest with one of the same id and other regions.
-  void put(StagedPtr staged, Instant now);
-  // Lets the older snapshot go if the newer one is rolled out, so that the next can be staged in its memory.
-  void make_room(Instant now);
-  // Enough replicas have this snapshot for it to be used by default.
-  void set_servable(SnapshotId id);
-
-  // The snapshots no older than `floor`, the one to try first in front and nulls last. One that holds `home` goes
-  // before one that does not.
-  std::array<StagedPtr, 2> choices(SnapshotId floor, Home home, Instant now) const;
+  // The newest that has come into service, or null if that is below the floor. The arguments are as in Terms.
+  StagedPtr choose(SnapshotId floor, SnapshotId in_service = 0) const;
   // Whether no other node is better placed to answer such a call.
-  bool is_at_home(SnapshotId floor, Home home, Instant now) const;
-  // Whether the region's calls can be answered without giving away a snapshot that is
-  // still being rolled out.
-  bool is_ready_for(Home region, Instant now) const;
-  // Whether it has no snapshot as new as the one that the cluster serves.
+  bool is_at_home(const Terms& terms) const;
+  // Whether the region's calls can be answered, now and after the next switch.
+  bool is_ready_for(Home region) const;
+  // Whether it lacks the snapshot in service.
   bool is_behind() const;
-  // Null if there is none.
+  // Null if there is none. They need not be in service.
   StagedPtr find(SnapshotId id) const;
   StagedPtr newest() const;
 
  private:
-  bool is_rolled_out(Instant now) const;
-
   mutable std::mutex mutex_;
-  StagedPtr older_;
-  StagedPtr newer_;
-  Instant newer_since_;
-  SnapshotId servable_ = 0;
+  // Ascending.
+  std::vector<StagedPtr> staged_;
+  std::atomic<SnapshotId> in_service_{0};
 };
 
 }  // namespace kestrel::query

@@ -30,13 +30,22 @@ Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shel
       shelf_(shelf),
       threads_(threads),
       on_progress_(std::move(on_progress)),
-      staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_newest); }),
+      staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_wanted); }),
       preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {}
 
 void Stager::hold(Holdings holdings) {
   const std::scoped_lock lock{mutex_};
   if (holdings == holdings_) return;
   holdings_ = std::move(holdings);
+  ++news_;
+  wake_.notify_all();
+}
+
+void Stager::follow(const snapshot::Timetable& timetable) {
+  const std::array wanted{timetable.target, timetable.switching_to, timetable.next.snapshot,
+                          timetable.current.snapshot};
+  const std::scoped_lock lock{mutex_};
+  if (std::exchange(wanted_, wanted) == wanted) return;
   ++news_;
   wake_.notify_all();
 }
@@ -92,22 +101,41 @@ Result<> Stager::prepare_layouts(Holdings holdings) {
   return {};
 }
 
-Result<> Stager::stage_newest(Holdings holdings) {
-  const snapshot::SnapshotPtr snapshot = feed_.newest();
-  if (!snapshot) return {};
+// The target comes first, or a node that is behind might never catch up. A snapshot that is on its way out only follows
+// changes of regions.
+Result<> Stager::stage_wanted(Holdings holdings) {
+  std::unique_lock lock{mutex_};
+  const std::array wanted = wanted_;
+  lock.unlock();
+  if (!shelf_.find(wanted[0])) shelf_.keep_only(wanted);
+  Result<> outcome;
+  for (const SnapshotId id : wanted) {
+    if (id == 0 || (id < wanted[1] && !shelf_.find(id))) continue;
+    if (const Result<> staged = stage(id, holdings); !staged) outcome = staged;
+  }
+  return outcome;
+}
+
+Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
+  const StagedPtr same = shelf_.find(id);
+  const Result<snapshot::SnapshotPtr> found = same ? same->snapshot : feed_.find(id);
+  if (!found) return error_of(found);
+  const snapshot::SnapshotPtr& snapshot = *found;
+  const auto held = holdings.find(snapshot->manifest.map());
+  if (same && held == holdings.end()) return {};
   const Result<map::Map> map = maps_.find(snapshot->manifest.map());
   if (!map) return error_of(map);
 
   Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id())};
-  const StagedPtr newest = shelf_.newest();
-  if (newest && newest->id() != snapshot->id()) shelf_.make_room(BootClock::now());
-  const Staged* last = newest && newest->map_key == next.map_key ? newest.get() : nullptr;
-  std::vector<RegionId>& regions = holdings[map->id()];
+  const StagedPtr nearest = same ? same : shelf_.newest();
+  const Staged* last = nearest && nearest->map_key == next.map_key ? nearest.get() : nullptr;
+  std::vector<RegionId> regions = held == holdings.end() ? std::vector<RegionId>{} : held->second;
   if (last != nullptr) {
     const std::vector<RegionId> built = layouts_.built(map->id());
     std::erase_if(regions,
                   [&](RegionId region) { return !last->holds(region) && !std::ranges::binary_search(built, region); });
   }
+  if (same && same->regions() == regions) return {};
   const auto top = top_costs(*map, *snapshot, last);
   if (!top) return error_of(top);
   next.costs.top = *top;
@@ -125,7 +153,7 @@ Result<> Stager::stage_newest(Holdings holdings) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
   }
-  shelf_.put(std::make_shared<const Staged>(std::move(next)), BootClock::now());
+  shelf_.put(std::make_shared<const Staged>(std::move(next)));
   on_progress_();
   if (last == nullptr) wake();
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <functional>
 #include <thread>
@@ -8,11 +9,12 @@
 #include "query/layouts.h"
 #include "query/shelf.h"
 #include "snapshot/feed.h"
+#include "snapshot/service/timetable.h"
 
 namespace kestrel::query {
 
-// Turns the feed's newest snapshot into costs for the regions that this node should hold, and puts it on the shelf.
-// It works on threads of its own, beside the snapshots in use, and skips any that it is too slow for.
+// Turns the snapshots that the timetable names into costs for the regions that this node should hold, and puts them on
+// the shelf. It works on threads of its own, beside the snapshot in use.
 //
 // The layouts of new regions are built on further threads, so that neither they nor the next map make the node late
 // with the regions that it has.
@@ -24,7 +26,8 @@ class Stager {
 
   // These may be called from any thread.
   void hold(Holdings holdings);
-  // There may be something to do, such as a new snapshot.
+  void follow(const snapshot::Timetable& timetable);
+  // There may be something to do, such as a new map.
   void wake();
   std::vector<RegionId> prepared(const std::string& map_id) const { return layouts_.built(map_id); }
 
@@ -34,7 +37,8 @@ class Stager {
   // Does `step` whenever there is news, and again after it has failed.
   void repeat(const std::stop_token& stop, const char* thread_name, Step step);
   Result<> prepare_layouts(Holdings holdings);
-  Result<> stage_newest(Holdings holdings);
+  Result<> stage_wanted(Holdings holdings);
+  Result<> stage(SnapshotId id, const Holdings& holdings);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
   Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map, const Staged& next,
@@ -46,7 +50,7 @@ class Stager {
   const int threads_;
   const std::function<void()> on_progress_;
   Layouts layouts_;
-  // Only stage_newest touches these.
+  // Only stage_wanted touches these.
   std::string borders_map_;
   overlay::Borders borders_;
   IdVector<RegionId, uint64_t> border_hashes_;
@@ -55,6 +59,8 @@ class Stager {
   std::condition_variable_any wake_;
   uint64_t news_ = 1;
   Holdings holdings_;
+  // The target, the newest switch's snapshot, the next in service and the current one. They may repeat, or be 0.
+  std::array<SnapshotId, 4> wanted_{};
   std::jthread staging_;
   std::jthread preparing_;
 };

@@ -16,29 +16,26 @@ StagedPtr staged(SnapshotId id) {
   return std::make_shared<const Staged>(Staged{snapshot});
 }
 
-TEST(Shelf, ServesANewSnapshotEarlyOnlyToThoseWhoHaveSeenIt) {
+TEST(Shelf, ServesNoSnapshotBeforeItIsInService) {
   Shelf shelf;
-  shelf.put(staged(1), kStart);
-  shelf.put(staged(2), kStart);
-  EXPECT_EQ(shelf.choices(0, {}, kStart)[0]->id(), 1);
-  EXPECT_EQ(shelf.choices(2, {}, kStart)[0]->id(), 2);
-  EXPECT_EQ(shelf.choices(2, {}, kStart)[1], nullptr);
-  EXPECT_EQ(shelf.choices(3, {}, kStart)[0], nullptr);
-  EXPECT_EQ(shelf.choices(0, {}, kStart + Shelf::kRolloutDeadline)[0]->id(), 2);
-  shelf.set_servable(2);
-  EXPECT_EQ(shelf.choices(0, {}, kStart)[0]->id(), 2);
+  shelf.put(staged(2));
+  shelf.put(staged(1));
+  EXPECT_EQ(shelf.choose(0), nullptr);
+  shelf.set_in_service(1);
+  EXPECT_EQ(shelf.choose(0)->id(), 1);
+  EXPECT_EQ(shelf.choose(2), nullptr);
+  EXPECT_EQ(shelf.choose(2, 2)->id(), 2);
+  shelf.set_in_service(3);
+  EXPECT_EQ(shelf.choose(1)->id(), 2);
+  EXPECT_EQ(shelf.choose(3), nullptr);
 }
 
-TEST(Shelf, MakesRoomOnlyOnceTheNewerSnapshotIsRolledOut) {
+TEST(Shelf, KeepsTheSnapshotThatItAnswersFrom) {
   Shelf shelf;
-  shelf.put(staged(1), kStart);
-  shelf.put(staged(2), kStart);
-  shelf.make_room(kStart);
-  EXPECT_NE(shelf.find(1), nullptr);
-  shelf.set_servable(2);
-  shelf.make_room(kStart);
-  EXPECT_EQ(shelf.find(1), nullptr);
-  EXPECT_EQ(shelf.choices(0, {}, kStart)[0]->id(), 2);
+  for (SnapshotId id = 1; id <= 4; ++id) shelf.put(staged(id));
+  shelf.set_in_service(2);
+  shelf.keep_only(std::array<SnapshotId, 1>{4});
+  for (SnapshotId id = 1; id <= 4; ++id) EXPECT_EQ(shelf.find(id) != nullptr, id % 2 == 0) << id;
 }
 
 // Gives a shedder one turn, in which calls of one kind come for `length`, and says until when it took them.

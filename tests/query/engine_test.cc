@@ -73,7 +73,10 @@ struct TestNode {
     for (const RegionId region : staged.costs.regions.ids()) {
       if (!holds(region)) staged.costs.regions[region] = nullptr;
     }
-    shelf.put(std::make_shared<const Staged>(std::move(staged)), Instant{});
+    const std::array id{staged.id()};
+    shelf.keep_only(id);
+    shelf.put(std::make_shared<const Staged>(std::move(staged)));
+    shelf.set_in_service(id[0]);
   }
 
   template <typename Response, typename Request>
@@ -241,17 +244,10 @@ class Street : public testing::Test {
   v1::MatrixRequest trip;
 };
 
-TEST_F(Street, StartsAgainOnASnapshotThatEveryRegionHas) {
+TEST_F(Street, NeverFallsBackToASnapshotBeforeTheOneInService) {
   cluster.put(at_kmh(1, 36));
   cluster.put(0, at_kmh(2, 18));
-  trip.add_targets()->CopyFrom(point_at(town.place('E')));
-  trip.add_targets()->CopyFrom(point_at(town.place('H')));
-  const auto answer = cluster.nodes[0].matrix(trip);
-  ASSERT_TRUE(answer) << answer.error().message;
-  EXPECT_EQ(answer->snapshot().id(), 1);
-  EXPECT_NEAR(answer->durations_ms(0), 110'000, 200);
-
-  trip.set_min_snapshot(2);
+  for (const char mark : std::string{"EH"}) *trip.add_targets() = point_at(town.place(mark));
   cluster.nodes[0].patience = 2s;
   EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
 }
@@ -270,39 +266,36 @@ TEST_F(Street, APatientCallWaitsForReplicasToStageItsFloor) {
   EXPECT_EQ(answer->snapshot().id(), 2);
 }
 
-TEST_F(Street, StartsAgainOnTheOtherMapIfOneHasNoReplicas) {
+TEST_F(Street, StartsAgainOnTheNextMapOnceReplicasHaveDroppedTheLast) {
   const test::Town next{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 10, .leaf_junctions = 2}}};
   Staged switched = stage(next.map(), 2, [](SegmentId) { return map::Speed::from_kmh(18); });
   switched.map_key = key_of_map(next.map().id());
-  cluster.put(at_kmh(1, 36));
-  cluster.nodes[0].put(switched, [](RegionId) { return false; });
+  cluster.put(0, at_kmh(1, 36));
+  for (const char mark : std::string{"EH"}) *trip.add_targets() = point_at(town.place(mark));
+  const std::jthread late_switch{[&] {
+    std::this_thread::sleep_for(100ms);
+    cluster.nodes[0].put(switched, [](RegionId) { return true; });
+  }};
   const auto answer = cluster.nodes[0].matrix(trip);
   ASSERT_TRUE(answer) << answer.error().message;
-  EXPECT_EQ(answer->snapshot().id(), 1);
-  EXPECT_NEAR(answer->durations_ms(0), 110'000, 200);
-
-  cluster.nodes[0].put(switched, [](RegionId) { return true; });
-  EXPECT_NEAR(cluster.nodes[0].matrix(trip)->durations_ms(0), 220'000, 400);
+  EXPECT_NEAR(answer->durations_ms(0), 220'000, 400);
 }
 
 TEST_F(Street, ANodeThatASwitchHasLeftBehindPassesCallsOn) {
   cluster.put(at_kmh(1, 36));
-  Shelf& shelf = cluster.whole().shelf;
-  EXPECT_TRUE(shelf.is_at_home(0, {{}, RegionId{0}}, Instant{}));
-  shelf.set_servable(2);
-  EXPECT_FALSE(shelf.is_at_home(0, {key_of_map("next"), RegionId{0}}, Instant{}));
-  EXPECT_FALSE(shelf.is_at_home(0, {key_of_map("next"), RegionId{}}, Instant{}));
+  const Shelf& shelf = cluster.whole().shelf;
+  EXPECT_TRUE(shelf.is_at_home({.floor = 1, .home = {{}, RegionId{0}}, .in_service = 1}));
+  EXPECT_FALSE(shelf.is_at_home({.floor = 2, .home = {{}, RegionId{0}}, .in_service = 2}));
 }
 
-TEST_F(Street, ANewRegionIsNotReadyUntilItsSnapshotIsRolledOut) {
+TEST_F(Street, ANewRegionIsNotReadyUntilItIsHeldUnderTheSnapshotInService) {
   Shelf& shelf = cluster.nodes[0].shelf;
   cluster.put(0, at_kmh(1, 36));
-  shelf.set_servable(1);
-  cluster.nodes[0].put(at_kmh(2, 36), [](RegionId) { return true; });
-  EXPECT_TRUE(shelf.is_ready_for({{}, RegionId{0}}, Instant{}));
-  EXPECT_FALSE(shelf.is_ready_for({{}, RegionId{1}}, Instant{}));
-  shelf.set_servable(2);
-  EXPECT_TRUE(shelf.is_ready_for({{}, RegionId{1}}, Instant{}));
+  shelf.put(std::make_shared<const Staged>(at_kmh(2, 36)));
+  EXPECT_TRUE(shelf.is_ready_for({{}, RegionId{0}}));
+  EXPECT_FALSE(shelf.is_ready_for({{}, RegionId{1}}));
+  shelf.set_in_service(2);
+  EXPECT_TRUE(shelf.is_ready_for({{}, RegionId{1}}));
 }
 
 TEST_F(Street, FailsWholeWhenARegionIsDown) {

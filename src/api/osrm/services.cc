@@ -31,8 +31,7 @@ net::Response failure_response(const Error& failure) {
 }
 
 template <typename Service, typename Answer>
-net::Response answer_response(const Service& service, const map::Map& map, const Answer& answer,
-                              net::Exchange& exchange) {
+net::Response answer_response(const Service& service, const map::Map& map, const Answer& answer) {
   const v1::Snapshot& snapshot = answer.snapshot();
   Writer json;
   json.object([&] {
@@ -41,7 +40,7 @@ net::Response answer_response(const Service& service, const map::Map& map, const
     json.key("snapshot").plain(net::to_json(snapshot));
     service.write(json, map, answer);
   });
-  net::Response response{.headers = raise_floor(exchange, snapshot.id()), .body = json.take()};
+  net::Response response{.headers = snapshot_header(snapshot.id()), .body = json.take()};
   response.headers.add("Content-Type", "application/json; charset=UTF-8");
   // A cache may keep the answer to a GET unless told not to, and would then pass old traffic off as new.
   response.headers.add("Cache-Control", "no-store");
@@ -58,7 +57,7 @@ void start(const net::ExchangePtr& exchange, Front& front) {
     try {
       const Result<map::Map> map =
           answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });
-      exchange->respond(map ? answer_response(*service, *map, *answer, *exchange) : failure_response(map.error()));
+      exchange->respond(map ? answer_response(*service, *map, *answer) : failure_response(map.error()));
     } catch (const Refusal& refusal) {
       exchange->respond(refusal_response(refusal));
     }

@@ -7,8 +7,15 @@
 namespace kestrel::ingest {
 
 Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin, std::string secret)
-    : maps_(maps), replica_(replica), peers_(peers), bulletin_(bulletin), secret_(std::move(secret)), scope_(loop) {
+               const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin,
+               const snapshot::Switcher& switcher, std::string secret)
+    : maps_(maps),
+      replica_(replica),
+      peers_(peers),
+      bulletin_(bulletin),
+      secret_(std::move(secret)),
+      switcher_(switcher),
+      scope_(loop) {
   router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
                      [this](const auto& exchange) { push(exchange); });
   router.handle(client::kCheckReceipt, [this](const auto& call) { call.reply(check(call.request())); });
@@ -74,7 +81,13 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
     return tl::unexpected{Error{Code::kUnavailable, "this ingest node has not heard of a snapshot yet", 500ms}};
   }
   v1::CheckReceiptResponse response;
-  if (newest && receipt->is_covered_by(*newest)) response.set_snapshot_id(newest->id());
+  const snapshot::Switcher::Status service = switcher_.status();
+  if (service.in_service && receipt->is_covered_by(*service.in_service)) {
+    response.set_snapshot_id(service.in_service->id());
+  } else if (service.is_stalled && newest && receipt->is_covered_by(*newest)) {
+    response.set_snapshot_id(newest->id());
+    response.set_not_in_service(true);
+  }
   return response;
 }
 

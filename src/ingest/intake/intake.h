@@ -9,6 +9,7 @@
 #include "map/library.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/ingest_group.h"
+#include "snapshot/service/switcher.h"
 #include "store/replica.h"
 
 namespace kestrel::ingest {
@@ -17,7 +18,8 @@ namespace kestrel::ingest {
 class Intake {
  public:
   Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-         const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin, std::string secret);
+         const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher,
+         std::string secret);
 
   // Whether it knows and has the map to pack batches by. Any thread.
   bool has_map() const { return packing().has_value(); }
@@ -44,6 +46,7 @@ class Intake {
   const snapshot::IngestGroup& peers_;
   const snapshot::Bulletin& bulletin_;
   const std::string secret_;
+  const snapshot::Switcher& switcher_;
 
   mutable std::mutex mutex_;
   Admission admission_;

@@ -78,16 +78,18 @@ void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, S
   former.erase(std::remove_if(former.begin(), former.end(), is_needless), former.end());
 }
 
-pb::Process this_process() {
+pb::Voter this_voter(const std::string& name, const std::string& url) {
+  pb::Voter voter;
+  voter.set_name(name);
+  voter.set_url(url);
   std::error_code unreadable;
   const std::string pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", unreadable);
   const std::string boot = first_line("/proc/sys/kernel/random/boot_id");
-  pb::Process process;
-  if (unreadable || boot.empty()) return process;
-  process.set_boot(hash64(boot));
-  process.set_pid_namespace(hash64(pid_namespace));
-  process.set_pid(getpid());
-  return process;
+  if (unreadable || boot.empty()) return voter;
+  voter.mutable_process()->set_boot(hash64(boot));
+  voter.mutable_process()->set_pid_namespace(hash64(pid_namespace));
+  voter.mutable_process()->set_pid(getpid());
+  return voter;
 }
 
 bool has_ended(const pb::Voter& voter, const pb::Voter& witness) {

@@ -32,7 +32,8 @@ void succeed(pb::Electorate& electorate, const pb::Electorate& earlier, Snapshot
 // Makes `groups` the current ones of snapshot `id`, and forgets those that the switch to `in_service` has stopped.
 void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, SnapshotId id, SnapshotId in_service);
 
-pb::Process this_process();
+// A node that runs in this process. It has no life yet.
+pb::Voter this_voter(const std::string& name, const std::string& url);
 // Whether `witness`, a voter in this process, can see for certain that the other's process has ended.
 bool has_ended(const pb::Voter& voter, const pb::Voter& witness);
 

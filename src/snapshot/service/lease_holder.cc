@@ -1,6 +1,7 @@
 #include "snapshot/service/lease_holder.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/hash.h"
 
@@ -22,12 +23,8 @@ pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
 }
 
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-                         std::function<std::vector<std::string>()> ingest_urls,
-                         std::function<void(const Timetable&)> on_change)
-    : ingest_urls_(std::move(ingest_urls)),
-      on_change_(std::move(on_change)),
-      leases_(new_life(self, loop), true, loop.now()),
-      scope_(loop) {
+                         std::function<std::vector<std::string>()> ingest_urls)
+    : ingest_urls_(std::move(ingest_urls)), leases_(new_life(self, loop), true, loop.now()), scope_(loop) {
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
     call.reply(leases_.reply_to(call.request(), scope_.now()));
     if (!call.request().wants_grant()) publish();

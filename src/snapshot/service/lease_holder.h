@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <set>
 
 #include "net/scope.h"
 #include "snapshot/service/leases.h"
@@ -39,10 +38,14 @@ class LeaseHolder {
     Timetable copy_;
   };
 
-  // The callbacks run on the loop. `on_change` is also called when the timetable's next snapshot becomes current.
+  // `ingest_urls` is called on the loop.
   LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-              std::function<std::vector<std::string>()> ingest_urls, std::function<void(const Timetable&)> on_change);
+              std::function<std::vector<std::string>()> ingest_urls);
 
+  // `listener` runs on the loop when the timetable may have changed, as when its next snapshot has become current.
+  void on_change(std::function<void(const Timetable&)> listener) {
+    scope_.post([this, listener = std::move(listener)] { on_change_ = listener; });
+  }
   Timetable timetable() const;
   // Whether it votes on the snapshot in service, or that has voters enough.
   bool has_joined() const { return has_joined_; }
@@ -55,7 +58,7 @@ class LeaseHolder {
   void publish();
 
   const std::function<std::vector<std::string>()> ingest_urls_;
-  const std::function<void(const Timetable&)> on_change_;
+  std::function<void(const Timetable&)> on_change_ = [](const Timetable&) {};
   Leases leases_;
   pb::Staging staging_;
   net::TimerId next_slot_;

@@ -79,7 +79,7 @@ void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now
       Instant& until = grants_[reply.sender().life()].try_emplace(id, Instant::min()).first->second;
       until = std::max(until, request_sent + at_least(length));
     };
-    extend(reply.previous(), Duration{reply.own().within_ns()});
+    if (reply.own().within_ns() > 0) extend(reply.previous(), Duration{reply.own().within_ns()});
     extend(reply.own().snapshot(), kLease);
     // One that has only just ended still tells for how long calls should wait.
     for (auto& [life, grants] : grants_) {
