@@ -14,17 +14,6 @@
 namespace kestrel::snapshot {
 namespace {
 
-template <typename Order>
-std::optional<Instant> nth(const pb::VoterGroup& group, const InstantOf& instant_of, size_t n, Order order) {
-  std::vector<Instant> instants;
-  for (const pb::Voter& voter : group.voters()) {
-    if (const std::optional<Instant> instant = instant_of(voter)) instants.push_back(*instant);
-  }
-  if (n >= instants.size()) return std::nullopt;
-  std::ranges::sort(instants, order);
-  return instants[n];
-}
-
 void add_former(pb::Electorate& electorate, const pb::VoterGroup& group, SnapshotId last) {
   auto& former = *electorate.mutable_former();
   const auto same = std::ranges::find_if(former, [&](const auto& other) { return has_same_voters(group, other); });
@@ -41,12 +30,11 @@ std::string first_line(const std::string& path) {
 
 }  // namespace
 
-std::optional<Instant> reached_by_majority(const pb::VoterGroup& group, const InstantOf& instant_of) {
-  return nth(group, instant_of, group.voters_size() / 2, std::greater{});
-}
-
-std::optional<Instant> met_every_majority(const pb::VoterGroup& group, const InstantOf& instant_of) {
-  return nth(group, instant_of, (group.voters_size() - 1) / 2, std::less{});
+Instant median_of(const pb::VoterGroup& group, const InstantOf& instant_of) {
+  std::vector<Instant> instants;
+  for (const pb::Voter& voter : group.voters()) instants.push_back(instant_of(voter));
+  std::ranges::sort(instants);
+  return instants.at((instants.size() - 1) / 2);
 }
 
 std::vector<const pb::VoterGroup*> groups_of(const pb::Electorate& electorate) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,13 +14,11 @@ namespace kestrel::snapshot {
 // Only so many query nodes vote, so that each node's traffic is the same in a cluster of any size.
 constexpr size_t kMostQueryVoters = 9;
 
-// An instant for each voter that has one.
-using InstantOf = std::function<std::optional<Instant>(const pb::Voter&)>;
+using InstantOf = std::function<Instant(const pb::Voter&)>;
 
-// The latest instant that each voter of some majority has reached.
-std::optional<Instant> reached_by_majority(const pb::VoterGroup& group, const InstantOf& instant_of);
-// The earliest instant by which some voter of every majority has had its own.
-std::optional<Instant> met_every_majority(const pb::VoterGroup& group, const InstantOf& instant_of);
+// The lower median of a group that is not empty. Each voter of some majority has this instant or a later one, and some
+// voter of every majority has it or an earlier one.
+Instant median_of(const pb::VoterGroup& group, const InstantOf& instant_of);
 
 // The current groups, and then the former ones.
 std::vector<const pb::VoterGroup*> groups_of(const pb::Electorate& electorate);

@@ -20,7 +20,7 @@ void write(pb::Clearance& into, SnapshotId id, Instant by, Instant now) {
 }  // namespace
 
 void Leases::Clearances::add(SnapshotId id, Instant by) {
-  if (const std::optional<Instant> known = of(id); id == 0 || (known && *known <= by)) return;
+  if (id == 0 || of(id) <= by) return;
   std::erase_if(by_, [&](const auto& entry) { return entry.first <= id && entry.second >= by; });
   by_[id] = by;
 }
@@ -38,9 +38,9 @@ void Leases::Clearances::trim(Instant now) {
   while (by_.size() > 1 && std::next(by_.begin())->second <= now) by_.erase(by_.begin());
 }
 
-std::optional<Instant> Leases::Clearances::of(SnapshotId id) const {
+Instant Leases::Clearances::of(SnapshotId id) const {
   const auto found = by_.lower_bound(id);
-  return found == by_.end() ? std::nullopt : std::optional{found->second};
+  return found == by_.end() ? Instant::max() : found->second;
 }
 
 // The node's last life may have given a grant just before it ended.
@@ -131,31 +131,29 @@ void Leases::stop_granting_before(SnapshotId id, Instant now) {
 
 void Leases::clear(Clearances& clearances, bool by_query_nodes) {
   for (const auto& [id, electorate] : switches_) {
-    const InstantOf stopped = [this, id = id](const pb::Voter& voter) -> std::optional<Instant> {
+    const InstantOf stopped = [this, id = id](const pb::Voter& voter) {
       if (voter.life() == 0) return Instant::min();
       if (const auto gone = gone_.find(voter.life()); gone != gone_.end()) return gone->second + at_most(kLease);
       const auto heard = of_voter_.find(voter.url());
-      return heard == of_voter_.end() ? std::nullopt : heard->second.of(id);
+      return heard == of_voter_.end() ? Instant::max() : heard->second.of(id);
     };
-    std::optional<Instant> by = by_query_nodes ? of_ingest_nodes_.of(id) : Instant::min();
+    Instant by = by_query_nodes ? of_ingest_nodes_.of(id) : Instant::min();
     for (const pb::VoterGroup* group : groups_of(electorate)) {
-      if (!by || group->of_query_nodes() != by_query_nodes) continue;
-      const std::optional<Instant> met = met_every_majority(*group, stopped);
-      by = met ? std::max(by, met) : std::nullopt;
+      if (group->of_query_nodes() == by_query_nodes) by = std::max(by, median_of(*group, stopped));
     }
-    if (by) clearances.add(id, *by);
+    clearances.add(id, by);
   }
 }
 
-bool Leases::awaits_query_nodes() const { return of_ingest_nodes_.of(newest()) && !of_all_.of(newest()); }
+bool Leases::awaits_query_nodes() const { return of_ingest_nodes_.newest() >= newest() && of_all_.newest() < newest(); }
 
 Instant Leases::lease_until(SnapshotId id, bool from_query_nodes_too) const {
   const InstantOf granted = [&](const pb::Voter& voter) {
-    std::optional<Instant> until;
+    Instant until = Instant::min();
     const auto grants = grants_.find(voter.life());
     if (grants == grants_.end()) return until;
     for (const auto& [on, end] : grants->second) {
-      if (on <= id) until = std::max(until, std::optional{end});
+      if (on <= id) until = std::max(until, end);
     }
     return until;
   };
@@ -164,7 +162,7 @@ Instant Leases::lease_until(SnapshotId id, bool from_query_nodes_too) const {
   if (known == switches_.end()) return until;
   for (const pb::VoterGroup& group : known->second.current()) {
     if (group.of_query_nodes() && !from_query_nodes_too) continue;
-    until = std::max(until, reached_by_majority(group, granted).value_or(until));
+    until = std::max(until, median_of(group, granted));
   }
   return until;
 }

@@ -51,7 +51,8 @@ class Leases {
     void write_newest(pb::Clearance& into, Instant now) const;
     // Keeps only the newest of those that have passed.
     void trim(Instant now);
-    std::optional<Instant> of(SnapshotId id) const;
+    // Instant::max() if it is not known.
+    Instant of(SnapshotId id) const;
     SnapshotId newest() const { return by_.empty() ? 0 : by_.rbegin()->first; }
     // Ascending in both.
     const std::map<SnapshotId, Instant>& all() const { return by_; }

@@ -108,11 +108,9 @@ void Switcher::begin_if_all_answer() {
   const InstantOf answered = [this](const pb::Voter& voter) {
     const auto peer = peers_.find(voter.url());
     const bool did = leases_.is_gone(voter) || (peer != peers_.end() && peer->second.asked >= *wait_.roll_call);
-    return did ? wait_.roll_call : std::nullopt;
+    return did ? Instant::min() : Instant::max();
   };
-  const auto has_answered = [&](const pb::VoterGroup* group) {
-    return met_every_majority(*group, answered).has_value();
-  };
+  const auto has_answered = [&](const pb::VoterGroup* group) { return median_of(*group, answered) == Instant::min(); };
   if (!std::ranges::all_of(groups_of(target->manifest.electorate()), has_answered)) return;
   pb::Switch to;
   to.set_snapshot(target->id());
