@@ -170,7 +170,8 @@ Instant Leases::lease_until(SnapshotId id, bool from_query_nodes_too) const {
 Timetable Leases::timetable(Instant now) const {
   Timetable table{.switching_to = newest(), .target = target_};
   for (const auto& [id, from] : of_all_.all()) {
-    (from <= now ? table.current : table.next) = {id, from, lease_until(id, true)};
+    Timetable::Slot& slot = from <= now ? table.current : table.next;
+    slot = {id, from, lease_until(id, true)};
     if (from > now) break;
   }
   return table;
