@@ -38,14 +38,14 @@ install_packages() {
 # usage: unpack_programs FOLDER PACKAGE PROGRAM...
 # Installing a server's package would start a system service, so this only unpacks its programs.
 unpack_programs() {
-  local folder=$1 package=$2 scratch
+  local folder=$1 package=$2 scratch program
   shift 2
   [[ ! -x $folder/$1 ]] || return 0
   say "Unpacking $* into $folder"
   apt_get update
   scratch=$(mktemp -d)
   (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package" && dpkg -x ./*.deb .)
-  install -t "$folder" "${@/#/$scratch/usr/bin/}"
+  for program in "$@"; do install -t "$folder" "$scratch"/usr/*bin/"$program"; done
   rm -r "$scratch"
 }
 

@@ -8,7 +8,7 @@ from functools import cached_property
 from itertools import accumulate
 from typing import Any, Callable, Iterable, Iterator, TypeVar
 
-from history import QUERIES, Event, History, role_of
+from history import NO_FLOOR, QUERIES, Event, History, role_of
 
 Key = TypeVar("Key")
 Findings = Iterator[str]
@@ -153,11 +153,16 @@ class Checker:
                     yield f"batch {batch.push.batch} {outcome} only after {waited:.0f} s, {self.when(event.received)}"
 
     def monotonic(self) -> Findings:
-        for answers in grouped(self.history.answers(), lambda e: e.client).values():
-            answers.sort(key=lambda e: e.received)
-            floors = list(accumulate((answer.snapshot for answer in answers), max, initial=0))
+        """A call with no floor is held to what any client had been told before, and others to what their own had."""
+        named = self.history.answers() + [event for event in self.history.of("receipt") if not event.notInService]
+        for client, answers in grouped(self.history.answers(), lambda e: e.client).items():
+            told = sorted(
+                (event.received + CLOCK_SLACK_S * (event.client != client), event.snapshot)
+                for event in (named if client == NO_FLOOR else answers)
+            )
+            floors = list(accumulate((snapshot for _, snapshot in told), max, initial=0))
             for answer in answers:
-                floor = floors[bisect_left(answers, answer.sent, key=lambda e: e.received)]
+                floor = floors[bisect_left(told, (answer.sent, 0))]
                 if answer.snapshot < floor:
                     yield f"{describe(answer)} {self.when(answer.sent)} got snapshot {answer.snapshot} after {floor}"
 

@@ -5,7 +5,7 @@ import unittest
 from typing import Any
 
 from checks import Checker, Conditions
-from history import Event, Fault, History
+from history import NO_FLOOR, Event, Fault, History
 
 SECONDS = 800
 MEMBERS = ["ingest-0", "ingest-1", "ingest-2"]
@@ -46,6 +46,13 @@ class CheckerTest(unittest.TestCase):
     def test_a_wrong_time(self) -> None:
         self.events["exact"][7].error = "data_loss"
         self.assertEqual(self.broken(), ["exact"])
+
+    def test_a_call_with_no_floor_is_held_to_what_other_clients_saw(self) -> None:
+        self.events["fixed"][-1] = answer("fixed", 5.5, snapshot=1, digest="1", ageS=6)
+        self.events["fixed"][-1].client = "header"
+        self.assertEqual(self.broken(), [])
+        self.events["fixed"][-1].client = NO_FLOOR
+        self.assertEqual(self.broken(), ["monotonic"])
 
     def test_two_answers_under_one_id(self) -> None:
         self.events["fixed"][7].digest = "other"

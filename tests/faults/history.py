@@ -14,6 +14,8 @@ from pathlib import Path
 from typing import Any, Iterable, Iterator
 
 QUERIES = ("matching", "across", "route", "look", "fixed")
+# The client of every call that carries no floor.
+NO_FLOOR = "a client with no floor"
 
 
 @dataclass(slots=True)
@@ -26,6 +28,7 @@ class Event:
     message: str = ""
     node: str = ""
     snapshot: int = 0
+    notInService: bool = False
     ageS: float = 0
     degraded: bool = False
     degradedReason: str = ""

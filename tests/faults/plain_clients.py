@@ -1,18 +1,16 @@
 """Clients that know nothing of Kestrel but its documented HTTP API."""
 
 import hashlib
-import itertools
 import json
 import random
 import threading
 import time
 from http.client import HTTPConnection, HTTPException, HTTPResponse
-from http.cookiejar import CookieJar
 from pathlib import Path
 from typing import Any, Callable
 from urllib.parse import urlsplit
-from urllib.request import Request
 
+from history import NO_FLOOR
 
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
 PAUSE_S = 0.2
@@ -42,9 +40,8 @@ class PlainClients:
             start(self._watch, name)
         for name in self._servers:
             start(self._keep_alive, name)
-        jar = CookieJar()
         for _ in range(3):
-            start(self._with_cookies, jar)
+            start(self._with_no_floor)
         start(self._with_header)
 
     def __exit__(self, *_: object) -> None:
@@ -76,23 +73,14 @@ class PlainClients:
                 self._write(event | {"received": self._now(), "error": "unknown", "message": repr(problem)})
 
     def _keep_alive(self, name: str) -> None:
-        """Each connection is a client of its own."""
-        for number in itertools.count():
-            connection = self._connect(name, CALL_TIMEOUT_S)
-            is_open = True
-            while is_open:
-                if self._stopped.wait(PAUSE_S):
-                    return
-                self._ask(f"connection {number} to {name}", name, connection, {})
-                is_open = connection.sock is not None
-
-    def _with_cookies(self, jar: CookieJar) -> None:
-        """As if behind a load balancer: one host name, and any node."""
+        connection = self._connect(name, CALL_TIMEOUT_S)
         while not self._stopped.wait(PAUSE_S):
-            request = Request(f"http://kestrel.test{MATRIX}")
-            sent = self._now()
-            jar.add_cookie_header(request)
-            self._roam("cookie jar", dict(request.header_items()), sent, lambda got: jar.extract_cookies(got, request))
+            self._ask(NO_FLOOR, name, connection, {})
+
+    def _with_no_floor(self) -> None:
+        """As if behind a load balancer."""
+        while not self._stopped.wait(PAUSE_S / 4):
+            self._roam(NO_FLOOR, {}, self._now(), lambda _: None)
 
     def _with_header(self) -> None:
         floor = {}

@@ -158,6 +158,7 @@ void Planter::check_receipt(client::Client& client, const std::shared_ptr<Batch>
     history_.note_outcome(reply, event);
     if (reply && reply->has_snapshot_id()) {
       event.set_snapshot(reply->snapshot_id());
+      event.set_not_in_service(reply->not_in_service());
       batch->covered = true;
     }
     history_.write(event);

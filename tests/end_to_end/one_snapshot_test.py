@@ -1,0 +1,185 @@
+"""Snapshots never go back for clients that carry no floor, whatever happens to the nodes."""
+
+import contextlib
+import itertools
+import json
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import KESTREL, PATIENCE_S, free_ports, get, post, stop, succeed, wait_for
+
+HERE = Path(__file__).parent
+sys.path.append(str(HERE.parent / "faults"))
+from local_cluster import PORTS_OF_NODE, LocalCluster  # noqa: E402
+
+NGINX_CONF = """
+daemon off; master_process off; pid nginx.pid; error_log error.log;
+events {}
+http {
+  access_log off;
+  client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+  upstream kestrel { %s keepalive 32; }
+  server {
+    listen 127.0.0.1:%d;
+    location / {
+      proxy_pass http://kestrel; proxy_http_version 1.1; proxy_set_header Connection "";
+      proxy_read_timeout 1s; proxy_next_upstream error timeout http_503 non_idempotent;
+    }
+  }
+}
+"""
+
+
+class OneSnapshotTest(unittest.TestCase):
+    """Four query nodes hold three copies of each region, so some calls are passed on."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        osm, map_file = cls.folder / "small.osm.pbf", cls.folder / "small.map"
+        succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 5, "--out", osm)
+        succeed("map", "build", osm, "--out", map_file, "--region-segments", 8000)
+        regions = json.loads(succeed("map", "info", map_file, "--json"))["regions"]
+        cls.middles = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
+        cls.questions = [{"sources": [middle] * 3, "targets": [middle]} for middle in cls.middles]
+
+        cls.nginx_port = free_ports()
+        ports = itertools.count(cls.nginx_port + 1, PORTS_OF_NODE)
+        flags = ["--snapshot-period", "1"]
+        cls.cluster = LocalCluster(Path(KESTREL).parent, map_file, cls.folder / "cluster", ports, flags)
+        cls.addClassCleanup(lambda: cls.cluster.stop(list(cls.cluster.nodes)))
+        cls.cluster.bring_up({"ingest": 3, "traffic": 1, "query": 4})
+        cls.queries, cls.ingest = cls.cluster.named("query"), cls.cluster.named("ingest")
+        cls.headers = {"Authorization": f"Bearer {cls.cluster.secret_file.read_text()}"}
+
+    def setUp(self):
+        wait_for("every node to be ready", lambda: all(map(self.cluster.is_ready, self.queries + self.ingest)))
+        self.wait_for_switches(self.queries[0])
+
+    def call(self, name, method, body):
+        return post(self.cluster.nodes[name].url, method, body, headers=self.headers)
+
+    def snapshot_on(self, name, question=None, **fields):
+        """0 if the call fails."""
+        status, reply = self.call(name, "Matrix", (question or self.questions[0]) | fields)
+        return int(reply["snapshot"]["id"]) if status == 200 else 0
+
+    def wait_for_switches(self, name, count=2):
+        seen = {0}
+        wait_for("newer snapshots", lambda: seen.add(self.snapshot_on(name)) or len(seen) > count + 1)
+
+    def push(self):
+        probe = self.middles[0] | {"driver": "one", "unixMs": int(1000 * time.time())}
+        return {"receipt": self.call(self.ingest[0], "PushProbes", {"probes": [probe]})[1]["receipt"]}
+
+    def covering(self, receipt):
+        reply = self.call(self.ingest[0], "CheckReceipt", receipt)[1]
+        return reply if "snapshotId" in reply else None
+
+    @contextlib.contextmanager
+    def killed(self, names):
+        self.cluster.stop(names)
+        try:
+            yield
+        finally:
+            self.cluster.start(names)
+
+    @contextlib.contextmanager
+    def frozen(self, names):
+        self.cluster.send(names, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.cluster.send(names, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def cut(self, some, others=None):
+        """Clients still reach every node."""
+        pairs = [(a, b) for a in some for b in others or self.cluster.nodes if a != b]
+        links = frozenset(pairs + [(b, a) for a, b in pairs])
+        self.cluster.links.cut(links)
+        try:
+            yield
+        finally:
+            self.cluster.links.mend(links)
+
+    def test_node_fetch_behind_nginx_sees_no_snapshot_go_back(self):
+        servers = " ".join(f"server 127.0.0.1:{self.cluster.nodes[name].port} max_fails=0;" for name in self.queries)
+        authorized = 'proxy_set_header Authorization "%s"; proxy_pass' % self.headers["Authorization"]
+        conf = (NGINX_CONF % (servers, self.nginx_port)).replace("proxy_pass", authorized)
+        (self.folder / "nginx.conf").write_text(conf)
+        nginx = [Path(KESTREL).with_name("nginx"), "-p", self.folder, "-c", "nginx.conf", "-e", "error.log"]
+        self.addCleanup(stop, subprocess.Popen(nginx))
+        url = f"http://127.0.0.1:{self.nginx_port}"
+        wait_for("nginx", lambda: get(f"{url}/ready")[0] == 200)
+
+        argv = ["node", HERE / "fetch_pool.js", url, json.dumps(self.questions)]
+        with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as pool:
+            for fault, query, ingest in zip((self.killed, self.frozen, self.cut), self.queries[1:], self.ingest):
+                with fault([query, ingest]):
+                    self.wait_for_switches(self.queries[0])
+                self.setUp()
+            seen = json.loads(pool.communicate(timeout=PATIENCE_S)[0])
+        print(seen)
+        self.assertEqual(seen["wentBack"], 0)
+        self.assertGreater(seen["snapshots"], 10)
+        self.assertGreater(seen["answers"], 10 * seen["failures"])
+
+    def test_a_lone_replica_is_not_ready_and_answers_only_calls_with_a_floor(self):
+        lone = self.queries[1]
+        floor = self.snapshot_on(lone)
+        with self.cut([lone]), ThreadPoolExecutor(len(self.questions)) as threads:
+            self.wait_for_switches(self.queries[0])
+            self.assertFalse(self.cluster.is_ready(lone))
+            self.assertEqual(set(threads.map(lambda one: self.snapshot_on(lone, one), self.questions)), {0})
+            floored = threads.map(lambda one: self.snapshot_on(lone, one, minSnapshot=floor), self.questions)
+            self.assertGreaterEqual(max(floored), floor)
+
+    def test_a_receipt_names_a_snapshot_that_every_node_answers_from(self):
+        for _ in range(3):
+            receipt = self.push()
+            while not (reply := self.covering(receipt)):
+                time.sleep(0.005)
+            self.assertNotIn("notInService", reply)
+            for name in self.queries:
+                self.assertGreaterEqual(self.snapshot_on(name), int(reply["snapshotId"]))
+
+    def test_with_no_query_node_a_receipt_names_a_snapshot_that_is_not_in_service(self):
+        with self.killed(self.queries):
+            receipt = self.push()
+            self.assertTrue(wait_for("the receipt", lambda: self.covering(receipt)).get("notInService"))
+
+    def test_a_floor_is_met_on_every_node_at_once(self):
+        floors = set()
+        for name, question in zip(itertools.cycle(self.queries[:3]), itertools.cycle(self.questions)):
+            floor = max(floors, default=1)
+            floors.add(snapshot := self.snapshot_on(name, question, minSnapshot=floor))
+            self.assertGreaterEqual(snapshot, floor)
+            if len(floors) > 3:
+                break
+
+    def test_queries_go_on_with_every_ingest_node_down(self):
+        with self.killed(self.ingest):
+            for _ in range(10):
+                self.assertTrue(all(map(self.snapshot_on, self.queries)))
+                time.sleep(0.5)
+
+    def test_snapshots_go_on_when_most_query_nodes_are_seen_to_have_ended(self):
+        with self.killed(self.queries[1:]):
+            self.wait_for_switches(self.queries[0])
+
+    def test_query_nodes_that_are_cut_from_each_other_answer_what_one_of_them_can(self):
+        with self.cut(self.queries, self.queries):
+            self.wait_for_switches(self.queries[0])
+            for name, question in itertools.product(self.queries, self.questions):
+                self.assertTrue(self.snapshot_on(name, question), (name, question))
+
+
+if __name__ == "__main__":
+    unittest.main()
