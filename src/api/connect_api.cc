@@ -47,6 +47,11 @@ void serve_connect_api(net::Router& router, Front& front, const std::function<bo
   for (const auto& [path, access] : kIngestNodeMethods) {
     router.handles("POST", path) ? router.divert(path, needs_help, forward) : router.handle_call(path, access, forward);
   }
+  for (const std::string_view path :
+       {query::kLabel.path, query::kBlock.path, query::kLeg.path, query::kFill.path, query::kWeigh.path}) {
+    if (router.handles("POST", path)) continue;
+    router.handle_call(path, net::Access::kNode, [&front](const auto& exchange) { front.forward_piece(exchange); });
+  }
   router.handle(client::kGetRegionGrid, [&front](const auto& call) {
     const std::string& id = call.request().map();
     call.reply((id.empty() ? front.served_map() : front.maps().find(id)).map(grid_of));

@@ -25,11 +25,8 @@ tl::unexpected<Error> unsure() {
 
 }  // namespace
 
-// A query node that reaches none of a region's replicas may still reach an ingest node that does.
 Front::PerLoop::PerLoop(net::Loop& loop, const cluster::Directory& directory, const query::QueryRole* queries)
-    : balancer(loop, directory,
-               client::Seeds{.query = queries != nullptr ? directory.ingest_urls() : std::vector<std::string>{},
-                             .ingest = directory.ingest_urls()}),
+    : balancer(loop, directory, client::Seeds{.ingest = directory.ingest_urls(), .detours = queries != nullptr}),
       scope(loop) {
   if (queries != nullptr) lease.emplace(queries->lease());
 }
@@ -119,6 +116,21 @@ template void Front::answer(decltype(client::kNavigate)&, const net::Exchange&, 
                             query::Done<v1::NavigateResponse>);
 
 void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
+  const std::string_view path = exchange->request().path();
+  const Instant deadline = std::min(exchange->deadline(), exchange->arrived() + kIngestPatience);
+  const bool is_change =
+      path == client::kSetOverride.path || path == client::kRemoveOverride.path || path == snapshot::kOrderMap.path;
+  forward(exchange, client::Destination::ingest(),
+          is_change ? client::Effort::unhedged(deadline) : client::Effort::bulk(deadline));
+}
+
+void Front::forward_piece(const net::ExchangePtr& exchange) {
+  const Result<client::Destination> holders = query::holders_of_piece(exchange->request());
+  if (!holders) return exchange->fail(holders.error());
+  forward(exchange, *holders, {.deadline = exchange->deadline(), .lane = net::Lane::kQuick, .persist = false});
+}
+
+void Front::forward(const net::ExchangePtr& exchange, const client::Destination& to, const client::Effort& effort) {
   const net::Request& original = exchange->request();
   net::Request request{.target = original.target, .body = original.body};
   for (const std::string_view name : {"Content-Type", "Content-Encoding"}) {
@@ -129,11 +141,7 @@ void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
     const std::string_view type = response->headers.find("Content-Type").value_or(net::kProtoType);
     exchange->respond(net::make_response(200, type, std::move(response->body)));
   };
-  const Instant deadline = std::min(exchange->deadline(), exchange->arrived() + kIngestPatience);
-  const bool is_change = original.path() == client::kSetOverride.path ||
-                         original.path() == client::kRemoveOverride.path || original.path() == snapshot::kOrderMap.path;
-  const client::Effort effort = is_change ? client::Effort::unhedged(deadline) : client::Effort::bulk(deadline);
-  per_loop_.at(&exchange->loop()).balancer.send(client::Destination::ingest(), std::move(request), effort, pass_back);
+  per_loop_.at(&exchange->loop()).balancer.send(to, std::move(request), effort, pass_back);
 }
 
 }  // namespace kestrel::api

@@ -30,6 +30,8 @@ class Front {
 
   // Passes a request on to an ingest node as it is, and its response back.
   void forward_to_ingest(const net::ExchangePtr& exchange);
+  // Likewise a piece of a call across regions, from a query node that is cut from the replicas.
+  void forward_piece(const net::ExchangePtr& exchange);
 
  private:
   // What the cluster serves, as of one generation of the view.
@@ -60,6 +62,7 @@ class Front {
   template <typename In, typename Out>
   void pass_on(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
                const query::Terms& terms, query::Done<Out> done);
+  void forward(const net::ExchangePtr& exchange, const client::Destination& to, const client::Effort& effort);
   std::string served_id(const cluster::ClusterView& view) const;
   // Takes no lock unless the view has changed since this loop last asked.
   const Served& served_now(PerLoop& own) const;

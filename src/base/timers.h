@@ -38,6 +38,10 @@ constexpr Duration kOwnersHold = 20s;
 // Senders must wait once a region's backlog would take this long to match.
 constexpr Duration kMaxTimeToClear = 30s;
 
+// How long a grant of a lease on a snapshot lasts, which is also how long a switch takes, and how often it is renewed.
+constexpr Duration kLease = 1500ms;
+constexpr Duration kRenewalPeriod = 250ms;
+
 // Not timers, but what the sums leave for work: for a new owner to restore, replay and seal its region, and for a
 // committed snapshot to come into service.
 constexpr Duration kOwnerStartAllowance = 3s;
@@ -71,6 +75,10 @@ static_assert(leader_patience(kMaxSnapshotPeriod) + kElection + (2 * kMaxSnapsho
 static_assert((2 * kMaxSnapshotPeriod + kOwnerPatience) + 2 * kMaxTimeToClear + kMaxSnapshotPeriod +
                   kOwnerStartAllowance <=
               kProbeInSnapshotWithin);
+// A node turns to the query nodes with half of its lease left: not for one late renewal, and in time for two tries.
+static_assert(2 * kRenewalPeriod < kLease / 2);
+// Query nodes hear what to stage, and the switch follows. That leaves most of the allowance for staging.
+static_assert(kRenewalPeriod + kLease <= kSpreadAllowance / 2);
 
 // Owners outlast a stuck leader, so that its successor has nothing to replay.
 static_assert(leader_patience(kMaxSnapshotPeriod) + kElection <= kMaxSnapshotPeriod + kOwnersHold);

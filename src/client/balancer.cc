@@ -100,7 +100,8 @@ bool Balancer::attempt(const CallPtr& call) {
   if (now >= call->effort.deadline) return false;
   const Past past{.tried = {call->tried.data(), call->tried.size()},
                   .was_sent = call->was_sent,
-                  .met_overload = call->failure && call->failure->code == Code::kResourceExhausted};
+                  .met_overload = call->failure && call->failure->code == Code::kResourceExhausted,
+                  .is_quick = call->effort.lane == net::Lane::kQuick};
   Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr) return false;
   call->tried.push_back(peer);

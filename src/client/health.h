@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -17,10 +18,14 @@ class Health {
 
   enum class Outcome { kAnswered, kSaidUnavailable, kUnreachable, kTimedOut };
 
-  void note_sent(Instant now) { last_sent_ = now; }
+  void note_sent(Instant now) {
+    last_sent_ = now;
+    unanswered_since_ = std::min(unanswered_since_, now);
+  }
   void note(Outcome outcome, Instant now) {
     const bool was_heard = outcome == Outcome::kAnswered || outcome == Outcome::kSaidUnavailable;
     shunned_until_ = was_heard ? Instant{} : now + kShunTime;
+    if (was_heard) unanswered_since_ = Instant::max();
     // A time-out may be due to the caller's haste.
     if (outcome != Outcome::kTimedOut) failures_ = outcome == Outcome::kAnswered ? 0 : failures_ + 1;
   }
@@ -31,6 +36,8 @@ class Health {
 
   // Whether others should go first, even by a detour.
   bool is_shunned(Instant now) const { return now < shunned_until_; }
+  // Whether it has long given no sign of life, though it has been called.
+  bool is_mute(Instant now) const { return unanswered_since_ < now - kShunTime; }
   // A node that can be heard takes every call's first attempt, as it may have failed only others' floors or regions.
   bool takes(bool is_first_attempt, Instant now) const {
     return failures_ < kFailuresBeforeRest || now >= last_sent_ + kBetweenTrials ||
@@ -42,6 +49,7 @@ class Health {
 
   uint64_t failures_ = 0;  // In a row.
   Instant last_sent_;
+  Instant unanswered_since_ = Instant::max();
   Instant shunned_until_;
   Instant short_of_room_until_;
 };

@@ -15,7 +15,7 @@ constexpr double kCostOfFullLoad = 8;
 }  // namespace
 
 NodeChooser::NodeChooser(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed)
-    : views_(views), random_(random_seed) {
+    : views_(views), detours_(seeds.detours), random_(random_seed) {
   for (const std::string& url : seeds.query) query_seeds_.push_back(peer_at(url));
   for (const std::string& url : seeds.ingest) ingest_seeds_.push_back(peer_at(url));
 }
@@ -61,6 +61,17 @@ RegionId NodeChooser::number_of(MapKey map, RegionId region) const {
 }
 
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
+  Peer* chosen = choose_directly(destination, past, now);
+  if (!detours_ || !past.is_quick || destination.role != cluster::pb::QUERY) return chosen;
+  const auto is_mute = [now](const Peer* peer) { return peer->health.is_mute(now); };
+  // A mute node still gets one call at a time, which shows when it is back.
+  const bool is_cut = chosen != nullptr ? is_mute(chosen) && (chosen->in_flight > 0 || past.was_sent)
+                                        : !past.tried.empty() && std::ranges::all_of(past.tried, is_mute);
+  Peer* detour = is_cut ? best_of_two(ingest_nodes_, past, now) : nullptr;
+  return detour != nullptr && (chosen == nullptr || !is_mute(detour) || detour->in_flight == 0) ? detour : chosen;
+}
+
+Peer* NodeChooser::choose_directly(const Destination& destination, const Past& past, Instant now) {
   if (views_.generation() != generation_) follow_view();
   static const List kNone;
   const bool ingest = destination.role == cluster::pb::INGEST;

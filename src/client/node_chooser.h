@@ -47,12 +47,16 @@ struct Past {
   bool was_sent = false;
   // A node has said that it is overloaded. A seed would only pass the work back to such nodes.
   bool met_overload = false;
+  // It is small enough for a detour.
+  bool is_quick = false;
 };
 
 // Nodes to fall back on where the view names none, or none that answers.
 struct Seeds {
   std::vector<std::string> query;
   std::vector<std::string> ingest;
+  // For a query node: where it is cut from the replicas, an ingest node passes small calls on.
+  bool detours = false;
 };
 
 // Chooses among the nodes of the cluster's view. For one thread.
@@ -79,6 +83,7 @@ class NodeChooser {
   };
 
   void follow_view();
+  Peer* choose_directly(const Destination& destination, const Past& past, Instant now);
   void add_replicas(const cluster::ClusterView& view, MapKey map);
   // The regions of all the maps that are placed are numbered in one row. Not valid for any other.
   RegionId number_of(MapKey map, RegionId region) const;
@@ -87,6 +92,7 @@ class NodeChooser {
   Peer* best_of_two(const List& candidates, const Past& past, Instant now, RegionId also = {});
 
   const cluster::ViewSource& views_;
+  const bool detours_;
   uint64_t generation_ = 0;
   uint64_t layout_hash_ = 0;
   Random random_;

@@ -56,7 +56,7 @@ class ClusterView {
   // before a region leaves this list, so it may drop the region at once.
   std::vector<RegionId> regions_of(std::string_view name, MapKey map = {}) const;
 
-  // The newest snapshot that enough replicas of each region have staged, or 0.
+  // The snapshot in service, as of a moment ago, or 0.
   SnapshotId servable_snapshot() const { return head_.servable_snapshot(); }
 
  private:

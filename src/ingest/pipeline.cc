@@ -86,7 +86,9 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
         "snapshots over {:.0f} s old may no longer be exportable; free some disk space, or raise --snapshot-disk",
         to_seconds(*status->history_cut_to)));
   }
-  if (std::string problem = switcher_.status().problem; !problem.empty()) report.set_warning(std::move(problem));
+  const snapshot::Switcher::Status service = switcher_.status();
+  if (!service.problem.empty()) report.set_warning(service.problem);
+  report.mutable_lost_voters()->Add(service.lost_voters.begin(), service.lost_voters.end());
   if (!status->counts || !status->hears_majority) report.set_problem(status->state);
 }
 

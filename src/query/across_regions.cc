@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -22,6 +24,16 @@ void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, b
 
 }  // namespace
 
+Result<client::Destination> holders_of_piece(const net::Request& piece) {
+  const std::string_view site = std::string_view{piece.target}.substr(piece.path().size());
+  const size_t dot = site.find('.');
+  if (dot == std::string_view::npos) return error(Code::kInvalidArgument, "this piece of a call names no region");
+  const std::optional<uint32_t> map = parse_number<uint32_t>(site.substr(1, dot - 1));
+  const std::optional<uint32_t> region = parse_number<uint32_t>(site.substr(dot + 1));
+  if (!map || !region) return error(Code::kInvalidArgument, "this piece of a call names no region");
+  return client::Destination::holder_of(RegionId{*region}).on(MapKey{*map});
+}
+
 AcrossRegions::PartsBySite AcrossRegions::by_site(const Side& side) const {
   PartsBySite parts;
   for (uint32_t part = 0; part < side.parts().size(); ++part) parts[site_of(side.parts()[part].region)].push_back(part);
@@ -37,8 +49,10 @@ net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out
   } else {
     // One round only: if no replica has this snapshot, the caller starts again.
     const client::Effort effort{deadline_, is_bulk(request) ? net::Lane::kBulk : net::Lane::kQuick, false};
-    replicas_.call(client::Destination::holder_of(site).on(staged_.map_key), method, request, effort,
-                   [reply](Result<Out> result) { reply.set(std::move(result)); });
+    net::Request encoded = net::encode_request(method.path, request);
+    encoded.target += fmt::format("?{}.{}", staged_.map_key.value, site.value);
+    replicas_.send(client::Destination::holder_of(site).on(staged_.map_key), std::move(encoded), effort,
+                   [reply](const Result<net::Response>& response) { reply.set(net::decode_response<Out>(response)); });
   }
   return reply;
 }

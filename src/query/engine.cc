@@ -29,7 +29,7 @@ Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
 }  // namespace
 
 Engine::Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after)
-    : shelf_(shelf), degraded_after_(degraded_after), replicas_(loop, views, {}), scope_(loop) {}
+    : shelf_(shelf), degraded_after_(degraded_after), replicas_(loop, views, {.detours = true}), scope_(loop) {}
 
 template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {

@@ -176,6 +176,7 @@ void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& re
 
 void QueryRole::report_lease(cluster::pb::Report& report, Instant now) {
   const snapshot::Timetable::Slot slot = lease_.timetable().at(now);
+  report.set_in_service(slot.snapshot);
   if (slot.has_lapsed(now)) {
     report.set_problem(slot.snapshot == 0 ? "it knows of no snapshot in service"
                                           : "it has no lease from most ingest nodes, or from most query nodes");

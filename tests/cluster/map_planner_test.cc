@@ -51,6 +51,7 @@ class Switching : public testing::Test {
     pb::Report& report = *heartbeat.mutable_report();
     *report.mutable_maps() = maps;
     report.set_snapshot(staged);
+    report.set_in_service(staged);
     report.add_maps_held("old");
     add_regions(name, kOld, report);
     if (!lacking.contains(name)) {

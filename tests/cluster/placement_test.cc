@@ -169,9 +169,9 @@ TEST(Placement, ASlowNodeLeavesTheRotationAndHoldsNoSnapshotUp) {
   EXPECT_TRUE(cluster.world.run_until(is_in_rotation, 15s));
 }
 
-TEST(Placement, ASnapshotIsServableSoonAfterMostReplicasHaveIt) {
+TEST(Placement, TheViewSoonNamesTheSnapshotInService) {
   Settled cluster;
-  cluster.world.run_for(250ms);  // It is staged at 300 ms.
+  cluster.world.run_for(250ms);  // It comes into service at 300 ms.
   EXPECT_EQ(cluster.view_of("query-1")->servable_snapshot(), cluster.newest_snapshot() - 1);
   cluster.world.run_for(550ms);
   EXPECT_EQ(cluster.view_of("query-1")->servable_snapshot(), cluster.newest_snapshot());

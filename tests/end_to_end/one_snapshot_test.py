@@ -51,7 +51,9 @@ class OneSnapshotTest(unittest.TestCase):
 
         cls.nginx_port = free_ports()
         ports = itertools.count(cls.nginx_port + 1, PORTS_OF_NODE)
-        flags = ["--snapshot-period", "1"]
+        # So that no node is ever given every region.
+        segments = sum(int(region["segments"]) for region in regions)
+        flags = ["--snapshot-period", "1", "--max-segments", str(segments - 1)]
         cls.cluster = LocalCluster(Path(KESTREL).parent, map_file, cls.folder / "cluster", ports, flags)
         cls.addClassCleanup(lambda: cls.cluster.stop(list(cls.cluster.nodes)))
         cls.cluster.bring_up({"ingest": 3, "traffic": 1, "query": 4})
@@ -174,11 +176,13 @@ class OneSnapshotTest(unittest.TestCase):
         with self.killed(self.queries[1:]):
             self.wait_for_switches(self.queries[0])
 
-    def test_query_nodes_that_are_cut_from_each_other_answer_what_one_of_them_can(self):
-        with self.cut(self.queries, self.queries):
+    def test_query_nodes_that_are_cut_from_each_other_answer_every_call(self):
+        across = [{"sources": [one], "targets": [other]} for one, other in itertools.pairwise(self.middles)]
+        across.append({"sources": self.middles, "targets": self.middles[:1]})
+        calls = list(itertools.product(self.queries, self.questions + across))
+        with self.cut(self.queries, self.queries), ThreadPoolExecutor(8) as threads:
             self.wait_for_switches(self.queries[0])
-            for name, question in itertools.product(self.queries, self.questions):
-                self.assertTrue(self.snapshot_on(name, question), (name, question))
+            wait_for("a round with no failure", lambda: all(threads.map(lambda call: self.snapshot_on(*call), calls)))
 
 
 if __name__ == "__main__":

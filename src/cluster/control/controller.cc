@@ -21,7 +21,7 @@ Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, cons
     : options_(options),
       roster_(roster),
       maps_(roster, last.layout().map()),
-      rollout_(last.servable_snapshot()),
+      in_service_(last.servable_snapshot()),
       last_tick_(now),
       next_plan_(now + timers::kHeartbeatRound),
       gather_until_(last.servable_snapshot() == 0 ? now + kLongestGathering : now) {
@@ -32,8 +32,8 @@ void Controller::tick(uint64_t term, Instant now) {
   const bool planning = is_ready_to_plan(now);
   if (planning) plan(now);
   if (!planning && view_.empty()) return;
-  if (const Placement* committed = maps_.find(roster_.maps().committed())) rollout_.observe(committed->replicas(), now);
-  const bool switched = maps_.follow_rollout(rollout_.servable());
+  for (const Member* member : living_) in_service_ = std::max(in_service_, member->report.in_service());
+  const bool switched = maps_.follow_service(in_service_);
   update_view(term, planning || switched);
 }
 
@@ -63,7 +63,7 @@ void Controller::plan(Instant now) {
   for (const Member* member : living_) {
     if (member->newcomer) spdlog::info("{} is at {}", member->node.name(), member->node.url());
   }
-  maps_.plan(living_, rollout_, now);
+  maps_.plan(living_, in_service_, now);
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }
 
@@ -90,7 +90,7 @@ void Controller::update_view(uint64_t term, bool planned) {
   wire.set_term(term);
   wire.set_sequence(++sequence_);
   wire.set_controller(options_.self.url());
-  wire.set_servable_snapshot(rollout_.servable());
+  wire.set_servable_snapshot(in_service_);
   if (planned) wire.set_layout(layout().SerializeAsString());
   wire.set_layout_hash(planned ? hash64(wire.layout()) : view_.layout_hash());
   for (const Member* member : living_) {
@@ -115,6 +115,10 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
   if (already.contains(name) || (undo && drains_.contains(name))) return {};
   const auto known = roster_.members().find(name);
   if (known == roster_.members().end()) {
+    const auto awaits_it = [&](const Member* member) {
+      return std::ranges::count(member->report.lost_voters(), name) > 0;
+    };
+    if (std::ranges::any_of(living_, awaits_it)) return {};
     return error(Code::kNotFound, "no node is named '{}'; `kestrel status` lists them", name);
   }
   const pb::Role role = known->second.node.role();
@@ -135,7 +139,7 @@ pb::Status Controller::status(Instant now) const {
   status.set_map(maps_.served());
   status.set_map_progress(maps_.progress(living_));
   status.set_controller(options_.self.name());
-  status.set_servable_snapshot(rollout_.servable());
+  status.set_servable_snapshot(in_service_);
   return status;
 }
 

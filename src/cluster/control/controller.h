@@ -36,7 +36,8 @@ class Controller {
   KnownNodes& roster_;
   Drains drains_;
   MapPlanner maps_;
-  Rollout rollout_;
+  // The newest that any node has reported to be in service.
+  SnapshotId in_service_;
 
   std::vector<const Member*> living_;
   Instant last_tick_;

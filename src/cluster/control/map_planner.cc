@@ -41,19 +41,20 @@ std::string spreading(Members living, const std::string& map_id) {
 
 }  // namespace
 
-void MapPlanner::plan(Members living, const Rollout& rollout, Instant now) {
+void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
   const pb::Maps& maps = roster_.maps();
   keep_placed(maps.committed(), now);
-  if (rollout.servable() > 0) keep_placed(served_, now);
-  if (rollout.servable() == 0 || !placed_.contains(served_)) served_ = maps.committed();
+  if (in_service > 0) keep_placed(served_, now);
+  if (in_service == 0 || !placed_.contains(served_)) served_ = maps.committed();
   if (has_spread(living, now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
   std::erase_if(placed_, [&](const auto& entry) { return now - entry.second.last_needed > kLinger; });
-  for (auto& [id, placed] : placed_) placed.placement.plan(living, rollout.due(), coming_loads(id), now);
+  for (auto& [id, placed] : placed_) placed.placement.plan(living, in_service, coming_loads(id), now);
 }
 
-bool MapPlanner::follow_rollout(SnapshotId servable) {
+bool MapPlanner::follow_service(SnapshotId in_service) {
   const pb::Maps& maps = roster_.maps();
-  if (served_ == maps.committed() || servable < maps.switched_at() || !placed_.contains(maps.committed())) return false;
+  if (served_ == maps.committed() || in_service < maps.switched_at() || !placed_.contains(maps.committed()))
+    return false;
   served_ = maps.committed();
   spdlog::info("calls now go to map {}", served_);
   return true;

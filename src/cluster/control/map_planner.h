@@ -5,7 +5,6 @@
 #include <string>
 
 #include "cluster/control/placement.h"
-#include "cluster/control/rollout.h"
 
 namespace kestrel::cluster {
 
@@ -17,9 +16,9 @@ class MapPlanner {
   MapPlanner(const KnownNodes& roster, std::string served) : roster_(roster), served_(std::move(served)) {}
 
   // One step.
-  void plan(Members living, const Rollout& rollout, Instant now);
-  // Serves the committed map if `servable` is a snapshot of it. Returns whether that is a change.
-  bool follow_rollout(SnapshotId servable);
+  void plan(Members living, SnapshotId in_service, Instant now);
+  // Serves the committed map if `in_service` is a snapshot of it. Returns whether that is a change.
+  bool follow_service(SnapshotId in_service);
 
   const std::string& served() const { return served_; }
   // Null unless the map is placed.

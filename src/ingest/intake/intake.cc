@@ -84,7 +84,10 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
   const snapshot::Switcher::Status service = switcher_.status();
   if (service.in_service && receipt->is_covered_by(*service.in_service)) {
     response.set_snapshot_id(service.in_service->id());
-  } else if (service.is_stalled && newest && receipt->is_covered_by(*newest)) {
+  } else if ((service.is_stalled || !service.is_known) && newest && receipt->is_covered_by(*newest)) {
+    if (!service.is_known) {
+      return tl::unexpected{Error{Code::kUnavailable, "this ingest node has not heard what is in service yet", 500ms}};
+    }
     response.set_snapshot_id(newest->id());
     response.set_not_in_service(true);
   }

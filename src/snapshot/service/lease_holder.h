@@ -9,8 +9,7 @@
 namespace kestrel::snapshot {
 
 constexpr net::Method<pb::Note, pb::Note> kExchangeNotes{"/kestrel.snapshot.pb.Service/ExchangeNotes"};
-constexpr Duration kRenewalPeriod = 250ms;
-static_assert(kRenewalPeriod * 2 < kLease / 2, "A node turns to the query nodes in time, and not for one late note");
+using timers::kRenewalPeriod;
 
 // `node` with a life of its own.
 pb::Voter new_life(pb::Voter node, const net::Loop& loop);

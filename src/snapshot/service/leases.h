@@ -9,13 +9,13 @@
 #include <map>
 #include <string>
 
+#include "base/timers.h"
 #include "snapshot/service/electorate.h"
 #include "snapshot/service/timetable.h"
 
 namespace kestrel::snapshot {
 
-// How long a grant lasts, and so also how long a switch takes.
-constexpr Duration kLease = 1500ms;
+using timers::kLease;
 
 class Leases {
  public:

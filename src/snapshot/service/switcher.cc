@@ -68,7 +68,11 @@ void Switcher::tick() {
   const Timetable table = leases_.timetable(scope_.now());
   choose_target(table);
   await_staging();
-  update_status(table);
+  update_status();
+  // So that the ingest nodes' receipts agree.
+  if (const Instant now = scope_.now(); table.next.from < now + kTick) {
+    scope_.after(table.next.from - now, [this] { update_status(); });
+  }
 }
 
 void Switcher::choose_target(const Timetable& table) {
@@ -211,8 +215,9 @@ void Switcher::enrol(pb::Manifest& manifest) const {
   renew(electorate, wanted_groups(electorate), manifest.id(), leases_.timetable(scope_.now()).current.snapshot);
 }
 
-void Switcher::update_status(const Timetable& table) {
+void Switcher::update_status() {
   const Instant now = scope_.now();
+  const Timetable table = leases_.timetable(now);
   const SnapshotId id = table.current.snapshot;
   const SnapshotPtr newest = hooks_.committed(0);
   if (id != 0) progressed_ = std::max(progressed_, table.current.from);
@@ -222,26 +227,29 @@ void Switcher::update_status(const Timetable& table) {
   if (id != 0 && (!next.in_service || next.in_service->id() != id)) next.in_service = hooks_.committed(id);
   if (query_nodes_.empty()) next.in_service = nullptr;
   const bool is_late = newest && now > progressed_ + kLeastPatience;
-  next.problem = is_late ? describe_lost(newest->manifest.electorate()) : "";
-  if (next.problem.empty() && now > progressed_ + kStalledAfter) {
+  next.lost_voters = is_late ? lost_majority(newest->manifest.electorate()) : std::vector<std::string>{};
+  next.problem.clear();
+  if (!next.lost_voters.empty()) {
+    next.problem = fmt::format(
+        "answers are getting older, because most query nodes are silent: {}. Start them, or if they have stopped for "
+        "good, run `kestrel drain` for each",
+        fmt::join(next.lost_voters, ", "));
+  } else if (now > progressed_ + kStalledAfter) {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";
   }
   next.is_stalled = query_nodes_.empty() || !next.problem.empty();
+  next.is_known = next.is_stalled || next.in_service || id == 0;
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);
 }
 
-std::string Switcher::describe_lost(const pb::Electorate& electorate) const {
+std::vector<std::string> Switcher::lost_majority(const pb::Electorate& electorate) const {
   for (const pb::VoterGroup* group : groups_of(electorate)) {
     std::vector<std::string> lost;
     for (const pb::Voter& voter : group->voters()) {
       if (is_silent(voter.url()) && !leases_.is_gone(voter)) lost.push_back(voter.name());
     }
-    if (!group->of_query_nodes() || 2 * std::ssize(lost) <= group->voters_size()) continue;
-    return fmt::format(
-        "answers are getting older, because most query nodes are silent: {}. Start them, or if they have stopped for "
-        "good, run `kestrel drain` for each",
-        fmt::join(lost, ", "));
+    if (group->of_query_nodes() && 2 * std::ssize(lost) > group->voters_size()) return lost;
   }
   return {};
 }

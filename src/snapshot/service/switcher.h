@@ -26,12 +26,16 @@ class Switcher {
   };
 
   struct Status {
-    // Null if there is none, or no query node is up, or this node has not heard of it.
+    // False while this node cannot tell what is in service, as just after its start.
+    bool is_known = false;
+    // Null if there is none, or no query node is up.
     SnapshotPtr in_service;
     // Whether newer snapshots will not be in service soon.
     bool is_stalled = false;
     // Why, if an operator should know.
     std::string problem;
+    // The names of the query nodes that they wait for, if most are silent.
+    std::vector<std::string> lost_voters;
   };
 
   // Borrows `views`.
@@ -65,8 +69,8 @@ class Switcher {
   void look_around();
   void find_gone();
   std::vector<pb::VoterGroup> wanted_groups(const pb::Electorate& before) const;
-  void update_status(const Timetable& table);
-  std::string describe_lost(const pb::Electorate& electorate) const;
+  void update_status();
+  std::vector<std::string> lost_majority(const pb::Electorate& electorate) const;
   bool is_silent(const std::string& url) const;
 
   const cluster::ViewSource& views_;
