@@ -88,3 +88,18 @@ In that last run one kill of two ingest nodes and one slow disk lasted about 40 
 that ends them was lost; the fault log has the real times. Its two overloads were mild: none and 0.1% of their calls
 failed. The first run's was real, with 97% failing, and calls succeeded again within 4 s; but the client's own link was
 probably the limit there. Members were changed, and foreign disks tried, only on one machine.
+
+## A run on nine machines
+
+Commit 7bebbb9 passed every check, `seamless` included, over 31 minutes on nine virtual machines of 2 cores: 3 ingest, 2
+traffic and 4 query nodes with default options. The map had 1.9 million segments in 33 regions, and the load was that of
+the command above: about 7,700 calls and 12,500 probes a second.
+
+| What | Count |
+|---|---|
+| Faults, up to two of them drawn at once | 72: power loss on one machine (7) and on all (5), cuts (9) and one-way cuts (6), pauses (8), kills (7), wiped (6), damaged (3), old (2), full (3) and slow (4) disks, clock steps (7), packet loss (3), bursts of load (2) |
+| Answers recomputed | 10,937, none different |
+| Planted batches acknowledged | 1,809. All showed in answers: the median after 4 s, the last after 45 s with an outage between |
+| Matching calls with at most one query node lost | 280,895. None failed, and the slowest took 57 ms |
+
+In an earlier run a query node was cut off for 11 minutes. Its last answer that was not degraded was 598 s old.

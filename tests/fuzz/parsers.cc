@@ -204,7 +204,7 @@ std::vector<Parser> text_parsers() {
   return {
       {"http_request",
        parse_http<net::Request>,
-       {"POST /a?b HTTP/1.1\r\nHost: [::1]:80\r\nCookie: kestrel_snapshot_7=1; b=2\r\nContent-Length: 2\r\n\r\n{}",
+       {"POST /a?b HTTP/1.1\r\nHost: [::1]:80\r\nKestrel-Snapshot: 7\r\nContent-Length: 2\r\n\r\n{}",
         "POST / HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\nA: b\r\n\r\n"}},
       {"http_response",
        parse_http<net::Response>,
