@@ -82,7 +82,7 @@ probes a second; default options):
 | caa8d83 | 13 faults in 5 minutes. Then one query node cut off from all nodes, and one paused, for 11 minutes | The calendar bug. The cut-off node's last sound answer was 598.2 s old and its first degraded one 600.3 s. The paused one woke up degraded |
 | 982c7e6 | Random faults, stopped after 17 minutes | The frozen-source bug |
 | 57562b2 | The same schedule, stopped after 10 minutes | The full-disk bug |
-| 7bebbb9 | The same schedule in full: 72 faults over 30 minutes | No broken promise. [Figures](../docs/fault-testing.md#result) |
+| 7bebbb9 | The same schedule in full: 72 faults over 30 minutes | No broken promise. [Figures](#a-run-on-nine-machines) |
 
 In that last run one kill of two ingest nodes and one slow disk lasted about 40 s, not the planned 8 and 4, as the step
 that ends them was lost; the fault log has the real times. Its two overloads were mild: none and 0.1% of their calls

@@ -23,7 +23,7 @@ struct Shape {
 
 // What a test can set on a node, and what callers have put on it.
 struct Conditions {
-  // How long after a snapshot is committed the node has staged it.
+  // How long the node takes to stage a snapshot. That comes into service one lease after the usual time.
   Duration staging = 300ms;
   bool matcher_stuck = false;
   // When it last was not.
