@@ -75,6 +75,7 @@ static_assert(leader_patience(kMaxSnapshotPeriod) + kElection + (2 * kMaxSnapsho
 static_assert((2 * kMaxSnapshotPeriod + kOwnerPatience) + 2 * kMaxTimeToClear + kMaxSnapshotPeriod +
                   kOwnerStartAllowance <=
               kProbeInSnapshotWithin);
+
 // A node turns to the query nodes with half of its lease left: not for one late renewal, and in time for two tries.
 static_assert(2 * kRenewalPeriod < kLease / 2);
 // Query nodes hear what to stage, and the switch follows. That leaves most of the allowance for staging.

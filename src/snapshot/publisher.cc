@@ -141,7 +141,7 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
                                       timers::seal_patience(period_), Haste::kPromised);
   Result<Snapshot> switched = co_await switcher_.try_switch(round, manifest);
   if (switched) {
-    const Result<> committed = co_await commit(std::move(*switched));
+    const Result<> committed = co_await commit(round, std::move(*switched));
     if (committed) orders_ = switcher_.release_orders();
     co_return committed;
   }
@@ -154,11 +154,13 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
   Result<Snapshot> snapshot = round.with_seals(manifest, *orders_);
   if (!snapshot) co_return error_of(snapshot);
   orders_->note_used();
-  co_return co_await commit(std::move(*snapshot));
+  co_return co_await commit(round, std::move(*snapshot));
 }
 
-net::Task<Result<>> Publisher::commit(Snapshot snapshot) {
+net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   store::Manifest stored = to_stored(snapshot.manifest);
+  // One that was accepted during the round may name voters that this one lacks.
+  stored.seen_below = round.basis.last_id() + 1;
   const Result<> committed = co_await store_.commit(std::move(stored));
   if (committed) {
     blobs_lost_.reset();

@@ -46,7 +46,7 @@ class Publisher {
   net::Task<Result<>> enter_orders(pb::Manifest& manifest);
   net::Task<Result<>> seal_and_commit(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit_seals(const Round& round, const pb::Manifest& manifest);
-  net::Task<Result<>> commit(Snapshot snapshot);
+  net::Task<Result<>> commit(const Round& round, Snapshot snapshot);
 
   store::StoreClient& store_;
   const Bulletin& bulletin_;

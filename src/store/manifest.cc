@@ -13,7 +13,8 @@ Manifest Manifest::from(const pb::Manifest& stored) {
           .recent_blobs = {stored.recent_blobs().begin(), stored.recent_blobs().end()},
           .payload = stored.payload(),
           .map = MapKey{stored.map()},
-          .term = stored.term()};
+          .term = stored.term(),
+          .seen_below = stored.seen_below()};
 }
 
 void Manifest::save(pb::Manifest& stored) const {
@@ -25,10 +26,11 @@ void Manifest::save(pb::Manifest& stored) const {
   stored.set_payload(payload);
   stored.set_map(map.value);
   stored.set_term(term);
+  stored.set_seen_below(seen_below);
 }
 
 bool Manifest::follows(const Manifest& earlier) const {
-  if (id <= earlier.id || term < earlier.term) return false;
+  if (id <= earlier.id || term < earlier.term || (seen_below != 0 && earlier.id >= seen_below)) return false;
   if (map != earlier.map) return covered_everywhere().covers(earlier.covered_anywhere());
   return std::ranges::equal(coverage, earlier.coverage,
                             [](const Coverage& now, const Coverage& before) { return now.covers(before); });

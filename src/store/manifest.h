@@ -40,6 +40,8 @@ struct Manifest {
   MapKey map = kFirstMap;
   // Of the leader that made it.
   uint64_t term = 0;
+  // Unless it is 0, its maker built on no manifest with this id or a higher one, and so it follows none.
+  SnapshotId seen_below = 0;
 };
 
 using ManifestPtr = std::shared_ptr<const Manifest>;

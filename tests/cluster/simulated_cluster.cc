@@ -51,7 +51,8 @@ class SimulatedCluster::Program {
     report.set_problem(conditions_.problem);
     report.set_stopping(conditions_.stopping);
     if (directory.self().role() == pb::INGEST) play_publisher(report);
-    report.set_snapshot(std::max(Duration{0}, (now + timers::kLease - conditions_.staging).time_since_epoch()) / kSnapshotPeriod);
+    report.set_snapshot(std::max(Duration{0}, (now + timers::kLease - conditions_.staging).time_since_epoch()) /
+                        kSnapshotPeriod);
     report.set_in_service(std::max(Duration{0}, (now - Conditions{}.staging).time_since_epoch()) / kSnapshotPeriod);
     for (const auto& [region, ready_at] : ready_at_) {
       if (!holds(region)) continue;

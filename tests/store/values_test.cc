@@ -55,6 +55,8 @@ TEST(Manifest, OfAnotherMapMustCoverWhatEveryRegionDid) {
   EXPECT_FALSE((Manifest{.id = 2, .coverage = {high, low}}.follows(earlier)));
   EXPECT_TRUE((Manifest{.id = 2, .coverage = {low, high}}.follows(earlier)));
   EXPECT_FALSE((Manifest{.id = 2, .term = 7}.follows({.id = 1, .term = 8})));
+  EXPECT_FALSE((Manifest{.id = 9, .seen_below = 5}.follows({.id = 5})));
+  EXPECT_TRUE((Manifest{.id = 9, .seen_below = 5}.follows({.id = 4})));
   EXPECT_TRUE((Manifest{.id = 2, .term = 8}.follows({.id = 1, .term = 8})));
 
   const MapKey other = key_of_map("other");
