@@ -141,7 +141,9 @@ bool Balancer::may_hedge(const Call& call) const {
   const Instant now = scope_.now();
   // In an overload every such call is slow, and a hedge would only have it answered twice.
   if (call.gives_way(now)) return false;
-  const bool lost = call.in_flight == 1 && now - call.started >= kLostAfter && call.effort.lane == net::Lane::kQuick;
+  const bool is_cut = call.in_flight <= kMaxInFlight && peers_.is_cut_from({call.tried.data(), call.tried.size()}, now);
+  const bool lost =
+      (call.in_flight == 1 || is_cut) && now - call.started >= kLostAfter && call.effort.lane == net::Lane::kQuick;
   return lost || (call.in_flight < kMaxInFlight && call.budget.allows_hedge());
 }
 

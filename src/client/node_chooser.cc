@@ -63,12 +63,18 @@ RegionId NodeChooser::number_of(MapKey map, RegionId region) const {
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
   Peer* chosen = choose_directly(destination, past, now);
   if (!detours_ || !past.is_quick || destination.role != cluster::pb::QUERY) return chosen;
-  const auto is_mute = [now](const Peer* peer) { return peer->health.is_mute(now); };
   // A mute node still gets one call at a time, which shows when it is back.
-  const bool is_cut = chosen != nullptr ? is_mute(chosen) && (chosen->in_flight > 0 || past.was_sent)
-                                        : !past.tried.empty() && std::ranges::all_of(past.tried, is_mute);
-  Peer* detour = is_cut ? best_of_two(ingest_nodes_, past, now) : nullptr;
-  return detour != nullptr && (chosen == nullptr || !is_mute(detour) || detour->in_flight == 0) ? detour : chosen;
+  const auto is_passed_over = [&](const Peer* peer) {
+    return peer != nullptr && peer->health.is_mute(now) && (peer->in_flight > 0 || past.was_sent);
+  };
+  if (!is_passed_over(chosen) && !is_cut_from(past.tried, now)) return chosen;
+  Peer* detour = best_of_two(ingest_nodes_, past, now);
+  return detour == nullptr || is_passed_over(detour) ? chosen : detour;
+}
+
+bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now) const {
+  return detours_ && !tried.empty() &&
+         std::ranges::all_of(tried, [now](const Peer* peer) { return peer->health.is_mute(now); });
 }
 
 Peer* NodeChooser::choose_directly(const Destination& destination, const Past& past, Instant now) {

@@ -73,6 +73,8 @@ class NodeChooser {
 
   // A candidate that has not been tried and takes the call, or null if there is none. Nodes live as long as this.
   Peer* choose(const Destination& destination, const Past& past, Instant now);
+  // Whether a call should take a detour, because every node that it has tried is mute.
+  bool is_cut_from(std::span<Peer* const> tried, Instant now) const;
 
  private:
   using List = std::vector<Peer*>;

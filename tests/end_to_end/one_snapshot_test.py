@@ -174,7 +174,9 @@ class OneSnapshotTest(unittest.TestCase):
 
     def test_snapshots_go_on_when_most_query_nodes_are_seen_to_have_ended(self):
         with self.killed(self.queries[1:]):
-            self.wait_for_switches(self.queries[0])
+            time.sleep(2)  # For a switch that is under way.
+            receipt = self.push()
+            wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
 
     def test_query_nodes_that_are_cut_from_each_other_answer_every_call(self):
         across = [{"sources": [one], "targets": [other]} for one, other in itertools.pairwise(self.middles)]
@@ -182,7 +184,7 @@ class OneSnapshotTest(unittest.TestCase):
         calls = list(itertools.product(self.queries, self.questions + across))
         with self.cut(self.queries, self.queries), ThreadPoolExecutor(8) as threads:
             self.wait_for_switches(self.queries[0])
-            wait_for("a round with no failure", lambda: all(threads.map(lambda call: self.snapshot_on(*call), calls)))
+            self.assertNotIn(0, list(threads.map(lambda call: self.snapshot_on(*call), calls)))
 
 
 if __name__ == "__main__":
