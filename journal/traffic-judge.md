@@ -46,7 +46,40 @@ enters now depends on when the road will open, which nobody knows yet.
 
 ## Results on seeds that were not tuned on
 
-RESULTS
+The estimators were tuned on Porto and Monaco, with other seeds. Each cell is in percent, and gives 0.3.0's estimator and
+then that of commit `70bb471`. The counts are those of the later run, and differ by a few from the earlier one's, as the importer
+changed in between. Jams are left out for fewer than three probes, for ending within 120 s of the third, or because most
+probes passed freely, and the row gives them in that order. `bench/judge` also prints each figure by class of road.
+
+| Porto, seed 112 | Own | Own, lost nodes | Own, 60 M | SUMO 5% | SUMO 15% | 15%, lost nodes | SUMO 100% |
+|---|---|---|---|---|---|---|---|
+| Jams that count | 103 | 103 | 124 | 83 | 153 | 153 | 205 |
+| Left out | 13 + 8 + 0 | 13 + 8 + 0 | 0 + 1 + 0 | 117 + 14 + 0 | 46 + 13 + 2 | 46 + 13 + 2 | 4 + 1 + 4 |
+| Shown within 120 s | 39 → 95 | 38 → 88 | 38 → 100 | 69 → 84 | 67 → 90 | 52 → 90 | 57 → 91 |
+| Queues shown within 30 s | 29 → 26 | 28 → 24 | 41 → 34 | 50 → 56 | 51 → 63 | 43 → 63 | 44 → 51 |
+| Answers with half the delay | 52 → 99 | 41 → 98 | 54 → 98 | 38 → 69 | 44 → 82 | 29 → 84 | 43 → 85 |
+| Flickered | 48 → 8 | 48 → 8 | 29 → 7 | 66 → 45 | 65 → 28 | 67 → 30 | 61 → 25 |
+| Gone within 60 s | 100 → 99 | 100 → 90 | 100 → 95 | 100 → 97 | 99 → 96 | 98 → 93 | 98 → 97 |
+| False, where cars stand | 0.04 → 1.15 | 0.11 → 1.48 | 0.27 → 2.30 | 1.39 → 2.58 | 1.34 → 2.20 | 0.34 → 1.93 | 1.11 → 1.60 |
+| False, other roads | 3.63 → 3.35 | 3.01 → 3.31 | 1.80 → 5.63 | 0.38 → 0.37 | 0.71 → 0.47 | 0.63 → 0.40 | 0.76 → 0.50 |
+| Excess before a light | 34 → 38 | 22 → 23 | 37 → 62 | 33 → 47 | 40 → 55 | 13 → 15 | 35 → 51 |
+| Excess in suburbs | 100 → 106 | 100 → 106 | 100 → 106 |  |  |  |  |
+
+| Malta, seed 111 | Own | Own, lost nodes | Own, 60 M | SUMO 5% | SUMO 15% | 15%, lost nodes | SUMO 100% |
+|---|---|---|---|---|---|---|---|
+| Jams that count | 44 | 44 | 46 | 73 | 158 | 158 | 216 |
+| Left out | 0 + 0 + 0 | 0 + 0 + 0 | 0 + 0 + 0 | 127 + 15 + 4 | 46 + 12 + 3 | 46 + 12 + 3 | 1 + 1 + 2 |
+| Shown within 120 s | 33 → 89 | 38 → 91 | 19 → 100 | 53 → 77 | 55 → 84 | 48 → 80 | 45 → 83 |
+| Queues shown within 30 s | 19 → 12 | 19 → 9 | 26 → 33 | 38 → 56 | 39 → 51 | 38 → 50 | 41 → 46 |
+| Answers with half the delay | 44 → 96 | 28 → 95 | 52 → 97 | 37 → 73 | 46 → 80 | 35 → 79 | 40 → 85 |
+| Flickered | 31 → 2 | 38 → 5 | 16 → 2 | 70 → 30 | 70 → 21 | 64 → 25 | 55 → 24 |
+| Gone within 60 s | 100 → 96 | 100 → 92 | 100 → 98 | 100 → 92 | 100 → 91 | 100 → 88 | 98 → 98 |
+| False, where cars stand | 0.01 → 0.54 | 0.07 → 0.78 | 0.08 → 1.07 | 10.00 → 18.46 | 3.37 → 8.39 | 1.36 → 9.83 | 1.23 → 0.94 |
+| False, other roads | 1.77 → 2.78 | 0.82 → 2.73 | 1.37 → 4.96 | 0.63 → 0.67 | 0.97 → 0.53 | 0.95 → 0.60 | 0.82 → 0.53 |
+| Excess before a light | 41 → 26 | 24 → 14 | 27 → 30 | -17 → -15 | -15 → -1 | -49 → -16 | 7 → 9 |
+| Excess in suburbs | 100 → 100 | 100 → 100 | 100 → 100 |  |  |  |  |
+
+The bias on held-out taxi trips in Porto went from −10.6% to −10.5%.
 
 ## What to distrust
 
@@ -61,7 +94,8 @@ RESULTS
 
 ## Wrong guesses
 
-- With lost nodes, matching downtown seemed to fall from 87% to 75%. The scorer was hearing the fixes that a new owner
-  matches again only to find their drivers. Now the first decision on a fix stands.
+- With lost nodes, matching downtown fell from 87% to 75%. We blamed the scorer, which heard the fixes that a new owner
+  matches again only to find their drivers. Mending that gave 78%, so most of the loss is real: a matcher that restarts
+  every 100 s places fixes with poor GPS worse. We did not find out what it forgets.
 - We expected more probes to help 0.3.0. With every car as a probe it did worse than with 15% (57% against 67% on
   Porto, and 45% against 55% on Malta), though more jams count then, and their third probe comes sooner.
