@@ -49,6 +49,10 @@ struct Balancer::Call {
   bool answered_late = false;
 
   bool gives_way(Instant now) const { return gate != nullptr && gate->throttle.is_holding_back(now); }
+  bool awaits_only_mute_nodes(Instant now) const {
+    return effort.lane == net::Lane::kQuick &&
+           std::ranges::count_if(tried, [now](const Peer* peer) { return peer->health.is_mute(now); }) >= in_flight;
+  }
 };
 
 Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds)
@@ -121,6 +125,10 @@ void Balancer::hedge_later(const CallPtr& call) {
   scope_.cancel(call->timer);
   call->timer = scope_.after(call->hedge_delay, [this, call] {
     call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
+    if (!call->effort.persist && call->failure && call->failure->code == Code::kAborted &&
+        call->awaits_only_mute_nodes(scope_.now())) {
+      return finish(*call, tl::unexpected{*call->failure});
+    }
     if (may_hedge(*call)) {
       if (attempt(call)) {
         call->budget.spend();
