@@ -12,7 +12,7 @@ namespace kestrel::map {
 namespace {
 
 // Most pins are settled within the first radius, whose tiles are prefetched.
-constexpr float kFirstRadiusM = 16;
+constexpr float kFirstRadiusM = 12;
 constexpr float kWidening = 3;
 // Up to here a search has too few tiles for their order to matter.
 constexpr float kNearM = 150;
