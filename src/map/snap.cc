@@ -50,11 +50,16 @@ class Snapper {
  private:
   void search(float reach_m) {
     // A square root may round down to the reach.
-    const float limit_m2 = reach_m * reach_m * 1.000001F;
+    const auto square = [](float metres) { return metres * metres * 1.000001F; };
+    float limit_m2 = square(reach_m);
     const Tiles& tiles = map_.arrays().tiles;
     const Vicinity& vicinity = scores_.vicinity();
     const auto open = [&](const Tile& tile) {
-      vicinity.for_each_piece(tiles, tile, limit_m2, [this](const NearPiece& piece) { consider(piece); });
+      vicinity.for_each_piece<true>(tiles, tile, limit_m2, [&](const NearPiece& piece) {
+        consider(piece);
+        // Near a junction its other roads are still looked at, for prefetch_segments.
+        limit_m2 = std::min(limit_m2, square(best_score_ + (may_be_at_junction() ? pin_.rule->junction_m : 0)));
+      });
       reach_m = std::min(reach_m, best_score_);
     };
     if (reach_m <= kNearM) return for_each_tile(tiles, vicinity.box(reach_m), open);

@@ -135,7 +135,8 @@ class Vicinity {
   }
 
   // Calls visit(NearPiece) for the pieces of a tile within `limit_m2`, which the visitor may lower as it goes.
-  template <typename Visit>
+  // With kNearestFirst it starts from the nearest of each batch, after which a lowered limit often leaves no other.
+  template <bool kNearestFirst = false, typename Visit>
   void for_each_piece(const Tiles& tiles, const Tile& tile, const float& limit_m2, Visit visit) const {
     const TilePieces pieces{tiles, tile.index};
     const Viewpoint from{static_cast<int32_t>(place_.x - tile.centre_x), place_.y - tile.centre_y, metres_per_x_};
@@ -144,10 +145,15 @@ class Vicinity {
       const size_t count = std::min(pieces.size() - first, PieceDistances::kMaxPieces);
       uint64_t within =
           measure_pieces(pieces.row(kStartRow) + first, pieces.row(kEndRow) + first, count, from, limit_m2, distances);
-      for (; within != 0; within &= within - 1) {
-        const int lane = std::countr_zero(within);
+      const auto visit_lane = [&](int lane) {
         visit(NearPiece{pieces, from, first + lane, distances.square_m2[lane], distances.share[lane]});
+      };
+      if (kNearestFirst && within != 0) {
+        const int nearest = nearest_lane(distances, within);
+        visit_lane(nearest);
+        within = lanes_within(distances, within ^ uint64_t{1} << nearest, limit_m2);
       }
+      for (; within != 0; within &= within - 1) visit_lane(std::countr_zero(within));
     }
   }
 
@@ -180,6 +186,24 @@ class Vicinity {
  private:
   // Bounds the width of a search near the poles.
   static constexpr double kLeastSqueeze = 0.01;
+
+  // Neither of these two branches on a distance, which would be mispredicted.
+  static int nearest_lane(const PieceDistances& distances, uint64_t lanes) {
+    uint64_t least = UINT64_MAX;
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const int lane = std::countr_zero(lanes);
+      least = std::min(least, uint64_t{std::bit_cast<uint32_t>(distances.square_m2[lane])} << 8 | lane);
+    }
+    return static_cast<int>(least & 0xff);
+  }
+  static uint64_t lanes_within(const PieceDistances& distances, uint64_t lanes, float limit_m2) {
+    uint64_t within = 0;
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const int lane = std::countr_zero(lanes);
+      within |= static_cast<uint64_t>(distances.square_m2[lane] <= limit_m2) << lane;
+    }
+    return within;
+  }
 
   // A metre short, which covers rounding.
   float distance_to_square_m(int64_t centre_x, int32_t centre_y, int32_t half) const {

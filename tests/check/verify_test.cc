@@ -186,6 +186,13 @@ TEST_F(VerifyTest, RefusesAForeignFile) {
   }
 }
 
+TEST_F(VerifyTest, OnlyARecordOfVersionOneFollowsTheFirstRules) {
+  for (const int version : {1, 2}) {
+    std::ofstream{file_} << "{\"version\":" << version << "}\n{\"matrix\":{}}\n";
+    EXPECT_EQ(sim::RecordReader{file_}.next().value().first_rules(), version == 1);
+  }
+}
+
 TEST_F(VerifyTest, ARecordCanBeReadWhileALineIsHalfWritten) {
   std::ofstream out{file_};
   out << "{\"version\":1}\n{\"matrix\"" << std::flush;

@@ -203,6 +203,34 @@ class Osrm(ClusterTest):
         distances = [waypoint["distance"] for waypoint in waypoints[1:]]
         self.assertEqual(distances, sorted(distances))
 
+    def test_a_heading_of_minus_one_is_none(self):
+        unknown = [{**point, "heading": -1} for point in self.points]
+        replies = [self.call("Matrix", {"sources": each, "targets": each}) for each in (self.points, unknown)]
+        self.assertEqual(replies[0]["durationsMs"], replies[1]["durationsMs"])
+        tables = [self.get(f"/table/v1/car/{self.places}{options}") for options in ("", "?bearings=-1,45;;-1,45")]
+        self.assertEqual(tables[0]["durations"], tables[1]["durations"])
+
+    def test_the_way_to_a_far_road_is_told_in_every_call(self):
+        def snapped(point):
+            placed = self.call("Matrix", {"sources": [point], "targets": [point], "withPositions": True})
+            return placed["sourcePositions"][0]
+
+        on_road = {field: snapped(self.points[0])[field] for field in ("lon", "lat")}
+        northwards = ({**on_road, "lat": on_road["lat"] + step / 100, "radiusM": 10000} for step in range(100))
+        far = next(point for point in northwards if snapped(point).get("distanceM", 0) > 1000)
+        metres = snapped(far)["distanceM"]
+        native = {"distanceM": metres, "durationMs": round(metres * 720)}
+        matrix = self.call("Matrix", {"sources": [on_road], "targets": [on_road, far]})
+        self.assertEqual(matrix["offRoad"], [{"side": "target", "index": 1, **native}])
+        route = self.call("Route", {"points": [on_road, far]})
+        self.assertEqual(route["offRoad"], [{"side": "point", "index": 1, **native}])
+        places = ";".join(f"{point['lon']},{point['lat']}" for point in (on_road, far))
+        for service in ("table", "route"):
+            (told,) = self.get(f"/{service}/v1/car/{places}?skip_waypoints=true")["off_road"]
+            self.assertEqual(told["coordinate"], 1)
+            self.assertAlmostEqual(told["distance"], metres, delta=0.051)
+            self.assertAlmostEqual(told["duration"], metres * 0.72, delta=0.051)
+
     def test_what_is_refused_is_named(self):
         for target, code, ending in [
             (

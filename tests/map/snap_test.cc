@@ -187,6 +187,7 @@ TEST(Snap, APickupAFewMetresFromAJunctionGetsAllItsRoads) {
     EXPECT_THAT(roads_beside(town, 'X', away), UnorderedElementsAre("WX", "XW", "NX", "XN", "EX", "XE", "XS"));
   }
   EXPECT_THAT(roads_beside(town, 'X', {0, -6.1}), ElementsAre("XS"));
+  EXPECT_THAT(roads_beside(town, 'X', {0, -0.06}, {.rule = &kFirstSnapRule}), ElementsAre("XS"));
   EXPECT_THAT(roads_beside(town, 'X', {0, -5}, {.radius_m = 4}), ElementsAre("XS"));
 }
 

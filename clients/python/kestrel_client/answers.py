@@ -36,6 +36,14 @@ def read_moves(reply: Json) -> Moves:
     return {(at["side"], at.get("index", 0)): (at.get("lon", 0), at.get("lat", 0)) for at in reply.get("moved", [])}
 
 
+# The time on foot between each point that is far from its road and that road. No duration includes it.
+Walks = dict[tuple[str, int], float]
+
+
+def read_walks(reply: Json) -> Walks:
+    return {(at["side"], at.get("index", 0)): at["durationMs"] / 1000 for at in reply.get("offRoad", [])}
+
+
 @dataclass(frozen=True)
 class Matrix:
     """A row a source and a column a target. A pair with no answer is infinite, so it sorts last."""
@@ -47,6 +55,7 @@ class Matrix:
     problems: dict[tuple[str, int], str]
     # The new (lon, lat) of each point that a closure has moved.
     moved: Moves = field(default_factory=dict)
+    off_road: Walks = field(default_factory=dict)
 
     @staticmethod
     def read(reply: Json, rows: int) -> "Matrix":
@@ -57,7 +66,8 @@ class Matrix:
         distances = table(reply["distancesM"], 1) if "distancesM" in reply else None
         listed = reply.get("unplaced", []) + reply.get("unreachable", [])
         problems = {(point["side"], point.get("index", 0)): point["reason"] for point in listed}
-        return Matrix(Snapshot.read(reply), table(reply["durationsMs"], 1000), distances, problems, read_moves(reply))
+        durations = table(reply["durationsMs"], 1000)
+        return Matrix(Snapshot.read(reply), durations, distances, problems, read_moves(reply), read_walks(reply))
 
 
 @dataclass(frozen=True)
@@ -69,6 +79,7 @@ class Route:
     polyline: str = field(repr=False)
     segments: list[int] = field(repr=False)
     moved: Moves = field(default_factory=dict)
+    off_road: Walks = field(default_factory=dict)
 
     @property
     def coordinates(self) -> Floats:
@@ -86,7 +97,8 @@ class Route:
     def read(reply: Json, snapshot: Snapshot) -> "Route":
         duration = reply.get("durationMs", 0) / 1000
         line, segments = reply["polyline"], reply.get("segments", [])
-        return Route(snapshot, duration, reply.get("distanceM", 0.0), line, segments, read_moves(reply))
+        distance = reply.get("distanceM", 0.0)
+        return Route(snapshot, duration, distance, line, segments, read_moves(reply), read_walks(reply))
 
 
 @dataclass(frozen=True)
