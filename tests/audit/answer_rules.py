@@ -22,11 +22,7 @@ def durations_ms(call):
     if call.method == "Matrix":
         return call.reply.get("durationsMs", [])
     if call.method == "table":
-        return [
-            -1 if seconds is None else round(seconds * 1000)
-            for row in call.reply["durations"]
-            for seconds in row
-        ]
+        return [-1 if seconds is None else round(seconds * 1000) for row in call.reply["durations"] for seconds in row]
     if call.method == "route":
         return [round(route["duration"] * 1000) for route in call.reply["routes"]]
     return [call.reply.get("best", call.reply).get("durationMs", 0)]
@@ -45,10 +41,7 @@ class Floor:
     def __init__(self, answers):
         answers = sorted(answers, key=lambda call: call.received)
         self._instants = [call.received for call in answers]
-        self._newest = [
-            0,
-            *itertools.accumulate((call.snapshot for call in answers), max),
-        ]
+        self._newest = [0, *itertools.accumulate((call.snapshot for call in answers), max)]
 
     def at(self, instant):
         return self._newest[bisect.bisect_right(self._instants, instant)]
@@ -58,32 +51,15 @@ class Floor:
 def answers_name_their_snapshot(record, _):
     for call in record.calls:
         if call.ok and call.method in CONNECT_QUERIES:
-            yield case(
-                call.snapshot and call.snapshot == call.header,
-                call.sent,
-                call,
-                "has the header",
-                call.header,
-            )
+            yield case(call.snapshot and call.snapshot == call.header, call.sent, call, "has the header", call.header)
 
 
 def time_cases(record, truths):
     calls = {call.id: call for call in record.calls}
     for truth in truths:
         call = calls[truth.call]
-        for pair, (answered, least) in enumerate(
-            itertools.zip_longest(durations_ms(call), truth.durations_ms)
-        ):
-            yield case(
-                answered == least,
-                call.sent,
-                call,
-                "gives pair",
-                pair,
-                answered,
-                "ms, and Dijkstra",
-                least,
-            )
+        for pair, (answered, least) in enumerate(itertools.zip_longest(durations_ms(call), truth.durations_ms)):
+            yield case(answered == least, call.sent, call, "gives pair", pair, answered, "ms, and Dijkstra", least)
 
 
 @rule("exact")
@@ -97,14 +73,7 @@ def routes_can_be_driven_in_their_time(record, _):
     for truth in record.truths:
         if truth.path_ms is not None:
             call = calls[truth.call]
-            yield case(
-                [truth.path_ms] == durations_ms(call),
-                call.sent,
-                call,
-                "has a path of",
-                truth.path_ms,
-                "ms",
-            )
+            yield case([truth.path_ms] == durations_ms(call), call.sent, call, "has a path of", truth.path_ms, "ms")
 
 
 def outgrew_budget(record, export, seen, members):
@@ -114,25 +83,11 @@ def outgrew_budget(record, export, seen, members):
     """
     since = seen[export.snapshot]
     oldest = re.search(r"the oldest that is kept is (\d+)", export.error)
-    newer = sum(
-        snapshot > export.snapshot and instant <= export.end
-        for snapshot, instant in seen.items()
-    )
-    limits = [
-        re.match(r"snapshots over (\d+) s old may no longer be exportable", text)
-        for text in export.warnings
-    ]
-    warning = sum(
-        bool(limit) and int(limit[1]) <= export.end - since for limit in limits
-    )
-    short = {
-        disk.node
-        for disk in record.disks
-        if since <= disk.at <= export.end and disk.free < SHORT_BYTES
-    }
-    is_trimmed = (
-        bool(oldest) and int(oldest[1]) > export.snapshot and newer >= ALWAYS_KEPT
-    )
+    newer = sum(snapshot > export.snapshot and instant <= export.end for snapshot, instant in seen.items())
+    limits = [re.match(r"snapshots over (\d+) s old may no longer be exportable", text) for text in export.warnings]
+    warning = sum(bool(limit) and int(limit[1]) <= export.end - since for limit in limits)
+    short = {disk.node for disk in record.disks if since <= disk.at <= export.end and disk.free < SHORT_BYTES}
+    is_trimmed = bool(oldest) and int(oldest[1]) > export.snapshot and newer >= ALWAYS_KEPT
     return is_trimmed and warning == len(limits) >= len(members) and members <= short
 
 
@@ -143,11 +98,7 @@ def snapshots_stay_exportable(record, timeline):
         is_kept = export.end < seen[export.snapshot] + HISTORY_S - UNSEEN_S
         if is_kept and timeline.must_answer(export.node, export.begin, export.end):
             members = timeline.members(export.begin)
-            yield case(
-                not export.error or outgrew_budget(record, export, seen, members),
-                export.begin,
-                export,
-            )
+            yield case(not export.error or outgrew_budget(record, export, seen, members), export.begin, export)
 
 
 @rule("one meaning")
@@ -161,9 +112,7 @@ def a_trip_has_one_time_under_a_snapshot(record, _):
                 and (other := first.setdefault(call.snapshot, call)) is not call
             ):
                 times = durations_ms(call), durations_ms(other)
-                yield case(
-                    times[0] == times[1], call.sent, call, "and", other, "give", times
-                )
+                yield case(times[0] == times[1], call.sent, call, "and", other, "give", times)
 
 
 @rule("one meaning")
@@ -171,30 +120,15 @@ def a_snapshot_has_one_map(record, _):
     maps = {}
     for call in record.answers():
         named = call.reply["snapshot"].get("map")
-        yield case(
-            maps.setdefault(call.snapshot, named) == named,
-            call.sent,
-            call,
-            "names the map",
-            named,
-        )
+        yield case(maps.setdefault(call.snapshot, named) == named, call.sent, call, "names the map", named)
 
 
 @rule("one meaning")
 def a_snapshot_exports_the_same_each_time(record, _):
     first = {}
     for export in record.exports:
-        if (
-            export.digest
-            and (other := first.setdefault(export.snapshot, export)) is not export
-        ):
-            yield case(
-                export.digest == other.digest,
-                export.begin,
-                export,
-                "differs from",
-                other,
-            )
+        if export.digest and (other := first.setdefault(export.snapshot, export)) is not export:
+            yield case(export.digest == other.digest, export.begin, export, "differs from", other)
 
 
 def floor_cases(record, methods):
@@ -206,9 +140,7 @@ def floor_cases(record, methods):
         floors = Floor(answers)
         for call in (call for call in answers if call.method in methods):
             floor = max(floors.at(call.sent), int(call.request.get("minSnapshot", 0)))
-            yield case(
-                call.snapshot >= floor, call.sent, call, "is below its floor of", floor
-            )
+            yield case(call.snapshot >= floor, call.sent, call, "is below its floor of", floor)
 
 
 @rule("monotonic")
@@ -222,15 +154,7 @@ def ages_are_no_less_than_the_snapshot_has_been_known(record, _):
     for call in record.answers():
         known_s = call.sent - seen[call.snapshot]
         if not call.degraded:
-            yield case(
-                call.age_s + CLOCK_SLACK_S >= known_s,
-                call.sent,
-                call,
-                "claims",
-                call.age_s,
-                "s of",
-                known_s,
-            )
+            yield case(call.age_s + CLOCK_SLACK_S >= known_s, call.sent, call, "claims", call.age_s, "s of", known_s)
 
 
 @rule("honest")
@@ -253,14 +177,7 @@ def matrices_have_every_pair(record, _):
     for call in record.answers():
         if call.method in ("Matrix", "table"):
             pairs = len(call.request["sources"]) * len(call.request["targets"])
-            yield case(
-                len(durations_ms(call)) == pairs,
-                call.sent,
-                call,
-                "does not have",
-                pairs,
-                "times",
-            )
+            yield case(len(durations_ms(call)) == pairs, call.sent, call, "does not have", pairs, "times")
 
 
 @rule("whole")
@@ -268,15 +185,6 @@ def routes_have_all_their_geometry(record, _):
     for call in record.answers():
         if call.method == "Route" and call.request.get("withPositions"):
             corners = decode_polyline(call.reply.get("polyline", ""))
-            drawn_m = sum(
-                Stretch(start, end).metres for start, end in zip(corners, corners[1:])
-            )
+            drawn_m = sum(Stretch(start, end).metres for start, end in zip(corners, corners[1:]))
             claimed_m = call.reply.get("distanceM", 0)
-            yield case(
-                abs(drawn_m - claimed_m) <= 5 + claimed_m / 200,
-                call.sent,
-                call,
-                drawn_m,
-                "m of",
-                claimed_m,
-            )
+            yield case(abs(drawn_m - claimed_m) <= 5 + claimed_m / 200, call.sent, call, drawn_m, "m of", claimed_m)

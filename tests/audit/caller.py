@@ -46,13 +46,9 @@ class Caller:
 
     def any_node(self, role=None):
         names = [
-            name
-            for name, node in self._nodes.copy().items()
-            if role in (None, node["role"]) and name not in left_nodes
+            name for name, node in self._nodes.copy().items() if role in (None, node["role"]) and name not in left_nodes
         ]
-        return self.random.choice(
-            [name for name in names if name not in silent_nodes] or names
-        )
+        return self.random.choice([name for name in names if name not in silent_nodes] or names)
 
     def call(self, method, request, node=None, about=None, recorded_request=None):
         """`method` is a Connect method, or an OSRM service to put a Matrix or Route request to."""
@@ -61,26 +57,11 @@ class Caller:
             request = {**request, "minSnapshot": str(self._newest)}
         self._drop_stale_connection(node)
         call_id, sent = next(call_ids), time.time()
-        floor = (
-            self.name
-            if self._carrier
-            else f"connection {self._connection_ids.setdefault(node, call_id)}"
-        )
+        floor = self.name if self._carrier else f"connection {self._connection_ids.setdefault(node, call_id)}"
         code, reply, header = self._exchange(node, method, request)
         request = recorded_request or request
         call = Call(
-            call_id,
-            self.name,
-            node,
-            method,
-            request,
-            sent,
-            time.time(),
-            code,
-            reply,
-            header,
-            floor,
-            about or {},
+            call_id, self.name, node, method, request, sent, time.time(), code, reply, header, floor, about or {}
         )
         self._newest = max(self._newest, call.snapshot or 0)
         if self._log:
@@ -103,35 +84,20 @@ class Caller:
         if self._carrier == "header" and self._newest:
             headers["Kestrel-Snapshot"] = str(self._newest)
         if self._carrier == "cookie" and self._cookies:
-            headers["Cookie"] = "; ".join(
-                f"{name}={cookie.value}" for name, cookie in self._cookies.items()
-            )
+            headers["Cookie"] = "; ".join(f"{name}={cookie.value}" for name, cookie in self._cookies.items())
         return headers
 
     def _send(self, connection, method, request):
         if method in OSRM_QUERIES:
-            floor = (
-                {"Kestrel-Snapshot": request["minSnapshot"]}
-                if int(request.get("minSnapshot", 0))
-                else {}
-            )
-            connection.request(
-                "GET", path_for(method, request), headers=self._headers() | floor
-            )
+            floor = {"Kestrel-Snapshot": request["minSnapshot"]} if int(request.get("minSnapshot", 0)) else {}
+            connection.request("GET", path_for(method, request), headers=self._headers() | floor)
         else:
-            connection.request(
-                "POST",
-                f"/kestrel.v1.Kestrel/{method}",
-                json.dumps(request).encode(),
-                self._headers(),
-            )
+            connection.request("POST", f"/kestrel.v1.Kestrel/{method}", json.dumps(request).encode(), self._headers())
 
     def _exchange(self, node, method, request):
         if node not in self._connections:
             address = urlsplit(self._nodes[node]["url"]).netloc
-            self._connections[node] = http.client.HTTPConnection(
-                address, timeout=TIMEOUT_S
-            )
+            self._connections[node] = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
         try:
             self._send(self._connections[node], method, request)
             response = self._connections[node].getresponse()
@@ -145,20 +111,14 @@ class Caller:
             self._hang_up(node)
         self._keep_cookies(response)
         if response.status != 200:
-            return (
-                reply["code"],
-                {**reply, "retryAfter": response.getheader("Retry-After")},
-                None,
-            )
+            return reply["code"], {**reply, "retryAfter": response.getheader("Retry-After")}, None
         header = response.getheader("Kestrel-Snapshot")
         return "ok", reply, header and int(header)
 
     def _keep_cookies(self, response):
         for line in response.headers.get_all("Set-Cookie", []):
             self._cookies.load(line)
-        for name in [
-            name for name, cookie in self._cookies.items() if cookie["max-age"] == "0"
-        ]:
+        for name in [name for name, cookie in self._cookies.items() if cookie["max-age"] == "0"]:
             del self._cookies[name]
 
     def _hang_up(self, node):

@@ -15,15 +15,7 @@ from rule import RULES
 from timeline import RECOVERY_S, Timeline
 
 # Importing a module enters its rules.
-RULE_MODULES = (
-    answer_rules,
-    closure_rules,
-    front_rules,
-    override_rules,
-    probe_rules,
-    service_rules,
-    snap_rules,
-)
+RULE_MODULES = (answer_rules, closure_rules, front_rules, override_rules, probe_rules, service_rules, snap_rules)
 
 
 @dataclass
@@ -38,14 +30,7 @@ def judge(record):
     timeline, outcomes = Timeline(record), []
     for promise, rule in sorted(RULES, key=lambda entry: entry[0]):
         cases = list(rule(record, timeline))
-        outcomes.append(
-            Outcome(
-                promise,
-                rule.__name__,
-                len(cases),
-                [case for case in cases if not case.holds],
-            )
-        )
+        outcomes.append(Outcome(promise, rule.__name__, len(cases), [case for case in cases if not case.holds]))
     return outcomes
 
 
@@ -55,15 +40,9 @@ def print_faults(record):
     print("SECOND  FOR  CALLS FAILED DEGRADED OLDEST s LOAD FAILED  FAULT")
     for fault in sorted(record.faults, key=lambda fault: fault.begin):
         end = fault.end + RECOVERY_S / 2
-        calls = record.calls[
-            bisect.bisect(sent, fault.begin) : bisect.bisect(sent, end)
-        ]
+        calls = record.calls[bisect.bisect(sent, fault.begin) : bisect.bisect(sent, end)]
         oldest_s = max((call.age_s for call in calls if call.snapshot), default=0)
-        load_failed = sum(
-            window.failed
-            for window in record.windows
-            if fault.begin < window.end and window.begin < end
-        )
+        load_failed = sum(window.failed for window in record.windows if fault.begin < window.end and window.begin < end)
         print(
             f"{fault.begin - sent[0]:6.0f} {fault.end - fault.begin:4.0f} {len(calls):6}",
             f"{sum(not call.ok for call in calls):6} {sum(call.degraded for call in calls):8} {oldest_s:8.1f}",
@@ -79,21 +58,10 @@ def print_totals(record):
         f"\n{record.calls[-1].received - record.calls[0].sent:.0f} s of calls:",
         dict(Counter(c.code for c in record.calls)),
     )
-    print(
-        "Answers by map:",
-        dict(Counter(call.reply["snapshot"].get("map") for call in answers)),
-    )
+    print("Answers by map:", dict(Counter(call.reply["snapshot"].get("map") for call in answers)))
     exported = {export.snapshot for export in record.exports if export.digest}
-    print(
-        f"Snapshots: {len({call.snapshot for call in answers})} seen, {len(exported)} recomputed"
-    )
-    print(
-        "Background load:",
-        {
-            stream: load[stream]
-            for stream in (*service_rules.LOAD_STREAMS, "probes ack")
-        },
-    )
+    print(f"Snapshots: {len({call.snapshot for call in answers})} seen, {len(exported)} recomputed")
+    print("Background load:", {stream: load[stream] for stream in (*service_rules.LOAD_STREAMS, "probes ack")})
 
 
 def print_verdict(record, examples):
@@ -103,22 +71,14 @@ def print_verdict(record, examples):
     print_totals(record)
     print(f"\n{'PROMISE':12} {'JUDGED':>8} {'BROKEN':>7}  RULE")
     for outcome in outcomes:
-        print(
-            f"{outcome.promise:12} {outcome.judged:8} {len(outcome.broken):7}  {outcome.rule.replace('_', ' ')}"
-        )
+        print(f"{outcome.promise:12} {outcome.judged:8} {len(outcome.broken):7}  {outcome.rule.replace('_', ' ')}")
         broken = sorted(outcome.broken, key=lambda case: case.instant)
         for case in broken[:: -(-len(broken) // examples) or 1]:
             second = case.instant - record.calls[0].sent
-            print(
-                f"    at {second:.1f} s, {timeline.describe(case.instant)}:",
-                *case.evidence,
-            )
+            print(f"    at {second:.1f} s, {timeline.describe(case.instant)}:", *case.evidence)
     broken = sorted({outcome.promise for outcome in outcomes if outcome.broken})
     untested = sorted(
-        {outcome.promise for outcome in outcomes}
-        - {outcome.promise for outcome in outcomes if outcome.judged}
+        {outcome.promise for outcome in outcomes} - {outcome.promise for outcome in outcomes if outcome.judged}
     )
-    print(
-        f"\nBroken: {', '.join(broken) or 'none'}. Not put to the test: {', '.join(untested) or 'none'}."
-    )
+    print(f"\nBroken: {', '.join(broken) or 'none'}. Not put to the test: {', '.join(untested) or 'none'}.")
     return not broken and not untested

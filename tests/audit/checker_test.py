@@ -3,24 +3,11 @@
 import unittest
 
 from checker import judge
-from record import (
-    LIBRARY,
-    Call,
-    Disk,
-    Export,
-    Fault,
-    Record,
-    Scores,
-    Setup,
-    Truth,
-    Window,
-)
+from record import LIBRARY, Call, Disk, Export, Fault, Record, Scores, Setup, Truth, Window
 from snap_rules import Candidate
 from timeline import Timeline
 
-NODES = {
-    f"{role}-{n}": {"role": role} for role in ("ingest", "query") for n in range(3)
-}
+NODES = {f"{role}-{n}": {"role": role} for role in ("ingest", "query") for n in range(3)}
 SITES = {"sources": [{}] * 10, "targets": [{}] * 10}
 ONE_PAIR = {"sources": [{}], "targets": [{}], "refuseDegraded": False}
 # From (0, 0) to 0.001 degrees north, which is 111 m.
@@ -31,10 +18,7 @@ CANDIDATES = [
     Candidate(segment, 0, 0, segment == 2, segment == 3, 100, share, 8, 8, right_m)
     for segment, share, right_m in [(1, 0.2, 8), (2, 0.8, -8), (3, 0.2, 8)]
 ]
-FORWARD, BACKWARD, COPY = (
-    {"segment": each.segment, "offset": round(each.share * 65535)}
-    for each in CANDIDATES
-)
+FORWARD, BACKWARD, COPY = ({"segment": each.segment, "offset": round(each.share * 65535)} for each in CANDIDATES)
 
 
 class Story:
@@ -42,14 +26,7 @@ class Story:
 
     def __init__(self):
         self.calls = {}
-        self.record = Record(
-            Setup(NODES, 600),
-            [],
-            [Fault("kill", ["ingest-1", "ingest-2"], 500, 1200)],
-            [],
-            [],
-            [],
-        )
+        self.record = Record(Setup(NODES, 600), [], [Fault("kill", ["ingest-1", "ingest-2"], 500, 1200)], [], [], [])
         self._queries()
         self._jams()
         self._override()
@@ -58,27 +35,12 @@ class Story:
         self._closure()
         self._snapping()
         self.record.faults.append(Fault("switch", [], 400, 410))
-        self.record.exports += [
-            Export(10, "query-0", second, second + 5, "digest") for second in (20, 300)
-        ]
+        self.record.exports += [Export(10, "query-0", second, second + 5, "digest") for second in (20, 300)]
         for stream in ("matching", "route", "probes to snap"):
             self.record.windows.append(Window("load", stream, 200, 210, 1000, 0, 20))
 
-    def call(
-        self, name, second, method, request, reply, node="query-0", code="ok", **about
-    ):
-        call = Call(
-            len(self.calls),
-            name,
-            node,
-            method,
-            dict(request),
-            second,
-            second + 0.1,
-            code,
-            reply,
-            about=about,
-        )
+    def call(self, name, second, method, request, reply, node="query-0", code="ok", **about):
+        call = Call(len(self.calls), name, node, method, dict(request), second, second + 0.1, code, reply, about=about)
         call.header, call.floor = call.snapshot, name
         self.calls[name] = call
         self.record.calls.append(call)
@@ -86,28 +48,14 @@ class Story:
 
     def answer(self, name, second, snapshot, times, request=ONE_PAIR, **rest):
         named = {"id": snapshot, "ageMs": (second - snapshot + 5) * 1000, "map": "city"}
-        return self.call(
-            name,
-            second,
-            "Matrix",
-            request,
-            {"snapshot": named, "durationsMs": times},
-            **rest,
-        )
+        return self.call(name, second, "Matrix", request, {"snapshot": named, "durationsMs": times}, **rest)
 
     def _queries(self):
         for n in range(3):
-            self.answer(
-                f"trip {n}", 11 + n, 10, [700], node=f"query-{n}", trip=0
-            ).floor = "client"
-        self.answer(
-            "newer trip", 26, 25, [710], {**ONE_PAIR, "refuseDegraded": True}
-        ).floor = "client"
+            self.answer(f"trip {n}", 11 + n, 10, [700], node=f"query-{n}", trip=0).floor = "client"
+        self.answer("newer trip", 26, 25, [710], {**ONE_PAIR, "refuseDegraded": True}).floor = "client"
         self.answer("last trip", 27, 25, [710]).floor = "client"
-        reply = {
-            "snapshot": {"id": 10, "ageMs": 9000, "map": "city"},
-            "durationMs": 700,
-        }
+        reply = {"snapshot": {"id": 10, "ageMs": 9000, "map": "city"}, "durationMs": 700}
         route = self.call(
             "route",
             14,
@@ -115,54 +63,21 @@ class Story:
             {"points": [HERE] * 2, "withPositions": True},
             {**reply, "polyline": POLYLINE, "distanceM": 111},
         )
-        self.record.truths += [
-            Truth(route.id, [700], 700),
-            Truth(self.calls["trip 0"].id, [700]),
-        ]
+        self.record.truths += [Truth(route.id, [700], 700), Truth(self.calls["trip 0"].id, [700])]
 
     def _jam(self, jam, second, looks, **push):
         """`looks` has a second, a snapshot and the time along every site."""
         reply = {"accepted": 9, "rejected": [{"index": 3}]}
         request = {"probes": 10, "bad": [3]}
-        self.call(
-            jam,
-            second,
-            "PushProbes",
-            request,
-            reply,
-            "ingest-0",
-            jam=jam,
-            batch=jam,
-            **push,
-        )
+        self.call(jam, second, "PushProbes", request, reply, "ingest-0", jam=jam, batch=jam, **push)
         for area in (0, 1):
             for name, (at, snapshot, ms) in looks.items():
-                self.answer(
-                    f"{jam} {name} {area}",
-                    at,
-                    snapshot,
-                    [ms] * 100,
-                    SITES,
-                    jam=jam,
-                    area=area,
-                )
+                self.answer(f"{jam} {name} {area}", at, snapshot, [ms] * 100, SITES, jam=jam, area=area)
 
     def _jams(self):
-        self._jam(
-            "jam",
-            100,
-            {
-                "before": (99, 95, 1000),
-                "lacking": (108, 99, 1000),
-                "covering": (112, 110, 20_000),
-            },
-        )
-        self.call(
-            "receipt", 111, "CheckReceipt", {}, {"snapshotId": "110"}, batch="jam"
-        )
-        self.call(
-            "receipt again", 200, "CheckReceipt", {}, {"snapshotId": "195"}, batch="jam"
-        )
+        self._jam("jam", 100, {"before": (99, 95, 1000), "lacking": (108, 99, 1000), "covering": (112, 110, 20_000)})
+        self.call("receipt", 111, "CheckReceipt", {}, {"snapshotId": "110"}, batch="jam")
+        self.call("receipt again", 200, "CheckReceipt", {}, {"snapshotId": "195"}, batch="jam")
 
     def _override(self):
         self.call("set", 300, "SetOverride", {"speedKmh": 1}, {}, override="slow")
@@ -172,24 +87,13 @@ class Story:
         self.answer("override gone", 331, 330, [1500], override="slow")
 
     def _outage(self):
-        self._jam(
-            "refused",
-            510,
-            {"before": (509, 495, 1000), "after": (520, 495, 1000)},
-            code="unavailable",
-        )
-        self.answer("stale", 1150, 495, [700]).reply["snapshot"].update(
-            degraded=True, degradedReason="old"
-        )
+        self._jam("refused", 510, {"before": (509, 495, 1000), "after": (520, 495, 1000)}, code="unavailable")
+        self.answer("stale", 1150, 495, [700]).reply["snapshot"].update(degraded=True, degradedReason="old")
 
     def _other_fronts(self):
         for name, method, answer in [
             ("table", "table", {"durations": [[0.7]], "data_version": "10"}),
-            (
-                "osrm route",
-                "route",
-                {"routes": [{"duration": 0.7}], "data_version": "10"},
-            ),
+            ("osrm route", "route", {"routes": [{"duration": 0.7}], "data_version": "10"}),
             ("library", LIBRARY, {"durationMs": 700, "floor": 10}),
         ]:
             named = {"id": 10, "ageMs": 15_000, "map": "city"}
@@ -197,57 +101,18 @@ class Story:
 
     def _closure(self):
         about = {"override": "shut", "map": "city"}
-        self.call(
-            "close",
-            340,
-            "SetOverride",
-            {"close": True, "roads": {"points": [HERE]}},
-            {},
-            **about,
-        )
+        self.call("close", 340, "SetOverride", {"close": True, "roads": {"points": [HERE]}}, {}, **about)
         self.call("reopen", 360, "RemoveOverride", {}, {}, **about)
-        for name, snapshot, entering_ms, enterable in [
-            ("closed", 350, -1, 99),
-            ("reopened", 370, 5000, 100),
-        ]:
+        for name, snapshot, entering_ms, enterable in [("closed", 350, -1, 99), ("reopened", 370, 5000, 100)]:
             pairs = {"sources": [{}] * 2, "targets": [{}] * 2}
-            look = self.answer(
-                name,
-                snapshot + 1,
-                snapshot,
-                [900, 4000, entering_ms, 9000],
-                pairs,
-                **about,
-            )
+            look = self.answer(name, snapshot + 1, snapshot, [900, 4000, entering_ms, 9000], pairs, **about)
             look.reply["targetPositions"] = [{"positions": [{"segment": 5}]}]
             self.record.truths.append(Truth(look.id, list(look.reply["durationsMs"])))
-            self.record.exports.append(
-                Export(snapshot, "query-0", 380, 385, name, enterable=enterable)
-            )
-        reply = {
-            "snapshot": snapshot_of(self, "closed"),
-            "current": {"problem": "closed"},
-            "changeRoute": True,
-        }
-        self.call(
-            "detour",
-            352,
-            "Navigate",
-            {},
-            {**reply, "best": {"segments": [4, 7, 6]}},
-            **about,
-        )
-        cut_off = self.call(
-            "cut off", 353, "Route", {"points": [HERE] * 2}, {}, code="not_found"
-        )
-        self.answer(
-            "witness",
-            354,
-            350,
-            [-1],
-            {"sources": [dict(HERE)], "targets": [dict(HERE)]},
-            noRoute=cut_off.id,
-        )
+            self.record.exports.append(Export(snapshot, "query-0", 380, 385, name, enterable=enterable))
+        reply = {"snapshot": snapshot_of(self, "closed"), "current": {"problem": "closed"}, "changeRoute": True}
+        self.call("detour", 352, "Navigate", {}, {**reply, "best": {"segments": [4, 7, 6]}}, **about)
+        cut_off = self.call("cut off", 353, "Route", {"points": [HERE] * 2}, {}, code="not_found")
+        self.answer("witness", 354, 350, [-1], {"sources": [dict(HERE)], "targets": [dict(HERE)]}, noRoute=cut_off.id)
 
     def _snapping(self):
         request = {"sources": [dict(HERE), HERE], "targets": [{**HERE, "curb": True}]}
@@ -257,9 +122,7 @@ class Story:
             targetPositions=[{"positions": [FORWARD, COPY], "distanceM": 8}],
             unplaced=[{"side": "source", "index": 1}],
         )
-        self.record.scores.append(
-            Scores(call.id, False, [list(CANDIDATES), [], CANDIDATES])
-        )
+        self.record.scores.append(Scores(call.id, False, [list(CANDIDATES), [], CANDIDATES]))
 
     def place(self, side, **fields):
         self.calls["placed"].reply[f"{side}Positions"][0].update(fields)
@@ -302,108 +165,54 @@ COVERING = "jam covering 0", "jam covering 1"
 PLANTED = {
     "answers_name_their_snapshot": lambda s: edit(s.calls["trip 0"], header=9),
     "times_equal_dijkstra": lambda s: s.set_times(701, "trip 0"),
-    "routes_can_be_driven_in_their_time": lambda s: edit(
-        s.record.truths[0], path_ms=-1
-    ),
+    "routes_can_be_driven_in_their_time": lambda s: edit(s.record.truths[0], path_ms=-1),
     "connected_places_have_routes": lambda s: s.fail("route", code="not_found"),
-    "snapshots_stay_exportable": lambda s: edit(
-        s.record.exports[-1], digest="", error="gone"
-    ),
+    "snapshots_stay_exportable": lambda s: edit(s.record.exports[-1], digest="", error="gone"),
     "a_trip_has_one_time_under_a_snapshot": lambda s: s.set_times(699, "trip 2"),
     "a_snapshot_has_one_map": lambda s: snapshot_of(s, "trip 2").update(map="town"),
-    "a_snapshot_exports_the_same_each_time": lambda s: edit(
-        s.record.exports[-1], digest="other"
-    ),
-    "later_batches_get_later_snapshots": lambda s: s.calls["receipt"].reply.update(
-        snapshotId="95"
-    ),
+    "a_snapshot_exports_the_same_each_time": lambda s: edit(s.record.exports[-1], digest="other"),
+    "later_batches_get_later_snapshots": lambda s: s.calls["receipt"].reply.update(snapshotId="95"),
     "clients_never_go_back": lambda s: s.name_snapshot("last trip", 24),
-    "ages_are_no_less_than_the_snapshot_has_been_known": lambda s: snapshot_of(
-        s, "trip 2"
-    ).update(ageMs=1800),
-    "ages_count_from_a_batch_that_is_lacking": lambda s: snapshot_of(
-        s, "jam lacking 1"
-    ).update(ageMs=7000),
-    "old_answers_are_marked_with_a_reason": lambda s: snapshot_of(s, "stale").update(
-        degraded=False
-    ),
-    "degraded_answers_are_refused_on_request": lambda s: s.calls[
-        "stale"
-    ].request.update(refuseDegraded=True),
-    "matrices_have_every_pair": lambda s: s.calls["jam lacking 0"]
-    .reply["durationsMs"]
-    .pop(),
-    "routes_have_all_their_geometry": lambda s: s.calls["route"].reply.update(
-        distanceM=150
-    ),
+    "ages_are_no_less_than_the_snapshot_has_been_known": lambda s: snapshot_of(s, "trip 2").update(ageMs=1800),
+    "ages_count_from_a_batch_that_is_lacking": lambda s: snapshot_of(s, "jam lacking 1").update(ageMs=7000),
+    "old_answers_are_marked_with_a_reason": lambda s: snapshot_of(s, "stale").update(degraded=False),
+    "degraded_answers_are_refused_on_request": lambda s: s.calls["stale"].request.update(refuseDegraded=True),
+    "matrices_have_every_pair": lambda s: s.calls["jam lacking 0"].reply["durationsMs"].pop(),
+    "routes_have_all_their_geometry": lambda s: s.calls["route"].reply.update(distanceM=150),
     "a_batch_counts_in_all_its_areas": lambda s: s.set_times(1000, "jam covering 1"),
-    "pushes_reject_the_bad_probes_and_no_other": lambda s: s.calls["jam"].reply.update(
-        accepted=8
-    ),
+    "pushes_reject_the_bad_probes_and_no_other": lambda s: s.calls["jam"].reply.update(accepted=8),
     "acknowledged_jams_reach_answers": lambda s: s.set_times(1000, *COVERING),
     "refused_batches_are_not_stored": lambda s: s.jam_sites(4, "refused after 0"),
     "covered_batches_stay_covered": lambda s: s.calls["receipt again"].reply.clear(),
-    "batches_are_in_a_snapshot_within_two_minutes": lambda s: s.delay(
-        115, "receipt", "receipt again"
-    ),
+    "batches_are_in_a_snapshot_within_two_minutes": lambda s: s.delay(115, "receipt", "receipt again"),
     "answers_follow_within_two_minutes": lambda s: s.delay(115, *COVERING),
     "the_loads_batches_reach_snapshots": lambda s: edit(s.record.windows[2], failed=1),
     "overrides_show_within_ten_seconds": lambda s: s.set_times(1500, "override shows"),
-    "overrides_are_in_every_later_snapshot": lambda s: s.set_times(
-        1500, "override stays"
-    ),
-    "removed_overrides_are_gone_within_ten_seconds": lambda s: s.set_times(
-        72_000, "override gone"
-    ),
+    "overrides_are_in_every_later_snapshot": lambda s: s.set_times(1500, "override stays"),
+    "removed_overrides_are_gone_within_ten_seconds": lambda s: s.set_times(72_000, "override gone"),
     "pushes_are_taken_while_a_majority_is_up": lambda s: s.fail("jam"),
-    "queries_are_answered_while_a_replica_is_up": lambda s: s.fail(
-        "trip 0", "trip 1", "trip 2"
-    ),
-    "matching_calls_survive_the_loss_of_a_query_node": lambda s: edit(
-        s.record.windows[0], slowest_ms=301
-    ),
+    "queries_are_answered_while_a_replica_is_up": lambda s: s.fail("trip 0", "trip 1", "trip 2"),
+    "matching_calls_survive_the_loss_of_a_query_node": lambda s: edit(s.record.windows[0], slowest_ms=301),
     "recorded_calls_succeed_in_calm": lambda s: s.fail("last trip", code="no_reply"),
     "the_load_succeeds_in_calm": lambda s: edit(s.record.windows[1], failed=1),
     "routine_work_completes_in_calm": lambda s: edit(s.record.faults[1], failed=True),
-    "no_route_enters_a_closed_road": lambda s: s.calls["detour"]
-    .reply["best"]
-    .update(segments=[4, 5, 6]),
-    "times_round_a_closed_road_equal_dijkstra": lambda s: s.calls[
-        "closed"
-    ].reply.update(durationsMs=[900, 4000, -1, 8]),
+    "no_route_enters_a_closed_road": lambda s: s.calls["detour"].reply["best"].update(segments=[4, 5, 6]),
+    "times_round_a_closed_road_equal_dijkstra": lambda s: s.calls["closed"].reply.update(
+        durationsMs=[900, 4000, -1, 8]
+    ),
     "a_closure_takes_no_other_road": lambda s: edit(s.record.exports[0], enterable=98),
     "a_driver_may_leave_a_closed_road": lambda s: s.set_times(-1, "closed"),
-    "navigation_reports_a_closed_road_ahead": lambda s: s.calls["detour"]
-    .reply["current"]
-    .clear(),
-    "osrm_times_equal_the_native_ones": lambda s: s.calls["table"].reply.update(
-        durations=[[0.8]]
-    ),
-    "osrm_answers_name_their_snapshot": lambda s: s.calls["osrm route"].reply.update(
-        data_version="9"
-    ),
-    "osrm_clients_never_go_back": lambda s: edit(
-        s.calls["osrm route"], floor="client", sent=28, received=29
-    ),
-    "the_librarys_times_equal_the_native_ones": lambda s: s.calls[
-        "library"
-    ].reply.update(durationMs=701),
-    "the_library_never_goes_back": lambda s: s.calls["library"].request.update(
-        minSnapshot="11"
-    ),
-    "the_librarys_floor_follows_its_answers": lambda s: s.calls["library"].reply.update(
-        floor=0
-    ),
-    "positions_are_on_a_road_that_scores_least": lambda s: s.place(
-        "source", positions=[{**FORWARD, "segment": 9}]
-    ),
+    "navigation_reports_a_closed_road_ahead": lambda s: s.calls["detour"].reply["current"].clear(),
+    "osrm_times_equal_the_native_ones": lambda s: s.calls["table"].reply.update(durations=[[0.8]]),
+    "osrm_answers_name_their_snapshot": lambda s: s.calls["osrm route"].reply.update(data_version="9"),
+    "osrm_clients_never_go_back": lambda s: edit(s.calls["osrm route"], floor="client", sent=28, received=29),
+    "the_librarys_times_equal_the_native_ones": lambda s: s.calls["library"].reply.update(durationMs=701),
+    "the_library_never_goes_back": lambda s: s.calls["library"].request.update(minSnapshot="11"),
+    "the_librarys_floor_follows_its_answers": lambda s: s.calls["library"].reply.update(floor=0),
+    "positions_are_on_a_road_that_scores_least": lambda s: s.place("source", positions=[{**FORWARD, "segment": 9}]),
     "points_get_all_their_positions": lambda s: s.place("source", positions=[FORWARD]),
-    "points_are_unplaced_only_with_no_road_in_their_radius": lambda s: s.place(
-        "source", positions=[]
-    ),
-    "points_are_as_far_from_their_road_as_stated": lambda s: s.place(
-        "source", distanceM=8.1
-    ),
+    "points_are_unplaced_only_with_no_road_in_their_radius": lambda s: s.place("source", positions=[]),
+    "points_are_as_far_from_their_road_as_stated": lambda s: s.place("source", distanceM=8.1),
 }
 
 
@@ -411,10 +220,7 @@ class CheckerTest(unittest.TestCase):
     def test_a_faultless_record_meets_every_rule_and_breaks_none(self):
         story = Story()
         self.assertEqual(story.broken_rules(), set())
-        self.assertEqual(
-            {outcome.rule for outcome in judge(story.record) if outcome.judged},
-            set(PLANTED),
-        )
+        self.assertEqual({outcome.rule for outcome in judge(story.record) if outcome.judged}, set(PLANTED))
 
     def test_every_rule_catches_its_planted_violation(self):
         for outcome in judge(Story().record):
@@ -425,9 +231,7 @@ class CheckerTest(unittest.TestCase):
     def test_a_batch_that_is_never_covered_is_not_fresh(self):
         story = Story()
         story.fail("receipt", "receipt again")
-        self.assertIn(
-            "batches_are_in_a_snapshot_within_two_minutes", story.broken_rules()
-        )
+        self.assertIn("batches_are_in_a_snapshot_within_two_minutes", story.broken_rules())
 
     def test_a_failed_call_is_excused_only_by_what_the_promises_name(self):
         for fault, is_excused in [
@@ -441,80 +245,40 @@ class CheckerTest(unittest.TestCase):
                 story = Story()
                 story.record.faults.append(fault)
                 story.fail("last trip")
-                self.assertEqual(
-                    story.broken_rules(),
-                    set() if is_excused else {"recorded_calls_succeed_in_calm"},
-                )
+                self.assertEqual(story.broken_rules(), set() if is_excused else {"recorded_calls_succeed_in_calm"})
 
-    def test_a_lost_override_is_excused_only_if_its_road_is_both_reported_and_seen_to_be_gone(
-        self,
-    ):
+    def test_a_lost_override_is_excused_only_if_its_road_is_both_reported_and_seen_to_be_gone(self):
         for is_reported, metres, end_offset, is_excused in [
             (True, 40, 900, True),
             (True, 0, 100, True),
             (True, 4, 900, False),
             (False, 40, 900, False),
         ]:
-            with self.subTest(
-                is_reported=is_reported, metres=metres, end_offset=end_offset
-            ):
+            with self.subTest(is_reported=is_reported, metres=metres, end_offset=end_offset):
                 story = Story()
                 listed = {"name": "slow", "missing": [{"map": "town"}] * is_reported}
-                story.call(
-                    "list",
-                    317,
-                    "ListOverrides",
-                    {},
-                    {"overrides": [listed]},
-                    override="slow",
-                )
+                story.call("list", 317, "ListOverrides", {}, {"overrides": [listed]}, override="slow")
                 snapshot_of(story, "override stays").update(map="town")
                 story.calls["override stays"].reply.update(
                     durationsMs=[1500],
-                    sourcePositions=[
-                        {
-                            "positions": [{"segment": 1, "offset": 500}],
-                            "distanceM": metres,
-                        }
-                    ],
-                    targetPositions=[
-                        {
-                            "positions": [{"segment": 1, "offset": end_offset}],
-                            "distanceM": metres,
-                        }
-                    ],
+                    sourcePositions=[{"positions": [{"segment": 1, "offset": 500}], "distanceM": metres}],
+                    targetPositions=[{"positions": [{"segment": 1, "offset": end_offset}], "distanceM": metres}],
                 )
-                self.assertEqual(
-                    "overrides_are_in_every_later_snapshot" not in story.broken_rules(),
-                    is_excused,
-                )
+                self.assertEqual("overrides_are_in_every_later_snapshot" not in story.broken_rules(), is_excused)
 
     def test_the_loads_start_excuses_only_its_first_trips_and_routes(self):
-        for stream, begin, is_excused in [
-            ("route", -30, True),
-            ("matching", -30, False),
-            ("route", -8, False),
-        ]:
+        for stream, begin, is_excused in [("route", -30, True), ("matching", -30, False), ("route", -8, False)]:
             with self.subTest(stream=stream, begin=begin):
                 story = Story()
-                story.record.windows.append(
-                    Window("early", "route", -32, -30, 1000, 0, 20)
-                )
-                story.record.windows.append(
-                    Window("early", stream, begin, begin + 2, 1000, 1, 20)
-                )
-                self.assertEqual(
-                    "the_load_succeeds_in_calm" not in story.broken_rules(), is_excused
-                )
+                story.record.windows.append(Window("early", "route", -32, -30, 1000, 0, 20))
+                story.record.windows.append(Window("early", stream, begin, begin + 2, 1000, 1, 20))
+                self.assertEqual("the_load_succeeds_in_calm" not in story.broken_rules(), is_excused)
 
     def test_restarts_do_not_excuse_a_slow_matching_call(self):
         for kind, is_excused in [("kill", True), ("restart", False)]:
             with self.subTest(kind):
                 story = Story()
-                story.record.faults += [
-                    Fault(kind, ["query-0"], 200, 204),
-                    Fault(kind, ["query-1"], 205, 209),
-                ]
+                story.record.faults += [Fault(kind, ["query-0"], 200, 204), Fault(kind, ["query-1"], 205, 209)]
                 edit(story.record.windows[0], slowest_ms=301)
                 self.assertEqual(story.broken_rules() == set(), is_excused)
 
@@ -527,23 +291,18 @@ class CheckerTest(unittest.TestCase):
                 (story := Story()).set_times(ms, look)
                 self.assertIn(rule, story.broken_rules())
 
-    def test_no_route_is_excused_only_near_a_closure_that_holds_and_if_a_matrix_agrees(
-        self,
-    ):
+    def test_no_route_is_excused_only_near_a_closure_that_holds_and_if_a_matrix_agrees(self):
         far = [{"lon": 0.1, "lat": 0}]
         for name, plant in {
             "a matrix has a time": lambda s: s.set_times(700, "witness"),
-            "far away": lambda s: s.calls["witness"].request.update(
-                sources=far, targets=far
-            ),
+            "far away": lambda s: s.calls["witness"].request.update(sources=far, targets=far),
             "before it": lambda s: s.delay(-20, "cut off"),
             "after it": lambda s: s.name_snapshot("witness", 370),
         }.items():
             with self.subTest(name):
                 plant(story := Story())
                 self.assertLessEqual(
-                    {"connected_places_have_routes", "recorded_calls_succeed_in_calm"},
-                    story.broken_rules(),
+                    {"connected_places_have_routes", "recorded_calls_succeed_in_calm"}, story.broken_rules()
                 )
 
     def test_no_route_far_from_closures_is_excused_only_if_dijkstra_finds_no_way(self):
@@ -553,54 +312,31 @@ class CheckerTest(unittest.TestCase):
                 witness = (story := Story()).calls["witness"]
                 witness.request.update(sources=far, targets=far)
                 story.record.truths.append(Truth(witness.id, [least_ms]))
-                self.assertEqual(
-                    "connected_places_have_routes" not in story.broken_rules(),
-                    is_excused,
-                )
+                self.assertEqual("connected_places_have_routes" not in story.broken_rules(), is_excused)
 
     def test_no_way_under_one_snapshot_excuses_no_call_under_another(self):
         far = [{"lon": 0.1, "lat": 0}]
         witness = (story := Story()).calls["witness"]
         witness.request.update(sources=far, targets=far)
         story.record.truths.append(Truth(witness.id, [-1]))
-        again = story.call(
-            "cut off again", 373, "Route", {"points": far * 2}, {}, code="not_found"
-        )
+        again = story.call("cut off again", 373, "Route", {"points": far * 2}, {}, code="not_found")
         story.answer("witness again", 374, 370, [-1], witness.request, noRoute=again.id)
         self.assertIn("connected_places_have_routes", story.broken_rules())
 
-    def test_a_lost_export_is_excused_only_if_every_ingest_node_is_short_of_space_and_warns(
-        self,
-    ):
+    def test_a_lost_export_is_excused_only_if_every_ingest_node_is_short_of_space_and_warns(self):
         warning = "snapshots over {} s old may no longer be exportable".format
         short = [Disk(f"ingest-{n}", 200, 1 << 30) for n in range(3)]
 
-        def is_excused(
-            error="the oldest that is kept is 95",
-            warnings=(warning(200),) * 3,
-            disks=short,
-            snapshot=10,
-        ):
+        def is_excused(error="the oldest that is kept is 95", warnings=(warning(200),) * 3, disks=short, snapshot=10):
             (story := Story()).record.disks = disks
-            edit(
-                story.record.exports[-1],
-                snapshot=snapshot,
-                begin=390,
-                end=391,
-                error=error,
-                warnings=warnings,
-            )
+            edit(story.record.exports[-1], snapshot=snapshot, begin=390, end=391, error=error, warnings=warnings)
             return "snapshots_stay_exportable" not in story.broken_rules()
 
         self.assertTrue(is_excused())
         for change in [
             {"error": "the blob is damaged"},
             {"error": "the oldest that is kept is 9"},
-            {
-                "error": "the oldest that is kept is 370",
-                "snapshot": 350,
-                "warnings": [warning(1)] * 3,
-            }
+            {"error": "the oldest that is kept is 370", "snapshot": 350, "warnings": [warning(1)] * 3}
             | {"disks": [Disk(disk.node, 380, 0) for disk in short]},
             {"warnings": []},
             {"warnings": [warning(200)] * 2},
@@ -614,10 +350,7 @@ class CheckerTest(unittest.TestCase):
                 self.assertFalse(is_excused(**change))
 
     def test_each_clause_of_the_snapping_rule_is_held(self):
-        allowed, complete = (
-            "positions_are_on_a_road_that_scores_least",
-            "points_get_all_their_positions",
-        )
+        allowed, complete = "positions_are_on_a_road_that_scores_least", "points_get_all_their_positions"
 
         def roads_of_source(story):
             return story.record.scores[0].candidates[0]
@@ -636,73 +369,27 @@ class CheckerTest(unittest.TestCase):
                 CANDIDATES[0]._replace(share=along_m / 100, ends=(arms, [])),
                 CANDIDATES[1]._replace(share=1 - along_m / 100, ends=([], arms)),
             ]
-            story.place(
-                "source",
-                positions=[
-                    {"segment": segment, "offset": offset}
-                    for segment, offset in positions
-                ],
-            )
+            story.place("source", positions=[{"segment": segment, "offset": offset} for segment, offset in positions])
 
         on_road, at_junction = [(1, 3277), (2, 62258)], [(1, 0), (2, 65535), (9, 65535)]
         for name, plant, broken in [
             ("at a junction", lambda s: near_junction(s, 5, *at_junction), set()),
-            (
-                "short of a junction",
-                lambda s: near_junction(s, 5, *on_road),
-                {allowed, complete},
-            ),
-            (
-                "too far from a junction",
-                lambda s: near_junction(s, 7, *at_junction),
-                {allowed, complete},
-            ),
-            (
-                "a missing arm",
-                lambda s: near_junction(s, 5, *at_junction[:2]),
-                {complete},
-            ),
-            (
-                "an unlikely arm",
-                lambda s: near_junction(s, 5, *at_junction, third_arm_m=11),
-                {allowed},
-            ),
+            ("short of a junction", lambda s: near_junction(s, 5, *on_road), {allowed, complete}),
+            ("too far from a junction", lambda s: near_junction(s, 7, *at_junction), {allowed, complete}),
+            ("a missing arm", lambda s: near_junction(s, 5, *at_junction[:2]), {complete}),
+            ("an unlikely arm", lambda s: near_junction(s, 5, *at_junction, third_arm_m=11), {allowed}),
             (
                 "offset",
-                lambda s: s.place(
-                    "source", positions=[{**FORWARD, "offset": 13_300}, BACKWARD]
-                ),
+                lambda s: s.place("source", positions=[{**FORWARD, "offset": 13_300}, BACKWARD]),
                 {allowed, complete},
             ),
-            (
-                "copy as a source",
-                lambda s: s.place("source", positions=[FORWARD, BACKWARD, COPY]),
-                {allowed},
-            ),
-            (
-                "no copy as a target",
-                lambda s: s.place("target", positions=[FORWARD]),
-                {complete},
-            ),
-            (
-                "off the kerb",
-                lambda s: s.place("target", positions=[FORWARD, COPY, BACKWARD]),
-                {allowed},
-            ),
-            (
-                "keeping left",
-                lambda s: edit(s.record.scores[0], keeps_left=True),
-                {allowed, complete},
-            ),
+            ("copy as a source", lambda s: s.place("source", positions=[FORWARD, BACKWARD, COPY]), {allowed}),
+            ("no copy as a target", lambda s: s.place("target", positions=[FORWARD]), {complete}),
+            ("off the kerb", lambda s: s.place("target", positions=[FORWARD, COPY, BACKWARD]), {allowed}),
+            ("keeping left", lambda s: edit(s.record.scores[0], keeps_left=True), {allowed, complete}),
             ("19 m more", lambda s: score_other_direction(s, 27), set()),
             ("21 m more", lambda s: score_other_direction(s, 29), {allowed}),
-            (
-                "a tie",
-                lambda s: roads_of_source(s).append(
-                    CANDIDATES[0]._replace(segment=8, road=4)
-                ),
-                {complete},
-            ),
+            ("a tie", lambda s: roads_of_source(s).append(CANDIDATES[0]._replace(segment=8, road=4)), {complete}),
         ]:
             with self.subTest(name):
                 plant(story := Story())
@@ -712,45 +399,21 @@ class CheckerTest(unittest.TestCase):
         for left, is_excused in [("ingest-0", True), ("ingest-1", False)]:
             with self.subTest(left):
                 story = Story()
-                story.record.faults.append(
-                    Fault("members", [], 90, 105, {"ingest-3": ""}, [left])
-                )
+                story.record.faults.append(Fault("members", [], 90, 105, {"ingest-3": ""}, [left]))
                 story.fail("jam", code="no_reply")
-                rules = {
-                    "pushes_are_taken_while_a_majority_is_up",
-                    "recorded_calls_succeed_in_calm",
-                }
+                rules = {"pushes_are_taken_while_a_majority_is_up", "recorded_calls_succeed_in_calm"}
                 self.assertEqual(story.broken_rules(), set() if is_excused else rules)
 
     def test_a_majority_is_of_the_members_at_the_time(self):
-        change = Fault(
-            "members",
-            [],
-            100,
-            110,
-            {"ingest-3": "", "ingest-4": ""},
-            ["ingest-0", "ingest-1"],
-        )
+        change = Fault("members", [], 100, 110, {"ingest-3": "", "ingest-4": ""}, ["ingest-0", "ingest-1"])
         for down, before_during_and_after in [
             (["ingest-0", "ingest-1"], [False, False, True]),
             (["ingest-3", "ingest-4"], [True, False, False]),
             (["ingest-0", "ingest-3"], [True, True, True]),
         ]:
             with self.subTest(down):
-                timeline = Timeline(
-                    Record(
-                        Setup(NODES, 600),
-                        [],
-                        [change, Fault("kill", down, 0, 200)],
-                        [],
-                        [],
-                        [],
-                    )
-                )
-                self.assertEqual(
-                    [timeline.has_majority(at, at + 1) for at in (50, 105, 150)],
-                    before_during_and_after,
-                )
+                timeline = Timeline(Record(Setup(NODES, 600), [], [change, Fault("kill", down, 0, 200)], [], [], []))
+                self.assertEqual([timeline.has_majority(at, at + 1) for at in (50, 105, 150)], before_during_and_after)
 
 
 if __name__ == "__main__":

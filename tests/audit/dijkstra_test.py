@@ -13,8 +13,7 @@ class DijkstraTest(unittest.TestCase):
     """A ring 0 > 1 > 2 > 0, a slow way 0 > 3 > 2 beside it, and a segment 4 that nothing enters."""
 
     SEGMENTS = "segment,weight_ms,osm_way,from_osm_node,to_osm_node\n" + "".join(
-        f"{segment},{ms},1,2,3\n"
-        for segment, ms in enumerate([1000, 2000, 4000, 1500, 500])
+        f"{segment},{ms},1,2,3\n" for segment, ms in enumerate([1000, 2000, 4000, 1500, 500])
     )
     TURNS = "from_segment,to_segment,cost_ms\n0,1,10\n1,2,20\n2,0,30\n0,3,900\n3,2,0\n4,0,0\n"
 
@@ -32,32 +31,15 @@ class DijkstraTest(unittest.TestCase):
 
     def test_times_follow_the_documented_rule(self):
         half, end = {"segment": 0, "offset": 32768}, {"segment": 0, "offset": 65535}
-        targets = [
-            [end],
-            [{"segment": 0}],
-            [{"segment": 2}],
-            [{"segment": 4}, {"segment": 3}],
-            [{"segment": 4}],
-        ]
-        reply = {
-            "sourcePositions": [{"positions": [half]}, {}],
-            "targetPositions": [{"positions": t} for t in targets],
-        }
-        ahead, round_the_ring, by_the_fast_way, the_nearer_position = (
-            500,
-            6560,
-            2530,
-            1400,
-        )
+        targets = [[end], [{"segment": 0}], [{"segment": 2}], [{"segment": 4}, {"segment": 3}], [{"segment": 4}]]
+        reply = {"sourcePositions": [{"positions": [half]}, {}], "targetPositions": [{"positions": t} for t in targets]}
+        ahead, round_the_ring, by_the_fast_way, the_nearer_position = 500, 6560, 2530, 1400
         first_row = [ahead, round_the_ring, by_the_fast_way, the_nearer_position, -1]
         self.assertEqual(self.truth("Matrix", reply).durations_ms, first_row + [-1] * 5)
 
     def test_a_route_is_timed_along_its_own_segments(self):
         for segments, path_ms in [([0, 1, 2], 3030), ([0, 3, 2], 3400), ([0, 2], -1)]:
-            truth = self.truth(
-                "Route",
-                {"positions": [{"segment": 0}, {"segment": 2}], "segments": segments},
-            )
+            truth = self.truth("Route", {"positions": [{"segment": 0}, {"segment": 2}], "segments": segments})
             self.assertEqual((truth.durations_ms, truth.path_ms), ([3030], path_ms))
 
 

@@ -11,15 +11,9 @@ ROUNDING_MS = 50
 def twins(record, methods):
     """Each answer by one of the methods, with a Connect answer to the same question under the same snapshot."""
     answers = record.answers()
-    native = {
-        (call.question, call.snapshot): call
-        for call in answers
-        if call.method in CONNECT_QUERIES
-    }
+    native = {(call.question, call.snapshot): call for call in answers if call.method in CONNECT_QUERIES}
     for call in answers:
-        if call.method in methods and (
-            twin := native.get((call.question, call.snapshot))
-        ):
+        if call.method in methods and (twin := native.get((call.question, call.snapshot))):
             yield call, twin
 
 
@@ -28,8 +22,7 @@ def osrm_times_equal_the_native_ones(record, _):
     for call, twin in twins(record, OSRM_QUERIES):
         times = durations_ms(call), durations_ms(twin)
         is_same = len(times[0]) == len(times[1]) and all(
-            abs(rounded - ms) <= ROUNDING_MS and (rounded < 0) == (ms < 0)
-            for rounded, ms in zip(*times)
+            abs(rounded - ms) <= ROUNDING_MS and (rounded < 0) == (ms < 0) for rounded, ms in zip(*times)
         )
         yield case(is_same, call.sent, call, "and", twin, "give", times)
 
@@ -39,13 +32,7 @@ def osrm_answers_name_their_snapshot(record, _):
     for call in record.calls:
         if call.ok and call.method in OSRM_QUERIES:
             names = call.header, int(call.reply.get("data_version", 0))
-            yield case(
-                call.snapshot and set(names) == {call.snapshot},
-                call.sent,
-                call,
-                "also names",
-                names,
-            )
+            yield case(call.snapshot and set(names) == {call.snapshot}, call.sent, call, "also names", names)
 
 
 @rule("osrm")
@@ -70,10 +57,4 @@ def the_librarys_floor_follows_its_answers(record, _):
     """A library object stays with one node until that fails, so a floor that it forgot would seldom show otherwise."""
     for call in record.answers():
         if call.method == LIBRARY:
-            yield case(
-                call.reply["floor"] >= call.snapshot,
-                call.sent,
-                call,
-                "left the floor at",
-                call.reply["floor"],
-            )
+            yield case(call.reply["floor"] >= call.snapshot, call.sent, call, "left the floor at", call.reply["floor"])

@@ -20,9 +20,7 @@ class LibraryCaller:
     def __init__(self, name, nodes, log, token):
         self._name, self._log = name, log
         self._node = next(iter(nodes)) if len(nodes) == 1 else "any node"
-        self._client = kestrel_client.Client(
-            [node["url"] for node in nodes.values()], token=token, timeout=TIMEOUT_S
-        )
+        self._client = kestrel_client.Client([node["url"] for node in nodes.values()], token=token, timeout=TIMEOUT_S)
 
     def __enter__(self):
         return self
@@ -36,25 +34,13 @@ class LibraryCaller:
         if "minSnapshot" in request:
             self._client.raise_floor(int(request["minSnapshot"]))
         try:
-            route = self._client.route(
-                [(point["lon"], point["lat"]) for point in request["points"]]
-            )
+            route = self._client.route([(point["lon"], point["lat"]) for point in request["points"]])
             code, reply = "ok", self._as_reply(route)
         except kestrel_client.KestrelError as error:
             code, reply = error.code, {"message": error.message}
         span = sent, time.time()
         call = Call(
-            next(call_ids),
-            self._name,
-            self._node,
-            LIBRARY,
-            request,
-            *span,
-            code,
-            reply,
-            None,
-            self._name,
-            about
+            next(call_ids), self._name, self._node, LIBRARY, request, *span, code, reply, None, self._name, about
         )
         self._log.add(call)
         return call
@@ -63,8 +49,4 @@ class LibraryCaller:
         used = route.snapshot
         snapshot = {"id": used.id, "ageMs": round(used.age * 1000), "map": used.map}
         snapshot |= {"degraded": used.degraded, "degradedReason": used.degraded_reason}
-        return {
-            "snapshot": snapshot,
-            "durationMs": round(route.duration * 1000),
-            "floor": self._client.floor,
-        }
+        return {"snapshot": snapshot, "durationMs": round(route.duration * 1000), "floor": self._client.floor}

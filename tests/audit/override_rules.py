@@ -14,29 +14,17 @@ LEAVING, ENTERING = 1, 2
 
 
 def maps_that_lack_roads(name, lists):
-    listed = (
-        override
-        for call in lists
-        for override in call.reply.get("overrides", [])
-        if override["name"] == name
-    )
-    return {
-        missing["map"] for override in listed for missing in override.get("missing", [])
-    }
+    listed = (override for call in lists for override in call.reply.get("overrides", []) if override["name"] == name)
+    return {missing["map"] for override in listed for missing in override.get("missing", [])}
 
 
 def finds_the_road(look):
     """Whether the look's first source and target lie where they were meant to, on a road that runs the way watched."""
     start, end = look.reply["sourcePositions"][0], look.reply["targetPositions"][0]
-    if not all(
-        place.get("positions") and place.get("distanceM", 0) <= SAME_ROAD_M
-        for place in (start, end)
-    ):
+    if not all(place.get("positions") and place.get("distanceM", 0) <= SAME_ROAD_M for place in (start, end)):
         return False
     first, last = start["positions"][0], end["positions"][0]
-    return first.get("segment") != last.get("segment") or first.get(
-        "offset", 0
-    ) < last.get("offset", 0)
+    return first.get("segment") != last.get("segment") or first.get("offset", 0) < last.get("offset", 0)
 
 
 class Override:
@@ -51,18 +39,12 @@ class Override:
         self._lacking = maps_that_lack_roads(calls[0].about["override"], lists)
         self.looks = [look for look in looks if look.ok]
         lifted = self.removals[0].sent if self.removals else math.inf
-        self.while_set = [
-            look
-            for look in self.looks
-            if look.received < lifted and self.is_on_map(look)
-        ]
+        self.while_set = [look for look in self.looks if look.received < lifted and self.is_on_map(look)]
         self.after_removal = [look for look in self.looks if look.sent > lifted]
 
     def is_on_map(self, look):
         """False only where the road is reported as missing, and the answer shows that it is."""
-        return look.reply["snapshot"].get("map") not in self._lacking or finds_the_road(
-            look
-        )
+        return look.reply["snapshot"].get("map") not in self._lacking or finds_the_road(look)
 
     def shows_in(self, look):
         expected_ms = WATCHED_M * 3600 / self.settings[0].request["speedKmh"]
@@ -80,31 +62,18 @@ class Closure(Override):
 
     def on_first_map(self, looks):
         """Another map may have other ways to the road and from it."""
-        return [
-            look
-            for look in looks
-            if look.reply["snapshot"].get("map") == self.calls[0].about["map"]
-        ]
+        return [look for look in looks if look.reply["snapshot"].get("map") == self.calls[0].about["map"]]
 
     def may_hold(self, call, snapshot):
         """Whether it was set before the call returned, and was not seen to be lifted by that snapshot."""
         closed = [look.snapshot for look in self.looks if self.shows_in(look)]
-        lifted = [
-            look.snapshot
-            for look in self.after_removal
-            if look.snapshot > max(closed, default=0)
-        ]
-        return self.settings[0].sent < call.received and snapshot < min(
-            lifted, default=math.inf
-        )
+        lifted = [look.snapshot for look in self.after_removal if look.snapshot > max(closed, default=0)]
+        return self.settings[0].sent < call.received and snapshot < min(lifted, default=math.inf)
 
 
 def overrides(record):
     lives = record.grouped("override").values()
-    return [
-        (Closure if calls[0].request.get("close") else Override)(calls)
-        for calls in lives
-    ]
+    return [(Closure if calls[0].request.get("close") else Override)(calls) for calls in lives]
 
 
 def closures(record):
@@ -112,9 +81,7 @@ def closures(record):
 
 
 def is_due(change, look, timeline):
-    return look.sent > change.received + OVERRIDE_S and timeline.is_calm(
-        look.sent - OVERRIDE_S, look.received
-    )
+    return look.sent > change.received + OVERRIDE_S and timeline.is_calm(look.sent - OVERRIDE_S, look.received)
 
 
 @rule("overrides")
@@ -122,23 +89,16 @@ def overrides_show_within_ten_seconds(record, timeline):
     for override in overrides(record):
         for look in override.while_set:
             if is_due(override.settings[-1], look, timeline):
-                yield case(
-                    override.shows_in(look), look.sent, look, "lacks", look.about
-                )
+                yield case(override.shows_in(look), look.sent, look, "lacks", look.about)
 
 
 @rule("overrides")
 def overrides_are_in_every_later_snapshot(record, _):
     for override in overrides(record):
-        first = min(
-            (look.snapshot for look in override.while_set if override.shows_in(look)),
-            default=math.inf,
-        )
+        first = min((look.snapshot for look in override.while_set if override.shows_in(look)), default=math.inf)
         for look in override.while_set:
             if look.snapshot > first:
-                yield case(
-                    override.shows_in(look), look.sent, look, "has lost", look.about
-                )
+                yield case(override.shows_in(look), look.sent, look, "has lost", look.about)
 
 
 @rule("overrides")
@@ -147,10 +107,4 @@ def removed_overrides_are_gone_within_ten_seconds(record, timeline):
         # A setting whose outcome was unknown may still be made after the removal.
         for look in override.after_removal if len(override.settings) == 1 else []:
             if is_due(override.removals[-1], look, timeline):
-                yield case(
-                    not override.shows_in(look),
-                    look.sent,
-                    look,
-                    "still has",
-                    look.about,
-                )
+                yield case(not override.shows_in(look), look.sent, look, "still has", look.about)

@@ -19,18 +19,12 @@ class Batch:
     def __init__(self, calls):
         self.push = calls[0]
         self.checks = [call for call in calls[1:] if call.ok]
-        self.covering = next(
-            (check for check in self.checks if "snapshotId" in check.reply), None
-        )
+        self.covering = next((check for check in self.checks if "snapshotId" in check.reply), None)
         self.snapshot = self.covering and int(self.covering.reply["snapshotId"])
 
 
 def batches(record):
-    return {
-        name: Batch(calls)
-        for name, calls in record.grouped("batch").items()
-        if calls[0].ok
-    }
+    return {name: Batch(calls) for name, calls in record.grouped("batch").items() if calls[0].ok}
 
 
 class Area:
@@ -46,20 +40,14 @@ class Area:
         return sum(now >= JAM_FACTOR * before > 0 for now, before in times)
 
     def first_showing(self):
-        return next(
-            (look for look in self.looks if self.jammed_sites(look) >= SITES_TO_SHOW),
-            None,
-        )
+        return next((look for look in self.looks if self.jammed_sites(look) >= SITES_TO_SHOW), None)
 
 
 def jams(record):
     """Each planted jam's push, and its areas."""
     for calls in record.grouped("jam").values():
         if push := next((call for call in calls if call.method == "PushProbes"), None):
-            yield push, [
-                Area([call for call in calls if call.about.get("area") == area])
-                for area in (0, 1)
-            ]
+            yield push, [Area([call for call in calls if call.about.get("area") == area]) for area in (0, 1)]
 
 
 def covered_jams(record):
@@ -67,38 +55,21 @@ def covered_jams(record):
     acknowledged = batches(record)
     for push, areas in jams(record):
         if push.ok and (snapshot := acknowledged[push.about["batch"]].snapshot):
-            in_time = [
-                [
-                    look
-                    for look in area.looks
-                    if look.received < push.sent + JAM_MEMORY_S
-                ]
-                for area in areas
-            ]
-            if all(
-                any(look.snapshot >= snapshot for look in looks) for looks in in_time
-            ):
+            in_time = [[look for look in area.looks if look.received < push.sent + JAM_MEMORY_S] for area in areas]
+            if all(any(look.snapshot >= snapshot for look in looks) for looks in in_time):
                 yield push, [area.first_showing() is not None for area in areas]
 
 
 @rule("durable")
 def acknowledged_jams_reach_answers(record, _):
     for push, shown in covered_jams(record):
-        yield case(
-            any(shown), push.received, push, "is covered, and its jam is in no answer"
-        )
+        yield case(any(shown), push.received, push, "is covered, and its jam is in no answer")
 
 
 @rule("whole")
 def a_batch_counts_in_all_its_areas(record, _):
     for push, shown in covered_jams(record):
-        yield case(
-            all(shown) or not any(shown),
-            push.received,
-            push,
-            "shows in its areas as",
-            shown,
-        )
+        yield case(all(shown) or not any(shown), push.received, push, "shows in its areas as", shown)
 
 
 @rule("durable")
@@ -106,31 +77,16 @@ def refused_batches_are_not_stored(record, _):
     for push, areas in jams(record):
         is_direct = record.setup.nodes[push.node]["role"] == "ingest"
         if is_direct and push.code not in ("ok", "deadline_exceeded", "no_reply"):
-            most = max(
-                (area.jammed_sites(look) for area in areas for look in area.looks),
-                default=0,
-            )
-            yield case(
-                most < SITES_TO_SHOW, push.received, push, "jammed", most, "sites"
-            )
+            most = max((area.jammed_sites(look) for area in areas for look in area.looks), default=0)
+            yield case(most < SITES_TO_SHOW, push.received, push, "jammed", most, "sites")
 
 
 @rule("durable")
 def covered_batches_stay_covered(record, timeline):
     for batch in batches(record).values():
         for check in batch.checks:
-            if (
-                batch.covering
-                and check.sent > batch.covering.received
-                and timeline.is_calm(check.sent, check.received)
-            ):
-                yield case(
-                    "snapshotId" in check.reply,
-                    check.sent,
-                    check,
-                    "denies",
-                    batch.covering,
-                )
+            if batch.covering and check.sent > batch.covering.received and timeline.is_calm(check.sent, check.received):
+                yield case("snapshotId" in check.reply, check.sent, check, "denies", batch.covering)
 
 
 @rule("one meaning")
@@ -139,15 +95,7 @@ def later_batches_get_later_snapshots(record, _):
     for batch in batches(record).values():
         if batch.covering:
             seen = floor.at(batch.push.sent)
-            yield case(
-                batch.snapshot > seen,
-                batch.push.sent,
-                batch.push,
-                "is in",
-                batch.snapshot,
-                "after",
-                seen,
-            )
+            yield case(batch.snapshot > seen, batch.push.sent, batch.push, "is in", batch.snapshot, "after", seen)
 
 
 @rule("whole")
@@ -155,16 +103,8 @@ def pushes_reject_the_bad_probes_and_no_other(record, _):
     for batch in batches(record).values():
         push = batch.push
         rejected = [probe.get("index", 0) for probe in push.reply.get("rejected", [])]
-        is_counted = (
-            push.reply.get("accepted", 0) + len(rejected) == push.request["probes"]
-        )
-        yield case(
-            is_counted and rejected == push.request["bad"],
-            push.sent,
-            push,
-            "has",
-            push.reply,
-        )
+        is_counted = push.reply.get("accepted", 0) + len(rejected) == push.request["probes"]
+        yield case(is_counted and rejected == push.request["bad"], push.sent, push, "has", push.reply)
 
 
 @rule("fresh")
@@ -174,14 +114,7 @@ def batches_are_in_a_snapshot_within_two_minutes(record, timeline):
         end = batch.covering.received if batch.covering else end_of_record
         waited_s = timeline.seconds_with_majority(batch.push.received, end)
         if batch.covering or waited_s > FRESH_S:
-            yield case(
-                waited_s <= FRESH_S,
-                batch.push.received,
-                batch.push,
-                "waited",
-                waited_s,
-                "s",
-            )
+            yield case(waited_s <= FRESH_S, batch.push.received, batch.push, "waited", waited_s, "s")
 
 
 @rule("fresh")
@@ -190,21 +123,9 @@ def answers_follow_within_two_minutes(record, timeline):
     for push, areas in jams(record):
         if push.ok and (snapshot := acknowledged[push.about["batch"]].snapshot):
             for area in areas:
-                end = next(
-                    (look.received for look in area.looks if look.snapshot >= snapshot),
-                    None,
-                )
-                waited_s = timeline.seconds_with_majority(
-                    push.received, end or area.last_tried
-                )
-                yield case(
-                    waited_s <= FRESH_S,
-                    push.received,
-                    push,
-                    "was in no answer for",
-                    waited_s,
-                    "s",
-                )
+                end = next((look.received for look in area.looks if look.snapshot >= snapshot), None)
+                waited_s = timeline.seconds_with_majority(push.received, end or area.last_tried)
+                yield case(waited_s <= FRESH_S, push.received, push, "was in no answer for", waited_s, "s")
 
 
 @rule("honest")
@@ -213,18 +134,8 @@ def ages_count_from_a_batch_that_is_lacking(record, _):
         for area in areas:
             showing = push.ok and area.first_showing()
             for look in area.looks if showing else []:
-                if (
-                    look.snapshot < showing.snapshot
-                    and not look.degraded
-                    and area.jammed_sites(look) == 0
-                ):
+                if look.snapshot < showing.snapshot and not look.degraded and area.jammed_sites(look) == 0:
                     lacked_s = look.sent - push.received
                     yield case(
-                        look.age_s + CLOCK_SLACK_S >= lacked_s,
-                        look.sent,
-                        look,
-                        "claims",
-                        look.age_s,
-                        "s of",
-                        lacked_s,
+                        look.age_s + CLOCK_SLACK_S >= lacked_s, look.sent, look, "claims", look.age_s, "s of", lacked_s
                     )

@@ -50,20 +50,12 @@ class Call:
     @property
     def snapshot(self):
         """The id that the answer names, or None."""
-        return (
-            int(self.reply["snapshot"].get("id", 0))
-            if self.ok and "snapshot" in self.reply
-            else None
-        )
+        return int(self.reply["snapshot"].get("id", 0)) if self.ok and "snapshot" in self.reply else None
 
     @property
     def question(self):
         """The same for calls that ask for the same times."""
-        return (
-            ("trip", self.about["trip"])
-            if "trip" in self.about
-            else ("call", self.about.get("twin", self.id))
-        )
+        return ("trip", self.about["trip"]) if "trip" in self.about else ("call", self.about.get("twin", self.id))
 
     @property
     def age_s(self):
@@ -71,16 +63,10 @@ class Call:
 
     @property
     def degraded(self):
-        return self.snapshot is not None and self.reply["snapshot"].get(
-            "degraded", False
-        )
+        return self.snapshot is not None and self.reply["snapshot"].get("degraded", False)
 
     def __str__(self):
-        outcome = (
-            f"snapshot {self.snapshot}"
-            if self.snapshot
-            else f"{self.code} {self.reply.get('message', '')}"
-        )
+        outcome = f"snapshot {self.snapshot}" if self.snapshot else f"{self.code} {self.reply.get('message', '')}"
         return f"call {self.id} ({self.method} by {self.client} to {self.node}: {outcome.strip()})"
 
 
@@ -177,19 +163,13 @@ def read_setup(folder):
     if [setup.version for setup in setups] != [VERSION]:
         raise SystemExit(f"{folder} does not hold one record of version {VERSION}")
     for fault in read(folder, Fault):
-        setups[0].nodes |= {
-            name: {"role": "ingest", "url": url} for name, url in fault.joined.items()
-        }
+        setups[0].nodes |= {name: {"role": "ingest", "url": url} for name, url in fault.joined.items()}
     return setups[0]
 
 
 def read_present_nodes(folder):
     left = {name for fault in read(folder, Fault) for name in fault.left}
-    return {
-        name: node
-        for name, node in read_setup(folder).nodes.items()
-        if name not in left
-    }
+    return {name: node for name, node in read_setup(folder).nodes.items() if name not in left}
 
 
 @dataclass
@@ -213,11 +193,7 @@ def read_windows(path):
         end = int(report["unixMs"]) / 1000
         begin, last_second = end - (report["second"] - last_second), report["second"]
         for timing in report["timings"]:
-            figures = (
-                int(timing["count"]),
-                int(timing["failed"]),
-                float(timing.get("maxMs", 0)),
-            )
+            figures = int(timing["count"]), int(timing["failed"]), float(timing.get("maxMs", 0))
             windows.append(Window(str(path), timing["name"], begin, end, *figures))
     return windows
 
@@ -236,23 +212,12 @@ class Record:
     @staticmethod
     def load(folder, reports):
         # Read before the calls that they refer to, as the record may still be growing.
-        faults, exports, truths, scores = (
-            read(folder, kind) for kind in (Fault, Export, Truth, Scores)
-        )
+        faults, exports, truths, scores = (read(folder, kind) for kind in (Fault, Export, Truth, Scores))
         calls = sorted(read(folder, Call), key=lambda call: call.sent)
         if not calls:
             raise SystemExit(f"{folder} holds no calls yet")
         windows = [window for path in reports for window in read_windows(path)]
-        return Record(
-            read_setup(folder),
-            calls,
-            faults,
-            exports,
-            truths,
-            windows,
-            scores,
-            read(folder, Disk),
-        )
+        return Record(read_setup(folder), calls, faults, exports, truths, windows, scores, read(folder, Disk))
 
     def answers(self):
         return [call for call in self.calls if call.snapshot is not None]

@@ -27,18 +27,11 @@ def question_for(call, point, placement):
 def score(program, map_file, keeps_left, calls):
     """The Scores of each call, all of which were answered on that map."""
     questions = [
-        [
-            question_for(call, *pair)
-            for pair in zip(points_of(call.request), placements(call))
-        ]
-        for call in calls
+        [question_for(call, *pair) for pair in zip(points_of(call.request), placements(call))] for call in calls
     ]
     text = "".join(line for lines in questions for line in lines)
-    printed = subprocess.run(
-        [program, map_file], input=text, stdout=subprocess.PIPE, text=True, check=True
-    ).stdout
+    printed = subprocess.run([program, map_file], input=text, stdout=subprocess.PIPE, text=True, check=True).stdout
     lines = iter(printed.splitlines())
     return [
-        Scores(call.id, keeps_left, [json.loads(next(lines)) for _ in asked])
-        for call, asked in zip(calls, questions)
+        Scores(call.id, keeps_left, [json.loads(next(lines)) for _ in asked]) for call, asked in zip(calls, questions)
     ]

@@ -23,14 +23,9 @@ def points_of(request):
 
 def near(random, centre, metres):
     """A point within `metres` of `centre`."""
-    distance, angle = metres * math.sqrt(
-        random.random()
-    ) / METRES_PER_DEGREE, random.uniform(0, math.tau)
+    distance, angle = metres * math.sqrt(random.random()) / METRES_PER_DEGREE, random.uniform(0, math.tau)
     east = distance * math.sin(angle) / math.cos(math.radians(centre["lat"]))
-    return {
-        "lon": round(centre["lon"] + east, 6),
-        "lat": round(centre["lat"] + distance * math.cos(angle), 6),
-    }
+    return {"lon": round(centre["lon"] + east, 6), "lat": round(centre["lat"] + distance * math.cos(angle), 6)}
 
 
 def decode_polyline(text):
@@ -57,10 +52,7 @@ class Stretch:
 
     def _east_north_m(self):
         east = (self.end[0] - self.start[0]) * math.cos(math.radians(self.start[1]))
-        return (
-            east * METRES_PER_DEGREE,
-            (self.end[1] - self.start[1]) * METRES_PER_DEGREE,
-        )
+        return east * METRES_PER_DEGREE, (self.end[1] - self.start[1]) * METRES_PER_DEGREE
 
     @property
     def metres(self):
@@ -68,41 +60,23 @@ class Stretch:
 
     def at(self, metres_from_middle):
         share = 0.5 + metres_from_middle / self.metres
-        lon, lat = (
-            round(start + share * (end - start), 7)
-            for start, end in zip(self.start, self.end)
-        )
-        return {
-            "lon": lon,
-            "lat": lat,
-            "heading": round(math.degrees(math.atan2(*self._east_north_m())) % 360),
-        }
+        lon, lat = (round(start + share * (end - start), 7) for start, end in zip(self.start, self.end))
+        return {"lon": lon, "lat": lat, "heading": round(math.degrees(math.atan2(*self._east_north_m())) % 360)}
 
     def creeping_fixes(self, driver, first_m, now_s):
         """The last 16 s of a car that moves at 1 m/s."""
         fix = {"driver": driver, "speed": 1, "accuracy": 3}
-        return [
-            {**fix, "unixMs": int((now_s - 16 + s) * 1000), **self.at(first_m + s)}
-            for s in range(0, 17, 4)
-        ]
+        return [{**fix, "unixMs": int((now_s - 16 + s) * 1000), **self.at(first_m + s)} for s in range(0, 17, 4)]
 
 
 def trips_along(stretches):
     """A matrix whose diagonal is 20 m in the middle of each stretch, which no detour can shorten."""
-    return {
-        "sources": [each.at(-10) for each in stretches],
-        "targets": [each.at(10) for each in stretches],
-    }
+    return {"sources": [each.at(-10) for each in stretches], "targets": [each.at(10) for each in stretches]}
 
 
 def flows_on_one_segment(reply, site=0, least_ms=1):
-    starts, ends = (
-        reply[side][site].get("positions", [])
-        for side in ("sourcePositions", "targetPositions")
-    )
-    is_one_segment = len(starts) == len(ends) == 1 and starts[0].get("segment") == ends[
-        0
-    ].get("segment")
+    starts, ends = (reply[side][site].get("positions", []) for side in ("sourcePositions", "targetPositions"))
+    is_one_segment = len(starts) == len(ends) == 1 and starts[0].get("segment") == ends[0].get("segment")
     # A point in a tunnel may be placed on a street beside it, and then no override can be set there.
     is_placed_there = reply["sourcePositions"][site].get("distanceM", 0) < 1
     along_ms = reply["durationsMs"][site * (len(reply["targetPositions"]) + 1)]
@@ -125,29 +99,12 @@ def try_stretch(caller, centre, metres):
 def try_quiet_stretches(caller, centre, metres):
     """The stretches of back street on a short tour that starts within `metres` of `centre`."""
     start = near(caller.random, centre, metres)
-    tour = caller.call(
-        "Route", {"points": [near(caller.random, start, 500) for _ in range(5)]}
-    )
+    tour = caller.call("Route", {"points": [near(caller.random, start, 500) for _ in range(5)]})
     corners = decode_polyline(tour.reply.get("polyline", ""))
-    pieces = [
-        piece
-        for piece in dict.fromkeys(map(Stretch, corners, corners[1:]))
-        if piece.metres >= STRETCH_M
-    ][:25]
-    if (
-        not pieces
-        or not (
-            placed := caller.call(
-                "Matrix", {**trips_along(pieces), "withPositions": True}
-            )
-        ).ok
-    ):
+    pieces = [piece for piece in dict.fromkeys(map(Stretch, corners, corners[1:])) if piece.metres >= STRETCH_M][:25]
+    if not pieces or not (placed := caller.call("Matrix", {**trips_along(pieces), "withPositions": True})).ok:
         return []
-    return [
-        piece
-        for site, piece in enumerate(pieces)
-        if flows_on_one_segment(placed.reply, site, QUIET_MS)
-    ]
+    return [piece for site, piece in enumerate(pieces) if flows_on_one_segment(placed.reply, site, QUIET_MS)]
 
 
 @dataclass(frozen=True)
@@ -169,30 +126,13 @@ def try_passage(caller, centre):
     trip = [{"lon": lon, "lat": lat} for lon, lat in (corners[0], corners[-1])]
     route = caller.call("Route", {"points": trip, "withPositions": True})
     corners = decode_polyline(route.reply.get("polyline", ""))
-    if not (
-        pieces := [
-            piece
-            for piece in map(Stretch, corners, corners[1:])
-            if piece.metres >= CLOSED_STRETCH_M
-        ]
-    ):
+    if not (pieces := [piece for piece in map(Stretch, corners, corners[1:]) if piece.metres >= CLOSED_STRETCH_M]):
         return None
-    stretch, segments, map_id = (
-        caller.random.choice(pieces),
-        route.reply["segments"],
-        route.reply["snapshot"]["map"],
-    )
+    stretch, segments, map_id = caller.random.choice(pieces), route.reply["segments"], route.reply["snapshot"]["map"]
     placed = caller.call("Matrix", {**trips_along([stretch]), "withPositions": True})
-    if (
-        not placed.ok
-        or placed.reply["snapshot"]["map"] != map_id
-        or not flows_on_one_segment(placed.reply)
-    ):
+    if not placed.ok or placed.reply["snapshot"]["map"] != map_id or not flows_on_one_segment(placed.reply):
         return None
-    is_on_the_way = (
-        placed.reply["targetPositions"][0]["positions"][0].get("segment", 0)
-        in segments[1:-1]
-    )
+    is_on_the_way = placed.reply["targetPositions"][0]["positions"][0].get("segment", 0) in segments[1:-1]
     return Passage(trip, stretch, segments, map_id) if is_on_the_way else None
 
 
@@ -213,10 +153,7 @@ class Claims:
         with self._lock:
             while self._claims and self._claims[0][0] < time.time():
                 del self._claims[0]
-            is_free = not any(
-                other != owner and self._clash(site, theirs)
-                for _, other, theirs in self._claims
-            )
+            is_free = not any(other != owner and self._clash(site, theirs) for _, other, theirs in self._claims)
             if is_free:
                 self._claims.append((time.time() + self.HELD_S, owner, site))
             return is_free
@@ -229,16 +166,13 @@ class Claims:
         return (
             abs(one["lat"] - other["lat"]) * METRES_PER_DEGREE < self.APART_M
             and abs((one["heading"] - other["heading"] + 180) % 360 - 180) < 60
-            and Stretch((one["lon"], one["lat"]), (other["lon"], other["lat"])).metres
-            < self.APART_M
+            and Stretch((one["lon"], one["lat"]), (other["lon"], other["lat"])).metres < self.APART_M
         )
 
 
 def random_region(caller, regions):
     """Its middle, and about its radius in metres."""
-    region = caller.random.choices(regions, [region["segments"] for region in regions])[
-        0
-    ]
+    region = caller.random.choices(regions, [region["segments"] for region in regions])[0]
     return region, 8 * math.sqrt(region["segments"])
 
 

@@ -16,14 +16,9 @@ MISSED_SNAPSHOT_S = 120
 def pushes_are_taken_while_a_majority_is_up(record, timeline):
     for call in record.calls:
         span = call.sent, call.received
-        if (
-            call.method == "PushProbes"
-            and record.setup.nodes[call.node]["role"] == "ingest"
-        ):
+        if call.method == "PushProbes" and record.setup.nodes[call.node]["role"] == "ingest":
             if timeline.has_majority(*span) and call.node not in timeline.away(*span):
-                is_told_to_wait = call.code == "resource_exhausted" and call.reply.get(
-                    "retryAfter"
-                )
+                is_told_to_wait = call.code == "resource_exhausted" and call.reply.get("retryAfter")
                 yield case(call.ok or is_told_to_wait, call.sent, call)
 
 
@@ -34,18 +29,11 @@ def queries_are_answered_while_a_replica_is_up(record, timeline):
     for trip, calls in record.grouped("trip").items():
         windows = {}
         for call in calls:
-            windows.setdefault(call.sent // LIVE_WINDOW_S * LIVE_WINDOW_S, []).append(
-                call
-            )
+            windows.setdefault(call.sent // LIVE_WINDOW_S * LIVE_WINDOW_S, []).append(call)
         for begin, tries in windows.items():
             span = begin, begin + LIVE_WINDOW_S
-            asked = {
-                call.node for call in tries if not call.request["refuseDegraded"]
-            } - timeline.away(*span)
-            if (
-                len(timeline.struck(*span, "query")) < REPLICAS
-                and len(asked) >= REPLICAS
-            ):
+            asked = {call.node for call in tries if not call.request["refuseDegraded"]} - timeline.away(*span)
+            if len(timeline.struck(*span, "query")) < REPLICAS and len(asked) >= REPLICAS:
                 yield case(
                     any(call.ok or call.id in cut_off for call in tries),
                     begin,
@@ -59,31 +47,16 @@ def queries_are_answered_while_a_replica_is_up(record, timeline):
 @rule("seamless")
 def matching_calls_survive_the_loss_of_a_query_node(record, timeline):
     for window in record.windows:
-        if (
-            window.stream == "matching"
-            and len(timeline.failed(window.begin, window.end, "query")) <= 1
-        ):
-            yield case(
-                window.failed == 0 and window.slowest_ms <= MATCHING_MS,
-                window.end,
-                window,
-            )
+        if window.stream == "matching" and len(timeline.failed(window.begin, window.end, "query")) <= 1:
+            yield case(window.failed == 0 and window.slowest_ms <= MATCHING_MS, window.end, window)
 
 
 @rule("recovers")
 def recorded_calls_succeed_in_calm(record, timeline):
     cut_off = cut_off_calls(record)
     for call in record.calls:
-        if (
-            timeline.must_answer(call.node, call.sent, call.received)
-            and call.id not in cut_off
-        ):
-            yield case(
-                call.ok and not call.degraded,
-                call.sent,
-                call,
-                call.reply.get("snapshot", ""),
-            )
+        if timeline.must_answer(call.node, call.sent, call.received) and call.id not in cut_off:
+            yield case(call.ok and not call.degraded, call.sent, call, call.reply.get("snapshot", ""))
 
 
 @rule("recovers")
@@ -91,14 +64,9 @@ def the_load_succeeds_in_calm(record, timeline):
     """The promise is for an unchanged load, so a start before the record's may cost single trips and routes."""
     started = {}
     for window in record.windows:
-        settled = min(
-            started.setdefault(window.source, window.begin) + RECOVERY_S,
-            record.calls[0].sent,
-        )
+        settled = min(started.setdefault(window.source, window.begin) + RECOVERY_S, record.calls[0].sent)
         is_starting = window.stream in ("travel time", "route") and window.end < settled
-        if window.stream in (*LOAD_STREAMS, "probes ack") and timeline.is_calm(
-            window.begin, window.end
-        ):
+        if window.stream in (*LOAD_STREAMS, "probes ack") and timeline.is_calm(window.begin, window.end):
             if not is_starting:
                 yield case(window.failed == 0, window.end, window)
 
@@ -114,7 +82,5 @@ def routine_work_completes_in_calm(record, timeline):
 def the_loads_batches_reach_snapshots(record, timeline):
     for window in record.windows:
         if window.stream == "probes to snap" and window.count:
-            if window.failed == 0 or timeline.has_majority(
-                window.begin - MISSED_SNAPSHOT_S, window.end
-            ):
+            if window.failed == 0 or timeline.has_majority(window.begin - MISSED_SNAPSHOT_S, window.end):
                 yield case(window.failed == 0, window.end, window)

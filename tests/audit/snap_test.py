@@ -16,54 +16,25 @@ MOTORWAY, RESIDENTIAL, FERRY = 0, 6, 9
 
 def map_file(flags, road_class):
     """Two roads that run east for 100 m: a two-way street 8 m north of the equator, and a one-way road 2 m south."""
-    segments = [
-        (0, 1, 0, 0, RESIDENTIAL),
-        (1, 0, 0, AGAINST_POINTS, RESIDENTIAL),
-        (2, 3, 1, flags, road_class),
-    ]
+    segments = [(0, 1, 0, 0, RESIDENTIAL), (1, 0, 0, AGAINST_POINTS, RESIDENTIAL), (2, 3, 1, flags, road_class)]
     points = [(east_m, north_m) for north_m in (8, -2) for east_m in (-25, 75)]
     sections = {
-        2: b"".join(
-            struct.pack("<4IHBB", *each[:3], 10_000, *each[3:], 1) for each in segments
-        )
-        + bytes(4),
-        5: b"".join(
-            struct.pack("<q2I", 1, first_point, 0) for first_point in (0, 2, 4)
-        ),
-        6: b"".join(
-            struct.pack("<2i", *(round(m * UNITS_PER_M) for m in point))
-            for point in points
-        ),
+        2: b"".join(struct.pack("<4IHBB", *each[:3], 10_000, *each[3:], 1) for each in segments) + bytes(4),
+        5: b"".join(struct.pack("<q2I", 1, first_point, 0) for first_point in (0, 2, 4)),
+        6: b"".join(struct.pack("<2i", *(round(m * UNITS_PER_M) for m in point)) for point in points),
     }
     header, body = bytearray(b"KESTRMAP\1".ljust(448, b"\0")), b""
     for number, section in sections.items():
-        struct.pack_into(
-            "<2Q", header, 24 + 24 * number, len(header) + len(body), len(section)
-        )
+        struct.pack_into("<2Q", header, 24 + 24 * number, len(header) + len(body), len(section))
         body += section
     return header + body
 
 
 def candidates(point, flags=0, road_class=RESIDENTIAL):
-    call = Call(
-        0,
-        "",
-        "",
-        "Route",
-        {"points": [{"lon": 0, "lat": 0, **point}]},
-        0,
-        0,
-        "ok",
-        {"positions": [{}]},
-    )
+    call = Call(0, "", "", "Route", {"points": [{"lon": 0, "lat": 0, **point}]}, 0, 0, "ok", {"positions": [{}]})
     with tempfile.NamedTemporaryFile(buffering=0) as file:
         file.write(map_file(flags, road_class))
-        return [
-            Candidate(*each)
-            for each in score(os.environ["AUDIT_SNAP"], file.name, False, [call])[
-                0
-            ].candidates[0]
-        ]
+        return [Candidate(*each) for each in score(os.environ["AUDIT_SNAP"], file.name, False, [call])[0].candidates[0]]
 
 
 class SnapTest(unittest.TestCase):
@@ -83,32 +54,17 @@ class SnapTest(unittest.TestCase):
         ]:
             with self.subTest(point=point, flags=flags, road_class=road_class):
                 found = candidates(point, flags, road_class)
-                self.assertEqual(
-                    {each.segment: round(each.score_m, 1) for each in found}, scores
-                )
+                self.assertEqual({each.segment: round(each.score_m, 1) for each in found}, scores)
 
     def test_each_direction_has_its_own_offset_and_side(self):
-        found = [
-            (round(each.share, 2), round(each.right_m))
-            for each in candidates({}, TUNNEL)
-        ]
+        found = [(round(each.share, 2), round(each.right_m)) for each in candidates({}, TUNNEL)]
         self.assertEqual(found, [(0.25, 8), (0.75, -8)])
 
     def test_a_place_near_a_junction_has_its_ways_in_and_out(self):
-        point = {
-            "lon": -22 * UNITS_PER_M / 1e7,
-            "lat": 12 * UNITS_PER_M / 1e7,
-            "heading": 90,
-        }
+        point = {"lon": -22 * UNITS_PER_M / 1e7, "lat": 12 * UNITS_PER_M / 1e7, "heading": 90}
         arms = [Candidate(*arm) for arm in candidates(point)[0].ends[0]]
         found = {
-            arm.segment: (
-                arm.share,
-                round(arm.score_m),
-                round(arm.distance_m),
-                round(arm.right_m),
-            )
-            for arm in arms
+            arm.segment: (arm.share, round(arm.score_m), round(arm.distance_m), round(arm.right_m)) for arm in arms
         }
         self.assertEqual(found, {0: (0, 0, 5, -4), 1: (1, 60, 5, 4)})
 

@@ -10,21 +10,17 @@ class Timeline:
         self._faults = record.faults
         self._roles = {name: node["role"] for name, node in record.setup.nodes.items()}
         self._changes = sorted(
-            (fault for fault in record.faults if fault.joined or fault.left),
-            key=lambda fault: fault.begin,
+            (fault for fault in record.faults if fault.joined or fault.left), key=lambda fault: fault.begin
         )
         joined = {node for change in self._changes for node in change.joined}
-        self._first_members = {
-            node for node, role in self._roles.items() if role == "ingest"
-        } - joined
+        self._first_members = {node for node, role in self._roles.items() if role == "ingest"} - joined
 
     def during(self, begin, end):
         """The faults that were in force, or not yet recovered from, at some time between the two."""
         return [
             fault
             for fault in self._faults
-            if fault.begin <= end
-            and begin <= fault.end + (0 if fault.kind in PLANNED else RECOVERY_S)
+            if fault.begin <= end and begin <= fault.end + (0 if fault.kind in PLANNED else RECOVERY_S)
         ]
 
     def is_calm(self, begin, end):
@@ -36,18 +32,11 @@ class Timeline:
 
     def away(self, begin, end):
         """The nodes that need not answer: those struck, and those that are leaving or have left."""
-        return self.struck(begin, end).union(
-            *(change.left for change in self._changes if change.begin <= end)
-        )
+        return self.struck(begin, end).union(*(change.left for change in self._changes if change.begin <= end))
 
     def failed(self, begin, end, role):
         """Those of the struck nodes that are not away for routine work."""
-        nodes = {
-            node
-            for fault in self.during(begin, end)
-            if fault.kind not in PLANNED
-            for node in fault.nodes
-        }
+        nodes = {node for fault in self.during(begin, end) if fault.kind not in PLANNED for node in fault.nodes}
         return nodes & self.struck(begin, end, role)
 
     def must_answer(self, node, begin, end):
@@ -70,10 +59,7 @@ class Timeline:
         return all(2 * len(struck & members) < len(members) for members in in_force)
 
     def seconds_with_majority(self, begin, end):
-        return sum(
-            self.has_majority(begin + second, begin + second + 1)
-            for second in range(int(end - begin))
-        )
+        return sum(self.has_majority(begin + second, begin + second + 1) for second in range(int(end - begin)))
 
     def describe(self, instant):
         """Places an instant among the faults, for a reader of the verdict."""

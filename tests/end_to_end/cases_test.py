@@ -22,17 +22,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import (
-    PATIENCE_S,
-    as_admin,
-    command,
-    free_ports,
-    get,
-    post,
-    stop,
-    succeed,
-    wait_for,
-)
+from harness import PATIENCE_S, as_admin, command, free_ports, get, post, stop, succeed, wait_for
 
 CASES = Path(__file__).parent / "cases"
 
@@ -48,9 +38,7 @@ def make_recent(file):
     with open(file, "w") as out:
         writer = csv.DictWriter(out, rows[0].keys())
         writer.writeheader()
-        writer.writerows(
-            {**row, "unix_ms": int(row["unix_ms"]) + shift_ms} for row in rows
-        )
+        writer.writerows({**row, "unix_ms": int(row["unix_ms"]) + shift_ms} for row in rows)
 
 
 class Cases(unittest.TestCase):
@@ -73,53 +61,26 @@ class Cases(unittest.TestCase):
                 self.ask_for_route(step)
 
     def start_cluster(self):
-        words = [
-            "up",
-            "--map",
-            "case.map",
-            "--data",
-            "cluster",
-            "--ingest",
-            1,
-            "--query",
-            1,
-            "--port",
-            self.port,
-        ]
+        words = ["up", "--map", "case.map", "--data", "cluster", "--ingest", 1, "--query", 1, "--port", self.port]
         up = subprocess.Popen(command(*words), stdout=subprocess.DEVNULL)
         self.addCleanup(stop, up)
         listing = Path("cluster/cluster.json")
         wait_for("the cluster", lambda: listing.exists() or up.poll() is not None)
-        return next(
-            node["url"]
-            for node in json.loads(listing.read_text())["nodes"]
-            if node["role"] == "query"
-        )
+        return next(node["url"] for node in json.loads(listing.read_text())["nodes"] if node["role"] == "query")
 
     def run_command(self, step):
         before_s = children_cpu_s()
-        printed = succeed(
-            *(word.format(url=self.url, map="case.map") for word in step["run"].split())
-        )
+        printed = succeed(*(word.format(url=self.url, map="case.map") for word in step["run"].split()))
         self.assertLess(children_cpu_s() - before_s, step.get("cpu_s", PATIENCE_S))
         self.assertIn(step.get("prints", ""), printed)
         if "in_effect" in step:
-            floor = wait_for(
-                "the override", lambda: self.snapshot_with(step["in_effect"])
-            )
+            floor = wait_for("the override", lambda: self.snapshot_with(step["in_effect"]))
             anywhere = {"sources": [{}], "targets": [{}]}
-            wait_for(
-                "its snapshot",
-                lambda: int(post(self.url, "Matrix", anywhere)[1]["snapshot"]["id"])
-                >= floor,
-            )
+            wait_for("its snapshot", lambda: int(post(self.url, "Matrix", anywhere)[1]["snapshot"]["id"]) >= floor)
 
     def snapshot_with(self, name):
         reply = post(self.url, "ListOverrides", {}, headers=as_admin())[1]
-        is_there = any(
-            each["name"] == name and each.get("inEffect")
-            for each in reply.get("overrides", [])
-        )
+        is_there = any(each["name"] == name and each.get("inEffect") for each in reply.get("overrides", []))
         return is_there and int(reply["snapshotId"])
 
     def ask_for_route(self, step):
@@ -144,11 +105,7 @@ class Cases(unittest.TestCase):
 
 
 for each_case in sorted(CASES.iterdir()):
-    setattr(
-        Cases,
-        f"test_{each_case.name.replace('-', '_')}",
-        lambda self, case=each_case: self.play(case),
-    )
+    setattr(Cases, f"test_{each_case.name.replace('-', '_')}", lambda self, case=each_case: self.play(case))
 
 if __name__ == "__main__":
     unittest.main()
