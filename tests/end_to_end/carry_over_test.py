@@ -4,6 +4,7 @@ import csv
 import json
 import subprocess
 import unittest
+from collections import defaultdict
 
 from harness import PATIENCE_S, ClusterTest, command, run, stop, succeed, wait_for
 
@@ -25,12 +26,19 @@ class CarryOverTest(ClusterTest):
         return built
 
     def export(self, snapshot="newest"):
-        """The OSM ways of a snapshot, and those of them that a car can enter. It is given no map."""
+        """The OSM ways of a snapshot, and those that a car from the open roads can enter. It is given no map."""
         folder = self.folder / "export"
         self.tool("snapshot", "export", snapshot, "--out", folder)
         with open(folder / "segments.csv") as segments, open(folder / "turns.csv") as turns:
             way_of = {row["segment"]: int(row["osm_way"]) for row in csv.DictReader(segments)}
-            return set(way_of.values()), {way_of[row["to_segment"]] for row in csv.DictReader(turns)}
+            onward = defaultdict(list)
+            for row in csv.DictReader(turns):
+                onward[row["from_segment"]].append(row["to_segment"])
+        # Turns within a closure lead out of it, so only a search shows what can be entered.
+        reached = [str(self.call("Route", {"points": self.middles[:2], "withPositions": True})["segments"][-1])]
+        for segment in reached:
+            reached += onward.pop(segment, [])
+        return set(way_of.values()), {way_of[segment] for segment in reached}
 
     def overrides(self):
         return {listed["name"]: listed for listed in json.loads(self.tool("override", "list", "--json"))["overrides"]}
@@ -59,18 +67,20 @@ class CarryOverTest(ClusterTest):
         self.assertNotEqual(refused.returncode, 0)
         self.assertRegex(refused.stderr, r"override 'early' \(OSM way \d+.*override 'late'.*--force")
         wait_for("the warning", lambda: self.tool("override", "list").count("the staged map") == 2)
+        wait_for("the closures", lambda: not self.export()[1] & (early | late))
+        open_with_closures = self.export()[1]
         self.tool("map", "switch", "--force")
 
         answers.append(self.answer_on(next_map))
         new_ways, open_after = self.export(answers[-1]["snapshot"]["id"])
         self.assertFalse(open_after & (early | late))
-        self.assertLess(len((new_ways & old_ways) - open_after - early - late), len(early) / 2)
+        self.assertLess(len((new_ways & open_with_closures) - open_after), len(early) / 2)
         self.assertLessEqual(early - new_ways, set(map(int, self.overrides()["early"]["missing"][0]["ways"])))
 
         self.tool("map", "rollback")
 
         answers.append(self.answer_on(self.map))
-        self.assertEqual(self.export(answers[-1]["snapshot"]["id"]), (old_ways, open_before - early - late))
+        self.assertEqual(self.export(answers[-1]["snapshot"]["id"]), (old_ways, open_with_closures))
 
         stop(load)
         verdict = json.loads(verifier.communicate(timeout=PATIENCE_S)[0])

@@ -1,12 +1,15 @@
-"""What nodes no longer need leaves their disks and their memory."""
+"""What nodes no longer need leaves their disks and their memory, and what they do need outlasts their disks."""
 
 import contextlib
+import os
 import re
+import shutil
+import subprocess
 import time
 import unittest
 from pathlib import Path
 
-from harness import ClusterTest, succeed, wait_for
+from harness import ClusterTest, get, run, stop, succeed, wait_for
 
 PACKED_FIX_BYTES = 16
 # The top 40 bits of the XXH3-64 of "d-17", little-endian.
@@ -55,6 +58,31 @@ class Retention(ClusterTest):
             return max(len(set(re.findall(r"/maps/(\w+)\.", listing))) for listing in listings)
 
         wait_for("only the served and the previous map to stay", lambda: most_mapped() == 2)
+
+
+class DisksWipedInTurn(ClusterTest):
+    node_flags = ("--snapshot-period", 0.5, "--stop-delay", 0.1)
+
+    def trip(self):
+        return self.call("Route", {"points": self.middles[:2]})
+
+    def says_serving(self, url):
+        listed = run("members", "list", "--url", url).stdout.splitlines()
+        return any(url in line and line.endswith("serving") for line in listed)
+
+    def test_an_old_snapshot_can_still_be_exported(self):
+        seen = [self.trip()]
+        for kmh in range(10, 60, 10):
+            succeed("override", "speed", "all", "--box=-180,-80,180,80", "--kmh", kmh, "--for", "1h", "--url", self.url)
+            seen.append(wait_for("it", lambda: (new := self.trip())["durationMs"] != seen[-1]["durationMs"] and new))
+        for node in (node for node in self.nodes if node["role"] == "ingest"):
+            os.kill(node["pid"], 9)
+            wait_for("it to die", lambda: get(node["url"] + "/live")[0] == 0)
+            shutil.rmtree(node["data"])
+            self.addCleanup(stop, subprocess.Popen(node["argv"], stderr=subprocess.DEVNULL))
+            wait_for("it to serve", lambda: self.says_serving(node["url"]))
+        place = ["--url", self.url, "--map", self.map, "--out", self.folder / "export"]
+        succeed("snapshot", "export", seen[1]["snapshot"]["id"], *place)
 
 
 if __name__ == "__main__":

@@ -197,6 +197,7 @@ TEST_F(CrowdedServer, StalledUploadsHoldUpNoNodeAndAreSoonDropped) {
   // Some are refused at once and others for their pace, until half of the room is free. That is room for one at most.
   int refused = 0;
   std::vector<pollfd> sockets;
+  sockets.reserve(clients.size());
   for (const RawClient& client : clients) sockets.push_back({client.descriptor(), POLLIN});
   for (const Instant end = BootClock::now() + kPatience; refused < 9 && BootClock::now() < end;
        std::this_thread::sleep_for(10ms)) {
