@@ -9,10 +9,10 @@ namespace {
 
 // A driver weighs 1 at most. A jam takes the first weight in all, and each of its queues the second.
 constexpr float kJamWeight = 1.55F;
-constexpr float kQueueWeight = 0.6F;
+constexpr float kQueueWeight = 0.56F;
 // Probe cars this far apart are in one jam, along a corridor and round corners, unless somebody has got through
 // between.
-constexpr float kTogetherM = 300;
+constexpr float kTogetherM = 260;
 constexpr float kRoundCornersM = 150;
 constexpr size_t kMostSearched = 40;
 

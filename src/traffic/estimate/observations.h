@@ -9,7 +9,6 @@
 #include "base/huge_pages.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
-#include "map/roads.h"
 
 namespace kestrel::traffic {
 
@@ -44,7 +43,8 @@ struct Passage {
 
 // What a driver who is going slowly has done since its previous report.
 struct Hold {
-  map::Position position;
+  SegmentId segment;
+  float to_head_m = 0;
   // Unlike a tag, this tells all of a region's drivers apart.
   uint32_t driver = 0;
   float seconds = 0;

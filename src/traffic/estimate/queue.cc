@@ -29,7 +29,7 @@ constexpr float kLeastSpeed = 0.14F;
 // A queue reaches beyond its outermost probe cars by a share of the mean gap between them, and by these distances. The
 // last two are for cars that creep, which must have road to gain.
 constexpr float kGapShare = 0.5F;
-constexpr float kAheadM = 60;
+constexpr float kAheadM = 45;
 constexpr float kBehindM = 20;
 constexpr float kAheadCreepM = 250;
 constexpr float kBehindCreepM = 100;

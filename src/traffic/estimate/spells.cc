@@ -1,9 +1,11 @@
 #include "traffic/estimate/spells.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
+#include "base/hash.h"
 #include "map/geometry.h"
 #include "traffic/arithmetic.h"
 
@@ -12,39 +14,58 @@ namespace {
 
 // How long evidence stands if nothing contradicts it.
 constexpr int32_t kStandsS = 300;
-constexpr float kSpeedMemoryS = 60;
-constexpr float kCreepSpeedMemoryS = 15;
+// A speed must span a wave of stop and go, but a steady creep can be followed closely.
+constexpr float kSpeedMemoryS = 50;
+constexpr float kCreepSpeedMemoryS = 20;
+constexpr float kSureCreep = 0.4F;
 
-// Under poor GPS, passers count once they outnumber the drivers held up by this many.
+// Under poor GPS a jammed street always seems to have passers. They count once they have built up a lead, which each
+// second of a driver who is held up there wears down.
 constexpr float kLeadPerPasser = 64;
 constexpr float kLeadNeeded = 128;
 constexpr float kMostLead = 200;
-constexpr float kLeadPerHeldS = 4;
+constexpr float kLeadPerHeldS = 5;
 
-// A car that creeps is soon unlike one that stops. One that moves up, or only stands, must outlast a red light or two.
-constexpr float kCreepFromS = 6;
-constexpr float kCreepToS = 16;
-constexpr float kMoveUpFromS = 30;
-constexpr float kMoveUpToS = 80;
-constexpr float kMoveUpWeight = 0.7F;
-constexpr float kStandFromS = 70;
-constexpr float kStandToS = 100;
-constexpr float kStandWeight = 0.65F;
-constexpr float kPatienceNever = 0.4F;
-constexpr float kPatienceKerb = 0.8F;
-constexpr float kNeverWeight = 0.8F;
-constexpr float kEarlyWeight = 0.2F;
-constexpr float kEarlyFromS = 12;
-constexpr float kEarlyToS = 35;
+// A spell's weight rises to a most between two lengths.
+struct Rise {
+  float at(float lasted_s) const { return most * ramp(lasted_s, from_s, to_s); }
+
+  float most = 0;
+  float from_s = 0;
+  float to_s = 0;
+};
+// A car that creeps is soon unlike one that stops. One that moves up, or only stands, must outlast what is usual there,
+// so these are by Corridors::Halts.
+constexpr Rise kCreeps{1, 6, 16};
+constexpr std::array<Rise, 3> kMovesUp{{{0.8F, 12, 32}, {0.78F, 24, 64}, {0.78F, 30, 80}}};
+constexpr std::array<Rise, 3> kStands{{{0.8F, 12, 35}, {0.65F, 70, 100}, {0.65F, 70, 100}}};
+// Away from lights, even a short halt says something if many cars make it.
+constexpr Rise kHalts{0.2F, 12, 35};
+// One passer may be lying, so it only weakens a car that creeps.
 constexpr float kOvertakenShare = 0.55F;
-constexpr float kSureCreep = 0.4F;
+// Cars that have not moved up for this long are parked.
+constexpr float kParkedS = 2 * 3600;
+// A spell that weighs less when it ends was an ordinary stop.
 constexpr float kOrdinaryWeight = 0.55F;
+
+constexpr size_t kSmallestIndex = 64;
 
 bool follows(const map::Segment& from, const map::Segment& to) { return from.head == to.tail && from.road != to.road; }
 
 bool are_near(const map::Map& map, map::Position a, map::Position b) {
   constexpr double kNearM = 120;
   return distance_m(map::pose_at(map, a).place, map::pose_at(map, b).place) < kNearM;
+}
+
+// Marks stay in order of time, with one for each segment.
+void add_mark(Spell& spell, Spell::Mark mark) {
+  const auto found = std::ranges::find(spell.marks, mark.index, &Spell::Mark::index);
+  if (found != spell.marks.end()) {
+    mark = {mark.index, std::min(mark.from, found->from), std::max(mark.to, found->to),
+            std::min(mark.since, found->since), std::max(mark.until, found->until)};
+    spell.marks.erase(found);
+  }
+  spell.marks.insert(std::ranges::upper_bound(spell.marks, mark.until, {}, &Spell::Mark::until), mark);
 }
 
 void shift(Spell& spell, int32_t seconds) {
@@ -59,32 +80,75 @@ void shift(Spell& spell, int32_t seconds) {
 }  // namespace
 
 Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
-    : map_(map), segments_(map.region(region).segments), corridors_(corridors), gates_(segments_.size()) {}
+    : map_(map),
+      segments_(map.region(region).segments),
+      corridors_(corridors),
+      gates_(segments_.size()),
+      index_(kSmallestIndex) {}
 
 float Spells::weight_of(const Spell& spell) const {
-  if (spell.marks.empty()) return 0;
   const auto lasted_s = static_cast<float>(spell.heard - spell.since);
+  if (spell.marks.empty() || (lasted_s > kParkedS && spell.moved_up < 1)) return 0;
   const Corridors::Halts halts = corridors_[spell.marks.back().index].halts;
-  const float patience = std::array{kPatienceNever, kPatienceKerb, 1.F}[halts];
-  const float creeps =
-      spell.creeping * ramp(lasted_s, kCreepFromS, kCreepToS) * (spell.overtaker == 0 ? 1 : kOvertakenShare);
-  const float moves_up = kMoveUpWeight * spell.moved_up * ramp(lasted_s / patience, kMoveUpFromS, kMoveUpToS);
-  const float early = halts == Corridors::kForLights || spell.overtaker != 0
-                          ? 0
-                          : kEarlyWeight * ramp(lasted_s, kEarlyFromS, kEarlyToS);
-  const float stands = halts == Corridors::kNever ? kNeverWeight * ramp(lasted_s, kEarlyFromS, kEarlyToS)
-                                                  : kStandWeight * ramp(lasted_s, kStandFromS, kStandToS);
-  return std::max({creeps, moves_up, stands, early});
+  const bool is_overtaken = spell.overtaker != 0;
+  return std::max({kCreeps.at(lasted_s) * spell.creeping * (is_overtaken ? kOvertakenShare : 1),
+                   kMovesUp[halts].at(lasted_s) * spell.moved_up, kStands[halts].at(lasted_s),
+                   halts == Corridors::kForLights || is_overtaken ? 0 : kHalts.at(lasted_s)});
 }
 
 int32_t Spells::seconds_ago(float age_s) const {
   return static_cast<int32_t>(std::floor(now_s_ - std::min(age_s, 1e6F)));
 }
 
+size_t Spells::slot_of(uint32_t key) const {
+  size_t slot = mix64(key) & (index_.size() - 1);
+  while (index_[slot] != 0 && index_[slot] >> 32 != key) slot = (slot + 1) & (index_.size() - 1);
+  return slot;
+}
+
+void Spells::rebuild_index() {
+  index_.assign(std::max(kSmallestIndex, std::bit_ceil(3 * entries_.size())), 0);
+  for (size_t number = 0; number < entries_.size(); ++number) {
+    const Entry& entry = entries_[number];
+    if (!entry.spell.got_away) index_[slot_of(entry.key)] = uint64_t{entry.key} << 32 | (number + 1);
+  }
+}
+
+Spells::Entry& Spells::open(uint32_t key, Spell spell) {
+  if (2 * entries_.size() > index_.size()) rebuild_index();
+  if (!spell.got_away) index_[slot_of(key)] = uint64_t{key} << 32 | (entries_.size() + 1);
+  return entries_.emplace_back(std::move(spell), key);
+}
+
+// A late upload of an earlier spell is kept apart from the driver's present one, unless it may tell how that began.
+Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
+  const auto under = [this](uint32_t sought) {
+    const auto number = static_cast<uint32_t>(index_[slot_of(sought)]);
+    return number == 0 || entries_[number - 1].spell.got_away ? nullptr : &entries_[number - 1];
+  };
+  Entry* const present = under(key);
+  return present != nullptr && time < present->spell.since && present->spell.drove_in ? under(key = ~key) : present;
+}
+
 void Spells::add(const Observations& observations) {
   for_each_in(segments_, observations.passes, gates_,
               [this](const Pass& pass, Gate&) { let_through(crossing_of(pass)); });
-  for (const auto& report : observations.held) std::visit([this](const auto& what) { add(what); }, report);
+  constexpr size_t kAhead = 8;
+  const auto& held = observations.held;
+  for (size_t i = 0; i < held.size(); ++i) {
+    if (const Hold* later = std::get_if<Hold>(&held[std::min(i + kAhead, held.size() - 1)])) load_ahead(*later);
+    std::visit([this](const auto& report) { add(report); }, held[i]);
+  }
+}
+
+void Spells::load_ahead(const Hold& hold) const {
+  if (const auto number = static_cast<uint32_t>(index_[slot_of(hold.driver)]); number != 0) {
+    prefetch(&entries_[number - 1]);
+    prefetch(&entries_[number - 1].key);
+  }
+  if (!hold.drove_in || !segments_.contains(hold.segment)) return;
+  prefetch(&corridors_[segments_.index_of(hold.segment)]);
+  prefetch(&gates_[segments_.index_of(hold.segment)]);
 }
 
 Spells::Crossing Spells::crossing_of(const Pass& pass) const {
@@ -94,21 +158,16 @@ Spells::Crossing Spells::crossing_of(const Pass& pass) const {
           pass.is_certain};
 }
 
-// A late upload of an earlier spell is kept apart from the driver's present one, unless it may tell how that began.
-uint32_t Spells::key_of(uint32_t driver, int32_t time) const {
-  const auto found = open_.find(driver);
-  const bool is_earlier = found != open_.end() && time < found->second.spell.since && found->second.spell.drove_in;
-  return is_earlier ? ~driver : driver;
-}
-
 void Spells::add(const Pass& pass) {
-  const auto found = open_.find(key_of(pass.driver, seconds_ago(pass.age_s)));
-  if (found != open_.end() && segments_.contains(pass.segment)) found->second.run.push_back(crossing_of(pass));
+  uint32_t key = pass.driver;
+  Entry* const entry = find(key, seconds_ago(pass.age_s));
+  if (entry != nullptr && segments_.contains(pass.segment)) entry->run.push_back(crossing_of(pass));
 }
 
 void Spells::add(const Getaway& getaway) {
   const int32_t time = seconds_ago(getaway.age_s);
-  close(key_of(getaway.driver, time), time);
+  uint32_t key = getaway.driver;
+  if (Entry* const entry = find(key, time); entry != nullptr && time >= entry->spell.heard) close(*entry);
 }
 
 void Spells::let_through(const Crossing& crossing) {
@@ -121,20 +180,19 @@ void Spells::let_through(const Crossing& crossing) {
 }
 
 void Spells::add(const Hold& hold) {
-  if (hold.age_s > kStandsS || !segments_.contains(hold.position.segment)) return;
-  const int32_t time = seconds_ago(hold.age_s);
-  const uint32_t key = key_of(hold.driver, time);
-  if (hold.is_first && hold.drove_in) close(key, time);
-  // A car that did not drive in is parked until it moves up, unless it is in a spell that an earlier track began.
-  if (!hold.drove_in && hold.moved_up == 0 && !open_.contains(key)) return;
+  if (hold.age_s > kStandsS || !segments_.contains(hold.segment)) return;
   const int32_t since = seconds_ago(hold.age_s + hold.lasted_s);
-  const auto [at, is_new] = open_.try_emplace(key);
-  if (is_new) at->second.spell = {.driver = hold.driver, .since = since, .heard = since};
-  extend(at->second, hold);
+  uint32_t key = hold.driver;
+  Entry* entry = find(key, seconds_ago(hold.age_s));
+  if (entry != nullptr && hold.is_first && hold.drove_in && since > entry->spell.heard)
+    close(*std::exchange(entry, {}));
+  // A car that did not drive in is parked until it moves up, unless it is in a spell that an earlier track began.
+  if (entry == nullptr && !hold.drove_in && hold.moved_up == 0) return;
+  extend(entry != nullptr ? *entry : open(key, {.driver = hold.driver, .since = since, .heard = since}), hold);
 }
 
-void Spells::extend(Open& open, const Hold& hold) {
-  Spell& spell = open.spell;
+void Spells::extend(Entry& entry, const Hold& hold) {
+  Spell& spell = entry.spell;
   const int32_t time = seconds_ago(hold.age_s);
   const int32_t since = seconds_ago(hold.age_s + hold.seconds);
   const float memory_s = std::lerp(kSpeedMemoryS, kCreepSpeedMemoryS, hold.creeping);
@@ -150,7 +208,7 @@ void Spells::extend(Open& open, const Hold& hold) {
     spell.moved_up = spell.drove_in == hold.drove_in ? hold.moved_up : std::max(spell.moved_up, hold.moved_up);
   }
 
-  place(open, hold, time);
+  place(entry, hold, time);
   if (const float weight = weight_of(spell); weight > 0 && spell.drove_in && !spell.is_aside) {
     uint8_t& lead = gates_[spell.marks.back().index].passers[0].lead;
     lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * hold.seconds));
@@ -158,53 +216,46 @@ void Spells::extend(Open& open, const Hold& hold) {
 }
 
 // The matcher cannot tell which way a standing car faces, nor under poor GPS in which street it stands.
-void Spells::place(Open& open, const Hold& hold, int32_t time) {
-  Spell& spell = open.spell;
-  const uint32_t index = segments_.index_of(hold.position.segment);
-  bool has_entered = !open.run.empty();
-  if (!spell.marks.empty() && spell.marks.back().until <= time) {
+void Spells::place(Entry& entry, const Hold& hold, int32_t time) {
+  Spell& spell = entry.spell;
+  const uint32_t index = segments_.index_of(hold.segment);
+  const bool goes_on = !spell.marks.empty() && spell.marks.back().until <= time;
+  if (goes_on && !hold.has_moved && spell.marks.back().index == index) {
+    spell.marks.back().until = time;
+    return;
+  }
+  const float share = 1 - ramp(hold.to_head_m, 0, std::max(corridors_[index].length_m, 0.1F));
+  const auto offset = static_cast<uint16_t>(share * map::Position::kEnd);
+  bool has_entered = !entry.run.empty();
+  if (goes_on && spell.marks.back().index != index) {
     Spell::Mark& last = spell.marks.back();
     const map::Position was{segments_[last.index], last.to};
-    has_entered |= follows(map_.segment(was.segment), map_.segment(hold.position.segment));
-    const bool has_jumped = last.index != index && !has_entered;
-    const bool stays = has_jumped ? hold.creeping < kSureCreep : !hold.has_moved;
-    if (stays && (last.index == index || are_near(map_, was, hold.position))) {
+    has_entered = has_entered || follows(map_.segment(was.segment), map_.segment(hold.segment));
+    const bool stays = has_entered ? !hold.has_moved : hold.creeping < kSureCreep;
+    if (stays && are_near(map_, was, {hold.segment, offset})) {
       last.until = time;
       return;
     }
-    if (has_jumped) spell.marks.pop_back();
+    if (!has_entered) spell.marks.pop_back();
   }
-  for (const Crossing& crossing : std::exchange(open.run, {})) {
+  for (const Crossing& crossing : entry.run) {
     const int32_t left = crossing.passer.entered + crossing.passer.took_s;
     const bool began_on_it = crossing.passer.entered < spell.since;
-    mark(spell, {crossing.index, began_on_it ? map::Position::kEnd : uint16_t{0}, map::Position::kEnd, left, left});
+    add_mark(spell, {crossing.index, began_on_it ? map::Position::kEnd : uint16_t{0}, map::Position::kEnd, left, left});
   }
-  const uint16_t offset = hold.position.offset;
-  mark(spell, {index, has_entered ? uint16_t{0} : offset, offset, time, time});
-}
-
-void Spells::mark(Spell& spell, Spell::Mark mark) {
-  const auto found = std::ranges::find(spell.marks, mark.index, &Spell::Mark::index);
-  if (found != spell.marks.end()) {
-    mark = {mark.index, std::min(mark.from, found->from), std::max(mark.to, found->to),
-            std::min(mark.since, found->since), std::max(mark.until, found->until)};
-    spell.marks.erase(found);
-  }
-  spell.marks.insert(std::ranges::upper_bound(spell.marks, mark.until, {}, &Spell::Mark::until), mark);
+  entry.run.clear();
+  add_mark(spell, {index, has_entered ? uint16_t{0} : offset, offset, time, time});
 }
 
 // A driver who made an ordinary stop has got through where it stopped, too.
-void Spells::close(uint32_t key, int32_t time) {
-  const auto found = open_.find(key);
-  if (found == open_.end() || time < found->second.spell.heard) return;
-  Open& open = found->second;
-  const bool was_ordinary = open.spell.is_aside || weight_of(open.spell) < kOrdinaryWeight;
-  for (const Crossing& crossing : open.run) {
-    if (was_ordinary || crossing.passer.entered >= open.spell.heard) let_through(crossing);
+void Spells::close(Entry& entry) {
+  Spell& spell = entry.spell;
+  const bool was_ordinary = spell.is_aside || weight_of(spell) < kOrdinaryWeight;
+  for (const Crossing& crossing : entry.run) {
+    if (was_ordinary || crossing.passer.entered >= spell.heard) let_through(crossing);
   }
-  open.spell.got_away = true;
-  if (!was_ordinary) closed_.push_back(std::move(open.spell));
-  open_.erase(found);
+  spell.got_away = true;
+  if (was_ordinary) spell.marks.clear();
 }
 
 bool Spells::review(Spell& spell) const {
@@ -223,29 +274,29 @@ bool Spells::review(Spell& spell) const {
 }
 
 std::vector<Spell> Spells::review() {
+  constexpr size_t kAhead = 8;
   std::vector<Spell> spells;
-  spells.reserve(open_.size() + closed_.size());
-  for (auto at = open_.begin(); at != open_.end();) {
-    if (review(at->second.spell)) {
-      spells.push_back(at++->second.spell);
-    } else {
-      at = open_.erase(at);
+  spells.reserve(entries_.size());
+  for (size_t number = 0; number < entries_.size(); ++number) {
+    for (const Spell::Mark& mark : entries_[std::min(number + kAhead, entries_.size() - 1)].spell.marks) {
+      prefetch(&gates_[mark.index]);
+      prefetch(&corridors_[mark.index]);
     }
+    if (!review(entries_[number].spell)) continue;
+    if (spells.size() != number) entries_[spells.size()] = std::move(entries_[number]);
+    shift(spells.emplace_back(entries_[spells.size()].spell), -now());
   }
-  std::erase_if(closed_, [this](Spell& spell) { return !review(spell); });
-  spells.insert(spells.end(), closed_.begin(), closed_.end());
-  for (Spell& spell : spells) shift(spell, -now());
+  entries_.resize(spells.size());
+  rebuild_index();
   return spells;
 }
 
 void Spells::restore(Spell spell) {
   shift(spell, now());
-  if (spell.got_away) {
-    closed_.push_back(std::move(spell));
-  } else {
-    const uint32_t driver = spell.driver;
-    open_.try_emplace(driver, std::move(spell));
-  }
+  // Of a driver's two spells, the present one comes first.
+  uint32_t key = spell.driver;
+  if (find(key, INT32_MAX) != nullptr) key = ~key;
+  open(key, std::move(spell));
 }
 
 }  // namespace kestrel::traffic

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <unordered_map>
 #include <vector>
 
 #include "map/map.h"
@@ -49,22 +48,29 @@ class Spells {
     Passer passer;
     bool is_certain = true;
   };
-  struct Open {
+  struct Entry {
     Spell spell;
+    // The driver, or its complement for a late upload of an earlier spell.
+    uint32_t key = 0;
     // The segments crossed since the car was last slow. They are part of the queue if it slows again.
     boost::container::small_vector<Crossing, 2> run;
   };
 
   int32_t seconds_ago(float age_s) const;
-  Crossing crossing_of(const Pass& pass) const;
-  uint32_t key_of(uint32_t driver, int32_t time) const;
+  size_t slot_of(uint32_t key) const;
+  void rebuild_index();
+  Entry& open(uint32_t key, Spell spell);
+  // Null if the driver has no spell that is going on. Turns `key` into that of the spell which `time` belongs to.
+  Entry* find(uint32_t& key, int32_t time);
+
+  void load_ahead(const Hold& hold) const;
   void add(const Hold& hold);
   void add(const Pass& pass);
   void add(const Getaway& getaway);
-  void extend(Open& open, const Hold& hold);
-  void place(Open& open, const Hold& hold, int32_t time);
-  static void mark(Spell& spell, Spell::Mark mark);
-  void close(uint32_t key, int32_t time);
+  void extend(Entry& entry, const Hold& hold);
+  void place(Entry& entry, const Hold& hold, int32_t time);
+  void close(Entry& entry);
+  Crossing crossing_of(const Pass& pass) const;
   void let_through(const Crossing& crossing);
   // Whether anything is left of it.
   bool review(Spell& spell) const;
@@ -73,8 +79,9 @@ class Spells {
   IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   HugeVector<Gate> gates_;
-  std::unordered_map<uint32_t, Open> open_;
-  std::vector<Spell> closed_;
+  std::vector<Entry> entries_;
+  // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
+  std::vector<uint64_t> index_;
   double now_s_ = 0;
 };
 

@@ -6,40 +6,46 @@
 namespace kestrel::traffic {
 namespace {
 
-// A car has got away once it has made up for its spell, or has driven further than a queue moves up in one green.
-constexpr float kGetawayM = 200;
-constexpr float kQueuePace = 7;
-constexpr float kRollM = 45;
+// A leg is slow at this pace, beyond doubt in its speed.
+constexpr float kSlowPace = 3;
+// A car moves up in a queue by rolling up to the first distance, plus some GPS errors if it reports no speed. Past that
+// it has got away if it has run a light, or has brought its spell's pace below a queue's. Past the last it surely has.
+constexpr float kRollM = 40;
 constexpr float kRollErrors = 2;
-constexpr float kSlowPace = 3.2F;
-// A car has driven once it has gone this far without slowing: by its speedometer, or in GPS errors.
+constexpr float kQueuePace = 7;
+constexpr float kGetawayM = 200;
+
+// A car has driven once it has gone this far without slowing: by its speedometer, in GPS errors along the road, or in
+// GPS errors where no road was followed.
 constexpr float kDrivenM = 25;
 constexpr float kDrivenErrors = 6;
 constexpr float kSkippedErrors = 12;
-// With more error, a car may be in the next street.
-constexpr float kCertainErrorM = 16;
+// So has one that outruns the cars at a rank by so many GPS errors.
+constexpr float kRankSpeed = 0.35F;
+constexpr float kRankErrors = 4;
 
+// With more error, a car may be in the next street. With more still, positions cannot tell a queue from driving.
+constexpr float kCertainErrorM = 16;
+constexpr float kBlindErrorM = 20;
 constexpr float kShortLegS = 10;
 
+// Briefer spells are not reported, and those of cars that have not driven less often.
+constexpr float kFirstReportS = 7;
 constexpr float kReportEveryS = 3;
-constexpr float kReportStandingEveryS = 10;
+constexpr float kReportParkedEveryS = 15;
+
 constexpr float kCreepMemoryS = 30;
 constexpr float kPlaceMemoryS = 60;
-constexpr float kBlindErrorM = 20;
 // In errors of the reported speed: its mean at a standstill, as it is never negative, and the most that one counts.
 constexpr float kStandstillErrors = 0.4F;
 constexpr float kMostSpeedErrors = 3;
-// Doubt turns into certainty between these many standard deviations.
+// Doubt turns into certainty between these many errors: of the speeds that show a creep, and of the distance gained.
 constexpr float kCreepFrom = 0.5F;
-constexpr float kCreepTo = 3.1F;
-constexpr float kPlaceErrors = 1;
-constexpr float kMovedFrom = 2.F;
-constexpr float kMovedTo = 4.F;
+constexpr float kCreepTo = 3;
+constexpr float kMovedFrom = 2;
+constexpr float kMovedTo = 4;
 // What braking and pulling away add to a single stop.
 constexpr float kOneStopM = 6;
-// A car that did not drive in must gain more than the cars at a rank do.
-constexpr float kRankSpeed = 0.35F;
-constexpr float kRankErrors = 4;
 
 // Under poor GPS, the speeds reported at the ends of a short leg beat the positions, even where they disagree.
 bool goes_by_speeds(const Leg& leg) {
@@ -76,10 +82,11 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
   if (leg.to_m_s < 0 && leg.error_m > kBlindErrorM) return;
 
   add_slow(leg);
-  if (spell_.is_reported && spell_.lasted_s - spell_.reported_s < (has_driven_ ? kReportEveryS : kReportStandingEveryS))
-    return;
+  const float wait_s = !has_driven_ ? kReportParkedEveryS : spell_.is_reported ? kReportEveryS : kFirstReportS;
+  if (spell_.lasted_s - spell_.reported_s < wait_s) return;
   Hold hold = report(leg);
-  hold.position = graph.position_of(leg.path.to);
+  hold.segment = piece.segment;
+  hold.to_head_m = graph.to_head_m(leg.path.to);
   hold.driver = driver;
   out.held.emplace_back(hold);
 }
@@ -97,7 +104,7 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     const float ago_s = std::clamp(left_m * s_per_m, 0.F, leg.elapsed_s);
     if (piece.segment == entered_) {
       const Pass pass{piece.segment, driver, entered_s_ - ago_s, leg.age_s + ago_s, leg.error_m < kCertainErrorM};
-      if (spell_.is_on) {
+      if (spell_.is_reported) {
         out.held.emplace_back(pass);
       } else if (s_per_m * piece.free_flow_m_s() < kSlowPace) {
         out.passes.push_back(pass);
@@ -140,7 +147,7 @@ void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Ob
   const bool has_made_up = (spell_.gained_m + run_m_) * kQueuePace > (spell_.lasted_s + run_s_) * piece.free_flow_m_s();
   const bool is_clear = run_m_ > kRollM + (leg.has_speedometer() ? 0 : kRollErrors * leg.error_m);
   if (run_m_ < kGetawayM && !(is_clear && (has_made_up || spell_.ran_light))) return;
-  out.held.emplace_back(Getaway{driver, leg.age_s});
+  if (spell_.is_reported) out.held.emplace_back(Getaway{driver, leg.age_s});
   spell_ = {};
 }
 
@@ -154,7 +161,7 @@ Hold HoldMeter::report(const Leg& leg) {
   const bool outruns_ranks = spell_.gained_m > kRankSpeed * spell_.lasted_s + kRankErrors * leg.error_m;
   const float creeping = std::max(by_speeds, by_places);
   spell_.is_crawling = creeping > 0.5F;
-  const bool has_moved = spell_.gained_m - spell_.placed_m > kPlaceErrors * leg.error_m;
+  const bool has_moved = spell_.gained_m - spell_.placed_m > leg.error_m;
   if (has_moved) spell_.placed_m = spell_.gained_m;
   return {.seconds = spell_.lasted_s - std::exchange(spell_.reported_s, spell_.lasted_s),
           .gained_m = spell_.gained_m - std::exchange(spell_.reported_m, spell_.gained_m),

@@ -21,6 +21,11 @@ constexpr float kWildCost = 12;
 constexpr float kSuspectErrors = 2.5F;
 constexpr float kMovingSpeed = 1.5F;
 
+constexpr float kRestingSpeed = 0.25F;
+constexpr float kLongestRestS = 6;
+constexpr float kRestErrors = 2;
+constexpr uint8_t kMostRests = 4;
+
 // A fix that a later one has overtaken adds nothing, as the path past it is known.
 bool is_stale(const Track& track, const Fix& fix, int64_t now_unix_ms) {
   const bool clock_was_put_back =
@@ -31,6 +36,14 @@ bool is_stale(const Track& track, const Fix& fix, int64_t now_unix_ms) {
 bool continues(const Track& track, const Fix& fix) {
   const int64_t gap_ms = fix.unix_ms - track.motion.unix_ms();
   return gap_ms > 0 && gap_ms <= kLongestLegMs;
+}
+
+// A car that stands, and stood at its last fix, needs no search. It gets one now and then in case it is misplaced.
+bool is_at_rest(const Track& track, const Fix& fix, const Sighting& sighting) {
+  const auto stands = [](float m_s) { return m_s >= 0 && m_s < kRestingSpeed; };
+  if (!stands(fix.speed_m_s) || !stands(track.motion.reported_m_s())) return false;
+  return track.rests < kMostRests && sighting.elapsed_s < kLongestRestS && !track.hypotheses.empty() &&
+         track.motion.step_to(sighting).length() < kRestErrors * sighting.error_m;
 }
 
 bool is_far_off(const Track& track, const Sighting& sighting) {
@@ -64,10 +77,14 @@ void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms)
 
   track.receiver.hear(fix);
   const Sighting sighting = track.motion.sight(fix, track.receiver);
-  if (!search(track, fix, sighting)) return list(fix, std::nullopt);
-  search_.finish(track.hypotheses);
+  const bool rests = is_at_rest(track, fix, sighting);
+  track.rests = rests ? track.rests + 1 : 0;
+  if (!rests) {
+    if (!search(track, fix, sighting)) return list(fix, std::nullopt);
+    search_.finish(track.hypotheses);
+  }
 
-  const Leg leg{.path = search_.best_path(),
+  const Leg leg{.path = rests ? Path{track.hypotheses[0].spot, track.hypotheses[0].spot} : search_.best_path(),
                 .step = track.motion.step_to(sighting),
                 .elapsed_s = sighting.elapsed_s,
                 .from_m_s = track.motion.reported_m_s(),

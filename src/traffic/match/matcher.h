@@ -26,6 +26,8 @@ struct alignas(64) Track {
   int64_t gap_until_unix_ms = 0;
   // Whether the latest fix fitted nothing that was known.
   bool was_wild = false;
+  // How many fixes in a row have needed no search.
+  uint8_t rests = 0;
   Receiver receiver;
   Motion motion;
   TripMeter meter;

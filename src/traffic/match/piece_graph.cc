@@ -170,8 +170,7 @@ Spot PieceGraph::spot_at(map::Position position) const {
 
 map::Position PieceGraph::position_of(Spot spot) const {
   const SegmentId segment = at(spot.piece).segment;
-  const float total_m = length_m(first_piece(segment));
-  const float share = std::clamp(1 - (length_m(spot.piece) - spot.along_m) / total_m, 0.F, 1.F);
+  const float share = std::clamp(1 - to_head_m(spot) / length_m(first_piece(segment)), 0.F, 1.F);
   return {segment, static_cast<uint16_t>(share * map::Position::kEnd)};
 }
 

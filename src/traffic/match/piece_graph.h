@@ -63,6 +63,7 @@ class PieceGraph {
   // The piece is not valid for a segment beyond the rim.
   Spot spot_at(map::Position position) const;
   map::Position position_of(Spot spot) const;
+  float to_head_m(Spot spot) const { return length_m(spot.piece) - spot.along_m; }
 
  private:
   // Not valid beyond the rim.

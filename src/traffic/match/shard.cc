@@ -15,7 +15,11 @@ constexpr uint64_t kTrackMask = (uint64_t{1} << kTrackBits) - 1;
 constexpr size_t kSmallestIndex = 64;
 // How many fixes lie between one step of prefetching and the next.
 constexpr size_t kStride = 4;
+// Rebuilding a track takes only its last few fixes. For a slow car they must reach back to where it drove in, or else
+// to the start of a spell that the seal holds.
 constexpr size_t kFixesToRebuild = 2;
+constexpr size_t kSlowFixesToRebuild = 5;
+constexpr float kFastSpeed = 8;
 constexpr DriverHash kSpareTracks = 7;
 
 void prefetch_all(const void* start, size_t bytes) {
@@ -35,17 +39,22 @@ void Shard::advance(int64_t now_unix_ms) {
     prefetch_for(i);
     const auto& [fix, use] = queue_[jobs_[i].queued];
     const uint32_t track = jobs_[i].track;
-    // Rebuilding a track takes only its last few fixes.
-    const bool is_superseded =
-        use == Use::kTracksOnly && i + kFixesToRebuild < jobs_.size() && jobs_[i + kFixesToRebuild].track == track;
     was_heard_[track] = true;
-    if (is_superseded) {
+    if (use == Use::kTracksOnly && is_superseded(i)) {
       tracks_[track].note_time(fix.unix_ms);
     } else {
       matcher_.follow(tracks_[track_for(fix, track)], fix, use, now_unix_ms);
     }
   }
   queue_.clear();
+}
+
+bool Shard::is_superseded(size_t job) const {
+  const auto is_followed_by = [&](size_t more) {
+    return job + more < jobs_.size() && jobs_[job + more].track == jobs_[job].track;
+  };
+  return is_followed_by(kSlowFixesToRebuild) ||
+         (is_followed_by(kFixesToRebuild) && queue_[jobs_[job + kFixesToRebuild].queued].fix.speed_m_s > kFastSpeed);
 }
 
 // Fixes that come late, into a gap in a driver's track, are followed on a spare track. That may have a gap of its own.

@@ -35,6 +35,7 @@ class Shard {
 
   size_t home_of(DriverHash driver) const;
   uint32_t find_or_add(DriverHash driver);
+  bool is_superseded(size_t job) const;
   uint32_t track_for(const Fix& fix, uint32_t track);
   void rebuild_index(size_t capacity);
   void plan_jobs();
