@@ -12,6 +12,10 @@ constexpr std::string_view kSpeedsMagic = "KSP1";
 constexpr std::string_view kSpeedsAndWaitsMagic = "KSP2";
 constexpr std::string_view kEvidenceMagic = "KEV1";
 
+bool is_legible(const pb::Manifest& manifest) {
+  return manifest.version() >= 1 && manifest.version() <= kManifestVersion;
+}
+
 }  // namespace
 
 SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher) {
@@ -43,8 +47,8 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
 
 Result<pb::Manifest> from_stored(const store::Manifest& stored) {
   pb::Manifest manifest;
-  if (!manifest.ParseFromString(stored.payload) || manifest.version() != kManifestVersion) {
-    return error(Code::kFailedPrecondition, "snapshot {} is not of format {}", stored.id, kManifestVersion);
+  if (!manifest.ParseFromString(stored.payload) || !is_legible(manifest)) {
+    return error(Code::kFailedPrecondition, "snapshot {} is not of format 1 to {}", stored.id, kManifestVersion);
   }
   return manifest;
 }
@@ -64,8 +68,8 @@ pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived) {
 
 Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent) {
   Snapshot snapshot{.manifest = std::move(*reply.mutable_manifest())};
-  if (snapshot.manifest.version() != kManifestVersion || reply.ages_size() != snapshot.manifest.seals_size()) {
-    return error(Code::kFailedPrecondition, "snapshot {} is not of format {}", snapshot.id(), kManifestVersion);
+  if (!is_legible(snapshot.manifest) || reply.ages_size() != snapshot.manifest.seals_size()) {
+    return error(Code::kFailedPrecondition, "snapshot {} is not of format 1 to {}", snapshot.id(), kManifestVersion);
   }
   for (const pb::Ages& ages : reply.ages()) snapshot.freshness.push_back(from_ages(ages, request_sent));
   return snapshot;

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kRetryPause = 250ms;
 // The least time from a snapshot to one that comes early.
 constexpr Duration kLeastGap = 1s;
+// In one period.
+constexpr int kMostExtras = 2;
 
 void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   const auto names = cluster::with_drains({manifest.drained().begin(), manifest.drained().end()}, mandate.drains);
@@ -69,8 +71,8 @@ net::Task<> Publisher::run() {
       stand_down();
     } else if (scope_.now() >= next_round_) {
       co_await publish_on_schedule(*mandate);
-    } else if (extra_from_ && scope_.now() >= *extra_from_ && orders_->have_latecomers_arrived()) {
-      extra_from_.reset();
+    } else if (extras_left_ > 0 && scope_.now() - last_commit_ >= kLeastGap && orders_->have_latecomers_arrived()) {
+      --extras_left_;
       co_await publish(*mandate, Kind::kExtra);  // If it fails, the seals go into the next round's.
     }
     if (std::exchange(awaits_dating_, false)) next_round_ = std::min(next_round_, scope_.now() + kLeastGap);
@@ -87,7 +89,7 @@ net::Task<> Publisher::publish_on_schedule(const cluster::Mandate& mandate) {
   const Instant started = scope_.now();
   const Result<> published = co_await publish(mandate, Kind::kRegular);
   next_round_ = published ? started + period_ - timers::kLeaderTick : scope_.now() + kRetryPause;
-  extra_from_ = published ? std::optional{scope_.now() + kLeastGap} : std::nullopt;
+  extras_left_ = published ? kMostExtras : 0;
   const std::string complaint = published ? "" : published.error().message;
   if (std::exchange(last_complaint_, complaint) != complaint && !published) spdlog::info("no snapshot: {}", complaint);
 }
@@ -122,6 +124,7 @@ Result<pb::Manifest> Publisher::begin_manifest(const Basis& basis, const cluster
 
   pb::Manifest manifest = basis.committed();
   manifest.set_id(next_id(basis.last_id(), peers_.unix_ms(), self - members.begin()));
+  manifest.set_version(kManifestVersion);
   manifest.set_term(mandate.term);
   enter_drains(manifest, mandate);
   return manifest;
@@ -164,6 +167,7 @@ net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   const Result<> committed = co_await store_.commit(std::move(stored));
   if (committed) {
     blobs_lost_.reset();
+    last_commit_ = scope_.now();
     awaits_dating_ = announcer_.announce(std::move(snapshot));
   } else if (committed.error().code == Code::kNotFound) {
     blobs_lost_ = scope_.now();

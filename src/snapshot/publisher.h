@@ -62,8 +62,8 @@ class Publisher {
   std::unique_ptr<SealOrders> orders_;
 
   Instant next_round_;
-  // Empty if this round has had its extra snapshot.
-  std::optional<Instant> extra_from_;
+  Instant last_commit_;
+  int extras_left_ = 0;
   bool awaits_dating_ = false;
   std::optional<Instant> blobs_lost_;
   std::string last_complaint_;

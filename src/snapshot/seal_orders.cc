@@ -14,8 +14,8 @@ namespace {
 constexpr Duration kSealTimeout = 20s;
 // Well within the time for which the store keeps blobs that no manifest names.
 constexpr Duration kOfferLasts = 40s;
-// After a restart, how long a worker that is catching up is left alone before it is asked again.
-constexpr Duration kAskAgainAfter = 1500ms;
+// How long a new worker that has yet to catch up is left alone before it is asked again.
+constexpr Duration kAskAgainAfter = 1s;
 
 }  // namespace
 
@@ -28,6 +28,7 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
   if (const MapKey map = key_of_map(requests.front().map()); std::exchange(map_, map) != map) reset();
   regions_.resize(requests.size());
   crews_.begin_round(map_, requests.size(), haste, scope_.now());
+  haste_ = haste;
   ++round_;
   round_done_ = {};
   const cluster::ViewPtr view = views_.view();
@@ -37,7 +38,11 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     region.awaited = 0;
     region.delivered = false;
     crews_.review(id, *view, scope_.now());
-    for (Worker* worker : crews_[id].workers()) ask(id, *worker);
+    for (Worker* worker : crews_[id].workers()) {
+      // A new worker's first seal is probably about to come.
+      if (worker->asking && !worker->has_advanced) ++region.awaited;
+      ask(id, *worker);
+    }
   }
   scope_.after(patience, [this, done = round_done_, round = round_, haste] {
     if (round == round_ && haste == Haste::kPromised) log_late_regions();
@@ -71,7 +76,7 @@ bool SealOrders::all_are_met() const {
 }
 
 void SealOrders::note_used() {
-  for (Region& region : regions_) region.missed = !region.delivered;
+  for (Region& region : regions_) region.missed = !region.delivered || region.is_catching_up();
   has_latecomer_ = false;
 }
 
@@ -92,10 +97,10 @@ void SealOrders::start_new_workers() {
   for (const RegionId id : regions_.ids()) {
     if (has_changed) crews_.review(id, *view, scope_.now());
     const Region& region = regions_[id];
-    const bool awaits_age = region.request.undated() && region.offer && !region.offer->freshness.complete_as_of &&
-                            scope_.now() - region.offered > kAskAgainAfter;
+    const bool is_due =
+        haste_ == Haste::kPromised && region.is_catching_up() && scope_.now() - region.offered > kAskAgainAfter;
     for (Worker* worker : crews_[id].workers()) {
-      if (!worker->has_been_asked || (awaits_age && !worker->failure)) ask_between_rounds(id, *worker);
+      if (!worker->has_been_asked || (is_due && !worker->failure)) ask_between_rounds(id, *worker);
     }
   }
 }
@@ -124,12 +129,13 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     Region& region = regions_[id];
     Worker& worker = *found;
     worker.asking = false;
+    const bool was_awaited = !worker.has_advanced;
     if (!reply && !worker.failure && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
     const bool advanced =
         reply && take_offer(id, worker, {reply->seal(), from_ages(reply->ages(), sent), sent, round}, at_least);
-    if (round != round_) return;
+    if (round != round_ && !was_awaited) return;
     region.awaited = advanced ? 0 : std::max(0, region.awaited - 1);
     end_round_if_done();
   };

@@ -39,7 +39,7 @@ class SealOrders {
 
   // Call it when the seals go into a manifest.
   void note_used();
-  // Whether a region missed that manifest because its worker was only starting, and none is missing any more.
+  // Whether a region was behind in that manifest because its worker was only starting, and all have a seal now.
   bool have_latecomers_arrived() const;
 
   std::vector<cluster::pb::SlowOwner> verdicts() const { return crews_.verdicts(); }
@@ -48,12 +48,14 @@ class SealOrders {
 
  private:
   struct Region {
+    bool is_catching_up() const { return offer && !offer->freshness.complete_as_of; }
+
     pb::SealRequest request;
     std::optional<Offer> offer;
     Instant offered;
     // The round waits for this many of its calls, or for one that advances.
     int awaited = 0;
-    // Since the round began, a seal has come that advances the region and tells its age.
+    // Since the round began, a seal has come that advances the region, and after a restart also tells its age.
     bool delivered = false;
     bool missed = false;
   };
@@ -68,6 +70,7 @@ class SealOrders {
   const cluster::ViewSource& views_;
   const IngestGroup& peers_;
   MapKey map_;
+  Haste haste_ = Haste::kPromised;
   Crews crews_;
   IdVector<RegionId, Region> regions_;
   uint64_t layout_followed_ = 0;

@@ -97,6 +97,18 @@ TEST_F(Takeover, ALeaderThatCannotPublishOrIsStoppingIsReplaced) {
   EXPECT_EQ(cluster_.view().term(), term);
 }
 
+TEST_F(Takeover, LeadersThatCommitNothingAreReplacedInTurnAndEachGetsLonger) {
+  for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) cluster_.conditions[name].staging = 1h;
+  std::set<const Machine*> tried;
+  for (const Duration patience : {9500ms, 19000ms, 28500ms}) {
+    const Machine& old = cluster_.controller();
+    tried.insert(&old);
+    EXPECT_FALSE(cluster_.world.run_until([&] { return &cluster_.controller() != &old; }, patience - 1s));
+    EXPECT_TRUE(is_replaced(old));
+  }
+  EXPECT_EQ(tried.size(), 3);
+}
+
 TEST_F(Takeover, OneIngestNodeGoesOnPlacing) {
   for (int i = 0; i < 2; ++i) {
     Machine& old = cluster_.controller();

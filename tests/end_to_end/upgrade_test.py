@@ -5,16 +5,25 @@ traffic, and was killed just after it had acknowledged one more batch and one mo
 by its URL, so this one has a loopback address to itself.
 """
 
+import contextlib
 import hashlib
 import json
+import socket
 import subprocess
 import tarfile
 import tempfile
 import time
 import unittest
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from harness import command, free_ports, get, post, stop, succeed, wait_for
+
+
+def lock_beside(url):
+    """Holds the port before the URL's, or gives None if it is taken."""
+    with contextlib.suppress(OSError):
+        return socket.create_server((urlsplit(url).hostname, urlsplit(url).port - 1))
 
 
 class Upgrade(unittest.TestCase):
@@ -23,6 +32,7 @@ class Upgrade(unittest.TestCase):
         with tarfile.open(Path(__file__).with_name("data_of_0.3.0.tar.xz")) as archive:
             archive.extractall(self.folder)
         self.facts = json.loads((self.folder / "facts.json").read_text())
+        self.enterContext(wait_for("another run of this test to end", lambda: lock_beside(self.facts["url"])))
         self.url = f"http://127.0.0.1:{free_ports()}"
         for role, url in (("ingest", self.facts["url"]), ("query", self.url)):
             place = ["--data", self.folder / role, "--listen", url.removeprefix("http://")]

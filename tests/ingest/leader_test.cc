@@ -57,6 +57,20 @@ TEST_P(Leader, OneNodePlacesAndPublishesAndIsReplacedWithinThreeSeconds) {
   }
 }
 
+// History checks that no snapshot has a lower term than one before it.
+TEST_P(Leader, OneThatWakesInTheMiddleOfARoundCommitsNothingMore) {
+  for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].delay = 300ms;
+  world_.run_for(10s);
+  ASSERT_TRUE(next_snapshot_comes());
+  Machine& old = cluster_.publisher();
+  world_.run_for(world_.between(4s, 4900ms));
+  old.pause();
+  ASSERT_TRUE(is_replaced(old, 10s));
+  old.resume();
+  EXPECT_FALSE(world_.run_until([&] { return &cluster_.publisher() == &old; }, 20s));
+  EXPECT_THAT(cluster_.leaders(), ElementsAre(&cluster_.publisher()));
+}
+
 TEST_P(Leader, OneThatCanCallButCannotBeCalledIsReplacedAndAgesStayLow) {
   Machine& old = cluster_.publisher();
   for (const Machine* other : everyone()) {

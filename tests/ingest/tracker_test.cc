@@ -59,6 +59,15 @@ TEST_F(TrackerTest, ANewOwnerReplaysHalfAMinuteAndItsCoverageNeverFalls) {
   EXPECT_EQ(next.draft(kStartMs + 200'000).seal.fixes_unix_ms(), seal.fixes_unix_ms());
 }
 
+TEST_F(TrackerTest, ANewOwnerOfAVeryBusyRegionReplaysNothing) {
+  std::string part;
+  for (int fix = 0; fix < 500'001; ++fix)
+    traffic::pack_fix({.unix_ms = kStartMs, .place = town_.place('A')}, kStartMs, part);
+  const store::RegionRead read{.items = {{up_to(1).ends().front(), part}}, .coverage = up_to(1)};
+  tracker_.take({&read, 1}, kStartMs);
+  EXPECT_EQ(store::Coverage{tracker_.draft(kStartMs).seal.replay_from()}, up_to(1));
+}
+
 TEST_F(TrackerTest, ALateBatchAfterAnOutageDoesNotAgeTheEvidenceTwice) {
   const auto evidence_after = [&](bool late_batch_leaves_more) {
     traffic::Estimate known = tracker_.draft(kStartMs).estimate;

@@ -39,10 +39,6 @@ bool Candidate::examine_self(const pb::Report& report, size_t ingest_nodes) {
   fit_since_ = is_fit ? std::optional{fit_since_.value_or(now)} : std::nullopt;
 
   stored_term_ = report.stored_term();
-  if (std::exchange(followed_term_, allegiance_.term) != allegiance_.term) {
-    progressed_ = now;
-    ++leaders_tried_;
-  }
   if (std::exchange(snapshot_, report.snapshot()) != report.snapshot()) {
     progressed_ = now;
     leaders_tried_ = 0;
@@ -77,6 +73,10 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
 
 void Candidate::tick() {
   const Instant now = scope_.now();
+  if (std::exchange(followed_term_, allegiance_.term) != allegiance_.term) {
+    progressed_ = wanted_since_ = now;
+    ++leaders_tried_;
+  }
   defend_term(now);
   const std::string_view reason = controller_ ? "" : reason_to_take_over(now);
   if (reason.empty()) wanted_since_ = now;

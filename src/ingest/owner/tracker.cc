@@ -7,8 +7,9 @@
 namespace kestrel::ingest {
 namespace {
 
-// A new owner replays half a minute to find every driver again. Where that is many fixes, or many batches to search for
-// them, it settles for the time in which nearly all drivers send two.
+// A new owner replays half a minute to find every driver again. Where that is many batches to search, it settles for
+// the time in which nearly all drivers send two fixes. It never replays many fixes, since new ones would wait: a region
+// so busy does not miss the stretch that each driver drove across the change of owner.
 constexpr int64_t kReplayMs = 30'000;
 constexpr int64_t kShortReplayMs = 8'000;
 constexpr int64_t kReplayWithinMs = 20'000;
@@ -130,11 +131,11 @@ const store::Coverage& Tracker::replay_from(int64_t unix_ms) {
   checkpoints_.push_back({covered_, unix_ms, fixes_taken_});
   const auto is_early_enough = [&](const Checkpoint& point) {
     const int64_t age_ms = std::abs(unix_ms - point.unix_ms);
-    const bool is_much =
-        fixes_taken_ - point.fixes_taken > kManyFixes || batches_between(point.coverage, covered_) > kManyBatches;
+    const bool is_much = batches_between(point.coverage, covered_) > kManyBatches;
     return age_ms >= (is_much ? kShortReplayMs : kReplayMs);
   };
   while (checkpoints_.size() > 1 && is_early_enough(checkpoints_[1])) checkpoints_.pop_front();
+  while (fixes_taken_ - checkpoints_.front().fixes_taken > kManyFixes) checkpoints_.pop_front();
   return checkpoints_.front().coverage;
 }
 
