@@ -11,6 +11,7 @@ constexpr Duration kLostOwnersProbesInSnapshotWithin = 10s;
 constexpr Duration kRecoveredWithin = 20s;
 constexpr Duration kLeaderReplacedWithin = 3s;
 constexpr Duration kProbeInSnapshotWithin = 120s;
+constexpr Duration kLostFeedRaisesAlertWithin = 120s;
 
 // How often the leader looks at what has changed.
 constexpr Duration kLeaderTick = 50ms;
@@ -37,6 +38,8 @@ constexpr Duration kRegionPatience = 15s;
 constexpr Duration kOwnersHold = 20s;
 // Senders must wait once a region's backlog would take this long to match.
 constexpr Duration kMaxTimeToClear = 30s;
+// A place whose time is this old counts as starved.
+constexpr Duration kStarvedAfter = 75s;
 
 // How long a grant of a lease on a snapshot lasts, which is also how long a switch takes, and how often it is renewed.
 constexpr Duration kLease = 1500ms;
@@ -83,5 +86,8 @@ static_assert(kRenewalPeriod + kLease <= kSpreadAllowance / 2);
 
 // Owners outlast a stuck leader, so that its successor has nothing to replay.
 static_assert(leader_patience(kMaxSnapshotPeriod) + kElection <= kMaxSnapshotPeriod + kOwnersHold);
+
+// The place's time moves once more as its feed falls, and the shipped rules are scraped and evaluated every 10 s.
+static_assert(kStarvedAfter + 2 * kSnapshotPeriod + kSpreadAllowance + 2 * 10s <= kLostFeedRaisesAlertWithin);
 
 }  // namespace kestrel::timers

@@ -4,6 +4,8 @@
 #include <array>
 #include <cmath>
 
+#include "base/timers.h"
+
 namespace kestrel::snapshot {
 namespace {
 
@@ -46,7 +48,7 @@ void choose(std::vector<Candidate>& all) {
   all.erase(out, all.end());
 }
 
-bool is_starved(const Candidate& one) { return one.silent_ms > to_ms(Famine::kAfter); }
+bool is_starved(const Candidate& one) { return one.silent_ms > to_ms(timers::kStarvedAfter); }
 
 Famine find_famine(const std::vector<Candidate>& all) {
   float busiest = 0;
@@ -105,7 +107,7 @@ void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start) {
   for (const Candidate& one : all) {
     SquareFeed& place = places.emplace_back(one.place);
     if (one.as_of) place.lag_ms = std::max<int64_t>(to_ms(Instant{} - *one.as_of), 0);
-    if (one.silent_ms < to_ms(Famine::kAfter) / 3) place = {place.square, place.lag_ms, place.undated};
+    if (one.silent_ms < to_ms(timers::kStarvedAfter) / 3) place = {place.square, place.lag_ms, place.undated};
   }
   set_places(places, start);
 }

@@ -21,9 +21,6 @@ void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start);
 
 // The places that usually have a feed worth an operator's attention, and whose feed has stopped, collapsed or is late.
 struct Famine {
-  // A place counts as starved once its time is this old. An alert that waits 15 s more is within two minutes.
-  static constexpr Duration kAfter = 75s;
-
   // For an operator. Empty if no place is starved.
   std::string describe() const;
 

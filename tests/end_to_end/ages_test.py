@@ -1,25 +1,24 @@
-"""Three towns share one region, and each answer is as old as the feed where its points lie."""
+"""Each answer is as old as the feed where its points lie."""
 
-import json
 import threading
 import time
 import unittest
 
-from harness import ClusterTest, get, run, succeed, wait_for
+from harness import ClusterTest, get, run, wait_for
 
 
-class OneRegion(ClusterTest):
+class Feed(ClusterTest):
     node_flags = ("--degraded-after", 30)
-    region_segments = 1_000_000
+    has_parked_phone = False
 
-    @classmethod
-    def setUpClass(cls):
-        super().setUpClass()
-        cut = cls.folder / "cut.map"
-        succeed("map", "build", cls.osm, "--out", cut, "--region-segments", 8000)
-        regions = json.loads(succeed("map", "info", cut, "--json"))["regions"]
-        middles = sorted(({"lon": one["lon"], "lat": one["lat"]} for one in regions), key=lambda one: one["lat"])
-        cls.town, cls.city = middles[0], middles[-1]
+    def start_feed(self):
+        self.cars = 400
+        stopped = threading.Event()
+        sender = threading.Thread(target=self.send, args=[stopped])
+        sender.start()
+        self.addCleanup(sender.join)
+        self.addCleanup(stopped.set)
+        wait_for("a fresh city", lambda: not self.reason(self.city, target=self.city))
 
     def send(self, stopped):
         second = 0
@@ -40,15 +39,25 @@ class OneRegion(ClusterTest):
     def problems(self):
         return [line for line in run("status", "--url", self.url).stdout.splitlines() if line.startswith("PROBLEM")]
 
-    def test_a_town_without_probes_and_a_collapsed_feed_are_old(self):
-        self.cars, self.has_parked_phone = 400, False
-        stopped = threading.Event()
-        sender = threading.Thread(target=self.send, args=[stopped])
-        sender.start()
-        self.addCleanup(sender.join)
-        self.addCleanup(stopped.set)
 
-        wait_for("a fresh city", lambda: not self.reason(self.city, target=self.city))
+class OneRegion(Feed):
+    """A road runs 27 km east from the city to the town."""
+
+    city, quiet_street, town = ({"lon": lon, "lat": 45} for lon in (10.001, 10.05, 10.34))
+
+    @classmethod
+    def draw_roads(cls):
+        nodes = [f'<node id="{at + 1}" lon="{10 + at / 100:.2f}" lat="45"/>' for at in range(36)]
+        road = '<way id="{0}"><nd ref="{0}"/><nd ref="{1}"/><tag k="highway" v="primary"/></way>'
+        ways = [road.format(at, at + 1) for at in range(1, 36)]
+        osm = cls.folder / "road.osm"
+        osm.write_text(f'<osm version="0.6">{"".join(nodes + ways)}</osm>')
+        return osm
+
+    def test_a_town_without_probes_and_a_collapsed_feed_are_old(self):
+        self.assertEqual(len(self.middles), 1)
+        self.start_feed()
+        self.assertEqual(self.reason(self.quiet_street, target=self.city), "")
         with self.subTest("a point off the map does not count"):
             self.assertEqual(self.reason(self.city, {"lon": 5, "lat": 5}, target=self.city), "")
         with self.subTest("a town that never had a probe"):
@@ -68,9 +77,19 @@ class OneRegion(ClusterTest):
         self.cars = 400
         wait_for("a fresh city again", lambda: not self.reason(self.city, target=self.city))
 
+
+class SeveralRegions(Feed):
+    def test_a_call_across_regions_is_as_old_as_its_oldest_point(self):
+        town, *_, self.city = sorted(self.middles, key=lambda one: one["lat"])
+        self.start_feed()
+        for url in self.urls:
+            for points in ([town, self.city], [self.city, town]):
+                reason = self.call("Route", {"points": points}, url)["snapshot"]["degradedReason"]
+                self.assertIn(f"around {town['lon']:.1f}", reason)
+
     def test_probes_that_count_for_nothing_are_a_problem(self):
         def problem_after_a_batch():
-            self.call("PushProbes", {"probes": [{"driver": "a", "unixMs": 1, **self.city}] * 500})
+            self.call("PushProbes", {"probes": [{"driver": "a", "unixMs": 1, **self.middles[0]}] * 500})
             return any("probes are rejected" in line for line in self.problems())
 
         wait_for("the line", problem_after_a_batch)

@@ -97,15 +97,19 @@ class ClusterTest(unittest.TestCase):
 
     node_flags = ()
     traffic_nodes = 1
-    region_segments = 8000
+
+    @classmethod
+    def draw_roads(cls):
+        osm = cls.folder / "small.osm.pbf"
+        succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 5, "--out", osm)
+        return osm
 
     @classmethod
     def setUpClass(cls):
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
-        cls.osm = cls.folder / "small.osm.pbf"
+        cls.osm = cls.draw_roads()
         cls.map = cls.folder / "small.map"
-        succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 5, "--out", cls.osm)
-        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", cls.region_segments)
+        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", 8000)
         regions = json.loads(succeed("map", "info", cls.map, "--json"))["regions"]
         cls.middles = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
 

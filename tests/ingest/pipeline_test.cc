@@ -237,7 +237,7 @@ TEST_P(PipelineTest, AfterAPowerLossAnswersAreFreshAgainWithoutWaitingOutAPeriod
            std::ranges::all_of(newest->freshness, [](const auto& one) { return one.complete_as_of.has_value(); });
   };
   ASSERT_TRUE(world_.run_until(is_complete, 20s));
-  EXPECT_TRUE(world_.run_until([&] { return cluster_.degraded_reason().empty(); }, 3s));
+  EXPECT_EQ(cluster_.degraded_reason(), "") << "the first complete snapshot is dated too";
 }
 
 TEST_P(PipelineTest, ANodeWithAnotherMapNeverAcknowledgesAndSendsCallersElsewhere) {

@@ -250,6 +250,8 @@ std::string SimulatedCluster::degraded_reason() const {
     std::string reason = snapshot->freshness[region].degraded_reason(region, query->now(), snapshot::kDegradedAfter);
     if (!reason.empty()) return reason;
   }
+  const auto oldest = snapshot->places.oldest_of(std::array{along_street(0), along_street(kBlocks * kBlockM)});
+  if (oldest.unknown || oldest.as_of < query->now() - snapshot::kDegradedAfter) return "a place is old";
   return "";
 }
 
