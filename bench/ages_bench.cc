@@ -40,7 +40,8 @@ int run(const Options&) {
   std::vector<std::array<Coordinate, 51>> calls(10'000);
   for (auto& points : calls) {
     const Plane plane{middle_of(static_cast<int>(random.below(kRegions)))};
-    for (Coordinate& point : points) point = plane.to_coordinate({random.uniform(-3e3, 3e3), random.uniform(-3e3, 3e3)});
+    for (Coordinate& point : points)
+      point = plane.to_coordinate({random.uniform(-3e3, 3e3), random.uniform(-3e3, 3e3)});
   }
   size_t dated = 0;
   start = BootClock::now();

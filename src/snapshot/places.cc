@@ -1,7 +1,6 @@
 #include "snapshot/places.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "base/timers.h"
@@ -31,21 +30,33 @@ void append_candidates(const pb::Seal& seal, std::optional<Instant> newest, std:
   }
 }
 
-// Leaves one for each square, ascending.
+// The slot that holds a square, or the free one where it would go. A free slot has key 0, which no square on Earth has.
+template <typename Slots>
+auto& slot_of(Slots& slots, Square square) {
+  size_t at = uint64_t{square.key * 0x9E3779B1U} * slots.size() >> 32;
+  while (slots[at].square != square && slots[at].square != Square{}) at = at + 1 == slots.size() ? 0 : at + 1;
+  return slots[at];
+}
+
+// Leaves one for each square.
 void choose(std::vector<Candidate>& all) {
-  std::ranges::sort(all, {},
-                    [](const Candidate& one) { return std::pair{one.place.square, -one.place.usual_per_minute}; });
-  const auto recency = [](const Candidate& one) { return std::tuple{one.as_of, !one.place.undated, -one.silent_ms}; };
-  auto out = all.begin();
-  for (auto next = all.begin(); next != all.end();) {
-    Candidate best = *next;
-    const float least = kShareWithASay * best.place.usual_per_minute;
-    for (; next != all.end() && next->place.square == best.place.square; ++next) {
-      if (next->place.usual_per_minute >= least && recency(*next) > recency(best)) best = *next;
-    }
-    *out++ = best;
+  struct Slot {
+    Square square;
+    float most_usual = 0;
+    const Candidate* best = nullptr;
+  };
+  std::vector<Slot> slots(2 * all.size() + 1);
+  for (const Candidate& one : all) {
+    Slot& slot = slot_of(slots, one.place.square);
+    slot = {one.place.square, std::max(slot.most_usual, one.place.usual_per_minute)};
   }
-  all.erase(out, all.end());
+  const auto recency = [](const Candidate& one) { return std::tuple{one.as_of, !one.place.undated, -one.silent_ms}; };
+  for (const Candidate& one : all) {
+    Slot& slot = slot_of(slots, one.place.square);
+    const bool has_say = one.place.usual_per_minute >= kShareWithASay * slot.most_usual;
+    if (has_say && (slot.best == nullptr || recency(one) > recency(*slot.best))) slot.best = &one;
+  }
+  std::erase_if(all, [&](const Candidate& one) { return slot_of(slots, one.place.square).best != &one; });
 }
 
 bool is_starved(const Candidate& one) { return one.silent_ms > to_ms(timers::kStarvedAfter); }
@@ -103,6 +114,7 @@ void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start) {
     append_candidates(*source, Instant{} - behind_start, all);
   }
   choose(all);
+  std::ranges::sort(all, {}, [](const Candidate& one) { return one.place.square; });
   std::vector<SquareFeed> places;
   for (const Candidate& one : all) {
     SquareFeed& place = places.emplace_back(one.place);
@@ -121,34 +133,38 @@ std::string Famine::describe() const {
 }
 
 PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of) {
+  size_t count = 0;
+  for (const pb::Seal& seal : manifest.seals()) count += seal.places().square_steps_size();
   std::vector<Candidate> all;
+  all.reserve(count);
   for (int region = 0; region < manifest.seals_size(); ++region) {
     append_candidates(manifest.seals(region), fixes_as_of[region], all);
   }
   choose(all);
   famine_ = find_famine(all);
+  slots_.resize(2 * all.size() + 1);
+  for (const Candidate& one : all) newest_ = std::max(newest_, one.as_of.value_or(newest_));
   for (const Candidate& one : all) {
     if (!one.as_of) continue;
-    squares_.push_back(one.place.square);
-    as_of_.push_back(*one.as_of);
+    const int64_t lag_ms = std::chrono::ceil<std::chrono::milliseconds>(newest_ - *one.as_of).count();
+    slot_of(slots_, one.place.square) = {one.place.square,
+                                         static_cast<uint32_t>(std::min<int64_t>(lag_ms, UINT32_MAX))};
   }
 }
 
 PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points) const {
   Oldest oldest;
-  // A matching call's points lie in a few neighbouring squares, and each is looked up once.
-  std::array<Square, 16> seen{};
+  int64_t most_lag_ms = -1;
   for (const Coordinate point : points) {
-    const Square square = Square::at(point);
-    if (std::exchange(seen[(square.row() & 3) * 4 + (square.column() & 3)], square) == square) continue;
-    const auto found = std::ranges::lower_bound(squares_, square);
-    if (found == squares_.end() || *found != square) {
+    const Slot& slot = slot_of(slots_, Square::at(point));
+    if (slot.square == Square{}) {
       oldest.unknown = point;
-    } else if (const Instant as_of = as_of_[found - squares_.begin()]; as_of < oldest.as_of) {
-      oldest.as_of = as_of;
+    } else if (slot.lag_ms > most_lag_ms) {
+      most_lag_ms = slot.lag_ms;
       oldest.point = point;
     }
   }
+  if (most_lag_ms >= 0) oldest.as_of = newest_ - std::chrono::milliseconds{most_lag_ms};
   return oldest;
 }
 

@@ -51,9 +51,15 @@ class PlaceIndex {
   const Famine& famine() const { return famine_; }
 
  private:
-  // Those whose time is known, ascending.
-  std::vector<Square> squares_;
-  std::vector<Instant> as_of_;
+  struct Slot {
+    Square square;
+    // Behind `newest_`, up to 49 days.
+    uint32_t lag_ms = 0;
+  };
+
+  // A hash table, at most half full, of the squares whose time is known.
+  std::vector<Slot> slots_ = std::vector<Slot>(1);
+  Instant newest_ = Instant::min();
   Famine famine_;
 };
 
