@@ -34,13 +34,13 @@ double share_lost(const map::Map& served, const map::Map& next) {
 }  // namespace
 
 MapDesk::MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-                 store::StoreClient& store, Workers& workers, const snapshot::IngestGroup& peers,
+                 store::StoreClient& store, Workers& workers, const snapshot::Calendar& calendar,
                  const snapshot::Bulletin& bulletin)
     : maps_(maps),
       replica_(replica),
       store_(store),
       workers_(workers),
-      peers_(peers),
+      calendar_(calendar),
       bulletin_(bulletin),
       scope_(loop) {
   scope_.serve(router, snapshot::kOrderMap, [this](const Call& call) { scope_.spawn(answer(call)); });
@@ -67,7 +67,7 @@ net::Task<> MapDesk::answer(Call call) {
 Result<pb::MapOrder> MapDesk::plan(const pb::OrderMapRequest& request, const pb::Manifest& known) {
   const pb::MapOrder& held = known.maps().order();
   const uint64_t highest = std::max({held.staged().version(), held.last_switch().version(), held.rollback_version()});
-  const uint64_t version = versions_.next(highest, peers_.unix_ms());
+  const uint64_t version = versions_.next(highest, calendar_.unix_ms());
   pb::MapOrder order;
   if (request.roll_back()) {
     order.set_rollback_version(version);

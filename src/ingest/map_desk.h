@@ -4,7 +4,7 @@
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
-#include "snapshot/ingest_group.h"
+#include "snapshot/calendar.h"
 #include "store/store_client.h"
 
 namespace kestrel::ingest {
@@ -13,7 +13,7 @@ namespace kestrel::ingest {
 class MapDesk {
  public:
   MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-          store::StoreClient& store, Workers& workers, const snapshot::IngestGroup& peers,
+          store::StoreClient& store, Workers& workers, const snapshot::Calendar& calendar,
           const snapshot::Bulletin& bulletin);
 
  private:
@@ -30,7 +30,7 @@ class MapDesk {
   store::Replica& replica_;
   store::StoreClient& store_;
   Workers& workers_;
-  const snapshot::IngestGroup& peers_;
+  const snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
   OrderVersions versions_;
   net::Scope scope_;

@@ -10,9 +10,15 @@ std::vector<std::string> own_first(const PipelineOptions& options) {
   return urls;
 }
 
-std::vector<std::string> other_members(const snapshot::IngestGroup& peers) {
-  std::vector<std::string> urls = peers.members();
-  std::erase(urls, peers.self_url());
+std::optional<size_t> place_among_members(const store::Replica& replica, const std::string& self_url) {
+  const auto status = replica.status();
+  const auto found = std::ranges::find(status->members, self_url);
+  return found == status->members.end() ? std::nullopt : std::optional<size_t>{found - status->members.begin()};
+}
+
+std::vector<std::string> other_members(const store::Replica& replica, const std::string& self_url) {
+  std::vector<std::string> urls = replica.status()->members;
+  std::erase(urls, self_url);
   return urls;
 }
 
@@ -29,18 +35,19 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                    const PipelineOptions& options)
     : replica_(replica),
       store_(loop, own_first(options)),
-      peers_(loop, router, options.self_url, [&replica] { return replica.status()->members; }),
-      bulletin_(loop, [this] { return other_members(peers_); }),
+      calendar_(loop, router, std::bind_front(other_members, std::cref(replica), options.self_url)),
+      bulletin_(loop, std::bind_front(other_members, std::cref(replica), options.self_url)),
       origin_(store_),
       relay_(loop, bulletin_, origin_),
       fitter_(loop, store_, maps, workers),
       switcher_(loop, router, voter_of(options), views, switcher_hooks()),
-      publisher_(loop, store_, bulletin_, peers_, views, leadership, maps, std::bind_front(&Pipeline::complete, this),
-                 options.snapshot_period),
+      publisher_(loop, store_, bulletin_, calendar_, views, leadership, maps,
+                 std::bind_front(place_among_members, std::cref(replica), options.self_url),
+                 std::bind_front(&Pipeline::complete, this), options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
-      intake_(loop, router, maps, replica, peers_, bulletin_, switcher_, options.secret),
-      overrides_(loop, router, maps, replica, workers, peers_, bulletin_),
-      map_orders_(loop, router, maps, replica, store_, workers, peers_, bulletin_),
+      intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
+      overrides_(loop, router, maps, replica, workers, calendar_, bulletin_),
+      map_orders_(loop, router, maps, replica, store_, workers, calendar_, bulletin_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);

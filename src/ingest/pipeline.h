@@ -48,7 +48,7 @@ class Pipeline {
 
   store::Replica& replica_;
   store::StoreClient store_;
-  snapshot::IngestGroup peers_;
+  snapshot::Calendar calendar_;
   snapshot::Bulletin bulletin_;
   snapshot::StoreOrigin origin_;
   snapshot::Relay relay_;

@@ -37,7 +37,7 @@ bool Announcer::announce(Snapshot snapshot) {
     const int64_t fixes_unix_ms = snapshot.seal(region).fixes_unix_ms();
     if (freshness.fixes_as_of) continue;  // Its owner has dated them.
     if (earlier && can_date_fixes(*earlier, snapshot, region)) {
-      freshness.fixes_as_of = instant_of(fixes_unix_ms, peers_.unix_ms(), scope_.now());
+      freshness.fixes_as_of = instant_of(fixes_unix_ms, calendar_.unix_ms(), scope_.now());
     } else {
       awaits_dating |= fixes_unix_ms != 0;
     }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "snapshot/bulletin.h"
-#include "snapshot/ingest_group.h"
+#include "snapshot/calendar.h"
 #include "store/manifest.h"
 
 namespace kestrel::snapshot {
@@ -11,8 +11,8 @@ namespace kestrel::snapshot {
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class Announcer {
  public:
-  Announcer(net::Loop& loop, Bulletin& bulletin, const IngestGroup& peers)
-      : bulletin_(bulletin), peers_(peers), scope_(loop) {}
+  Announcer(net::Loop& loop, Bulletin& bulletin, const Calendar& calendar)
+      : bulletin_(bulletin), calendar_(calendar), scope_(loop) {}
 
   // For a snapshot that this node has committed. Returns whether the next one should come early, because all that keeps
   // answers degraded after a restart is that some region's fixes could not be dated yet.
@@ -22,7 +22,7 @@ class Announcer {
 
  private:
   Bulletin& bulletin_;
-  const IngestGroup& peers_;
+  const Calendar& calendar_;
   net::Scope scope_;
 };
 

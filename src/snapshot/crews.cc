@@ -73,11 +73,10 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
     crew.failed_adoptions = 0;
     return;
   }
-  std::vector<std::string> urls = view.urls_of(cluster::pb::INGEST);
-  if (urls.empty()) urls.push_back(self_url_);
+  const std::vector<std::string> urls = view.urls_of(cluster::pb::INGEST);
   const bool hires = adopted ? std::ranges::count(urls, crew.adopter.url) == 0 || has_adopter_failed(crew)
                              : !has_owner || (haste_ == Haste::kPromised && can_start_adopter());
-  if (!hires) return;
+  if (!hires || urls.empty()) return;
   crew.failed_adoptions = adopted && !crew.adopter.has_been_current ? crew.failed_adoptions + 1 : 0;
   crew.adopter = hire(urls[(region.value + crew.adoptions++) % urls.size()], now);
   spdlog::info("region {} is adopted by {}", region, crew.adopter.url);

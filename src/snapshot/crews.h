@@ -54,7 +54,7 @@ struct Crew {
 // slow. So regions are taken from live owners only a few at a time, and faster as that is seen to help.
 class Crews {
  public:
-  Crews(std::string self_url, Duration period) : self_url_(std::move(self_url)), period_(period) {}
+  explicit Crews(Duration period) : period_(period) {}
 
   void begin_round(MapKey map, size_t regions, Haste haste, Instant now);
   // Hires and dismisses a region's workers, as the view and their progress call for.
@@ -80,7 +80,6 @@ class Crews {
   bool has_adopter_failed(const Crew& crew) const;
   Duration idle_for(const Worker& worker) const { return round_began_ - worker.advanced - period_; }
 
-  const std::string self_url_;
   const Duration period_;
   MapKey map_;
   Haste haste_ = Haste::kPromised;

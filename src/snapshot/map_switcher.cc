@@ -16,12 +16,12 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
   }
   Result<pb::Manifest> next = co_await next_manifest(served, is_accepted);
   if (!next) co_return error_of(next);
-  std::vector<pb::SealRequest> requests = round.seal_requests(*next, served.map(), bridge_, peers_.unix_ms());
+  std::vector<pb::SealRequest> requests = round.seal_requests(*next, served.map(), bridge_, calendar_.unix_ms());
   for (pb::SealRequest& request : requests) {
     if (const Result<> inherited = bridge_.inherit(served, request); !inherited) co_return error_of(inherited);
   }
 
-  if (!orders_) orders_ = std::make_unique<SealOrders>(loop_, views_, peers_, round.period);
+  if (!orders_) orders_ = std::make_unique<SealOrders>(loop_, views_, calendar_, round.period);
   // Until then, waiting for these seals would only delay the served map's.
   const bool is_due = is_accepted || (view->is_ready_for(key_of_map(next_id)) && orders_->all_have_started());
   const auto sealing = orders_->order(std::move(requests), timers::seal_patience(round.period) * 3 / 2,

@@ -16,9 +16,9 @@ using FitOverrides = std::function<net::Task<Result<>>(pb::Manifest&)>;
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class MapSwitcher {
  public:
-  MapSwitcher(net::Loop& loop, const IngestGroup& peers, const cluster::ViewSource& views, const map::Library& maps,
+  MapSwitcher(net::Loop& loop, const Calendar& calendar, const cluster::ViewSource& views, const map::Library& maps,
               MapBridge& bridge, const FitOverrides& fit_overrides)
-      : loop_(loop), peers_(peers), views_(views), maps_(maps), bridge_(bridge), fit_overrides_(fit_overrides) {}
+      : loop_(loop), calendar_(calendar), views_(views), maps_(maps), bridge_(bridge), fit_overrides_(fit_overrides) {}
 
   // Call it in every round. It keeps the next map's owners at work, and fails unless the time has come to switch.
   net::Task<Result<Snapshot>> try_switch(const Round& round, const pb::Manifest& served);
@@ -33,7 +33,7 @@ class MapSwitcher {
   net::Task<Result<pb::Manifest>> next_manifest(const pb::Manifest& served, bool is_accepted);
 
   net::Loop& loop_;
-  const IngestGroup& peers_;
+  const Calendar& calendar_;
   const cluster::ViewSource& views_;
   const map::Library& maps_;
   MapBridge& bridge_;

@@ -26,21 +26,22 @@ void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
 
 }  // namespace
 
-Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const IngestGroup& peers,
+Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const Calendar& calendar,
                      const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
-                     FitOverrides fit_overrides, Duration period)
+                     OwnPlace own_place, FitOverrides fit_overrides, Duration period)
     : store_(store),
       bulletin_(bulletin),
-      peers_(peers),
+      calendar_(calendar),
       views_(views),
       leadership_(leadership),
       maps_(maps),
+      own_place_(std::move(own_place)),
       fit_overrides_(std::move(fit_overrides)),
       period_(period),
       bridge_(maps),
-      announcer_(loop, bulletin, peers),
-      switcher_(loop, peers, views, maps, bridge_, fit_overrides_),
-      orders_(std::make_unique<SealOrders>(loop, views, peers, period)),
+      announcer_(loop, bulletin, calendar),
+      switcher_(loop, calendar, views, maps, bridge_, fit_overrides_),
+      orders_(std::make_unique<SealOrders>(loop, views, calendar, period)),
       scope_(loop) {
   scope_.every(timers::kHeartbeatPeriod, [this] { share_verdicts(); });
   scope_.spawn(run());
@@ -95,35 +96,31 @@ net::Task<> Publisher::publish_on_schedule(const cluster::Mandate& mandate) {
 }
 
 net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kind) {
-  if (peers_.members().empty()) co_return error(Code::kUnavailable, "this node does not know the store's members yet");
+  const std::optional<size_t> own_place = own_place_();
+  if (!own_place) co_return error(Code::kUnavailable, "this node is not a member of the store yet");
   const Result<store::Accepted> accepted = co_await store_.accepted();
   if (!accepted) co_return error_of(accepted);
   if (accepted->newest_committed) note_committed(accepted->newest_committed);
   Result<Basis> basis = Basis::from(*accepted, maps_.initial());
   if (!basis) co_return error_of(basis);
   stored_term_ = std::max(stored_term_.load(), basis->last_term());
+  if (basis->last_term() > mandate.term) co_return error(Code::kAborted, "a leader with a later term has published");
 
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
-  Result<pb::Manifest> manifest = begin_manifest(round.basis, mandate);
-  if (!manifest) co_return error_of(manifest);
-  const Result<> entered = co_await enter_orders(*manifest);
+  pb::Manifest manifest = begin_manifest(round.basis, mandate, *own_place);
+  const Result<> entered = co_await enter_orders(manifest);
   if (!entered) co_return entered;
-  if (kind == Kind::kRegular) co_return co_await seal_and_commit(round, *manifest);
-  if (!orders_->are_for(manifest->map()) || !switcher_.may_put_off(round.basis, *manifest)) {
+  if (kind == Kind::kRegular) co_return co_await seal_and_commit(round, manifest);
+  if (!orders_->are_for(manifest.map()) || !switcher_.may_put_off(round.basis, manifest)) {
     co_return error(Code::kAborted, "the map is being switched");
   }
-  co_return co_await commit_seals(round, *manifest);
+  co_return co_await commit_seals(round, manifest);
 }
 
 // The id is drawn first, so that a round that is paused from here on loses to any that began later.
-Result<pb::Manifest> Publisher::begin_manifest(const Basis& basis, const cluster::Mandate& mandate) const {
-  if (basis.last_term() > mandate.term) return error(Code::kAborted, "a leader with a later term has published");
-  const std::vector<std::string> members = peers_.members();
-  const auto self = std::ranges::find(members, peers_.self_url());
-  if (self == members.end()) return error(Code::kFailedPrecondition, "this node is not a member of the store");
-
+pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandate& mandate, size_t own_place) const {
   pb::Manifest manifest = basis.committed();
-  manifest.set_id(next_id(basis.last_id(), peers_.unix_ms(), self - members.begin()));
+  manifest.set_id(next_id(basis.last_id(), calendar_.unix_ms(), own_place));
   manifest.set_version(kManifestVersion);
   manifest.set_term(mandate.term);
   enter_drains(manifest, mandate);
@@ -135,12 +132,12 @@ net::Task<Result<>> Publisher::enter_orders(pb::Manifest& manifest) {
   if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
   const Result<> read = co_await read_override_changes(store_, manifest);
   if (!read) co_return read;
-  expire_overrides(overrides, peers_.unix_ms());
+  expire_overrides(overrides, calendar_.unix_ms());
   co_return co_await fit_overrides_(manifest);
 }
 
 net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Manifest& manifest) {
-  const auto sealing = orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_, peers_.unix_ms()),
+  const auto sealing = orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_, calendar_.unix_ms()),
                                       timers::seal_patience(period_), Haste::kPromised);
   Result<Snapshot> switched = co_await switcher_.try_switch(round, manifest);
   if (switched) {

@@ -20,9 +20,12 @@ namespace kestrel::snapshot {
 // Belongs to its loop, apart from the constructor, hurry() and add_to(). Borrows its arguments.
 class Publisher {
  public:
-  Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const IngestGroup& peers,
+  // This node's place among the store's members, which keeps its snapshot ids apart from theirs. Empty if it has none.
+  using OwnPlace = std::function<std::optional<size_t>()>;
+
+  Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const Calendar& calendar,
             const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
-            FitOverrides fit_overrides, Duration period);
+            OwnPlace own_place, FitOverrides fit_overrides, Duration period);
 
   // Tells it of a commit that the local replica has learned of.
   void note_committed(const store::ManifestPtr& stored);
@@ -42,7 +45,7 @@ class Publisher {
   void share_verdicts();
   net::Task<> publish_on_schedule(const cluster::Mandate& mandate);
   net::Task<Result<>> publish(const cluster::Mandate& mandate, Kind kind);
-  Result<pb::Manifest> begin_manifest(const Basis& basis, const cluster::Mandate& mandate) const;
+  pb::Manifest begin_manifest(const Basis& basis, const cluster::Mandate& mandate, size_t own_place) const;
   net::Task<Result<>> enter_orders(pb::Manifest& manifest);
   net::Task<Result<>> seal_and_commit(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit_seals(const Round& round, const pb::Manifest& manifest);
@@ -50,10 +53,11 @@ class Publisher {
 
   store::StoreClient& store_;
   const Bulletin& bulletin_;
-  const IngestGroup& peers_;
+  const Calendar& calendar_;
   const cluster::ViewSource& views_;
   const cluster::Leadership& leadership_;
   const map::Library& maps_;
+  const OwnPlace own_place_;
   const FitOverrides fit_overrides_;
   const Duration period_;
   MapBridge bridge_;

@@ -19,8 +19,8 @@ constexpr Duration kAskAgainAfter = 1s;
 
 }  // namespace
 
-SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const IngestGroup& peers, Duration period)
-    : views_(views), peers_(peers), crews_(peers.self_url(), period), scope_(loop) {
+SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Calendar& calendar, Duration period)
+    : views_(views), calendar_(calendar), crews_(period), scope_(loop) {
   scope_.every(timers::kLeaderTick, [this] { start_new_workers(); });
 }
 
@@ -108,7 +108,7 @@ void SealOrders::start_new_workers() {
 void SealOrders::ask_between_rounds(RegionId id, Worker& worker) {
   if (worker.url.empty() || worker.asking) return;
   pb::SealRequest& request = regions_[id].request;
-  request.set_unix_ms(peers_.unix_ms());
+  request.set_unix_ms(calendar_.unix_ms());
   if (const std::optional<Offer> later = best(id, store::Coverage{request.at_least()})) {
     *request.mutable_previous() = later->seal;
     *request.mutable_at_least() = later->seal.coverage();

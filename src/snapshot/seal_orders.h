@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "cluster/view_source.h"
+#include "snapshot/calendar.h"
 #include "snapshot/crews.h"
-#include "snapshot/ingest_group.h"
 #include "snapshot/snapshot.h"
 #include "store/coverage.h"
 
@@ -25,7 +25,7 @@ struct Offer {
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class SealOrders {
  public:
-  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const IngestGroup& peers, Duration period);
+  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Calendar& calendar, Duration period);
 
   // Sends one request for each region of one map. The result is set when all have been met or have failed, or after
   // `patience`. A seal that comes later is there for the next manifest.
@@ -68,7 +68,7 @@ class SealOrders {
   void end_round_if_done();
 
   const cluster::ViewSource& views_;
-  const IngestGroup& peers_;
+  const Calendar& calendar_;
   MapKey map_;
   Haste haste_ = Haste::kPromised;
   Crews crews_;

@@ -7,11 +7,11 @@
 namespace kestrel::ingest {
 
 Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin,
+               const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin,
                const snapshot::Switcher& switcher, std::string secret)
     : maps_(maps),
       replica_(replica),
-      peers_(peers),
+      calendar_(calendar),
       bulletin_(bulletin),
       secret_(std::move(secret)),
       switcher_(switcher),
@@ -68,7 +68,7 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
   v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
   request.Clear();
   return exchange.decode(request).and_then([this] { return packing(); }).and_then([&](const Packing& by) {
-    return pack_batch(by.map, request, peers_.unix_ms(), by.stored_key, {secret_, replica_.status()->cluster});
+    return pack_batch(by.map, request, calendar_.unix_ms(), by.stored_key, {secret_, replica_.status()->cluster});
   });
 }
 

@@ -8,7 +8,7 @@
 #include "ingest/intake/probes.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
-#include "snapshot/ingest_group.h"
+#include "snapshot/calendar.h"
 #include "snapshot/service/switcher.h"
 #include "store/replica.h"
 
@@ -18,7 +18,7 @@ namespace kestrel::ingest {
 class Intake {
  public:
   Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-         const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher,
+         const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher,
          std::string secret);
 
   // Whether it knows and has the map to pack batches by. Any thread.
@@ -43,7 +43,7 @@ class Intake {
 
   const map::Library& maps_;
   store::Replica& replica_;
-  const snapshot::IngestGroup& peers_;
+  const snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
   const std::string secret_;
   const snapshot::Switcher& switcher_;

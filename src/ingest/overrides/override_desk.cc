@@ -16,8 +16,8 @@ constexpr int kMaxPlanning = 64;
 }  // namespace
 
 OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-                           Workers& workers, const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin)
-    : maps_(maps), replica_(replica), workers_(workers), peers_(peers), bulletin_(bulletin), scope_(loop) {
+                           Workers& workers, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin)
+    : maps_(maps), replica_(replica), workers_(workers), calendar_(calendar), bulletin_(bulletin), scope_(loop) {
   scope_.serve(router, client::kSetOverride,
                [this](const auto& call) { scope_.spawn(answer(call, set(call.request()))); });
   scope_.serve(router, client::kRemoveOverride,
@@ -37,7 +37,7 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
   const Result<map::Map> map = served_map();
   if (!map) co_return error_of(map);
-  auto plan = [map = *map, request, now = peers_.unix_ms()] { return plan_override(map, request, now); };
+  auto plan = [map = *map, request, now = calendar_.unix_ms()] { return plan_override(map, request, now); };
   const auto planning = workers_.run(scope_.loop(), std::move(plan));
   ++planning_;
   Result<PlannedOverride> planned = co_await planning;
@@ -63,8 +63,8 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
 }
 
 net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::RemoveOverrideRequest& request) {
-  Result<snapshot::pb::Order> change =
-      served_map().and_then([&](const map::Map& map) { return plan_removal(map, request.name(), peers_.unix_ms()); });
+  Result<snapshot::pb::Order> change = served_map().and_then(
+      [&](const map::Map& map) { return plan_removal(map, request.name(), calendar_.unix_ms()); });
   if (!change) co_return error_of(change);
   const Result<snapshot::SnapshotPtr> known = newest();
   if (!known) co_return error_of(known);
@@ -90,7 +90,7 @@ Result<map::Map> OverrideDesk::served_map() const {
 net::Future<Result<store::Receipt>> OverrideDesk::append(snapshot::pb::Order change, const snapshot::Snapshot& known) {
   const snapshot::pb::Override* held =
       snapshot::find_override(known.manifest.overrides(), change.override().about().name());
-  change.mutable_override()->set_version(versions_.next(held != nullptr ? held->version() : 0, peers_.unix_ms()));
+  change.mutable_override()->set_version(versions_.next(held != nullptr ? held->version() : 0, calendar_.unix_ms()));
   return append_order(scope_.loop(), replica_, known.manifest, change);
 }
 

@@ -4,7 +4,7 @@
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
-#include "snapshot/ingest_group.h"
+#include "snapshot/calendar.h"
 #include "store/replica.h"
 
 namespace kestrel::ingest {
@@ -18,7 +18,7 @@ constexpr int kMaxOverrides = 2'000;
 class OverrideDesk {
  public:
   OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               Workers& workers, const snapshot::IngestGroup& peers, const snapshot::Bulletin& bulletin);
+               Workers& workers, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin);
 
  private:
   net::Task<Result<v1::SetOverrideResponse>> set(const v1::SetOverrideRequest& request);
@@ -33,7 +33,7 @@ class OverrideDesk {
   const map::Library& maps_;
   store::Replica& replica_;
   Workers& workers_;
-  const snapshot::IngestGroup& peers_;
+  const snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
   OrderVersions versions_;
   int planning_ = 0;

@@ -1,4 +1,4 @@
-#include "snapshot/ingest_group.h"
+#include "snapshot/calendar.h"
 
 #include <algorithm>
 
@@ -12,9 +12,8 @@ constexpr Duration kTimeout = 2s;
 
 }  // namespace
 
-IngestGroup::IngestGroup(net::Loop& loop, net::Router& router, std::string self_url,
-                         std::function<std::vector<std::string>()> members)
-    : self_url_(std::move(self_url)), members_(std::move(members)), scope_(loop) {
+Calendar::Calendar(net::Loop& loop, net::Router& router, std::function<std::vector<std::string>()> peers)
+    : peers_(std::move(peers)), scope_(loop) {
   offset_ms_ = own_offset_ms();
   scope_.serve(router, kGetTime, [this](const auto& call) {
     pb::GetTimeReply reply;
@@ -24,12 +23,11 @@ IngestGroup::IngestGroup(net::Loop& loop, net::Router& router, std::string self_
   scope_.every(kAskEvery, [this] { ask_all(); });
 }
 
-void IngestGroup::ask_all() {
-  const std::vector<std::string> urls = members();
+void Calendar::ask_all() {
+  const std::vector<std::string> urls = peers_();
   std::erase_if(offsets_ms_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
   take_median();
   for (const std::string& url : urls) {
-    if (url == self_url_) continue;
     const auto note = [this, url, sent = scope_.now()](const Result<pb::GetTimeReply>& reply) {
       // A reply that waited, as in a paused node's socket, does not say when the clock was read.
       const Duration round_trip = scope_.now() - sent;
@@ -41,7 +39,7 @@ void IngestGroup::ask_all() {
   }
 }
 
-void IngestGroup::take_median() {
+void Calendar::take_median() {
   const int64_t own = own_offset_ms();
   std::vector<int64_t> offsets{own};
   for (const auto& [url, offset_ms] : offsets_ms_) offsets.push_back(offset_ms);
