@@ -13,7 +13,10 @@ constexpr int kSquaresAcross = 18;
 
 struct Options {};
 
-Coordinate middle_of(int region) { return Coordinate::from_degrees(region % 12, 40 + region / 12); }
+Coordinate middle_of(int region) {
+  const auto [row, column] = std::div(region, 12);
+  return Coordinate::from_degrees(column, 40 + row);
+}
 
 snapshot::pb::Manifest full_manifest() {
   snapshot::pb::Manifest manifest;

@@ -82,7 +82,7 @@ Zones::Zones(const map::Map& map, RegionId region) {
     const map::Cell& cell = map.cell(open.back());
     open.pop_back();
     const IdRange<SegmentId> segments = map.leaving(cell.junctions);
-    if (segments.size() == 0) continue;
+    if (segments.empty()) continue;
     if (!cell.is_leaf() && (segments.size() > kZoneSegments || across_m(map, cell) > kZoneAcrossM)) {
       open.insert(open.end(), {cell.right, cell.left});
       continue;
