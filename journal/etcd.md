@@ -1,5 +1,7 @@
 # etcd: what it is for, and how it is repaired
 
+etcd has since been deleted: see [one leader](one-leader.md).
+
 ## The problem
 
 A member that returns with an empty, old or damaged disk must be repaired without hand work, and losing all of etcd's

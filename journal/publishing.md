@@ -1,5 +1,7 @@
 # Publishing snapshots
 
+The turns and pings below have since given way to [one leader](one-leader.md).
+
 ## The problem
 
 An acknowledged batch must be in a snapshot within 120 s while a majority of ingest nodes is up, and nothing else may be
