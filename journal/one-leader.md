@@ -79,7 +79,8 @@ did not prove that this was the cause. A standby owner would remove the restore 
 
 Owners now date their own first seal, a region of unknown age is asked again every second, and an extra snapshot follows when the
 last has arrived. With simulated owners that take 1 s a job, answers are fresh 8.7 s after the start, and were after 12.1 s. The
-21.8 s of the [audit](audit.md) was under the mission load on many machines, and has not been measured again.
+21.8 s of the [audit](audit.md) was under the mission load on many machines, and has not been measured again. On the region above,
+real processes showed no gain: 8.9 s for 0.3.0, and 10.3 s now, of which about 1.8 s is the cluster-wide switch of snapshots.
 
 ## Not shared
 

@@ -1,6 +1,5 @@
 """The life of a cluster under `kestrel up`: restarts, draining, stopping, and running with TLS and tokens."""
 
-import contextlib
 import json
 import os
 import secrets
