@@ -22,6 +22,8 @@ struct Spell {
     int32_t until = 0;
   };
   bool operator==(const Spell&) const = default;
+  // Whether others drive past it, so that it is at a kerb or a rank.
+  bool is_aside() const { return overtakers >= 2; }
 
   uint32_t driver = 0;
   int32_t since = 0;
@@ -32,11 +34,11 @@ struct Spell {
   // As in a Hold.
   float creeping = 0;
   float moved_up = 0;
-  // The tag of the first driver who got past it, or 0.
+  // How many drivers have got past it, and when the latest did and its tag. One who keeps coming back counts once.
+  uint16_t overtakers = 0;
   uint16_t overtaker = 0;
+  int32_t overtaken = 0;
   bool drove_in = false;
-  // Others have driven past it, so it is at a kerb or a rank.
-  bool is_aside = false;
   bool got_away = false;
   // The last is where the driver was last slow.
   boost::container::small_vector<Mark, 2> marks;

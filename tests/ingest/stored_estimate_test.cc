@@ -31,10 +31,12 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .gained_m = -2,
                        .creeping = 0.25F,
                        .moved_up = 1,
+                       .overtakers = 3,
                        .overtaker = 77,
+                       .overtaken = -20,
                        .drove_in = true,
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
-                      {.driver = 2, .is_aside = true},
+                      {.driver = 2},
                       {.driver = 3, .got_away = true, .marks = {{.index = 1}}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().spells, estimate_.spells);
 }

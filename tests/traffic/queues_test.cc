@@ -170,6 +170,15 @@ TEST(LateBatch, ShowsItsJamAMinuteOrTwoLate) {
   }
 }
 
+// As a backlog, it is matched at the time when it was received, and the estimate is made much later.
+TEST(LateBatch, ShowsItsJamAfterWaitingOutAnOutage) {
+  Scene scene{kAvenue, kMain.options()};
+  add_late_batch(scene, 160, false);
+  scene.run_until(161);
+  scene.traffic().advance(Scene::kStartUnixMs + 270'000);
+  EXPECT_LT(scene.traffic().estimate().speeds[scene.town().segment("DE").value].kmh(), 10);
+}
+
 TEST(LateBatch, YieldsToDriversWhoHaveGotThroughSince) {
   Scene scene{kAvenue, kMain.options()};
   add_late_batch(scene, 240, false);
@@ -197,11 +206,19 @@ TEST(Queues, ARankThatOthersHavePassedIsNoJamForTheNextOwner) {
     for (int moves = 0; moves < 15; ++moves) taxi.phases.insert(taxi.phases.end(), {{0, 50}, {2, 3.5}});
     scene.add(taxi);
   }
-  scene.add_stream({std::string{kRoute}, 180, {{15}}}, 8, 10);
-  scene.run_until(330);
+  scene.add_stream({std::string{kRoute}, 180, {{15}}}, 14, 10);
+  scene.run_until(400);
   scene.take_over();
   scene.run_until(900);
   for (const char* segment : {"CD", "DE"}) EXPECT_GT(scene.lowest_kmh(segment), 0.7 * kMain.kmh) << segment;
+}
+
+TEST(Queues, AStandstillShowsThoughTheNextLaneRanOnAtFirst) {
+  Scene scene{kAvenue, kMain.options()};
+  add_standstill(scene, kMain, 5, 600);
+  scene.add_stream({std::string{kRoute}, 172, {{15}}}, 3, 4);
+  scene.run_until(345);
+  EXPECT_LT(scene.kmh("DE"), 3);
 }
 
 TEST(Queues, CarsThatParkInNoOrderAreNoStandstill) {

@@ -16,7 +16,7 @@ using traffic::Spell;
 
 constexpr std::string_view kMagic = "KEV2";
 constexpr float kHundredths = 100;
-enum SpellFlag : uint32_t { kDroveIn = 1, kIsAside = 2, kGotAway = 4 };
+enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2 };
 
 void encode(const Spell& spell, pb::Spells& out) {
   out.add_driver(spell.driver);
@@ -26,8 +26,10 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_gained_m(static_cast<int32_t>(std::lround(spell.gained_m)));
   out.add_creeping(std::lround(spell.creeping * kHundredths));
   out.add_moved_up(std::lround(spell.moved_up * kHundredths));
-  out.add_flags(spell.drove_in * kDroveIn | spell.is_aside * kIsAside | spell.got_away * kGotAway);
+  out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway);
+  out.add_overtakers(spell.overtakers);
   out.add_overtaker(spell.overtaker);
+  out.add_overtaken(-spell.overtaken);
   out.add_mark_count(spell.marks.size());
   for (const Spell::Mark& mark : spell.marks) {
     out.add_mark_index(mark.index);
@@ -41,7 +43,7 @@ void encode(const Spell& spell, pb::Spells& out) {
 bool is_whole(const pb::Spells& in, size_t segments) {
   const auto all_have = [](int64_t size, const auto&... columns) { return ((columns.size() == size) && ...); };
   return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
-                  in.overtaker(), in.flags(), in.mark_count()) &&
+                  in.overtakers(), in.overtaker(), in.overtaken(), in.flags(), in.mark_count()) &&
          all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
                   in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
          std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
@@ -57,9 +59,10 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .gained_m = static_cast<float>(in.gained_m(i)),
                       .creeping = static_cast<float>(in.creeping(i)) / kHundredths,
                       .moved_up = static_cast<float>(in.moved_up(i)) / kHundredths,
+                      .overtakers = static_cast<uint16_t>(in.overtakers(i)),
                       .overtaker = static_cast<uint16_t>(in.overtaker(i)),
+                      .overtaken = -in.overtaken(i),
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
-                      .is_aside = (in.flags(i) & kIsAside) != 0,
                       .got_away = (in.flags(i) & kGotAway) != 0});
     for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
       spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),

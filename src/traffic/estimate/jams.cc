@@ -4,16 +4,24 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <tuple>
 
+#include "traffic/arithmetic.h"
+
 namespace kestrel::traffic {
 namespace {
 
-// A driver weighs 1 at most. A jam takes the first weight in all, and each of its queues the second.
-constexpr float kJamWeight = 1.55F;
-constexpr float kQueueWeight = 0.56F;
+// A jam takes the first weight in all, which is two cars that creep or three that stand. Each of its queues takes the
+// second, and a trace that weighs less than the third is passed over.
+constexpr float kJamWeight = 1.5F;
+constexpr float kQueueWeight = 0.5F;
+constexpr float kLeastWeight = 0.05F;
+// A trace loses its weight between these times after its car has left, and up to this share while passers lead.
+constexpr float kFreshS = 120;
+constexpr float kStaleS = 400;
+constexpr float kLeadShare = 0.5F;
 // Probe cars this far apart are in one jam, along a corridor and round corners, unless somebody has got through
 // between.
 constexpr float kTogetherM = 260;
-constexpr float kRoundCornersM = 150;
+constexpr float kRoundCornersM = 70;
 constexpr size_t kMostSearched = 40;
 
 bool is_live(const Queue& queue) { return !queue.is_over && queue.weight >= kQueueWeight; }
@@ -35,7 +43,10 @@ std::vector<Trace> Jams::traces_of(std::span<const Spell> spells) const {
     for (const Spell::Mark& mark : spell.marks) {
       const Corridors::Link& link = corridors_[mark.index];
       const auto metres = [&](float offset) { return link.start_m + link.length_m * offset / map::Position::kEnd; };
-      traces.push_back({link.corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell});
+      Trace trace{link.corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell};
+      if (!trace.is_present()) trace.weight *= 1 - ramp(static_cast<float>(-mark.until), kFreshS, kStaleS);
+      trace.weight *= 1 - kLeadShare * spells_.lead_of_passers(mark.index);
+      if (trace.weight > kLeastWeight) traces.push_back(trace);
     }
   }
   std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.corridor, t.from_m, t.spell}; });

@@ -8,7 +8,7 @@
 namespace kestrel::traffic {
 namespace {
 
-// Cars at a rank are this close together.
+// Cars at a rank are this close together. Among many of them a few always seem to be traffic.
 constexpr float kRankGapM = 30;
 constexpr float kDoubtPerAside = 0.1F;
 // A car has overtaken another if it came this much later and is this far ahead.
@@ -16,29 +16,33 @@ constexpr int32_t kLaterS = 10;
 constexpr float kFurtherM = 25;
 constexpr size_t kMostCompared = 64;
 
-// Older evidence counts for less in the speed.
+// Evidence counts for less in a speed the older and the further away it is.
 constexpr float kRecentS = 30;
 constexpr float kNearM = 150;
-constexpr float kHeadKnownS = 90;
-// A car that has yet to move up is credited with this much.
+// A car that has yet to move up is credited with the first distance, and a queue with the second since it began.
 constexpr float kCreditM = 5;
 constexpr float kUnseenM = 30;
-constexpr float kLeftShare = 0.5F;
+// Nobody knows how long a standstill will last. It is given a speed, within these two, at which it takes this long.
 constexpr float kLeastSpeed = 0.14F;
+constexpr float kStandstillSpeed = 0.28F;
+constexpr float kStandstillS = 700;
 
 // A queue reaches beyond its outermost probe cars by a share of the mean gap between them, and by these distances. The
 // last two are for cars that creep, which must have road to gain.
-constexpr float kGapShare = 0.5F;
-constexpr float kAheadM = 45;
+constexpr float kGapShare = 0.35F;
+constexpr float kAheadM = 25;
 constexpr float kBehindM = 20;
-constexpr float kAheadCreepM = 250;
+constexpr float kAheadCreepM = 180;
 constexpr float kBehindCreepM = 100;
 
-// Cars get away within this distance of a queue's head while it lasts, and further back when it dissolves.
+// Cars get away within this distance of a queue's head while it lasts, and further back when it dissolves. One that has
+// done so within this time shows where the head is.
 constexpr float kHeadM = 100;
-// How long it is taken to last in either case, once all its probe cars have left.
+constexpr int32_t kHeadKnownS = 90;
+// How long a queue is taken to last in either case, once all its probe cars that weigh this much have left.
 constexpr float kOutlastsS = 100;
 constexpr float kDissolvesS = 30;
+constexpr float kTellingWeight = 0.15F;
 
 bool has_overtaken(const Trace& one, const Trace& other) {
   return one.spell->since > other.spell->since + kLaterS && one.to_m > other.to_m + kFurtherM;
@@ -46,7 +50,7 @@ bool has_overtaken(const Trace& one, const Trace& other) {
 
 bool only_stands(const Spell& spell) { return spell.moved_up < 0.5F && spell.creeping < 0.05F; }
 
-bool stands_aside(const Spell& spell) { return spell.is_aside || !spell.drove_in; }
+bool stands_aside(const Spell& spell) { return spell.is_aside() || !spell.drove_in; }
 
 bool got_away_here(const Trace& trace) { return trace.spell->got_away && trace.mark == &trace.spell->marks.back(); }
 
@@ -128,9 +132,8 @@ void Queue::measure_extent(std::span<const Trace> traces) {
     since = std::min(since, member.spell->since);
   }
   const float gap_m = kGapShare * gaps_m / static_cast<float>(std::max<size_t>(members.size() - 1, 1));
-  const float creep = square(creeping / all) * ramp(all, 1, 2);
+  const float creep = square(creeping / all) * ramp(all, 0.85F, 1.7F);
   ahead_m = is_head_known ? 0 : gap_m + kAheadM + kAheadCreepM * creep;
-  if (std::ranges::none_of(members, &Trace::is_present)) ahead_m *= kLeftShare;
   behind_m = gap_m + kBehindM + kBehindCreepM * creep;
 }
 
@@ -143,13 +146,18 @@ float Queue::speed_m_s(float at_m) const {
     spent_s += share * member.spell->spent_s;
     gained_m += share * (member.spell->gained_m + kCreditM * (1 - member.spell->moved_up));
   }
-  const float least_m_s = std::max(kUnseenM / static_cast<float>(1 - since), kLeastSpeed);
+  const float length_m = head.to_m - tail.from_m + ahead_m + behind_m;
+  const float least_m_s = std::max(kUnseenM / static_cast<float>(1 - since),
+                                   std::clamp(length_m / kStandstillS, kLeastSpeed, kStandstillSpeed));
   return std::max(gained_m / std::max(spent_s, 1e-6F), least_m_s);
 }
 
 bool Queue::has_ended() const {
-  if (std::ranges::any_of(members, &Trace::is_present)) return false;
-  const Trace& last = *std::ranges::max_element(members, {}, [](const Trace& t) { return t.mark->until; });
+  const auto last_heard = [](const Trace& t) {
+    return t.weight < kTellingWeight ? INT32_MIN : t.is_present() ? 1 : t.mark->until;
+  };
+  const Trace& last = *std::ranges::max_element(members, {}, last_heard);
+  if (last.is_present()) return false;
   const bool has_dissolved = got_away_here(last) && last.to_m < head.to_m - kHeadM;
   return static_cast<float>(-last.mark->until) > (has_dissolved ? kDissolvesS : kOutlastsS);
 }

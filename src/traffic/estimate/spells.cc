@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "base/hash.h"
@@ -36,17 +37,22 @@ struct Rise {
 };
 // A car that creeps is soon unlike one that stops. One that moves up, or only stands, must outlast what is usual there,
 // so these are by Corridors::Halts.
-constexpr Rise kCreeps{1, 6, 16};
+constexpr Rise kCreeps{0.84F, 6, 14};
 constexpr std::array<Rise, 3> kMovesUp{{{0.8F, 12, 32}, {0.78F, 24, 64}, {0.78F, 30, 80}}};
 constexpr std::array<Rise, 3> kStands{{{0.8F, 12, 35}, {0.65F, 70, 100}, {0.65F, 70, 100}}};
 // Away from lights, even a short halt says something if many cars make it.
-constexpr Rise kHalts{0.2F, 12, 35};
-// One passer may be lying, so it only weakens a car that creeps.
-constexpr float kOvertakenShare = 0.55F;
+constexpr Rise kHalts{0.24F, 12, 35};
+// One passer may be lying, so it only weakens a car that moves.
+constexpr float kOvertakenShare = 0.62F;
 // Cars that have not moved up for this long are parked.
 constexpr float kParkedS = 2 * 3600;
 // A spell that weighs less when it ends was an ordinary stop.
 constexpr float kOrdinaryWeight = 0.55F;
+
+// In a standstill, the next lane may run on for this long. It has filled once nobody has got past for that long again,
+// plus so many of the gaps between those who did.
+constexpr int32_t kLaneFillsS = 60;
+constexpr int32_t kQuietGaps = 6;
 
 constexpr size_t kSmallestIndex = 64;
 
@@ -68,9 +74,16 @@ void add_mark(Spell& spell, Spell::Mark mark) {
   spell.marks.insert(std::ranges::upper_bound(spell.marks, mark.until, {}, &Spell::Mark::until), mark);
 }
 
+bool has_lane_filled(const Spell& spell) {
+  const int32_t ran_s = spell.overtaken - spell.since;
+  return spell.is_aside() && ran_s < kLaneFillsS &&
+         spell.heard - spell.overtaken > kLaneFillsS + kQuietGaps * ran_s / spell.overtakers;
+}
+
 void shift(Spell& spell, int32_t seconds) {
   spell.since += seconds;
   spell.heard += seconds;
+  if (spell.overtakers != 0) spell.overtaken += seconds;
   for (Spell::Mark& mark : spell.marks) {
     mark.since += seconds;
     mark.until += seconds;
@@ -90,10 +103,14 @@ float Spells::weight_of(const Spell& spell) const {
   const auto lasted_s = static_cast<float>(spell.heard - spell.since);
   if (spell.marks.empty() || (lasted_s > kParkedS && spell.moved_up < 1)) return 0;
   const Corridors::Halts halts = corridors_[spell.marks.back().index].halts;
-  const bool is_overtaken = spell.overtaker != 0;
-  return std::max({kCreeps.at(lasted_s) * spell.creeping * (is_overtaken ? kOvertakenShare : 1),
-                   kMovesUp[halts].at(lasted_s) * spell.moved_up, kStands[halts].at(lasted_s),
+  const bool is_overtaken = spell.overtakers != 0;
+  const float moves = std::max(kCreeps.at(lasted_s) * spell.creeping, kMovesUp[halts].at(lasted_s) * spell.moved_up);
+  return std::max({moves * (is_overtaken ? kOvertakenShare : 1), kStands[halts].at(lasted_s),
                    halts == Corridors::kForLights || is_overtaken ? 0 : kHalts.at(lasted_s)});
+}
+
+float Spells::lead_of_passers(uint32_t index) const {
+  return static_cast<float>(gates_[index].passers[0].lead) / kMostLead;
 }
 
 int32_t Spells::seconds_ago(float age_s) const {
@@ -209,7 +226,7 @@ void Spells::extend(Entry& entry, const Hold& hold) {
   }
 
   place(entry, hold, time);
-  if (const float weight = weight_of(spell); weight > 0 && spell.drove_in && !spell.is_aside) {
+  if (const float weight = weight_of(spell); weight > 0 && spell.drove_in && !spell.is_aside()) {
     uint8_t& lead = gates_[spell.marks.back().index].passers[0].lead;
     lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * hold.seconds));
   }
@@ -250,7 +267,7 @@ void Spells::place(Entry& entry, const Hold& hold, int32_t time) {
 // A driver who made an ordinary stop has got through where it stopped, too.
 void Spells::close(Entry& entry) {
   Spell& spell = entry.spell;
-  const bool was_ordinary = spell.is_aside || weight_of(spell) < kOrdinaryWeight;
+  const bool was_ordinary = spell.is_aside() || weight_of(spell) < kOrdinaryWeight;
   for (const Crossing& crossing : entry.run) {
     if (was_ordinary || crossing.passer.entered >= spell.heard) let_through(crossing);
   }
@@ -260,17 +277,26 @@ void Spells::close(Entry& entry) {
 
 bool Spells::review(Spell& spell) const {
   const int32_t oldest = now() - kStandsS;
-  const auto is_void = [&](Spell::Mark& mark) {
-    const Passer& second = gates_[mark.index].passers[1];
-    for (const Passer& passer : gates_[mark.index].passers) {
-      if (passer.entered <= mark.since || passer.entered + passer.took_s >= mark.until) continue;
-      if (spell.overtaker == 0) spell.overtaker = std::max<DriverTag>(passer.driver, 1);
-      spell.is_aside |= spell.overtaker != std::max<DriverTag>(passer.driver, 1);
+  for (const Spell::Mark& mark : spell.marks) {
+    for (const Passer& passer : gates_[mark.index].passers | std::views::reverse) {
+      const bool got_past = passer.entered > mark.since && passer.entered + passer.took_s < mark.until;
+      if (!got_past ||
+          (spell.overtakers != 0 && (passer.entered <= spell.overtaken || passer.driver == spell.overtaker)))
+        continue;
+      ++spell.overtakers;
+      spell.overtaker = passer.driver;
+      spell.overtaken = passer.entered;
     }
-    return mark.until < std::max(oldest, second.entered);
+  }
+  if (has_lane_filled(spell)) {
+    spell.overtakers = 0;
+    for (Spell::Mark& mark : spell.marks) mark.since = mark.until;
+  }
+  const auto is_void = [&](const Spell::Mark& mark) {
+    return mark.until < std::max(oldest, gates_[mark.index].passers[1].entered);
   };
   spell.marks.erase(std::remove_if(spell.marks.begin(), spell.marks.end(), is_void), spell.marks.end());
-  return spell.heard >= oldest && !(spell.got_away && (spell.marks.empty() || spell.is_aside));
+  return spell.heard >= oldest && !(spell.got_away && (spell.marks.empty() || spell.is_aside()));
 }
 
 std::vector<Spell> Spells::review() {

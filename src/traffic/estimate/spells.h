@@ -25,6 +25,8 @@ class Spells {
   std::vector<Spell> review();
   // From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
   float weight_of(const Spell& spell) const;
+  // From 0 to 1: how far those who got through a segment have lately outnumbered those held up there.
+  float lead_of_passers(uint32_t index) const;
   // When the latest driver who got through a segment entered it.
   int32_t passed(uint32_t index) const { return gates_[index].passers[0].entered; }
 
