@@ -23,7 +23,8 @@ void sort_by_unique_id(std::vector<T>& objects) {
 void tell(const Doubts& doubts, std::string_view whose, int64_t id, Report& report) {
   if (doubts.unreadable)
     report.skip(fmt::format("{}' rules that cannot be read, and so bar through traffic", whose), id);
-  if (doubts.holidays) report.skip(fmt::format("{}' rules for holidays, which count as ordinary days", whose), id);
+  if (doubts.holidays)
+    report.skip(fmt::format("{}' rules for holidays, of which only the commonest are known", whose), id);
 }
 
 class WayCollector {

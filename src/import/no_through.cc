@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <optional>
+#include <set>
 
 #include "import/large_components.h"
 #include "import/turns.h"
@@ -48,23 +48,36 @@ class Survey {
   }
   bool leads_to_exit(SegmentId id) const { return leading_out_[id] != 0; }
 
-  std::optional<Entrance> entrance(SegmentId from, SegmentId to) const {
-    if (!is_present(from, to)) return std::nullopt;
+  // A car that may pass through is only ever on a segment whose way out is open to it. So a turn is an entrance for its
+  // own limit, and for each further one on the way out from where it leads.
+  std::vector<Entrance> entrances(SegmentId from, SegmentId to) const {
+    if (!is_present(from, to)) return {};
     const Limit limit = limit_of(from, to);
-    if (limit == kNever) {
-      const bool commits = free_[from] != 0 && ahead_[to] != kNever && leads_to_exit(to);
-      return commits ? std::optional{Entrance{ahead_[to]}} : std::nullopt;
+    std::set<Limit> limits;
+    if (limit != kNever && (is_reached(to) || leads_to_exit(to))) limits.insert(limit);
+    if (leads_to_exit(to)) limits.merge(way_out(to));
+    if (limits.empty() && free_[from] != 0 && ahead_[to] != kNever && leads_to_exit(to)) limits.insert(ahead_[to]);
+    if (limits.empty()) return {};
+    const std::set<Limit> own = way_out(from);
+    if (own.empty() && free_[from] == 0) return {};
+    std::vector<Entrance> entrances;
+    for (const Limit when : limits) {
+      if (!own.contains(when)) entrances.push_back({when, own.empty() ? kNever : *own.begin()});
     }
-    if (!is_reached(to) && !leads_to_exit(to)) return std::nullopt;
-    if (free_[from] != 0) return Entrance{limit};
-    const Limit own = way_out_[from];
-    return own != kNever && own != limit ? std::optional{Entrance{limit, own}} : std::nullopt;
+    return entrances;
   }
 
   bool is_reached(SegmentId id) const { return reached_[copies_.model_of(id)] != 0; }
   bool is_limited(SegmentId from, SegmentId to) const { return limit_of(from, to) != kNever; }
 
  private:
+  // The limits on one way from the segment to the main network.
+  std::set<Limit> way_out(SegmentId id) const {
+    if (way_out_[id] != kNever) return {way_out_[id]};
+    const auto found = mixed_way_out_.find(id);
+    return found == mixed_way_out_.end() ? std::set<Limit>{} : found->second;
+  }
+
   Limit limit_of(SegmentId from, SegmentId to) const {
     if (const Limit limit = limits_.of_segment(to); limit != kNever) return limit;
     const Limit gate = limits_.of_gate_ahead(from);
@@ -170,6 +183,15 @@ class Survey {
       const auto fits = [&](Limit other) { return other == kNever || other == limit; };
       return fits(link.limit) && fits(limits_.of_segment(link.from)) ? limit : kNever;
     });
+    go_backward([&](const Link& link) {
+      if (free_[link.from] != 0 || way_out_[link.from] != kNever || mixed_way_out_.contains(link.from)) return false;
+      std::set<Limit> limits = way_out(link.to);
+      if (limits.empty() && free_[link.to] == 0) return false;
+      limits.insert({link.limit, limits_.of_segment(link.from)});
+      limits.erase(kNever);
+      mixed_way_out_.emplace(link.from, std::move(limits));
+      return true;
+    });
   }
 
   const RoadNetwork& network_;
@@ -182,6 +204,8 @@ class Survey {
   // For segments that are not free: the limit that lies ahead, and one limit that alone stands in the way out.
   IdVector<SegmentId, Limit> ahead_;
   IdVector<SegmentId, Limit> way_out_;
+  // For those whose every way out has several limits.
+  std::map<SegmentId, std::set<Limit>> mixed_way_out_;
   // The turns, by where they lead, except those within the main network.
   std::vector<Link> links_;
 };
@@ -259,13 +283,13 @@ void keep_out_through_traffic(RoadNetwork& network, Copies& copies, const Limits
   turns.reserve(network.turns.capacity());
   for (const SegmentId from : network.segments.ids()) {
     for (const Turn& turn : network.turns_of(from)) {
-      const std::optional<Entrance> entrance = survey.entrance(from, turn.to);
-      if (entrance && entrance->when != kAlways) {
+      const std::vector<Entrance> entrances = survey.entrances(from, turn.to);
+      if (std::ranges::count(entrances, kAlways, &Entrance::when) == 0) {
         const auto index = static_cast<uint32_t>(turns.size() - first_turn.back());
-        network.timed_rules.push_back({from, index, entrance->when, entrance->unless});
+        for (const auto [when, unless] : entrances) network.timed_rules.push_back({from, index, when, unless});
+        turns.push_back(turn);
       }
-      if (!entrance || entrance->when != kAlways) turns.push_back(turn);
-      if (entrance && !(survey.is_limited(from, turn.to) && survey.is_reached(turn.to))) {
+      if (!entrances.empty() && !(survey.is_limited(from, turn.to) && survey.is_reached(turn.to))) {
         turns.push_back(layer.inward(turn));
       }
     }

@@ -45,6 +45,24 @@ int iso_week(chrono::sys_days day) {
   return static_cast<int>((thursday - new_year).count() / 7 + 1);
 }
 
+// The Western one, by the Gregorian computus.
+chrono::sys_days easter(chrono::year year) {
+  const int golden = int{year} % 19;
+  const int century = int{year} / 100;
+  const int epact = (century - century / 4 - (8 * century + 13) / 25 + 19 * golden + 15) % 30;
+  const int to_full_moon = epact - (epact == 29 || (epact == 28 && golden > 10) ? 1 : 0);
+  const chrono::sys_days after_full_moon = chrono::sys_days{year / 3 / 22} + chrono::days{to_full_moon};
+  return after_full_moon + (chrono::Sunday - chrono::weekday{after_full_moon});
+}
+
+bool is_common_holiday(chrono::sys_days day, int of_year) {
+  constexpr std::array kFixed{101, 106, 501, 815, 1101, 1208, 1225, 1226};
+  // Good Friday, Easter Sunday and Monday, Ascension Day, Whit Monday and Corpus Christi.
+  constexpr std::array kAfterEaster{-2, 0, 1, 39, 50, 60};
+  const auto after_easter = (day - easter(chrono::year_month_day{day}.year())).count();
+  return std::ranges::count(kFixed, of_year) + std::ranges::count(kAfterEaster, after_easter) > 0;
+}
+
 }  // namespace
 
 // Goes on after an error, but always forward, and `sound_` remembers it.
@@ -133,11 +151,11 @@ class OpeningHours::Parser {
   }
 
   void add_weekdays(std::vector<Weekdays>& weekdays) {
-    if (take("ph") || take("sh")) {
+    if (const bool is_public = take("ph"); is_public || take("sh")) {
       hours_.names_holidays_ = true;
       // "SH Mo-Fr" means those weekdays within the holidays.
-      if (starts_weekday(0)) std::ignore = days();
-      return weekdays.push_back({{kNoWeekday, kNoWeekday}});
+      const Range within = starts_weekday(0) ? days() : Range{0, 6};
+      return weekdays.push_back({.days = is_public ? within : Range{kNoWeekday, kNoWeekday}, .on_holidays = true});
     }
     const Range range = days();
     if (!take("[")) return weekdays.push_back({range});
@@ -217,7 +235,7 @@ class OpeningHours::Parser {
 
 std::optional<OpeningHours> OpeningHours::parse(std::string_view text) { return Parser{text}.run(); }
 
-bool OpeningHours::Rule::has_day(int64_t day) const {
+bool OpeningHours::Rule::has_day(int64_t day, bool holidays) const {
   const chrono::sys_days date{chrono::days{day}};
   const chrono::year_month_day civil{date};
   const auto of_month = static_cast<int>(unsigned{civil.day()});
@@ -228,6 +246,7 @@ bool OpeningHours::Rule::has_day(int64_t day) const {
   };
   const auto is_week = [&](Range range) { return range.contains(iso_week(date)); };
   const auto is_weekday = [&](Weekdays some) {
+    if (some.on_holidays && !(holidays && is_common_holiday(date, of_year))) return false;
     return some.days.contains(static_cast<int>(chrono::weekday{date}.iso_encoding()) - 1) &&
            (some.nth == 0 || some.nth == (of_month + 6) / 7 || -some.nth == days_left / 7 + 1);
   };
@@ -241,10 +260,10 @@ bool OpeningHours::Rule::has_minute(int minute) const {
 }
 
 // Mappers write "07:00-09:00; 16:00-18:00" and mean both, so only a rule that names days replaces earlier ones.
-bool OpeningHours::holds_from(int64_t day, int minute) const {
+bool OpeningHours::holds_from(int64_t day, int minute, bool holidays) const {
   bool holds = rules_.front().off;
   for (const Rule& rule : rules_) {
-    if (!rule.has_day(day)) continue;
+    if (!rule.has_day(day, holidays)) continue;
     const bool names_days = !rule.dates.empty() || !rule.weeks.empty() || !rule.weekdays.empty();
     if (rule.off) {
       holds = holds && !rule.minutes.empty() && !rule.has_minute(minute);
@@ -255,11 +274,12 @@ bool OpeningHours::holds_from(int64_t day, int minute) const {
   return holds;
 }
 
-bool OpeningHours::holds(LocalTime time) const {
+bool OpeningHours::holds(LocalTime time, bool holidays) const {
   const auto minutes = chrono::floor<chrono::minutes>(chrono::seconds{time.seconds});
   const int64_t day = chrono::floor<chrono::days>(minutes).count();
   const auto minute = static_cast<int>(minutes.count() - day * kDayMinutes);
-  return holds_from(day, minute) || (!rules_.front().off && holds_from(day - 1, minute + kDayMinutes));
+  return holds_from(day, minute, holidays) ||
+         (!rules_.front().off && holds_from(day - 1, minute + kDayMinutes, holidays));
 }
 
 std::optional<Schedule> Schedule::parse(std::string_view text) {
@@ -278,13 +298,16 @@ std::optional<Schedule> Schedule::parse(std::string_view text) {
 }
 
 bool Schedule::holds(LocalTime time) const {
-  bool holds = false;
-  for (const Line& line : lines_) {
-    if (std::ranges::all_of(line.hours, [&](const OpeningHours& hours) { return hours.holds(time); })) {
-      holds = line.holds;
+  const auto holds_with = [&](bool holidays) {
+    bool holds = false;
+    for (const Line& line : lines_) {
+      if (std::ranges::all_of(line.hours, [&](const OpeningHours& hours) { return hours.holds(time, holidays); })) {
+        holds = line.holds;
+      }
     }
-  }
-  return holds;
+    return holds;
+  };
+  return holds_with(false) || holds_with(true);
 }
 
 }  // namespace kestrel::map

@@ -14,13 +14,14 @@ struct LocalTime {
 };
 
 // Such as "Mo-Fr 07:00-09:30,16:00-19:00; Aug off" or "2027 Mar 01-2027 Jun 30 22:00-06:00". It knows years, dates,
-// week numbers, weekdays (also as "Su[1]" or "Su[-1]") and times. No day is taken for a holiday (`PH`, `SH`).
+// week numbers, weekdays (also as "Su[1]" or "Su[-1]") and times. No day is taken for a school holiday (`SH`).
 class OpeningHours {
  public:
   // Nothing if any of it is not understood, as "sunset" or a comment.
   static std::optional<OpeningHours> parse(std::string_view text);
 
-  bool holds(LocalTime time) const;
+  // With `holidays`, the days that many countries keep count as public holidays (`PH`), and otherwise none does.
+  bool holds(LocalTime time, bool holidays = false) const;
   bool names_holidays() const { return names_holidays_; }
 
  private:
@@ -35,9 +36,10 @@ class OpeningHours {
   struct Weekdays {
     Range days;   // Monday is 0.
     int nth = 0;  // In the month, from its end if negative; 0 for all.
+    bool on_holidays = false;
   };
   struct Rule {
-    bool has_day(int64_t day) const;
+    bool has_day(int64_t day, bool holidays) const;
     bool has_minute(int minute) const;
 
     // An empty list stands for all.
@@ -51,7 +53,7 @@ class OpeningHours {
   };
   class Parser;
 
-  bool holds_from(int64_t day, int minute) const;
+  bool holds_from(int64_t day, int minute, bool holidays) const;
 
   std::vector<Rule> rules_;
   bool names_holidays_ = false;
@@ -59,6 +61,7 @@ class OpeningHours {
 
 // Lines that each start with '+' or '-', and go on with any number of opening hours, with '&' between them. The last
 // line whose opening hours all hold says whether the schedule does. If there is no such line, it does not.
+// Schedules are of restrictions, so on a day that may be a public holiday one holds if it does by either reading.
 class Schedule {
  public:
   static std::optional<Schedule> parse(std::string_view text);

@@ -131,6 +131,27 @@ TEST(TimedRules, OfNeighboursEachKeepTheirOwnHours) {
   EXPECT_EQ(streets.at("2027-01-06 08:00").route('X', 'D'), "XYCD");
 }
 
+TEST(TimedRules, KeepThroughTrafficOutOfAOneWayRoadThatLeadsOnlyIntoOne) {
+  const Streets streets =
+      town("oneway=yes,access:conditional=destination @ We", "oneway=yes,access:conditional=destination @ Mo").import();
+  EXPECT_EQ(short_way(streets), "Tu");
+  EXPECT_EQ(streets.at(kMonday).route('A', 'Y'), "ABXY");
+  EXPECT_EQ(streets.at(kMonday).route('X', 'D'), "XYCD");
+}
+
+TEST(TimedRules, HoldOnADayThatMayBeAHolidayIfTheyDoByEitherReading) {
+  const auto is_barred = [](const char* tags, const std::string& day) {
+    return town(tags).import().at(day + " 08:00").route('A', 'D') != "ABXYCD";
+  };
+  for (const char* tags : {"access:conditional=no @ (Su,PH)", "access=no,access:conditional=yes @ (Mo-Sa; PH off)"}) {
+    for (const char* day : {"2027-01-01", "2027-03-26", "2027-03-29", "2038-04-26", "2049-04-19"}) {
+      EXPECT_TRUE(is_barred(tags, day)) << tags << day;
+    }
+    EXPECT_FALSE(is_barred(tags, "2027-03-30")) << tags;
+  }
+  EXPECT_TRUE(is_barred("access:conditional=no @ (Mo-Fr; PH off)", "2027-01-06"));
+}
+
 TEST(TimedRules, ShutGatesToThroughTraffic) {
   for (const char* tags :
        {"barrier=gate,access:conditional=no @ Mo", "barrier=gate,opening_hours=Tu-Su",

@@ -28,7 +28,7 @@ class Closures {
       weights.add(conditions_.weight(id));
     }
     for (const RegionId region : map.regions()) {
-      const map::Barriers planned = map::BarrierPlanner{map, region}.plan(closed, ruled_out);
+      const map::Barriers planned = map::plan_barriers(map, region, closed, ruled_out);
       conditions_.barriers.set(region,
                                value_or_fail(snapshot::decode_barriers(map, snapshot::encode_barriers(planned))));
       EXPECT_EQ(*conditions_.barriers.of(region), planned);
@@ -147,22 +147,18 @@ TEST_P(HighStreet, APickupOnAStreetClosedOneWayIsReachedFromTheOtherEnd) {
   EXPECT_EQ(route->moved_size(), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(RegionsOfUpTo, HighStreet, testing::Values(1000, 8));
-
-using OneRegion = HighStreet;
-
-TEST_P(OneRegion, ASideStreetThatIsShutInIsLeftButNotEntered) {
+TEST_P(HighStreet, ASideStreetThatIsShutInIsLeftButNotEntered) {
   EXPECT_EQ(seconds(all_closed(), at("SP", 0.5), at("AB", 0.5)), 5 + 10 + 5);
   EXPECT_EQ(all_closed().route({at("AB", 0.5), at("SP", 0.5)})->moved_size(), 1);
 }
 
-TEST_P(OneRegion, ABannedTurnIsNotMade) {
+TEST_P(HighStreet, ABannedTurnIsNotMade) {
   const map::TurnKey turn{town.segment("BP"), town.segment("AB")};
   EXPECT_EQ(seconds(closing({}), at("AB", 0.5, true), at("CD", 0.5)), 5 + 30 + 5);
   EXPECT_EQ(seconds({town.map(), {}, {turn}}, at("AB", 0.5, true), at("CD", 0.5)), 5 + 10 + 30 + 10 + 5);
 }
 
-INSTANTIATE_TEST_SUITE_P(RegionsOfUpTo, OneRegion, testing::Values(1000));
+INSTANTIATE_TEST_SUITE_P(RegionsOfUpTo, HighStreet, testing::Values(1000, 8));
 
 TEST(Barriers, AnswersEqualDijkstraAndEnterNoClosedRoadFromOpenGround) {
   for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
@@ -206,12 +202,12 @@ TEST(Barriers, AnswersEqualDijkstraAndEnterNoClosedRoadFromOpenGround) {
 }
 
 TEST(Barriers, OnAGridEveryDriverGetsATimeToEveryPickupWhateverIsClosed) {
-  const map::Map map = test::make_map(test::grid_network(24, 24));
-  for (uint64_t seed = 1; seed <= 5; ++seed) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const map::Map map = test::make_map(test::grid_network(24, 24), {.region_segments = seed > 5 ? 100U : 10'000U});
     Random random{seed};
     std::vector<SegmentId> closed;
     for (const SegmentId id : map.segments()) {
-      if (random.chance(0.06 * seed)) closed.push_back(id);
+      if (random.chance(0.06 * (1 + (seed - 1) % 5))) closed.push_back(id);
     }
     v1::MatrixRequest request;
     for (int i = 0; i < 60; ++i) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "map/main_network.h"
 #include "map/mixed_speed.h"
 #include "map/same_road.h"
 
@@ -118,11 +119,7 @@ class Fitting {
 
   Fitted finish() && {
     const std::vector<snapshot::SetSpeed> speeds = segment_speeds();
-    for (const RegionId region : map_.regions()) {
-      const IdRange<SegmentId> segments = map_.region(region).segments;
-      const auto first = std::ranges::lower_bound(speeds, segments.first, {}, &snapshot::SetSpeed::segment);
-      if (first != speeds.end() && segments.contains(first->segment)) fit_.add_regions(region.value);
-    }
+    for (const RegionId region : regions_to_tell(speeds)) fit_.add_regions(region.value);
     std::string blob = snapshot::encode_override(speeds);
     fit_.set_segments(speeds.size());
     fit_.set_blob(hash64(blob));
@@ -136,6 +133,16 @@ class Fitting {
     float share = 0;
     map::Speed speed;
   };
+
+  // A closure also concerns the regions near it, as it may shut in their streets or bar their ways out.
+  std::set<RegionId> regions_to_tell(std::span<const snapshot::SetSpeed> speeds) const {
+    std::set<RegionId> touched, closing;
+    for (const auto& [segment, speed] : speeds) (speed.is_closed() ? closing : touched).insert(map_.region_of(segment));
+    for (const RegionId region : closing) {
+      for (const RegionId near : map::regions_near(map_, region)) touched.insert(near);
+    }
+    return touched;
+  }
 
   // Ascending, with copies.
   std::vector<snapshot::SetSpeed> segment_speeds() {

@@ -1,5 +1,6 @@
 #include "ingest/owner/barrier_keeper.h"
 
+#include "map/barrier_planner.h"
 #include "snapshot/barrier_format.h"
 
 namespace kestrel::ingest {
@@ -33,7 +34,7 @@ std::vector<map::TurnKey> keys_of(const map::Map& map, const std::vector<uint32_
 }  // namespace
 
 void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms) {
-  map::InForce in_force = map::rules_in_force(map_, region_, unix_ms);
+  map::InForce in_force = map::rules_in_force(map_, near_, unix_ms);
   if (in_force == in_force_ && overrides == overrides_) return;
   overrides_ = overrides;
   std::vector<SegmentId> closed = closed_by(overrides, in_force);
@@ -43,7 +44,7 @@ void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t
 
   map::Barriers planned;
   if (!closed_.empty() || !in_force_.banned_turns.empty()) {
-    planned = planner_.plan(closed_, keys_of(map_, in_force_.banned_turns));
+    planned = map::plan_barriers(map_, region_, closed_, keys_of(map_, in_force_.banned_turns));
   }
   barriers_ = planned == map::Barriers{} ? nullptr : std::make_shared<const map::Barriers>(std::move(planned));
   blob_ = barriers_ ? snapshot::encode_barriers(*barriers_) : "";

@@ -14,7 +14,9 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
   const IdRange<SegmentId> segments = map_.region(region_).segments;
   for (const OverrideSpeeds& set : overrides) snapshot::apply_override(*set, segments, speeds, evidence, waits);
   keeper_.update(overrides, draft.seal.made_unix_ms());
-  for (const SegmentId id : keeper_.closed_by_rules()) speeds[segments.index_of(id)] = map::Speed::closed();
+  for (const SegmentId id : keeper_.closed_by_rules()) {
+    if (segments.contains(id)) speeds[segments.index_of(id)] = map::Speed::closed();
+  }
 
   Sealed sealed{.seal = std::move(draft.seal)};
   const auto add_blob = [&sealed](std::string blob, store::BlobHash previous_hash) {
