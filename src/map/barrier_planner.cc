@@ -78,8 +78,13 @@ class Plan {
   }
   bool is_lawful(TurnKey turn) { return !is_closed(turn.to) && !is_ruled_out(turn); }
   bool is_trapped(SegmentId id) { return !leaving_.is_joined(id) && usual_leaving_.is_joined(id); }
-  // No trip starts on a copy, and a rule may well mean a copy to lead nowhere, so a copy follows its original.
-  bool is_stuck(SegmentId id) { return is_closed(id) || (is_trapped(id) && is_trapped(map_.original_of(id))); }
+  // No trip starts on a copy, and a rule may well mean a copy to lead nowhere. So a copy follows its original, unless a
+  // way out may need it.
+  bool is_stuck(SegmentId id) {
+    if (is_closed(id)) return true;
+    const auto trapped = [&](SegmentId other) { return is_trapped(other); };
+    return trapped(id) && (trapped(map_.original_of(id)) || std::ranges::any_of(predecessors_.of(id), trapped));
+  }
   bool is_open(TurnKey turn) { return is_lawful(turn) && !is_stuck(turn.to); }
 
   // Those in the region and at its entries, and those beyond it that their ways out may take.
@@ -124,7 +129,10 @@ class Plan {
       queue.pop();
       if (length_cm > stuck_.at(id).length_cm) continue;
       for (const TurnKey turn : std::ranges::equal_range(among_stuck, id, {}, &TurnKey::to)) {
-        offer(turn, length_cm + map_.segment(id).length_cm);
+        // A way out may end in a dead end only for a road that never led anywhere else.
+        if (usual_leaving_.is_joined(id) || !usual_leaving_.is_joined(turn.from)) {
+          offer(turn, length_cm + map_.segment(id).length_cm);
+        }
       }
     }
   }

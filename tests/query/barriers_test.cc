@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "map/barrier_planner.h"
 #include "map/geometry.h"
+#include "map/main_network.h"
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/route_job.h"
@@ -197,6 +198,34 @@ TEST(Barriers, AnswersEqualDijkstraAndEnterNoClosedRoadFromOpenGround) {
       const auto route = closures.route({request.sources(i), request.targets(i)});
       ASSERT_EQ(route ? static_cast<int>(route->duration_ms()) : -1, times.durations_ms(i * 13));
       std::ignore = closures.route({any_point(), any_point(), any_point()});
+    }
+  }
+}
+
+// A way out must not end on a copy that leads nowhere, or stop at one that leads only into a closure.
+TEST(Barriers, EveryRoadThatLedToTheMainNetworkStillDoes) {
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    const map::Map map = test::random_map(seed);
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      if (Random{seed, map.original_of(id).value}.chance(0.03 * (1 + seed % 10))) closed.push_back(id);
+    }
+    const auto leading_to = [&](std::span<const SegmentId> core, std::function<bool(map::TurnKey)> allows) {
+      return map::Reach{map, core, [&map, allows](SegmentId from, std::vector<SegmentId>& next) {
+                          for (const map::Turn& turn : map.turns(from)) {
+                            if (allows({turn.to, from})) next.push_back(turn.to);
+                          }
+                        }};
+    };
+    const auto any = [](map::TurnKey) { return true; };
+    const auto core = map::core_of(map, [&](map::TurnKey turn) { return std::ranges::count(closed, turn.to) == 0; });
+    const auto usual_core = map::core_of(map, any);
+    if (core.empty() || !std::ranges::includes(usual_core, core)) continue;
+    const Closures closures{map, closed};
+    map::Reach usual = leading_to(usual_core, any);
+    map::Reach now = leading_to(core, [&](map::TurnKey turn) { return closures.conditions().allows(turn); });
+    for (const SegmentId id : map.segments()) {
+      ASSERT_TRUE(map.original_of(id) != id || !usual.is_joined(id) || now.is_joined(id)) << "seed " << seed;
     }
   }
 }
