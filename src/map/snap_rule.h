@@ -30,7 +30,7 @@ inline constexpr SnapRule kSnapRule{
     .standing = {.ferry_m = 500, .motorway_m = 100, .expressway_m = 100, .bridge_m = 20, .tunnel_m = 100},
     .junction_m = 6};
 
-// Stays close to the nearest road, and knows no junctions. The answers in load records of version 1 follow it.
+// Stays close to the nearest road, and knows no junctions. Load records and archives of version 1 follow it.
 inline constexpr SnapRule kFirstSnapRule{.moving = {.tunnel_m = 5},
                                          .standing = {.ferry_m = 15, .motorway_m = 15, .tunnel_m = 40}};
 

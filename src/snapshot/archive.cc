@@ -185,6 +185,7 @@ Archived read_archived(const fs::path& folder, SnapshotId id) {
   }
 
   Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
+  archived.first_rules = chain.front().version() == 0;
   for (; !chain.empty(); chain.pop_back()) {
     if (!apply(chain.back(), archived)) {
       fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());

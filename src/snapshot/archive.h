@@ -42,6 +42,8 @@ class ArchiveWriter {
 
 struct Archived : Conditions {
   v1::ListOverridesResponse overrides;
+  // The file is of version 1, so the answers under it placed their points by map::kFirstSnapRule.
+  bool first_rules = false;
 };
 
 // Throws a Failure that names the file that is missing or damaged.

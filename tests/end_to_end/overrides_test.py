@@ -5,7 +5,7 @@ import json
 import math
 import unittest
 
-from harness import ClusterTest, run, succeed, wait_for
+from harness import ClusterTest, get, run, succeed, wait_for
 
 
 def decode_polyline(text):
@@ -55,6 +55,11 @@ class OverridesTest(ClusterTest):
         pickup = self.call("Route", {"points": [self.trip[0], on_it], "withPositions": True, **floor})
         self.assertEqual([(moved["side"], moved["index"]) for moved in pickup["moved"]], [("point", 1)])
         self.assertNotIn(leaving["segments"][0], pickup["segments"])
+        places = ";".join("{lon},{lat}".format(**point) for point in (self.trip[0], on_it))
+        for service, options in (("route", ""), ("table", "?sources=0&destinations=1")):
+            (moved,) = json.loads(get(f"{self.url}/{service}/v1/car/{places}{options}")[1])["moved"]
+            self.assertEqual(moved["coordinate"], 1)
+            self.assertLess(math.dist(moved["location"], [pickup["moved"][0][axis] for axis in ("lon", "lat")]), 1e-6)
         archive = self.folder / "closed"
         succeed("snapshot", "archive", "--once", "--url", self.url, "--map", self.map, "--out", archive)
         ends = ["--from", json.dumps(self.trip[0]), "--to", json.dumps(on_it)]

@@ -17,7 +17,7 @@ import unittest
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from harness import command, free_ports, get, post, stop, succeed, wait_for
+from harness import command, free_ports, get, post, run, stop, succeed, wait_for
 
 
 def lock_beside(url):
@@ -26,10 +26,10 @@ def lock_beside(url):
         return socket.create_server((urlsplit(url).hostname, urlsplit(url).port - 1))
 
 
-class Upgrade(unittest.TestCase):
-    def setUp(self):
+class OldCluster(unittest.TestCase):
+    def start(self, name):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
-        with tarfile.open(Path(__file__).with_name("data_of_0.3.0.tar.xz")) as archive:
+        with tarfile.open(Path(__file__).with_name(name)) as archive:
             archive.extractall(self.folder)
         self.facts = json.loads((self.folder / "facts.json").read_text())
         self.enterContext(wait_for("another run of this test to end", lambda: lock_beside(self.facts["url"])))
@@ -43,6 +43,21 @@ class Upgrade(unittest.TestCase):
     def tool(self, *words):
         return succeed(*words, "--url", self.url)
 
+
+class OldAnswers(OldCluster):
+    """This folder's cluster had a box closed. It comes with an archive, a load record, and times that were answered."""
+
+    def test_they_are_verified_and_explained_to_the_millisecond(self):
+        self.start("answers_of_0.3.0.tar.xz")
+        verdict = self.tool("verify", "--map", self.folder / "first.map", "--record", self.folder / "record", "--json")
+        self.assertEqual(json.loads(verdict), self.facts["verdict"])
+        for trip in self.facts["trips"]:
+            ends = ["--from", json.dumps(trip["from"]), "--to", json.dumps(trip["to"])]
+            done = run("explain", trip["snapshot"], "--archive", self.folder / "archive", *ends, "--json")
+            self.assertEqual(-1 if done.returncode else json.loads(done.stdout).get("durationMs", 0), trip["ms"], trip)
+
+
+class Upgrade(OldCluster):
     def check_nothing_is_lost(self):
         receipt = {"receipt": self.facts["uncoveredReceipt"]}
         covering = wait_for("the last batch", lambda: post(self.url, "CheckReceipt", receipt)[1].get("snapshotId"))
@@ -59,6 +74,7 @@ class Upgrade(unittest.TestCase):
         self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], expected)
 
     def test_its_snapshots_batches_and_overrides_outlast_the_upgrade_and_a_switch(self):
+        self.start("data_of_0.3.0.tar.xz")
         self.check_nothing_is_lost()
         succeed("map", "build", self.folder / "first.osm.pbf", "--out", self.folder / "next.map")
         self.tool("map", "stage", self.folder / "next.map")

@@ -95,6 +95,7 @@ void Route::take_annotations(Url& url) {
 void Route::write(Writer& json, const map::Map& map, const v1::RouteResponse& answer) const {
   json.key("routes").array([&] { json.object([&] { write_route(json, map, answer); }); });
   write_off_road(json, answer.off_road(), [](const v1::OffRoad& point) { return point.index(); });
+  write_moved(json, answer.moved(), [](const v1::Moved& point) { return point.index(); });
   if (skip_waypoints_) return;
   json.key("waypoints").array(waypoints_, [&](size_t index) {
     const int point = static_cast<int>(index);

@@ -61,6 +61,7 @@ void Table::write(Writer& json, const map::Map& map, const v1::MatrixResponse& a
   };
   if (!answer.unplaced().empty()) throw unplaced(coordinate_of(answer.unplaced(0)));
   write_off_road(json, answer.off_road(), coordinate_of);
+  write_moved(json, answer.moved(), coordinate_of);
   if (with_durations_) {
     write_rows(json.key("durations"), [&](int row, int column, int pair) {
       if (answer.durations_ms(pair) >= 0) return json.number(answer.durations_ms(pair) * scale_factor_ / 1000);

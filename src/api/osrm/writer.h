@@ -92,6 +92,20 @@ void write_off_road(Writer& json, const google::protobuf::RepeatedPtrField<v1::O
   });
 }
 
+// The member `moved`, if closures have moved any of a call's points. A table may list a coordinate once for each side.
+template <typename F>
+void write_moved(Writer& json, const google::protobuf::RepeatedPtrField<v1::Moved>& points, F coordinate_of) {
+  if (points.empty()) return;
+  json.key("moved").array(points, [&](const v1::Moved& point) {
+    json.object([&] {
+      json.key("coordinate").plain(coordinate_of(point));
+      json.key("side").text(point.side());
+      json.key("location").plain(fmt::format("[{:.6f},{:.6f}]", point.lon(), point.lat()));
+      json.key("distance").number(point.distance_m());
+    });
+  });
+}
+
 // "polyline", "polyline6" or "geojson".
 void write_geometry(Writer& json, std::span<const Coordinate> line, std::string_view format);
 

@@ -36,8 +36,9 @@ pb::Step step_of(const snapshot::Archived& archived, const Path& path, size_t in
 }  // namespace
 
 Result<pb::Explanation> explain(const snapshot::Archived& archived, const v1::Point& from, const v1::Point& to) {
-  const Positions source = departures_at(archived.map, from, map::kSnapRule, archived.barriers);
-  const Positions target = arrivals_at(archived.map, to, map::kSnapRule, archived.barriers);
+  const map::SnapRule& rule = archived.first_rules ? map::kFirstSnapRule : map::kSnapRule;
+  const Positions source = departures_at(archived.map, from, rule, archived.barriers);
+  const Positions target = arrivals_at(archived.map, to, rule, archived.barriers);
   if (source.empty() || target.empty()) {
     const v1::Point& point = source.empty() ? from : to;
     return error(Code::kNotFound, "no road is near lon {}, lat {}", point.lon(), point.lat());
