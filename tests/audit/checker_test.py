@@ -103,16 +103,35 @@ class Story:
         about = {"override": "shut", "map": "city"}
         self.call("close", 340, "SetOverride", {"close": True, "roads": {"points": [HERE]}}, {}, **about)
         self.call("reopen", 360, "RemoveOverride", {}, {}, **about)
-        for name, snapshot, entering_ms, enterable in [("closed", 350, -1, 99), ("reopened", 370, 5000, 100)]:
+        for name, snapshot, connected in [("closed", 350, 98), ("reopened", 370, 100)]:
             pairs = {"sources": [{}] * 2, "targets": [{}] * 2}
-            look = self.answer(name, snapshot + 1, snapshot, [900, 4000, entering_ms, 9000], pairs, **about)
-            look.reply["targetPositions"] = [{"positions": [{"segment": 5}]}]
-            self.record.truths.append(Truth(look.id, list(look.reply["durationsMs"])))
-            self.record.exports.append(Export(snapshot, "query-0", 380, 385, name, enterable=enterable))
+            times = [900, 4000, 5000, 9000]
+            look = self.answer(name, snapshot + 1, snapshot, times, pairs, **about)
+            self.show_road(name, is_closed=name == "closed")
+            self.record.truths.append(Truth(look.id, list(times)))
+            self.record.exports.append(Export(snapshot, "query-0", 380, 385, name, connected=connected))
+        # Segment 5 is the road, and 15 leads only into it.
+        self.survey = self.record.truths[-1]
+        edit(self.survey, connected=98, shut_in=[5, 15], cut_off=[5])
         reply = {"snapshot": snapshot_of(self, "closed"), "current": {"problem": "closed"}, "changeRoute": True}
         self.call("detour", 352, "Navigate", {}, {**reply, "best": {"segments": [4, 7, 6]}}, **about)
+
+    def show_road(self, name, is_closed):
+        start, end = ({"positions": [{"segment": 5, "offset": offset}]} for offset in (100, 900))
+        corner = {"lon": 0.0003, "distanceM": 30}
+        self.calls[name].reply.update(
+            distancesM=[90 if is_closed else 20] * 4,
+            sourcePositions=[start],
+            targetPositions=[{"positions": [{"segment": 6}], **corner} if is_closed else end],
+            moved=[{"side": "target", **corner}] * is_closed,
+        )
+
+    def with_town_cut_off(self):
+        """The closure now cuts off a network of its own, and a call finds no route to it."""
+        self.survey.cut_off = list(range(1000, 2000))
         cut_off = self.call("cut off", 353, "Route", {"points": [HERE] * 2}, {}, code="not_found")
         self.answer("witness", 354, 350, [-1], {"sources": [dict(HERE)], "targets": [dict(HERE)]}, noRoute=cut_off.id)
+        return self
 
     def _snapping(self):
         request = {"sources": [dict(HERE), HERE], "targets": [{**HERE, "curb": True}]}
@@ -197,10 +216,12 @@ PLANTED = {
     "the_load_succeeds_in_calm": lambda s: edit(s.record.windows[1], failed=1),
     "routine_work_completes_in_calm": lambda s: edit(s.record.faults[1], failed=True),
     "no_route_enters_a_closed_road": lambda s: s.calls["detour"].reply["best"].update(segments=[4, 5, 6]),
-    "times_round_a_closed_road_equal_dijkstra": lambda s: s.calls["closed"].reply.update(
-        durationsMs=[900, 4000, -1, 8]
+    "times_round_a_closed_road_equal_dijkstra": lambda s: s.set_times(8, "closed"),
+    "a_closure_takes_its_road_and_no_other": lambda s: edit(s.record.exports[0], connected=97),
+    "a_pickup_on_a_closed_road_is_met_on_an_open_one": lambda s: s.calls["closed"].reply.update(
+        durationsMs=[900, 4000, -1, 9000]
     ),
-    "a_closure_takes_no_other_road": lambda s: edit(s.record.exports[0], enterable=98),
+    "a_moved_pickup_is_listed_with_its_place": lambda s: s.calls["closed"].reply.update(moved=[]),
     "a_driver_may_leave_a_closed_road": lambda s: s.set_times(-1, "closed"),
     "navigation_reports_a_closed_road_ahead": lambda s: s.calls["detour"].reply["current"].clear(),
     "osrm_times_equal_the_native_ones": lambda s: s.calls["table"].reply.update(durations=[[0.8]]),
@@ -283,24 +304,39 @@ class CheckerTest(unittest.TestCase):
                 self.assertEqual(story.broken_rules() == set(), is_excused)
 
     def test_a_closure_must_come_and_go_as_any_override(self):
-        for look, ms, rule in [
-            ("closed", 5000, "overrides_show_within_ten_seconds"),
-            ("reopened", -1, "removed_overrides_are_gone_within_ten_seconds"),
+        for look, is_closed, rule in [
+            ("closed", False, "overrides_show_within_ten_seconds"),
+            ("reopened", True, "removed_overrides_are_gone_within_ten_seconds"),
         ]:
             with self.subTest(look):
-                (story := Story()).set_times(ms, look)
+                (story := Story()).show_road(look, is_closed)
                 self.assertIn(rule, story.broken_rules())
 
-    def test_no_route_is_excused_only_near_a_closure_that_holds_and_if_a_matrix_agrees(self):
+    def test_only_a_driver_who_is_shut_in_may_drive_through_a_closure(self):
+        (story := Story()).calls["detour"].reply["best"].update(segments=[15, 5, 6])
+        self.assertEqual(story.broken_rules(), set())
+
+    def test_a_closure_excuses_from_the_snapping_rule_only_points_that_it_bars(self):
+        for shut_in, second, is_excused in [([1], 350, True), ([15], 350, False), ([1], 25, False)]:
+            with self.subTest(shut_in=shut_in, second=second):
+                (story := Story()).survey.shut_in = shut_in
+                story.delay(second - 25, "placed")
+                story.name_snapshot("placed", second)
+                story.place("source", positions=[BACKWARD])
+                self.assertEqual("points_get_all_their_positions" not in story.broken_rules(), is_excused)
+
+    def test_no_route_is_excused_only_if_a_closure_parts_the_map_and_a_matrix_agrees(self):
+        self.assertEqual(Story().with_town_cut_off().broken_rules(), set())
         far = [{"lon": 0.1, "lat": 0}]
         for name, plant in {
             "a matrix has a time": lambda s: s.set_times(700, "witness"),
             "far away": lambda s: s.calls["witness"].request.update(sources=far, targets=far),
+            "a few streets": lambda s: edit(s.survey, cut_off=[5]),
             "before it": lambda s: s.delay(-20, "cut off"),
             "after it": lambda s: s.name_snapshot("witness", 370),
         }.items():
             with self.subTest(name):
-                plant(story := Story())
+                plant(story := Story().with_town_cut_off())
                 self.assertLessEqual(
                     {"connected_places_have_routes", "recorded_calls_succeed_in_calm"}, story.broken_rules()
                 )
@@ -309,14 +345,14 @@ class CheckerTest(unittest.TestCase):
         far = [{"lon": 0.1, "lat": 0}]
         for least_ms, is_excused in [(-1, True), (700, False)]:
             with self.subTest(least_ms):
-                witness = (story := Story()).calls["witness"]
+                witness = (story := Story().with_town_cut_off()).calls["witness"]
                 witness.request.update(sources=far, targets=far)
                 story.record.truths.append(Truth(witness.id, [least_ms]))
                 self.assertEqual("connected_places_have_routes" not in story.broken_rules(), is_excused)
 
     def test_no_way_under_one_snapshot_excuses_no_call_under_another(self):
         far = [{"lon": 0.1, "lat": 0}]
-        witness = (story := Story()).calls["witness"]
+        witness = (story := Story().with_town_cut_off()).calls["witness"]
         witness.request.update(sources=far, targets=far)
         story.record.truths.append(Truth(witness.id, [-1]))
         again = story.call("cut off again", 373, "Route", {"points": far * 2}, {}, code="not_found")

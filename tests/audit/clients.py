@@ -277,7 +277,12 @@ class Clients:
             with self._caller(f"scout-{caller.name}-{time.time()}", recorded=False) as scout:
                 passage = self._passage(scout)
             stretch, (start, end) = passage.stretch, passage.trip
-            look = {"sources": [stretch.at(-10), start], "targets": [stretch.at(10), end], "withPositions": True}
+            look = {
+                "sources": [stretch.at(-10), start],
+                "targets": [stretch.at(10), end],
+                "withPositions": True,
+                "withDistances": True,
+            }
             questions = [
                 ("Route", {"points": passage.trip, "withPositions": True}),
                 ("Navigate", {"position": start, "destination": end, "segments": passage.segments, "map": passage.map}),

@@ -1,38 +1,75 @@
 """The promises about a closed road. When it must be closed is among the rules for overrides."""
 
 from answer_rules import durations_ms, time_cases
-from override_rules import LEAVING, closures
+from override_rules import ENTERING, LEAVING, closures, moves, open_road
 from record import NO_ROUTE
 from roads import Stretch, points_of
 from rule import case, rule
 
 # A closure is on a trip of about a kilometre between side streets, so what it can cut off is not far from it.
 CUT_OFF_M = 3000
+# A part of the map that is cut off whole and is this large keeps its own trips, and has no route to the rest.
+OWN_NETWORK_SEGMENTS = 1000
+# A place has changed if it is a metre from where it was, and the watched points are within 0.2 m of their road.
+STAYED_M, MOVED_M = 0.8, 1.2
 
 
-def closed_segments(look):
-    return {position.get("segment", 0) for position in look.reply["targetPositions"][0]["positions"]}
+class Survey:
+    """What a closure must do on one map, worked out from a look and an export in which its road was open."""
+
+    def __init__(self, closure, map_id, truths):
+        self.closure, self.map = closure, map_id
+        looks = [one for one in closure.looks if one.reply["snapshot"]["map"] == map_id]
+        self.closed_looks = [look for look in looks if closure.shows_in(look) and closure.is_on_map(look)]
+        open_looks = [look for look in looks if open_road(look)]
+        self.road = set(open_road(open_looks[0])) if open_looks else set()
+        # None if no such snapshot was exported.
+        self.truth = next((truths[look.id] for look in open_looks if look.id in truths), None)
+
+    def is_near(self, point):
+        end = point["lon"], point["lat"]
+        return Stretch(self.closure.place, end).metres < CUT_OFF_M
+
+    def may_hold(self, call):
+        is_on_map = call.reply["snapshot"]["map"] == self.map
+        return is_on_map and self.closure.may_hold(call, call.snapshot)
+
+    def may_bar(self, point, segments):
+        if not self.truth:
+            return self.is_near(point)
+        return not segments.isdisjoint(self.truth.shut_in + self.truth.cut_off)
+
+    def parts_a_network(self):
+        lost = (self.truth.shut_in, self.truth.cut_off) if self.truth else ()
+        return any(len(segments) >= OWN_NETWORK_SEGMENTS for segments in lost)
 
 
-def closed_looks(closure):
-    """A look for each snapshot in which the road was closed."""
-    return {look.snapshot: look for look in closure.looks if closure.shows_in(look) and closure.is_on_map(look)}
+def surveys(record):
+    truths = {truth.call: truth for truth in record.truths}
+    return [
+        Survey(closure, map_id, truths)
+        for closure in closures(record)
+        for map_id in {look.reply["snapshot"]["map"] for look in closure.looks}
+    ]
 
 
 def cut_off_calls(record):
-    """The calls that rightly got no route: a matrix asked next had no time either, and either a road nearby was closed,
-    or Dijkstra finds no way under that matrix's snapshot.
+    """The calls that rightly got no route: a matrix asked next had no time either, and either a closure had cut off a
+    network of its own, or no road nearby was closed and Dijkstra finds no way under that matrix's snapshot.
 
     That matrix names its snapshot, as an error does not, and is recomputed like any other.
     """
-    calls, all_closures, cut_off = {call.id: call for call in record.calls}, closures(record), set()
+    calls, all_surveys = {call.id: call for call in record.calls}, surveys(record)
     no_way = {truth.call for truth in record.truths if truth.durations_ms == [-1]}
+    cut_off = set()
     for call_id, (witness,) in record.grouped("noRoute").items():
-        ends = [(point["lon"], point["lat"]) for point in points_of(witness.request)]
         if witness.ok and durations_ms(witness) == [-1] and not witness.reply.get("unplaced"):
-            nearby = [one for one in all_closures if any(Stretch(one.place, end).metres < CUT_OFF_M for end in ends)]
+            ends = points_of(witness.request)
+            nearby = [one for one in all_surveys if any(map(one.is_near, ends))]
             is_apart = not nearby and witness.id in no_way
-            if is_apart or any(closure.may_hold(calls[call_id], witness.snapshot) for closure in nearby):
+            if is_apart or any(
+                one.parts_a_network() and one.closure.may_hold(calls[call_id], witness.snapshot) for one in nearby
+            ):
                 cut_off.add(call_id)
     return cut_off
 
@@ -49,45 +86,74 @@ def connected_places_have_routes(record, _):
 
 @rule("closures")
 def no_route_enters_a_closed_road(record, _):
+    """Except as the way out for a driver whom the closure has shut in."""
     routes = {}
     for call in record.answers():
         if segments := call.reply.get("best", call.reply).get("segments"):
             routes.setdefault(call.snapshot, []).append((call, segments))
-    for closure in closures(record):
-        for snapshot, look in closed_looks(closure).items():
+    for survey in surveys(record):
+        closed = {look.snapshot for look in survey.closed_looks}
+        for snapshot in closed if survey.truth else ():
             for call, segments in routes.get(snapshot, []):
-                entered = closed_segments(look).intersection(segments[1:])
-                yield case(not entered, call.sent, call, "enters", entered)
+                entered = survey.road.intersection(segments[1:])
+                is_right = not entered or segments[0] in survey.truth.shut_in
+                yield case(is_right, call.sent, call, "enters", entered)
 
 
 @rule("closures")
 def times_round_a_closed_road_equal_dijkstra(record, _):
     calls = set()
-    for closure in closures(record):
-        closed = closed_looks(closure)
-        calls |= {call.id for call in closure.calls if call.snapshot in closed}
+    for survey in surveys(record):
+        closed = {look.snapshot for look in survey.closed_looks}
+        calls |= {call.id for call in survey.closure.calls if call.snapshot in closed}
     return time_cases(record, [truth for truth in record.truths if truth.call in calls])
 
 
 @rule("closures")
-def a_closure_takes_no_other_road(record, _):
-    """Dijkstra would agree with an export in which too much is closed."""
-    enterable = {export.snapshot: export.enterable for export in record.exports if export.digest}
-    for closure in closures(record):
-        looks = {look.snapshot: look for look in closure.on_first_map(closure.looks) if look.snapshot in enterable}
-        while_open = {enterable[snapshot] for snapshot, look in looks.items() if not closure.shows_in(look)}
-        for snapshot, look in looks.items():
-            if while_open and closure.shows_in(look):
-                lost = {count - enterable[snapshot] for count in while_open}
-                yield case(len(closed_segments(look)) in lost, look.sent, look, "has", lost, "segments closed")
+def a_closure_takes_its_road_and_no_other(record, _):
+    """Dijkstra would agree with an export in which too much is closed, or too little."""
+    connected = {one.snapshot: one.connected for one in record.exports if one.digest}
+    for survey in surveys(record):
+        for look in survey.closure.on_first_map(survey.closed_looks):
+            if survey.truth and look.snapshot in connected:
+                kept, due = connected[look.snapshot], survey.truth.connected
+                yield case(kept == due, look.sent, look, "keeps", kept, "for", due)
+
+
+def looks_with_one_network(record):
+    for survey in surveys(record):
+        if not survey.parts_a_network():
+            for look in survey.closure.on_first_map(survey.closed_looks):
+                yield survey, look
 
 
 @rule("closures")
 def a_driver_may_leave_a_closed_road(record, _):
-    for closure in closures(record):
-        for look in closure.on_first_map(closure.looks):
-            if closure.shows_in(look):
-                yield case(durations_ms(look)[LEAVING] > 0, look.sent, look, "gives", durations_ms(look))
+    for _, look in looks_with_one_network(record):
+        times = durations_ms(look)
+        yield case(times[LEAVING] >= 0, look.sent, look, "gives", times)
+
+
+@rule("closures")
+def a_pickup_on_a_closed_road_is_met_on_an_open_one(record, _):
+    for survey, look in looks_with_one_network(record):
+        positions = look.reply["targetPositions"][0].get("positions", [])
+        segments = {at.get("segment", 0) for at in positions}
+        is_right = durations_ms(look)[ENTERING] >= 0 and not segments & survey.road
+        yield case(is_right, look.sent, look, "gives", durations_ms(look), positions)
+
+
+@rule("closures")
+def a_moved_pickup_is_listed_with_its_place(record, _):
+    for _, look in looks_with_one_network(record):
+        place, listed = look.reply["targetPositions"][0], moves(look).get(("target", 0))
+        away_m = place.get("distanceM", 0)
+        is_right = away_m < MOVED_M
+        if listed:
+            is_right = away_m > STAYED_M and all(
+                listed.get(key) == place.get(key) for key in ("lon", "lat", "distanceM")
+            )
+        yield case(is_right, look.sent, look, "lists", listed, "for", place)
 
 
 @rule("closures")

@@ -6,7 +6,9 @@
 // A place is a count and then that many pairs of segment and offset. Each question gets one line:
 //   times TARGET N SOURCE...            the least time from each of N places to the place TARGET
 //   path FROM TO N SEGMENT...           the time along the segments, between two places of one position
-// No way is -1. The first line, before any answer, has a digest of the graph, and how many segments can be entered.
+//   close N SEGMENT...                  with those closed: the size of the main network, then a count and the segments
+//                                       that no longer lead to it, then the segments that it no longer leads to
+// No way is -1. The first line, before any answer, has a digest of the graph, and the size of the main network.
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
@@ -69,14 +71,13 @@ class Graph {
       add_to_digest(row);
     });
     group_by_destination(turns);
+    group_by_origin(turns);
   }
 
   uint64_t digest() const { return digest_; }
   size_t segments() const { return weight_ms_.size(); }
-  size_t enterable_segments() const {
-    size_t count = 0;
-    for (Segment segment = 0; segment < segments(); ++segment) count += !turns_onto(segment).empty();
-    return count;
+  std::span<const Segment> after(Segment segment) const {
+    return {next_.data() + first_next_.at(segment), next_.data() + first_next_.at(segment + 1)};
   }
   Ms weight(Segment segment) const { return weight_ms_.at(segment); }
   Ms part(Position position) const { return weight(position.segment) * position.offset / 65535; }
@@ -99,11 +100,62 @@ class Graph {
     for (const Turn& turn : turns) turns_[--first_turn_[turn.to]] = turn;
   }
 
+  void group_by_origin(const std::vector<Turn>& turns) {
+    first_next_.assign(segments() + 1, 0);
+    for (const Turn& turn : turns) ++first_next_.at(turn.from);
+    std::partial_sum(first_next_.begin(), first_next_.end(), first_next_.begin());
+    next_.resize(turns.size());
+    for (const Turn& turn : turns) next_[--first_next_[turn.from]] = turn.to;
+  }
+
   std::vector<uint32_t> weight_ms_;
+  std::vector<uint32_t> first_next_;
+  std::vector<Segment> next_;
   std::vector<uint32_t> first_turn_;
   std::vector<Turn> turns_;
   uint64_t digest_ = 0;
 };
+
+// The segments that lead to one segment, and those that it leads to. Those in both lists are its network.
+struct Network {
+  size_t size = 0;
+  std::vector<bool> leads_in;
+  std::vector<bool> is_reached;
+};
+
+std::vector<bool> flood(const Graph& graph, Segment start, const std::vector<Segment>& closed, bool forward) {
+  std::vector<bool> seen(graph.segments());
+  for (const Segment segment : closed) seen.at(segment) = true;
+  std::vector<Segment> open;
+  const auto visit = [&](Segment segment) {
+    if (!seen[segment]) open.push_back(segment);
+    seen[segment] = true;
+  };
+  for (visit(start); !open.empty();) {
+    const Segment segment = open.back();
+    open.pop_back();
+    if (forward) {
+      std::ranges::for_each(graph.after(segment), visit);
+    } else {
+      std::ranges::for_each(graph.turns_onto(segment), visit, &Turn::from);
+    }
+  }
+  for (const Segment segment : closed) seen[segment] = false;
+  return seen;
+}
+
+// The largest network of a few segments. One that has half of the map needs no further tries.
+Network main_network(const Graph& graph, const std::vector<Segment>& closed = {}) {
+  constexpr size_t kTries = 16;
+  Network main;
+  for (size_t tried = 0; tried < kTries && main.size * 2 <= graph.segments(); ++tried) {
+    const auto start = static_cast<Segment>(graph.segments() * tried / kTries);
+    Network network{0, flood(graph, start, closed, false), flood(graph, start, closed, true)};
+    for (Segment id = 0; id < graph.segments(); ++id) network.size += network.leads_in[id] && network.is_reached[id];
+    if (tried == 0 || network.size > main.size) main = std::move(network);
+  }
+  return main;
+}
 
 bool is_just_ahead(Position from, Position to) { return from.segment == to.segment && from.offset <= to.offset; }
 
@@ -205,16 +257,33 @@ void answer_path(const Graph& graph) {
   print(time_along(graph, from, to, path));
 }
 
+void answer_close(const Graph& graph, const Network& usual) {
+  std::vector<Segment> closed(read_count());
+  for (Segment& segment : closed) std::cin >> segment;
+  const Network now = main_network(graph, closed);
+  std::vector<Segment> shut_in, cut_off;
+  for (Segment id = 0; id < graph.segments(); ++id) {
+    if (usual.leads_in[id] && !now.leads_in[id]) shut_in.push_back(id);
+    if (usual.is_reached[id] && !now.is_reached[id]) cut_off.push_back(id);
+  }
+  std::cout << now.size << ' ' << shut_in.size() << ' ';
+  std::ranges::for_each(shut_in, print);
+  std::ranges::for_each(cut_off, print);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
   if (argc != 2) throw std::runtime_error{"usage: audit_dijkstra FOLDER < questions"};
   const Graph graph{argv[1]};
   Search search{graph};
-  std::cout << graph.digest() << ' ' << graph.enterable_segments() << '\n';
+  const Network usual = main_network(graph);
+  std::cout << graph.digest() << ' ' << usual.size << '\n';
   for (std::string question; std::cin >> question; std::cout << '\n') {
     if (question == "times") {
       answer_times(search);
+    } else if (question == "close") {
+      answer_close(graph, usual);
     } else {
       answer_path(graph);
     }

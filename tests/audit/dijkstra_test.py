@@ -26,8 +26,16 @@ class DijkstraTest(unittest.TestCase):
     def truth(self, method, reply):
         return self.solve([Call(0, "", "", method, {}, 0, 0, "ok", reply)])[2][0]
 
-    def test_it_counts_the_segments_that_can_be_entered(self):
+    def test_it_counts_the_segments_of_the_main_network(self):
         self.assertEqual(self.solve([])[1], 4)
+
+    def test_it_works_out_what_closing_a_watched_road_would_do(self):
+        self.TURNS += "1,0,0\n"
+        start, end = ({"positions": [{"segment": 2, "offset": at}]} for at in (1, 2))
+        reply = {"sourcePositions": [start], "targetPositions": [end], "distancesM": [20]}
+        look = Call(0, "", "", "Matrix", {}, 0, 0, "ok", reply, about={"map": "city"})
+        (truth,) = self.solve([look])[2]
+        self.assertEqual((truth.connected, truth.shut_in, truth.cut_off), (2, [2, 3], [2]))
 
     def test_times_follow_the_documented_rule(self):
         half, end = {"segment": 0, "offset": 32768}, {"segment": 0, "offset": 65535}

@@ -10,7 +10,32 @@ WATCHED_M = 20
 # `map revise` moves a node by up to 4 m.
 SAME_ROAD_M = 5
 # A look at a closure is a matrix from the road and from before it, to the road and to beyond it.
-LEAVING, ENTERING = 1, 2
+ALONG, LEAVING, ENTERING = 0, 1, 2
+# The way along the road is WATCHED_M, give or take 6 m at each end near a junction. A way round is at least twice that.
+ALONG_M = 8, 33
+LAST_OFFSET = 65535
+
+
+def moves(call):
+    return {(point["side"], point.get("index", 0)): point for point in call.reply.get("moved", [])}
+
+
+def is_barred(look):
+    """Whether the pickup on the watched road was moved, or is not reached by driving along the road."""
+    least_m, most_m = ALONG_M
+    along_m = look.reply["distancesM"][ALONG]
+    return ("target", 0) in moves(look) or not least_m <= along_m <= most_m
+
+
+def open_road(call):
+    """If the call is a closure's look, and finds the road open: the segment to be closed, and its copies."""
+    if not (call.method == "Matrix" and "map" in call.about and call.ok):
+        return []
+    positions = call.reply["targetPositions"][0].get("positions", [])
+    is_between_junctions = all(0 < at.get("offset", 0) < LAST_OFFSET for at in positions)
+    if is_barred(call) or not finds_the_road(call) or not is_between_junctions:
+        return []
+    return sorted(at.get("segment", 0) for at in positions)
 
 
 def maps_that_lack_roads(name, lists):
@@ -58,7 +83,7 @@ class Closure(Override):
         self.place = point["lon"], point["lat"]
 
     def shows_in(self, look):
-        return durations_ms(look)[ENTERING] == -1
+        return is_barred(look)
 
     def on_first_map(self, looks):
         """Another map may have other ways to the road and from it."""

@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from override_rules import open_road
 from record import Call, Export, Log, Scores, Truth, path_of, read_present_nodes
 from resnap import score
 
@@ -32,24 +33,36 @@ def questions_for(call):
         return [["times", *end, 1, *start], ["path", *start, *end, len(segments), *segments]]
     sources = [n for source in call.reply["sourcePositions"] for n in place(source.get("positions", []))]
     count = len(call.reply["sourcePositions"])
-    return [["times", *place(target.get("positions", [])), count, *sources] for target in call.reply["targetPositions"]]
+    times = [["times", *place(end.get("positions", [])), count, *sources] for end in call.reply["targetPositions"]]
+    road = open_road(call)
+    return times + [["close", len(road), *road]] if road else times
 
 
 def solve(program, folder, calls):
-    """The digest of the graph exported to `folder`, its count of enterable segments, and a Truth for each call."""
+    """The digest of the graph exported to `folder`, the size of its main network, and a Truth for each call."""
     questions = [[" ".join(map(str, question)) + "\n" for question in questions_for(call)] for call in calls]
     distinct = list(dict.fromkeys(question for some in questions for question in some))
     text = "".join(distinct)
     printed = subprocess.run([program, folder], input=text, stdout=subprocess.PIPE, text=True, check=True).stdout
     summary, *lines = printed.splitlines()
-    (digest, enterable), answers, truths = summary.split(), dict(zip(distinct, lines)), []
+    (digest, connected), answers, truths = (summary.split(), dict(zip(distinct, lines)), [])
     for call, asked in zip(calls, questions):
         columns = [[int(word) for word in answers[question].split()] for question in asked]
         if call.method == "Route":
             truths.append(Truth(call.id, columns[0], columns[1][0]))
-        else:
-            truths.append(Truth(call.id, [ms for row in zip(*columns) for ms in row]))
-    return digest, int(enterable), truths
+            continue
+        closing = {}
+        if open_road(call):
+            kept, count, *lost = columns.pop()
+            closing = dict(connected=kept, shut_in=lost[:count], cut_off=lost[count:])
+        times = [ms for row in zip(*columns) for ms in row]
+        truths.append(Truth(call.id, times, **closing))
+    return digest, int(connected), truths
+
+
+def closures_in(calls):
+    """The closures, each on a map, whose effect these calls let Dijkstra work out."""
+    return {(call.about["override"], call.reply["snapshot"]["map"]) for call in calls if open_road(call)}
 
 
 class Recomputer:
@@ -63,6 +76,7 @@ class Recomputer:
         self._partial_line = ""
         self._waiting = {}
         self._exported = []
+        self._surveyed = set()
 
     def run(self):
         end = time.time() + self._options.seconds
@@ -103,7 +117,9 @@ class Recomputer:
             return random.choice(recent), []
         if settled := self._settled():
             with_no_route = [id for id in settled if any("noRoute" in call.about for call in self._waiting[id])]
-            calls = self._waiting.pop(random.choice(with_no_route or settled))
+            with_new_closure = [id for id in settled if not closures_in(self._waiting[id]) <= self._surveyed]
+            calls = self._waiting.pop(random.choice(with_new_closure or with_no_route or settled))
+            self._surveyed |= closures_in(calls)
             return calls[0], calls
         return None
 
@@ -118,7 +134,7 @@ class Recomputer:
             export.end = time.time()
             export.warnings = self._ingest_warnings(node["url"]) if export.error else []
             if not export.error:
-                export.digest, export.enterable, truths = solve(self._options.dijkstra, folder, calls)
+                export.digest, export.connected, truths = solve(self._options.dijkstra, folder, calls)
                 for truth in truths:
                     self._truths.add(truth)
         self._exports.add(export)

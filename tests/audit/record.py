@@ -95,8 +95,8 @@ class Export:
     end: float
     digest: str = ""
     error: str = ""
-    # How many segments some turn leads onto.
-    enterable: int = 0
+    # How many segments the main network has, within which a car can get from any to any other.
+    connected: int = 0
     # After an error: each ingest node's warning in `kestrel status`.
     warnings: list = field(default_factory=list)
 
@@ -109,6 +109,11 @@ class Truth:
     durations_ms: list
     # For a route: the time along its own segments, or -1 if they are not joined by allowed turns.
     path_ms: int | None = None
+    # For a look at a road to be closed, while it is open. With the road closed: how many segments the main network
+    # keeps, and those that no longer lead to it, and that are no longer reached from it.
+    connected: int | None = None
+    shut_in: list = field(default_factory=list)
+    cut_off: list = field(default_factory=list)
 
 
 @dataclass
@@ -193,7 +198,7 @@ def read_windows(path):
         end = int(report["unixMs"]) / 1000
         begin, last_second = end - (report["second"] - last_second), report["second"]
         for timing in report["timings"]:
-            figures = int(timing["count"]), int(timing["failed"]), float(timing.get("maxMs", 0))
+            figures = (int(timing["count"]), int(timing["failed"]), float(timing.get("maxMs", 0)))
             windows.append(Window(str(path), timing["name"], begin, end, *figures))
     return windows
 

@@ -3,6 +3,7 @@
 from itertools import product
 from typing import NamedTuple
 
+from closure_rules import surveys
 from resnap import placements
 from roads import DEFAULT_RADIUS_M, points_of
 from rule import case, rule
@@ -109,16 +110,20 @@ class Snap:
         return [each for winner in self.winners for some in self.outcomes(winner) for each in some]
 
     def evidence(self):
-        return self.call, "puts point", self.index, self.point, "at", self.placement, "with", self.candidates
+        return (self.call, "puts point", self.index, self.point, "at", self.placement, "with", self.candidates)
 
 
 def snaps(record):
     calls = {call.id: call for call in record.calls}
+    all_surveys = surveys(record)
     for scores in record.scores:
         call = calls[scores.call]
+        holding = [survey for survey in all_surveys if survey.may_hold(call)]
         for index, (placement, candidates) in enumerate(zip(placements(call), scores.candidates)):
             snap = Snap(call, index, placement, candidates, scores.keeps_left)
-            if not snap.is_at_the_edge_of_its_radius():
+            # The rules for closures judge the points on a road that one has shut in or cut off.
+            is_barred = any(survey.may_bar(snap.point, {each.segment for each in snap.allowed()}) for survey in holding)
+            if not is_barred and not snap.is_at_the_edge_of_its_radius():
                 yield snap
 
 
