@@ -48,6 +48,9 @@ since a firewall can refuse. A process id that is gone on the same machine does,
 | Share of the time that all of three simulated nodes are sure, with a switch every 2 to 3 s, also with two nodes frozen | Over 99.8% |
 | Bytes a second for each simulated query node, of 50 and of 1,000 | 19,300 and 17,400 |
 | The same with the ingest nodes down | 59,000 and 60,000 |
+| The first call on a connection to see a new snapshot, and other calls: median. 4 query nodes, 1 M segments, a busy machine | 1.8 and 1.0 ms. The slowest of 52 took 7.5 ms |
+| 503s there in 60 s, to about 88,000 calls with `minSnapshot` and 60,000 through the library | None. 0.3.0 gave 16, all retried |
+| Matching p99 there, one run each with the load tool itself 5 to 6 ms late | 21 ms, and 17 ms on 0.3.0. The machine was too busy to compare them |
 | `fetch` behind nginx through a kill, a freeze and a cut | 21,504 answers. None went back, and none failed |
 
 ## What went wrong
@@ -61,4 +64,11 @@ since a firewall can refuse. A process id that is gone on the same machine does,
 
 A node that lacked one of a call's regions waited for replicas that it could not reach. After 0.5 s with no sign of life
 from them, it now sends small calls and their pieces by way of an ingest node. At first only new calls took the detour,
-and calls failed for 12 s, because each thread had to find each cut link by losing a call to it.
+and some calls failed for 12 s, because each thread found each cut link by losing a call to it. Calls in the first 0.5 s of
+a cut can still miss a deadline of 300 ms, and large calls take no detour.
+
+## Failures after a switch of maps with a kill in it
+
+The audit's 12 failed trips under the mission load came with two refusals for overload, and were not reproduced. The old
+map's placement and snapshot now stay until the new map is in service. In a small fault run with two switches, one with
+an ingest node killed and one with a disk wiped and a traffic node paused, no call of the load failed.

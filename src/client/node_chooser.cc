@@ -69,7 +69,7 @@ Peer* NodeChooser::choose(const Destination& destination, const Past& past, Inst
   };
   if (!is_passed_over(chosen) && !is_cut_from(past.tried, now)) return chosen;
   Peer* detour = best_of_two(ingest_nodes_, past, now);
-  return detour == nullptr || is_passed_over(detour) ? chosen : detour;
+  return detour == nullptr || (detour->health.is_mute(now) && detour->in_flight > 0) ? chosen : detour;
 }
 
 bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now) const {

@@ -1,5 +1,6 @@
 """Each answer is as old as the feed where its points lie."""
 
+import re
 import threading
 import time
 import unittest
@@ -70,7 +71,7 @@ class OneRegion(Feed):
             wait_for("an old city", lambda: "collapsed" in self.reason(self.city, target=self.city))
         with self.subTest("a PROBLEM line"):
             wait_for("the line", lambda: any("probe feed has stopped" in line for line in self.problems()))
-            self.assertRegex(get(f"{self.url}/metrics")[1], r"\nkestrel_starved_places [1-9]")
+            wait_for("the metric", lambda: re.search(r"\nkestrel_starved_places [1-9]", get(f"{self.url}/metrics")[1]))
         with self.subTest("one parked phone"):
             self.assertNotEqual(self.reason(self.town, target=self.town), "")
 

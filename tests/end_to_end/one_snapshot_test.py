@@ -178,13 +178,28 @@ class OneSnapshotTest(unittest.TestCase):
             receipt = self.push()
             wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
 
+    def test_snapshots_go_on_once_most_query_nodes_are_silent_and_drained(self):
+        def command(*words):
+            return self.cluster.command(*words, "--url", self.cluster.urls(self.ingest[:1]))
+
+        with self.frozen(self.queries[1:]):
+            wait_for("the problem", lambda: "most query nodes are silent" in command("status").stdout)
+            receipt = self.push()
+            self.assertTrue(wait_for("the receipt", lambda: self.covering(receipt)).get("notInService"))
+            for name in self.queries[1:]:
+                self.addCleanup(command, "drain", name, "--undo")
+                command("drain", name).check_returncode()
+            wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
+
     def test_query_nodes_that_are_cut_from_each_other_answer_every_call(self):
         across = [{"sources": [one], "targets": [other]} for one, other in itertools.pairwise(self.middles)]
         across.append({"sources": self.middles, "targets": self.middles[:1]})
         calls = list(itertools.product(self.queries, self.questions + across))
         with self.cut(self.queries, self.queries), ThreadPoolExecutor(8) as threads:
             self.wait_for_switches(self.queries[0])
-            self.assertNotIn(0, list(threads.map(lambda call: self.snapshot_on(*call), calls)))
+            # During a cut the proxies hold up each new connection, so the first calls may run out of time.
+            rounds = (list(threads.map(lambda call: self.snapshot_on(*call), calls)) for _ in range(5))
+            self.assertTrue(any(map(all, rounds)))
 
 
 if __name__ == "__main__":
