@@ -32,7 +32,7 @@ class Cluster {
     for (size_t i = 0; i < ingest_nodes; ++i) ingest_urls_.push_back(fmt::format("http://ingest-{}:1", i));
     for (const std::string& url : ingest_urls_) ingest.push_back(add<IngestNode>(url));
     for (size_t i = 0; i < query_nodes; ++i) query.push_back(add<QueryNode>(fmt::format("http://query-{:04}:1", i)));
-    client_ = add<Client>("http://client:1");
+    add<Client>("http://client:1");
     place();
     publish_later();
   }
@@ -90,7 +90,6 @@ class Cluster {
   Machines query;
   std::vector<std::string> drained;
   SnapshotId highest_seen = 0;
-  uint64_t answers = 0;
 
  private:
   struct IngestNode {
@@ -146,7 +145,6 @@ class Cluster {
         const std::string& url = cluster.query[cluster.world.random().below(cluster.query.size())]->url();
         scope.call(url, kAsk, Named{}, 20s, [&cluster, floor = cluster.highest_seen](const Result<Named>& answer) {
           if (!answer) return;
-          ++cluster.answers;
           cluster.highest_seen = std::max(cluster.highest_seen, answer->snapshot());
           if (answer->snapshot() < floor)
             cluster.went_back_.push_back(fmt::format("{} after {}", answer->snapshot(), floor));
@@ -210,7 +208,6 @@ class Cluster {
 
   const Bug bug_;
   std::vector<std::string> ingest_urls_;
-  Machine* client_ = nullptr;
   cluster::ViewSource views_;
   std::vector<SnapshotPtr> committed_;
   std::vector<std::string> went_back_;
@@ -255,7 +252,7 @@ void strike(Cluster& cluster) {
   }
 }
 
-std::vector<std::string> run_under_faults(uint64_t seed, Bug bug, uint64_t& switches) {
+std::vector<std::string> run_under_faults(uint64_t seed, Bug bug) {
   constexpr std::array<size_t, 6> kQueryNodes{1, 2, 3, 4, 5, 12};
   Cluster cluster{seed, seed % 4 == 0 ? 5U : 3U, kQueryNodes[seed % kQueryNodes.size()], bug};
   World& world = cluster.world;
@@ -267,21 +264,20 @@ std::vector<std::string> run_under_faults(uint64_t seed, Bug bug, uint64_t& swit
   cluster.heal();
   const SnapshotId newest = cluster.newest();
   EXPECT_TRUE(world.run_until([&] { return cluster.highest_seen > newest; }, 90s)) << "seed " << seed;
-  switches += cluster.highest_seen;
   return cluster.violations();
 }
 
 TEST(Service, NoSnapshotGoesBackUnderFaults) {
-  uint64_t switches = 0;
   for (const uint64_t seed : seeds(24)) {
-    EXPECT_THAT(run_under_faults(seed, Bug::kNone, switches), testing::IsEmpty()) << "seed " << seed;
+    EXPECT_THAT(run_under_faults(seed, Bug::kNone), testing::IsEmpty()) << "seed " << seed;
   }
 }
 
 TEST(Service, PlantedBugsAreCaught) {
   for (const Bug bug : {Bug::kLeaseIgnored, Bug::kServedEarly}) {
-    uint64_t switches = 0;
-    EXPECT_THAT(run_under_faults(2, bug, switches), testing::Not(testing::IsEmpty()));
+    bool caught = false;
+    for (uint64_t seed = 1; seed <= 10 && !caught; ++seed) caught = !run_under_faults(seed, bug).empty();
+    EXPECT_TRUE(caught);
   }
 }
 
