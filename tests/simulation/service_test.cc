@@ -323,6 +323,12 @@ TEST_P(ServiceStory, ANodeThatIsCutOffLosesItsLease) {
   EXPECT_TRUE(moves_on());
 }
 
+TEST_P(ServiceStory, NeitherSideMovesOnWhileMostQueryNodesAreCutOffTogether) {
+  cluster.part({query[0], query[1]});
+  EXPECT_FALSE(moves_on());
+  EXPECT_GT(cluster.sure_share(query, 1s), 0.998);
+}
+
 TEST_P(ServiceStory, QueryNodesThatAreLostInTurnStopVoting) {
   query[0]->cut_power();
   cluster.world.run_for(15s);
