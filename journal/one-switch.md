@@ -45,6 +45,7 @@ since a firewall can refuse. A process id that is gone on the same machine does,
 | What | Figure |
 |---|---|
 | Seeded runs of 40 faults, on 3 or 5 ingest nodes and 1 to 12 query nodes | 1,500, and no lease overlapped a newer snapshot |
+| Seeds of 40 that catch a planted bug: no wait after a restart; query nodes not stopped; former voters forgotten | 6; 10; none. A scripted cut catches the last |
 | Share of the time that all of three simulated nodes are sure, with a switch every 2 to 3 s, also with two nodes frozen | Over 99.8% |
 | Bytes a second for each simulated query node, of 50 and of 1,000 | 19,300 and 17,400 |
 | The same with the ingest nodes down | 59,000 and 60,000 |
