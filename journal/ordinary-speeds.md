@@ -31,7 +31,7 @@ segment's length 0.8% to 1.1%.
 
 Priors came down the tree of cells, whose root is the whole region. They now come from patches of 730 m, whose say falls by e
 in 600 m and ends at 2.4 km, and then from the same patches over half an hour. The excess in suburbs 5 to 9 km out fell
-from 100% to 0%, while the centre still doubled. On the taxi trips this cost 1.5 points of bias, as far streets no longer
+from 100% to 0%, while the centre still doubled. On the taxi trips this cost about 1.5 points of bias, as far streets no longer
 follow the city. A reach of 900 m or a memory of an hour moved that by under a point.
 
 ## Slow roads
@@ -44,14 +44,14 @@ their delay, and under 120%. In SUMO the median milder slowdown carries 66% to 8
 
 | Design | Taxi bias, fastest route | On the taxi's own route | Bias of pickups, our own world |
 |---|---|---|---|
-| 0.3.0's estimator | −11.5% | | +1.8% |
+| 0.3.0 | −11.7% | | +1.8% |
 | Priors by distance | −13.0% | | +1.6% |
 | And stops of up to 100 s count at give-way lines and just before lights | −11.7% | | +2.5% |
 | Any stop or crawl counts, for at most 100 s | −5.9% to −8.0% | | +8.0% |
 | Chosen | −13.0% | −1.8% | +2.8% |
 
 The chosen design on seeds 4 to 8, which hold out other trips of the same file: −14.7% by the fastest route, and −3.4% on the
-taxi's own. 0.3.0's estimator gives −13.6% there. So the speeds are within 5% on the roads that were driven, and about 11 points come from the route: taxis do not
+taxi's own. 0.3.0 gives −13.9% there. So the speeds are within 5% on the roads that were driven, and about 11 points come from the route: taxis do not
 take the one that is fastest by our speeds. We could not tell how much of that is detour, and how much is undriven streets
 that we think too fast. The figure on the taxi's route leaves out legs that the map cannot follow, which may flatter it.
 
