@@ -37,6 +37,12 @@ One parked phone is its own square's usual volume, so volume alone does not disc
 if one of the square's last two drivers sent it from within about 130 m of where it last counted. Three standing cars do count, as
 a standstill is live traffic.
 
+## Keeping the last speeds
+
+Evidence does not fade in a place that has not been fed for 20 s. A jam's evidence expires after five minutes, which is
+half the time to `degraded`, so the jams of a starved place are put back until its feed returns or somebody drives the road.
+Holding them wherever probes had merely paused kept cleared jams on thinly driven roads.
+
 ## Cost
 
 `kestrel_bench ages` has 39,000 places, as 60 M segments might. Two runs each on a busy shared 32-core VM:

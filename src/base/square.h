@@ -30,6 +30,10 @@ struct Square {
 
 // What a region's owner knows of the probe feed in a square.
 struct SquareFeed {
+  // Usual volumes. A car sends about 15 fixes a minute.
+  static constexpr float kOneCar = 10;
+  static constexpr float kSeveralCars = 120;
+
   Square square;
   // How far its time lies behind that of the region's newest square.
   int64_t lag_ms = 0;

@@ -10,9 +10,7 @@ namespace {
 
 // A region that usually hears less than this share of what another does has no say in a square's time.
 constexpr float kShareWithASay = 0.25F;
-// A car sends about 15 fixes a minute. The silence of a few cars in a live fleet, or of passers-by, is no famine.
-constexpr float kOneCar = 10;
-constexpr float kSeveralCars = 120;
+// The silence of a few cars in a live fleet, or of passers-by, is no famine.
 constexpr size_t kSettledMinutes = 5;
 constexpr float kShareOfBusiest = 0.05F;
 
@@ -64,7 +62,7 @@ bool is_starved(const Candidate& one) { return one.silent_ms > to_ms(timers::kSt
 Famine find_famine(const std::vector<Candidate>& all) {
   float busiest = 0;
   for (const Candidate& one : all) busiest = std::max(busiest, one.place.usual_per_minute);
-  const float least = std::ranges::all_of(all, is_starved) ? kOneCar : kSeveralCars;
+  const float least = std::ranges::all_of(all, is_starved) ? SquareFeed::kOneCar : SquareFeed::kSeveralCars;
   Famine famine;
   for (const Candidate& one : all) {
     const float usual = one.place.usual_per_minute;

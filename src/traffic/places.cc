@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/timers.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr float kWaitMemoryS = 20;
 // Later fixes are a backlog, which says nothing of the usual volume.
 constexpr int64_t kTimelyMs = 120'000;
 constexpr int64_t kFedForMs = 20'000;
+constexpr int64_t kStarvedAfterMs = to_ms(timers::kStarvedAfter);
 constexpr int64_t kForgottenAfterMs = 24 * 3'600'000;
 // About 130 m from south to north.
 constexpr int32_t kParkedWithinUnits = 12'000;
@@ -154,6 +157,12 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
 bool Places::is_fed(Square square) const {
   const auto found = places_.find(square);
   return found != places_.end() && found->second.fed_ms >= clock_ms_ - kFedForMs;
+}
+
+bool Places::is_starved(Square square) const {
+  const auto found = places_.find(square);
+  return found != places_.end() && found->second.usual.per_minute() >= SquareFeed::kSeveralCars &&
+         found->second.fed_ms < clock_ms_ - kStarvedAfterMs;
 }
 
 Places::Memory Places::memory() const {

@@ -45,7 +45,8 @@ class Places {
 
   // False while the feed is away there, or if it has never had one.
   bool is_fed(Square square) const;
-  bool is_fed(Coordinate place) const { return is_fed(Square::at(place)); }
+  // Whether it usually hears several cars, and has not been fed for minutes.
+  bool is_starved(Square square) const;
   Memory memory() const;
 
  private:

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "traffic/estimate/flow.h"
+#include "traffic/estimate/held_jams.h"
 #include "traffic/estimate/jams.h"
 #include "traffic/match/shard.h"
 
@@ -38,7 +39,8 @@ class RegionTraffic::Parts {
         graph_(map_, region),
         places_(map_),
         flow_(map_, region),
-        jams_(map_, region) {
+        jams_(map_, region),
+        held_jams_(map_, region) {
     const size_t shards = std::min(segments_.size() / kSegmentsPerShard + 2, kMaxShards);
     shards_.reserve(shards);
     for (size_t i = 0; i < shards; ++i) shards_.emplace_back(graph_, options_.on_match != nullptr);
@@ -55,6 +57,7 @@ class RegionTraffic::Parts {
     now_unix_ms_ = made_unix_ms;
     flow_.restore(estimate);
     jams_.restore(estimate.spells);
+    held_jams_.remember(estimate);
     return {};
   }
 
@@ -98,8 +101,10 @@ class RegionTraffic::Parts {
     std::erase_if(jammed, [&](const Jams::Jammed& jam) {
       return jam.speed_m_s * kQueuePace > metres_per_second(map_.segment(segments_[jam.index]).free_flow);
     });
-    // What was learned in a jam would outlast it.
-    for (const Jams::Jammed& jam : jammed) flow_.forget(jam.index);
+    // What was learned in a jam would outlast it. But in a starved place, it shows that somebody got through.
+    for (const Jams::Jammed& jam : jammed) {
+      if (!held_jams_.is_starved(places_, jam.index)) flow_.forget(jam.index);
+    }
     Estimate estimate = flow_.estimate(places_);
     estimate.spells = std::move(spells);
     for (const Jams::Jammed& jam : jammed) {
@@ -114,6 +119,8 @@ class RegionTraffic::Parts {
       estimate.waits[jam.index] =
           map::Wait::from_seconds(static_cast<float>(estimate.waits[jam.index].seconds) - delay_s);
     }
+    held_jams_.apply(places_, estimate);
+    held_jams_.remember(estimate);
     for (const uint32_t copy : copies_) {
       estimate.speeds[copy] = estimate.speeds[copy - 1];
       estimate.waits[copy] = estimate.waits[copy - 1];
@@ -164,6 +171,7 @@ class RegionTraffic::Parts {
   Places places_;
   Flow flow_;
   Jams jams_;
+  HeldJams held_jams_;
   std::vector<uint32_t> copies_;
   Counts counts_;
 

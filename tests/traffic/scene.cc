@@ -95,7 +95,9 @@ double Scene::kmh(SegmentId id) const {
 }
 
 void Scene::take_over() {
+  const Places::Memory places = traffic_.places().memory();
   traffic_ = make_traffic();
+  traffic_.restore(places, kStartUnixMs + second_ * 1000, false);
   value_or_fail(traffic_.restore(estimate_, kStartUnixMs + second_ * 1000));
 }
 

@@ -49,6 +49,19 @@ TEST(Speeds, StandWhileTheFeedIsAwayAndMoveOnWhenItIsBack) {
   EXPECT_NEAR(scene.kmh("CD"), kFreeKmh, 6);
 }
 
+TEST(Speeds, AJamStandsWhileTheFeedIsAway) {
+  Scene scene{kAvenue, main_roads()};
+  scene.add_stream(through_jam(0), 30, 4);
+  std::erase_if(scene.uploads(), [](const auto& upload) { return upload.first > 150; });
+  scene.run_until(600);
+  scene.take_over();
+  scene.run_until(900);
+  EXPECT_LT(scene.kmh("CD"), 10);
+  scene.add_stream({.route = "ABCDEFG", .start_s = 900, .phases = {{15}}}, 10, 10);
+  scene.run_until(980);
+  EXPECT_GT(scene.kmh("CD"), 0.7 * kFreeKmh);
+}
+
 // Nobody is slow enough to be in a queue at 14 km/h, and cars are too far apart for one at 11.
 TEST(Speeds, SlowRoadsShowInProportion) {
   for (const double kmh : {36, 22, 14, 11}) {
