@@ -39,10 +39,33 @@ that leads only into a closure would let through traffic in.
 ## Wrong guesses
 
 - That a region could treat all roads beyond its border as open ground. With regions of 8 segments the two sides chose
-  different ways out, and a driver in the middle had no route. Each region now looks 16 turns beyond its border.
+  different ways out, and a driver in the middle had no route.
+- That 16 turns beyond the border would do. See below.
 - That closed and waiting could never be set together. The property test set both, and the vector kernel lost the closed bit.
+
+## On real maps
+
+We ran clusters on Porto (49 regions) and Malta (30), each with seven sets of closures: 300 ways, 40 small boxes, a district,
+16 adjoining boxes as separate overrides, a fifth of the motorways and trunk roads, every bridge, and a speed file that closes
+1% of segments. Each set had 5,000 points, 1,500 of them on the closed roads. The table counts, of all 70,000, those that
+lost their answers without being in a cut-off part of 1,000 segments.
+
+| Planner | Drivers | Pickups |
+|---|---|---|
+| Strong components of the region and 16 turns beyond it, knowing only overrides that touch it | 408 | 165 |
+| Searches that cross borders, knowing the neighbours' closures and timed rules | 110 | 0 |
+| **The same, with ways out that do not end on dead copies** | 0 | 0 |
+
+The second planner counts a segment as joined if it leads to 1,000 others. That does not depend on who asks, so regions
+agree. Planning the whole map in one place would agree too, but needs a step that all owners wait for. Telling every region of
+every closure would put up to 2,000 hashes in each seal, so only neighbours are told. The last 110 were not at borders:
+their nearest way out ended on a copy, which has no way on, in a zone for destination traffic or a restriction via ways.
+
+Under every planner, the export, `Route`, OSRM's route, `explain` and `verify` agreed in all samples. A plan takes 0.33 to
+0.49 s of CPU for a region of 600,000 segments, on a busy machine, and a closure that changes has about five regions plan.
 
 ## Left
 
-Two overrides that meet at a region's border are each known only to the regions that they touch. A way out that needs both
-may be missed, and that driver then has no route.
+- Another 2,117 drivers and 1,111 pickups had no route because 1,000 segments or more were cut off, such as Gozo. One
+  direction of one road can do that.
+- A closure two regions away is not known, so a very long way out over several overrides may still be missed.

@@ -25,8 +25,9 @@ times: for destination-only roads, then private ones, then timed ones.
 
 We first meant to run it once for each schedule. That is wrong: a street behind two timed roads counts as reachable in
 each run, by the other road, and is cut off when both rules hold. So one run covers all schedules. Where two meet, a
-rule reads "while this holds and that does not". A car can still slip through if it enters by a one-way road whose rule
-is off, and has no way on but a road whose rule is on.
+rule reads "while this holds and that does not". At first a car could slip through if it entered by a one-way road whose
+rule was off, and had no way on but a road whose rule was on. Now each segment knows the rules on one way out, and a turn is
+banned by every rule that it adds to those. If another way out is open meanwhile, through traffic goes round needlessly.
 
 **What failed.** A seeded test of 12-junction towns found two ways to lose a route. The copies of an earlier pass formed
 a cycle that passed for the main network; now only public originals count. And once every entrance led to copies, the
@@ -43,7 +44,9 @@ starts lost any of its 147,694 destinations with one, two or all three in force.
 | Load the zone on each node | Nodes with different tzdata would disagree about one snapshot |
 | **Keep every zone that position and country tags do not rule out, and store their offsets** | Chosen. Porto gets Lisbon alone, from four `addr:country` tags. In doubt a rule holds by every clock, and the build says so |
 
-Holidays count as ordinary days. Taking every day for a possible holiday would close a `Su,PH` street all year. The
+Taking every day for a possible holiday would close a `Su,PH` street all year, and taking none sends cars into it at
+Christmas. So on 14 days that many countries keep, a rule holds if it does either as a holiday or as an ordinary day. That
+errs towards a detour, and still misses national days, other calendars and school holidays. The
 parser of opening hours is our own, as we found no C++ one in Debian.
 
 ## U-turns
