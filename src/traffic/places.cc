@@ -62,9 +62,18 @@ bool Places::Source::repeats_a_loner(const Fix& fix) {
   return false;
 }
 
+Places::Source& Places::source_at(Square square) {
+  auto& recent = recent_sources_[(square.row() & 31) * 32 + (square.column() & 31)];
+  if (recent.first != square) {
+    recent = *source_of_.try_emplace(square, sources_.size()).first;
+    sources_.resize(source_of_.size());
+  }
+  return sources_[recent.second];
+}
+
 void Places::add(std::span<const Fix> fixes, int64_t received_unix_ms) {
   for (const Fix& fix : fixes) {
-    Source& source = sources_[Square::at(fix.place).key];
+    Source& source = source_at(Square::at(fix.place));
     if (source.repeats_a_loner(fix)) continue;
     const int64_t lateness_ms = std::clamp<int64_t>(received_unix_ms - fix.unix_ms, 0, kPackedTimeRangeMs);
     const uint64_t seen = source.fixes++;
@@ -92,11 +101,11 @@ void Places::close_round(int64_t now_unix_ms) {
 
 std::map<Square, Places::Heard> Places::spread_sources() {
   std::map<Square, Heard> all;
-  for (auto& [key, source] : sources_) {
+  for (const auto& [square, index] : source_of_) {
+    Source& source = sources_[index];
     if (source.fixes == 0) continue;
     const auto sample = std::span{source.lateness_ms}.first(std::min<size_t>(source.fixes, source.lateness_ms.size()));
     std::ranges::sort(sample);
-    const Square square{key};
     const int near = columns_across(square, 1);
     const int far = columns_across(square, 2);
     for (int row = -2; row <= 2; ++row) {

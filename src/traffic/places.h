@@ -6,7 +6,6 @@
 #include <map>
 #include <optional>
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "base/square.h"
@@ -100,12 +99,16 @@ class Places {
     bool undated = false;
   };
 
+  Source& source_at(Square square);
   std::map<Square, Heard> spread_sources();
   bool has_roads(Square square);
   void judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms);
 
   map::Map map_;
-  std::unordered_map<uint32_t, Source> sources_;
+  std::vector<Source> sources_;
+  std::map<Square, uint32_t> source_of_;
+  // A cache of that, by the low bits of row and column.
+  std::vector<std::pair<Square, uint32_t>> recent_sources_ = decltype(recent_sources_)(32 * 32);
   std::map<Square, Place> places_;
   std::map<Square, bool> has_roads_;
   // Only ever runs forward.
