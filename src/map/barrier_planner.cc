@@ -154,7 +154,8 @@ class Plan {
 
   void list_cut_off(Barriers& barriers) {
     for (size_t first = 0, end = 0; first < segments_.size(); first = end) {
-      while (++end < segments_.size() && map_.segment(segments_[end]).has(Segment::kCopy)) continue;
+      end = first + 1;
+      while (end < segments_.size() && map_.segment(segments_[end]).has(Segment::kCopy)) ++end;
       const auto is_reached = [&](Reach& arriving) {
         for (size_t at = first; at < end; ++at) {
           if (arriving.is_joined(segments_[at])) return true;
