@@ -97,3 +97,9 @@ The cluster guide once listed these, measured with TLS on three shared 2-core VM
 | Upgrade from 0.1.0, with its clients | 9 to 12 s for a host with every role | 1,605 |
 | Restart of every node | 9 to 11 s likewise | 1,605 |
 | Switch of maps, and roll-back | 15 s and 14 s | 2,004 |
+
+## A duel with a silent member
+
+Over 60 seeds of the leader that cannot be called, 4 let ages pass 15 s. The old leader's last commit made its successor's first
+one out of date, and both reachable members refused it at once. But the vote waited for the silent third, so the successor lost 10 s
+and was itself replaced. A vote now ends when most have refused, and all 60 pass. We first blamed blob fetches from the silent member.

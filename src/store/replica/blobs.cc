@@ -100,7 +100,9 @@ bool Blobs::renew(BlobHash hash) {
 net::Task<Result<>> Blobs::fetch(BlobHash hash, MemberId first) {
   Members sources = peers_.others();
   std::erase_if(sources, [&](const Member& member) { return member.id != first && !peers_.is_up(member.id); });
-  std::ranges::partition(sources, [&](const Member& member) { return member.id == first; });
+  // A member that can call but cannot be called would hold up every fetch that it asks for.
+  std::ranges::stable_sort(
+      sources, {}, [&](const Member& member) { return std::pair{!peers_.is_up(member.id), member.id != first}; });
   pb::BlobName name;
   name.set_hash(hash);
   std::optional<Error> doubt;

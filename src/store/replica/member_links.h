@@ -70,8 +70,8 @@ class MemberLinks {
     return reply;
   }
 
-  // Calls every member, this one too, and finishes once the goal is met or all have answered. It first waits up to
-  // `patience` for the slower ones.
+  // Calls every member, this one too, and finishes once the goal is met or all have answered, or most have refused. It
+  // first waits up to `patience` for the slower ones.
   template <typename In, typename Out>
   net::Future<Result<Replies<Out>>> poll(const net::Method<In, Out>& method, In& request, Duration timeout, Goal goal,
                                          Duration patience = {}) {
@@ -87,12 +87,14 @@ class MemberLinks {
  private:
   template <typename Out>
   struct Poll {
-    Poll(Goal wanted, size_t asked, bool waits) : goal(std::move(wanted)), unanswered(asked), patient(waits) {}
+    Poll(Goal wanted, size_t asked, bool waits)
+        : goal(std::move(wanted)), members(asked), unanswered(asked), patient(waits) {}
 
     void add(Result<Out> reply) {
       --unanswered;
       if (reply) replies.push_back(std::move(*reply));
       if (!reply) failure = more_telling(std::move(failure), reply.error());
+      if (!reply && reply.error().code == Code::kAborted) ++refusals;
       decide();
     }
     void lose_patience() {
@@ -104,14 +106,17 @@ class MemberLinks {
       std::vector<const pb::Header*> headers;
       for (const Out& reply : replies) headers.push_back(&reply.header());
       const bool met = goal(headers);
-      if (!met && unanswered > 0) return;
+      // Once most have refused, a silent member would only keep the caller from trying again.
+      if (!met && unanswered > 0 && 2 * refusals <= members) return;
       Result<Replies<Out>> outcome{std::move(replies)};
       if (!met) outcome = tl::unexpected{failure};
       result.set(std::move(outcome));
     }
 
     Goal goal;
+    size_t members;
     size_t unanswered;
+    size_t refusals = 0;
     bool patient;
     Replies<Out> replies;
     Error failure{Code::kUnavailable, "too few ingest nodes are up and caught up"};
