@@ -314,6 +314,7 @@ class CheckerTest(unittest.TestCase):
 
     def test_only_a_driver_who_is_shut_in_may_drive_through_a_closure(self):
         (story := Story()).calls["detour"].reply["best"].update(segments=[15, 5, 6])
+        story.calls["detour"].reply["current"].clear()
         self.assertEqual(story.broken_rules(), set())
 
     def test_a_closure_excuses_from_the_snapping_rule_only_points_that_it_bars(self):

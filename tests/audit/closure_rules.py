@@ -158,12 +158,19 @@ def a_moved_pickup_is_listed_with_its_place(record, _):
 
 @rule("closures")
 def navigation_reports_a_closed_road_ahead(record, _):
-    for closure in closures(record):
+    """Unless the driver is shut in, and the road is the way out that the best route takes too."""
+    for survey in surveys(record):
+        closure = survey.closure
+        if survey.map != closure.calls[0].about["map"]:
+            continue
         is_closed = {look.snapshot: closure.shows_in(look) for look in closure.on_first_map(closure.looks)}
         for call in closure.calls:
             if call.method == "Navigate" and call.snapshot in is_closed:
                 problem = call.reply.get("current", {}).get("problem")
-                is_right = (
-                    (problem == "closed" and call.reply.get("changeRoute")) if is_closed[call.snapshot] else not problem
-                )
+                is_right = not problem
+                if is_closed[call.snapshot]:
+                    best = call.reply["best"].get("segments", [0])
+                    may_be_shut_in = not survey.truth or best[0] in survey.truth.shut_in
+                    is_way_out = may_be_shut_in and not survey.road.isdisjoint(best)
+                    is_right = (problem == "closed" and call.reply.get("changeRoute")) or (is_way_out and not problem)
                 yield case(is_right, call.sent, call, "has the problem", problem)
