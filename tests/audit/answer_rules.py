@@ -35,13 +35,20 @@ def first_seen(record):
     return seen
 
 
-class Floor:
-    """The newest snapshot that some calls had returned by any instant."""
+def in_service(call):
+    """The snapshot that an answer or a receipt names as in service, or None."""
+    if call.ok and call.method == "CheckReceipt" and not call.reply.get("notInService"):
+        return int(call.reply.get("snapshotId", 0)) or None
+    return call.snapshot
 
-    def __init__(self, answers):
-        answers = sorted(answers, key=lambda call: call.received)
-        self._instants = [call.received for call in answers]
-        self._newest = [0, *itertools.accumulate((call.snapshot for call in answers), max)]
+
+class Floor:
+    """The newest snapshot that some calls had named as in service by any instant."""
+
+    def __init__(self, calls):
+        naming = sorted(filter(in_service, calls), key=lambda call: call.received)
+        self._instants = [call.received for call in naming]
+        self._newest = [0, *itertools.accumulate(map(in_service, naming), max)]
 
     def at(self, instant):
         return self._newest[bisect.bisect_right(self._instants, instant)]
@@ -135,7 +142,7 @@ def floor_cases(record, methods):
     """Judges the answers by these methods, against all that their client had seen by any."""
     clients = {}
     for call in record.answers():
-        clients.setdefault(call.floor, []).append(call)
+        clients.setdefault(call.floor or call.id, []).append(call)
     for answers in clients.values():
         floors = Floor(answers)
         for call in (call for call in answers if call.method in methods):
@@ -146,6 +153,29 @@ def floor_cases(record, methods):
 @rule("monotonic")
 def clients_never_go_back(record, _):
     return floor_cases(record, CONNECT_QUERIES)
+
+
+def carries_floor(call):
+    return call.floor is not None or int(call.request.get("minSnapshot", 0)) > 0
+
+
+@rule("monotonic")
+def no_answer_is_older_than_any_client_has_seen(record, timeline):
+    """Only a call with a floor of its own is excused, and only while a query node may be out of touch."""
+    floor = Floor(record.calls)
+    for call in record.answers():
+        if not (carries_floor(call) and timeline.struck(call.sent, call.received, "query")):
+            seen = floor.at(call.sent)
+            yield case(call.snapshot >= seen, call.sent, call, "was sent after a client had seen", seen)
+
+
+@rule("monotonic")
+def no_receipt_names_an_older_snapshot_than_any_client_has_seen(record, _):
+    floor = Floor(record.calls)
+    for call in record.calls:
+        if call.method == "CheckReceipt" and (named := in_service(call)):
+            seen = floor.at(call.sent)
+            yield case(named >= seen, call.sent, call, "names", named, "after a client had seen", seen)
 
 
 @rule("honest")

@@ -5,7 +5,6 @@ import itertools
 import json
 import select
 import time
-from http.cookies import SimpleCookie
 from urllib.parse import urlsplit
 
 from osrm import path_for
@@ -26,15 +25,14 @@ left_nodes = set()
 class Caller:
     """One client, with a keep-alive connection to each node. Use one for each thread.
 
-    `carrier` is how it passes its floor from node to node: "minSnapshot", "header" or "cookie". With None it passes
-    nothing, and each connection is a client of its own. With no `log` it records nothing.
+    `carrier` is how it passes its floor from node to node: "minSnapshot" or "header". With None it carries no
+    floor. With no `log` it records nothing.
     """
 
     def __init__(self, name, nodes, log, token, random, carrier=None):
         self.name, self._nodes, self.random = name, nodes, random
         self._log, self._token, self._carrier = log, token, carrier
-        self._connections, self._connection_ids, self._last_used = {}, {}, {}
-        self._cookies = SimpleCookie()
+        self._connections, self._last_used = {}, {}
         self._newest = 0
 
     def __enter__(self):
@@ -57,7 +55,7 @@ class Caller:
             request = {**request, "minSnapshot": str(self._newest)}
         self._drop_stale_connection(node)
         call_id, sent = next(call_ids), time.time()
-        floor = self.name if self._carrier else f"connection {self._connection_ids.setdefault(node, call_id)}"
+        floor = self.name if self._carrier else None
         code, reply, header = self._exchange(node, method, request)
         request = recorded_request or request
         call = Call(
@@ -83,8 +81,6 @@ class Caller:
             headers["Authorization"] = f"Bearer {self._token}"
         if self._carrier == "header" and self._newest:
             headers["Kestrel-Snapshot"] = str(self._newest)
-        if self._carrier == "cookie" and self._cookies:
-            headers["Cookie"] = "; ".join(f"{name}={cookie.value}" for name, cookie in self._cookies.items())
         return headers
 
     def _send(self, connection, method, request):
@@ -109,18 +105,10 @@ class Caller:
         silent_nodes.discard(node)
         if response.will_close:
             self._hang_up(node)
-        self._keep_cookies(response)
         if response.status != 200:
             return reply["code"], {**reply, "retryAfter": response.getheader("Retry-After")}, None
         header = response.getheader("Kestrel-Snapshot")
         return "ok", reply, header and int(header)
 
-    def _keep_cookies(self, response):
-        for line in response.headers.get_all("Set-Cookie", []):
-            self._cookies.load(line)
-        for name in [name for name, cookie in self._cookies.items() if cookie["max-age"] == "0"]:
-            del self._cookies[name]
-
     def _hang_up(self, node):
         self._connections.pop(node).close()
-        self._connection_ids.pop(node, None)

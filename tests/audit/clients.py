@@ -14,6 +14,8 @@ from roads import Claims, find_jam_sites, near, points_of, random_region, trips_
 
 JAM_SITES = 20
 JAM_WITNESSES = 8
+# A jam is planted each second on a map of this size or more. A smaller one has room for fewer.
+SEGMENTS_FOR_A_JAM_A_SECOND = 6_000_000
 # Longer than the two minutes in which a batch must show, with room for an outage.
 JAM_WATCH_S = 240
 # A jam that nobody reports is forgotten after 75 s, so there is no more to see of a batch that was refused.
@@ -46,8 +48,11 @@ class Clients:
         threading.excepthook = lambda failure: (crashed.append(failure), threading.__excepthook__(failure))
         for name in self._nodes:
             self._start_clients_of(name)
-        for carrier in ("minSnapshot", "header", "cookie"):
-            self._start(carrier, self._repeat_trips, 0.08, None, carrier=carrier)
+        for carrier in ("minSnapshot", "header", None):
+            self._start(carrier or "no-floor", self._repeat_trips, 0.08, None, carrier=carrier)
+        for racer in range(3):
+            self._start(f"racer-{racer}", self._race)
+        self._start("tokenless", self._call_without_token)
         self._start("pusher-anywhere", self._push_batches, None)
         self._start("sampler", self._ask_with_positions)
         self._start("standing-override", self._override, 2 * seconds)
@@ -59,10 +64,11 @@ class Clients:
             self._start(f"library-{thread}", self._repeat_library_trips, library)
         try:
             end = time.time() + seconds
+            jam_every_s = max(1, SEGMENTS_FOR_A_JAM_A_SECOND / sum(region["segments"] for region in self._regions))
             while time.time() < end:
                 self._follow_members()
                 self._start(f"jam-{len(self._threads)}", self._plant_jam)
-                time.sleep(1)
+                time.sleep(min(jam_every_s, 10))
         finally:
             self._stop.set()
             for thread in self._threads:
@@ -144,6 +150,22 @@ class Clients:
                 method = SERVICES.get(method, method)
             self._confirm_if_no_route(caller, caller.call(method, request, node, {"trip": trips.index(trip)}))
 
+    def _race(self, caller):
+        """Goes from one query node to the next with no floor, fast enough to fall between two nodes' switches."""
+        for _ in self._ticks(0.02):
+            self._ask_first_trip(caller)
+
+    def _ask_first_trip(self, caller):
+        start, end = self._local_trips[0]
+        request = {"sources": [start], "targets": [end], "refuseDegraded": False}
+        caller.call("Matrix", request, caller.any_node("query"), {"trip": 0})
+
+    def _call_without_token(self, caller):
+        """Makes an admin's call, which would change nothing, as a user who has forgotten the token."""
+        with Caller(caller.name, self._nodes, self._log, None, caller.random) as forgetful:
+            for _ in self._ticks(1):
+                forgetful.call("RemoveOverride", {"name": "audit-never-set"}, about={"tokenless": True})
+
     def _repeat_library_trips(self, caller, library):
         for _ in self._ticks(0.25):
             number, trip = caller.random.choice(list(enumerate(self._library_trips)))
@@ -151,7 +173,7 @@ class Clients:
             self._confirm_if_no_route(caller, call)
 
     def _ask_with_early_floors(self, caller):
-        """Gives a new client the floor of a snapshot that was only just published, which few nodes can serve yet."""
+        """Gives a new client the floor of a snapshot that has only just come into service."""
         methods, start, end = itertools.cycle(["table", "route", LIBRARY, "Route"]), *self._library_trips[0]
         for number, _ in enumerate(self._ticks(0.5)):
             name = f"{caller.name}-{number}"
@@ -169,16 +191,19 @@ class Clients:
             self._confirm_if_no_route(caller, call)
 
     def _next_snapshot(self, name):
-        """The id of a snapshot, within a moment of when an ingest node first gives it out. None if none comes."""
-        with self._caller(f"scout-{name}", recorded=False) as scout:
+        """The id of a snapshot, within a moment of when an ingest node first gives it out. None if none comes.
+
+        A call with no floor follows at once, as the receipt binds that too.
+        """
+        with self._caller(f"scout-{name}") as scout:
             node = scout.any_node("ingest")
             probe = {"driver": name, "unixMs": int(time.time() * 1000), **self._anchors[0]}
             push = scout.call("PushProbes", {"probes": [probe]}, node)
             for _ in self._ticks(0.05, 15) if push.ok else []:
-                if covering := scout.call("CheckReceipt", {"receipt": push.reply["receipt"]}, node).reply.get(
-                    "snapshotId"
-                ):
-                    return covering
+                check = scout.call("CheckReceipt", {"receipt": push.reply["receipt"]}, node)
+                if "snapshotId" in check.reply and not check.reply.get("notInService"):
+                    self._ask_first_trip(scout)
+                    return check.reply["snapshotId"]
         return None
 
     def _ask_with_positions(self, caller):

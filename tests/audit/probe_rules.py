@@ -82,16 +82,16 @@ def refused_batches_are_not_stored(record, _):
 
 
 @rule("durable")
-def covered_batches_stay_covered(record, timeline):
+def covered_batches_stay_covered(record, _):
     for batch in batches(record).values():
         for check in batch.checks:
-            if batch.covering and check.sent > batch.covering.received and timeline.is_calm(check.sent, check.received):
+            if batch.covering and check.sent > batch.covering.received:
                 yield case("snapshotId" in check.reply, check.sent, check, "denies", batch.covering)
 
 
 @rule("one meaning")
 def later_batches_get_later_snapshots(record, _):
-    floor = Floor(record.answers())
+    floor = Floor(record.calls)
     for batch in batches(record).values():
         if batch.covering:
             seen = floor.at(batch.push.sent)

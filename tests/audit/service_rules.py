@@ -56,7 +56,15 @@ def recorded_calls_succeed_in_calm(record, timeline):
     cut_off = cut_off_calls(record)
     for call in record.calls:
         if timeline.must_answer(call.node, call.sent, call.received) and call.id not in cut_off:
-            yield case(call.ok and not call.degraded, call.sent, call, call.reply.get("snapshot", ""))
+            is_as_it_should_be = call.code == "unauthenticated" if "tokenless" in call.about else call.ok
+            yield case(is_as_it_should_be and not call.degraded, call.sent, call, call.reply.get("snapshot", ""))
+
+
+@rule("tokens")
+def admin_calls_need_a_token(record, _):
+    for call in record.calls:
+        if "tokenless" in call.about:
+            yield case(call.code in ("unauthenticated", "no_reply"), call.sent, call)
 
 
 @rule("recovers")
