@@ -34,6 +34,9 @@ class Story:
         self._other_fronts()
         self._closure()
         self._snapping()
+        self._silence()
+        self.call("no token", 40, "RemoveOverride", {}, {}, code="unauthenticated", tokenless=True)
+        self.answer("no floor", 113, 110, [700]).floor = None
         self.record.faults.append(Fault("switch", [], 400, 410))
         self.record.exports += [Export(10, "query-0", second, second + 5, "digest") for second in (20, 300)]
         for stream in ("matching", "route", "probes to snap"):
@@ -89,6 +92,10 @@ class Story:
     def _outage(self):
         self._jam("refused", 510, {"before": (509, 495, 1000), "after": (520, 495, 1000)}, code="unavailable")
         self.answer("stale", 1150, 495, [700]).reply["snapshot"].update(degraded=True, degradedReason="old")
+
+    def _silence(self):
+        self.record.faults.append(Fault("silence", [], 420, 450))
+        self.answer("unfed", 445, 425, [700], {**ONE_PAIR, "sources": [HERE], "targets": [HERE]}, trip=1)
 
     def _other_fronts(self):
         for name, method, answer in [
@@ -192,6 +199,12 @@ PLANTED = {
     "a_snapshot_exports_the_same_each_time": lambda s: edit(s.record.exports[-1], digest="other"),
     "later_batches_get_later_snapshots": lambda s: s.calls["receipt"].reply.update(snapshotId="95"),
     "clients_never_go_back": lambda s: s.name_snapshot("last trip", 24),
+    "no_answer_is_older_than_any_client_has_seen": lambda s: s.name_snapshot("no floor", 109),
+    "no_receipt_names_an_older_snapshot_than_any_client_has_seen": lambda s: s.calls["receipt again"].reply.update(
+        snapshotId="109"
+    ),
+    "admin_calls_need_a_token": lambda s: s.fail("no token", code="ok"),
+    "ages_grow_where_the_feed_is_silent": lambda s: snapshot_of(s, "unfed").update(ageMs=20_000),
     "ages_are_no_less_than_the_snapshot_has_been_known": lambda s: snapshot_of(s, "trip 2").update(ageMs=1800),
     "ages_count_from_a_batch_that_is_lacking": lambda s: snapshot_of(s, "jam lacking 1").update(ageMs=7000),
     "old_answers_are_marked_with_a_reason": lambda s: snapshot_of(s, "stale").update(degraded=False),
@@ -214,7 +227,7 @@ PLANTED = {
     "matching_calls_survive_the_loss_of_a_query_node": lambda s: edit(s.record.windows[0], slowest_ms=301),
     "recorded_calls_succeed_in_calm": lambda s: s.fail("last trip", code="no_reply"),
     "the_load_succeeds_in_calm": lambda s: edit(s.record.windows[1], failed=1),
-    "routine_work_completes_in_calm": lambda s: edit(s.record.faults[1], failed=True),
+    "routine_work_completes_in_calm": lambda s: edit(s.record.faults[-1], failed=True),
     "no_route_enters_a_closed_road": lambda s: s.calls["detour"].reply["best"].update(segments=[4, 5, 6]),
     "times_round_a_closed_road_equal_dijkstra": lambda s: s.set_times(8, "closed"),
     "a_closure_takes_its_road_and_no_other": lambda s: edit(s.record.exports[0], connected=97),
@@ -248,6 +261,25 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(outcome.rule):
                 PLANTED[outcome.rule](story := Story())
                 self.assertIn(outcome.rule, story.broken_rules())
+
+    def test_only_a_call_with_a_floor_may_lag_and_only_while_a_query_node_is_struck(self):
+        rule = "no_answer_is_older_than_any_client_has_seen"
+        for floor, struck, is_excused in [
+            ("own", "query-0", True),
+            (None, "query-0", False),
+            ("own", "ingest-0", False),
+        ]:
+            with self.subTest(floor=floor, struck=struck):
+                (story := Story()).record.faults.append(Fault("cut", [struck], 105, 115))
+                PLANTED[rule](story)
+                story.calls["no floor"].floor = floor
+                self.assertEqual(rule not in story.broken_rules(), is_excused)
+
+    def test_a_receipt_binds_later_answers_unless_its_snapshot_is_not_in_service(self):
+        for reply, is_binding in [({}, True), ({"notInService": True}, False)]:
+            with self.subTest(reply):
+                (story := Story()).calls["receipt"].reply.update(snapshotId="111", **reply)
+                self.assertEqual("no_answer_is_older_than_any_client_has_seen" in story.broken_rules(), is_binding)
 
     def test_a_batch_that_is_never_covered_is_not_fresh(self):
         story = Story()

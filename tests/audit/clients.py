@@ -18,7 +18,7 @@ JAM_WITNESSES = 8
 SEGMENTS_FOR_A_JAM_A_SECOND = 6_000_000
 # Longer than the two minutes in which a batch must show, with room for an outage.
 JAM_WATCH_S = 240
-# A jam that nobody reports is forgotten after 75 s, so there is no more to see of a batch that was refused.
+# A refused batch that was stored all the same would show by then, after any outage of a usual audit.
 REFUSED_JAM_WATCH_S = 75
 RECEIPT_RECHECK_S = 90
 OVERRIDE_KMH = 1
@@ -273,7 +273,7 @@ class Clients:
             fix
             for site, stretch in enumerate(areas[0] + areas[1])
             for witness in range(JAM_WITNESSES)
-            for fix in stretch.creeping_fixes(f"{caller.name}-{site}-{witness}", 4 * witness - 23, time.time())
+            for fix in stretch.creeping_fixes(f"{caller.name}-{site}-{witness}", 2 * witness, time.time())
         ]
         node = caller.any_node(caller.random.choice(["ingest", None]))
         push = self._push(caller, probes, [], node, {"jam": caller.name, "batch": caller.name})

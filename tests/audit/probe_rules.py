@@ -1,16 +1,20 @@
 """The promises about what is written: batches of probes, and the jams planted in them."""
 
 from answer_rules import CLOCK_SLACK_S, Floor, durations_ms
+from roads import metres_between, points_of
 from rule import case, rule
 
 FRESH_S = 120
-# Planted cars creep at 1 m/s, which takes ten or more times as long as the traffic around them.
+# Planted cars creep, which takes five or more times as long as the traffic around them.
 JAM_FACTOR = 4
 # Passing cars rightly clear some sites, and other traffic may jam one or two. So four of an area's twenty are proof
 # that a batch counts, whether it was acknowledged or refused.
 SITES_TO_SHOW = 4
-# The traffic model forgets a jam that nobody has reported for about a minute.
-JAM_MEMORY_S = 60
+# The traffic model keeps a jam that nobody reports for at least this long, unless cars get through.
+JAM_MEMORY_S = 100
+# A place hears the fixes within 9 km, and has been silenced this long after the fault began.
+HEARD_WITHIN_M = 13_000
+SILENCED_AFTER_S = 2
 
 
 class Batch:
@@ -139,3 +143,22 @@ def ages_count_from_a_batch_that_is_lacking(record, _):
                     yield case(
                         look.age_s + CLOCK_SLACK_S >= lacked_s, look.sent, look, "claims", look.age_s, "s of", lacked_s
                     )
+
+
+@rule("honest")
+def ages_grow_where_the_feed_is_silent(record, _):
+    """The pushers' few probes go on meanwhile, and must count for nothing. A planted jam may feed its place."""
+    for silence in (fault for fault in record.faults if fault.kind == "silence"):
+        calls = [call for call in record.answers() if silence.begin < call.sent and call.received < silence.end]
+        planted = {
+            (site["lon"], site["lat"]): site
+            for call in calls
+            if "jam" in call.about
+            for site in call.request["sources"][:: len(call.request["sources"]) - 1]
+        }.values()
+        for call in (call for call in calls if "trip" in call.about and not call.degraded):
+            if any(
+                all(metres_between(at, site) > HEARD_WITHIN_M for site in planted) for at in points_of(call.request)
+            ):
+                silent_s = call.sent - silence.begin - SILENCED_AFTER_S
+                yield case(call.age_s >= silent_s, call.sent, call, "claims", call.age_s, "s of", silent_s)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 METRES_PER_DEGREE = 111_320
 DEFAULT_RADIUS_M = 1000
 STRETCH_M = 80
+CREEP_M_S = 0.8
 CLOSED_STRETCH_M = 40
 # A road that takes longer for 20 m is too slow already for a planted jam to stand out.
 FLOWING_MS = 4000
@@ -64,9 +65,17 @@ class Stretch:
         return {"lon": lon, "lat": lat, "heading": round(math.degrees(math.atan2(*self._east_north_m())) % 360)}
 
     def creeping_fixes(self, driver, first_m, now_s):
-        """The last 16 s of a car that moves at 1 m/s."""
-        fix = {"driver": driver, "speed": 1, "accuracy": 3}
-        return [{**fix, "unixMs": int((now_s - 16 + s) * 1000), **self.at(first_m + s)} for s in range(0, 17, 4)]
+        """A car that drives up to the middle, which tells it from a taxi at a rank, and then creeps for 20 s."""
+        driving = [(second, 9, 9 * second + 14) for second in (-6, -4, -2)]
+        creeping = [(second, CREEP_M_S, first_m + CREEP_M_S * second) for second in range(0, 21, 4)]
+        return [
+            {"driver": driver, "speed": speed, "accuracy": 3, "unixMs": int((now_s - 20 + s) * 1000), **self.at(metres)}
+            for s, speed, metres in driving + creeping
+        ]
+
+
+def metres_between(one, other):
+    return Stretch((one["lon"], one["lat"]), (other["lon"], other["lat"])).metres
 
 
 def trips_along(stretches):
@@ -139,7 +148,7 @@ def try_passage(caller, centre):
 class Claims:
     """Keeps the sites of different planted jams apart, so that one is not taken for another. Threads may share it."""
 
-    # A jam is presumed to reach 350 m along its road, and is watched or remembered for up to two minutes.
+    # A jam reaches some 200 m along its road. One that is still remembered after this time no longer flows.
     APART_M = 450
     HELD_S = 150
 
@@ -166,7 +175,7 @@ class Claims:
         return (
             abs(one["lat"] - other["lat"]) * METRES_PER_DEGREE < self.APART_M
             and abs((one["heading"] - other["heading"] + 180) % 360 - 180) < 60
-            and Stretch((one["lon"], one["lat"]), (other["lon"], other["lat"])).metres < self.APART_M
+            and metres_between(one, other) < self.APART_M
         )
 
 

@@ -51,13 +51,20 @@ def matching_calls_survive_the_loss_of_a_query_node(record, timeline):
             yield case(window.failed == 0 and window.slowest_ms <= MATCHING_MS, window.end, window)
 
 
+def is_rightly_refused(call, timeline):
+    """A closure is refused during a switch if the next map lacks its road."""
+    if call.request.get("close") and any(fault.kind == "switch" for fault in timeline.during(call.sent, call.received)):
+        return call.code == "failed_precondition"
+    return "tokenless" in call.about and call.code == "unauthenticated"
+
+
 @rule("recovers")
 def recorded_calls_succeed_in_calm(record, timeline):
     cut_off = cut_off_calls(record)
     for call in record.calls:
         if timeline.must_answer(call.node, call.sent, call.received) and call.id not in cut_off:
-            is_as_it_should_be = call.code == "unauthenticated" if "tokenless" in call.about else call.ok
-            yield case(is_as_it_should_be and not call.degraded, call.sent, call, call.reply.get("snapshot", ""))
+            holds = call.ok and not call.degraded or is_rightly_refused(call, timeline)
+            yield case(holds, call.sent, call, call.reply.get("snapshot", ""))
 
 
 @rule("tokens")
