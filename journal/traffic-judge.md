@@ -47,7 +47,7 @@ enters now depends on when the road will open, which nobody knows yet.
 ## Results on seeds that were not tuned on
 
 The estimators were tuned on Porto and Monaco, with other seeds. Each cell is in percent, and gives 0.3.0's estimator and
-then that of commit `70bb471`. The counts are those of the later run, and differ by a few from the earlier one's, as the importer
+then that of commit `39dad1d`. The counts are those of the later run, and differ by a few from the earlier one's, as the importer
 changed in between. Jams are left out for fewer than three probes, for ending within 120 s of the third, or because most
 probes passed freely, and the row gives them in that order. `bench/judge` also prints each figure by class of road.
 
@@ -55,31 +55,32 @@ probes passed freely, and the row gives them in that order. `bench/judge` also p
 |---|---|---|---|---|---|---|---|
 | Jams that count | 103 | 103 | 124 | 83 | 153 | 153 | 205 |
 | Left out | 13 + 8 + 0 | 13 + 8 + 0 | 0 + 1 + 0 | 117 + 14 + 0 | 46 + 13 + 2 | 46 + 13 + 2 | 4 + 1 + 4 |
-| Shown within 120 s | 39 → 95 | 38 → 88 | 38 → 100 | 69 → 84 | 67 → 90 | 52 → 90 | 57 → 91 |
-| Queues shown within 30 s | 29 → 26 | 28 → 24 | 41 → 34 | 50 → 56 | 51 → 63 | 43 → 63 | 44 → 51 |
-| Answers with half the delay | 52 → 99 | 41 → 98 | 54 → 98 | 38 → 69 | 44 → 82 | 29 → 84 | 43 → 85 |
-| Flickered | 48 → 8 | 48 → 8 | 29 → 7 | 66 → 45 | 65 → 28 | 67 → 30 | 61 → 25 |
-| Gone within 60 s | 100 → 99 | 100 → 90 | 100 → 95 | 100 → 97 | 99 → 96 | 98 → 93 | 98 → 97 |
-| False, where cars stand | 0.04 → 1.15 | 0.11 → 1.48 | 0.27 → 2.30 | 1.39 → 2.58 | 1.34 → 2.20 | 0.34 → 1.93 | 1.11 → 1.60 |
-| False, other roads | 3.63 → 3.35 | 3.01 → 3.31 | 1.80 → 5.63 | 0.38 → 0.37 | 0.71 → 0.47 | 0.63 → 0.40 | 0.76 → 0.50 |
-| Excess before a light | 34 → 38 | 22 → 23 | 37 → 62 | 33 → 47 | 40 → 55 | 13 → 15 | 35 → 51 |
-| Excess in suburbs | 100 → 106 | 100 → 106 | 100 → 106 |  |  |  |  |
+| Shown within 120 s | 39 → 98 | 38 → 100 | 38 → 100 | 69 → 90 | 67 → 88 | 52 → 89 | 57 → 92 |
+| Queues shown within 30 s | 29 → 36 | 28 → 31 | 41 → 71 | 50 → 72 | 51 → 64 | 43 → 68 | 44 → 50 |
+| Answers with half the delay | 52 → 99 | 41 → 99 | 54 → 100 | 38 → 71 | 44 → 84 | 29 → 84 | 43 → 82 |
+| Flickered | 48 → 5 | 48 → 7 | 29 → 5 | 66 → 37 | 65 → 23 | 67 → 28 | 61 → 28 |
+| Gone within 60 s | 100 → 97 | 100 → 88 | 100 → 97 | 100 → 97 | 99 → 97 | 98 → 88 | 98 → 99 |
+| False, where cars stand | 0.04 → 0.63 | 0.11 → 1.57 | 0.27 → 1.98 | 1.39 → 1.14 | 1.34 → 1.24 | 0.34 → 1.34 | 1.11 → 1.14 |
+| False, other roads | 3.63 → 3.24 | 3.01 → 4.59 | 1.80 → 7.53 | 0.38 → 0.42 | 0.71 → 0.47 | 0.63 → 0.63 | 0.76 → 0.55 |
+| Excess before a light | 34 → 12 | 22 → 9 | 37 → 26 | 33 → 10 | 40 → 7 | 13 → 9 | 35 → 4 |
+| Excess in suburbs | 100 → 0 | 100 → 0 | 100 → 0 |  |  |  |  |
 
 | Malta, seed 111 | Own | Own, lost nodes | Own, 60 M | SUMO 5% | SUMO 15% | 15%, lost nodes | SUMO 100% |
 |---|---|---|---|---|---|---|---|
 | Jams that count | 44 | 44 | 46 | 73 | 158 | 158 | 216 |
 | Left out | 0 + 0 + 0 | 0 + 0 + 0 | 0 + 0 + 0 | 127 + 15 + 4 | 46 + 12 + 3 | 46 + 12 + 3 | 1 + 1 + 2 |
-| Shown within 120 s | 33 → 89 | 38 → 91 | 19 → 100 | 53 → 77 | 55 → 84 | 48 → 80 | 45 → 83 |
-| Queues shown within 30 s | 19 → 12 | 19 → 9 | 26 → 33 | 38 → 56 | 39 → 51 | 38 → 50 | 41 → 46 |
-| Answers with half the delay | 44 → 96 | 28 → 95 | 52 → 97 | 37 → 73 | 46 → 80 | 35 → 79 | 40 → 85 |
-| Flickered | 31 → 2 | 38 → 5 | 16 → 2 | 70 → 30 | 70 → 21 | 64 → 25 | 55 → 24 |
-| Gone within 60 s | 100 → 96 | 100 → 92 | 100 → 98 | 100 → 92 | 100 → 91 | 100 → 88 | 98 → 98 |
-| False, where cars stand | 0.01 → 0.54 | 0.07 → 0.78 | 0.08 → 1.07 | 10.00 → 18.46 | 3.37 → 8.39 | 1.36 → 9.83 | 1.23 → 0.94 |
-| False, other roads | 1.77 → 2.78 | 0.82 → 2.73 | 1.37 → 4.96 | 0.63 → 0.67 | 0.97 → 0.53 | 0.95 → 0.60 | 0.82 → 0.53 |
-| Excess before a light | 41 → 26 | 24 → 14 | 27 → 30 | -17 → -15 | -15 → -1 | -49 → -16 | 7 → 9 |
-| Excess in suburbs | 100 → 100 | 100 → 100 | 100 → 100 |  |  |  |  |
+| Shown within 120 s | 33 → 100 | 38 → 100 | 19 → 100 | 53 → 79 | 55 → 91 | 48 → 88 | 45 → 84 |
+| Queues shown within 30 s | 19 → 29 | 19 → 29 | 26 → 75 | 38 → 58 | 39 → 60 | 38 → 60 | 41 → 48 |
+| Answers with half the delay | 44 → 98 | 28 → 99 | 52 → 100 | 37 → 74 | 46 → 82 | 35 → 83 | 40 → 81 |
+| Flickered | 31 → 9 | 38 → 2 | 16 → 0 | 70 → 23 | 70 → 20 | 64 → 22 | 55 → 25 |
+| Gone within 60 s | 100 → 96 | 100 → 92 | 100 → 90 | 100 → 92 | 100 → 92 | 100 → 88 | 98 → 98 |
+| False, where cars stand | 0.01 → 0.37 | 0.07 → 1.61 | 0.08 → 1.25 | 10.00 → 4.18 | 3.37 → 2.77 | 1.36 → 3.21 | 1.23 → 1.03 |
+| False, other roads | 1.77 → 2.88 | 0.82 → 2.92 | 1.37 → 8.04 | 0.63 → 0.72 | 0.97 → 0.68 | 0.95 → 0.89 | 0.82 → 0.54 |
+| Excess before a light | 41 → 7 | 24 → 8 | 27 → 11 | -17 → -40 | -15 → -38 | -49 → -40 | 7 → -39 |
+| Excess in suburbs | 100 → 0 | 100 → 0 | 100 → 0 |  |  |  |  |
 
-The bias on held-out taxi trips in Porto went from −10.6% to −10.5%.
+Before a light, Malta's recording has only four sites, so its figure says little. The bias on held-out taxi trips in Porto went
+from −10.6% to −12.0% on the fastest route, and is −3.5% along the route that the taxi took.
 
 ## What to distrust
 
