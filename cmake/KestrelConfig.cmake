@@ -3,7 +3,7 @@ include(CMakeFindDependencyMacro)
 foreach(package Threads Protobuf OpenSSL TBB fmt spdlog tl-expected PkgConfig)
   find_dependency(${package})
 endforeach()
-pkg_check_modules(kestrel_needs REQUIRED QUIET IMPORTED_TARGET simdjson libxxhash libhwy)
+pkg_check_modules(kestrel_needs REQUIRED QUIET IMPORTED_TARGET simdjson libxxhash libhwy libnghttp2 zlib)
 
 if(NOT TARGET Kestrel::client)
   get_filename_component(kestrel_prefix ${CMAKE_CURRENT_LIST_DIR}/../../.. ABSOLUTE)

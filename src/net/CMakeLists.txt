@@ -1,1 +1,2 @@
-kestrel_module(net kestrel_base protobuf::libprotobuf Boost::headers OpenSSL::SSL PkgConfig::simdjson)
+kestrel_module(net kestrel_base protobuf::libprotobuf Boost::headers OpenSSL::SSL PkgConfig::simdjson
+               PkgConfig::nghttp2 ZLIB::ZLIB)

@@ -20,10 +20,10 @@ Response preflight_response() {
   return response;
 }
 
-void append_sharing_fields(std::string& out, std::string_view origin) {
-  out.append("Access-Control-Allow-Origin: ")
-      .append(origin)
-      .append("\r\nAccess-Control-Expose-Headers: *\r\nVary: Origin\r\n");
+void add_sharing_fields(Headers& headers, std::string_view origin) {
+  headers.add("Access-Control-Allow-Origin", origin);
+  headers.add("Access-Control-Expose-Headers", "*");
+  headers.add("Vary", "Origin");
 }
 
 }  // namespace kestrel::net

@@ -12,7 +12,7 @@ const std::string* origin_to_share_with(const Request& request, const Router& ro
 bool is_preflight(const Request& request);
 Response preflight_response();
 
-// Appends the header lines that go with every response to such a page.
-void append_sharing_fields(std::string& out, std::string_view origin);
+// Adds the fields that go with every response to such a page.
+void add_sharing_fields(Headers& headers, std::string_view origin);
 
 }  // namespace kestrel::net

@@ -8,8 +8,6 @@
 namespace kestrel::net {
 namespace {
 
-constexpr std::string_view kTimeoutHeader = "Connect-Timeout-Ms";
-
 // Nothing if the header is malformed.
 std::optional<Duration> timeout_of(const Request& request) {
   constexpr uint64_t kDefaultMs = 60'000;

@@ -13,6 +13,7 @@ namespace kestrel::net {
 constexpr std::string_view kProtoType = "application/proto";
 constexpr std::string_view kJsonType = "application/json";
 constexpr std::string_view kTextType = "text/plain; charset=utf-8";
+constexpr std::string_view kTimeoutHeader = "Connect-Timeout-Ms";
 
 // Header fields, kept as they are on the wire. Names are compared without regard to case.
 class Headers {
@@ -20,6 +21,16 @@ class Headers {
   // Line breaks in a value become spaces, so no value can forge a field.
   void add(std::string_view name, std::string_view value);
   std::optional<std::string_view> find(std::string_view name) const;
+  // Calls `visit(name, value)` for each field in turn.
+  template <typename F>
+  void for_each(F visit) const {
+    for (std::string_view rest = text_; !rest.empty();) {
+      const size_t colon = rest.find(':');
+      const size_t end = rest.find('\r', colon);
+      visit(rest.substr(0, colon), rest.substr(colon + 2, end - colon - 2));
+      rest.remove_prefix(end + 2);
+    }
+  }
 
   // Lines of "Name: value\r\n".
   const std::string& text() const { return text_; }

@@ -44,6 +44,9 @@ class Loop {
   virtual void send(std::string_view url, Request request, Duration timeout, Lane lane,
                     Callback<void(Result<Response>)> done) = 0;
 
+  // Sends now the requests and responses that would leave at the end of this turn. Only from a posted callback.
+  virtual void flush() {}
+
   TimerId after(Duration delay, Callback<void()> work) { return at(now() + delay, std::move(work)); }
 };
 

@@ -43,11 +43,14 @@ std::optional<Access> Router::access_of(std::string_view verb, std::string_view 
 void Router::dispatch(const ExchangePtr& exchange) const {
   const Request& request = exchange->request();
   const Result<const Route*> route = find(request.verb, request.path());
-  if (!route) return exchange->fail(route.error());
+  route ? run(**route, exchange) : exchange->fail(route.error());
+}
+
+void Router::run(const Route& route, const ExchangePtr& exchange) {
   if (const Result<> timed = exchange->check_timeout(); !timed) return exchange->fail(timed.error());
-  if ((*route)->access != Access::kNode) exchange->limit_items();
+  if (route.access != Access::kNode) exchange->limit_items();
   try {
-    (*route)->handler(exchange);
+    route.handler(exchange);
   } catch (const Failure& failure) {
     exchange->fail({failure.code(), failure.what()});
   } catch (const std::exception& problem) {

@@ -57,6 +57,8 @@ class Router {
 
   // Runs the handler. It is for the server to check the caller's right to the route first.
   void dispatch(const ExchangePtr& exchange) const;
+  // Likewise, once the route has been found.
+  static void run(const Route& route, const ExchangePtr& exchange);
 
  private:
   using Table = std::map<std::string, std::vector<Route>, std::less<>>;

@@ -18,6 +18,10 @@ struct Worker {
     return thread.run([this] { return std::ranges::any_of(census.started, &ServerConnection::has_plain_call); });
   }
 
+  void send_callers_away() const {
+    thread.run([this] { std::ranges::for_each(census.started, &ServerConnection::go_away); });
+  }
+
   Census census;
   LoopThread thread;
 };
@@ -192,6 +196,9 @@ void Server::finish_plain_calls(Duration patience) {
   parts_->workers.back().thread.run([this] {
     if (const auto listener = parts_->started_listener.lock()) listener->close();
   });
+  // Only now, or a gRPC client would connect to this node again.
+  parts_->service.is_port_closed = true;
+  std::ranges::for_each(parts_->workers, &Worker::send_callers_away);
   const Instant deadline = BootClock::now() + patience;
   // In the order in which connections are handed on, so that none slips by.
   while (std::any_of(parts_->workers.rbegin(), parts_->workers.rend(), std::mem_fn(&Worker::has_plain_call)) &&

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "net/call_counts.h"
+#include "net/health.h"
 #include "net/router.h"
 
 namespace kestrel::net {
@@ -29,12 +30,13 @@ struct ServerOptions {
   size_t max_unsent_bytes = size_t{256} << 20;
   // Beyond this only nodes are let in, and calls to these paths are answered once.
   size_t max_connections = 16'384;
-  std::vector<std::string> monitoring_paths{"/live", "/metrics"};
+  std::vector<std::string> monitoring_paths{"/live", "/metrics", std::string{kHealthCheckPath}};
   // How long a connection may go without sending a whole request or taking a response.
   Duration idle_timeout = 120s;
 };
 
-// An HTTP/1.1 server with one loop for each thread. A new connection goes to the loop of its kind that has fewest.
+// A server of HTTP/1.1, HTTP/2 and gRPC on one port, with one loop for each thread.
+// A new connection goes to the loop of its kind that has fewest.
 class Server {
  public:
   // Takes the port and starts the loops, but accepts nothing yet. Throws a Failure if the port is in use, or if the
@@ -55,7 +57,8 @@ class Server {
 
   // From now on plain HTTP clients are told to close their connection with each response.
   void begin_leaving();
-  // Then: closes the port, and waits until those clients' calls have been answered. Not for the server's own threads.
+  // Then: closes the port, sends HTTP/2 clients a GOAWAY, and waits until the calls of both kinds have been answered.
+  // Not for the server's own threads.
   void finish_plain_calls(Duration patience);
   // Stops the loops and closes the port and every connection. Exchanges may still be answered, to no effect.
   void stop();

@@ -137,6 +137,7 @@ void Node::serve_monitoring() {
                           ? net::make_response(200, net::kTextType, "ready\n")
                           : net::make_response(503, net::kTextType, fmt::format("{}\n", fmt::join(reasons, "\n"))));
   });
+  net::serve_health(router_, "kestrel.v1.Kestrel", [this] { return vitals().reasons_not_ready().empty(); });
   router_.handle("GET", "/metrics", net::Access::kView, [this](const net::ExchangePtr& exchange) {
     exchange->respond(net::make_response(200, kMetricsType, metrics_text(vitals(), server_.calls(), BootClock::now())));
   });

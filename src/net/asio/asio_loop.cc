@@ -53,12 +53,24 @@ void AsioLoop::send(std::string_view url, Request request, Duration timeout, Lan
   if (pool_) pool_->send(url, request, timeout, lane, std::move(done));
 }
 
+void AsioLoop::write_soon(std::shared_ptr<Wire> wire) {
+  if (writers_.empty()) asio::post(*io_, [this] { flush(); });
+  writers_.push_back(std::move(wire));
+}
+
+void AsioLoop::flush() {
+  // By index, since a wire that has written may go on to other requests, and so add itself or others.
+  for (size_t i = 0; i < writers_.size(); ++i) std::exchange(writers_[i], nullptr)->write_now();  // NOLINT
+  writers_.clear();
+}
+
 void AsioLoop::run() { mailbox_->run_loop(); }
 
 void AsioLoop::close() {
   mailbox_->close();
   alarm_.reset();
   pool_.reset();
+  writers_.clear();
   std::exchange(timers_, {});
   io_.reset();
 }

@@ -14,6 +14,7 @@
 namespace kestrel::net {
 
 class ConnectionPool;
+class Wire;
 
 // Work on its way to a loop from any thread. It may outlive the loop, and then drops what it is given.
 class Mailbox {
@@ -49,6 +50,11 @@ class AsioLoop final : public Loop {
   void send(std::string_view url, Request request, Duration timeout, Lane lane,
             Callback<void(Result<Response>)> done) override;
 
+  void flush() override;
+
+  // Has the wire write at the end of this turn, or at a flush() before that.
+  void write_soon(std::shared_ptr<Wire> wire);
+
   asio::io_context& io() { return *io_; }
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
 
@@ -73,6 +79,7 @@ class AsioLoop final : public Loop {
   Instant alarm_due_ = Instant::max();
   uint64_t timers_made_ = 0;
   std::atomic<bool> all_express_ = false;
+  std::vector<std::shared_ptr<Wire>> writers_;
   std::unique_ptr<ConnectionPool> pool_;
 };
 

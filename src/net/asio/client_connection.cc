@@ -8,9 +8,6 @@ namespace {
 constexpr size_t kMaxHeaderBytes = size_t{64} << 10;
 constexpr size_t kMaxBodyBytes = size_t{1} << 30;
 
-// After an outage TCP may back off for minutes, where a new connection would get through at once.
-constexpr Duration kLongestSilence = 1s;
-
 }  // namespace
 
 ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token,
@@ -22,23 +19,6 @@ ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::c
                                express ? fmt::format("{}: 1\r\n", kExpressMark) : "")),
       token_line_(token.empty() ? "" : fmt::format("Authorization: Bearer {}\r\n", token)),
       parser_(kMaxHeaderBytes) {}
-
-void ClientConnection::connect() {
-  if (address_.is_numeric()) return connect_to({{asio::ip::make_address(address_.host), address_.port}});
-  // Asio looks names up on a thread of its own.
-  const auto resolver = std::make_shared<Tcp::resolver>(loop().io());
-  resolver->async_resolve(address_.host, std::to_string(address_.port), Tcp::resolver::numeric_service,
-                          [this, resolver, self = shared_from_this()](ErrorCode problem, const auto& found) {
-                            problem ? close(problem.message()) : connect_to({found.begin(), found.end()});
-                          });
-}
-
-void ClientConnection::connect_to(const std::vector<Tcp::endpoint>& endpoints) {
-  if (is_closed()) return;
-  asio::async_connect(socket(), endpoints, [this, self = shared_from_this()](ErrorCode problem, const Tcp::endpoint&) {
-    problem ? close(problem.message()) : open_as_client(address_.host, express_);
-  });
-}
 
 void ClientConnection::send(const Request& request, Duration timeout, Done done) {
   const Instant now = loop().now();

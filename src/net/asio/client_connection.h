@@ -14,7 +14,7 @@ class ClientConnection final : public Wire {
 
   ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token, bool express);
 
-  void connect();
+  void connect() { connect_to(address_, express_ ? kExpressMark : ""); }
   void send(const Request& request, Duration timeout, Done done);
 
   // Calls that the server has not answered, whether or not anyone still waits for them.
@@ -28,7 +28,6 @@ class ClientConnection final : public Wire {
     TimerId deadline;
   };
 
-  void connect_to(const std::vector<Tcp::endpoint>& endpoints);
   void give_up(uint64_t call);
   void deliver_response();
   void finish(Pending& call, Result<Response> result);

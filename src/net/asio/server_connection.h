@@ -6,7 +6,7 @@
 #include <set>
 
 #include "net/allowances.h"
-#include "net/asio/parser.h"
+#include "net/asio/wire.h"
 #include "net/server.h"
 
 namespace kestrel::net {
@@ -20,10 +20,13 @@ struct Service {
   std::unique_ptr<asio::ssl::context> tls;
   Allowances allowances{options.max_receiving_bytes, options.max_unsent_bytes};
   std::atomic<bool> leaving{false};
+  std::atomic<bool> is_port_closed{false};
 };
 
 // How many connections beyond the limit each loop keeps until they show who they are. The oldest makes way.
 constexpr size_t kMostBeyondLimit = 128;
+// A caller that has this many calls unanswered is not read from until it has fewer.
+constexpr size_t kMostUnanswered = 8'192;
 
 class ServerConnection;
 
@@ -32,13 +35,50 @@ struct Census {
   // Counts a connection from when it is accepted.
   std::atomic<size_t> connections{0};
   // Only for the loop's own thread.
-  std::set<const ServerConnection*> started;
+  std::set<ServerConnection*> started;
   std::deque<std::weak_ptr<ServerConnection>> beyond_limit;
   CallCounter calls;
 };
 
-// Reads requests and sends their responses. Plain HTTP requests are handled strictly in turn; those that carry
-// kCallHeader are handled at once and answered as they finish.
+// What is needed of a request to answer it.
+struct Ticket {
+  Access access() const { return route != nullptr ? route->access : Access::kOpen; }
+
+  // The request's kCallHeader, or its HTTP/2 stream.
+  uint64_t call = 0;
+  bool keep_alive = true;
+  bool head_only = false;
+  // The web site that may read the response.
+  const std::string* origin = nullptr;
+  const Router::Route* route = nullptr;
+  Instant arrived;
+};
+
+// How one connection's bytes become requests, and its responses bytes.
+class Protocol {
+ public:
+  virtual ~Protocol() = default;
+
+  // These three are as in Wire.
+  virtual size_t on_bytes(std::string_view bytes) = 0;
+  virtual bool wants_bytes() const { return true; }
+  virtual void fill_outbox(std::string& /*out*/) {}
+
+  virtual void write(const Ticket& ticket, Response response) = 0;
+  // The memory of responses that are not yet in the outbox.
+  virtual size_t held_bytes() const { return 0; }
+  // Gives this answer to the requests that are still arriving, and frees their bodies.
+  virtual void refuse_unfinished(const Response& refusal) = 0;
+
+  // Whether the caller is sending a request, or may be about to.
+  virtual bool expects_request() const = 0;
+  // Since when a request or a response has been stuck at the caller, although the connection is not idle.
+  virtual Instant stalled_since() { return Instant::max(); }
+  // Tells the caller, if there is a way, to take further calls elsewhere.
+  virtual void go_away() {}
+};
+
+// One caller's connection, and the limits on it, which are the same for each protocol. Its first bytes choose that.
 class ServerConnection final : public Wire {
  public:
   // `census` counts the loop's connections, this one included, and is lowered when it ends. One that is
@@ -48,39 +88,50 @@ class ServerConnection final : public Wire {
 
   // Given `to_ordinary`, a connection whose first bytes lack kExpressMark hands that its socket, unread, and ends.
   void start(Callback<void(Socket&)> to_ordinary);
-  // Whether closing it now might fail a call of a plain HTTP client, which cannot be counted on to retry.
+  // Whether closing it now might fail a call of an ordinary client, which cannot be counted on to retry.
   bool has_plain_call() const;
+  void go_away();
+
+  // The rest is for its Protocol.
+  using Wire::finish_message;
+  using Wire::last_read;
+  using Wire::loop;
+  using Wire::outbox;
+  using Wire::write_soon;
+
+  const Service& service() const { return service_; }
+  size_t unanswered() const { return unanswered_; }
+  bool is_beyond_limit() const { return beyond_limit_; }
+  bool is_closing() const { return closing_; }
+  bool wants_bytes() const override;
+  // Whether the caller leaves answers unread while the node is short of room for them.
+  bool must_read_first() const { return !output_share_.is_empty() && output_share_.is_crowded(); }
+  bool was_just_active() const;
+
+  // Checks a request's header and fills in its ticket. Returns the response if the body cannot change it.
+  std::optional<Response> admit(const Request& request, Ticket& ticket, bool is_multiplexed);
+  size_t max_body_bytes(Access access) const;
+  Result<> check_body_size(size_t size, Access access) const;
+  // Sets the memory that unfinished requests hold. All are charged to one allowance, until that is 0 again.
+  Result<> hold_input(size_t bytes, Access access);
+
+  // Each request ends in one of these.
+  void dispatch(Ticket ticket, Request request);
+  void answer(Ticket ticket, Response response);
+  // No more requests are taken, and it closes after the last response.
+  void wind_down() { closing_ = true; }
 
  private:
-  // What is needed of a request to answer it.
-  struct Ticket {
-    uint64_t call = 0;
-    bool keep_alive = false;
-    bool head_only = false;
-    const std::string* origin = nullptr;
-    size_t route = 0;
-    Access access = Access::kOpen;
-    Instant arrived;
-  };
-
   void open_if_express(Callback<void(Socket&)> to_ordinary);
-  void advance();
-  void take_header();
-  Result<> check_header();
-  Result<> check_connection_limit();
-  Result<> check_body_size(size_t size) const;
-  Result<> charge_body(size_t bytes);
-  void answer_unread(const Response& response);
-  void dispatch();
-  void next_request();
-  Ticket issue_ticket(bool keep_alive);
-  void respond(Ticket ticket, const Response& response);
-  void write_response(const Ticket& ticket, const Response& response);
+  Result<> check_header(const Request& request, Ticket& ticket, bool is_multiplexed);
+  void respond(const Ticket& ticket, Response response);
+  size_t all_output_bytes() const { return output_bytes() + protocol_->held_bytes(); }
+  void close_if_done();
   void watch_idleness();
   void watch_pace();
 
   size_t on_bytes(std::string_view bytes) override;
-  bool wants_bytes() const override;
+  void fill_outbox(std::string& out) override;
   void on_end_of_input() override;
   void on_sent() override;
   void on_closed(std::string_view reason) override;
@@ -89,20 +140,15 @@ class ServerConnection final : public Wire {
   Census& census_;
   bool beyond_limit_;
   std::shared_ptr<Session> session_ = std::make_shared<Session>();
+  // Null until the first bytes have come.
+  std::unique_ptr<Protocol> protocol_;
 
-  // The request being read.
-  std::optional<Parser<Request>> parser_;
-  const std::string* origin_ = nullptr;          // The web site that may read its response.
-  size_t route_ = 0;                             // Its Router::Route::number.
-  Access access_ = Access::kOpen;                // Likewise its route's.
-  std::optional<ByteBudget::Share> body_share_;  // While its body is being read.
-  bool skipping_ = false;                        // It has been answered, and its body is thrown away.
-
+  std::optional<ByteBudget::Share> input_share_;
+  Access input_access_ = Access::kOpen;
   ByteBudget::Share output_share_{service_.allowances.to_clients};
   bool watches_pace_ = false;
   size_t unanswered_ = 0;
-  bool in_turn_ = false;  // No more is read until the last request is answered.
-  bool closing_ = false;  // No more requests are taken.
+  bool closing_ = false;
   bool input_ended_ = false;
   Instant last_progress_;
   TimerId idle_timer_;

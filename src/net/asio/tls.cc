@@ -1,5 +1,7 @@
 #include "net/asio/tls.h"
 
+#include <nghttp2/nghttp2.h>
+
 namespace kestrel::net {
 namespace {
 
@@ -15,10 +17,19 @@ void check_loaded(const ErrorCode& problem, std::string_view what, const std::fi
        std::filesystem::exists(file) ? problem.message() : "no such file");
 }
 
+int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* size, const unsigned char* offered,
+                    unsigned offered_size, void*) {
+  // It prefers HTTP/2 to HTTP/1.1. The first bytes then tell which the caller speaks.
+  const bool found =
+      nghttp2_select_next_protocol(const_cast<unsigned char**>(chosen), size, offered, offered_size) >= 0;
+  return found ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
 }  // namespace
 
 std::unique_ptr<asio::ssl::context> make_server_tls(const Security& security) {
   auto context = make_context(asio::ssl::context::tls_server);
+  SSL_CTX_set_alpn_select_cb(context->native_handle(), choose_protocol, nullptr);
   ErrorCode problem;
   check_loaded(context->use_certificate_chain_file(security.certificate_file, problem), "the TLS certificate",
                security.certificate_file);

@@ -17,13 +17,9 @@ void append_field(std::string& out, std::string_view name, uint64_t number) {
   out.append(name).append(": ").append(digits.data(), digits.size()).append("\r\n");
 }
 
-void offer_express(SSL* tls) {
-  std::vector<unsigned char> protocols;
-  for (const std::string_view name : {kExpressMark, std::string_view{"http/1.1"}}) {
-    protocols.push_back(name.size());
-    protocols.insert(protocols.end(), name.begin(), name.end());
-  }
-  SSL_set_alpn_protos(tls, protocols.data(), protocols.size());
+void offer(SSL* tls, std::string_view protocol) {
+  const std::string list = static_cast<char>(protocol.size()) + std::string{protocol};
+  SSL_set_alpn_protos(tls, reinterpret_cast<const unsigned char*>(list.data()), list.size());
 }
 
 }  // namespace
@@ -42,13 +38,32 @@ void Wire::close(std::string_view reason) {
   on_closed(reason);
 }
 
+void Wire::connect_to(const Address& address, std::string_view protocol) {
+  if (tls_ && !protocol.empty()) offer(tls_->native_handle(), protocol);
+  if (address.is_numeric()) return connect_to_any({{asio::ip::make_address(address.host), address.port}}, address.host);
+  // Asio looks names up on a thread of its own.
+  const auto resolver = std::make_shared<Tcp::resolver>(loop_.io());
+  auto on_found = [this, resolver, self = shared_from_this(), host = address.host](ErrorCode problem,
+                                                                                   const auto& found) {
+    problem ? close(problem.message()) : connect_to_any({found.begin(), found.end()}, host);
+  };
+  resolver->async_resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service, on_found);
+}
+
+void Wire::connect_to_any(const std::vector<Tcp::endpoint>& endpoints, const std::string& host) {
+  if (closed_) return;
+  asio::async_connect(socket_, endpoints, [this, self = shared_from_this(), host](ErrorCode problem, const auto&) {
+    problem ? close(problem.message()) : open_as_client(host, false);
+  });
+}
+
 void Wire::open_as_server() { open(asio::ssl::stream_base::server); }
 
 void Wire::open_as_client(const std::string& host, bool express) {
   if (tls_) {
     tls_->set_verify_callback(asio::ssl::host_name_verification{host});
     SSL_set_tlsext_host_name(tls_->native_handle(), host.c_str());
-    if (express) offer_express(tls_->native_handle());
+    if (express) offer(tls_->native_handle(), kExpressMark);
   }
   open(asio::ssl::stream_base::client);
 }
@@ -59,7 +74,7 @@ void Wire::open(asio::ssl::stream_base::handshake_type side) {
   const auto begin = [this, self = shared_from_this()](ErrorCode problem) {
     if (problem) return close("TLS: " + problem.message());
     open_ = true;
-    write();
+    write_now();
     resume_reading();
   };
   tls_ ? tls_->async_handshake(side, begin) : begin({});
@@ -102,26 +117,29 @@ void Wire::finish_message(uint64_t call, const Headers& headers, std::string_vie
   queued_.append(headers.text()).append("\r\n").append(body);
 }
 
-std::string& Wire::outbox() {
-  if (open_ && !std::exchange(writing_, true)) asio::post(loop_.io(), [this, self = shared_from_this()] { write(); });
-  return queued_;
+void Wire::write_soon() {
+  if (open_ && !std::exchange(is_write_due_, true)) loop_.write_soon(shared_from_this());
 }
 
-void Wire::write() {
+void Wire::write_now() {
+  is_write_due_ = false;
+  if (!open_ || closed_ || is_sending_) return;
   if (sent_ == sending_.size()) {
     if (sending_.capacity() > kMostKeptOutputBytes) std::string{}.swap(sending_);
+    fill_outbox(queued_);
     sending_.clear();
     sending_.swap(queued_);
     sent_ = 0;
   }
-  writing_ = !sending_.empty();
-  if (!writing_) return;
+  if (sending_.empty()) return on_sent();
+  is_sending_ = true;
   auto on_written = [this, self = shared_from_this()](ErrorCode problem, size_t count) {
     if (problem) return close(problem.message());
+    is_sending_ = false;
     sent_ += count;
     moved_ += count;
-    write();
-    on_sent();
+    write_now();
+    if (is_sending_) on_sent();
   };
   const auto rest = asio::buffer(&sending_[sent_], sending_.size() - sent_);
   tls_ ? tls_->async_write_some(rest, std::move(on_written)) : socket_.async_write_some(rest, std::move(on_written));

@@ -13,6 +13,9 @@ constexpr std::string_view kCallHeader = "Kestrel-Call";
 // In the first bytes of a connection that asks for an express loop: as a header's name, or under TLS as an ALPN offer.
 constexpr std::string_view kExpressMark = "Kestrel-Express";
 
+// After an outage TCP may back off for minutes, where a new connection would get through at once.
+constexpr Duration kLongestSilence = 1s;
+
 // The bytes of one connection, plain or under TLS. All that is written in one turn of the loop leaves in one system
 // call. Its pending operations keep it alive.
 class Wire : public std::enable_shared_from_this<Wire> {
@@ -25,6 +28,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   size_t output_bytes() const { return queued_.size() + sending_.size(); }
   // Read and written so far.
   size_t moved_bytes() const { return moved_; }
+  // Starts to send what is in the outbox, without waiting for the end of the turn.
+  void write_now();
   // Calls on_closed(), once.
   void close(std::string_view reason);
 
@@ -38,9 +43,14 @@ class Wire : public std::enable_shared_from_this<Wire> {
   virtual bool wants_bytes() const { return true; }
   // The peer will send no more.
   virtual void on_end_of_input() = 0;
+  // Before each write, for a protocol that queues its messages itself.
+  virtual void fill_outbox(std::string& /*out*/) {}
+  // After each write, and when there was nothing to write.
   virtual void on_sent() {}
   virtual void on_closed(std::string_view /*reason*/) {}
 
+  // Connects, and opens as a client. Under TLS it offers `protocol` by ALPN, unless that is empty.
+  void connect_to(const Address& address, std::string_view protocol);
   // Once the socket is connected. A client names the host whose certificate it expects.
   void open_as_server();
   void open_as_client(const std::string& host, bool express);
@@ -49,7 +59,13 @@ class Wire : public std::enable_shared_from_this<Wire> {
   // Sends the start line and the fields that are in outbox(), and then these.
   void finish_message(uint64_t call, const Headers& headers, std::string_view body);
   // Bytes appended here are sent at the end of this turn.
-  std::string& outbox();
+  std::string& outbox() {
+    write_soon();
+    return queued_;
+  }
+  void write_soon();
+  // Whether a write is under way or due.
+  bool is_writing() const { return is_write_due_ || is_sending_; }
 
   AsioLoop& loop() const { return loop_; }
   Socket& socket() { return socket_; }
@@ -62,9 +78,9 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
  private:
   void open(asio::ssl::stream_base::handshake_type side);
+  void connect_to_any(const std::vector<Tcp::endpoint>& endpoints, const std::string& host);
   void read();
   void make_room();
-  void write();
 
   AsioLoop& loop_;
   Socket socket_;
@@ -82,7 +98,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   std::string queued_;
   std::string sending_;
   size_t sent_ = 0;
-  bool writing_ = false;
+  bool is_write_due_ = false;
+  bool is_sending_ = false;
 };
 
 }  // namespace kestrel::net

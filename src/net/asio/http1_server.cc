@@ -1,0 +1,115 @@
+#include "net/asio/http1_server.h"
+
+#include <fmt/format.h>
+
+#include <boost/beast/http/status.hpp>
+
+#include "net/cors.h"
+
+namespace kestrel::net {
+namespace {
+
+// A client's body gets memory as it arrives, so that announcing a large one takes nothing from others.
+constexpr size_t kFirstBodyBytes = kFreeBytes;
+
+void append_status_line(std::string& out, int status) {
+  if (status == 200) {
+    out += "HTTP/1.1 200 OK\r\n";
+    return;
+  }
+  const auto reason = boost::beast::http::obsolete_reason(static_cast<boost::beast::http::status>(status));
+  out += fmt::format("HTTP/1.1 {} {}\r\n", status, std::string_view{reason.data(), reason.size()});
+}
+
+}  // namespace
+
+size_t Http1Server::on_bytes(std::string_view bytes) {
+  std::string_view rest = bytes;
+  while (!connection_.is_closing() && connection_.wants_bytes()) {
+    const Result<bool> progressed = parser_->feed(rest);
+    if (!progressed) connection_.answer(issue_ticket(false), error_response(progressed.error()));
+    if (!progressed.value_or(false)) break;
+    advance();
+  }
+  return bytes.size() - rest.size();
+}
+
+bool Http1Server::wants_bytes() const {
+  return !(in_turn_ && connection_.unanswered() > 0) && !connection_.must_read_first();
+}
+
+void Http1Server::advance() {
+  if (!parser_->is_header_done()) return;
+  if (stage_ == Stage::kHeader) take_header();
+  std::string& body = parser_->message.body;
+  if (stage_ == Stage::kBody) {
+    if (const Result<> fits = hold_body(body.size(), body.capacity()); !fits) {
+      refuse_unfinished(error_response(fits.error()));
+    }
+  }
+  if (stage_ == Stage::kSkipping) body.clear();
+  if (!parser_->is_done()) return;
+  if (stage_ == Stage::kBody) connection_.dispatch(issue_ticket(parser_->keep_alive()), std::move(parser_->message));
+  next_request();
+}
+
+void Http1Server::take_header() {
+  stage_ = Stage::kBody;
+  ticket_.head_only = parser_->message.verb == "HEAD";
+  if (const auto early = connection_.admit(parser_->message, ticket_, parser_->call != 0)) {
+    return refuse_unfinished(*early);
+  }
+  if (const Result<> made = make_room_for_body(); !made) return refuse_unfinished(error_response(made.error()));
+  if (parser_->expects_continue) connection_.outbox() += "HTTP/1.1 100 Continue\r\n\r\n";
+}
+
+Result<> Http1Server::make_room_for_body() {
+  if (parser_->is_encoded) return error(Code::kUnimplemented, "compressed requests are not supported; send identity");
+  const uint64_t size = parser_->content_length().value_or(0);
+  const uint64_t reserved = ticket_.access() == Access::kNode ? size : std::min(size, kFirstBodyBytes);
+  return hold_body(size, reserved).map([&] { parser_->message.body.reserve(reserved); });
+}
+
+Result<> Http1Server::hold_body(size_t size, size_t capacity) {
+  if (Result<> fits = connection_.check_body_size(size, ticket_.access()); !fits) return fits;
+  return connection_.hold_input(capacity, ticket_.access());
+}
+
+void Http1Server::refuse_unfinished(const Response& refusal) {
+  // Reading past the body saves the connection, which is worth it if the body is small or other calls are under way.
+  const bool is_small = !parser_->chunked() && parser_->content_length().value_or(0) <= kFreeBytes;
+  const bool stays_open = (is_small || parser_->call != 0) && !parser_->expects_continue;
+  stage_ = Stage::kSkipping;
+  connection_.hold_input(0, ticket_.access());
+  std::string{}.swap(parser_->message.body);
+  connection_.answer(issue_ticket(stays_open && parser_->keep_alive()), refusal);
+}
+
+void Http1Server::next_request() {
+  parser_.emplace(connection_.service().options.max_header_bytes);
+  connection_.hold_input(0, ticket_.access());
+  stage_ = Stage::kHeader;
+  ticket_ = {};
+}
+
+const Ticket& Http1Server::issue_ticket(bool keep_alive) {
+  in_turn_ = parser_->call == 0;
+  const bool is_leaving = connection_.service().leaving.load(std::memory_order_relaxed);
+  ticket_.call = parser_->call;
+  ticket_.keep_alive = keep_alive && !connection_.is_beyond_limit() && !(in_turn_ && is_leaving);
+  if (!ticket_.keep_alive) connection_.wind_down();
+  return ticket_;
+}
+
+void Http1Server::write(const Ticket& ticket, Response response) {
+  std::string& out = connection_.outbox();
+  append_status_line(out, response.status);
+  if (ticket.call == 0 || !ticket.keep_alive) {  // HTTP/1.0 callers need to be told either way.
+    out += ticket.keep_alive ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
+  }
+  if (ticket.origin != nullptr) add_sharing_fields(response.headers, *ticket.origin);
+  connection_.finish_message(ticket.call, response.headers, response.body);
+  if (ticket.head_only) out.resize(out.size() - response.body.size());  // Its length is still told.
+}
+
+}  // namespace kestrel::net

@@ -1,0 +1,316 @@
+#include "net/asio/http2_server.h"
+
+#include <fmt/format.h>
+
+#include "net/cors.h"
+#include "net/grpc.h"
+#include "net/health.h"
+
+namespace kestrel::net {
+namespace {
+
+// What a stream takes here and in nghttp2, apart from its messages.
+constexpr size_t kStreamBytes = 1024;
+// A response of this size lets smaller ones on its connection go first.
+constexpr size_t kLargeResponseBytes = size_t{64} << 10;
+// How long a caller may take to confirm that it has seen a GOAWAY announced.
+constexpr Duration kFarewellPatience = 1s;
+constexpr Duration kWatchPeriod = 250ms;
+
+int32_t id_of(const Ticket& ticket) { return static_cast<int32_t>(ticket.call); }
+
+}  // namespace
+
+Http2Server::Http2Server(ServerConnection& connection)
+    : connection_(connection),
+      session_(http2::Session::Side::kServer, *this, kMostUnanswered, connection.service().options.max_header_bytes) {
+  if (connection.service().is_port_closed) go_away();
+}
+
+size_t Http2Server::on_bytes(std::string_view bytes) {
+  if (bytes.empty()) return 0;
+  if (const Result<> received = session_.receive(bytes); !received) connection_.close(received.error().message);
+  if (session_.wants_to_send()) connection_.write_soon();
+  return bytes.size();
+}
+
+void Http2Server::fill_outbox(std::string& out) {
+  session_.send(out);
+  if (session_.is_over()) connection_.wind_down();
+}
+
+Http2Server::Stream* Http2Server::find(int32_t id) {
+  const auto found = streams_.find(id);
+  return found != streams_.end() ? &found->second : nullptr;
+}
+
+void Http2Server::on_header_start(const nghttp2_frame& frame) {
+  opening_ = nullptr;  // A request's trailers are ignored.
+  if (frame.headers.cat != NGHTTP2_HCAT_REQUEST) return;
+  opening_ = &streams_[frame.hd.stream_id];
+  opening_->ticket.call = frame.hd.stream_id;
+  opening_->last_moved = connection_.last_read();
+}
+
+void Http2Server::on_field(int32_t /*id*/, std::string_view name, std::string_view value) {
+  if (opening_ == nullptr) return;
+  Stream& stream = *opening_;
+  Request& request = stream.request;
+  const size_t limit = connection_.service().options.max_header_bytes;
+  stream.header_bytes += name.size() + value.size() + 4;
+  if (name == "content-type" && !stream.grpc_type) stream.grpc_type = grpc::connect_type(value);
+  if (stream.header_bytes > limit) {
+    if (!stream.flaw) stream.flaw = error(Code::kInvalidArgument, "the header is longer than {} bytes", limit).value();
+  } else if (name == ":method") {
+    request.verb = value;
+  } else if (name == ":path") {
+    request.target = value;
+  } else if (name == ":authority") {
+    authority_ = value;
+  } else if (name == "content-type") {
+    request.headers.add(name, stream.grpc_type.value_or(value));
+  } else if (name.starts_with("grpc-")) {
+    take_grpc_field(stream, name, value);
+  } else if (name == "content-encoding" && value != "identity") {
+    stream.flaw = Error{Code::kUnimplemented, "compressed requests are not supported; send identity"};
+  } else if (!name.starts_with(':') && name != "te" && name != "user-agent" && name != "content-length") {
+    request.headers.add(name, value);
+  }
+}
+
+void Http2Server::take_grpc_field(Stream& stream, std::string_view name, std::string_view value) {
+  if (name == "grpc-timeout") {
+    if (const auto ms = grpc::timeout_ms(value)) {
+      const fmt::format_int digits{*ms};
+      return stream.request.headers.add(kTimeoutHeader, {digits.data(), digits.size()});
+    }
+    stream.flaw =
+        error(Code::kInvalidArgument, "grpc-timeout is '{}'; send one like 300m", value.substr(0, 40)).value();
+  } else if (name == "grpc-encoding") {
+    stream.may_be_compressed = value == "gzip" || value == "deflate";
+    if (stream.may_be_compressed || value == "identity") return;
+    stream.flaw = error(Code::kUnimplemented, "grpc-encoding is '{}'; send one of {}", value.substr(0, 40),
+                        grpc::kAcceptedEncodings)
+                      .value();
+  }
+}
+
+void Http2Server::on_frame(const nghttp2_frame& frame) {
+  const bool is_ping_answer = frame.hd.type == NGHTTP2_PING && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0;
+  if (is_ping_answer && farewell_ == Farewell::kAnnounced) say_farewell();
+  Stream* stream = find(frame.hd.stream_id);
+  if (stream == nullptr) return;
+  stream->has_whole_request |= http2::ends_stream(frame);
+  if (stream->stage == Stage::kHeader && frame.hd.type == NGHTTP2_HEADERS) take_header(*stream);
+  if (stream->stage == Stage::kBody && stream->has_whole_request) take_request(*stream);
+}
+
+void Http2Server::take_header(Stream& stream) {
+  opening_ = nullptr;
+  stream.stage = Stage::kBody;
+  stream.ticket.head_only = stream.request.verb == "HEAD";
+  // The check of Host guards against browsers, which make no gRPC calls. A channel may name many nodes as its
+  // authority.
+  if (!stream.grpc_type && !authority_.empty()) stream.request.headers.add("Host", authority_);
+  authority_.clear();
+  if (connection_.is_beyond_limit()) say_farewell();
+  if (stream.flaw) return refuse(stream, error_response(*stream.flaw));
+  if (auto early = connection_.admit(stream.request, stream.ticket, false)) return refuse(stream, std::move(*early));
+  // Reading cannot pause as it does in HTTP/1.1, because the caller's window updates come the same way.
+  if (connection_.must_read_first()) {
+    return refuse(stream, error_response({Code::kResourceExhausted, "too many answers are waiting to be read", 1s}));
+  }
+  const Result<> held = hold_input(stream, kStreamBytes + stream.header_bytes);
+  if (!held) refuse(stream, error_response(held.error()));
+}
+
+void Http2Server::on_data(int32_t id, std::string_view bytes) {
+  Stream* stream = find(id);
+  if (stream == nullptr || stream->stage != Stage::kBody) return;
+  std::string& body = stream->request.body;
+  body.append(bytes);
+  const size_t prefix = stream->grpc_type ? std::min(body.size(), grpc::kPrefixBytes) : 0;
+  Result<> fits = connection_.check_body_size(body.size() - prefix, stream->ticket.access());
+  if (fits) fits = hold_input(*stream, kStreamBytes + stream->header_bytes + body.capacity());
+  if (!fits) refuse(*stream, error_response(fits.error()));
+}
+
+void Http2Server::take_request(Stream& stream) {
+  if (stream.grpc_type) {
+    std::string& body = stream.request.body;
+    Result<> whole = grpc::unwrap(body, stream.may_be_compressed, connection_.max_body_bytes(stream.ticket.access()));
+    if (whole && stream.may_be_compressed) whole = hold_input(stream, body.capacity());
+    if (!whole) return refuse(stream, error_response(whole.error()));
+    if (stream.request.target == kHealthWatchPath) {
+      stream.stage = Stage::kWatching;
+      return watch_health(id_of(stream.ticket));
+    }
+  }
+  hold_input(stream, 0);
+  stream.stage = Stage::kHandler;
+  connection_.dispatch(stream.ticket, std::move(stream.request));
+}
+
+Result<> Http2Server::hold_input(Stream& stream, size_t bytes) {
+  input_bytes_ += bytes - std::exchange(stream.input_bytes, bytes);
+  return connection_.hold_input(input_bytes_, Access::kOpen);
+}
+
+void Http2Server::refuse(Stream& stream, Response refusal) {
+  stream.stage = Stage::kHandler;
+  std::exchange(stream.request, {});
+  hold_input(stream, 0);
+  connection_.answer(stream.ticket, std::move(refusal));
+}
+
+void Http2Server::refuse_unfinished(const Response& refusal) {
+  for (auto& [id, stream] : streams_) {
+    if (stream.stage == Stage::kBody || stream.stage == Stage::kWatching) refuse(stream, refusal);
+  }
+}
+
+void Http2Server::write(const Ticket& ticket, Response response) {
+  connection_.write_soon();
+  Stream* stream = find(id_of(ticket));
+  if (stream == nullptr) return;  // The caller has cancelled it.
+  stream->stage = Stage::kResponse;
+  if (ticket.origin != nullptr) add_sharing_fields(response.headers, *ticket.origin);
+  if (!stream->grpc_type) {
+    write_plain(*stream, response);
+    if (!ticket.head_only) stream->response.bytes = std::move(response.body);
+  } else if (response.status == 200) {
+    write_grpc(*stream, response);
+  } else {
+    write_grpc_error(*stream, error_in(response));
+  }
+  stream->last_moved = Instant::max();
+  stream->output_bytes = kStreamBytes + stream->response.bytes.size();
+  output_bytes_ += stream->output_bytes;
+  if (stream->output_bytes < kLargeResponseBytes) return;
+  constexpr nghttp2_extpri kBehindOthers{NGHTTP2_EXTPRI_DEFAULT_URGENCY + 1, 0};
+  nghttp2_session_change_extpri_stream_priority(session_.get(), id_of(ticket), &kBehindOthers, 1);
+}
+
+void Http2Server::write_plain(Stream& stream, const Response& response) {
+  const std::string status = std::to_string(response.status);
+  const std::string length = std::to_string(response.body.size());
+  submit(stream, http2::Fields{}.add(":status", status).add("content-length", length).add_all(response.headers),
+         !stream.ticket.head_only);
+}
+
+void Http2Server::write_grpc(Stream& stream, const Response& response) {
+  stream.response = {grpc::with_prefix(response.body)};
+  if (stream.has_response_header) {
+    nghttp2_session_resume_data(session_.get(), id_of(stream.ticket));
+    return;
+  }
+  http2::Fields fields;
+  fields.add_fixed(":status", "200");
+  fields.add_fixed("content-type", stream.grpc_type == kJsonType ? "application/grpc+json" : grpc::kType);
+  submit(stream, fields.add_all(response.headers, "Content-Type"), true);
+}
+
+// As trailers alone, since a gRPC client retries only a call that has had no header.
+void Http2Server::write_grpc_error(Stream& stream, const Error& error) {
+  const Headers trailers = grpc::trailers_of(error);
+  http2::Fields fields;
+  if (stream.has_response_header) {
+    fields.add_all(trailers);
+    nghttp2_submit_trailer(session_.get(), id_of(stream.ticket), fields.data(), fields.size());
+    return;
+  }
+  fields.add_fixed(":status", "200").add_fixed("content-type", grpc::kType);
+  submit(stream, fields.add_fixed("grpc-accept-encoding", grpc::kAcceptedEncodings).add_all(trailers), false);
+}
+
+void Http2Server::submit(Stream& stream, const http2::Fields& fields, bool has_body) {
+  stream.has_response_header = true;
+  nghttp2_submit_response(session_.get(), id_of(stream.ticket), fields.data(), fields.size(),
+                          has_body ? http2::Session::body_source() : nullptr);
+}
+
+ssize_t Http2Server::fill_body(int32_t id, std::span<uint8_t> room, uint32_t& flags) {
+  Stream& stream = streams_.at(id);
+  if (stream.stage == Stage::kWatching && stream.response.is_taken()) return NGHTTP2_ERR_DEFERRED;
+  const auto count = static_cast<ssize_t>(stream.response.take(room));
+  if (!stream.response.is_taken()) stream.last_moved = Instant::max();
+  if (stream.stage == Stage::kWatching || !stream.response.is_taken()) return count;
+  flags |= NGHTTP2_DATA_FLAG_EOF;
+  if (!stream.grpc_type) return count;
+  flags |= NGHTTP2_DATA_FLAG_NO_END_STREAM;
+  http2::Fields trailers;
+  trailers.add_fixed("grpc-status", "0");
+  nghttp2_submit_trailer(session_.get(), id, trailers.data(), trailers.size());
+  return count;
+}
+
+void Http2Server::on_frame_sent(const nghttp2_frame& frame) {
+  // The answer to a ping behind the announcement comes after every call that was made before it.
+  if (frame.hd.type == NGHTTP2_GOAWAY && farewell_ == Farewell::kAnnounced) {
+    nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, nullptr);
+  }
+  if (!http2::ends_stream(frame)) return;
+  // The rest of a request that has been answered is not wanted.
+  const Stream* stream = find(frame.hd.stream_id);
+  if (stream == nullptr || stream->has_whole_request) return;
+  nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, frame.hd.stream_id, NGHTTP2_NO_ERROR);
+}
+
+void Http2Server::on_stream_closed(int32_t id, uint32_t /*error_code*/) {
+  auto closed = streams_.extract(id);
+  if (!closed) return;
+  if (opening_ == &closed.mapped()) opening_ = nullptr;
+  output_bytes_ -= closed.mapped().output_bytes;
+  if (closed.mapped().input_bytes > 0) hold_input(closed.mapped(), 0);
+}
+
+// All watches on a loop look at the same instants, and so share a wake-up.
+void Http2Server::watch_health(int32_t id) {
+  Stream* stream = find(id);
+  if (stream == nullptr || stream->stage != Stage::kWatching || connection_.is_closed()) return;
+  if (farewell_ != Farewell::kNone)
+    return refuse(*stream, error_response({Code::kUnavailable, "the node is stopping"}));
+  Loop& loop = connection_.loop();
+  Response state;
+  Router::run(*stream->ticket.route, std::make_shared<Exchange>(loop, stream->request, nullptr, loop.now(),
+                                                                [&state](Response now) { state = std::move(now); }));
+  if (state.status != 200) return refuse(*stream, std::move(state));
+  if (stream->response.is_taken() && stream->response.bytes != grpc::with_prefix(state.body)) {
+    write_grpc(*stream, state);
+    connection_.write_soon();
+  }
+  loop.after(kWatchPeriod - loop.now().time_since_epoch() % kWatchPeriod,
+             [this, id, alive = connection_.weak_from_this()] {
+               if (const auto connection = alive.lock()) watch_health(id);
+             });
+}
+
+// A response's stall is counted from when it is first seen here, which saves reading the clock as it moves.
+Instant Http2Server::stalled_since() {
+  Instant earliest = Instant::max();
+  for (auto& [id, stream] : streams_) {
+    if (stream.stage == Stage::kHandler || stream.stage == Stage::kWatching) continue;
+    stream.last_moved = std::min(stream.last_moved, connection_.loop().now());
+    earliest = std::min(earliest, stream.last_moved);
+  }
+  return earliest;
+}
+
+void Http2Server::go_away() {
+  if (farewell_ != Farewell::kNone) return;
+  farewell_ = Farewell::kAnnounced;
+  nghttp2_submit_shutdown_notice(session_.get());
+  connection_.write_soon();
+  connection_.loop().after(kFarewellPatience, [this, alive = connection_.weak_from_this()] {
+    if (const auto connection = alive.lock()) say_farewell();
+  });
+}
+
+void Http2Server::say_farewell() {
+  if (std::exchange(farewell_, Farewell::kSaid) == Farewell::kSaid) return;
+  nghttp2_submit_goaway(session_.get(), NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session_.get()),
+                        NGHTTP2_NO_ERROR, nullptr, 0);
+  connection_.write_soon();
+}
+
+}  // namespace kestrel::net

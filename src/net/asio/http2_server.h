@@ -1,0 +1,82 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "net/asio/http2.h"
+#include "net/asio/server_connection.h"
+
+namespace kestrel::net {
+
+// HTTP/2. A gRPC call is turned into a Connect call for its handler, and the response is turned back.
+class Http2Server final : public Protocol, private http2::Events {
+ public:
+  explicit Http2Server(ServerConnection& connection);
+
+  size_t on_bytes(std::string_view bytes) override;
+  void fill_outbox(std::string& out) override;
+  void write(const Ticket& ticket, Response response) override;
+  size_t held_bytes() const override { return output_bytes_; }
+  void refuse_unfinished(const Response& refusal) override;
+  bool expects_request() const override { return farewell_ != Farewell::kSaid || input_bytes_ > 0; }
+  Instant stalled_since() override;
+  void go_away() override;
+
+ private:
+  enum class Stage { kHeader, kBody, kHandler, kWatching, kResponse };
+  // A GOAWAY is announced first, so that calls which are already on their way are still taken.
+  enum class Farewell { kNone, kAnnounced, kSaid };
+
+  struct Stream {
+    Stage stage = Stage::kHeader;
+    Ticket ticket;
+    Request request;
+    // Something wrong with the header.
+    std::optional<Error> flaw;
+    size_t header_bytes = 0;
+    // Connect's content type, if this is a gRPC call.
+    std::optional<std::string_view> grpc_type;
+    bool may_be_compressed = false;
+    bool has_whole_request = false;
+    bool has_response_header = false;
+    http2::Outgoing response;
+    // Its parts of input_bytes_ and output_bytes_.
+    size_t input_bytes = 0;
+    size_t output_bytes = 0;
+    Instant last_moved;
+  };
+
+  void on_header_start(const nghttp2_frame& frame) override;
+  void on_field(int32_t id, std::string_view name, std::string_view value) override;
+  void on_data(int32_t id, std::string_view bytes) override;
+  void on_frame(const nghttp2_frame& frame) override;
+  void on_frame_sent(const nghttp2_frame& frame) override;
+  void on_stream_closed(int32_t id, uint32_t error_code) override;
+  ssize_t fill_body(int32_t id, std::span<uint8_t> room, uint32_t& flags) override;
+
+  Stream* find(int32_t id);
+  static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);
+  void take_header(Stream& stream);
+  void take_request(Stream& stream);
+  Result<> hold_input(Stream& stream, size_t bytes);
+  void refuse(Stream& stream, Response refusal);
+
+  void write_plain(Stream& stream, const Response& response);
+  void write_grpc(Stream& stream, const Response& response);
+  void write_grpc_error(Stream& stream, const Error& error);
+  void submit(Stream& stream, const http2::Fields& fields, bool has_body);
+  void watch_health(int32_t id);
+  void say_farewell();
+
+  ServerConnection& connection_;
+  std::unordered_map<int32_t, Stream> streams_;
+  // The stream whose header is arriving, and that header's :authority.
+  Stream* opening_ = nullptr;
+  std::string authority_;
+  // The memory of unfinished requests, and of responses that nghttp2 has not taken.
+  size_t input_bytes_ = 0;
+  size_t output_bytes_ = 0;
+  Farewell farewell_ = Farewell::kNone;
+  http2::Session session_;
+};
+
+}  // namespace kestrel::net

@@ -1,0 +1,163 @@
+#include "net/grpc.h"
+
+#include <zlib.h>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <utility>
+
+#include "net/base64.h"
+#include "net/grpc.pb.h"
+
+namespace kestrel::net::grpc {
+namespace {
+
+constexpr std::string_view kTypeUrlPrefix = "type.googleapis.com/";
+// Stock clients refuse trailers of over 8 KiB, and an escaped byte takes three.
+constexpr size_t kLongestErrorMessage = 1024;
+
+// gRPC's codes are in the order of Code, after 0 for success.
+int number_of(Code code) { return static_cast<int>(code) + 1; }
+Code code_numbered(uint64_t number) {
+  return number >= 1 && std::cmp_less_equal(number, number_of(Code::kUnauthenticated)) ? static_cast<Code>(number - 1)
+                                                                                       : Code::kUnknown;
+}
+
+size_t announced_length(std::string_view body) {
+  size_t length = 0;
+  for (const char byte : body.substr(1, kPrefixBytes - 1)) length = length << 8 | static_cast<uint8_t>(byte);
+  return length;
+}
+
+Result<std::string> inflated(std::string_view packed, size_t max_bytes) {
+  constexpr int kGzipOrZlib = MAX_WBITS + 32;
+  z_stream stream{};
+  KESTREL_CHECK(inflateInit2(&stream, kGzipOrZlib) == Z_OK);
+  stream.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(packed.data()));
+  stream.avail_in = packed.size();
+  std::string message;
+  int state = Z_OK;
+  while (state == Z_OK && stream.total_out <= max_bytes) {
+    message.resize(std::min(max_bytes + 1, 2 * (message.size() + packed.size()) + 1));
+    stream.next_out = reinterpret_cast<Bytef*>(&message[stream.total_out]);
+    stream.avail_out = message.size() - stream.total_out;
+    state = inflate(&stream, Z_NO_FLUSH);
+  }
+  message.resize(stream.total_out);
+  inflateEnd(&stream);
+  if (message.size() > max_bytes) {
+    return error(Code::kInvalidArgument, "the message inflates to over the limit of {} bytes; split the request",
+                 max_bytes);
+  }
+  if (state != Z_STREAM_END || stream.avail_in > 0)
+    return error(Code::kInvalidArgument, "the message does not inflate");
+  return message;
+}
+
+std::string_view shortened(std::string_view text) {
+  size_t length = std::min(text.size(), kLongestErrorMessage);
+  while (length > 0 && length < text.size() && (text[length] & 0xC0) == 0x80) --length;  // Within a UTF-8 character.
+  return text.substr(0, length);
+}
+
+std::string escaped(std::string_view text) {
+  std::string out;
+  for (const char c : text) {
+    const bool is_plain = c >= ' ' && c <= '~' && c != '%';
+    is_plain ? out += c : out += fmt::format("%{:02X}", static_cast<uint8_t>(c));
+  }
+  // A field may not end in a space.
+  return out.substr(0, out.find_last_not_of(' ') + 1);
+}
+
+std::string unescaped(std::string_view text) {
+  std::string out;
+  while (!text.empty()) {
+    uint8_t byte = 0;
+    const bool is_escape =
+        text.size() >= 3 && text[0] == '%' && std::from_chars(&text[1], &text[2] + 1, byte, 16).ptr == &text[2] + 1;
+    out += is_escape ? static_cast<char>(byte) : text[0];
+    text.remove_prefix(is_escape ? 3 : 1);
+  }
+  return out;
+}
+
+}  // namespace
+
+std::optional<std::string_view> connect_type(std::string_view type) {
+  if (!type.starts_with(kType)) return std::nullopt;
+  const std::string_view codec = type.substr(kType.size(), type.find(';') - kType.size());
+  if (codec.empty() || codec == "+proto") return kProtoType;
+  return codec == "+json" ? std::optional{kJsonType} : std::nullopt;
+}
+
+std::string with_prefix(std::string_view message) {
+  std::string body;
+  body.reserve(kPrefixBytes + message.size());
+  body += '\0';
+  for (const int shift : {24, 16, 8, 0}) body += static_cast<char>(message.size() >> shift);
+  body += message;
+  return body;
+}
+
+Result<> unwrap(std::string& body, bool may_be_compressed, size_t max_bytes) {
+  if (body.size() < kPrefixBytes || announced_length(body) != body.size() - kPrefixBytes) {
+    return error(Code::kInvalidArgument, "the body is not exactly one gRPC message");
+  }
+  if (body[0] == 0) {
+    body.erase(0, kPrefixBytes);
+    return {};
+  }
+  if (body[0] != 1 || !may_be_compressed) {
+    return error(Code::kInvalidArgument, "the message is marked as compressed, but no grpc-encoding says how");
+  }
+  return inflated(std::string_view{body}.substr(kPrefixBytes), max_bytes).map([&](std::string message) {
+    body = std::move(message);
+  });
+}
+
+std::optional<uint64_t> timeout_ms(std::string_view field) {
+  constexpr std::string_view kUnits = "numSMH";
+  constexpr std::array<double, kUnits.size()> kUnitsInMs{1e6, 1e3, 1, 1e-3, 1 / 60e3, 1 / 3600e3};
+  constexpr size_t kLongestField = 9;
+  if (field.empty() || field.size() > kLongestField) return std::nullopt;
+  const size_t unit = kUnits.find(field.back());
+  const std::optional<uint64_t> count = parse_unsigned(field.substr(0, field.size() - 1));
+  if (!count || unit == std::string_view::npos) return std::nullopt;
+  return static_cast<uint64_t>(std::ceil(static_cast<double>(*count) / kUnitsInMs[unit] - 1e-7));
+}
+
+Headers trailers_of(const Error& error) {
+  const std::string_view message = shortened(error.message);
+  Headers trailers;
+  trailers.add("grpc-status", std::to_string(number_of(error.code)));
+  trailers.add("grpc-message", escaped(message));
+  if (error.retry_after > 0ms) trailers.add("grpc-retry-pushback-ms", std::to_string(error.retry_after.count()));
+  if (error.details.empty()) return trailers;
+  pb::Status status;
+  status.set_code(number_of(error.code));
+  status.set_message(std::string{message});
+  for (const auto& [type, value] : error.details) {
+    pb::Status::Detail& detail = *status.add_details();
+    detail.set_type_url(std::string{kTypeUrlPrefix} + type);
+    detail.set_value(value);
+  }
+  const std::string padded = to_base64(status.SerializeAsString());
+  trailers.add("grpc-status-details-bin", padded.substr(0, padded.find('=')));
+  return trailers;
+}
+
+Error error_in_trailers(const Headers& trailers) {
+  const auto field = [&](std::string_view name) { return trailers.find(name).value_or(""); };
+  Error error{code_numbered(parse_unsigned(field("grpc-status")).value_or(0)), unescaped(field("grpc-message")),
+              std::chrono::milliseconds{parse_unsigned(field("grpc-retry-pushback-ms")).value_or(0)}};
+  pb::Status status;
+  if (!status.ParseFromString(from_base64(std::string{field("grpc-status-details-bin")}).value_or(""))) return error;
+  for (const pb::Status::Detail& detail : status.details()) {
+    error.details.push_back({detail.type_url().substr(detail.type_url().rfind('/') + 1), detail.value()});
+  }
+  return error;
+}
+
+}  // namespace kestrel::net::grpc

@@ -1,0 +1,53 @@
+#include "net/health.h"
+
+#include <mutex>
+
+#include "net/grpc.pb.h"
+
+namespace kestrel::net {
+namespace {
+
+using State = pb::HealthCheckResponse;
+constexpr Method<pb::HealthCheckRequest, State> kCheck{kHealthCheckPath, Access::kOpen};
+constexpr Method<pb::HealthCheckRequest, State> kWatch{kHealthWatchPath, Access::kOpen};
+
+// Thousands of watchers ask at one instant, and share one look at the node.
+class Health {
+ public:
+  Health(std::string service, std::function<bool()> is_ready)
+      : service_(std::move(service)), is_ready_(std::move(is_ready)) {}
+
+  State of(const std::string& service, Instant now) {
+    constexpr Duration kShelfLife = 20ms;
+    const std::lock_guard lock{mutex_};
+    if (now >= expires_) {
+      status_ = is_ready_() ? State::SERVING : State::NOT_SERVING;
+      expires_ = now + kShelfLife;
+    }
+    State state;
+    state.set_status(service.empty() || service == service_ ? status_ : State::SERVICE_UNKNOWN);
+    return state;
+  }
+
+ private:
+  const std::string service_;
+  const std::function<bool()> is_ready_;
+  std::mutex mutex_;
+  State::ServingStatus status_ = State::UNKNOWN;
+  Instant expires_;
+};
+
+}  // namespace
+
+void serve_health(Router& router, std::string service, std::function<bool()> is_ready) {
+  const auto health = std::make_shared<Health>(std::move(service), std::move(is_ready));
+  router.handle(kCheck, [health](const auto& call) {
+    const State state = health->of(call.request().service(), call.loop().now());
+    if (state.status() != State::SERVICE_UNKNOWN) return call.reply(state);
+    call.reply(error(Code::kNotFound, "this node has no service '{}'", call.request().service()));
+  });
+  router.handle(kWatch,
+                [health](const auto& call) { call.reply(health->of(call.request().service(), call.loop().now())); });
+}
+
+}  // namespace kestrel::net

@@ -1,0 +1,159 @@
+// gRPC between our own channel and server. Stock clients are in end_to_end/grpc_test.py.
+#include "net/grpc.h"
+
+#include <zlib.h>
+
+#include "net/echo_server.h"
+#include "net/grpc_channel.h"
+#include "support/certificate.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::net {
+namespace {
+
+constexpr std::string_view kToken = "a token of the usual length";
+
+class Caller {
+ public:
+  explicit Caller(const std::string& url, const Credentials& credentials = {})
+      : channel_(thread_.asio(), url, credentials) {}
+  ~Caller() { thread_.stop(); }
+
+  std::future<Result<Text>> start(std::string_view path, const std::string& words, Duration timeout = kPatience) {
+    std::promise<Result<Text>> promise;
+    auto answer = promise.get_future();
+    thread_.run([&] {
+      channel_.send(encode_request(path, text(words)), timeout,
+                    [promise = std::move(promise)](const Result<Response>& response) mutable {
+                      promise.set_value(decode_response<Text>(response));
+                    });
+    });
+    return answer;
+  }
+  Result<Text> echo(const std::string& words) { return start(kEcho.path, words).get(); }
+
+ private:
+  LoopThread thread_{"client"};
+  GrpcChannel channel_;
+};
+
+std::string deflated(const std::string& message) {
+  std::string packed(compressBound(message.size()), '\0');
+  uLongf size = packed.size();
+  compress(reinterpret_cast<Bytef*>(packed.data()), &size, reinterpret_cast<const Bytef*>(message.data()),
+           message.size());
+  std::string body = grpc::with_prefix(packed.substr(0, size));
+  body[0] = 1;
+  return body;
+}
+
+TEST(Grpc, AnswersCallsInAnyOrder) {
+  EchoServer echo;
+  Caller caller{echo.start()};
+  auto held = caller.start(kHold.path, "slow");
+  for (const size_t size : {0, 1, 20'000, 9'000'000}) {
+    EXPECT_EQ(caller.echo(std::string(size, 'x')).value().receipt().size(), size);
+  }
+  echo.held.get_future().get().reply(text("at last"));
+  EXPECT_EQ(held.get().value().receipt(), "at last");
+}
+
+TEST(Grpc, CarriesErrorsWhole) {
+  EchoServer echo;
+  Caller caller{echo.start()};
+  auto held = caller.start(kHold.path, "");
+  echo.held.get_future().get().exchange().fail({Code::kAborted, "100% São\r\nPaulo", 70ms, {{"a.B", "\1\xff"}}});
+  const Error got = held.get().error();
+  EXPECT_EQ(std::tie(got.code, got.message, got.retry_after), std::tuple(Code::kAborted, "100% São\r\nPaulo", 70ms));
+  ASSERT_EQ(got.details.size(), 1);
+  EXPECT_EQ(got.details[0].type + got.details[0].value, "a.B\1\xff");
+  EXPECT_THAT(caller.start("/test/Other", "").get(), FailsWith(Code::kUnimplemented, "/test/Other"));
+}
+
+TEST(Grpc, TellsTheHandlerTheDeadlineAndSurvivesACancelledCall) {
+  EchoServer echo;
+  Caller caller{echo.start()};
+  auto held = caller.start(kHold.path, "", 5s);
+  const TextCall call = echo.held.get_future().get();
+  EXPECT_EQ(call.deadline() - call.exchange().arrived(), 5s);
+  EXPECT_THAT(held.get(), FailsWith(Code::kDeadlineExceeded, ""));
+  call.reply(text("too late"));
+  EXPECT_EQ(caller.echo("next").value().receipt(), "next");
+}
+
+TEST(Grpc, ChecksTokensUnderTls) {
+  const test::TempDir folder;
+  const auto own = test::write_certificate(folder / "own");
+  EchoServer echo{{.security = {.secret = "the secret of this cluster",
+                                .query_token = std::string{kToken},
+                                .certificate_file = own.certificate,
+                                .key_file = own.key}}};
+  const std::string url = echo.start();
+  EXPECT_THAT(Caller(url, {"", own.certificate}).echo("one"), FailsWith(Code::kUnauthenticated, "query token"));
+  EXPECT_EQ(Caller(url, {std::string{kToken}, own.certificate}).echo("two").value().receipt(), "two");
+}
+
+TEST(Grpc, ObeysTheLimitsOnMessages) {
+  EchoServer small{{.max_body_bytes = 1000}};
+  Caller caller{small.start()};
+  EXPECT_THAT(caller.echo(std::string(6'000'000, 'x')), FailsWith(Code::kInvalidArgument, "over the limit of 1000"));
+  EXPECT_TRUE(caller.echo(std::string(997, 'x')));
+
+  const std::string large(500'000, 'x');
+  EchoServer no_input{{.max_receiving_bytes = 200'000}};
+  EXPECT_THAT(Caller{no_input.start()}.echo(large), FailsWith(Code::kResourceExhausted, "receiving"));
+  EchoServer no_output{{.max_unsent_bytes = 200'000}};
+  EXPECT_THAT(Caller{no_output.start()}.echo(large), FailsWith(Code::kResourceExhausted, "waiting to be read"));
+}
+
+TEST(Grpc, ObeysTheLimitOnConnections) {
+  EchoServer echo{{.max_connections = 1}};
+  Caller first{echo.start()};
+  ASSERT_TRUE(first.echo("one"));
+  EXPECT_THAT(Caller{echo.server.url()}.echo("two"), FailsWith(Code::kUnavailable, "limit of 1 connections"));
+  EXPECT_TRUE(first.echo("three"));
+}
+
+TEST(Grpc, FinishesItsCallsWhenTheServerLeaves) {
+  EchoServer echo;
+  Caller caller{echo.start()};
+  auto held = caller.start(kHold.path, "");
+  const TextCall call = echo.held.get_future().get();
+  auto left = std::async([&] { echo.server.finish_plain_calls(kPatience); });
+  Result<Text> later;
+  while (later) later = caller.echo("more");
+  EXPECT_THAT(later, FailsWith(Code::kUnavailable, ""));
+  EXPECT_EQ(left.wait_for(0s), std::future_status::timeout);
+  call.reply(text("done"));
+  EXPECT_EQ(left.wait_for(kPatience / 2), std::future_status::ready);
+  echo.server.stop();
+  EXPECT_EQ(held.get().value().receipt(), "done");
+}
+
+TEST(Grpc, InflatesOnlyUpToTheLimit) {
+  const std::string message(100'000, 'x');
+  std::string body = deflated(message);
+  EXPECT_THAT(grpc::unwrap(body, false, message.size()), FailsWith(Code::kInvalidArgument, "grpc-encoding"));
+  EXPECT_THAT(grpc::unwrap(body, true, message.size() - 1), FailsWith(Code::kInvalidArgument, "over the limit"));
+  ASSERT_TRUE(grpc::unwrap(body, true, message.size()));
+  EXPECT_EQ(body, message);
+}
+
+TEST(Grpc, RefusesBodiesThatAreNotOneMessage) {
+  const std::string one = grpc::with_prefix("abc");
+  std::string garbled = one;
+  garbled[0] = 1;
+  for (std::string body : {std::string{}, one.substr(0, 4), one.substr(0, 7), one + one, garbled}) {
+    EXPECT_THAT(grpc::unwrap(body, true, 100), FailsWith(Code::kInvalidArgument, ""));
+  }
+}
+
+TEST(Grpc, ReadsTimeoutsInEveryUnit) {
+  const std::map<std::string, uint64_t> expected{{"1n", 1},    {"299500u", 300}, {"300m", 300},
+                                                 {"2S", 2000}, {"3M", 180'000},  {"1H", 3'600'000}};
+  for (const auto& [field, ms] : expected) EXPECT_EQ(grpc::timeout_ms(field), ms) << field;
+  for (const char* field : {"", "m", "5", "-5m", "5x", "123456789m"}) EXPECT_FALSE(grpc::timeout_ms(field)) << field;
+}
+
+}  // namespace
+}  // namespace kestrel::net
