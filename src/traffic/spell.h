@@ -41,7 +41,7 @@ struct Spell {
   bool drove_in = false;
   bool got_away = false;
   // The last is where the driver was last slow.
-  boost::container::small_vector<Mark, 2> marks;
+  boost::container::small_vector<Mark, 3> marks;
 };
 
 }  // namespace kestrel::traffic

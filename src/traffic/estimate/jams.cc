@@ -1,7 +1,9 @@
 #include "traffic/estimate/jams.h"
 
 #include <algorithm>
+#include <bit>
 #include <boost/pending/disjoint_sets.hpp>
+#include <numeric>
 #include <tuple>
 
 #include "traffic/arithmetic.h"
@@ -29,7 +31,11 @@ bool is_live(const Queue& queue) { return !queue.is_over && queue.weight >= kQue
 }  // namespace
 
 Jams::Jams(const map::Map& map, RegionId region)
-    : map_(map), segments_(map.region(region).segments), corridors_(map, region), spells_(map, region, corridors_) {}
+    : map_(map),
+      segments_(map.region(region).segments),
+      corridors_(map, region),
+      spells_(map, region, corridors_),
+      owners_(segments_.size()) {}
 
 void Jams::restore(std::span<const Spell> spells) {
   for (const Spell& spell : spells) spells_.restore(spell);
@@ -37,9 +43,13 @@ void Jams::restore(std::span<const Spell> spells) {
 
 std::vector<Trace> Jams::traces_of(std::span<const Spell> spells) const {
   std::vector<Trace> traces;
+  traces.reserve(spells.size());
   for (const Spell& spell : spells) {
+    constexpr ptrdiff_t kAhead = 8;
+    for (const Spell::Mark& mark : (&spell)[std::min(kAhead, &spells.back() - &spell)].marks)
+      prefetch(&corridors_[mark.index]);
     const float weight = spells_.weight_of(spell);
-    if (weight == 0) continue;
+    if (weight <= kLeastWeight) continue;
     for (const Spell::Mark& mark : spell.marks) {
       const Corridors::Link& link = corridors_[mark.index];
       const auto metres = [&](float offset) { return link.start_m + link.length_m * offset / map::Position::kEnd; };
@@ -49,7 +59,9 @@ std::vector<Trace> Jams::traces_of(std::span<const Spell> spells) const {
       if (trace.weight > kLeastWeight) traces.push_back(trace);
     }
   }
-  std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.corridor, t.from_m, t.spell}; });
+  // Floats that are not negative sort as their bits do.
+  std::ranges::sort(traces, {},
+                    [](const Trace& t) { return uint64_t{t.corridor} << 32 | std::bit_cast<uint32_t>(t.from_m); });
   return traces;
 }
 
@@ -72,35 +84,40 @@ float Jams::reach(const Trace& from, Corridors::Way way, float most_m, int32_t s
   return most_m;
 }
 
-std::vector<Queue> Jams::queues_of(std::span<const Trace> traces, Owners& owners) const {
+std::vector<Queue> Jams::queues_of(std::span<const Trace> traces) const {
   std::vector<Queue> queues;
+  queues.reserve(traces.size() / 4);
   for (size_t first = 0, end = 0; first < traces.size(); first = end) {
     const Trace* foremost = &traces[first];
     for (end = first + 1; end < traces.size() && are_joined(*foremost, traces[end]); ++end) {
       if (traces[end].to_m > foremost->to_m) foremost = &traces[end];
     }
     const std::span<const Trace> stretch = traces.subspan(first, end - first);
-    if (stretch.size() == 1 && stretch[0].weight < kQueueWeight) continue;
+    const auto add_weight = [](float sum, const Trace& trace) { return sum + trace.weight; };
+    if (std::accumulate(stretch.begin(), stretch.end(), 0.F, add_weight) < kQueueWeight) continue;
     Queue queue{stretch};
     if (!is_live(queue)) continue;
-    for (uint32_t index = queue.tail.mark->index;
-         index != Corridors::kEnd && corridors_[index].start_m <= queue.head.to_m;
-         index = corridors_[index].next[Corridors::kAhead]) {
-      owners[index] = queues.size();
-    }
     queues.push_back(std::move(queue));
   }
   return queues;
 }
 
+void Jams::set_owner(const Queue& queue, uint32_t owner) {
+  uint32_t index = queue.tail.mark->index;
+  for (; index != Corridors::kEnd;
+       index = index == queue.head.mark->index ? Corridors::kEnd : corridors_[index].next[Corridors::kAhead])
+    owners_[index] = owner;
+}
+
 // Searches the roads onward from a queue's head, breadth first.
-void Jams::find_ways(size_t from, const Queue& queue, const Owners& owners, std::vector<Way>& ways) const {
+void Jams::find_ways(size_t from, const Queue& queue, std::vector<Way>& ways) const {
   struct Step {
     uint32_t index = 0;
     size_t parent = 0;
     float reached_m = 0;
   };
-  std::vector<Step> steps{{queue.head.mark->index, 0, corridors_[queue.head.mark->index].end_m() - queue.head.to_m}};
+  boost::container::small_vector<Step, kMostSearched> steps{
+      {queue.head.mark->index, 0, corridors_[queue.head.mark->index].end_m() - queue.head.to_m}};
   for (size_t at = 0; at < steps.size() && steps.size() < kMostSearched; ++at) {
     const Step step = steps[at];
     if (step.reached_m > kRoundCornersM) continue;
@@ -108,8 +125,8 @@ void Jams::find_ways(size_t from, const Queue& queue, const Owners& owners, std:
       const SegmentId next = map_.original_of(turn.to);
       if (!segments_.contains(next) || map_.segment(next).road == map_.segment(segments_[step.index]).road) continue;
       const uint32_t index = segments_.index_of(next);
-      if (const auto owner = owners.find(index); owner != owners.end()) {
-        Way& way = ways.emplace_back(from, owner->second);
+      if (owners_[index] != 0) {
+        Way& way = ways.emplace_back(from, owners_[index] - 1);
         for (size_t back = at; back != 0; back = steps[back].parent) way.path.push_back(steps[back].index);
       } else if (!is_passed(index, queue.since) && std::ranges::count(steps, index, &Step::index) == 0) {
         steps.push_back({index, at, step.reached_m + corridors_[index].length_m});
@@ -157,10 +174,11 @@ void Jams::cover(const Queue& queue, std::vector<Jammed>& jammed) const {
 
 std::vector<Jams::Jammed> Jams::find(std::vector<Spell>& saved) {
   saved = spells_.review();
-  Owners owners;
-  const std::vector<Queue> queues = queues_of(traces_of(saved), owners);
+  const std::vector<Queue> queues = queues_of(traces_of(saved));
+  for (uint32_t queue = 0; queue < queues.size(); ++queue) set_owner(queues[queue], queue + 1);
   std::vector<Way> ways;
-  for (size_t queue = 0; queue < queues.size(); ++queue) find_ways(queue, queues[queue], owners, ways);
+  for (size_t queue = 0; queue < queues.size(); ++queue) find_ways(queue, queues[queue], ways);
+  for (const Queue& queue : queues) set_owner(queue, 0);
   const std::vector<bool> proven = prove(queues, ways);
 
   std::vector<Jammed> jammed;

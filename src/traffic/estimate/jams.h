@@ -1,7 +1,6 @@
 #pragma once
 
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "traffic/estimate/corridors.h"
@@ -43,13 +42,12 @@ class Jams {
     // The segments in between.
     std::vector<uint32_t> path;
   };
-  // Which queue each segment with a trace is in.
-  using Owners = std::unordered_map<uint32_t, size_t>;
 
   std::vector<Trace> traces_of(std::span<const Spell> spells) const;
   bool are_joined(const Trace& behind, const Trace& ahead) const;
-  std::vector<Queue> queues_of(std::span<const Trace> traces, Owners& owners) const;
-  void find_ways(size_t from, const Queue& queue, const Owners& owners, std::vector<Way>& ways) const;
+  std::vector<Queue> queues_of(std::span<const Trace> traces) const;
+  void set_owner(const Queue& queue, uint32_t owner);
+  void find_ways(size_t from, const Queue& queue, std::vector<Way>& ways) const;
   static std::vector<bool> prove(std::span<const Queue> queues, std::span<const Way> ways);
   bool is_passed(uint32_t index, int32_t since) const { return spells_.passed(index) > spells_.now() + since; }
   float reach(const Trace& from, Corridors::Way way, float most_m, int32_t since) const;
@@ -59,6 +57,8 @@ class Jams {
   IdRange<SegmentId> segments_;
   Corridors corridors_;
   Spells spells_;
+  // The number of the queue on each segment, plus one. All 0 between calls.
+  std::vector<uint32_t> owners_;
 };
 
 }  // namespace kestrel::traffic

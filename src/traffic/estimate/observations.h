@@ -31,12 +31,8 @@ struct Passage {
   // From 0 to 1, lower where GPS is poor.
   float trust = 1;
   DriverTag driver = 0;
-  // False where GPS is so poor that the driver may have been in the next street.
-  bool is_certain = true;
   // Whether it ends at the segment's head.
   bool left = false;
-  // Whether the driver was then moving faster than a crawl.
-  bool left_briskly = false;
   // Whether the driver was surely in a jam on the way.
   bool was_held_up = false;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <vector>
 
 #include "traffic/arithmetic.h"
 
@@ -77,7 +78,7 @@ void Queue::leave_out_ranks() {
   }
   if (aside.empty()) return;
   std::ranges::sort(members, {}, [](const Trace& t) { return std::pair{-t.to_m, t.spell->driver}; });
-  std::vector<Trace> kept;
+  decltype(members) kept;
   float rank_tail_m = 1e9;
   for (const Trace& member : members) {
     const auto is_overtaken = [&](const Trace& other) { return other.is_present() && has_overtaken(member, other); };
@@ -95,7 +96,7 @@ void Queue::leave_out_ranks() {
 // Cars park anywhere, but join a queue at its tail. So those that only stand weigh as the most of them that did so.
 void Queue::weigh_order() {
   const auto others = std::ranges::partition(members, [](const Trace& t) { return only_stands(*t.spell); });
-  const std::span<Trace> standing{members.begin(), others.begin()};
+  const std::span<Trace> standing{members.data(), members.size() - others.size()};
   if (standing.size() < 2 || standing.size() > kMostCompared) return;
   std::ranges::sort(standing, {}, [](const Trace& t) { return std::pair{t.spell->since, t.spell->driver}; });
   std::vector<float> in_order(standing.size());

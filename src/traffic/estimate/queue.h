@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <span>
-#include <vector>
 
 #include "traffic/spell.h"
 
@@ -31,7 +31,7 @@ struct Queue {
 
   // Each driver's latest trace, with the weight that it has here. Cars that stand aside from the traffic are left out.
   // If there are none, the rest means nothing.
-  std::vector<Trace> members;
+  boost::container::small_vector<Trace, 3> members;
   Trace tail;
   Trace head;
   // The members' weights, less `doubt`, which grows with the cars that stand aside.

@@ -54,6 +54,8 @@ constexpr float kOrdinaryWeight = 0.55F;
 constexpr int32_t kLaneFillsS = 60;
 constexpr int32_t kQuietGaps = 6;
 
+// The clock starts here, so that no time is negative.
+constexpr float kClockStartS = 100'000;
 constexpr size_t kSmallestIndex = 64;
 
 bool follows(const map::Segment& from, const map::Segment& to) { return from.head == to.tail && from.road != to.road; }
@@ -97,7 +99,8 @@ Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
       segments_(map.region(region).segments),
       corridors_(corridors),
       gates_(segments_.size()),
-      index_(kSmallestIndex) {}
+      index_(kSmallestIndex),
+      now_s_(kClockStartS) {}
 
 float Spells::weight_of(const Spell& spell) const {
   const auto lasted_s = static_cast<float>(spell.heard - spell.since);
@@ -113,9 +116,7 @@ float Spells::lead_of_passers(uint32_t index) const {
   return static_cast<float>(gates_[index].passers[0].lead) / kMostLead;
 }
 
-int32_t Spells::seconds_ago(float age_s) const {
-  return static_cast<int32_t>(std::floor(now_s_ - std::min(age_s, 1e6F)));
-}
+int32_t Spells::seconds_ago(float age_s) const { return static_cast<int32_t>(now_s_ - std::min(age_s, kClockStartS)); }
 
 size_t Spells::slot_of(uint32_t key) const {
   size_t slot = mix64(key) & (index_.size() - 1);
@@ -153,6 +154,8 @@ void Spells::add(const Observations& observations) {
   constexpr size_t kAhead = 8;
   const auto& held = observations.held;
   for (size_t i = 0; i < held.size(); ++i) {
+    if (const Hold* later = std::get_if<Hold>(&held[std::min(i + 2 * kAhead, held.size() - 1)]))
+      prefetch(&index_[mix64(later->driver) & (index_.size() - 1)]);
     if (const Hold* later = std::get_if<Hold>(&held[std::min(i + kAhead, held.size() - 1)])) load_ahead(*later);
     std::visit([this](const auto& report) { add(report); }, held[i]);
   }
@@ -212,7 +215,7 @@ void Spells::extend(Entry& entry, const Hold& hold) {
   Spell& spell = entry.spell;
   const int32_t time = seconds_ago(hold.age_s);
   const int32_t since = seconds_ago(hold.age_s + hold.seconds);
-  const float memory_s = std::lerp(kSpeedMemoryS, kCreepSpeedMemoryS, hold.creeping);
+  const float memory_s = kSpeedMemoryS + (kCreepSpeedMemoryS - kSpeedMemoryS) * hold.creeping;
   const float kept = memory_s / (memory_s + hold.seconds);
   spell.spent_s = spell.spent_s * kept + hold.seconds;
   spell.gained_m = spell.gained_m * kept + hold.gained_m;
@@ -306,7 +309,6 @@ std::vector<Spell> Spells::review() {
   for (size_t number = 0; number < entries_.size(); ++number) {
     for (const Spell::Mark& mark : entries_[std::min(number + kAhead, entries_.size() - 1)].spell.marks) {
       prefetch(&gates_[mark.index]);
-      prefetch(&corridors_[mark.index]);
     }
     if (!review(entries_[number].spell)) continue;
     if (spells.size() != number) entries_[spells.size()] = std::move(entries_[number]);

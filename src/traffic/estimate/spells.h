@@ -84,7 +84,7 @@ class Spells {
   std::vector<Entry> entries_;
   // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
   std::vector<uint64_t> index_;
-  double now_s_ = 0;
+  double now_s_;
 };
 
 }  // namespace kestrel::traffic

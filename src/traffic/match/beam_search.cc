@@ -225,7 +225,10 @@ void BeamSearch::look_around(float noise_variance, float extra_cost) {
   origins_.push_back({.belief = {.along_variance = kUnknownAlongVariance, .xx = bias_variance, .yy = bias_variance}});
   const float radius_m = std::min(sighting_.error_m * std::sqrt(2 * (limit_ - extra_cost)), kFarthestRoadM);
   std::array<map::NearRoad, kRoadsLookedAt> nearest;
-  for (const map::NearRoad& road : map::roads_near(graph_.map(), sighting_.frame.origin(), radius_m, nearest)) {
+  const std::span<const map::NearRoad> roads =
+      map::roads_near(graph_.map(), sighting_.frame.origin(), radius_m, nearest);
+  for (const map::NearRoad& road : roads) graph_.load_ahead(road.forward.valid() ? road.forward : road.backward);
+  for (const map::NearRoad& road : roads) {
     if (extra_cost + square(road.distance_m / sighting_.error_m) / 2 > limit_) return;
     for (const map::Position position : {road.forward_position(), road.backward_position()}) {
       if (!position.segment.valid()) continue;

@@ -34,6 +34,11 @@ constexpr float kFirstReportS = 7;
 constexpr float kReportEveryS = 3;
 constexpr float kReportParkedEveryS = 15;
 
+constexpr float kSettledS = 70;
+constexpr float kSettledCreep = 0.1F;
+
+// A creep shows in full only over this many slow legs, however long they are.
+constexpr float kCreepLegs = 2;
 constexpr float kCreepMemoryS = 30;
 constexpr float kPlaceMemoryS = 60;
 // In errors of the reported speed: its mean at a standstill, as it is never negative, and the most that one counts.
@@ -76,7 +81,7 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
   const Piece& piece = graph[leg.path.to.piece];
   const bool has_speeds = leg.has_speedometer() || goes_by_speeds(leg);
   const float surely_m_s =
-      has_speeds ? leg.to_m_s - leg.speed_error_m_s : (leg.path.length_m - leg.jitter_m) / leg.elapsed_s;
+      std::max(leg.to_m_s - leg.speed_error_m_s, has_speeds ? 0 : (leg.path.length_m - leg.jitter_m) / leg.elapsed_s);
   if (surely_m_s * kSlowPace > piece.free_flow_m_s()) return add_fast(piece, leg, driver, out);
   // Such a phone cannot tell a queue from ordinary driving.
   if (leg.to_m_s < 0 && leg.error_m > kBlindErrorM) return;
@@ -116,11 +121,13 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
 }
 
 void HoldMeter::add_slow(const Leg& leg) {
-  // The leg in which a car slows is no part of a new spell, unless it is too long to leave out.
+  // The leg in which a car slows is no part of a new spell, though without speeds half of its time is.
   const bool was_slow = spell_.is_on && run_s_ == 0;
-  if (spell_.is_on || !leg.has_speedometer()) {
-    spell_.lasted_s += leg.elapsed_s + (spell_.is_on ? run_s_ : 0);
-    spell_.gained_m += spell_.is_on ? gain_m(leg) + run_m_ : 0;
+  if (spell_.is_on) {
+    spell_.lasted_s += leg.elapsed_s + run_s_;
+    spell_.gained_m += gain_m(leg) + run_m_;
+  } else if (!leg.has_speedometer()) {
+    spell_.lasted_s = leg.elapsed_s / 2;
   }
   spell_.is_on = true;
   spell_.ran_light = false;
@@ -140,6 +147,7 @@ void HoldMeter::add_slow(const Leg& leg) {
 }
 
 void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out) {
+  spell_.is_settled = false;
   run_s_ += leg.elapsed_s;
   run_m_ += gain_m(leg);
   has_driven_ |= run_m_ > (leg.has_speedometer() ? kDrivenM + leg.error_m : kDrivenErrors * leg.error_m);
@@ -159,8 +167,9 @@ Hold HoldMeter::report(const Leg& leg) {
   const float progress_m = goes_by_speeds(leg) ? spell_.gained_m : std::min(spell_.gained_m, spell_.shift.length());
   const float moved_up = ramp((progress_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
   const bool outruns_ranks = spell_.gained_m > kRankSpeed * spell_.lasted_s + kRankErrors * leg.error_m;
-  const float creeping = std::max(by_speeds, by_places);
+  const float creeping = std::max(by_speeds, by_places) * ramp(spell_.slow_s, 0, kCreepLegs * leg.elapsed_s);
   spell_.is_crawling = creeping > 0.5F;
+  spell_.is_settled = spell_.lasted_s > kSettledS && moved_up == 0 && creeping < kSettledCreep;
   const bool has_moved = spell_.gained_m - spell_.placed_m > leg.error_m;
   if (has_moved) spell_.placed_m = spell_.gained_m;
   return {.seconds = spell_.lasted_s - std::exchange(spell_.reported_s, spell_.lasted_s),

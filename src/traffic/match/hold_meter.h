@@ -13,6 +13,8 @@ class HoldMeter {
 
   // Whether the car is surely moving at a crawl, as opposed to having stopped once.
   bool is_held_up() const { return spell_.is_crawling; }
+  // Whether it has stood for longer than at a red light, and not moved up.
+  bool is_settled() const { return spell_.is_settled; }
   // False for a car that has been slow ever since it was first heard.
   bool has_driven() const { return has_driven_; }
 
@@ -38,7 +40,8 @@ class HoldMeter {
     // Whether it has gone past traffic lights since its latest slow leg.
     bool ran_light = false;
     bool is_reported = false;
-    bool is_crawling = false;
+    bool is_crawling : 1 = false;
+    bool is_settled : 1 = false;
   };
 
   void list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);

@@ -24,7 +24,8 @@ constexpr float kMovingSpeed = 1.5F;
 constexpr float kRestingSpeed = 0.25F;
 constexpr float kLongestRestS = 6;
 constexpr float kRestErrors = 2;
-constexpr uint8_t kMostRests = 4;
+constexpr float kBlindRestErrors = 1;
+constexpr uint8_t kMostRests = 6;
 
 // A fix that a later one has overtaken adds nothing, as the path past it is known.
 bool is_stale(const Track& track, const Fix& fix, int64_t now_unix_ms) {
@@ -38,12 +39,16 @@ bool continues(const Track& track, const Fix& fix) {
   return gap_ms > 0 && gap_ms <= kLongestLegMs;
 }
 
-// A car that stands, and stood at its last fix, needs no search. It gets one now and then in case it is misplaced.
+// A car that stands needs no search, though it gets one now and then in case it is misplaced. Once it has stood for a
+// while, it takes more than a doubtful speed to stir it.
 bool is_at_rest(const Track& track, const Fix& fix, const Sighting& sighting) {
-  const auto stands = [](float m_s) { return m_s >= 0 && m_s < kRestingSpeed; };
-  if (!stands(fix.speed_m_s) || !stands(track.motion.reported_m_s())) return false;
-  return track.rests < kMostRests && sighting.elapsed_s < kLongestRestS && !track.hypotheses.empty() &&
-         track.motion.step_to(sighting).length() < kRestErrors * sighting.error_m;
+  const auto is_nil = [](float m_s) { return m_s >= 0 && m_s < kRestingSpeed; };
+  const bool stands = track.holds.is_settled() ? fix.speed_m_s < Leg::kStandingErrors * track.receiver.speed_error_m_s()
+                                               : is_nil(fix.speed_m_s) && is_nil(track.motion.reported_m_s());
+  if (!stands || track.rests == kMostRests || sighting.elapsed_s > kLongestRestS || track.hypotheses.empty())
+    return false;
+  const Vec step = track.motion.step_to(sighting);
+  return step.dot(step) < square((fix.speed_m_s < 0 ? kBlindRestErrors : kRestErrors) * sighting.error_m);
 }
 
 bool is_far_off(const Track& track, const Sighting& sighting) {

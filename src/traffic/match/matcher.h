@@ -33,6 +33,7 @@ struct alignas(64) Track {
   TripMeter meter;
   HoldMeter holds;
 };
+static_assert(sizeof(Track) == 256);
 
 // Follows drivers along the roads, one fix at a time, and reports what they did. It decides each fix at once by the
 // best hypothesis, and keeps the others in case later fixes prove it wrong.

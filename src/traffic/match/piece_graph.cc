@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/prefetch.h"
 #include "map/geometry.h"
 
 namespace kestrel::traffic {
@@ -156,6 +157,16 @@ float PieceGraph::length_m(PieceId first) const {
   float total_m = at(first).length_m;
   while (!at(first).ends_segment) total_m += at(first = at(first).first_next).length_m;
   return total_m;
+}
+
+void PieceGraph::load_ahead(SegmentId segment) const {
+  for (const JunctionId end : {map_.segment(segment).tail, map_.segment(segment).head}) {
+    if (!junctions_.contains(end)) continue;
+    const PieceId first = own_first_[junctions_.index_of(end)];
+    if (!first.valid()) continue;
+    prefetch(&at(first));
+    prefetch(&at(first) + 2);
+  }
 }
 
 Spot PieceGraph::spot_at(map::Position position) const {

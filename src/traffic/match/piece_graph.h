@@ -60,6 +60,8 @@ class PieceGraph {
   const map::Map& map() const { return map_; }
   const Piece& operator[](PieceId id) const { return pieces_[id.value]; }
 
+  // Starts to load what `spot_at` needs for both directions of a segment's road.
+  void load_ahead(SegmentId segment) const;
   // The piece is not valid for a segment beyond the rim.
   Spot spot_at(map::Position position) const;
   map::Position position_of(Spot spot) const;

@@ -15,6 +15,7 @@ constexpr uint64_t kTrackMask = (uint64_t{1} << kTrackBits) - 1;
 constexpr size_t kSmallestIndex = 64;
 // How many fixes lie between one step of prefetching and the next.
 constexpr size_t kStride = 4;
+constexpr size_t kDrivingOn = 3;
 // Rebuilding a track takes only its last few fixes. For a slow car they must reach back to where it drove in, or else
 // to the start of a spell that the seal holds.
 constexpr size_t kFixesToRebuild = 2;
@@ -122,10 +123,14 @@ void Shard::prefetch_for(size_t job) const {
   const auto later = [&](size_t strides) { return jobs_[std::min(job + strides * kStride, jobs_.size() - 1)]; };
   prefetch_all(&tracks_[later(4).track], sizeof(Track));
   prefetch_all(&queue_[later(4).queued], sizeof(Queued));
-  const std::span<const Hypothesis> hypotheses = tracks_[later(3).track].hypotheses;
-  prefetch_all(hypotheses.data(), hypotheses.size_bytes());
-  for (const Hypothesis& hypothesis : tracks_[later(2).track].hypotheses) prefetch(&graph_[hypothesis.spot.piece]);
-  for (const Hypothesis& hypothesis : tracks_[later(1).track].hypotheses) {
+  // Of a settled car, only the best hypothesis is likely to be read. Of others, only the best few drive on.
+  const auto likely = [&](size_t strides, size_t most) {
+    const Track& track = tracks_[later(strides).track];
+    return std::span{track.hypotheses}.first(std::min(track.hypotheses.size(), track.holds.is_settled() ? 1 : most));
+  };
+  prefetch_all(likely(3, SIZE_MAX).data(), likely(3, SIZE_MAX).size_bytes());
+  for (const Hypothesis& hypothesis : likely(2, SIZE_MAX)) prefetch(&graph_[hypothesis.spot.piece]);
+  for (const Hypothesis& hypothesis : likely(1, kDrivingOn)) {
     const Piece& piece = graph_[hypothesis.spot.piece];
     prefetch_all(&graph_[piece.first_next], piece.next_count * sizeof(Piece));
   }

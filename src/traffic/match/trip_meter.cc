@@ -16,8 +16,6 @@ constexpr float kTrustedDoubt = 1.5F;
 constexpr float kCertainErrorM = 16;
 // Slower than this, beyond what GPS error explains, is standing.
 constexpr float kStandingSpeed = 0.4F;
-// A car is brisk if it beats this pace.
-constexpr float kBriskPace = 5.5F;
 constexpr float kStays = -1;
 
 // Calls visit(piece, metres driven on it, seconds charged for the turn that leaves its segment or kStays).
@@ -111,8 +109,6 @@ bool TripMeter::is_clear_of_junction(const Leg& leg) const {
 
 void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<Passage>& out) {
   Split split = split_time(graph, leg, cruise_m_s_);
-  const float seen_m_s = leg.has_speedometer() ? std::max(leg.from_m_s, leg.to_m_s)
-                                               : std::max(leg.to_m_s, leg.path.length_m / leg.elapsed_s);
   walk(graph, leg.path, [&](const Piece& piece, float part_m, float turn_s) {
     current_.segment = piece.segment;
     current_.driven_m += part_m;
@@ -125,7 +121,6 @@ void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<P
     flush(previous_, leg, out);
     previous_ = std::exchange(current_, {});
     previous_.left = true;
-    previous_.left_briskly = seen_m_s * kBriskPace > piece.free_flow_m_s();
     previous_.age_s = leg.elapsed_s / 2;
     previous_.turn_s = turn_s;
   });
@@ -134,7 +129,6 @@ void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<P
 void TripMeter::flush(Passage& passage, const Leg& leg, std::vector<Passage>& out) {
   if (passage.segment.valid() && passage.driven_m > 0) {
     passage.age_s += leg.age_s;
-    passage.is_certain = leg.error_m < kCertainErrorM;
     passage.driver = leg.driver;
     passage.trust = 1 / (1 + square(leg.speed_doubt_m_s() * (1 / kTrustedDoubt)));
     out.push_back(passage);
