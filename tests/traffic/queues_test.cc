@@ -126,6 +126,15 @@ TEST(Queues, TwoCreepingCarsShowThoughTheirPhonesGiveNoSpeedOrHeading) {
   }
 }
 
+TEST(Queues, CarsThatComeOnLineInAMovingQueueShowIt) {
+  for (const auto [m_s, seconds] : {Car::Phase{1, 16}, Car::Phase{1, 32}, Car::Phase{0.8, 44}}) {
+    Scene scene{kAvenue, kMain.options()};
+    scene.add_stream({"DEFG", 0, {{m_s, seconds}}}, 8, 0.1);
+    scene.run_until(50);
+    EXPECT_LT(scene.kmh("DE"), kMain.kmh / 3) << m_s << " m/s for " << seconds << " s";
+  }
+}
+
 TEST(Queues, EarlierPassersDoNotDelayAJamOnABusyRoadWithPoorGps) {
   Scene scene{kAvenue, kMain.options()};
   // At 400 s, all who are between C and F slow to 1 m/s, and so do those who get there later.

@@ -23,6 +23,9 @@ constexpr float kSkippedErrors = 12;
 // So has one that outruns the cars at a rank by so many GPS errors.
 constexpr float kRankSpeed = 0.35F;
 constexpr float kRankErrors = 4;
+// Or one whose reported speed stays above this many of its errors for longer than they take to move up.
+constexpr float kRollingErrors = 1.6F;
+constexpr uint8_t kRollingS = 11;
 
 // With more error, a car may be in the next street. With more still, positions cannot tell a queue from driving.
 constexpr float kCertainErrorM = 16;
@@ -87,7 +90,9 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
   if (leg.to_m_s < 0 && leg.error_m > kBlindErrorM) return;
 
   add_slow(leg);
-  const float wait_s = !has_driven_ ? kReportParkedEveryS : spell_.is_reported ? kReportEveryS : kFirstReportS;
+  const float wait_s = !counts_as_traffic(leg) ? kReportParkedEveryS
+                       : spell_.is_reported    ? kReportEveryS
+                                               : kFirstReportS;
   if (spell_.lasted_s - spell_.reported_s < wait_s) return;
   Hold hold = report(leg);
   hold.segment = piece.segment;
@@ -120,7 +125,20 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
   }
 }
 
+bool HoldMeter::counts_as_traffic(const Leg& leg) const {
+  return has_driven_ || spell_.rolled_s == kRollingS ||
+         spell_.gained_m > kRankSpeed * spell_.lasted_s + kRankErrors * leg.error_m;
+}
+
 void HoldMeter::add_slow(const Leg& leg) {
+  if (spell_.rolled_s < kRollingS) {
+    const bool rolls =
+        leg.has_speedometer() && std::min(leg.from_m_s, leg.to_m_s) > kRollingErrors * leg.speed_error_m_s;
+    spell_.rolled_s =
+        rolls ? static_cast<uint8_t>(std::min<float>(spell_.rolled_s + leg.elapsed_s + 0.5F, kRollingS)) : 0;
+  }
+  // A car may be slow when it is first heard.
+  if (!has_driven_ && run_s_ == 0) spell_.is_on = true;
   // The leg in which a car slows is no part of a new spell, though without speeds half of its time is.
   const bool was_slow = spell_.is_on && run_s_ == 0;
   if (spell_.is_on) {
@@ -166,7 +184,6 @@ Hold HoldMeter::report(const Leg& leg) {
   // Errors add up in the gain of a car that stands for long, but not in the straight line.
   const float progress_m = goes_by_speeds(leg) ? spell_.gained_m : std::min(spell_.gained_m, spell_.shift.length());
   const float moved_up = ramp((progress_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
-  const bool outruns_ranks = spell_.gained_m > kRankSpeed * spell_.lasted_s + kRankErrors * leg.error_m;
   const float creeping = std::max(by_speeds, by_places) * ramp(spell_.slow_s, 0, kCreepLegs * leg.elapsed_s);
   spell_.is_crawling = creeping > 0.5F;
   spell_.is_settled = spell_.lasted_s > kSettledS && moved_up == 0 && creeping < kSettledCreep;
@@ -178,7 +195,7 @@ Hold HoldMeter::report(const Leg& leg) {
           .age_s = leg.age_s,
           .creeping = creeping,
           .moved_up = moved_up,
-          .drove_in = has_driven_ || outruns_ranks,
+          .drove_in = counts_as_traffic(leg),
           .has_moved = has_moved,
           .is_first = !std::exchange(spell_.is_reported, true)};
 }

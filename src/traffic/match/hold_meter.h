@@ -36,15 +36,18 @@ class HoldMeter {
     // Likewise of the time and the distance of legs that were slow throughout.
     float slow_s = 0;
     float slow_m = 0;
-    bool is_on = false;
+    // For how long its speedometer has shown it rolling, up to a most that it then keeps.
+    uint8_t rolled_s = 0;
     // Whether it has gone past traffic lights since its latest slow leg.
     bool ran_light = false;
     bool is_reported = false;
+    bool is_on : 1 = false;
     bool is_crawling : 1 = false;
     bool is_settled : 1 = false;
   };
 
   void list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
+  bool counts_as_traffic(const Leg& leg) const;
   void add_slow(const Leg& leg);
   void add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out);
   Hold report(const Leg& leg);
