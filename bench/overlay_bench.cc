@@ -8,6 +8,8 @@
 #include "base/clock.h"
 #include "bench/trial.h"
 #include "cli/command.h"
+#include "map/geometry.h"
+#include "overlay/labels.h"
 
 namespace kestrel::bench {
 namespace {
@@ -18,6 +20,7 @@ struct Options {
   size_t calls = 20'000;
   int threads = 16;
   std::vector<std::string> only;
+  uint32_t block_segments = overlay::LabelLayout::kBlockSegments;
 };
 
 using Layouts = IdVector<RegionId, std::shared_ptr<const overlay::RegionLayout>>;
@@ -37,6 +40,7 @@ class OverlayBench {
     customize("parallel_customize_ns", options_.threads, 2);
     customize_top();
     print_memory();
+    if (options_.block_segments != 0) label();
     return time_searches();
   }
 
@@ -81,6 +85,39 @@ class OverlayBench {
     fmt::print("top_customize_ms {:.2f} threads 1\n", to_seconds(BootClock::now() - start) * 1e3);
   }
 
+  // Only where a node would.
+  void label() {
+    IdVector<RegionId, std::shared_ptr<const overlay::LabelLayout>> blocks(map_.regions().size());
+    double fixed = 0, snapshot = 0;
+    for (const RegionId region : map_.regions()) {
+      blocks[region] = std::make_shared<overlay::LabelLayout>(layouts_[region], options_.block_segments);
+      if (!blocks[region]->is_worth_labelling()) continue;
+      fixed += blocks[region]->bytes();
+      snapshot += blocks[region]->label_bytes();
+    }
+    for (const auto& [name, threads] : {std::pair{"first_label_ns", options_.threads}, {"label_ns", 1}}) {
+      costs_.labels.assign(map_.regions().size(), nullptr);
+      time_regions(name, threads, [&](RegionId region) {
+        if (blocks[region]->is_worth_labelling())
+          costs_.labels[region] = make_labels(blocks[region], costs_.regions[region]);
+      });
+    }
+    const double segments = map_.segments().size();
+    fmt::print("label_bytes_a_segment layout {:.1f} each_of_2_snapshots {:.1f}\n", fixed / segments,
+               snapshot / segments);
+  }
+
+  // With its polyline, as a node makes it.
+  uint32_t draw_route(const overlay::End& source, const overlay::End& target) {
+    if (const auto line = search_.line(costs_, source, target)) return line->time_ms;
+    const std::optional<overlay::Route> found = search_.route(costs_, source, target);
+    if (!found) return overlay::kNoPath;
+    std::vector<Coordinate> points;
+    map::append_path_points(map_, found->segments, found->source.offset, found->target.offset, points);
+    KESTREL_CHECK(!map::encode_polyline(points).empty());
+    return found->time_ms;
+  }
+
   void print_memory() const {
     double layout = costs_.top->layout().bytes(), snapshot = costs_.top->bytes();
     for (const RegionId region : map_.regions()) {
@@ -118,6 +155,8 @@ class OverlayBench {
     run("trip", calls * 2, times, [this] { return workload_.trip(); });
     run("trip_distances", calls, lengths, [this] { return workload_.trip(); });
     run("route", calls, route, [this] { return workload_.trip(); });
+    const Engine drawn = [this](const Call& call) { return std::vector{draw_route(call.sources[0], call.targets[0])}; };
+    run("route_with_line", calls * 5, drawn, [this] { return workload_.trip(); });
     run("10x10", calls / 20, times, [this] { return workload_.dispatch(10, 10); });
     run("500x200", calls / 500, times, [this] { return workload_.dispatch(500, 200); });
     run("1000x1000", calls / 2000, times, [this] { return workload_.metro_table(1000, 1000); });
@@ -143,6 +182,8 @@ void add_options(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--threads", options.threads, "For the parallel steps")
       ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_option("--block-segments", options.block_segments, "The largest block; 0 builds no labels")
       ->capture_default_str();
   app.add_option("--only", options.only, "Time only these, such as customize,matching,trip,route")->delimiter(',');
 }

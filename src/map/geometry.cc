@@ -33,12 +33,25 @@ Coordinate place_at(const SegmentPoints& points, Along along) {
   return between(points[along.index], points[along.index + 1], along.share);
 }
 
+// A segment's points lie three dependent loads away. Taking each step for the whole path overlaps the misses.
+void prefetch_points(const Map& map, std::span<const SegmentId> path) {
+  for (const SegmentId id : path) prefetch(&map.segment(id).road);
+  for (const SegmentId id : path) prefetch(&map.road(map.segment(id).road));
+  for (const SegmentId id : path) prefetch(map.points(map.segment(id).road).data());
+}
+
+constexpr size_t kMaxPointBytes = 12;
 constexpr int kPolylineBase = 63;
 constexpr int kPolylineMore = 0x20;
 
 int64_t units_per_step(int precision) {
   KESTREL_CHECK(precision == 5 || precision == 6);
   return precision == 5 ? 100 : 10;
+}
+
+template <int kUnits>
+int64_t to_steps(int64_t units) {
+  return (units + (units < 0 ? -kUnits : kUnits) / 2) / kUnits;
 }
 
 char* write_number(int64_t number, char* out) {
@@ -79,11 +92,7 @@ SegmentId opposite_of(const Map& map, SegmentId id) {
 
 void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_t start_offset, uint16_t end_offset,
                         std::vector<Coordinate>& line) {
-  // A segment's points lie three dependent loads away. Taking each step for the whole path overlaps the misses.
-  for (const SegmentId id : path) prefetch(&map.segment(id).road);
-  for (const SegmentId id : path) prefetch(&map.road(map.segment(id).road));
-  for (const SegmentId id : path) prefetch(map.points(map.segment(id).road).data());
-
+  prefetch_points(map, path);
   const auto append = [&line](Coordinate point) {
     if (line.empty() || line.back() != point) line.push_back(point);
   };
@@ -101,11 +110,9 @@ void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_
 }
 
 std::string encode_polyline(std::span<const Coordinate> line, int precision) {
-  constexpr size_t kMaxPointBytes = 12;
   // Constant divisors, because this runs for every point of every route.
   const auto steps = [fine = units_per_step(precision) == 10](int64_t units) {
-    const int64_t sign = units < 0 ? -1 : 1;
-    return fine ? (units + 5 * sign) / 10 : (units + 50 * sign) / 100;
+    return fine ? to_steps<10>(units) : to_steps<100>(units);
   };
   std::string text(line.size() * kMaxPointBytes, '\0');
   char* out = text.data();
@@ -119,6 +126,51 @@ std::string encode_polyline(std::span<const Coordinate> line, int precision) {
   }
   text.resize(out - text.data());
   return text;
+}
+
+PolylineWriter::PolylineWriter(const Map& map, std::span<const SegmentId> segments, size_t encoded_bytes) : map_(map) {
+  prefetch_points(map, segments);
+  size_t points = 2;
+  for (const SegmentId id : segments) points += SegmentPoints{map, id}.size() - 1;
+  text_.resize(encoded_bytes + points * kMaxPointBytes);
+  end_ = text_.data();
+}
+
+void PolylineWriter::add(Coordinate point) {
+  if (point == last_ && end_ != text_.data()) return;
+  end_ = write_number(to_steps<10>(point.y) - to_steps<10>(last_.y), end_);
+  end_ = write_number(to_steps<10>(point.x) - to_steps<10>(last_.x), end_);
+  last_ = point;
+}
+
+void PolylineWriter::start_at(Position source) {
+  const SegmentPoints points{map_, source.segment};
+  const Along start = locate(points, source.offset);
+  add(place_at(points, start));
+  for (size_t index = start.index + 1; index < points.size(); ++index) add(points[index]);
+}
+
+std::string_view PolylineWriter::add(std::span<const SegmentId> segments) {
+  const char* const first = end_;
+  for (const SegmentId id : segments) {
+    const SegmentPoints points{map_, id};
+    for (size_t index = 1; index < points.size(); ++index) add(points[index]);
+  }
+  return {first, end_};
+}
+
+void PolylineWriter::add_encoded(std::string_view bytes, Coordinate last) {
+  end_ = std::ranges::copy(bytes, end_).out;
+  last_ = last;
+}
+
+std::string PolylineWriter::end_at(Position target) && {
+  const SegmentPoints points{map_, target.segment};
+  const Along end = locate(points, target.offset);
+  for (size_t index = 1; index <= end.index; ++index) add(points[index]);
+  add(place_at(points, end));
+  text_.resize(end_ - text_.data());
+  return std::move(text_);
 }
 
 Result<std::vector<Coordinate>> decode_polyline(std::string_view text, int precision) {

@@ -45,4 +45,33 @@ void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_
 std::string encode_polyline(std::span<const Coordinate> line, int precision = 6);
 Result<std::vector<Coordinate>> decode_polyline(std::string_view text, int precision = 6);
 
+// Writes a path's polyline of precision 6 part by part. A polyline holds differences, so the same segments after the
+// same one have the same bytes in every path, and those can be kept.
+//
+// Gives the bytes of append_path_points and encode_polyline, for a path of two or more segments. Borrows the map.
+class PolylineWriter {
+ public:
+  // Takes all the segments that it will be given, and how many encoded bytes.
+  PolylineWriter(const Map& map, std::span<const SegmentId> segments, size_t encoded_bytes);
+
+  // Up to the end of the first segment.
+  void start_at(Position source);
+  // Whole segments. Returns their bytes.
+  std::string_view add(std::span<const SegmentId> segments);
+  // What add() has returned, and what last() was then.
+  void add_encoded(std::string_view bytes, Coordinate last);
+  // From the start of the last segment.
+  std::string end_at(Position target) &&;
+
+  Coordinate last() const { return last_; }
+
+ private:
+  void add(Coordinate point);
+
+  const Map& map_;
+  std::string text_;
+  char* end_ = nullptr;
+  Coordinate last_;
+};
+
 }  // namespace kestrel::map

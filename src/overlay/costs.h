@@ -90,6 +90,8 @@ class TopCosts {
 // Takes the border of every region of the map.
 std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders);
 
+class RegionLabels;
+
 // What one node knows of one snapshot.
 struct Costs {
   const map::Map& map() const { return top->layout().map(); }
@@ -97,6 +99,8 @@ struct Costs {
   std::shared_ptr<const TopCosts> top;
   // One for each region of the map: null unless held, and else from the same weights as its border in `top`.
   IdVector<RegionId, std::shared_ptr<const RegionCosts>> regions;
+  // Empty, or one for each region: null, or made from its costs. See labels.h.
+  IdVector<RegionId, std::shared_ptr<const RegionLabels>> labels;
   // Of every region, held or not.
   map::MapBarriers barriers;
 };

@@ -1,6 +1,7 @@
 #include "overlay/search.h"
 
 #include "map/path.h"
+#include "overlay/labels/label_trips.h"
 #include "overlay/search/region_set.h"
 #include "overlay/search/table_search.h"
 #include "overlay/search/thin_search.h"
@@ -74,7 +75,8 @@ struct Search::Scratch {
   Arena arena;
   Odometer odometer;
   RouteBuilder routes;
-  TripSearch trips{arena, odometer, routes};
+  LabelTrips by_labels{arena, routes};
+  TripSearch trips{arena, odometer, routes, by_labels};
   ThinSearch thin{arena, trips};
 };
 
@@ -99,6 +101,10 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
 
 std::optional<Route> Search::route(const Costs& costs, const End& source, const End& target) {
   return scratch_->trips.route(costs, source, target);
+}
+
+std::optional<RouteLine> Search::line(const Costs& costs, const End& source, const End& target) {
+  return scratch_->by_labels.line(costs, source, target);
 }
 
 Label Search::label(const Costs& costs, std::span<const map::Position> positions, Direction direction,

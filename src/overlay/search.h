@@ -81,6 +81,15 @@ struct Route {
   std::vector<RegionId> regions;
 };
 
+// A route without its segments.
+struct RouteLine {
+  uint32_t time_ms = 0;
+  uint64_t length_cm = 0;
+  // Of precision 6.
+  std::string polyline;
+  std::vector<RegionId> regions;
+};
+
 // What fills a gap.
 struct Stretch {
   std::vector<SegmentId> segments;
@@ -103,6 +112,9 @@ class Search {
 
   // Nothing if there is no path. A label without lengths leaves its stretch out of the route's length.
   std::optional<Route> route(const Costs& costs, const End& source, const End& target);
+
+  // The same route's line, if block labels give it, which is quicker than drawing its segments. Nothing says nothing.
+  std::optional<RouteLine> line(const Costs& costs, const End& source, const End& target);
 
   // Takes one or more positions, all in one held region.
   Label label(const Costs& costs, std::span<const map::Position> positions, Direction direction, bool with_lengths);

@@ -6,8 +6,10 @@
 #include <set>
 
 #include "base/random.h"
+#include "map/geometry.h"
 #include "overlay/all_costs.h"
 #include "overlay/cells/cell_tree.h"
+#include "overlay/labels.h"
 #include "overlay/search.h"
 #include "support/maps.h"
 
@@ -67,7 +69,15 @@ class Trial {
     const Costs some = hold_some_regions();
     check_matrices(some);
     check_routes_with_gaps(some);
+
+    const Costs labelled = with_labels(all_);
+    check_matrices(labelled);
+    check_matrices(with_labels(some));
+    // The second time, lines come from those that were kept.
+    for (int round = 0; round < 2; ++round) check_routes_by_labels(labelled);
   }
+
+  size_t lines_by_labels() const { return lines_by_labels_; }
 
  private:
   const std::optional<Route>& route(size_t source, size_t target) const {
@@ -108,6 +118,40 @@ class Trial {
     ASSERT_EQ(time, found.time_ms);
     ASSERT_EQ(length, found.length_cm);
     ASSERT_THAT(found.regions, testing::ElementsAreArray(regions));
+  }
+
+  Costs with_labels(Costs costs) {
+    const uint32_t block_segments = 4U << random_.below(7);
+    for (const auto& region : costs.regions) {
+      costs.labels.emplace_back();
+      if (region == nullptr || random_.chance(0.1)) continue;
+      const std::shared_ptr<const RegionLayout> layout{region, &region->layout()};
+      costs.labels.back() = make_labels(std::make_shared<LabelLayout>(layout, block_segments), region);
+    }
+    return costs;
+  }
+
+  void check_routes_by_labels(const Costs& costs) {
+    for (size_t pair = 0; pair < routes_.size(); ++pair) {
+      const End from = end_at(sources_[pair / targets_.size()]), to = end_at(targets_[pair % targets_.size()]);
+      const std::optional<Route>&expected = routes_[pair], found = search_.route(costs, from, to);
+      const std::optional<RouteLine> line = search_.line(costs, from, to);
+      ASSERT_EQ(search_.matrix(costs, {&from, 1}, {&to, 1}, false).times_ms[0], expected ? expected->time_ms : kNoPath);
+      ASSERT_EQ(found.has_value(), expected.has_value());
+      ASSERT_TRUE(expected || !line);
+      if (!expected) continue;
+      ASSERT_NO_FATAL_FAILURE(check_drivable(*found));
+      ASSERT_EQ(found->segments, expected->segments) << "pair " << pair;
+      ASSERT_TRUE(found->source == expected->source && found->target == expected->target) << "pair " << pair;
+      if (!line) continue;
+      ++lines_by_labels_;
+      std::vector<Coordinate> points;
+      map::append_path_points(map_, expected->segments, expected->source.offset, expected->target.offset, points);
+      ASSERT_EQ(line->polyline, map::encode_polyline(points));
+      ASSERT_EQ(line->time_ms, expected->time_ms);
+      ASSERT_EQ(line->length_cm, expected->length_cm);
+      ASSERT_EQ(line->regions, expected->regions);
+    }
   }
 
   Costs hold_some_regions() {
@@ -198,6 +242,7 @@ class Trial {
   std::vector<Positions> targets_;
   std::vector<std::optional<Route>> routes_;
   std::deque<Label> labels_;
+  size_t lines_by_labels_ = 0;
 };
 
 class EveryWidth : public testing::TestWithParam<int64_t> {
@@ -216,7 +261,13 @@ class EveryWidth : public testing::TestWithParam<int64_t> {
 };
 
 TEST_P(EveryWidth, NastyMaps) {
-  for_each_seed(200, [](uint64_t seed) { Trial{test::random_map(seed), seed, 14}.run(); });
+  size_t lines_by_labels = 0;
+  for_each_seed(200, [&](uint64_t seed) {
+    Trial trial{test::random_map(seed), seed, 14};
+    trial.run();
+    lines_by_labels += trial.lines_by_labels();
+  });
+  EXPECT_GT(lines_by_labels, 1000);
 }
 
 TEST_P(EveryWidth, GridsWithWideCutsAndManyTies) {

@@ -46,12 +46,16 @@ class PagePool : public std::enable_shared_from_this<PagePool> {
 
 using kestrel::prefetch;
 
+// Only the lines that hold these bytes.
+inline void prefetch_exactly(const void* start, size_t bytes) {
+  const auto* const first = static_cast<const char*>(start);
+  for (size_t at = 0; at < bytes; at += kCacheLine) prefetch(first + at);
+  prefetch(first + bytes - 1);
+}
+
 // With the rest of a vector that starts on the last word. Kernels load that too, and would wait for its line.
 inline void prefetch(const void* start, size_t bytes) {
-  const auto* const first = static_cast<const char*>(start);
-  const size_t reach = bytes + kCacheLine - sizeof(uint32_t);
-  for (size_t at = 0; at < reach; at += kCacheLine) prefetch(first + at);
-  prefetch(first + reach);
+  prefetch_exactly(start, bytes + kCacheLine - sizeof(uint32_t) + 1);
 }
 
 }  // namespace kestrel::overlay

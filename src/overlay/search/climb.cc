@@ -136,17 +136,18 @@ void Step::run(Arena& arena, uint32_t limit) {
   extend(limit);
 }
 
+std::span<const map::Position> sorted_positions(std::span<const map::Position> positions, Arena& arena) {
+  const std::span sorted{arena.take<map::Position>(positions.size()), positions.size()};
+  std::ranges::copy(positions, sorted.begin());
+  const auto key = [](map::Position at) { return uint64_t{at.segment.value} << 16 | at.offset; };
+  if (!std::ranges::is_sorted(sorted, {}, key)) std::ranges::sort(sorted, {}, key);
+  return sorted;
+}
+
 Step* last_step(const Costs& costs, CellCosts root, const End& end, Boundary by, Arena& arena) {
-  const size_t count = end.label != nullptr ? 1 : end.positions.size();
-  if (count == 0) return nullptr;
-  const std::span sorted{arena.take<map::Position>(count), count};
-  if (end.label != nullptr) {
-    sorted.front() = stand_in(costs, *end.label);
-  } else {
-    std::ranges::partial_sort_copy(end.positions, sorted, [](map::Position a, map::Position b) {
-      return std::pair{a.segment, a.offset} < std::pair{b.segment, b.offset};
-    });
-  }
+  if (end.label == nullptr && end.positions.empty()) return nullptr;
+  const map::Position for_label = end.label != nullptr ? stand_in(costs, *end.label) : map::Position{};
+  const auto sorted = sorted_positions(end.label != nullptr ? std::span{&for_label, 1} : end.positions, arena);
   return arena.make<Step>(root, by, sorted, end.label);
 }
 

@@ -53,6 +53,9 @@ struct Step {
   Step* next_to_plan = nullptr;
 };
 
+// By segment, and then by offset.
+std::span<const map::Position> sorted_positions(std::span<const map::Position> positions, Arena& arena);
+
 // The last step of the climb from an end up to `root`, with none below it yet. Null for an end off the map.
 Step* last_step(const Costs& costs, CellCosts root, const End& end, Boundary by, Arena& arena);
 

@@ -25,8 +25,19 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
   plan_climbs(costs, {&climb, 1}, kPrefetchSegments, arena_);
   root_.feet = list_feet(costs);
   climb->run(arena_, limit);
+  descend(costs, limit, times);
+}
 
-  // Each step is taken for a whole level of cells, and asks for what the next one reads, so that cache misses overlap.
+void FanSearch::run_within(const Costs& costs, const Step& target, std::span<Foot> feet, std::span<uint32_t> times) {
+  by_ = kExits;
+  std::ranges::sort(feet, {}, [](const Foot& foot) { return foot.position.segment; });
+  root_ = {
+      .cell = target.cell, .feet = feet, .step = &target, .times = take_times(target.cell->boundary[kExits], arena_)};
+  descend(costs, kNoLimit, times);
+}
+
+// Each step is taken for a whole level of cells, and asks for what the next one reads, so that cache misses overlap.
+void FanSearch::descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times) {
   for (level_.assign(1, &root_); !level_.empty(); level_.swap(next_level_)) {
     next_level_.clear();
     for (Visit* visit : level_) plan(costs, *visit);

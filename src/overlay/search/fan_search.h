@@ -12,17 +12,6 @@ namespace kestrel::overlay {
 // Borrows the arena, which the caller clears before each run().
 class FanSearch {
  public:
-  explicit FanSearch(Arena& arena) : arena_(arena) {}
-
-  // `by` is kExits if the one end is the source. Lowers each of `times` to that of a path to or from its end in `many`,
-  // which is the fastest path if that is within `limit`.
-  void run(const Costs& costs, const End& one, Boundary by, std::span<const End> many, uint32_t limit,
-           std::span<uint32_t> times);
-
-  // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
-  void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
-
- private:
   // One position of one of the many ends. A label counts as a position on its region's first segment.
   struct Foot {
     map::Position position;
@@ -30,6 +19,20 @@ class FanSearch {
     bool is_label = false;
   };
 
+  explicit FanSearch(Arena& arena) : arena_(arena) {}
+
+  // `by` is kExits if the one end is the source. Lowers each of `times` to that of a path to or from its end in `many`,
+  // which is the fastest path if that is within `limit`.
+  void run(const Costs& costs, const End& one, Boundary by, std::span<const End> many, uint32_t limit,
+           std::span<uint32_t> times);
+
+  // Likewise from some feet to a target that has climbed, by the paths that stay in the cell of its last step.
+  void run_within(const Costs& costs, const Step& target, std::span<Foot> feet, std::span<uint32_t> times);
+
+  // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
+  void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
+
+ private:
   struct Visit {
     CellCosts cell;
     std::span<Foot> feet;
@@ -45,6 +48,7 @@ class FanSearch {
   };
 
   std::span<Foot> list_feet(const Costs& costs);
+  void descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times);
   void plan(const Costs& costs, Visit& visit);
   void plan_region(const Costs& costs, Visit& visit);
   void plan_children(Visit& visit);

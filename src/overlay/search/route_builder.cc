@@ -19,6 +19,22 @@ Route RouteBuilder::build(const Costs& costs, const Meeting& meeting) {
   return finish();
 }
 
+Route RouteBuilder::build(const Costs& costs, Reach source, std::span<const Crossing> between, Reach target) {
+  start(costs);
+  add_source(source);
+  // Each crossing that takes any time becomes a piece, in order, from 1 on.
+  const size_t first = 1 + std::ranges::count_if(crossings_, [](const Crossing& one) { return one.time != 0; });
+  crossings_.insert(crossings_.end(), between.begin(), between.end());
+  add_target(target);
+  const size_t end = 1 + std::ranges::count_if(crossings_, [](const Crossing& one) { return one.time != 0; });
+  Route route = finish();
+  starts_.clear();
+  for (size_t piece = first; piece <= first + between.size(); ++piece) {
+    starts_.push_back(piece < end ? pieces_[piece].at - pieces_[piece].segments : 1 + walked_.size());
+  }
+  return route;
+}
+
 Route RouteBuilder::build(const Costs& costs, Reach reach) {
   start(costs);
   if (reach.step->by == kExits) {

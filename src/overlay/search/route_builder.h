@@ -10,6 +10,10 @@ namespace kestrel::overlay {
 class RouteBuilder {
  public:
   Route build(const Costs& costs, const Meeting& meeting);
+  // From one end by some crossings to the other, with no time. The parts need not join up.
+  Route build(const Costs& costs, Reach source, std::span<const Crossing> between, Reach target);
+  // After that: where in the segments each of those crossings starts, and then where the target's part does.
+  std::span<const uint32_t> crossing_starts() const { return starts_; }
 
   // Parts of routes, within one region. They have no time and no regions.
   Route build(const Costs& costs, Reach reach);
@@ -50,6 +54,7 @@ class RouteBuilder {
   std::vector<std::pair<uint32_t, SegmentId>> walked_;
   // What is left after the crossings: a reach of the target's leaf or label.
   Reach arrival_;
+  std::vector<uint32_t> starts_;
 };
 
 }  // namespace kestrel::overlay

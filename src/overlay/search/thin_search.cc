@@ -29,15 +29,32 @@ void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span
 std::vector<RegionId> ThinSearch::search_fans(const Costs& costs, const Fans& fans, Matrix& matrix) {
   std::vector<RegionId> near = matrix.regions;
   for (size_t one = 0; one < fans.few.size(); ++one) {
-    search_fan(costs, fans.few[one], fans.by, fans.many);
+    const std::span<const End> rest = search_labels(costs, fans, one, matrix);
+    if (rest.empty()) continue;
+    search_fan(costs, fans.few[one], fans.by, rest);
     uint32_t longest = 0;
     for (size_t other = 0; other < fans.many.size(); ++other) {
+      if (times_[other] == kNoPath) continue;
       matrix.times_ms[fans.pair(one, other)] = times_[other];
-      if (times_[other] != kNoPath) longest = std::max(longest, times_[other]);
+      longest = std::max(longest, times_[other]);
     }
     fan_.add_regions_within(longest, near);
   }
   return near;
+}
+
+std::span<const End> ThinSearch::search_labels(const Costs& costs, const Fans& fans, size_t one, Matrix& matrix) {
+  times_.resize(fans.many.size());
+  if (fans.by != kEntries || !by_labels_.run(costs, fans.many, fans.few[one], times_)) return fans.many;
+  untold_.clear();
+  for (size_t other = 0; other < fans.many.size(); ++other) {
+    matrix.times_ms[fans.pair(one, other)] = times_[other];
+    const End& end = fans.many[other];
+    if (times_[other] != kNoPath || (end.label == nullptr && end.positions.empty())) continue;
+    untold_.resize(fans.many.size());
+    untold_[other] = end;
+  }
+  return untold_;
 }
 
 void ThinSearch::search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many) {

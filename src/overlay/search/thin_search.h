@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "overlay/labels/label_fan.h"
 #include "overlay/search/fan_search.h"
 #include "overlay/search/trip_search.h"
 
@@ -30,15 +31,19 @@ class ThinSearch {
 
   // Fills in the times, and returns the regions that the paths may pass through.
   std::vector<RegionId> search_fans(const Costs& costs, const Fans& fans, Matrix& matrix);
+  // Fills in the times that labels can tell. Returns the many ends, with those that have their times left empty.
+  std::span<const End> search_labels(const Costs& costs, const Fans& fans, size_t one, Matrix& matrix);
   // Fills times_: first as far as the horizon guesses, and again for the ends that lie beyond.
   void search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many);
 
   Arena& arena_;
   TripSearch& trips_;
   FanSearch fan_{arena_};
+  LabelFan by_labels_{arena_};
   Horizon horizon_;
   std::vector<uint32_t> times_;
   std::vector<End> beyond_;
+  std::vector<End> untold_;
 };
 
 }  // namespace kestrel::overlay

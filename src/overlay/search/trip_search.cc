@@ -5,12 +5,14 @@
 namespace kestrel::overlay {
 
 std::optional<Route> TripSearch::route(const Costs& costs, const End& source, const End& target) {
+  if (std::optional<Route> route = by_labels_.route(costs, source, target)) return route;
   const Meeting meeting = meet(costs, source, target);
   if (!meeting.found()) return std::nullopt;
   return routes_.build(costs, meeting);
 }
 
 void TripSearch::fill_pair(const Costs& costs, const End& source, const End& target, size_t pair, Matrix& matrix) {
+  if (fill_by_labels(costs, source, target, pair, matrix)) return;
   uint32_t& time = matrix.times_ms[pair];
   const Meeting meeting = time == kNoPath ? meet(costs, source, target) : meet_within(costs, source, target, time);
   time = meeting.time;
@@ -24,6 +26,19 @@ void TripSearch::fill_pair(const Costs& costs, const End& source, const End& tar
   } else if (leaves_its_region) {
     add_regions(matrix.regions, regions_passed(costs, meeting.summit()));
   }
+}
+
+bool TripSearch::fill_by_labels(const Costs& costs, const End& source, const End& target, size_t pair, Matrix& matrix) {
+  if (matrix.lengths_cm.empty()) {
+    const std::optional<uint32_t> time = by_labels_.time(costs, source, target);
+    if (time) matrix.times_ms[pair] = *time;
+    return time.has_value();
+  }
+  const std::optional<RouteLine> line = by_labels_.line(costs, source, target);
+  if (!line) return false;
+  matrix.times_ms[pair] = line->time_ms;
+  matrix.lengths_cm[pair] = line->length_cm;
+  return true;
 }
 
 Meeting TripSearch::meet(const Costs& costs, const End& source, const End& target) {

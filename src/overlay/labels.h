@@ -1,0 +1,43 @@
+// Block labels: an optional companion of a region's costs, which makes its searches several times as fast.
+//
+//   auto blocks = std::make_shared<LabelLayout>(layout);  // Once for each layout.
+//   costs.labels[region] = make_labels(blocks, costs.regions[region]);
+//
+// Answers are identical with and without. Building them takes about half as long as customizing, and they are about as
+// large as the costs. docs/overlay.md describes them.
+#pragma once
+
+#include <memory>
+
+#include "overlay/costs.h"
+
+namespace kestrel::overlay {
+
+// Safe to share between threads. Keeps its layout.
+class LabelLayout {
+ public:
+  // A block is a cell of at most this many segments.
+  static constexpr uint32_t kBlockSegments = 2048;
+
+  explicit LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments = kBlockSegments);
+  ~LabelLayout();
+
+  const std::shared_ptr<const RegionLayout>& layout() const { return layout_; }
+  // False if the cuts are so wide that labels would be slower than the search that they replace, or too large to index.
+  bool is_worth_labelling() const;
+  // Of this object, and of one snapshot's labels.
+  size_t bytes() const;
+  size_t label_bytes() const;
+
+  const struct Blocks& blocks() const { return *blocks_; }
+
+ private:
+  std::shared_ptr<const RegionLayout> layout_;
+  std::unique_ptr<const Blocks> blocks_;
+};
+
+// `costs` must be of the same RegionLayout. Runs in parallel, in the caller's TBB arena. The result keeps both.
+std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayout> layout,
+                                                std::shared_ptr<const RegionCosts> costs);
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,50 @@
+// The first step of every search by labels: from an end's positions to the boundary of their block.
+#pragma once
+
+#include "overlay/labels/region_labels.h"
+#include "overlay/search/climb.h"
+
+namespace kestrel::overlay {
+
+// Those of an end's positions that lie in one block.
+struct BlockEnd {
+  const Block* block = nullptr;
+  // Sorted.
+  std::span<const map::Position> positions;
+  // The last step of the climb, if it climbs.
+  Step* step = nullptr;
+  // Padded, and within the block: to its exits from a source, or from its entries to a target.
+  const uint32_t* times = nullptr;
+  uint32_t least = 0;
+};
+
+// The labels of the region that holds an end. Null if it has none, or if the end has no positions.
+const RegionLabels* labels_at(const Costs& costs, const End& end);
+
+// Each starts loading what the next reads, so do one for all ends before the next.
+void prefetch_leaves(const Blocks& blocks, std::span<const map::Position> positions);
+void prefetch_cells(const Blocks& blocks, const BlockLeaf& leaf);
+std::span<BlockEnd> split_by_block(const Blocks& blocks, std::span<const map::Position> positions, bool climbs,
+                                   Arena& arena);
+
+// A climb can be unpacked into a path. Plan it with plan_climbs() between these two.
+Step* start_climb(const RegionLabels& labels, BlockEnd& end, Boundary by, Arena& arena);
+void finish_climb(BlockEnd& end, Arena& arena);
+
+// A source that needs no path reads its leaf's table instead. These are for one position; see kernels::leave_by_table.
+inline void prefetch_leaving(const RegionLabels& labels, const BlockLeaf& leaf, SegmentId id) {
+  prefetch(labels.words() + labels.blocks().segments.index_of(id));
+  prefetch_exactly(labels.words() + leaf.first_word + size_t{id.value - leaf.first_segment.value} * leaf.exits,
+                   leaf.exits * sizeof(uint32_t));
+  prefetch_exactly(labels.table(leaf).first, leaf.exits * labels.table(leaf).bytes());
+}
+inline uint32_t leave_block(const RegionLabels& labels, const BlockLeaf& leaf, map::Position source, uint32_t* out,
+                            bool lowers) {
+  const map::Weight weight{labels.words()[labels.blocks().segments.index_of(source.segment)]};
+  const uint32_t* const row =
+      labels.words() + leaf.first_word + size_t{source.segment.value - leaf.first_segment.value} * leaf.exits;
+  return kernels::leave_by_table(out, lowers, weight.ms() - weight.part_ms(source.offset), row, labels.table(leaf),
+                                 leaf.exits);
+}
+
+}  // namespace kestrel::overlay

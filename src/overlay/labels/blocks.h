@@ -1,0 +1,143 @@
+// The shape of a region's labels: its blocks, their hubs, and where each snapshot keeps what.
+//
+// A block's *hubs* are the cut segments of the cells above it, from the root down. Every path between two blocks has a
+// highest cell whose cut it crosses, and a first segment by which it does. So its time is the sum of two labels:
+//
+//   out   from the first block's exits to a hub that leaves its side of a cut, within that side
+//   in    from that hub to the second block's entries, within the cell that is cut
+//
+// The hub leaves the second block's side too, unless the cut parts the two blocks. So a block has out-labels for the
+// hubs that *leave* its side, and in-labels for those and then for the hubs that *enter* its side. Hub 0 stands for the
+// region's whole border. A hub's times form a *column*, with one for each exit or entry, and its *floor* bounds them.
+#pragma once
+
+#include <bit>
+
+#include "overlay/cells/cell_tree.h"
+
+namespace kestrel::overlay {
+
+// A label takes three bytes. This value stands for all longer times, from 4.6 hours on, and for no path.
+constexpr uint32_t kFar = (1U << 24) - 1;
+constexpr size_t kLabelBytes = 3;
+// A floor is a byte that counts 2^kHubFloorShift ms, rounded down and capped.
+constexpr int kHubFloorShift = 14;
+constexpr uint32_t kBorderHub = 0;
+
+struct alignas(kCacheLine) Block {
+  static constexpr int kMostDepth = 23;
+
+  // Counts of hubs.
+  struct Hubs {
+    uint16_t leaving = 0;
+    uint16_t entering = 0;
+  };
+
+  // By kExits the out-labels, and by kEntries the in-labels.
+  uint32_t hub_count(Boundary by) const { return hubs.leaving + (by == kExits ? 0 : hubs.entering); }
+  size_t column_bytes(Boundary by) const { return kLabelBytes * boundary[by]; }
+  size_t crossings() const { return size_t{boundary[kEntries]} * boundary[kExits]; }
+
+  // Offsets into a snapshot's labels. Each part starts on a cache line.
+  size_t floors(Boundary by) const { return first_byte + (by == kExits ? 0 : lines(hub_count(kExits))); }
+  size_t columns(Boundary by) const {
+    const size_t out = floors(kEntries) + lines(hub_count(kEntries));
+    return out + (by == kExits ? 0 : lines(hub_count(kExits) * column_bytes(kExits)));
+  }
+  size_t end_of_columns() const { return columns(kEntries) + lines(hub_count(kEntries) * column_bytes(kEntries)); }
+  // Words: the times through the block with a row for each entry, then with a row for each exit, and then a slot for
+  // each crossing's line.
+  size_t through() const { return end_of_columns(); }
+  size_t end_byte() const { return through() + lines(3 * crossings() * sizeof(uint32_t)); }
+
+  static constexpr size_t lines(size_t bytes) { return (bytes + kCacheLine - 1) & ~(kCacheLine - 1); }
+
+  const Cell* cell = nullptr;
+  // The sides taken from the root, from the highest bit down.
+  uint32_t path = 0;
+  uint32_t first_byte = 0;
+  uint32_t first_link = 0;
+  uint32_t first_leaf = 0;
+  std::array<uint16_t, 2> boundary{};
+  Hubs hubs;
+  // How many hubs the cells above each depth have.
+  std::array<Hubs, kMostDepth + 1> above{};
+};
+static_assert(sizeof(Block) == 2 * kCacheLine);
+
+// The hubs by which a path from one block to another may go, numbered as in the first one's out-labels.
+struct SharedHubs {
+  SharedHubs(const Block& from, const Block& to) : common(from.hubs.leaving) {
+    if (&from == &to) return;
+    const int depth = std::countl_zero(from.path ^ to.path);
+    common = from.above[depth].leaving;
+    parting = from.above[depth + 1].leaving - common;
+    first_parting_in = to.hubs.leaving + to.above[depth].entering;
+  }
+  // Its number in the second block's in-labels.
+  uint32_t in_label(uint32_t hub) const { return hub < common ? hub : hub - common + first_parting_in; }
+
+  // First come those of cells that hold both blocks on one side, and then those of the cut that parts them.
+  uint32_t common = 0;
+  uint32_t parting = 0;
+  uint32_t first_parting_in = 0;
+};
+
+// One side of a segment between two blocks.
+struct BlockLink {
+  uint32_t block = SegmentId::kNone;
+  uint32_t place = 0;
+};
+
+struct alignas(32) BlockLeaf {
+  SegmentId first_segment;
+  // Of its matrix in the region's costs.
+  uint32_t first_word = 0;
+  // Of its *table* in the labels: for each of its exits, a column of times to its block's exits.
+  uint32_t table = 0;
+  uint32_t block = 0;
+  // Where in the tree its block is.
+  uint32_t block_cell = 0;
+  uint16_t exits = 0;
+  uint16_t block_exits = 0;
+  // From the block's cell down, the steps from one cell to the next, as far as they fit. Only for prefetching.
+  std::array<uint8_t, 8> steps{};
+};
+
+struct Blocks {
+  Blocks(const CellTree& tree, uint32_t block_segments);
+
+  const BlockLeaf& leaf_of(SegmentId id) const {
+    const uint32_t index = segments.index_of(id);
+    const LeafStarts& near = leaf_starts[index / 32];
+    return leaves[near.first_leaf + std::popcount(near.starts & (~0U >> (31 - index % 32)))];
+  }
+  void prefetch_leaf_of(SegmentId id) const { prefetch(&leaf_starts[segments.index_of(id) / 32]); }
+  // For each of a block's exits or entries, the block on its other side. None at the region's border.
+  const BlockLink* links_of(const Block& block, Boundary by) const {
+    return &links[block.first_link + (by == kExits ? 0 : block.boundary[kExits])];
+  }
+
+  // For 32 segments: the first one's leaf, and a bit for each further one that starts a leaf.
+  struct LeafStarts {
+    uint32_t first_leaf = 0;
+    uint32_t starts = 0;
+  };
+
+  const Cell* cells;
+  IdRange<SegmentId> segments;
+  // False if the indexes below have overflowed.
+  bool fits = true;
+  Pages<Block> blocks;
+  // Without those that have no segments.
+  Pages<BlockLeaf> leaves;
+  Pages<LeafStarts> leaf_starts;
+  Pages<BlockLink> links;
+  size_t bytes = 0;
+  // The part of a snapshot's labels where lines are kept.
+  size_t first_line_byte = 0;
+  size_t line_bytes = 0;
+  std::shared_ptr<PagePool> pool;
+};
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,138 @@
+#include "overlay/labels/hub_search.h"
+
+namespace kestrel::overlay {
+namespace {
+
+// The first round tries the hubs whose floors are within so many units of the least.
+constexpr uint32_t kLikelyUnits = 2;
+
+// The search between one block of the source and one of the target. The first round gives a good time, and the second
+// tries every hub whose floors leave it a chance.
+class BlockPair {
+ public:
+  BlockPair(const RegionLabels& labels, const BlockEnd& source, const BlockEnd& target, Arena& arena)
+      : labels_(labels),
+        source_(source),
+        target_(target),
+        hubs_(*source.block, *target.block),
+        out_floors_(labels.floors(*source.block, kExits)),
+        in_floors_(labels.floors(*target.block, kEntries)),
+        out_(labels.columns(*source.block, kExits)),
+        in_(labels.columns(*target.block, kEntries)),
+        list_(arena.take<uint32_t>(hubs_.common + hubs_.parting)) {
+    prefetch_exactly(out_floors_, hubs_.common + hubs_.parting);
+    prefetch_exactly(in_floors_, hubs_.common);
+    prefetch_exactly(in_floors_ + hubs_.first_parting_in, hubs_.parting);
+  }
+
+  // Needs no times of the ends yet, so the columns load while those are found.
+  void list_likely() {
+    likely_ = kernels::least_floor_sum(out_floors_ + hubs_.common, in_floors_ + hubs_.first_parting_in, hubs_.parting) +
+              kLikelyUnits;
+    load(list_parting(list_, 0, likely_));
+  }
+
+  void search(HubMeeting& best, Arena& arena) {
+    try_listed(best, arena);
+    if (uint64_t{source_.least} + target_.least > best.time()) return;
+    const uint32_t slack = (best.time() - source_.least - target_.least) >> kHubFloorShift;
+    load(list_parting(kernels::list_floor_sums(list_, out_floors_, in_floors_, {0, hubs_.common}, 0, slack),
+                      likely_ + 1, slack));
+    try_listed(best, arena);
+  }
+
+ private:
+  uint32_t* list_parting(uint32_t* out, uint32_t low, uint32_t high) const {
+    return kernels::list_floor_sums(out, out_floors_ + hubs_.common, in_floors_ + hubs_.first_parting_in,
+                                    {hubs_.common, hubs_.parting}, low, high);
+  }
+
+  void load(const uint32_t* end) {
+    listed_ = {list_, end};
+    for (const uint32_t hub : listed_) {
+      prefetch_exactly(out_[hub], out_.bytes());
+      prefetch_exactly(in_[hubs_.in_label(hub)], in_.bytes());
+    }
+  }
+
+  void try_listed(HubMeeting& best, Arena& arena) const {
+    const size_t count = listed_.size();
+    auto* const in_hubs = arena.take<uint32_t>(3 * count);
+    uint32_t *const to_hubs = in_hubs + count, *const from_hubs = to_hubs + count;
+    for (size_t i = 0; i < count; ++i) in_hubs[i] = hubs_.in_label(listed_[i]);
+    kernels::join_columns(to_hubs, source_.times, out_, listed_);
+    kernels::join_columns(from_hubs, target_.times, in_, {in_hubs, count});
+    for (size_t i = 0; i < count; ++i) {
+      const uint32_t time = to_hubs[i] + from_hubs[i];
+      if (time > best.time()) continue;
+      const bool is_only = time < best.time();
+      // The border's time is only a lower bound, so it must win its ties to be noticed.
+      if (is_only || listed_[i] == kBorderHub) {
+        best = {&labels_, &source_, &target_, listed_[i], in_hubs[i], to_hubs[i], from_hubs[i]};
+      }
+      best.is_only = is_only;
+    }
+  }
+
+  const RegionLabels& labels_;
+  const BlockEnd& source_;
+  const BlockEnd& target_;
+  const SharedHubs hubs_;
+  const uint8_t* const out_floors_;
+  const uint8_t* const in_floors_;
+  const kernels::Columns out_;
+  const kernels::Columns in_;
+  uint32_t* const list_;
+  kernels::Hubs listed_;
+  uint32_t likely_ = 0;
+};
+
+void leave_by_tables(const RegionLabels& labels, BlockEnd& source, Arena& arena) {
+  uint32_t* const times = arena.take<uint32_t>(source.block->boundary[kExits]);
+  for (const map::Position& position : source.positions) {
+    const BlockLeaf& leaf = labels.blocks().leaf_of(position.segment);
+    source.least = leave_block(labels, leaf, position, times, &position != source.positions.data());
+  }
+  source.times = times;
+}
+
+}  // namespace
+
+std::optional<HubMeeting> meet_at_hub(const Costs& costs, const End& source, const End& target, bool for_path,
+                                      Arena& arena) {
+  const RegionLabels* const labels = labels_at(costs, source);
+  if (labels == nullptr || target.label != nullptr || target.positions.empty()) return std::nullopt;
+  const Blocks& blocks = labels->blocks();
+  if (!blocks.segments.contains(target.positions.front().segment)) return std::nullopt;
+
+  for (const End* end : {&target, &source}) blocks.prefetch_leaf_of(end->positions.front().segment);
+  for (const End* end : {&target, &source}) prefetch_leaves(blocks, end->positions);
+  const std::span<BlockEnd> targets = split_by_block(blocks, target.positions, true, arena);
+  const std::span<BlockEnd> sources = split_by_block(blocks, source.positions, for_path, arena);
+  for (const map::Position position : for_path ? std::span<const map::Position>{} : source.positions) {
+    prefetch_leaving(*labels, blocks.leaf_of(position.segment), position.segment);
+  }
+
+  const std::span pairs{arena.take<BlockPair>(sources.size() * targets.size()), sources.size() * targets.size()};
+  for (size_t i = 0; i < pairs.size(); ++i) {
+    const BlockEnd &from = sources[i / targets.size()], &to = targets[i % targets.size()];
+    if (from.block == to.block) return std::nullopt;
+    new (&pairs[i]) BlockPair{*labels, from, to, arena};
+  }
+  Step** const climbs = arena.take<Step*>(sources.size() + targets.size());
+  size_t count = 0;
+  for (BlockEnd& end : targets) climbs[count++] = start_climb(*labels, end, kEntries, arena);
+  for (BlockEnd& end : for_path ? sources : std::span<BlockEnd>{})
+    climbs[count++] = start_climb(*labels, end, kExits, arena);
+  plan_climbs(costs, {climbs, count}, UINT32_MAX, arena);
+
+  for (BlockPair& pair : pairs) pair.list_likely();
+  for (BlockEnd& end : sources) for_path ? finish_climb(end, arena) : leave_by_tables(*labels, end, arena);
+  for (BlockEnd& end : targets) finish_climb(end, arena);
+  HubMeeting best;
+  for (BlockPair& pair : pairs) pair.search(best, arena);
+  if (best.time() >= kFar || best.out_hub == kBorderHub) return std::nullopt;
+  return best;
+}
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,327 @@
+#include "overlay/labels/label_kernels.h"
+
+#include <hwy/cache_control.h>
+
+#include <boost/container/small_vector.hpp>
+#include <cstring>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "overlay/labels/label_kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "overlay/cells/lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace kestrel::overlay::kernels::HWY_NAMESPACE {
+
+constexpr uint32_t kLanes = hn::MaxLanes(kTag);
+// Bytes can be shuffled only within 16, so labels move in fours: first as three words, and then byte by byte.
+alignas(kCacheLine) constexpr uint32_t kSpreadWords[]{0, 1, 2, 0, 3, 4, 5, 0, 6, 7, 8, 0, 9, 10, 11, 0};
+alignas(kCacheLine) constexpr uint32_t kSpreadBytes[]{0x00020100, 0x00050403, 0x00080706, 0x000b0a09};
+alignas(kCacheLine) constexpr uint32_t kPackBytes[]{0x04020100, 0x09080605, 0x0e0d0c0a, 0};
+alignas(kCacheLine) constexpr uint32_t kPackWords[]{0, 1, 2, 4, 5, 6, 8, 9, 10, 12, 13, 14, 0, 0, 0, 0};
+
+HWY_INLINE Vector load_labels(const uint8_t* bytes) {
+  Vector raw;
+  std::memcpy(&raw, bytes, sizeof raw);
+  const Vector spread = hn::TableLookupLanes(raw, hn::SetTableIndices(kTag, kSpreadWords));
+  return hn::And(hn::TableLookupBytes(spread, hn::LoadDup128(kTag, kSpreadBytes)), hn::Set(kTag, kFar));
+}
+
+// Overwrites a quarter of a vector more.
+HWY_INLINE void store_labels(uint8_t* bytes, Vector times) {
+  const Vector in_fours = hn::TableLookupBytes(times, hn::LoadDup128(kTag, kPackBytes));
+  const Vector packed = hn::TableLookupLanes(
+      in_fours, hn::IndicesFromVec(kTag, hn::And(hn::Load(kTag, kPackWords), hn::Set(kTag, kLanes - 1))));
+  std::memcpy(bytes, &packed, sizeof packed);
+}
+
+// The lanes of the vector at `first` that lie within `size`.
+HWY_INLINE auto within(uint32_t first, uint32_t size) {
+  return hn::Lt(hn::BitCast(hn::RebindToSigned<Tag>{}, hn::Iota(kTag, 0)),
+                hn::Set(hn::RebindToSigned<Tag>{}, static_cast<int32_t>(size - first)));
+}
+
+HWY_INLINE Vector padded(Vector times, uint32_t first, uint32_t size) {
+  return hn::IfThenElse(hn::RebindMask(kTag, within(first, size)), times, hn::Set(kTag, kNoPath));
+}
+
+HWY_INLINE uint32_t least_lane(Vector times) { return hn::GetLane(hn::MinOfLanes(kTag, times)); }
+
+uint32_t pad_times(uint32_t* times, uint32_t size) {
+  Vector least = hn::Set(kTag, kNoPath);
+  for (uint32_t i = 0; i < size; i += kLanes) {
+    const Vector some = padded(hn::Load(kTag, times + i), i, size);
+    hn::Store(some, kTag, times + i);
+    least = hn::Min(least, some);
+  }
+  return least_lane(least);
+}
+
+void join_columns(uint32_t* out, const uint32_t* times, Columns columns, Hubs hubs) {
+  for (const uint32_t hub : hubs) {
+    Vector best = hn::Set(kTag, kFar);
+    for (uint32_t i = 0; i < columns.height; i += kLanes) {
+      best = hn::Min(best, hn::Load(kTag, times + i) + load_labels(columns[hub] + kLabelBytes * i));
+    }
+    *out++ = least_lane(best);
+  }
+}
+
+void relax_by_columns(uint32_t* out, Columns columns, Hubs hubs, const uint32_t* times) {
+  for (uint32_t i = 0; i < columns.height; i += kLanes) {
+    Vector best = hn::Load(kTag, out + i);
+    for (size_t k = 0; k < hubs.size(); ++k) {
+      best = hn::Min(best, hn::Set(kTag, times[k]) + load_labels(columns[hubs[k]] + kLabelBytes * i));
+    }
+    hn::Store(padded(best, i, columns.height), kTag, out + i);
+  }
+}
+
+// Takes a cache line's worth of times for each pass over the table, whatever the vectors' width.
+uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32_t* row, Columns table,
+                        uint32_t count) {
+  constexpr uint32_t kVectors = kLineWords / kLanes;
+  Vector least = hn::Set(kTag, kNoPath);
+  for (uint32_t i = 0; i < table.height; i += kLineWords) {
+    Vector best[kVectors];
+    for (Vector& some : best) some = hn::Set(kTag, kFar);
+    for (uint32_t k = 0; k < count; ++k) {
+#pragma GCC unroll 4
+      for (uint32_t v = 0; v < kVectors; ++v) {
+        best[v] = hn::Min(best[v], hn::Set(kTag, row[k]) + load_labels(table[k] + kLabelBytes * (i + v * kLanes)));
+      }
+    }
+#pragma GCC unroll 4
+    for (uint32_t v = 0; v < kVectors; ++v) {
+      const uint32_t first = i + v * kLanes;
+      Vector some = padded(best[v] + hn::Set(kTag, sooner(start, kFar)), first, table.height);
+      if (lowers) some = hn::Min(some, hn::Load(kTag, out + first));
+      hn::Store(some, kTag, out + first);
+      least = hn::Min(least, some);
+    }
+  }
+  return least_lane(least);
+}
+
+uint32_t least_padded_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
+  Vector best = hn::Set(kTag, kNoPath);
+  for (uint32_t i = 0; i < size; i += kLanes) best = hn::Min(best, hn::Load(kTag, a + i) + hn::Load(kTag, b + i));
+  return least_lane(best);
+}
+
+template <typename D>
+HWY_INLINE uint64_t bits_of(D tag, decltype(hn::FirstN(tag, 0)) mask) {
+  std::array<uint8_t, 8> bytes{};
+  hn::StoreMaskBits(tag, mask, bytes.data());
+  return std::bit_cast<uint64_t>(bytes);
+}
+
+std::optional<uint32_t> find_only_sum(const uint32_t* times, const uint8_t* column, uint32_t height, uint32_t sum) {
+  uint32_t count = 0, place = 0;
+  for (uint32_t i = 0; i < height; i += kLanes) {
+    const Vector sums = padded(hn::LoadU(kTag, times + i) + load_labels(column + kLabelBytes * i), i, height);
+    const uint64_t equal = bits_of(kTag, hn::Eq(sums, hn::Set(kTag, sum)));
+    count += std::popcount(equal);
+    place += equal == 0 ? 0 : i + std::countr_zero(equal);
+  }
+  return count == 1 ? std::optional{place} : std::nullopt;
+}
+
+uint32_t least_floor_sum(const uint8_t* a, const uint8_t* b, uint32_t size) {
+  constexpr hn::Rebind<uint8_t, Tag> kBytes;
+  Vector least = hn::Set(kTag, UINT8_MAX);
+  for (uint32_t i = 0; i < size; i += kLanes) {
+    const auto sums = hn::SaturatedAdd(hn::LoadU(kBytes, a + i), hn::LoadU(kBytes, b + i));
+    least = hn::Min(least, padded(hn::PromoteTo(kTag, sums), i, size));
+  }
+  return least_lane(least);
+}
+
+uint32_t* list_floor_sums(uint32_t* out, const uint8_t* a, const uint8_t* b, Run part, uint32_t low, uint32_t high) {
+  constexpr hn::CappedTag<uint8_t, kCacheLine> kBytes;
+  constexpr uint32_t kByteLanes = hn::MaxLanes(kBytes);
+  high = sooner(high, UINT8_MAX);
+  if (low > high) return out;
+  for (uint32_t i = 0; i < part.size; i += kByteLanes) {
+    const auto sums = hn::SaturatedAdd(hn::LoadU(kBytes, a + i), hn::LoadU(kBytes, b + i));
+    const auto clamped = hn::Min(hn::Max(sums, hn::Set(kBytes, low)), hn::Set(kBytes, high));
+    uint64_t bits = bits_of(kBytes, hn::Eq(sums, clamped)) & (~uint64_t{0} >> (64 - sooner(part.size - i, 64)));
+    for (; bits != 0; bits &= bits - 1) *out++ = part.first + i + std::countr_zero(bits);
+  }
+  return out;
+}
+
+// A row, and its costs for every row of the result.
+struct Term {
+  const uint32_t* times;
+  const uint32_t* costs;
+};
+
+template <size_t kRows, size_t kVectors>
+HWY_INLINE void extend_tile(Scratch out, std::span<const Term> terms, uint32_t i, uint32_t j) {
+  Vector best[kRows * kVectors];
+#pragma GCC unroll 16
+  for (Vector& some : best) some = hn::Set(kTag, kFar);
+  for (const Term& term : terms) {
+#pragma GCC unroll 16
+    for (size_t t = 0; t < kRows * kVectors; ++t) {
+      const Vector times = hn::Load(kTag, term.times + j + t % kVectors * kLanes);
+      best[t] = hn::Min(best[t], hn::Set(kTag, term.costs[i + t / kVectors]) + times);
+    }
+  }
+#pragma GCC unroll 16
+  for (size_t t = 0; t < kRows * kVectors; ++t)
+    hn::Store(best[t], kTag, out[i + t / kVectors] + j + t % kVectors * kLanes);
+}
+
+void extend_rows(Scratch out, Shape shape, Costs costs, std::span<const LabelRow> rows) {
+  constexpr uint32_t kVectors = 2;
+  boost::container::small_vector<Term, 256> terms(rows.size(), boost::container::default_init);
+  // The terms stay the same up to the end of the shortest row among them.
+  for (uint32_t j = 0; j < shape.columns;) {
+    size_t count = 0;
+    uint32_t end = shape.columns;
+    for (size_t k = 0; k < rows.size(); ++k) {
+      terms[count] = {rows[k].times, costs[k]};
+      count += rows[k].size > j ? 1 : 0;
+      end = sooner(end, rows[k].size > j ? rows[k].size : end);
+    }
+    for (end = (end + kRowPadding - 1) & ~(kRowPadding - 1); j < end; j += kVectors * kLanes) {
+      const std::span<const Term> some{terms.data(), count};
+      uint32_t i = 0;
+      for (; i + 4 <= shape.rows; i += 4) extend_tile<4, kVectors>(out, some, i, j);
+      if (shape.rows - i == 3) extend_tile<3, kVectors>(out, some, i, j);
+      if (shape.rows - i == 2) extend_tile<2, kVectors>(out, some, i, j);
+      if (shape.rows - i == 1) extend_tile<1, kVectors>(out, some, i, j);
+    }
+  }
+}
+
+// Unshuffling a square once for each bit of its side swaps its rows and columns.
+template <uint32_t kRounds, typename V>
+HWY_INLINE void transpose(V* square) {
+  if constexpr (kRounds > 0) {
+    V next[kLanes];
+#pragma GCC unroll 8
+    for (uint32_t i = 0; i < kLanes / 2; ++i) {
+      next[i] = ConcatEven(kTag, square[2 * i + 1], square[2 * i]);
+      next[i + kLanes / 2] = ConcatOdd(kTag, square[2 * i + 1], square[2 * i]);
+    }
+#pragma GCC unroll 16
+    for (uint32_t i = 0; i < kLanes; ++i) square[i] = next[i];
+    transpose<kRounds - 1>(square);
+  }
+}
+
+void store_columns(uint8_t* columns, uint8_t* floors, std::span<const LabelRow> rows, uint32_t hubs,
+                   uint32_t* scratch) {
+  alignas(kCacheLine) uint32_t far[kLanes];
+  hn::Store(hn::Set(kTag, kFar), kTag, far);
+  const uint32_t height = rows.size();
+  for (uint32_t j = 0; j < hubs; j += kLanes) {
+    Vector least = hn::Set(kTag, kFar);
+    // The last rows go first, as their spare lanes spill into the next column's top.
+    for (uint32_t group = (height + kLanes - 1) / kLanes; group-- > 0;) {
+      Vector square[kLanes];
+#pragma GCC unroll 16
+      for (uint32_t k = 0; k < kLanes; ++k) {
+        const LabelRow& row = rows[sooner(group * kLanes + k, height - 1)];
+        square[k] = hn::Load(kTag, row.size > j ? row.times + j : far);
+        least = hn::Min(least, square[k]);
+      }
+      transpose<std::countr_zero(kLanes)>(square);
+#pragma GCC unroll 16
+      for (uint32_t k = 0; k < kLanes; ++k) hn::StoreU(square[k], kTag, scratch + k * height + group * kLanes);
+    }
+    const uint32_t count = sooner(kLanes, hubs - j) * height;
+    uint8_t* const out = columns + kLabelBytes * j * height;
+    for (uint32_t i = 0; i < count; i += kLanes) store_labels(out + kLabelBytes * i, hn::Load(kTag, scratch + i));
+    const auto units = hn::BitCast(hn::RebindToSigned<Tag>{}, hn::ShiftRight<kHubFloorShift>(least));
+    constexpr hn::Rebind<uint8_t, Tag> kBytes;
+    hn::StoreU(hn::DemoteTo(kBytes, units), kBytes, floors + j);
+  }
+}
+
+void store_table(uint8_t* out, std::span<const LabelRow> rows, uint32_t height) {
+  for (const LabelRow& row : rows) {
+    for (uint32_t i = 0; i < height; i += kLanes) store_labels(out + kLabelBytes * i, hn::Load(kTag, row.times + i));
+    out += kLabelBytes * height;
+  }
+}
+
+void stream(uint8_t* out, const uint8_t* in, size_t bytes) {
+  for (size_t i = 0; i < bytes; i += sizeof(Vector)) {
+    hn::Stream(hn::Load(kTag, reinterpret_cast<const uint32_t*>(in + i)), kTag, reinterpret_cast<uint32_t*>(out + i));
+  }
+}
+
+}  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace kestrel::overlay::kernels {
+
+HWY_EXPORT(pad_times);
+uint32_t pad_times(uint32_t* times, uint32_t size) { return HWY_DYNAMIC_DISPATCH(pad_times)(times, size); }
+
+HWY_EXPORT(join_columns);
+void join_columns(uint32_t* out, const uint32_t* times, Columns columns, Hubs hubs) {
+  HWY_DYNAMIC_DISPATCH(join_columns)(out, times, columns, hubs);
+}
+
+HWY_EXPORT(relax_by_columns);
+void relax_by_columns(uint32_t* out, Columns columns, Hubs hubs, const uint32_t* times) {
+  HWY_DYNAMIC_DISPATCH(relax_by_columns)(out, columns, hubs, times);
+}
+
+HWY_EXPORT(leave_by_table);
+uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32_t* row, Columns table,
+                        uint32_t count) {
+  return HWY_DYNAMIC_DISPATCH(leave_by_table)(out, lowers, start, row, table, count);
+}
+
+HWY_EXPORT(least_padded_sum);
+uint32_t least_padded_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
+  return HWY_DYNAMIC_DISPATCH(least_padded_sum)(a, b, size);
+}
+
+HWY_EXPORT(find_only_sum);
+std::optional<uint32_t> find_only_sum(const uint32_t* times, const uint8_t* column, uint32_t height, uint32_t sum) {
+  return HWY_DYNAMIC_DISPATCH(find_only_sum)(times, column, height, sum);
+}
+
+HWY_EXPORT(least_floor_sum);
+uint32_t least_floor_sum(const uint8_t* a, const uint8_t* b, uint32_t size) {
+  return HWY_DYNAMIC_DISPATCH(least_floor_sum)(a, b, size);
+}
+
+HWY_EXPORT(list_floor_sums);
+uint32_t* list_floor_sums(uint32_t* out, const uint8_t* a, const uint8_t* b, Run part, uint32_t low, uint32_t high) {
+  return HWY_DYNAMIC_DISPATCH(list_floor_sums)(out, a, b, part, low, high);
+}
+
+HWY_EXPORT(extend_rows);
+void extend_rows(Scratch out, Shape shape, Costs costs, std::span<const LabelRow> rows) {
+  HWY_DYNAMIC_DISPATCH(extend_rows)(out, shape, costs, rows);
+}
+
+HWY_EXPORT(store_columns);
+void store_columns(uint8_t* columns, uint8_t* floors, std::span<const LabelRow> rows, uint32_t hubs,
+                   uint32_t* scratch) {
+  HWY_DYNAMIC_DISPATCH(store_columns)(columns, floors, rows, hubs, scratch);
+}
+
+HWY_EXPORT(store_table);
+void store_table(uint8_t* out, std::span<const LabelRow> rows, uint32_t height) {
+  HWY_DYNAMIC_DISPATCH(store_table)(out, rows, height);
+}
+
+HWY_EXPORT(stream);
+void stream(uint8_t* out, const uint8_t* in, size_t bytes) { HWY_DYNAMIC_DISPATCH(stream)(out, in, bytes); }
+
+void finish_streaming() { hwy::FlushStream(); }
+
+}  // namespace kestrel::overlay::kernels
+#endif

@@ -1,0 +1,80 @@
+#include "overlay/labels/label_trips.h"
+
+#include "map/geometry.h"
+
+namespace kestrel::overlay {
+
+std::optional<uint32_t> LabelTrips::time(const Costs& costs, const End& source, const End& target) {
+  arena_.clear();
+  const std::optional<HubMeeting> meeting = meet_at_hub(costs, source, target, false, arena_);
+  return meeting ? std::optional{meeting->time()} : std::nullopt;
+}
+
+std::optional<HubMeeting> LabelTrips::trace(const Costs& costs, const End& source, const End& target) {
+  arena_.clear();
+  crossings_.clear();
+  const std::optional<HubMeeting> meeting = meet_at_hub(costs, source, target, true, arena_);
+  return meeting && path_.trace(*meeting) ? meeting : std::nullopt;
+}
+
+std::optional<Route> LabelTrips::route(const Costs& costs, const End& source, const End& target) {
+  const std::optional<HubMeeting> meeting = trace(costs, source, target);
+  if (!meeting) return std::nullopt;
+  for (const Hop& hop : path_.hops()) crossings_.push_back(crossing_of(*meeting->labels, hop));
+  Route route = routes_.build(costs, path_.source(), crossings_, path_.target());
+  route.time_ms = meeting->time();
+  return route;
+}
+
+std::optional<RouteLine> LabelTrips::line(const Costs& costs, const End& source, const End& target) {
+  const std::optional<HubMeeting> meeting = trace(costs, source, target);
+  if (!meeting) return std::nullopt;
+  const RegionLabels& labels = *meeting->labels;
+  kept_.clear();
+  for (const Hop& hop : path_.hops()) {
+    if (const HopLine* const line = kept_.emplace_back(labels.find_line(hop))) {
+      prefetch_exactly(line, 3 * kCacheLine);
+    } else {
+      prefetch(hop.block->cell);
+    }
+  }
+  for (size_t i = 0; i < kept_.size(); ++i) {
+    if (kept_[i] == nullptr) crossings_.push_back(crossing_of(labels, path_.hops()[i]));
+  }
+  Route parts = routes_.build(costs, path_.source(), crossings_, path_.target());
+  RouteLine line = draw(costs.map(), labels, parts);
+  line.time_ms = meeting->time();
+  line.regions = std::move(parts.regions);
+  return line;
+}
+
+// `parts` lacks the hops whose lines are kept.
+RouteLine LabelTrips::draw(const map::Map& map, const RegionLabels& labels, const Route& parts) const {
+  const std::span<const SegmentId> segments = parts.segments;
+  const std::span<const uint32_t> starts = routes_.crossing_starts();
+  size_t kept_bytes = 0;
+  for (const HopLine* line : kept_) kept_bytes += line == nullptr ? 0 : line->bytes;
+  map::PolylineWriter writer{map, segments, kept_bytes};
+  writer.start_at(parts.source);
+  writer.add(segments.subspan(1, starts.front() - 1));
+
+  uint64_t length_cm = parts.length_cm;
+  const uint32_t* start = starts.data();
+  for (size_t i = 0; i < kept_.size(); ++i) {
+    if (const HopLine* const line = kept_[i]) {
+      writer.add_encoded(line->polyline(), line->last);
+      length_cm += line->length_cm;
+      continue;
+    }
+    const std::span<const SegmentId> own = segments.subspan(start[0], start[1] - start[0]);
+    ++start;
+    uint64_t own_cm = 0;
+    for (const SegmentId id : own) own_cm += map.segment(id).length_cm;
+    const std::string_view bytes = writer.add(own);
+    if (own_cm <= UINT32_MAX) labels.keep_line(path_.hops()[i], own_cm, bytes, writer.last());
+  }
+  writer.add(segments.subspan(starts.back(), segments.size() - 1 - starts.back()));
+  return {.length_cm = length_cm, .polyline = std::move(writer).end_at(parts.target)};
+}
+
+}  // namespace kestrel::overlay

@@ -1,0 +1,241 @@
+// Fills every block's labels, top-down: a child's boundary gets its times from its parent's, by one (min, +) product.
+#include <tbb/parallel_invoke.h>
+
+#include <cstring>
+
+#include "overlay/cells/scratch_times.h"
+#include "overlay/labels/region_labels.h"
+
+namespace kestrel::overlay {
+namespace {
+
+using kernels::kRowPadding;
+using kernels::LabelRow;
+using LabelRows = std::span<const LabelRow>;
+
+// Less work than this is not worth a task.
+constexpr uint32_t kTaskSegments = 1 << 16;
+// What the kernels may write past their output.
+constexpr size_t kSpillBytes = 2 * kCacheLine;
+constexpr uint32_t kNoEntry = UINT32_MAX;
+
+Arena& thread_arena() {
+  thread_local Arena arena;
+  return arena;
+}
+
+// A row's stride is no multiple of 4 KiB, where all rows would share one set of the cache.
+kernels::Scratch take_label_rows(uint32_t rows, uint32_t columns, Arena& arena) {
+  const size_t stride =
+      (columns + kRowPadding - 1) / kRowPadding * kRowPadding + (columns > kRowPadding ? kLineWords : 0);
+  return {arena.take<uint32_t>(rows * stride), stride};
+}
+
+void fill_far(kernels::Scratch rows, uint32_t count, uint32_t first_column) {
+  for (uint32_t i = 0; i < count; ++i) std::fill(rows[i] + first_column, rows[i] + rows.stride, kFar);
+}
+
+// What a child has for each place on its boundary: `on_cut(i)` for its part of the cut, and else what its parent has.
+template <typename T>
+std::span<const T> for_child(const Cell& cell, Boundary by, Side side, std::span<const T> above, const auto& on_cut,
+                             Arena& arena) {
+  const Run cut = cell.cut(by, side), passed = cell.passed(by, side);
+  T* const below = arena.take<T>(cut.size + passed.size);
+  const uint16_t* const places = cell.child_places(by, side);
+  for (uint32_t i = 0; i < cut.size; ++i) below[places[i]] = on_cut(i);
+  for (uint32_t i = 0; i < passed.size; ++i) below[places[cut.size + i]] = above[passed.first + i];
+  return {below, cut.size + passed.size};
+}
+
+// Makes one block's tables and its times through. `bytes` stands for the labels from the block's first byte on.
+class TableMaker {
+ public:
+  TableMaker(const Block& block, const BlockLeaf* first_leaf, uint8_t* bytes, Arena& arena)
+      : block_(block),
+        exits_(block.boundary[kExits]),
+        next_leaf_(first_leaf),
+        bytes_(bytes),
+        arena_(arena),
+        through_(reinterpret_cast<uint32_t*>(bytes + block.through() - block.first_byte)) {}
+
+  // Returns the end of the tables.
+  uint8_t* make(CellCosts cell) {
+    const uint32_t entries = block_.boundary[kEntries];
+    std::fill_n(through_, block_.crossings(), kFar);
+    const kernels::Scratch identity = take_label_rows(exits_, exits_, arena_);
+    fill_far(identity, exits_, 0);
+    const std::span rows{arena_.take<LabelRow>(exits_), exits_};
+    for (uint32_t exit = 0; exit < exits_; ++exit) {
+      identity[exit][exit] = 0;
+      rows[exit] = {identity[exit], exits_};
+    }
+    const std::span numbers{arena_.take<uint32_t>(entries), entries};
+    for (uint32_t entry = 0; entry < entries; ++entry) numbers[entry] = entry;
+    end_ = bytes_ + block_.end_byte() - block_.first_byte;
+    descend(cell, rows, numbers);
+
+    kernels::copy_transposed({through_ + block_.crossings(), entries}, {through_, exits_}, {exits_, entries});
+    std::fill_n(through_ + 2 * block_.crossings(), block_.crossings(), 0);
+    return end_;
+  }
+
+ private:
+  // `rows` lead from the cell's exits to the block's. `entries` say which of the block's each of the cell's is.
+  void descend(CellCosts cell, LabelRows rows, std::span<const uint32_t> entries) {
+    if (cell->kind != Cell::kInner) return finish_leaf(cell, rows, entries);
+    for (const Side side : kSides) {
+      const Arena::Mark mark = arena_.mark();
+      const uint32_t cut = cell->leaving[side];
+      const kernels::Scratch times = take_label_rows(cut, exits_, arena_);
+      kernels::extend_rows(times, {cut, exits_}, cell.with_boundary(kExits, side), rows);
+      descend({&cell->child(side), cell.words},
+              for_child(
+                  *cell.cell, kExits, side, rows, [&](uint32_t i) { return LabelRow{times[i], exits_}; }, arena_),
+              for_child(*cell.cell, kEntries, side, entries, [](uint32_t) { return kNoEntry; }, arena_));
+      arena_.rewind(mark);
+    }
+  }
+
+  void finish_leaf(CellCosts leaf, LabelRows rows, std::span<const uint32_t> entries) {
+    if (leaf->segments.size() == 0) return;
+    uint8_t* const table = bytes_ + next_leaf_++->table - block_.first_byte;
+    kernels::store_table(table, rows, exits_);
+    end_ = table + kLabelBytes * rows.size() * exits_;
+    for (uint32_t place = 0; place < entries.size(); ++place) {
+      if (entries[place] == kNoEntry) continue;
+      uint32_t* const times = arena_.take<uint32_t>(exits_);
+      kernels::leave_by_table(times, false, 0, times_from_entry(leaf, place), {table, exits_}, rows.size());
+      std::copy_n(times, exits_, through_ + size_t{entries[place]} * exits_);
+    }
+  }
+
+  const uint32_t* times_from_entry(CellCosts leaf, uint32_t place) {
+    uint32_t* const times = take_times(leaf->boundary[kExits], arena_);
+    for (const Fork* fork = &leaf->forks[leaf->segments.size() + place];; fork = &leaf->forks[fork->more]) {
+      const uint32_t ways = sooner(Fork::kWays, leaf->segments.size() - fork->first_to);
+      kernels::ForkTimes ms;
+      for (uint32_t way = 0; way < ways; ++way)
+        ms[way] = fork->time_of(way, time_to_enter(leaf.weight(fork->first_to + way)));
+      kernels::relax_rows(times, ms.data(), leaf.to_exits().from(fork->first_to), {ways, leaf->boundary[kExits]});
+      if (fork->more == 0) return times;
+    }
+  }
+
+  const Block& block_;
+  const uint32_t exits_;
+  const BlockLeaf* next_leaf_;
+  uint8_t* const bytes_;
+  Arena& arena_;
+  uint32_t* const through_;
+  uint8_t* end_ = nullptr;
+};
+
+class Labeller {
+ public:
+  Labeller(const Blocks& blocks, uint8_t* out) : blocks_(blocks), out_(out) {}
+
+  void label(CellCosts root) const {
+    Arena& arena = thread_arena();
+    const Arena::Mark mark = arena.mark();
+    const kernels::Scratch at_border = take_label_rows(1, 1, arena);
+    fill_far(at_border, 1, 0);
+    at_border[0][kBorderHub] = 0;
+    const auto all = [&](Boundary by, uint32_t size) {
+      const std::span rows{arena.take<LabelRow>(root->boundary[by]), root->boundary[by]};
+      std::ranges::fill(rows, LabelRow{at_border[0], size});
+      return rows;
+    };
+    descend(root, 0, {all(kExits, 1), all(kEntries, 1), all(kEntries, 0), {.leaving = kBorderHub + 1}}, arena);
+    kernels::finish_streaming();
+    arena.rewind(mark);
+  }
+
+ private:
+  // The labels of a cell's boundary.
+  struct Labels {
+    LabelRows out;
+    LabelRows in_by_leaving;
+    LabelRows in_by_entering;
+    Block::Hubs hubs;
+  };
+
+  // `first` is the index of the cell's first block.
+  void descend(CellCosts cell, uint32_t first, const Labels& labels, Arena& arena) const {
+    if (blocks_.blocks[first].cell == cell.cell) return store(blocks_.blocks[first], cell, labels, arena);
+    uint32_t first_right = first;
+    while (blocks_.blocks[first_right].cell < &cell->child(kRight)) ++first_right;
+    const auto go_down = [&](Side side, Arena& own) {
+      const Arena::Mark mark = own.mark();
+      descend({&cell->child(side), cell.words}, side == kLeft ? first : first_right, hand_down(cell, side, labels, own),
+              own);
+      own.rewind(mark);
+    };
+    if (cell->segments.size() <= kTaskSegments) {
+      for (const Side side : kSides) go_down(side, arena);
+      return;
+    }
+    const auto task = [&](Side side) {
+      go_down(side, thread_arena());
+      kernels::finish_streaming();
+    };
+    tbb::parallel_invoke([&] { task(kRight); }, [&] { task(kLeft); });
+  }
+
+  static Labels hand_down(CellCosts cell, Side side, const Labels& above, Arena& arena) {
+    const Run leaving = cell->cut(kExits, side), entering = cell->cut(kEntries, side);
+    // `add_new(i, row)` gives the cut segment i its times with the `added` hubs of this cell.
+    const auto extend = [&](Boundary by, LabelRows rows, uint32_t hubs, uint32_t added, const auto& add_new) {
+      const uint32_t cut = cell->cut(by, side).size;
+      const kernels::Scratch times = take_label_rows(cut, hubs + added, arena);
+      kernels::extend_rows(times, {cut, hubs}, cell.with_boundary(by, side), rows);
+      fill_far(times, cut, hubs);
+      for (uint32_t i = 0; i < cut; ++i) add_new(i, times[i] + hubs);
+      return for_child(*cell.cell, by, side, rows, [&](uint32_t i) { return LabelRow{times[i], hubs + added}; }, arena);
+    };
+    const auto from_hubs = [&](Run hubs) {
+      return [hubs, to_cut = cell.cut_to_cut().from(hubs.first, entering.first)](uint32_t i, uint32_t* row) {
+        for (uint32_t hub = 0; hub < hubs.size; ++hub) row[hub] = sooner(to_cut[hub][i], kFar);
+      };
+    };
+    return {extend(kExits, above.out, above.hubs.leaving, leaving.size, [](uint32_t i, uint32_t* row) { row[i] = 0; }),
+            extend(kEntries, above.in_by_leaving, above.hubs.leaving, leaving.size, from_hubs(leaving)),
+            extend(kEntries, above.in_by_entering, above.hubs.entering, entering.size, from_hubs(entering)),
+            {static_cast<uint16_t>(above.hubs.leaving + leaving.size),
+             static_cast<uint16_t>(above.hubs.entering + entering.size)}};
+  }
+
+  // The block is put together in the cache, from its start to its end, since each part spills into the next.
+  void store(const Block& block, CellCosts cell, const Labels& labels, Arena& arena) const {
+    const size_t most_table_bytes = cell->segments.size() * block.column_bytes(kExits);
+    uint8_t* const bytes = arena.take<uint8_t>(block.end_byte() - block.first_byte + most_table_bytes + kSpillBytes);
+    const auto at = [&](size_t offset) { return bytes + offset - block.first_byte; };
+    auto* const scratch = arena.take<uint32_t>(kLineWords * (std::ranges::max(block.boundary) + 2));
+    const auto store_part = [&](Boundary by, LabelRows rows, Run hubs) {
+      auto* const floors = arena.take<uint8_t>(hubs.size + kSpillBytes);
+      kernels::store_columns(at(block.columns(by) + hubs.first * block.column_bytes(by)), floors, rows, hubs.size,
+                             scratch);
+      std::copy_n(floors, hubs.size, at(block.floors(by) + hubs.first));
+    };
+    store_part(kExits, labels.out, {0, block.hubs.leaving});
+    store_part(kEntries, labels.in_by_leaving, {0, block.hubs.leaving});
+    store_part(kEntries, labels.in_by_entering, {block.hubs.leaving, block.hubs.entering});
+    const uint8_t* const end = TableMaker{block, &blocks_.leaves[block.first_leaf], bytes, arena}.make(cell);
+    kernels::stream(out_ + block.first_byte, bytes, Block::lines(end - bytes));
+  }
+
+  const Blocks& blocks_;
+  uint8_t* const out_;
+};
+
+}  // namespace
+
+std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayout> layout,
+                                                std::shared_ptr<const RegionCosts> costs) {
+  KESTREL_CHECK(layout->layout().get() == &costs->layout() && layout->blocks().fits);
+  std::shared_ptr<uint32_t> memory = layout->blocks().pool->take();
+  Labeller{layout->blocks(), reinterpret_cast<uint8_t*>(memory.get())}.label(
+      {&costs->layout().tree().root(), costs->words()});
+  return std::make_shared<const RegionLabels>(std::move(layout), std::move(costs), std::move(memory));
+}
+
+}  // namespace kestrel::overlay

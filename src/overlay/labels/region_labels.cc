@@ -1,0 +1,16 @@
+#include "overlay/labels/region_labels.h"
+
+namespace kestrel::overlay {
+
+void RegionLabels::keep_line(const Hop& hop, uint32_t length_cm, std::string_view polyline, Coordinate last) const {
+  const size_t size = (sizeof(HopLine) + polyline.size() + alignof(HopLine) - 1) & ~(alignof(HopLine) - 1);
+  if (line_bytes_used_.load(std::memory_order_relaxed) + size > blocks_.line_bytes) return;
+  const size_t before = line_bytes_used_.fetch_add(size, std::memory_order_relaxed);
+  if (before + size > blocks_.line_bytes) return;
+  const size_t at = blocks_.first_line_byte + before;
+  new (bytes_ + at) HopLine{length_cm, static_cast<uint32_t>(polyline.size()), last};
+  std::ranges::copy(polyline, bytes_ + at + sizeof(HopLine));
+  std::atomic_ref{slot_of(hop)}.store(at, std::memory_order_release);
+}
+
+}  // namespace kestrel::overlay
