@@ -1,4 +1,5 @@
 #include "node/node.h"
+#include "query/label_keeper.h"
 
 #include <tbb/info.h>
 #include <unistd.h>
@@ -9,12 +10,10 @@
 #include "cli/command.h"
 #include "cli/daemon_options.h"
 #include "cli/security_options.h"
+#include "query/label_keeper.h"
 
 namespace kestrel::cli {
 namespace {
-
-// A held segment takes about 180, and up to 300 during a map switch. The rest is for the pages of the map.
-constexpr uint64_t kBytesForEachSegment = 360;
 
 struct Options {
   node::NodeOptions node;
@@ -55,7 +54,7 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
       ->check(CLI::Range(1, 1024));
   app.add_option("--max-segments", node.max_segments,
                  "Query: the most segments to hold; by default what fits in memory")
-      ->default_val(usable_memory_bytes() / kBytesForEachSegment);
+      ->default_val(usable_memory_bytes() / query::kBytesForEachSegment);
   app.add_option_function<std::string>(
       "--demo-simulator",
       [&node](const std::string& url) { node.simulator_url = value_or_fail(net::Address::parse(url)).url(); },

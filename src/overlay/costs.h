@@ -31,6 +31,7 @@ class RegionCosts {
       : layout_(std::move(layout)), words_(std::move(words)) {}
 
   const RegionLayout& layout() const { return *layout_; }
+  const std::shared_ptr<const RegionLayout>& shared_layout() const { return layout_; }
   // Of one of the region's own segments.
   map::Weight weight(SegmentId segment) const;
   size_t bytes() const;

@@ -80,6 +80,9 @@ Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool re
   places_.clear();
   job.append_places(places_);
   const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_};
+  if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
+    staged.demand->add_sample(grounds.regions.front(), places_.size());
+  }
   cite(*staged.snapshot, grounds, scope_.now(), degraded_after_, citation);
   if (citation.degraded() && refuse_degraded) {
     response = error(Code::kUnavailable, "the answer would be degraded: {}", citation.degraded_reason());

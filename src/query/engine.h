@@ -45,6 +45,7 @@ class Engine {
   overlay::Search search_;
   // Scratch space.
   std::vector<Coordinate> places_;
+  uint32_t replies_ = 0;
   client::Balancer replicas_;
   net::Scope scope_;
 };

@@ -51,10 +51,11 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
       lease_thread_("lease", options.credentials),
       lease_(lease_thread_.loop(), router, snapshot::this_voter(directory.self().name(), directory.self().url()),
              [&directory] { return ingest_urls_of(directory); }),
-      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size() - options.express_loops), [this, &directory] {
-        tell_staging(directory.self().machine());
-        directory.report_now();
-      }) {
+      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size() - options.express_loops),
+              directory.self().max_segments(), [this, &directory] {
+                tell_staging(directory.self().machine());
+                directory.report_now();
+              }) {
   lease_.on_change([this, &directory, told = SnapshotId{0}](const snapshot::Timetable& timetable) mutable {
     shelf_.set_in_service(timetable.current.snapshot);
     stager_.follow(timetable);

@@ -100,7 +100,17 @@ Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
   return {map_, leaves ? std::vector{stop.pass->departure} : stop.pass->arrivals, stop.snap.place, direction};
 }
 
+bool RouteJob::needs_only_a_line() const {
+  return legs_.size() == 1 && !request_.with_positions() && !request_.with_segment_times() &&
+         legs_.front().source.parts().size() == 1 && legs_.front().target.parts().size() == 1;
+}
+
 bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
+  if (needs_only_a_line()) {
+    const Leg& leg = legs_.front();
+    line_ = search.line(costs, leg.source.end(leg.source.parts().front()), leg.target.end(leg.target.parts().front()));
+    if (line_) return true;
+  }
   for (Leg& leg : legs_) {
     if (!leg.source.is_held(costs) || !leg.target.is_held(costs)) return false;
     leg.route.reset();
@@ -152,7 +162,20 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   return legs;
 }
 
+v1::RouteResponse RouteJob::reply_from_line() {
+  Response response;
+  for (const Stop& stop : stops_) list_if_off_road(stop.snap, "point", stop.point, *response.mutable_off_road());
+  add_leg({.time_ms = line_->time_ms, .length_cm = line_->length_cm}, false, response);
+  response.mutable_moved()->Swap(&moved_);
+  response.set_duration_ms(line_->time_ms);
+  response.set_distance_m(response.legs(0).distance_m());
+  response.set_polyline(std::move(line_->polyline));
+  regions_ = std::move(line_->regions);
+  return response;
+}
+
 Result<v1::RouteResponse> RouteJob::reply() {
+  if (line_) return reply_from_line();
   for (const Stop& stop : stops_) {
     if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
   }

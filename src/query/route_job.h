@@ -50,6 +50,8 @@ class RouteJob {
   void add_legs(const overlay::Costs& costs, std::vector<map::Snap> snaps, std::span<const map::Snap> departures);
   void add_stops(int point, const map::Snap& snap, const map::Snap& departure);
   Side side_of(const Stop& stop, overlay::Direction direction) const;
+  bool needs_only_a_line() const;
+  v1::RouteResponse reply_from_line();
   // The legs of the fastest way past every point, in driving order.
   Result<std::vector<const Leg*>> fastest_legs() const;
 
@@ -60,6 +62,8 @@ class RouteJob {
   std::vector<Stop> stops_;
   // From each stop to each of the next point's, by point. Empty if a point is off the map.
   std::vector<Leg> legs_;
+  // In place of the only leg's route, if the reply needs no segments.
+  std::optional<overlay::RouteLine> line_;
   std::vector<RegionId> regions_;
 };
 static_assert(Job<RouteJob>);

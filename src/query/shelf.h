@@ -9,6 +9,7 @@
 
 #include "client/node_chooser.h"
 #include "overlay/costs.h"
+#include "query/label_keeper.h"
 #include "snapshot/snapshot.h"
 
 namespace kestrel::query {
@@ -43,6 +44,8 @@ struct Staged {
   snapshot::SnapshotPtr snapshot;
   overlay::Costs costs;
   MapKey map_key;
+  // Where calls are counted. May be null.
+  std::shared_ptr<LabelDemand> demand;
 };
 
 using StagedPtr = std::shared_ptr<const Staged>;

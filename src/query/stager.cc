@@ -21,15 +21,26 @@ struct YieldingArena : tbb::task_arena, tbb::task_scheduler_observer {
   void on_scheduler_entry(bool /*is_worker*/) override { yield_to_calls(); }
 };
 
+uint64_t segments_in(const map::Library& maps, const Holdings& holdings) {
+  uint64_t segments = 0;
+  for (const auto& [map_id, regions] : holdings) {
+    const Result<map::Map> map = maps.find(map_id);
+    if (!map) continue;
+    for (const RegionId region : regions) segments += map->region(region).segments.size();
+  }
+  return segments;
+}
+
 }  // namespace
 
-Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads,
+Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
                std::function<void()> on_progress)
     : maps_(maps),
       feed_(feed),
       shelf_(shelf),
       threads_(threads),
       on_progress_(std::move(on_progress)),
+      labels_(max_segments),
       staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_wanted); }),
       preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {}
 
@@ -153,6 +164,8 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
   }
+  next.demand = labels_.label(next.costs, last == nullptr ? nullptr : &last->costs, segments_in(maps_, holdings),
+                              BootClock::now());
   shelf_.put(std::make_shared<const Staged>(std::move(next)));
   on_progress_();
   if (last == nullptr) wake();

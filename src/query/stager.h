@@ -21,7 +21,7 @@ namespace kestrel::query {
 class Stager {
  public:
   // Borrows its arguments. `threads` are those that answer calls. `on_progress` runs on the stager's threads.
-  Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads,
+  Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
          std::function<void()> on_progress);
 
   // These may be called from any thread.
@@ -51,6 +51,7 @@ class Stager {
   const std::function<void()> on_progress_;
   Layouts layouts_;
   // Only stage_wanted touches these.
+  LabelKeeper labels_;
   std::string borders_map_;
   overlay::Borders borders_;
   IdVector<RegionId, uint64_t> border_hashes_;

@@ -125,8 +125,7 @@ class Trial {
     for (const auto& region : costs.regions) {
       costs.labels.emplace_back();
       if (region == nullptr || random_.chance(0.1)) continue;
-      const std::shared_ptr<const RegionLayout> layout{region, &region->layout()};
-      costs.labels.back() = make_labels(std::make_shared<LabelLayout>(layout, block_segments), region);
+      costs.labels.back() = make_labels(std::make_shared<LabelLayout>(region->shared_layout(), block_segments), region);
     }
     return costs;
   }

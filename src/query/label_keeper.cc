@@ -1,0 +1,76 @@
+#include "query/label_keeper.h"
+
+#include <tbb/parallel_for_each.h>
+
+namespace kestrel::query {
+namespace {
+
+constexpr std::chrono::duration<double> kLabellingASegment = 30ns;
+// Calls come and go, and a region's first labels must fault their memory in.
+constexpr double kGainToStart = 1.25;
+constexpr double kGainToKeep = 0.6;
+// A snapshot that is staged again for other regions is no new sample.
+constexpr Duration kShortestSample = 1s;
+
+}  // namespace
+
+std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last,
+                                                uint64_t held_segments, Instant now) {
+  weigh_calls(costs.map(), now);
+  const std::vector<RegionId> chosen =
+      choose(costs, (max_segments_ - std::min(held_segments, max_segments_)) * kBytesForEachSegment);
+  costs.labels.assign(chosen.empty() ? 0 : regions_.size(), nullptr);
+  tbb::parallel_for_each(chosen, [&](RegionId id) {
+    const bool is_same =
+        last != nullptr && last->regions[id] == costs.regions[id] && !last->labels.empty() && last->labels[id];
+    costs.labels[id] = is_same ? last->labels[id] : make_labels(regions_[id].layout, costs.regions[id]);
+  });
+  return demand_;
+}
+
+// Labels are made for each snapshot, so the calls between two snapshots must pay for one labelling.
+void LabelKeeper::weigh_calls(const map::Map& map, Instant now) {
+  if (std::exchange(map_id_, map.id()) != map.id()) {
+    regions_.assign(map.regions().size(), {});
+    demand_ = std::make_shared<LabelDemand>(regions_.size());
+  }
+  if (now - weighed_ < kShortestSample) return;
+  weighed_ = now;
+  for (const RegionId id : map.regions()) {
+    const double gain = demand_->take(id) / (kLabellingASegment * std::max(1U, map.region(id).segments.size()));
+    // It rises at once, and falls over a few snapshots.
+    regions_[id].gain = std::max(gain, (gain + 2 * regions_[id].gain) / 3);
+  }
+}
+
+std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t spare_bytes) {
+  // Those that have labels go first, so that memory does not change hands with every snapshot.
+  const auto merit = [&](RegionId id) {
+    return regions_[id].gain / (regions_[id].layout ? kGainToKeep : kGainToStart);
+  };
+  std::vector<RegionId> order;
+  for (const RegionId id : regions_.ids()) order.push_back(id);
+  std::ranges::sort(order, std::greater{}, merit);
+
+  std::vector<RegionId> chosen;
+  for (const RegionId id : order) {
+    Region& region = regions_[id];
+    const bool is_wanted =
+        costs.regions[id] && merit(id) >= 1 && !region.is_unfit && region.bytes.value_or(0) < spare_bytes;
+    if (is_wanted && (!region.layout || region.layout->layout() != costs.regions[id]->shared_layout())) {
+      region.layout = std::make_shared<const overlay::LabelLayout>(costs.regions[id]->shared_layout());
+      // One snapshot is in service while the next is staged.
+      region.bytes = region.layout->bytes() + 2 * region.layout->label_bytes();
+      region.is_unfit = !region.layout->is_worth_labelling();
+    }
+    if (!is_wanted || region.is_unfit || *region.bytes >= spare_bytes) {
+      region.layout = nullptr;
+      continue;
+    }
+    spare_bytes -= *region.bytes;
+    chosen.push_back(id);
+  }
+  return chosen;
+}
+
+}  // namespace kestrel::query

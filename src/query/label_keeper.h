@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "base/clock.h"
+#include "overlay/labels.h"
+
+namespace kestrel::query {
+
+// A held segment takes about 180, and up to 300 during a map switch. The rest is for the pages of the map.
+constexpr uint64_t kBytesForEachSegment = 360;
+
+// How much time labels would save in each region of one map, added up over its calls. Any thread may add.
+class LabelDemand {
+ public:
+  // Threads add only one call in so many, so that they seldom share a cache line.
+  static constexpr uint32_t kSampling = 16;
+
+  explicit LabelDemand(size_t regions) : saved_us_(regions) {}
+
+  void add_sample(RegionId region, size_t points) {
+    saved_us_[region.value].fetch_add(kSampling * (kSavedUs + std::min(points, kMostPoints) / 2),
+                                      std::memory_order_relaxed);
+  }
+  Duration take(RegionId region) { return std::chrono::microseconds{saved_us_[region.value].exchange(0)}; }
+
+ private:
+  static constexpr size_t kSavedUs = 12;
+  // Larger calls are mostly tables, which use no labels.
+  static constexpr size_t kMostPoints = 60;
+
+  std::vector<std::atomic<int64_t>> saved_us_;
+};
+
+// Decides which regions get block labels, and makes them: those whose calls repay the work, the most rewarding first,
+// as far as the node's memory goes. Use it from one thread at a time.
+class LabelKeeper {
+ public:
+  // `max_segments` is what the node's memory would hold with no labels.
+  explicit LabelKeeper(uint64_t max_segments) : max_segments_(max_segments) {}
+
+  // Fills in `costs.labels`, in the caller's TBB arena. `last` may be null, or else is of the same map. `held_segments`
+  // counts those of every map. Calls under these costs are to be counted in what it returns.
+  std::shared_ptr<LabelDemand> label(overlay::Costs& costs, const overlay::Costs* last, uint64_t held_segments,
+                                     Instant now);
+
+ private:
+  struct Region {
+    // What labels save as a multiple of what they cost.
+    double gain = 0;
+    // Null unless it is labelled.
+    std::shared_ptr<const overlay::LabelLayout> layout;
+    // Of its labels and their layout, once that has been made.
+    std::optional<uint64_t> bytes;
+    bool is_unfit = false;
+  };
+
+  void weigh_calls(const map::Map& map, Instant now);
+  std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t spare_bytes);
+
+  const uint64_t max_segments_;
+  std::string map_id_;
+  IdVector<RegionId, Region> regions_;
+  std::shared_ptr<LabelDemand> demand_;
+  Instant weighed_;
+};
+
+}  // namespace kestrel::query

@@ -1,0 +1,62 @@
+#include "query/label_keeper.h"
+
+#include <gmock/gmock.h>
+
+#include "overlay/all_costs.h"
+#include "support/maps.h"
+
+namespace kestrel::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Labelling : public testing::Test {
+ protected:
+  // Stages a snapshot after so many calls in each region, and returns the regions that have labels.
+  std::vector<uint32_t> stage(LabelKeeper& keeper, const std::map<uint32_t, int>& calls) {
+    for (const auto& [region, count] : calls) {
+      for (int call = 0; call < count; call += LabelDemand::kSampling) demand_->add_sample(RegionId{region}, 2);
+    }
+    overlay::Costs next = costs;
+    demand_ = keeper.label(next, &costs, map.segments().size(), now_ += 5s);
+    costs = std::move(next);
+    std::vector<uint32_t> labelled;
+    for (const RegionId region : costs.labels.ids()) {
+      if (costs.labels[region]) labelled.push_back(region.value);
+    }
+    return labelled;
+  }
+
+  const map::Map map = test::make_map(test::grid_network(40, 40), {.region_segments = 2000});
+  overlay::Costs costs = test::all_costs(map, test::free_flow_weights(map));
+
+ private:
+  std::shared_ptr<LabelDemand> demand_;
+  Instant now_;
+};
+
+TEST_F(Labelling, FollowsTheCallsAndOutlastsALull) {
+  LabelKeeper keeper{1'000'000};
+  EXPECT_THAT(stage(keeper, {}), IsEmpty());
+  EXPECT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
+  const auto first = costs.labels[RegionId{1}];
+  EXPECT_THAT(stage(keeper, {{2, 100}}), ElementsAre(1, 2));
+  EXPECT_EQ(costs.labels[RegionId{1}], first);
+  for (int i = 0; i < 20; ++i) stage(keeper, {{2, 100}});
+  EXPECT_THAT(stage(keeper, {}), ElementsAre(2));
+}
+
+TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
+  LabelKeeper full{map.segments().size()};
+  stage(full, {});
+  EXPECT_THAT(stage(full, {{1, 1000}}), IsEmpty());
+
+  const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
+  LabelKeeper tight{map.segments().size() + 3 * one.label_bytes() / kBytesForEachSegment};
+  stage(tight, {});
+  EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
+}
+
+}  // namespace
+}  // namespace kestrel::query
