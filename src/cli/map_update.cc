@@ -174,6 +174,7 @@ int roll_back(const Options& options) {
   if (!id.empty()) check_held(before, id);
   OrderMapRequest request;
   request.set_roll_back(true);
+  request.set_force(options.force);
   session.order(request);
   const auto any_state = [](const Status&) { return true; };
   if (id.empty() && session.watch(id, std::mem_fn(&Maps::rolled_back), any_state).maps().rollback_to().empty()) {
@@ -199,9 +200,14 @@ void add_switch_options(CLI::App& app, Options& options) {
                "Switch even if the new map lacks much of the area or a closed road, or the old map is lost");
 }
 
+void add_rollback_options(CLI::App& app, Options& options) {
+  add_options(app, options);
+  app.add_flag("--force", options.force, "Go back even if that map lacks a closed road");
+}
+
 const Command kStage{"map stage", "Copy a new map to every node of a running cluster", add_stage_options, stage};
 const Command kSwitch{"map switch", "Serve the staged map, with no downtime", add_switch_options, switch_map};
-const Command kRollback{"map rollback", "Undo the last switch, or cancel one that is under way", add_options,
+const Command kRollback{"map rollback", "Undo the last switch, or cancel one that is under way", add_rollback_options,
                         roll_back};
 
 }  // namespace

@@ -1,11 +1,10 @@
 #pragma once
 
 #include "ingest/orders.h"
-#include "ingest/workers.h"
+#include "ingest/overrides/closure_guard.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/calendar.h"
-#include "store/store_client.h"
 
 namespace kestrel::ingest {
 
@@ -13,8 +12,7 @@ namespace kestrel::ingest {
 class MapDesk {
  public:
   MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-          store::StoreClient& store, Workers& workers, const snapshot::Calendar& calendar,
-          const snapshot::Bulletin& bulletin);
+          ClosureGuard& closures, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin);
 
  private:
   using Call = net::Call<snapshot::pb::OrderMapRequest, snapshot::pb::Empty>;
@@ -23,13 +21,10 @@ class MapDesk {
   Result<snapshot::pb::MapOrder> plan(const snapshot::pb::OrderMapRequest& request,
                                       const snapshot::pb::Manifest& known);
   Result<> check_switch(const snapshot::pb::OrderMapRequest& request, const snapshot::pb::Manifest& known) const;
-  net::Task<Result<>> enter_acknowledged_orders(snapshot::pb::Manifest& manifest);
-  net::Task<Result<>> check_closures_hold(snapshot::pb::Manifest manifest, std::string next_id);
 
   const map::Library& maps_;
   store::Replica& replica_;
-  store::StoreClient& store_;
-  Workers& workers_;
+  ClosureGuard& closures_;
   const snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
   OrderVersions versions_;

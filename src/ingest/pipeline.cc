@@ -46,8 +46,9 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                  std::bind_front(&Pipeline::complete, this), options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
-      overrides_(loop, router, maps, replica, workers, calendar_, bulletin_),
-      map_orders_(loop, router, maps, replica, store_, workers, calendar_, bulletin_),
+      closures_(loop, maps, store_, workers),
+      overrides_(loop, router, maps, replica, workers, closures_, calendar_, bulletin_),
+      map_orders_(loop, router, maps, replica, closures_, calendar_, bulletin_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);

@@ -57,6 +57,7 @@ class Pipeline {
   snapshot::Publisher publisher_;
   Owners adopted_;
   Intake intake_;
+  ClosureGuard closures_;
   OverrideDesk overrides_;
   MapDesk map_orders_;
   // Only the one thread that reports uses these. A fleet may well be mostly bicycles.

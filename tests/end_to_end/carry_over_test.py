@@ -9,6 +9,15 @@ from collections import defaultdict
 from harness import PATIENCE_S, ClusterTest, command, run, stop, succeed, wait_for
 
 
+def reach(turns, start):
+    onward, reached = defaultdict(list), [start]
+    for source, target in turns:
+        onward[source].append(target)
+    for segment in reached:
+        reached += onward.pop(segment, [])
+    return set(reached)
+
+
 class CarryOverTest(ClusterTest):
     def tool(self, *words):
         return succeed(*words, "--url", self.url)
@@ -25,20 +34,26 @@ class CarryOverTest(ClusterTest):
         succeed("map", "build", osm, "--out", built, "--region-segments", 14000)
         return built
 
-    def export(self, snapshot="newest"):
-        """The OSM ways of a snapshot, and those that a car from the open roads can enter. It is given no map."""
+    def export_graph(self, snapshot="newest"):
+        """Each segment's OSM way, the turns, and a segment on the open roads. It is given no map."""
         folder = self.folder / "export"
         self.tool("snapshot", "export", snapshot, "--out", folder)
         with open(folder / "segments.csv") as segments, open(folder / "turns.csv") as turns:
             way_of = {row["segment"]: int(row["osm_way"]) for row in csv.DictReader(segments)}
-            onward = defaultdict(list)
-            for row in csv.DictReader(turns):
-                onward[row["from_segment"]].append(row["to_segment"])
+            pairs = [(row["from_segment"], row["to_segment"]) for row in csv.DictReader(turns)]
+        start = self.call("Route", {"points": self.middles[:2], "withPositions": True})["segments"][-1]
+        return way_of, pairs, str(start)
+
+    def export(self, snapshot="newest"):
+        """The OSM ways of a snapshot, and those that a car from the open roads can enter."""
+        way_of, turns, start = self.export_graph(snapshot)
         # Turns within a closure lead out of it, so only a search shows what can be entered.
-        reached = [str(self.call("Route", {"points": self.middles[:2], "withPositions": True})["segments"][-1])]
-        for segment in reached:
-            reached += onward.pop(segment, [])
-        return set(way_of.values()), {way_of[segment] for segment in reached}
+        return set(way_of.values()), {way_of[segment] for segment in reach(turns, start)}
+
+    def refusal(self, *words):
+        done = run(*words, "--url", self.url)
+        self.assertNotEqual(done.returncode, 0, done.stdout)
+        return done.stderr
 
     def overrides(self):
         return {listed["name"]: listed for listed in json.loads(self.tool("override", "list", "--json"))["overrides"]}
@@ -58,18 +73,25 @@ class CarryOverTest(ClusterTest):
         verifier = self.background("verify", "--map", self.map, "--record", record, "--follow", "--json")
         answers = [self.answer_on(self.map)]
         old_ways, open_before = self.export()
+        way_of, usual_turns, _ = self.export_graph()
         early, late = set(sorted(open_before)[::40]), set(sorted(open_before)[20::40])
 
         self.close("early", early)
         self.tool("map", "stage", next_map)
         self.close("late", late)
-        refused = run("map", "switch", "--url", self.url)
-        self.assertNotEqual(refused.returncode, 0)
-        self.assertRegex(refused.stderr, r"override 'early' \(OSM way \d+.*override 'late'.*--force")
+        self.assertRegex(self.refusal("map", "switch"), r"override 'early' \(OSM way \d+.*override 'late'.*--force")
         wait_for("the warning", lambda: self.tool("override", "list").count("the staged map") == 2)
         wait_for("the closures", lambda: not self.export()[1] & (early | late))
         open_with_closures = self.export()[1]
-        self.tool("map", "switch", "--force")
+        left = [turn for turn in usual_turns if not {way_of[segment] for segment in turn} & (early | late)]
+        start = self.export_graph()[2]
+        there_and_back = reach(left, start) & reach((turn[::-1] for turn in left), start)
+        self.assertLessEqual({way_of[segment] for segment in there_and_back}, open_with_closures)
+
+        lacking = ",".join(self.overrides()["early"]["missing"][0]["ways"])
+        self.assertIn("the cluster goes on", self.refusal("map", "switch", "--force", "--timeout", 0))
+        self.refusal("override", "close", "meanwhile", "--way", lacking, "--for", "1h")
+        self.tool("map", "switch")
 
         answers.append(self.answer_on(next_map))
         new_ways, open_after = self.export(answers[-1]["snapshot"]["id"])
@@ -77,6 +99,9 @@ class CarryOverTest(ClusterTest):
         self.assertLess(len((new_ways & open_with_closures) - open_after), len(early) / 2)
         self.assertLessEqual(early - new_ways, set(map(int, self.overrides()["early"]["missing"][0]["ways"])))
 
+        self.close("new", sorted(new_ways - old_ways))
+        self.assertRegex(self.refusal("map", "rollback"), r"override 'new' \(OSM way \d+.*--force")
+        self.tool("override", "remove", "new")
         self.tool("map", "rollback")
 
         answers.append(self.answer_on(self.map))

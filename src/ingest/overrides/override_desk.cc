@@ -16,8 +16,15 @@ constexpr int kMaxPlanning = 64;
 }  // namespace
 
 OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-                           Workers& workers, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin)
-    : maps_(maps), replica_(replica), workers_(workers), calendar_(calendar), bulletin_(bulletin), scope_(loop) {
+                           Workers& workers, ClosureGuard& closures, const snapshot::Calendar& calendar,
+                           const snapshot::Bulletin& bulletin)
+    : maps_(maps),
+      replica_(replica),
+      workers_(workers),
+      closures_(closures),
+      calendar_(calendar),
+      bulletin_(bulletin),
+      scope_(loop) {
   scope_.serve(router, client::kSetOverride,
                [this](const auto& call) { scope_.spawn(answer(call, set(call.request()))); });
   scope_.serve(router, client::kRemoveOverride,
@@ -53,6 +60,8 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (std::count_if(entries.begin(), entries.end(), stays) >= kMaxOverrides) {
     co_return error(Code::kFailedPrecondition, "there are {} overrides; remove some, or merge them", kMaxOverrides);
   }
+  const Result<> holds = co_await closures_.check_override((*known)->manifest, planned->change);
+  if (!holds) co_return error_of(holds);
 
   const Result<store::Receipt> stored = co_await append(std::move(planned->change), **known);
   if (!stored) co_return error_of(stored);

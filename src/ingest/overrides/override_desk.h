@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ingest/orders.h"
+#include "ingest/overrides/closure_guard.h"
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "snapshot/bulletin.h"
@@ -18,7 +19,8 @@ constexpr int kMaxOverrides = 2'000;
 class OverrideDesk {
  public:
   OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               Workers& workers, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin);
+               Workers& workers, ClosureGuard& closures, const snapshot::Calendar& calendar,
+               const snapshot::Bulletin& bulletin);
 
  private:
   net::Task<Result<v1::SetOverrideResponse>> set(const v1::SetOverrideRequest& request);
@@ -33,6 +35,7 @@ class OverrideDesk {
   const map::Library& maps_;
   store::Replica& replica_;
   Workers& workers_;
+  ClosureGuard& closures_;
   const snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
   OrderVersions versions_;
