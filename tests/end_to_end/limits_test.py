@@ -17,7 +17,8 @@ from harness import PATIENCE_S, ClusterTest, get, post, wait_for
 MIB = 1 << 20
 MEMORY_CAP = 1536 * MIB
 CPU_CAP_S = 120
-BODY, UNSENT, BATCH, SIDE, PAIRS, CONNECTIONS = 16 * MIB, 256 * MIB, 100_000, 10_000, 1_000_000, 16_384
+BODY, RECEIVING, UNSENT = 16 * MIB, 256 * MIB, 256 * MIB
+BATCH, SIDE, PAIRS, CONNECTIONS = 100_000, 10_000, 1_000_000, 16_384
 
 
 def data_bytes(pid):
@@ -88,10 +89,12 @@ class Limits(ClusterTest):
 
     def test_slow_uploads_hold_up_neither_batches_nor_snapshots(self):
         head = f"POST /kestrel.v1.Kestrel/PushProbes HTTP/1.1\r\nContent-Length: {BODY}\r\n\r\n".encode()
-        for url in (node["url"] for node in self.nodes if node["role"] == "ingest"):
+        for node in (node for node in self.nodes if node["role"] == "ingest"):
+            before = resident_bytes(node["pid"])
             for _ in range(32):
                 with contextlib.suppress(ConnectionError):
-                    self.connect(url).sendall(head + b" " * (BODY - 1))
+                    self.connect(node["url"]).sendall(head + b" " * (BODY - 1))
+            self.assertLess(resident_bytes(node["pid"]) - before, RECEIVING + 150 * MIB)
         probes = [{"driver": f"d{i}", "unixMs": int(time.time() * 1000), **self.point} for i in range(5000)]
         receipt = self.call("PushProbes", {"probes": probes})["receipt"]
         wait_for("a snapshot", lambda: "snapshotId" in self.call("CheckReceipt", {"receipt": receipt}))

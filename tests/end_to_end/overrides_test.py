@@ -51,7 +51,9 @@ class OverridesTest(ClusterTest):
         self.assertGreater(detour["durationMs"], self.usual["durationMs"])
         self.assertNotIn(leaving["segments"][0], detour["segments"])
         floor = {"minSnapshot": detour["snapshot"]["id"]}
-        self.assertGreater(self.call("Route", {"points": [on_it, self.trip[1]], **floor})["durationMs"], 0)
+        way_out = self.call("Route", {"points": [on_it, self.trip[1]], **floor})
+        self.assertEqual(decode_polyline(way_out["polyline"])[0], decode_polyline(leaving["polyline"])[0])
+        self.assertGreaterEqual(way_out["durationMs"], leaving["durationMs"])
         pickup = self.call("Route", {"points": [self.trip[0], on_it], "withPositions": True, **floor})
         self.assertEqual([(moved["side"], moved["index"]) for moved in pickup["moved"]], [("point", 1)])
         self.assertNotIn(leaving["segments"][0], pickup["segments"])

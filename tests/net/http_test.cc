@@ -190,6 +190,14 @@ TEST_F(CrowdedServer, AnnouncingABodyTakesNoRoom) {
   EXPECT_THAT(connect().send(post(std::string(200'000, ' ') + "{}")).read("\r\n"), kOk);
 }
 
+TEST_F(CrowdedServer, ABodyWithNoRoomIsToldToRetryAndRoomComesBack) {
+  const auto answer_to_body_of = [&](size_t bytes) {
+    return RawClient{url}.send(post(std::string(bytes, ' ') + "{}")).read("}");
+  };
+  EXPECT_THAT(answer_to_body_of(1'100'000), AllOf(StartsWith("HTTP/1.1 429"), HasSubstr("Retry-After: 1")));
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(answer_to_body_of(450'000), StartsWith(kOk));
+}
+
 TEST_F(CrowdedServer, StalledUploadsHoldUpNoNodeAndAreSoonDropped) {
   const std::string request = post(std::string(300'000, ' ') + "{}");
   for (int i = 0; i < 10; ++i) connect().send(request.substr(0, request.size() - 2));
