@@ -38,7 +38,7 @@ class TwoMaps(ClusterTest):
         return self.call("PushProbes", {"probes": probes}, url)["receipt"]
 
     def wait_until_covered(self, receipt):
-        wait_for("the batch", lambda: self.call("CheckReceipt", {"receipt": receipt}).get("snapshotId"))
+        wait_for("the batch", lambda: post(self.url, "CheckReceipt", {"receipt": receipt})[1].get("snapshotId"))
 
     def node(self, name):
         return next(node for node in self.nodes if node["name"] == name)

@@ -157,6 +157,21 @@ class OneSnapshotTest(unittest.TestCase):
             receipt = self.push()
             self.assertTrue(wait_for("the receipt", lambda: self.covering(receipt)).get("notInService"))
 
+    def test_a_covered_batch_is_not_denied_by_a_node_that_is_cut_off_or_starting(self):
+        def is_named_by(name):
+            status, reply = self.call(name, "CheckReceipt", receipt)
+            self.assertTrue(status != 200 or "snapshotId" in reply, f"{name} denies it")
+            return status == 200 and "notInService" not in reply
+
+        with self.cut(self.ingest[2:]):
+            receipt = self.push()
+            wait_for("the receipt", lambda: self.covering(receipt))
+            self.wait_for_switches(self.queries[0])
+            self.assertFalse(is_named_by(self.ingest[2]))
+        with self.killed(self.ingest + self.queries):
+            pass
+        wait_for("every node to name it", lambda: all([is_named_by(name) for name in self.ingest]))
+
     def test_a_floor_is_met_on_every_node_at_once(self):
         floors = set()
         for name, question in zip(itertools.cycle(self.queries[:3]), itertools.cycle(self.questions)):

@@ -76,22 +76,26 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
   const Result<BatchReceipt> receipt = BatchReceipt::parse(request.receipt());
   if (!receipt) return error_of(receipt);
   const snapshot::SnapshotPtr newest = bulletin_.newest();
-  // Only a node that has caught up can know that there is none.
-  if (!newest && (!replica_.status()->counts || replica_.newest_committed())) {
-    return tl::unexpected{Error{Code::kUnavailable, "this ingest node has not heard of a snapshot yet", 500ms}};
-  }
-  v1::CheckReceiptResponse response;
   const snapshot::Switcher::Status service = switcher_.status();
+  const bool is_committed = newest && receipt->is_covered_by(*newest);
+  v1::CheckReceiptResponse response;
   if (service.in_service && receipt->is_covered_by(*service.in_service)) {
     response.set_snapshot_id(service.in_service->id());
-  } else if ((service.is_stalled || !service.is_known) && newest && receipt->is_covered_by(*newest)) {
-    if (!service.is_known) {
-      return tl::unexpected{Error{Code::kUnavailable, "this ingest node has not heard what is in service yet", 500ms}};
-    }
+  } else if (is_committed && service.is_stalled) {
     response.set_snapshot_id(newest->id());
     response.set_not_in_service(true);
+  } else if (!service.in_service && (is_committed || !is_up_to_date(newest))) {
+    // Another node may have said that the batch is covered.
+    return tl::unexpected{
+        Error{Code::kUnavailable, "this ingest node cannot tell which snapshot is in service", 500ms}};
   }
   return response;
+}
+
+bool Intake::is_up_to_date(const snapshot::SnapshotPtr& newest) const {
+  const auto status = replica_.status();
+  const store::ManifestPtr committed = replica_.newest_committed();
+  return status->counts && status->hears_majority && (!committed || (newest && newest->id() >= committed->id));
 }
 
 Result<> Intake::admit(std::span<const RegionId> regions) const {

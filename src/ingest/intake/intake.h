@@ -37,6 +37,7 @@ class Intake {
   void push(const net::ExchangePtr& exchange);
   Result<PackedBatch> decode_and_pack(net::Exchange& exchange) const;
   Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
+  bool is_up_to_date(const snapshot::SnapshotPtr& newest) const;
   Result<> admit(std::span<const RegionId> regions) const;
   void count(const v1::PushProbesResponse& reply);
   void refresh();

@@ -238,7 +238,6 @@ void Switcher::update_status() {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";
   }
   next.is_stalled = query_nodes_.empty() || !next.problem.empty();
-  next.is_known = next.is_stalled || next.in_service || id == 0;
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);
 }

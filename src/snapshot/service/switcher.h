@@ -26,9 +26,7 @@ class Switcher {
   };
 
   struct Status {
-    // False while this node cannot tell what is in service, as just after its start.
-    bool is_known = false;
-    // Null if there is none, or no query node is up.
+    // Null if there is none, no query node is heard, or this node has yet to hear of it.
     SnapshotPtr in_service;
     // Whether newer snapshots will not be in service soon.
     bool is_stalled = false;
