@@ -27,6 +27,7 @@ net::Task<Result<SnapshotPtr>> Relay::snapshot(SnapshotId id) {
   if (SnapshotPtr known = id == 0 ? bulletin_.newest() : bulletin_.recent(id)) co_return known;
   Result<Snapshot> fetched = co_await origin_.snapshot(id);
   if (!fetched) co_return error_of(fetched);
+  fetched->index_places();
   co_return std::make_shared<const Snapshot>(std::move(*fetched));
 }
 

@@ -5,6 +5,9 @@
 #include <future>
 
 #include "net/loop_thread.h"
+#include "net/server.h"
+#include "snapshot/format.h"
+#include "snapshot/methods.h"
 #include "support/free_ports.h"
 
 namespace kestrel::snapshot {
@@ -29,6 +32,29 @@ TEST(Feed, ACallThatWaitsThroughShutdownIsCanceled) {
   canceled.set_value();
   thread.stop();
   EXPECT_EQ(waiting.get().error().code, Code::kCanceled);
+}
+
+// As when a node was cut off while the snapshot that is now in service was announced.
+TEST(Feed, ASnapshotThatWasMissedComesWithTheAgesOfItsPlaces) {
+  const Square town = Square::at(Coordinate{});
+  Snapshot missed;
+  missed.manifest.set_version(kManifestVersion);
+  missed.manifest.set_id(7);
+  set_places(std::array{SquareFeed{town}}, *missed.manifest.add_seals());
+  missed.freshness.add({BootClock::now(), BootClock::now()});
+  net::Router router;
+  router.handle(kGetSnapshot, [&](const auto& call) { call.reply(to_reply(missed, BootClock::now())); });
+  net::Server source{{}};
+  source.start(router);
+
+  net::LoopThread thread{"feed"};
+  const Feed feed{thread.loop(), {.source_urls = {source.url()}}};
+  Result<SnapshotPtr> found = feed.find(7);
+  for (int tries = 0; !found && tries < 600; ++tries, std::this_thread::sleep_for(100ms)) found = feed.find(7);
+  thread.stop();
+  source.stop();
+  ASSERT_TRUE(found) << found.error().message;
+  EXPECT_FALSE((*found)->places.oldest_of(std::array{town.centre()}).unknown);
 }
 
 }  // namespace
