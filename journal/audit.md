@@ -172,7 +172,7 @@ those two batches too were acknowledged just before an outage.
 
 ## A third run for 0.3.0
 
-The [run at c3d700b](../docs/audit.md#the-last-result) had the same timetable, load and seeds, but **two faults were
+The [run at c3d700b](#the-result-at-c3d700b) had the same timetable, load and seeds, but **two faults were
 missed**: the order for them was given too late, so no query node was cut off and there was no one-way partition. They were
 last tried at d411715, and broke nothing there. The record named both, which would have excused calls, so the figures are
 from a check without those two entries. The verdict is the same with them. The other faults were on time.
@@ -198,3 +198,55 @@ that one everywhere. "No recent probes" depends on `--degraded-after 40`; the de
 
 New in this run, 12 trips and routes of the load failed as a switch ended, 6 s after a killed ingest node was started.
 Two recorded calls were refused as overloaded just then. That is inside the 20 s, and was not traced.
+
+## The result at c3d700b
+
+**No time was wrong, no batch was lost and no client went back, but one promise was broken.** After every machine had lost
+power, answers were degraded until 21.8 s after the start, and not 20. **This run had no network partition.**
+
+The run took 20 minutes at commit c3d700b, under the [mission load](../docs/scale.md) on 20 M segments, with
+`--degraded-after 40`. It had 3 ingest nodes of 4 cores, 2 traffic nodes of 8 and 8 query nodes of 4, each on a shared AMD
+EPYC virtual machine with 8 GB for its data. The load made 180 M calls and 1.9 M pushes, and the recorded clients 171,336
+calls. No burst was ordered.
+
+| Done to it | |
+|---|---|
+| Quietly | Staging a map, a switch, a roll-back, and a rolling restart of all 13 nodes |
+| Processes | Kills and freezes in every role, both traffic nodes, a majority of ingest nodes for 40 s, and all of etcd with its data |
+| Clocks | Stepped by hours both ways |
+| Disks | Empty, old, full and slow; power loss of one ingest node, and of every node |
+| Together | Up to three of those at once; a switch with a kill in it; a roll-back that loses the majority |
+
+| Promise | Result |
+|---|---|
+| Exact | Kept: 95,862 times and 2,798 routes, under all 228 snapshots and both maps. All 147 exports in calm worked |
+| One meaning | Kept: 73,765 repeated trips and 40 repeated exports |
+| Durable | Kept: 897 acknowledged jams showed, and 28 refused ones did not |
+| Monotonic, honest | Kept: 101,028 and 128,164 answers, 1,137 of them degraded |
+| Whole | Kept: 897 jams, 67,914 matrices, 2,798 routes and 9,003 pushes. Each area showed at 10 or more of its 20 sites |
+| Fresh | Kept: 8,986 batches. The longest wait was 47 s, counting time without a majority |
+| Live | Kept: 6,321 pushes, and 2,069 trips' windows of 10 s |
+| Seamless | Kept: 1,789 reports of 2 s. The slowest matching call took 72 ms |
+| Recovers | **Broken** by 22 of 90,469 recorded calls. Kept by 3,151 reports of the load, and all 16 steps of routine work |
+| Overrides, closures | Kept: 5,524 looks at overrides, and 12,800 routes under a closure |
+| OSRM, library, snapping | Kept: 19,121 and 9,152 answers, and 98,781 positions |
+
+The 22 calls came after the power loss of every node. They were degraded, or refused under `refuseDegraded`, as the largest
+region had "no recent probes". The first snapshot without that mark was first served at 19.8 s, and the one before it last
+at 21.8 s.
+
+| Seconds from the end of the fault | Last failure of `load` | Of `simulate` | Last failed recorded call | Last degraded answer |
+|---|---|---|---|---|
+| Both traffic nodes killed for 20 s | None | None | 0 | None |
+| A majority away for 40 s | None | 2 | 5.9 | 6.2 |
+| A majority frozen for 25 s in a roll-back | None | 3 | 0 | None |
+| An ingest node killed for 16 s in a switch | 6 | None | 4.1 | None |
+| Every node without power for 25 s | 10 | 9 | 20.2 | 21.8 |
+
+No other fault failed a call of `load` or a batch of `simulate`. Their reports are 2 s apart.
+
+Two more things were seen, which break no rule:
+
+- As the switch with a kill in it ended, 12 trips and routes of `load` failed, and two query nodes each refused a recorded
+  call as overloaded. No matching call failed.
+- After the power loss, each ingest node's free space fell to 1.2 GB, where [old snapshots go early](../docs/store.md#budgets).
