@@ -106,6 +106,15 @@ TEST(Queues, AStandstillShowsInTimeWheneverItsOwnerIsReplaced) {
   }
 }
 
+TEST(Queues, ANewOwnerLetsGoOfCarsThatDriveOffAsItStarts) {
+  Scene scene{kAvenue, kMain.options()};
+  add_standstill(scene, kMain, 4, 200);
+  scene.run_until(400);
+  scene.take_over();
+  scene.run_until(530);
+  EXPECT_GT(scene.kmh("DE"), 0.7 * kMain.kmh);
+}
+
 TEST(Queues, TwoCreepingCarsShowThoughTheirPhonesGiveNoSpeedOrHeading) {
   for (const Road& road : {kMain, kRoads[3]}) {
     for (const double m_s : {0.5, 0.7, 1.0, 1.5}) {

@@ -169,12 +169,19 @@ void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Ob
   run_s_ += leg.elapsed_s;
   run_m_ += gain_m(leg);
   has_driven_ |= run_m_ > (leg.has_speedometer() ? kDrivenM + leg.error_m : kDrivenErrors * leg.error_m);
+  // An earlier track, such as another owner's, may have left this driver in a spell.
+  if (!has_got_away_ && !spell_.is_reported && run_m_ > kGetawayM / 2) get_away(leg, driver, out);
   if (!spell_.is_on) return;
   const bool has_made_up = (spell_.gained_m + run_m_) * kQueuePace > (spell_.lasted_s + run_s_) * piece.free_flow_m_s();
   const bool is_clear = run_m_ > kRollM + (leg.has_speedometer() ? 0 : kRollErrors * leg.error_m);
   if (run_m_ < kGetawayM && !(is_clear && (has_made_up || spell_.ran_light))) return;
-  if (spell_.is_reported) out.held.emplace_back(Getaway{driver, leg.age_s});
+  if (spell_.is_reported) get_away(leg, driver, out);
   spell_ = {};
+}
+
+void HoldMeter::get_away(const Leg& leg, uint32_t driver, Observations& out) {
+  out.held.emplace_back(Getaway{driver, leg.age_s});
+  has_got_away_ = true;
 }
 
 Hold HoldMeter::report(const Leg& leg) {

@@ -50,6 +50,7 @@ class HoldMeter {
   bool counts_as_traffic(const Leg& leg) const;
   void add_slow(const Leg& leg);
   void add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out);
+  void get_away(const Leg& leg, uint32_t driver, Observations& out);
   Hold report(const Leg& leg);
 
   Spell spell_;
@@ -60,6 +61,7 @@ class HoldMeter {
   SegmentId entered_;
   float entered_s_ = 0;
   bool has_driven_ = false;
+  bool has_got_away_ = false;
 };
 
 }  // namespace kestrel::traffic
