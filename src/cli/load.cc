@@ -27,6 +27,8 @@ struct Options {
   double deadline_ms = 300;
   std::filesystem::path record;
   std::optional<unsigned> threads;
+  std::string via = "library";
+  sim::OrdinaryClients clients;
   bool send_json = false;
   bool osrm = false;
 };
@@ -48,7 +50,12 @@ std::unique_ptr<sim::Service> connect(const Options& options, const sim::Rates& 
   cluster.json = options.send_json;
   cluster.query_deadline = from_seconds(options.deadline_ms / 1000);
   cluster.threads = options.threads.value_or(std::clamp(std::ceil(rates.total() / kCallsPerThread), 1.0, 64.0));
-  return options.osrm ? sim::connect_to_osrm(cluster) : sim::connect_to_kestrel(cluster);
+  if (options.osrm) return sim::connect_to_osrm(cluster);
+  if (options.via == "library") return sim::connect_to_kestrel(cluster);
+  if (options.via == "grpc" && options.send_json) fail(Code::kInvalidArgument, "--send-json does not go with gRPC");
+  sim::OrdinaryClients clients = options.clients;
+  clients.protocol = options.via == "grpc" ? sim::Protocol::kGrpc : sim::Protocol::kHttp;
+  return sim::connect_ordinary_clients(cluster, clients);
 }
 
 Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& demand, sim::Load& load) {
@@ -107,17 +114,34 @@ void add_mix_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.load.seed, "Decides the calls")->capture_default_str();
 }
 
+CLI::Option* add_client_options(CLI::App& app, Options& options) {
+  CLI::Option* via =
+      app.add_option("--via", options.via, "The C++ library, or stock clients that each keep to one --url")
+          ->check(CLI::IsMember({"library", "http", "grpc"}))
+          ->capture_default_str();
+  app.add_option("--clients", options.clients.count, "How many stock clients")
+      ->check(between(1, 100'000))
+      ->capture_default_str()
+      ->needs(via);
+  app.add_option("--connections", options.clients.connections, "The most that one HTTP/1.1 client opens")
+      ->check(between(1, 10'000))
+      ->capture_default_str()
+      ->needs(via);
+  return via;
+}
+
 void add_options(CLI::App& app, Options& options) {
   add_map_option(app, options.map);
   options.cluster.add_to(app)->required();
   add_mix_options(app, options);
+  CLI::Option* via = add_client_options(app, options);
   add_session_options(app, options.session);
   CLI::Option* record = app.add_option("--record", options.record, "Write a sample of calls and answers for `verify`");
   app.add_option("--record-rate", options.load.recorded_per_second, "Calls recorded a second")
       ->check(between(0.001, kMostCallsPerSecond))
       ->capture_default_str();
   app.add_flag("--send-json", options.send_json, "Send JSON in place of protobuf");
-  app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")->excludes(record);
+  app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")->excludes(record, via);
   app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
       ->check(between(1, 600'000))
       ->capture_default_str();

@@ -26,7 +26,7 @@ class SlowService final : public Service {
   void call(unsigned /*thread*/, v1::RouteRequest /*request*/, Done<v1::RouteResponse> done) override {
     answer([done] { done(error(Code::kResourceExhausted, "busy")); });
   }
-  SnapshotId snapshot() const override { return 1; }
+  SnapshotId snapshot(unsigned /*thread*/) const override { return 1; }
 
   void wait_for_calls(int count) const {
     while (calls < count) std::this_thread::sleep_for(1ms);

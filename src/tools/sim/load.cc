@@ -151,7 +151,7 @@ class Load::Caller {
       if (is_answer(reply)) {
         gauges_[stream]->add(BootClock::now() - due);
         load_.meter_.count_items(pairs);
-        if (recorded) load_.record(line_of(*recorded, reply, service_.snapshot()));
+        if (recorded) load_.record(line_of(*recorded, reply, service_.snapshot(thread_)));
       } else {
         gauges_[stream]->add_failure(reply.error());
       }
@@ -186,6 +186,7 @@ Load::Load(const Demand& demand, std::unique_ptr<Service> service, const LoadOpt
     : demand_(demand), options_(options), meter_(kTolerableLateness), service_(std::move(service)) {
   std::array<Gauge*, kStreams> gauges{};
   for (size_t stream = 0; stream < kStreams; ++stream) gauges[stream] = &meter_.add_gauge(kStreamNames[stream]);
+  service_->count_in(meter_);
   meter_.start();
   for (unsigned thread = 0; thread < service_->threads(); ++thread) {
     callers_.push_back(std::make_unique<Caller>(*this, thread, gauges));

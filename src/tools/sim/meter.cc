@@ -95,7 +95,7 @@ Histogram Gauge::take_window() {
 }
 
 Meter::Mark Meter::mark() const {
-  return {BootClock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC, items_.load()};
+  return {BootClock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC, items_.load(), went_back_.load()};
 }
 
 void Meter::start() { run_start_ = window_start_ = mark(); }
@@ -107,6 +107,7 @@ pb::Report Meter::report_since(const Mark& since, double seconds) const {
   report.set_unix_ms(unix_now_ms());
   report.set_busy_cores((now.cpu_s - since.cpu_s) / seconds);
   report.set_items_per_second((now.items - since.items) / seconds);
+  report.set_went_back(now.went_back - since.went_back);
   return report;
 }
 
@@ -160,6 +161,9 @@ std::string to_text(const pb::Report& report, std::string_view items) {
     }
     text += '\n';
     for (const std::string& error : timing.errors()) text += fmt::format("    {}\n", error);
+  }
+  if (report.went_back() > 0) {
+    text += fmt::format("  {:.0f} answers had an older snapshot than their client had seen\n", report.went_back());
   }
   for (const pb::JamTiming& jam : report.jams()) {
     text += fmt::format("  jam of {:.0f} m at {:.5f},{:.5f}, costing {:.0f} s: {}\n", jam.length_m(), jam.lon(),

@@ -79,6 +79,7 @@ class Meter {
   // How long after its intended time the tool began each piece of work.
   Gauge& lateness() { return lateness_; }
   void count_items(uint64_t count) { items_.fetch_add(count, std::memory_order_relaxed); }
+  void count_went_back() { went_back_.fetch_add(1, std::memory_order_relaxed); }
 
   // These are for one thread. The run's clock starts at `start`.
   void start();
@@ -91,6 +92,7 @@ class Meter {
     Instant time;
     double cpu_s = 0;
     uint64_t items = 0;
+    uint64_t went_back = 0;
   };
   Mark mark() const;
   pb::Report report_since(const Mark& since, double seconds) const;
@@ -99,6 +101,7 @@ class Meter {
   std::deque<Gauge> gauges_;
   Gauge lateness_{"own lateness"};
   std::atomic<uint64_t> items_ = 0;
+  std::atomic<uint64_t> went_back_ = 0;
   Mark run_start_;
   Mark window_start_;
   bool ever_late_ = false;

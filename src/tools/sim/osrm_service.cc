@@ -64,7 +64,7 @@ class OsrmService final : public Service {
   void call(unsigned thread, v1::RouteRequest request, Done<v1::RouteResponse> done) override {
     get(thread, osrm_target(request), options_.query_deadline, std::move(done));
   }
-  SnapshotId snapshot() const override { return 0; }
+  SnapshotId snapshot(unsigned /*thread*/) const override { return 0; }
 
  private:
   // OSRM closes a connection after 512 calls without saying so, and the call sent next on it must be sent again.

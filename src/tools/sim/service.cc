@@ -17,7 +17,7 @@ class KestrelService final : public Service {
   void call(unsigned /*thread*/, v1::RouteRequest request, Done<v1::RouteResponse> done) override {
     client_.route(std::move(request), std::move(done));
   }
-  SnapshotId snapshot() const override { return client_.floor(); }
+  SnapshotId snapshot(unsigned /*thread*/) const override { return client_.floor(); }
 
  private:
   unsigned threads_;

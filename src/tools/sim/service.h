@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/client.h"
+#include "tools/sim/meter.h"
 
 namespace kestrel::sim {
 
@@ -20,12 +21,28 @@ class Service {
   virtual net::Loop& loop(unsigned thread) = 0;
   virtual void call(unsigned thread, v1::MatrixRequest request, Done<v1::MatrixResponse> done) = 0;
   virtual void call(unsigned thread, v1::RouteRequest request, Done<v1::RouteResponse> done) = 0;
-  // The newest snapshot seen, where the service has snapshots.
-  virtual SnapshotId snapshot() const = 0;
+  // The newest snapshot seen, where the service has snapshots. Only on that thread.
+  virtual SnapshotId snapshot(unsigned thread) const = 0;
+  // Before the first call: where to count answers whose snapshot went back, if the service lets that happen.
+  virtual void count_in(Meter& /*meter*/) {}
 };
 
-// Throws a Failure if the cluster does not answer within a few seconds.
+// Through the C++ library. Throws a Failure if the cluster does not answer within a few seconds.
 std::unique_ptr<Service> connect_to_kestrel(const client::Options& options);
+
+enum class Protocol { kHttp, kGrpc };
+
+// Stock clients, which know nothing of Kestrel: they do not route, hedge, retry or send a snapshot floor.
+struct OrdinaryClients {
+  Protocol protocol = Protocol::kHttp;
+  unsigned count = 1000;
+  // The most that one client opens for HTTP/1.1. A gRPC client has one.
+  unsigned connections = 16;
+};
+
+// The clients take the options' URLs in turn and keep to them. Each call comes from a client drawn at random. Throws a
+// Failure if a URL does not answer within a few seconds.
+std::unique_ptr<Service> connect_ordinary_clients(const client::Options& options, const OrdinaryClients& clients);
 
 // Uses the options' URLs in turn, and their threads and deadlines. Only checks that an answer is "Ok", so the responses
 // are empty.
