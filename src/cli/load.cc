@@ -104,6 +104,7 @@ void add_mix_options(CLI::App& app, Options& options) {
   app.add_option("--travel-times", options.travel_times, "Single travel times a second, likewise")->check(rate);
   app.add_option("--routes", options.routes, "Routes a second, likewise")->check(rate);
   app.add_flag("--dispatch", options.load.dispatch, "Add matrices of 25x25, 100x100, 500x200 and 1x2000 every 2 s");
+  app.add_flag("--with-distances", options.load.with_distances, "Matching calls ask for distances too");
   app.add_option("--saturate", options.load.in_flight,
                  "Keep this many calls in flight; the rates then only set the mix")
       ->check(between(1, 100'000));

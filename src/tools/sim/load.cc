@@ -119,9 +119,15 @@ class Load::Caller {
 
   void call_any(Instant due) {
     const Stream stream = any_stream();
-    if (stream == kMatching) call(stream, load_.demand_.matching(random_), due);
+    if (stream == kMatching) call(stream, next_matching(), due);
     if (stream == kTravelTime) call(stream, next_trip().travel_time(), due);
     if (stream == kRoute) call(stream, next_trip().route(), due);
+  }
+
+  v1::MatrixRequest next_matching() {
+    v1::MatrixRequest request = load_.demand_.matching(random_);
+    request.set_with_distances(options_.with_distances);
+    return request;
   }
 
   Trip next_trip() {

@@ -26,6 +26,8 @@ struct LoadOptions {
   Rates rates;
   // Also sends one matrix of each dispatch size, all together, every 2 s.
   bool dispatch = false;
+  // Matching calls ask for distances too.
+  bool with_distances = false;
   // If not 0, the loop is closed: this many calls are always in flight, and the rates only set the mix.
   unsigned in_flight = 0;
   uint64_t seed = 1;
