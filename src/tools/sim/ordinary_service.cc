@@ -54,7 +54,8 @@ class OrdinaryService final : public Service {
   OrdinaryService(const client::Options& options, const OrdinaryClients& clients)
       : options_(options), credentials_{.token = options.token, .ca_file = options.ca_file} {
     allow_many_sockets();
-    for (unsigned thread = 0; thread < std::min(options.threads, clients.count); ++thread) threads_.emplace_back(thread);
+    for (unsigned thread = 0; thread < std::min(options.threads, clients.count); ++thread)
+      threads_.emplace_back(thread);
     for (unsigned client = 0; client < clients.count; ++client) {
       // In blocks, so that each thread has clients of every URL.
       Thread& thread = threads_[uint64_t{client} * threads_.size() / clients.count];
