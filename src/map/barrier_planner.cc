@@ -1,7 +1,9 @@
 #include "map/barrier_planner.h"
 
 #include <queue>
+#include <set>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "map/main_network.h"
 
@@ -10,6 +12,10 @@ namespace {
 
 // Ways out are sought among this many stuck segments beyond the region, which bounds the work for a closed city.
 constexpr size_t kMostStuckBeyond = 100'000;
+// A larger part of the map is taken for the main network.
+constexpr size_t kMostInTrap = 200'000;
+// What a turn against a timed rule adds to a way out, so that it is the last resort.
+constexpr uint64_t kUnlawfulCm = 100'000;
 
 class Plan {
  public:
@@ -30,6 +36,7 @@ class Plan {
   Barriers make() && {
     list_stuck();
     find_ways_out();
+    let_traps_out();
     Barriers barriers;
     list_banned(barriers);
     for (const auto& [id, way] : stuck_) {
@@ -42,7 +49,13 @@ class Plan {
   }
 
  private:
-  enum Mark : uint8_t { kClosed = 1, kEndsRuledTurn = 2 };
+  enum Mark : uint8_t { kClosed = 1, kEndsRuledTurn = 2, kJudged = 4 };
+  struct Part {
+    std::vector<SegmentId> segments;
+    std::unordered_set<SegmentId> members;
+    // No open turn leads out of it.
+    bool is_whole = false;
+  };
   struct WayOut {
     uint64_t length_cm = UINT64_MAX;
     SegmentId next;
@@ -101,9 +114,8 @@ class Plan {
     }
   }
 
-  // Dijkstra's search, backwards from open ground. A turn against a timed rule is the last resort.
+  // Dijkstra's search, backwards from open ground.
   void find_ways_out() {
-    constexpr uint64_t kUnlawfulCm = 100'000;
     using Label = std::pair<uint64_t, SegmentId>;
     std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
     const auto offer = [&](TurnKey turn, uint64_t length_cm) {
@@ -137,8 +149,75 @@ class Plan {
     }
   }
 
+  // A trap is a network of its own that cars can enter but not leave. It has a barred turn at its edge.
+  void let_traps_out() {
+    std::vector<SegmentId> edges;
+    for (const TurnKey turn : ruled_out_) edges.push_back(turn.from);
+    for (const auto& [id, way] : stuck_) std::ranges::copy(predecessors_.of(id), std::back_inserter(edges));
+    std::ranges::sort(edges);
+    for (const SegmentId edge : edges) {
+      if (is_stuck(edge)) continue;
+      // Whatever leads to an edge that has been judged needs no way out of its own.
+      const Part part = spread_from(edge, kMostInTrap, [this](SegmentId id) { return (marks_[id] & kJudged) != 0; });
+      marks_[edge] |= kJudged;
+      if (part.is_whole && part.segments.size() >= kOwnNetworkSegments && has_entrance(part)) let_out(part);
+    }
+  }
+
+  // Along open turns, until it has over `most` segments, or meets one at which it `stops`.
+  Part spread_from(SegmentId start, size_t most, const std::function<bool(SegmentId)>& stops) {
+    Part part{{start}, {start}};
+    for (size_t at = 0; at < part.segments.size(); ++at) {
+      const SegmentId from = part.segments[at];
+      if (part.segments.size() > most || stops(from)) return part;
+      for (const Turn& turn : map_.turns(from)) {
+        if (is_open({turn.to, from}) && part.members.insert(turn.to).second) part.segments.push_back(turn.to);
+      }
+    }
+    part.is_whole = true;
+    return part;
+  }
+
+  bool has_entrance(const Part& part) {
+    return std::ranges::any_of(part.segments, [&](SegmentId to) {
+      return std::ranges::any_of(predecessors_.of(to), [&](SegmentId from) {
+        return !part.members.contains(from) && !is_stuck(from) && is_open({to, from}) && arriving_.is_joined(from);
+      });
+    });
+  }
+
+  // Allows the shortest way from a trap to a larger network.
+  void let_out(const Part& trap) {
+    using Label = std::pair<uint64_t, TurnKey>;
+    std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
+    std::unordered_map<SegmentId, SegmentId> came_from;
+    const auto offer_turns = [&](SegmentId from, uint64_t length_cm) {
+      for (const Turn& turn : map_.turns(from)) {
+        const TurnKey key{turn.to, from};
+        if (!trap.members.contains(turn.to)) queue.emplace(length_cm + (is_ruled_out(key) ? kUnlawfulCm : 0), key);
+      }
+    };
+    for (const SegmentId id : trap.segments) offer_turns(id, 0);
+    // The far side leads into the trap too, so it is the larger if it reaches twice as much.
+    const size_t larger = 2 * trap.segments.size();
+    std::unordered_set<SegmentId> in_smaller;
+    while (!queue.empty()) {
+      const auto [length_cm, turn] = queue.top();
+      queue.pop();
+      if (in_smaller.contains(turn.to) || !came_from.emplace(turn.to, turn.from).second) continue;
+      if (is_stuck(turn.to)) {
+        offer_turns(turn.to, length_cm + map_.segment(turn.to).length_cm);
+      } else if (Part beyond = spread_from(turn.to, larger, [](SegmentId) { return false; }); beyond.is_whole) {
+        in_smaller.merge(beyond.members);
+      } else {
+        for (SegmentId id = turn.to; came_from.contains(id); id = came_from[id]) let_out_.insert({id, came_from[id]});
+        return;
+      }
+    }
+  }
+
   bool is_allowed(TurnKey turn) {
-    return is_open(turn) || (is_stuck(turn.from) && stuck_.at(turn.from).next == turn.to);
+    return is_open(turn) || let_out_.contains(turn) || (is_stuck(turn.from) && stuck_.at(turn.from).next == turn.to);
   }
 
   void list_banned(Barriers& barriers) {
@@ -182,6 +261,7 @@ class Plan {
   Reach usual_arriving_;
   Reach arriving_;
   std::unordered_map<SegmentId, WayOut> stuck_;
+  std::set<TurnKey> let_out_;
 };
 
 }  // namespace

@@ -14,7 +14,7 @@
 namespace kestrel::map {
 
 // A group of streets that is cut off whole and is this large counts as a network of its own, like a town beyond a
-// closed bridge. Trips within it go on, and nobody is let out of it.
+// closed bridge. Trips within it go on, and its drivers are let out only if cars can still come in.
 constexpr uint32_t kOwnNetworkSegments = 1000;
 
 // A few bits for every segment of a map, which take memory only where they are used.

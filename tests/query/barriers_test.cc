@@ -247,5 +247,41 @@ TEST(Barriers, OnAGridEveryDriverGetsATimeToEveryPickupWhateverIsClosed) {
   }
 }
 
+// A grid is parted into a town of 1,500 segments and a city, but for a bridge in the southernmost street.
+TEST(Barriers, ATownIsLeftButNotEnteredOverABridgeThatIsClosedOneWay) {
+  for (const uint32_t region_segments : {100'000U, 3000U}) {
+    const map::Map map = test::make_map(test::grid_network(60, 20), {.region_segments = region_segments});
+    const Plane plane{Coordinate::from_degrees(10, 45)};
+    const auto at = [&](SegmentId id, uint16_t offset) {
+      return plane.to_metres(map::pose_at(map, {id, offset}).place);
+    };
+    const auto point = [&](double east_m) {
+      const Coordinate place = plane.to_coordinate({east_m, 1000});
+      v1::Point made;
+      made.set_lon(place.lon());
+      made.set_lat(place.lat());
+      return made;
+    };
+    const auto closing = [&](bool way_out, bool way_in) {
+      std::vector<SegmentId> closed;
+      for (const SegmentId id : map.segments()) {
+        const Metres from = at(id, 0);
+        const bool leaves = from.east < 2050;
+        if (leaves == (at(id, map::Position::kEnd).east < 2050)) continue;
+        if (from.north > 50 || (leaves ? way_out : way_in)) closed.push_back(id);
+      }
+      return Closures{map, closed};
+    };
+    const auto has_routes = [&](Closures closures) {
+      EXPECT_TRUE(closures.route({point(150), point(1550)}));
+      return std::pair{closures.route({point(150), point(5050)}).has_value(),
+                       closures.route({point(5050), point(150)}).has_value()};
+    };
+    EXPECT_EQ(has_routes(closing(true, false)), std::pair(true, true));
+    EXPECT_EQ(has_routes(closing(false, true)), std::pair(true, false));
+    EXPECT_EQ(has_routes(closing(true, true)), std::pair(false, false));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::query
