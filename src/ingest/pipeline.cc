@@ -47,7 +47,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       adopted_(loop, router, maps, store_, workers, options.self_url),
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
       closures_(loop, maps, store_, workers),
-      overrides_(loop, router, maps, replica, workers, closures_, calendar_, bulletin_),
+      overrides_(loop, router, maps, replica, workers, closures_, calendar_, bulletin_, switcher_),
       map_orders_(loop, router, maps, replica, closures_, calendar_, bulletin_),
       scope_(loop) {
   bulletin_.serve(router);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <map>
+
 namespace kestrel::snapshot {
 namespace {
 
@@ -140,6 +142,19 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
     listed.set_in_effect(!entry.regions().empty() && std::ranges::all_of(entry.regions(), sealed_in));
     list_missing_roads(entry, snapshot.manifest.map(), listed);
   }
+  return list;
+}
+
+v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot* in_service) {
+  v1::ListOverridesResponse list = list_overrides(newest);
+  const v1::ListOverridesResponse served = in_service != nullptr ? list_overrides(*in_service) : decltype(list){};
+  std::map<std::string_view, const v1::Override*> only_served;
+  for (const v1::Override& one : served.overrides()) only_served[one.name()] = &one;
+  for (v1::Override& one : *list.mutable_overrides()) {
+    const auto same = only_served.extract(one.name());
+    one.set_in_effect(same && same.mapped()->in_effect() && same.mapped()->set_unix_ms() == one.set_unix_ms());
+  }
+  for (const auto& [name, one] : only_served) *list.add_overrides() = *one;
   return list;
 }
 

@@ -55,5 +55,8 @@ std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId reg
 
 // The active overrides, as users see them.
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot);
+// The same for an operator: an override is in effect only if the snapshot in service has it, and stays listed until
+// that has lost it. `in_service` is null if there is none.
+v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot* in_service);
 
 }  // namespace kestrel::snapshot

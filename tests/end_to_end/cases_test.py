@@ -74,14 +74,11 @@ class Cases(unittest.TestCase):
         self.assertLess(children_cpu_s() - before_s, step.get("cpu_s", PATIENCE_S))
         self.assertIn(step.get("prints", ""), printed)
         if "in_effect" in step:
-            floor = wait_for("the override", lambda: self.snapshot_with(step["in_effect"]))
-            anywhere = {"sources": [{}], "targets": [{}]}
-            wait_for("its snapshot", lambda: int(post(self.url, "Matrix", anywhere)[1]["snapshot"]["id"]) >= floor)
+            wait_for("the override", lambda: self.is_in_effect(step["in_effect"]))
 
-    def snapshot_with(self, name):
+    def is_in_effect(self, name):
         reply = post(self.url, "ListOverrides", {}, headers=as_admin())[1]
-        is_there = any(each["name"] == name and each.get("inEffect") for each in reply.get("overrides", []))
-        return is_there and int(reply["snapshotId"])
+        return any(each["name"] == name and each.get("inEffect") for each in reply.get("overrides", []))
 
     def ask_for_route(self, step):
         deadline = time.monotonic() + (PATIENCE_S if step.get("eventually") else 0)

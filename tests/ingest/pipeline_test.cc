@@ -357,7 +357,7 @@ TEST_P(PipelineTest, AnOverrideShowsWithinTenSecondsAndExpires) {
   run_for(7s);
   EXPECT_EQ(kmh(), 0);
   EXPECT_GT(kmh(4), 25);
-  EXPECT_TRUE(listed().overrides().at(0).in_effect());
+  EXPECT_FALSE(listed().overrides().at(0).in_effect());  // No query node here answers from a snapshot.
   run_for(1min);
   EXPECT_GT(kmh(), 25);
   EXPECT_EQ(listed().overrides_size(), 0);

@@ -17,7 +17,7 @@ constexpr int kMaxPlanning = 64;
 
 OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
                            Workers& workers, ClosureGuard& closures, const snapshot::Calendar& calendar,
-                           const snapshot::Bulletin& bulletin)
+                           const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher)
     : maps_(maps),
       replica_(replica),
       workers_(workers),
@@ -29,8 +29,9 @@ OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Libr
                [this](const auto& call) { scope_.spawn(answer(call, set(call.request()))); });
   scope_.serve(router, client::kRemoveOverride,
                [this](const auto& call) { scope_.spawn(answer(call, remove(call.request()))); });
-  scope_.serve(router, client::kListOverrides, [this](const auto& call) {
-    call.reply(newest().map([](const snapshot::SnapshotPtr& known) { return snapshot::list_overrides(*known); }));
+  scope_.serve(router, client::kListOverrides, [this, &switcher](const auto& call) {
+    const snapshot::SnapshotPtr in_service = switcher.status().in_service;
+    call.reply(newest().map([&](const auto& known) { return snapshot::list_overrides(*known, in_service.get()); }));
   });
 }
 

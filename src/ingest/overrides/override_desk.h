@@ -6,6 +6,7 @@
 #include "map/library.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/calendar.h"
+#include "snapshot/service/switcher.h"
 #include "store/replica.h"
 
 namespace kestrel::ingest {
@@ -20,7 +21,7 @@ class OverrideDesk {
  public:
   OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
                Workers& workers, ClosureGuard& closures, const snapshot::Calendar& calendar,
-               const snapshot::Bulletin& bulletin);
+               const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher);
 
  private:
   net::Task<Result<v1::SetOverrideResponse>> set(const v1::SetOverrideRequest& request);
