@@ -66,7 +66,8 @@ since a firewall can refuse. A process id that is gone on the same machine does,
 A node that lacked one of a call's regions waited for replicas that it could not reach. After 0.5 s with no sign of life
 from them, it now sends small calls and their pieces by way of an ingest node. At first only new calls took the detour,
 and some calls failed for 12 s, because each thread found each cut link by losing a call to it. Calls in the first 0.5 s of
-a cut can still miss a deadline of 300 ms, and large calls take no detour.
+a cut can still miss a deadline of 300 ms. A large call waits an eighth of its deadline before its first detour, since a
+working node may be silent for that long.
 
 ## Failures after a switch of maps with a kill in it
 

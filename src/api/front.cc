@@ -127,7 +127,8 @@ void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
 void Front::forward_piece(const net::ExchangePtr& exchange) {
   const Result<client::Destination> holders = query::holders_of_piece(exchange->request());
   if (!holders) return exchange->fail(holders.error());
-  forward(exchange, *holders, {.deadline = exchange->deadline(), .lane = net::Lane::kQuick, .persist = false});
+  forward(exchange, *holders,
+          {.deadline = exchange->deadline(), .lane = query::lane_of_piece(exchange->request()), .persist = false});
 }
 
 void Front::forward(const net::ExchangePtr& exchange, const client::Destination& to, const client::Effort& effort) {

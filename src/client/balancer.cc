@@ -49,9 +49,13 @@ struct Balancer::Call {
   bool answered_late = false;
 
   bool gives_way(Instant now) const { return gate != nullptr && gate->throttle.is_holding_back(now); }
-  bool awaits_only_mute_nodes(Instant now) const {
-    return effort.lane == net::Lane::kQuick &&
-           std::ranges::count_if(tried, [now](const Peer* peer) { return peer->health.is_mute(now); }) >= in_flight;
+  // A node that has been silent since the call was sent is mute by the time of the hedge.
+  Duration patience() const { return hedge_delay * 3 / 4; }
+  // Its snapshot is gone, and only mute nodes have yet to say so.
+  bool must_start_again(Instant now) const {
+    const auto is_mute = [&](const Peer* peer) { return peer->health.is_mute(now, patience()); };
+    return !effort.persist && failure && failure->code == Code::kAborted && in_flight > 0 &&
+           std::ranges::count_if(tried, is_mute) >= in_flight;
   }
 };
 
@@ -105,7 +109,7 @@ bool Balancer::attempt(const CallPtr& call) {
   const Past past{.tried = {call->tried.data(), call->tried.size()},
                   .was_sent = call->was_sent,
                   .met_overload = call->failure && call->failure->code == Code::kResourceExhausted,
-                  .is_quick = call->effort.lane == net::Lane::kQuick};
+                  .patience = call->patience()};
   Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr) return false;
   call->tried.push_back(peer);
@@ -125,10 +129,7 @@ void Balancer::hedge_later(const CallPtr& call) {
   scope_.cancel(call->timer);
   call->timer = scope_.after(call->hedge_delay, [this, call] {
     call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
-    if (!call->effort.persist && call->failure && call->failure->code == Code::kAborted &&
-        call->awaits_only_mute_nodes(scope_.now())) {
-      return finish(*call, tl::unexpected{*call->failure});
-    }
+    if (call->must_start_again(scope_.now())) return finish(*call, tl::unexpected{*call->failure});
     if (may_hedge(*call)) {
       if (attempt(call)) {
         call->budget.spend();
@@ -149,9 +150,12 @@ bool Balancer::may_hedge(const Call& call) const {
   const Instant now = scope_.now();
   // In an overload every such call is slow, and a hedge would only have it answered twice.
   if (call.gives_way(now)) return false;
-  const bool is_cut = call.in_flight <= kMaxInFlight && peers_.is_cut_from({call.tried.data(), call.tried.size()}, now);
+  const bool is_cut = call.in_flight <= kMaxInFlight &&
+                      peers_.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
+  // A node may still be at work on a large call, so that gets one detour only.
   const bool lost =
-      (call.in_flight == 1 || is_cut) && now - call.started >= kLostAfter && call.effort.lane == net::Lane::kQuick;
+      now - call.started >= kLostAfter &&
+      (call.effort.lane == net::Lane::kQuick ? call.in_flight == 1 || is_cut : call.in_flight == 1 && is_cut);
   return lost || (call.in_flight < kMaxInFlight && call.budget.allows_hedge());
 }
 
@@ -178,6 +182,9 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
   const bool refused = failure.code == Code::kResourceExhausted;
   if (!is_transient(failure.code) || (refused && failure.retry_after == 0ms)) {
     return finish(*call, tl::unexpected{failure});
+  }
+  if (call->effort.lane == net::Lane::kBulk && call->must_start_again(scope_.now())) {
+    return finish(*call, tl::unexpected{*call->failure});
   }
   const bool may_retry = !refused || (!call->gives_way(scope_.now()) && call->budget.spend());
   if (may_retry && attempt(call)) {

@@ -36,8 +36,8 @@ class Health {
 
   // Whether others should go first, even by a detour.
   bool is_shunned(Instant now) const { return now < shunned_until_; }
-  // Whether it has long given no sign of life, though it has been called.
-  bool is_mute(Instant now) const { return unanswered_since_ < now - kShunTime; }
+  // Whether it has long given no sign of life, though it has been called. A large call brings more patience.
+  bool is_mute(Instant now, Duration patience) const { return unanswered_since_ < now - std::max(patience, kShunTime); }
   // A node that can be heard takes every call's first attempt, as it may have failed only others' floors or regions.
   bool takes(bool is_first_attempt, Instant now) const {
     return failures_ < kFailuresBeforeRest || now >= last_sent_ + kBetweenTrials ||

@@ -62,19 +62,19 @@ RegionId NodeChooser::number_of(MapKey map, RegionId region) const {
 
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
   Peer* chosen = choose_directly(destination, past, now);
-  if (!detours_ || !past.is_quick || destination.role != cluster::pb::QUERY) return chosen;
+  if (!detours_ || destination.role != cluster::pb::QUERY) return chosen;
   // A mute node still gets one call at a time, which shows when it is back.
   const auto is_passed_over = [&](const Peer* peer) {
-    return peer != nullptr && peer->health.is_mute(now) && (peer->in_flight > 0 || past.was_sent);
+    return peer != nullptr && peer->health.is_mute(now, past.patience) && (peer->in_flight > 0 || past.was_sent);
   };
-  if (!is_passed_over(chosen) && !is_cut_from(past.tried, now)) return chosen;
+  if (!is_passed_over(chosen) && !is_cut_from(past.tried, now, past.patience)) return chosen;
   Peer* detour = best_of_two(ingest_nodes_, past, now);
-  return detour == nullptr || (detour->health.is_mute(now) && detour->in_flight > 0) ? chosen : detour;
+  return detour == nullptr || (detour->health.is_mute(now, past.patience) && detour->in_flight > 0) ? chosen : detour;
 }
 
-bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now) const {
+bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const {
   return detours_ && !tried.empty() &&
-         std::ranges::all_of(tried, [now](const Peer* peer) { return peer->health.is_mute(now); });
+         std::ranges::all_of(tried, [&](const Peer* peer) { return peer->health.is_mute(now, patience); });
 }
 
 Peer* NodeChooser::choose_directly(const Destination& destination, const Past& past, Instant now) {

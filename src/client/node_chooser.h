@@ -47,15 +47,15 @@ struct Past {
   bool was_sent = false;
   // A node has said that it is overloaded. A seed would only pass the work back to such nodes.
   bool met_overload = false;
-  // It is small enough for a detour.
-  bool is_quick = false;
+  // How long a working node may take over it.
+  Duration patience{};
 };
 
 // Nodes to fall back on where the view names none, or none that answers.
 struct Seeds {
   std::vector<std::string> query;
   std::vector<std::string> ingest;
-  // For a query node: where it is cut from the replicas, an ingest node passes small calls on.
+  // For a query node: where it is cut from the replicas, an ingest node passes calls on.
   bool detours = false;
 };
 
@@ -74,7 +74,7 @@ class NodeChooser {
   // A candidate that has not been tried and takes the call, or null if there is none. Nodes live as long as this.
   Peer* choose(const Destination& destination, const Past& past, Instant now);
   // Whether a call should take a detour, because every node that it has tried is mute.
-  bool is_cut_from(std::span<Peer* const> tried, Instant now) const;
+  bool is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const;
 
  private:
   using List = std::vector<Peer*>;

@@ -7,6 +7,8 @@
 namespace kestrel::query {
 namespace {
 
+constexpr std::string_view kBulkMark = "&bulk";
+
 // Copies one site's block into the rows, or the columns, of its parts.
 void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, bool parts_are_rows, size_t others,
            size_t columns, overlay::Matrix& matrix) {
@@ -24,8 +26,13 @@ void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, b
 
 }  // namespace
 
+net::Lane lane_of_piece(const net::Request& piece) {
+  return piece.target.ends_with(kBulkMark) ? net::Lane::kBulk : net::Lane::kQuick;
+}
+
 Result<client::Destination> holders_of_piece(const net::Request& piece) {
-  const std::string_view site = std::string_view{piece.target}.substr(piece.path().size());
+  std::string_view site = std::string_view{piece.target}.substr(piece.path().size());
+  if (site.ends_with(kBulkMark)) site.remove_suffix(kBulkMark.size());
   const size_t dot = site.find('.');
   if (dot == std::string_view::npos) return error(Code::kInvalidArgument, "this piece of a call names no region");
   const std::optional<uint32_t> map = parse_number<uint32_t>(site.substr(1, dot - 1));
@@ -50,7 +57,7 @@ net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out
     // One round only: if no replica has this snapshot, the caller starts again.
     const client::Effort effort{deadline_, is_bulk(request) ? net::Lane::kBulk : net::Lane::kQuick, false};
     net::Request encoded = net::encode_request(method.path, request);
-    encoded.target += fmt::format("?{}.{}", staged_.map_key.value, site.value);
+    encoded.target += fmt::format("?{}.{}{}", staged_.map_key.value, site.value, is_bulk(request) ? kBulkMark : "");
     replicas_.send(client::Destination::holder_of(site).on(staged_.map_key), std::move(encoded), effort,
                    [reply](const Result<net::Response>& response) { reply.set(net::decode_response<Out>(response)); });
   }

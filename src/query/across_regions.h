@@ -48,6 +48,7 @@ class AcrossRegions {
 
 // Where a piece is going, for a node that passes it on. Its URL ends in `?MAP.REGION`.
 Result<client::Destination> holders_of_piece(const net::Request& piece);
+net::Lane lane_of_piece(const net::Request& piece);
 
 // Whether `candidate` replaces `best`. Of equally fast parts the first wins, in matrices and routes alike.
 inline bool is_faster(const std::optional<overlay::Route>& candidate, const std::optional<overlay::Route>& best) {

@@ -209,12 +209,13 @@ class OneSnapshotTest(unittest.TestCase):
     def test_query_nodes_that_are_cut_from_each_other_answer_every_call(self):
         across = [{"sources": [one], "targets": [other]} for one, other in itertools.pairwise(self.middles)]
         across.append({"sources": self.middles, "targets": self.middles[:1]})
-        calls = list(itertools.product(self.queries, self.questions + across))
+        large = [{"sources": [middle] * 20, "targets": [middle] * 20} for middle in self.middles]
+        large.append({"sources": self.middles * 30, "targets": self.middles * 30})
+        calls = list(itertools.product(self.queries, self.questions + across + large))
         with self.cut(self.queries, self.queries), ThreadPoolExecutor(8) as threads:
             self.wait_for_switches(self.queries[0])
-            # During a cut the proxies hold up each new connection, so the first calls may run out of time.
-            rounds = (list(threads.map(lambda call: self.snapshot_on(*call), calls)) for _ in range(5))
-            self.assertTrue(any(map(all, rounds)))
+            replies = threads.map(lambda call: self.call(call[0], "Matrix", call[1]), calls)
+            self.assertEqual([reply for status, reply in replies if status != 200], [])
 
 
 if __name__ == "__main__":
