@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kRetryPause = 250ms;
 // The least time from a snapshot to one that comes early.
 constexpr Duration kLeastGap = 1s;
+// How long a new leader's first round waits for seals.
+constexpr Duration kFirstPatience = 300ms;
 // In one period.
 constexpr int kMostExtras = 2;
 
@@ -137,8 +139,12 @@ net::Task<Result<>> Publisher::enter_orders(pb::Manifest& manifest) {
 }
 
 net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Manifest& manifest) {
+  // A new leader's term does not wait for owners that were reading from the old one. An extra snapshot takes their
+  // seals.
+  const SnapshotPtr last = bulletin_.newest();
+  const bool takes_over = round.basis.last_term() < manifest.term() && last && last->as_of();
   const auto sealing = orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_, calendar_.unix_ms()),
-                                      timers::seal_patience(period_), Haste::kPromised);
+                                      takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
   Result<Snapshot> switched = co_await switcher_.try_switch(round, manifest);
   if (switched) {
     const Result<> committed = co_await commit(round, std::move(*switched));

@@ -47,10 +47,10 @@ TEST_P(Leader, OneNodePlacesAndPublishesAndIsReplacedWithinThreeSeconds) {
     EXPECT_THAT(cluster_.leaders(), ElementsAre(&old));
     EXPECT_EQ(status().controller(), old.url());
     takeover == 1 ? old.pause() : old.cut_power();
+    const Instant lost = world_.now();
+    EXPECT_TRUE(is_replaced(old, 3s)) << takeover;
     const auto follows_another = [&] { return SimulatedCluster::leader_of(*cluster_.traffic[0]) != old.url(); };
-    EXPECT_TRUE(world_.run_until(follows_another, 3s)) << takeover;
-    // Its first round may have to wait for owners that were reading from the old one.
-    EXPECT_TRUE(is_replaced(old, timers::seal_patience(timers::kSnapshotPeriod))) << takeover;
+    EXPECT_TRUE(world_.run_until(follows_another, lost + 3s - world_.now())) << takeover;
     EXPECT_GT(cluster_.newest()->manifest.term(), term);
     takeover == 1 ? old.resume() : old.start();
     world_.run_for(world_.between(15s, 20s));
