@@ -194,15 +194,23 @@ TEST(Placement, NoRegionMovesWhenAllTrafficNodesStall) {
 }
 
 TEST(Placement, NoRegionMovesWhenTrafficNodesRecoverFromAnOutageInTurn) {
-  Settled cluster;
-  cluster.conditions["traffic-0"].matcher_stuck = cluster.conditions["traffic-1"].matcher_stuck = true;
-  const std::vector<RegionId> before = cluster.view().regions_of("traffic-0");
-  const auto has_moved = [&] { return cluster.view().regions_of("traffic-0") != before; };
-  EXPECT_FALSE(cluster.world.run_until(has_moved, 40s));
-  cluster.conditions["traffic-0"].matcher_stuck = false;
-  EXPECT_FALSE(cluster.world.run_until(has_moved, 8s));
-  cluster.conditions["traffic-1"].matcher_stuck = false;
-  EXPECT_FALSE(cluster.world.run_until(has_moved, 30s));
+  // Query nodes may still be evening out their loads, so the outage is compared with a quiet spell.
+  const auto moves_with = [](bool outage) {
+    Settled cluster;
+    cluster.conditions["traffic-0"].matcher_stuck = cluster.conditions["traffic-1"].matcher_stuck = outage;
+    cluster.moves = 0;
+    const auto owned = [&] {
+      return std::pair{cluster.view().regions_of("traffic-0"), cluster.view().regions_of("traffic-1")};
+    };
+    const auto has_moved = [&, before = owned()] { return owned() != before; };
+    EXPECT_FALSE(cluster.world.run_until(has_moved, 40s));
+    cluster.conditions["traffic-0"].matcher_stuck = false;
+    EXPECT_FALSE(cluster.world.run_until(has_moved, 8s));
+    cluster.conditions["traffic-1"].matcher_stuck = false;
+    EXPECT_FALSE(cluster.world.run_until(has_moved, 30s));
+    return cluster.moves;
+  };
+  EXPECT_EQ(moves_with(true), moves_with(false));
 }
 
 TEST(Placement, DrainsANodeWithNoRegionEverShort) {
