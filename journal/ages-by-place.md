@@ -29,9 +29,11 @@ Comparing a smoothed rate with a threshold would have dated a collapse about 40 
 round: after 1,885 s and six changes of owner, the test finds the age right to within 6 s.
 
 The usual volume is the median of the last 30 minutes in which the square was not starved. A mean would learn a stadium's
-burst, and then call the ordinary evening a collapse. Learning during a collapse would make 1% usual within the hour.
-Never learning would leave a town old for good after its fleet had shrunk. So one starved minute in each hour counts, and a
-fall after half an hour or more of feed becomes usual after about 15 hours.
+burst, and then call the ordinary evening a collapse. Learning during a collapse would make 1% usual in 15 minutes.
+Never learning would leave a town old for good after its fleet had shrunk. At first one starved minute in each hour counted,
+so the end of a shift was a collapse for 15 hours. Volume alone cannot tell the two apart, so the depth decides how long we doubt.
+Five minutes in a row at a fortieth or more become usual, which is after the alert and before `degraded`. A thinner feed
+becomes usual after an hour. The same hour of earlier days would be a better guide, but needs a day's history in each seal.
 
 One parked phone is its own square's usual volume, so volume alone does not discount it. A fix is therefore passed over
 if one of the square's last two drivers sent it from within about 130 m of where it last counted. Three standing cars do count, as
@@ -71,6 +73,6 @@ simulation the first complete snapshot is now fresh. Places that have heard noth
 
 ## Limits
 
-Only the points of a call are judged by place, so a route may pass through a starved town. A town with no probes within
-6 to 9 km of a live one counts as its suburb. A sudden, lawful fall by over 90%, as at the end of a shift, is a collapse.
+A matrix is judged by its points alone, as its search keeps no paths. A route also counts the busy places that it passes. A town with no probes within
+6 to 9 km of a live one counts as its suburb.
 Fixes that fit no road still count as a feed, and raise an alert of their own.

@@ -17,7 +17,7 @@ std::string reason_at(const snapshot::PlaceIndex::Oldest& oldest, Instant now, D
 
 void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Duration degraded_after,
           v1::Snapshot& citation) {
-  const snapshot::PlaceIndex::Oldest places = snapshot.places.oldest_of(grounds.points);
+  const snapshot::PlaceIndex::Oldest places = snapshot.places.oldest_of(grounds.points, grounds.passed);
   Instant oldest = std::min(now, places.as_of);
   std::string reason;
   const auto count = [&](RegionId region) {

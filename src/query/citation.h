@@ -15,6 +15,8 @@ struct Grounds {
   std::span<const RegionId> regions;
   // Its points, on their roads. With none, each region's newest place counts.
   std::span<const Coordinate> points;
+  // A point in each place that its route passes.
+  std::span<const Coordinate> passed;
 };
 
 // Names the snapshot and its age. Traffic that is older than `degraded_after`, or of unknown age, makes it degraded.

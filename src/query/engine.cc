@@ -79,7 +79,7 @@ Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool re
   v1::Snapshot& citation = response ? *response->mutable_snapshot() : of_error;
   places_.clear();
   job.append_places(places_);
-  const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_};
+  const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed()};
   if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
     staged.demand->add_sample(grounds.regions.front(), places_.size());
   }

@@ -21,6 +21,8 @@ concept Job = requires(J job, const overlay::Costs& costs, overlay::Search& sear
   { job.regions_used() } -> std::same_as<std::span<const RegionId>>;
   // Where its points lie on the roads, leaving out those that are off the map.
   job.append_places(places);
+  // After reply(): a point in each place that its route passes, if it has one.
+  { job.places_passed() } -> std::same_as<std::span<const Coordinate>>;
 };
 
 }  // namespace kestrel::query

@@ -16,6 +16,7 @@ class MatrixJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return matrix_.regions; }
+  static std::span<const Coordinate> places_passed() { return {}; }
   void append_places(std::vector<Coordinate>& places) const {
     for (const Side* side : {&sources_, &targets_}) {
       for (const Part& part : side->parts()) places.push_back(part.place);

@@ -17,6 +17,7 @@ class NavigateJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return regions_; }
+  std::span<const Coordinate> places_passed() const { return best_.places_passed(); }
   void append_places(std::vector<Coordinate>& places) const { best_.append_places(places); }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/square.h"
 #include "map/geometry.h"
 #include "map/path.h"
 
@@ -203,6 +204,7 @@ Result<v1::RouteResponse> RouteJob::reply() {
   response->mutable_moved()->Swap(&moved_);
   response->set_duration_ms(time_ms);
   response->set_distance_m(static_cast<double>(length_cm) / 100);
+  std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
   response->set_polyline(map::encode_polyline(line));
   return response;
 }

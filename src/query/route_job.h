@@ -20,6 +20,7 @@ class RouteJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return regions_; }
+  std::span<const Coordinate> places_passed() const { return passed_; }
   void append_places(std::vector<Coordinate>& places) const {
     for (const Stop& stop : stops_) {
       if (stop.snap.placed()) places.push_back(stop.snap.place);
@@ -65,6 +66,7 @@ class RouteJob {
   // In place of the only leg's route, if the reply needs no segments.
   std::optional<overlay::RouteLine> line_;
   std::vector<RegionId> regions_;
+  std::vector<Coordinate> passed_;
 };
 static_assert(Job<RouteJob>);
 

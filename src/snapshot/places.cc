@@ -145,12 +145,13 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
   for (const Candidate& one : all) {
     if (!one.as_of) continue;
     const int64_t lag_ms = std::chrono::ceil<std::chrono::milliseconds>(newest_ - *one.as_of).count();
-    slot_of(slots_, one.place.square) = {one.place.square,
-                                         static_cast<uint32_t>(std::min<int64_t>(lag_ms, UINT32_MAX))};
+    const bool is_busy = one.place.usual_per_minute >= SquareFeed::kSeveralCars && one.place.minutes >= kSettledMinutes;
+    slot_of(slots_, one.place.square) = {one.place.square, static_cast<uint32_t>(std::min<int64_t>(lag_ms, INT32_MAX)),
+                                         is_busy};
   }
 }
 
-PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points) const {
+PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed) const {
   Oldest oldest;
   int64_t most_lag_ms = -1;
   for (const Coordinate point : points) {
@@ -161,6 +162,12 @@ PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points) con
       most_lag_ms = slot.lag_ms;
       oldest.point = point;
     }
+  }
+  for (const Coordinate point : passed) {
+    const Slot& slot = slot_of(slots_, Square::at(point));
+    if (slot.is_busy == 0 || slot.lag_ms <= most_lag_ms) continue;
+    most_lag_ms = slot.lag_ms;
+    oldest.point = point;
   }
   if (most_lag_ms >= 0) oldest.as_of = newest_ - std::chrono::milliseconds{most_lag_ms};
   return oldest;

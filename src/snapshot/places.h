@@ -47,14 +47,16 @@ class PlaceIndex {
   // `fixes_as_of` is the instant of each seal's `fixes_unix_ms`.
   PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of);
 
-  Oldest oldest_of(std::span<const Coordinate> points) const;
+  // Of the places that a route only `passed`, those count that usually have a feed. So an empty country road does not.
+  Oldest oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed = {}) const;
   const Famine& famine() const { return famine_; }
 
  private:
   struct Slot {
     Square square;
-    // Behind `newest_`, up to 49 days.
-    uint32_t lag_ms = 0;
+    // Behind `newest_`, up to 24 days.
+    uint32_t lag_ms : 31 = 0;
+    uint32_t is_busy : 1 = 0;
   };
 
   // A hash table, at most half full, of the squares whose time is known.

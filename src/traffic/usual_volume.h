@@ -10,8 +10,9 @@ namespace kestrel::traffic {
 constexpr float kLeastShare = 0.1F;
 
 // How many fixes a place usually gets: the median of its last half hour of minutes in which it was not starved.
-// So it follows the evening down, and neither a burst nor a collapse becomes usual. One starved minute in each hour
-// does count, so a lasting fall is accepted after about as many hours as half the minutes that it had learned from.
+// So it follows the evening down, and a burst does not become usual. A sudden fall to a feed that goes on, as at the
+// end of a shift, becomes usual before answers are degraded. A collapse to under a fortieth does after an hour. Of
+// silence only one minute in each hour counts.
 class UsualVolume {
  public:
   UsualVolume() = default;
@@ -24,7 +25,17 @@ class UsualVolume {
     if (elapsed_s_ < 60) return;
     const float per_minute = fixes_ * 60 / elapsed_s_;
     fixes_ = elapsed_s_ = 0;
-    if (per_minute >= kLeastShare * usual_ || past_.empty() || ++starved_minutes_ == 60) learn(per_minute);
+    if (per_minute >= kLeastShare * usual_ || past_.empty()) return learn(per_minute);
+    starved_.push_back(per_minute);
+    if (starved_.size() < kFallMinutes) return;
+    const std::vector<float> latest{starved_.end() - kFallMinutes, starved_.end()};
+    const bool is_long = starved_.size() == kCollapseMinutes;
+    if (std::ranges::min(latest) >= kLeastShareAfterFall * usual_ || (is_long && median_of(latest) > 0)) {
+      past_ = latest;
+    } else if (!is_long) {
+      return;
+    }
+    learn(per_minute);
   }
 
   float per_minute() const { return usual_; }
@@ -32,21 +43,28 @@ class UsualVolume {
 
  private:
   static constexpr size_t kMinutes = 30;
+  static constexpr size_t kFallMinutes = 5;
+  static constexpr size_t kCollapseMinutes = 60;
+  static constexpr float kLeastShareAfterFall = 1.F / 40;
+
+  static float median_of(std::vector<float> volumes) {
+    std::ranges::sort(volumes);
+    return std::sqrt(volumes[(volumes.size() - 1) / 2] * volumes[volumes.size() / 2]);
+  }
 
   void learn(float per_minute) {
-    starved_minutes_ = 0;
+    starved_.clear();
     if (past_.size() == kMinutes) past_.erase(past_.begin());
     past_.push_back(per_minute);
-    std::vector<float> sorted = past_;
-    std::ranges::sort(sorted);
-    usual_ = std::sqrt(sorted[(sorted.size() - 1) / 2] * sorted[sorted.size() / 2]);
+    usual_ = median_of(past_);
   }
 
   std::vector<float> past_;
   float usual_ = 0;
   float fixes_ = 0;
   float elapsed_s_ = 0;
-  int starved_minutes_ = 0;
+  // The minutes since the last that was learned from.
+  std::vector<float> starved_;
 };
 
 }  // namespace kestrel::traffic

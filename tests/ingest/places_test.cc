@@ -120,12 +120,35 @@ TEST_F(PlacesTest, NeitherTheNightNorTheEndOfABurstIsACollapse) {
   }
 }
 
-TEST_F(PlacesTest, ALastingFallBecomesUsualOnlyAfterHours) {
-  run_for(8min);
+TEST_F(PlacesTest, ARouteIsAsOldAsATownThatItCrossesButNotAsAnEmptyRoad) {
+  fleets_['C'] = {40};
+  fleets_['D'] = {1};
+  run_for(10min);
+  fleets_.erase('C');
+  fleets_.erase('D');
+  run_for(11min);
+  const auto age_by = [&](Coordinate passed) {
+    const auto oldest = index({seal_}).oldest_of(std::array{town_.place('A')}, std::array{passed});
+    return oldest.unknown ? kUnknown : to_seconds(Instant{} - oldest.as_of);
+  };
+  EXPECT_NEAR(age_by(town_.place('C')), 660, 6);
+  EXPECT_LT(age_by(town_.place('D')), 6);
+  EXPECT_LT(age_by(Coordinate::from_degrees(100, 10)), 6);
+}
+
+TEST_F(PlacesTest, TheEndOfAShiftIsUsualBeforeAnswersAreDegraded) {
+  run_for(30min);
+  fleets_['A'].cars /= 20;
+  run_for(7min);
+  EXPECT_LT(age_s('A'), 15);
+}
+
+TEST_F(PlacesTest, ACollapseToATrickleBecomesUsualOnlyAfterAnHour) {
+  run_for(30min);
   fleets_['A'] = {4};
-  run_for(3h);
-  EXPECT_GT(age_s('A'), 10'000);
-  run_for(7h);
+  run_for(58min);
+  EXPECT_GT(age_s('A'), 57 * 60);
+  run_for(5min);
   EXPECT_LT(age_s('A'), 15);
 }
 
