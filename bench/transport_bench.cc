@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "cli/command.h"
 #include "kestrel/v1/kestrel.pb.h"
+#include "net/grpc_channel.h"
 #include "net/json.h"
 #include "net/loop_thread.h"
 #include "net/scope.h"
@@ -44,18 +45,29 @@ struct Sample {
   v1::MatrixResponse response;
 };
 
+// Our framing and gRPC put all calls in flight on one connection. A pool has a connection for each.
+enum class Way { kFraming, kGrpc, kPool };
+constexpr std::array kWayNames{"framing", "gRPC", "pool"};
+
 struct Case {
   int sources = 1;
   size_t in_flight = 1;
   bool json = false;
   bool tls = false;
+  Way way = Way::kFraming;
 };
 
 // Keeps a fixed number of calls in flight, and times each.
 class Caller {
  public:
-  Caller(net::Loop& loop, std::string url, const Sample& sample, const Case& what)
-      : url_(std::move(url)), sample_(sample), json_(what.json), scope_(loop) {
+  Caller(const net::LoopThread& thread, const net::Credentials& credentials, std::string url, const Sample& sample,
+         const Case& what)
+      : url_(std::move(url)),
+        sample_(sample),
+        json_(what.json),
+        way_(what.way),
+        channel_(thread.asio(), url_, credentials),
+        scope_(thread.loop()) {
     for (size_t i = 0; i < what.in_flight; ++i) scope_.post([this] { call(); });
   }
 
@@ -70,18 +82,21 @@ class Caller {
   }
 
   void call() {
-    scope_.loop().send(
-        url_, encode(), 10s, net::Lane::kQuick, [this, sent = scope_.now()](const Result<net::Response>& got) {
-          v1::MatrixResponse response;
-          value_or_fail(json_ ? net::from_json(got.value().body, response) : net::decode_response(got, response));
-          round_trips.push_back(scope_.now() - sent);
-          call();
-        });
+    auto done = [this, sent = scope_.now()](const Result<net::Response>& got) {
+      v1::MatrixResponse response;
+      value_or_fail(json_ ? net::from_json(got.value().body, response) : net::decode_response(got, response));
+      round_trips.push_back(scope_.now() - sent);
+      call();
+    };
+    if (way_ == Way::kGrpc) return channel_.send(encode(), 10s, done);
+    scope_.loop().send(url_, encode(), 10s, way_ == Way::kPool ? net::Lane::kAlone : net::Lane::kQuick, done);
   }
 
   std::string url_;
   const Sample& sample_;
   bool json_;
+  Way way_;
+  net::GrpcChannel channel_;
   net::Scope scope_;
 };
 
@@ -95,8 +110,9 @@ void time_calls(const Case& what, const test::CertificateFiles& identity, Durati
         std::pair{identity.certificate, identity.key};
   net::Server server{options};
   server.start(router);
-  net::LoopThread client{"client", {std::string{kSecret}, identity.certificate}};
-  Caller caller{client.loop(), server.url(), sample, what};
+  const net::Credentials credentials{std::string{kSecret}, identity.certificate};
+  net::LoopThread client{"client", credentials};
+  Caller caller{client, credentials, server.url(), sample, what};
 
   const auto cpu_of = [](net::Loop& loop) {
     std::promise<double> cpu_us;
@@ -110,9 +126,10 @@ void time_calls(const Case& what, const test::CertificateFiles& identity, Durati
 
   const auto calls = static_cast<double>(caller.round_trips.size());
   std::ranges::sort(caller.round_trips);
-  fmt::print("{:>7} {:>9} {:>8} {:>4} {:>9.0f} {:>9.1f} {:>9.1f} {:>13.0f}\n", what.sources, what.in_flight,
-             what.json ? "json" : "proto", what.tls ? "yes" : "no", calls / to_seconds(duration), server_us / calls,
-             client_us / calls, to_seconds(caller.round_trips.at(caller.round_trips.size() / 2)) * 1e6);
+  fmt::print("{:>7} {:>7} {:>9} {:>8} {:>4} {:>9.0f} {:>9.1f} {:>9.1f} {:>13.0f}\n",
+             kWayNames.at(static_cast<size_t>(what.way)), what.sources, what.in_flight, what.json ? "json" : "proto",
+             what.tls ? "yes" : "no", calls / to_seconds(duration), server_us / calls, client_us / calls,
+             to_seconds(caller.round_trips.at(caller.round_trips.size() / 2)) * 1e6);
 }
 
 // Reading a matching call and writing its answer, against protobuf's own converter.
@@ -147,10 +164,12 @@ int run(const Options& options) {
   const std::filesystem::path folder =
       std::filesystem::temp_directory_path() / fmt::format("kestrel-bench-{}", getpid());
   const auto identity = test::write_certificate(folder);
-  fmt::print("sources in flight encoding  TLS   calls/s server us client us round trip us\n");
-  for (const size_t in_flight : {1, 16}) {
+  fmt::print("    way sources in flight encoding  TLS   calls/s server us client us round trip us\n");
+  for (const size_t in_flight : {1, 4, 16}) {
     for (const Case& kind : {Case{1}, Case{50}, Case{.sources = 50, .tls = true}, Case{.sources = 50, .json = true}}) {
-      time_calls({kind.sources, in_flight, kind.json, kind.tls}, identity, from_seconds(options.seconds));
+      for (const Way way : {Way::kFraming, Way::kGrpc, Way::kPool}) {
+        time_calls({kind.sources, in_flight, kind.json, kind.tls, way}, identity, from_seconds(options.seconds));
+      }
     }
   }
   time_json();

@@ -139,9 +139,7 @@ struct Client::State {
       };
       const MapGrid& by = worker.grids.current();
       const auto replicas = Destination::near(home_region(by.grid, request), far_region(by.grid, request)).on(by.map);
-      net::Request encoded = encode(method.path, request);
-      encoded.express = urgency == Urgency::kMatching;
-      worker.balancer->send(replicas, std::move(encoded), effort, std::move(accept));
+      worker.balancer->send(replicas, encode(method.path, request), effort, std::move(accept));
     });
   }
 

@@ -52,8 +52,6 @@ struct Request {
   std::string body;
   // For servers that are not ours: the loop's token is not sent.
   bool anonymous = false;
-  // It travels only with its like, and a server that has express loops answers it there. For a few small, urgent calls.
-  bool express = false;
 };
 
 struct Response {

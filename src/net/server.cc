@@ -48,27 +48,7 @@ void check_safe(const Address& address, const Security& security) {
   }
 }
 
-using Workers = std::ranges::subrange<std::deque<Worker>::iterator>;
-
-// Moves a connection that has not been read from to whichever of the workers has fewest.
-void adopt(Workers workers, Service& service, Tcp protocol, auto& from, bool beyond_limit,
-           Callback<void(Socket&)> to_ordinary = {}) {
-  Worker& worker =
-      *std::ranges::min_element(workers, {}, [](const Worker& one) { return one.census.connections.load(); });
-  AsioLoop& loop = worker.thread.asio();
-  Socket socket{loop.io()};
-  ErrorCode problem;
-  if (socket.assign(protocol, from.release(), problem)) return;
-  ++worker.census.connections;
-  loop.post(
-      [connection = std::make_shared<ServerConnection>(loop, std::move(socket), service, worker.census, beyond_limit),
-       to_ordinary = std::move(to_ordinary)]() mutable { connection->start(std::move(to_ordinary)); });
-}
-
 // Runs on the last worker's loop, whose pending operation owns it once it has started.
-//
-// Where there are express workers, they take each connection first and pass on those that are not theirs. So an express
-// connection never waits for an ordinary worker, which in an overload would take longer than a call has.
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
   Listener(const Address& address, Service& service, std::deque<Worker>& workers)
@@ -114,16 +94,15 @@ class Listener : public std::enable_shared_from_this<Listener> {
     for (const Worker& worker : workers_) total += worker.census.connections;
     const size_t limit = service_.options.max_connections;
     if (total >= limit + kSpareConnections) return;
-    const bool beyond_limit = total >= limit;
-
-    const auto first_express = workers_.end() - static_cast<ptrdiff_t>(service_.options.express_threads);
-    const Workers ordinary{workers_.begin(), first_express};
-    const Tcp protocol = endpoint_.protocol();
-    if (first_express == workers_.end()) return adopt(ordinary, service_, protocol, accepted, beyond_limit);
-    adopt({first_express, workers_.end()}, service_, protocol, accepted, beyond_limit,
-          [&service = service_, ordinary, protocol, beyond_limit](Socket& socket) {
-            adopt(ordinary, service, protocol, socket, beyond_limit);
-          });
+    Worker& worker =
+        *std::ranges::min_element(workers_, {}, [](const Worker& one) { return one.census.connections.load(); });
+    AsioLoop& loop = worker.thread.asio();
+    Socket socket{loop.io()};
+    ErrorCode problem;
+    if (socket.assign(endpoint_.protocol(), accepted.release(), problem)) return;
+    ++worker.census.connections;
+    loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census,
+                                                               total >= limit)] { connection->start(); });
   }
 
   Service& service_;
@@ -155,9 +134,6 @@ Server::Server(ServerOptions settings) : parts_(std::make_unique<Parts>(std::mov
 
   for (size_t i = 0; i < std::max<size_t>(1, options.threads); ++i) {
     parts_->workers.emplace_back(fmt::format("io-{}", i), options.credentials);
-  }
-  for (size_t i = 0; i < options.express_threads; ++i) {
-    parts_->workers.emplace_back(fmt::format("express-{}", i), options.credentials).thread.asio().send_all_express();
   }
   parts_->listener = std::make_shared<Listener>(address, parts_->service, parts_->workers);
   address.port = parts_->listener->port();

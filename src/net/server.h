@@ -14,8 +14,6 @@ struct ServerOptions {
   // HOST:PORT. Port 0 takes a free one.
   std::string listen = "127.0.0.1:0";
   size_t threads = 1;
-  // Further threads, only for connections that carry express requests, which so never queue behind other calls.
-  size_t express_threads = 0;
   Security security;
   // For calls that handlers make from the server's loops.
   Credentials credentials;
@@ -36,7 +34,7 @@ struct ServerOptions {
 };
 
 // A server of HTTP/1.1, HTTP/2 and gRPC on one port, with one loop for each thread.
-// A new connection goes to the loop of its kind that has fewest.
+// A new connection goes to the loop that has fewest.
 class Server {
  public:
   // Takes the port and starts the loops, but accepts nothing yet. Throws a Failure if the port is in use, or if the
@@ -46,7 +44,6 @@ class Server {
 
   // With the port that was taken.
   const std::string& url() const;
-  // The express loops come last.
   size_t loop_count() const;
   Loop& loop(size_t index) const;
 

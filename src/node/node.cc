@@ -52,7 +52,6 @@ net::ServerOptions server_options(const NodeOptions& options) {
   net::ServerOptions server = options.server;
   // A traffic node's work is not on the server's threads.
   server.threads = options.role == cluster::pb::TRAFFIC ? 1 : options.threads;
-  server.express_threads = options.role == cluster::pb::QUERY ? options.threads : 0;
   return server;
 }
 
@@ -118,7 +117,6 @@ void Node::start_role(NodeOptions& options) {
     traffic_.emplace(maps, router_, directory_, ingest::TrafficOptions{credentials, options.threads});
   } else {
     options.query.credentials = credentials;
-    options.query.express_loops = options.threads;
     query_.emplace(maps, loops_, router_, directory_, options.query);
   }
 }

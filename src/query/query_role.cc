@@ -22,23 +22,10 @@ std::vector<std::string> ingest_urls_of(const cluster::Directory& directory) {
 
 struct QueryRole::Worker {
   Worker(net::Loop& loop, const QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
-      : engine(loop, role.shelf_, views, degraded_after) {}
-
-  Result<> admit(Urgency urgency, Instant deadline) {
-    if (!shedder.is_in_turn()) time_turn();
-    return shedder.admit(urgency, deadline, BootClock::now());
-  }
-
-  // What is posted runs once the loop has done all that is ready now.
-  void time_turn() {
-    shedder.start_turn(BootClock::now());
-    engine.loop().post([this] {
-      if (shedder.end_turn(BootClock::now())) time_turn();
-    });
-  }
+      : engine(loop, role.shelf_, views, degraded_after), queue(loop) {}
 
   Engine engine;
-  Shedder shedder;
+  CallQueue queue;
   // What a call has cost lately, which is what a refused one is counted as.
   Duration usual_cost = 0ms;
   std::atomic<uint32_t> queued{0};
@@ -51,8 +38,8 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
       lease_thread_("lease", options.credentials),
       lease_(lease_thread_.loop(), router, snapshot::this_voter(directory.self().name(), directory.self().url()),
              [&directory] { return ingest_urls_of(directory); }),
-      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size() - options.express_loops),
-              directory.self().max_segments(), [this, &directory] {
+      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
+              [this, &directory] {
                 tell_staging(directory.self().machine());
                 directory.report_now();
               }) {
@@ -63,9 +50,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   });
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
-    const bool is_express = workers_.size() > server_loops.size() - options.express_loops;
-    loop->post([is_express] { ask_for_slice(is_express ? Slice::kShortest : Slice::kShort); });
-    if (is_express) continue;
+    loop->post([] { ask_for_slice(Slice::kShortest); });
     net::Loop& bulk_loop = bulk_threads_.emplace_back("bulk", options.credentials).loop();
     bulk_loop.post(yield_to_calls);
     bulk_workers_.push_back(std::make_unique<Worker>(bulk_loop, *this, directory, options.degraded_after));
@@ -94,12 +79,18 @@ QueryRole::~QueryRole() {
 
 void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, Work work) {
   Worker& here = **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
-  if (const Result<> admitted = here.admit(urgency, terms.deadline); !admitted) {
-    meter_.add(terms.home.region, here.usual_cost);
-    return work(error_of(admitted));
-  }
-  if (urgency != Urgency::kBulk) return run(here, terms.home.region, work);
+  here.queue.add(urgency, terms.deadline,
+                 [this, &here, urgency, terms, work = std::move(work)](const Result<Instant>& start) mutable {
+                   if (!start) {
+                     meter_.add(terms.home.region, here.usual_cost);
+                     return work(error_of(start));
+                   }
+                   if (urgency == Urgency::kBulk) return run_in_bulk(terms, std::move(work));
+                   run(here, terms.home.region, work, *start);
+                 });
+}
 
+void QueryRole::run_in_bulk(const Terms& terms, Work work) {
   Worker& bulk =
       **std::ranges::min_element(bulk_workers_, {}, [](const auto& worker) { return worker->queued.load(); });
   if (bulk.queued >= kMaxBulkQueue) {
@@ -107,8 +98,8 @@ void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, W
   }
   ++bulk.queued;
   bulk.engine.loop().post([this, &bulk, terms, work = std::move(work)] {
-    if (BootClock::now() < terms.deadline) {
-      run(bulk, terms.home.region, work);
+    if (const Instant now = BootClock::now(); now < terms.deadline) {
+      run(bulk, terms.home.region, work, now);
     } else {
       work(error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
     }
@@ -116,8 +107,7 @@ void QueryRole::schedule(net::Loop& loop, Urgency urgency, const Terms& terms, W
   });
 }
 
-void QueryRole::run(Worker& worker, RegionId region, const Work& work) {
-  const Instant start = BootClock::now();
+void QueryRole::run(Worker& worker, RegionId region, const Work& work, Instant start) {
   work(&worker.engine);
   const Duration cost = BootClock::now() - start + kTransportCost;
   worker.usual_cost += (cost - worker.usual_cost) / 64;

@@ -4,9 +4,9 @@
 
 #include "cluster/directory.h"
 #include "net/loop_thread.h"
+#include "query/call_queue.h"
 #include "query/engine.h"
 #include "query/load_meter.h"
-#include "query/shedder.h"
 #include "query/stager.h"
 #include "snapshot/service/lease_holder.h"
 
@@ -16,15 +16,13 @@ struct QueryOptions {
   // For calls to other nodes.
   net::Credentials credentials;
   Duration degraded_after = snapshot::kDegradedAfter;
-  // So many of the server's loops, the last ones, are for matching calls and share the cores of the others.
-  size_t express_loops = 0;
 };
 
 // All that a query node does: it stages snapshots for the regions that it is given, and answers calls from them.
 //
-// Small calls are answered on the server's thread that read them. Large ones, and staging, have threads of their own
-// that give way to those. Make it before the server starts, and destroy it after the server and the directory's loop
-// have stopped.
+// Small calls are answered on the server's thread that read them, matching calls first. Large ones, and staging, have
+// threads of their own that give way to those. Make it before the server starts, and destroy it after the server and
+// the directory's loop have stopped.
 class QueryRole {
  public:
   QueryRole(const map::Library& maps, std::span<net::Loop* const> server_loops, net::Router& router,
@@ -75,7 +73,8 @@ class QueryRole {
   using Work = Callback<void(Result<Engine*>)>;
 
   void schedule(net::Loop& loop, Urgency urgency, const Terms& terms, Work work);
-  void run(Worker& worker, RegionId region, const Work& work);
+  void run_in_bulk(const Terms& terms, Work work);
+  void run(Worker& worker, RegionId region, const Work& work, Instant start);
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
   void follow(const cluster::ClusterView& view, const std::string& self_name);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/clock.h"
 #include "base/error.h"
 #include "client/methods.h"
@@ -12,34 +10,34 @@ using client::Urgency;
 
 // Decides which calls one thread refuses when it has more than it can do.
 //
-// Calls queue in sockets, where their wait cannot be seen. What can be seen is the length of a turn, in which the loop
-// does all that was ready, and a call waits about one turn. A few long turns are a burst, and cost no call. Once they
-// go on, each turn stops taking calls after a while, the least urgent first, and that keeps the next turn short.
+// A burst or a stall costs no call, however long it makes the queue. The thread is overloaded only once it has not
+// caught up for a while. It then refuses large calls, and others that have waited long. Matching calls skip the queue,
+// so they wait long only if they alone are too many.
 class Shedder {
  public:
-  static constexpr Duration kLongTurn = 8ms;
-  // Time in long turns, less the time between them, that makes an overload.
   static constexpr Duration kOverloadAfter = 150ms;
-  // How far into a turn each kind of call is still taken in an overload.
-  static constexpr Duration kOrdinaryUntil = 10ms;
-  static constexpr Duration kMatchingUntil = 50ms;
+  static constexpr Duration kLongestWait = 50ms;
+  // After a turn this long, calls have piled up in the sockets, where they cannot be seen.
+  static constexpr Duration kLongTurn = 8ms;
 
-  bool is_in_turn() const { return turn_start_.has_value(); }
-  void start_turn(Instant now);
-  // Returns whether the turn had any calls. Their work may go on in the next, which should then be timed too.
-  bool end_turn(Instant now);
+  // The loop spent this time on all that was ready.
+  void note_turn(Instant start, Instant end) {
+    if (end - start >= kLongTurn) behind_until_ = end + kLongTurn;
+  }
+  // A turn starts with no call in the queue.
+  void note_caught_up(Instant now) {
+    if (now >= behind_until_) caught_up_ = now;
+  }
 
-  // Within a turn. Fails with `deadline_exceeded`, or with `resource_exhausted` and a time to retry.
-  Result<> admit(Urgency urgency, Instant deadline, Instant now);
+  // `wait` is how long calls of this kind are waiting. Fails with `resource_exhausted` and a time to retry.
+  Result<> admit(Urgency urgency, Duration wait, Instant now) const {
+    if (now - caught_up_ < kOverloadAfter || wait <= (urgency == Urgency::kBulk ? kLongTurn : kLongestWait)) return {};
+    return tl::unexpected{Error{Code::kResourceExhausted, "this node is overloaded; slow down or add query nodes", 1s}};
+  }
 
  private:
-  Duration pressure_at(Instant now) const;
-
-  std::optional<Instant> turn_start_;
-  bool had_calls_ = false;
-  Instant last_long_turn_end_;
-  // As of that instant.
-  Duration pressure_ = 0ms;
+  Instant caught_up_;
+  Instant behind_until_;
 };
 
 }  // namespace kestrel::query

@@ -1,14 +1,11 @@
 #include "net/echo_server.h"
 #include "query/limits.h"
-#include "query/shedder.h"
 #include "query/shelf.h"
 
 namespace kestrel::query {
 namespace {
 
 using net::FailsWith;
-
-constexpr Instant kStart{1h};
 
 StagedPtr staged(SnapshotId id) {
   auto snapshot = std::make_shared<snapshot::Snapshot>();
@@ -36,43 +33,6 @@ TEST(Shelf, KeepsTheSnapshotThatItAnswersFrom) {
   shelf.set_in_service(2);
   shelf.keep_only(std::array<SnapshotId, 1>{4});
   for (SnapshotId id = 1; id <= 4; ++id) EXPECT_EQ(shelf.find(id) != nullptr, id % 2 == 0) << id;
-}
-
-// Gives a shedder one turn, in which calls of one kind come for `length`, and says until when it took them.
-Duration taken_until(Shedder& shedder, Instant& now, Urgency urgency, Duration length) {
-  const Instant start = now;
-  Duration taken = -1ms;
-  shedder.start_turn(now);
-  for (; now <= start + length; now += 1ms) {
-    if (shedder.admit(urgency, now + 1s, now)) taken = now - start;
-  }
-  EXPECT_TRUE(shedder.end_turn(now));
-  return taken;
-}
-
-TEST(Shedder, LetsBurstsThrough) {
-  Shedder shedder;
-  Instant now = kStart;
-  for (int burst = 0; burst < 10; ++burst, now += 1s)
-    EXPECT_EQ(taken_until(shedder, now, Urgency::kBulk, 100ms), 100ms);
-  for (int turn = 0; turn < 1000; ++turn) ASSERT_EQ(taken_until(shedder, now, Urgency::kBulk, 3ms), 3ms);
-}
-
-TEST(Shedder, ShedsMatchingCallsLastAndRecovers) {
-  Shedder shedder;
-  Instant now = kStart;
-  for (int turn = 0; turn < 10; ++turn) taken_until(shedder, now, Urgency::kOrdinary, 20ms);
-  EXPECT_EQ(taken_until(shedder, now, Urgency::kBulk, 80ms), -1ms);
-  EXPECT_EQ(taken_until(shedder, now, Urgency::kOrdinary, 80ms), Shedder::kOrdinaryUntil);
-  EXPECT_EQ(taken_until(shedder, now, Urgency::kMatching, 80ms), Shedder::kMatchingUntil);
-  for (int turn = 0; turn < 100; ++turn) taken_until(shedder, now, Urgency::kOrdinary, 2ms);
-  EXPECT_EQ(taken_until(shedder, now, Urgency::kBulk, 80ms), 80ms);
-}
-
-TEST(Shedder, DropsExpiredWork) {
-  Shedder shedder;
-  shedder.start_turn(kStart);
-  EXPECT_THAT(shedder.admit(Urgency::kMatching, kStart + 1ms, kStart + 2ms), FailsWith(Code::kDeadlineExceeded, ""));
 }
 
 TEST(Limits, NameTheFieldThatIsWrong) {

@@ -49,7 +49,6 @@ TimerId AsioLoop::at(Instant due, Callback<void()> work) {
 
 void AsioLoop::send(std::string_view url, Request request, Duration timeout, Lane lane,
                     Callback<void(Result<Response>)> done) {
-  request.express |= all_express_;
   if (pool_) pool_->send(url, request, timeout, lane, std::move(done));
 }
 
@@ -59,9 +58,10 @@ void AsioLoop::write_soon(std::shared_ptr<Wire> wire) {
 }
 
 void AsioLoop::flush() {
-  // By index, since a wire that has written may go on to other requests, and so add itself or others.
-  for (size_t i = 0; i < writers_.size(); ++i) std::exchange(writers_[i], nullptr)->write_now();  // NOLINT
-  writers_.clear();
+  // A wire that has written may go on to other requests. Their responses wait for the next flush.
+  writing_.swap(writers_);
+  for (const std::shared_ptr<Wire>& wire : writing_) wire->write_now();
+  writing_.clear();
 }
 
 void AsioLoop::run() { mailbox_->run_loop(); }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -58,9 +57,6 @@ class AsioLoop final : public Loop {
   asio::io_context& io() { return *io_; }
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
 
-  // From now on all that the loop sends is express, since it is on behalf of express calls.
-  void send_all_express() { all_express_ = true; }
-
   // Runs until interrupt(), which any thread may call.
   void run();
   void interrupt() { io_->stop(); }
@@ -78,8 +74,8 @@ class AsioLoop final : public Loop {
   std::optional<asio::basic_waitable_timer<BootClock>> alarm_{*io_};
   Instant alarm_due_ = Instant::max();
   uint64_t timers_made_ = 0;
-  std::atomic<bool> all_express_ = false;
   std::vector<std::shared_ptr<Wire>> writers_;
+  std::vector<std::shared_ptr<Wire>> writing_;
   std::unique_ptr<ConnectionPool> pool_;
 };
 

@@ -10,13 +10,10 @@ constexpr size_t kMaxBodyBytes = size_t{1} << 30;
 
 }  // namespace
 
-ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token,
-                                   bool express)
+ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token)
     : Wire(loop, Socket{loop.io()}, tls),
       address_(std::move(address)),
-      express_(express),
-      first_lines_(fmt::format(" HTTP/1.1\r\nHost: {}\r\n{}", address_.authority(),
-                               express ? fmt::format("{}: 1\r\n", kExpressMark) : "")),
+      first_lines_(fmt::format(" HTTP/1.1\r\nHost: {}\r\n", address_.authority())),
       token_line_(token.empty() ? "" : fmt::format("Authorization: Bearer {}\r\n", token)),
       parser_(kMaxHeaderBytes) {}
 

@@ -12,9 +12,9 @@ class ClientConnection final : public Wire {
  public:
   using Done = Callback<void(Result<Response>)>;
 
-  ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token, bool express);
+  ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token);
 
-  void connect() { connect_to(address_, express_ ? kExpressMark : ""); }
+  void connect() { connect_to(address_, ""); }
   void send(const Request& request, Duration timeout, Done done);
 
   // Calls that the server has not answered, whether or not anyone still waits for them.
@@ -37,7 +37,6 @@ class ClientConnection final : public Wire {
   void on_closed(std::string_view reason) override;
 
   Address address_;
-  bool express_;
   std::string first_lines_;  // From the end of the target.
   std::string token_line_;
   std::optional<Parser<Response>> parser_;

@@ -17,18 +17,14 @@ struct LaneLimits {
 constexpr LaneLimits kQuickLimits{16, 8, 32'768, size_t{32} << 20};
 constexpr LaneLimits kBulkLimits{1, 4, 4'096, size_t{256} << 20};
 constexpr LaneLimits kAloneLimits{1, 512, 512, size_t{256} << 20};
-constexpr LaneLimits kExpressLimits{2, 8, 32'768, size_t{32} << 20};
-// Each Lane's, and then those for the quick calls that are express.
-constexpr std::array kLaneLimits{kQuickLimits, kBulkLimits, kAloneLimits, kExpressLimits};
-constexpr size_t kExpressLane = kLaneLimits.size() - 1;
+constexpr std::array kLaneLimits{kQuickLimits, kBulkLimits, kAloneLimits};
 
 constexpr size_t kLargeRequestBytes = size_t{128} << 10;
 // Well within a server's idle time-out, so that no call goes out on a connection just as the server closes it.
 constexpr Duration kSweepPeriod = 20s;
 
 size_t lane_for(const Request& request, Lane asked) {
-  if (request.body.size() > kLargeRequestBytes) return static_cast<size_t>(Lane::kBulk);
-  return request.express && asked == Lane::kQuick ? kExpressLane : static_cast<size_t>(asked);
+  return static_cast<size_t>(request.body.size() > kLargeRequestBytes ? Lane::kBulk : asked);
 }
 
 }  // namespace
@@ -76,14 +72,14 @@ Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, si
                  unsent_bytes);
   }
   if (has_room(best) || usable == limits.connections) return best;
-  return open(peer->second.address, connections, lane == kExpressLane);
+  return open(peer->second.address, connections);
 }
 
-ClientConnection* ConnectionPool::open(const Address& address, Connections& connections, bool express) {
+ClientConnection* ConnectionPool::open(const Address& address, Connections& connections) {
   if (address.tls && !tls_) tls_ = make_client_tls(credentials_);  // Loading the system's certificates is slow.
   const bool may_see_token = !credentials_.is_local || address.is_loopback();
   connections.push_back(std::make_shared<ClientConnection>(loop_, address, address.tls ? tls_.get() : nullptr,
-                                                           may_see_token ? credentials_.token : "", express));
+                                                           may_see_token ? credentials_.token : ""));
   connections.back()->connect();
   return connections.back().get();
 }

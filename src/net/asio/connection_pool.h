@@ -20,11 +20,11 @@ class ConnectionPool {
   using Connections = std::vector<std::shared_ptr<ClientConnection>>;
   struct Peer {
     Address address;
-    std::array<Connections, 4> lanes;
+    std::array<Connections, 3> lanes;
   };
 
   Result<ClientConnection*> connection_to(std::string_view url, size_t lane);
-  ClientConnection* open(const Address& address, Connections& connections, bool express);
+  ClientConnection* open(const Address& address, Connections& connections);
   void sweep();
 
   AsioLoop& loop_;

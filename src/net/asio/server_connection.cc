@@ -12,7 +12,6 @@ namespace {
 // A caller that is this far behind with reading is not read from until it is less so.
 constexpr size_t kMostUnsentBytes = size_t{4} << 20;
 
-constexpr size_t kPeekedBytes = 2048;
 // A response of this size takes no more than the refusal that would replace it.
 constexpr size_t kRefusalBytes = 256;
 // Closing with input unread would reset the connection, and the caller might never see the last response.
@@ -34,7 +33,7 @@ ServerConnection::~ServerConnection() {
   --census_.connections;
 }
 
-void ServerConnection::start(Callback<void(Socket&)> to_ordinary) {
+void ServerConnection::start() {
   census_.started.insert(this);
   watch_idleness();
   if (beyond_limit_) {
@@ -46,20 +45,7 @@ void ServerConnection::start(Callback<void(Socket&)> to_ordinary) {
       waiting.pop_front();
     }
   }
-  to_ordinary ? open_if_express(std::move(to_ordinary)) : open_as_server();
-}
-
-// It only peeks, since a TLS session cannot change loops once it has begun.
-void ServerConnection::open_if_express(Callback<void(Socket&)> to_ordinary) {
-  const auto bytes = std::make_shared<std::array<char, kPeekedBytes>>();
-  auto on_peeked = [this, self = shared_from_this(), bytes, to_ordinary = std::move(to_ordinary)](ErrorCode problem,
-                                                                                                  size_t count) {
-    if (problem || is_closed()) return close(problem.message());
-    if (std::string_view{bytes->data(), count}.find(kExpressMark) != std::string_view::npos) return open_as_server();
-    to_ordinary(socket());
-    close("moved");
-  };
-  socket().async_receive(asio::buffer(*bytes), Socket::message_peek, std::move(on_peeked));
+  open_as_server();
 }
 
 bool ServerConnection::has_plain_call() const {

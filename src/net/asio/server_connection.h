@@ -86,8 +86,7 @@ class ServerConnection final : public Wire {
   ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, bool beyond_limit);
   ~ServerConnection() override;
 
-  // Given `to_ordinary`, a connection whose first bytes lack kExpressMark hands that its socket, unread, and ends.
-  void start(Callback<void(Socket&)> to_ordinary);
+  void start();
   // Whether closing it now might fail a call of an ordinary client, which cannot be counted on to retry.
   bool has_plain_call() const;
   void go_away();
@@ -122,7 +121,6 @@ class ServerConnection final : public Wire {
   void wind_down() { closing_ = true; }
 
  private:
-  void open_if_express(Callback<void(Socket&)> to_ordinary);
   Result<> check_header(const Request& request, Ticket& ticket, bool is_multiplexed);
   void respond(const Ticket& ticket, Response response);
   size_t all_output_bytes() const { return output_bytes() + protocol_->held_bytes(); }

@@ -10,6 +10,7 @@ namespace {
 // The input buffer starts small, for the sake of many quiet connections, and doubles while reads fill it.
 constexpr size_t kFirstInputBytes = size_t{4} << 10;
 constexpr size_t kMostInputBytes = size_t{256} << 10;
+constexpr size_t kShortWriteBytes = size_t{64} << 10;
 constexpr size_t kMostKeptOutputBytes = size_t{1} << 20;
 
 void append_field(std::string& out, std::string_view name, uint64_t number) {
@@ -53,17 +54,16 @@ void Wire::connect_to(const Address& address, std::string_view protocol) {
 void Wire::connect_to_any(const std::vector<Tcp::endpoint>& endpoints, const std::string& host) {
   if (closed_) return;
   asio::async_connect(socket_, endpoints, [this, self = shared_from_this(), host](ErrorCode problem, const auto&) {
-    problem ? close(problem.message()) : open_as_client(host, false);
+    problem ? close(problem.message()) : open_as_client(host);
   });
 }
 
 void Wire::open_as_server() { open(asio::ssl::stream_base::server); }
 
-void Wire::open_as_client(const std::string& host, bool express) {
+void Wire::open_as_client(const std::string& host) {
   if (tls_) {
     tls_->set_verify_callback(asio::ssl::host_name_verification{host});
     SSL_set_tlsext_host_name(tls_->native_handle(), host.c_str());
-    if (express) offer(tls_->native_handle(), kExpressMark);
   }
   open(asio::ssl::stream_base::client);
 }
@@ -85,8 +85,7 @@ void Wire::resume_reading() {
   reading_ = true;
   taken_ += on_bytes(std::string_view{input_}.substr(taken_, filled_ - taken_));
   reading_ = !closed_ && wants_bytes();
-  // Behind the write that on_bytes() has asked for, since this read will most likely find nothing.
-  if (reading_) asio::post(loop_.io(), [this, self = shared_from_this()] { read(); });
+  if (reading_) read();
 }
 
 void Wire::read() {
@@ -121,6 +120,18 @@ void Wire::write_soon() {
   if (open_ && !std::exchange(is_write_due_, true)) loop_.write_soon(shared_from_this());
 }
 
+// The usual write is short and the kernel takes all of it. Asio would poll once more before it told us so.
+bool Wire::send_at_once() {
+  if (sending_.size() > kShortWriteBytes) return false;
+  const ssize_t count = ::send(socket_.native_handle(), sending_.data(), sending_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  sent_ = std::max<ssize_t>(count, 0);
+  moved_ += sent_;
+  if (sent_ < sending_.size()) return false;
+  sending_.clear();
+  sent_ = 0;
+  return true;
+}
+
 void Wire::write_now() {
   is_write_due_ = false;
   if (!open_ || closed_ || is_sending_) return;
@@ -132,6 +143,7 @@ void Wire::write_now() {
     sent_ = 0;
   }
   if (sending_.empty()) return on_sent();
+  if (!tls_ && sent_ == 0 && send_at_once()) return on_sent();
   is_sending_ = true;
   auto on_written = [this, self = shared_from_this()](ErrorCode problem, size_t count) {
     if (problem) return close(problem.message());

@@ -10,8 +10,6 @@ namespace kestrel::net {
 
 // Marks a request whose response may overtake earlier ones, and comes back on that response.
 constexpr std::string_view kCallHeader = "Kestrel-Call";
-// In the first bytes of a connection that asks for an express loop: as a header's name, or under TLS as an ALPN offer.
-constexpr std::string_view kExpressMark = "Kestrel-Express";
 
 // After an outage TCP may back off for minutes, where a new connection would get through at once.
 constexpr Duration kLongestSilence = 1s;
@@ -43,7 +41,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   virtual bool wants_bytes() const { return true; }
   // The peer will send no more.
   virtual void on_end_of_input() = 0;
-  // Before each write, for a protocol that queues its messages itself.
+  // Before each write, for a protocol that queues its messages itself. It is asked again after a long write.
   virtual void fill_outbox(std::string& /*out*/) {}
   // After each write, and when there was nothing to write.
   virtual void on_sent() {}
@@ -51,9 +49,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   // Connects, and opens as a client. Under TLS it offers `protocol` by ALPN, unless that is empty.
   void connect_to(const Address& address, std::string_view protocol);
-  // Once the socket is connected. A client names the host whose certificate it expects.
+  // Once the socket is connected.
   void open_as_server();
-  void open_as_client(const std::string& host, bool express);
 
   void resume_reading();
   // Sends the start line and the fields that are in outbox(), and then these.
@@ -79,8 +76,10 @@ class Wire : public std::enable_shared_from_this<Wire> {
  private:
   void open(asio::ssl::stream_base::handshake_type side);
   void connect_to_any(const std::vector<Tcp::endpoint>& endpoints, const std::string& host);
+  void open_as_client(const std::string& host);
   void read();
   void make_room();
+  bool send_at_once();
 
   AsioLoop& loop_;
   Socket socket_;

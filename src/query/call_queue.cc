@@ -1,0 +1,50 @@
+#include "query/call_queue.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+
+Result<Instant> CallQueue::admit(Urgency urgency, Instant deadline) {
+  const Instant now = loop_.now();
+  if (!is_in_turn_) start_turn(now);
+  if (urgency == Urgency::kMatching || waiting_.empty()) return judge(urgency, turn_start_, deadline, now);
+  // A trip is judged when its turn comes, unless the queue is so long that even its refusals do not keep up.
+  const Duration grace = urgency == Urgency::kOrdinary ? Shedder::kLongestWait : 0ms;
+  return judge(urgency, waiting_.front().since + grace, deadline, now);
+}
+
+Result<Instant> CallQueue::judge(Urgency urgency, Instant waiting_since, Instant deadline, Instant now) const {
+  if (now >= deadline) return error(Code::kDeadlineExceeded, "the call waited on this node until its deadline");
+  return shedder_.admit(urgency, now - waiting_since, now).map([now] { return now; });
+}
+
+// What is posted runs once the loop has done all that is ready now.
+void CallQueue::start_turn(Instant now) {
+  is_in_turn_ = true;
+  turn_start_ = slice_end_ = now;
+  if (waiting_.empty()) shedder_.note_caught_up(now);
+  loop_.post([this] { end_turn(); });
+}
+
+void CallQueue::end_turn() {
+  is_in_turn_ = false;
+  loop_.flush();
+  const Instant now = loop_.now();
+  shedder_.note_turn(turn_start_, now);
+  if (waiting_.empty()) return;
+  const Duration length = std::clamp(now - slice_end_, kSlice, kLongestSlice);
+  if (!is_in_turn_) start_turn(now);
+  run_slice(now, length);
+  loop_.flush();
+}
+
+void CallQueue::run_slice(Instant now, Duration length) {
+  for (const Instant end = now + length; now < end && !waiting_.empty(); now = loop_.now()) {
+    const Waiting call = std::move(waiting_.front());
+    waiting_.pop_front();
+    call.work(judge(Urgency::kOrdinary, call.since, call.deadline, now));
+  }
+  slice_end_ = now;
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "net/loop.h"
+#include "query/shedder.h"
+
+namespace kestrel::query {
+
+// Puts matching calls first on a loop that carries every kind of call.
+//
+// A matching call runs as soon as it has been read. So do trips and routes, until they have had a slice of the loop's
+// turn. Further ones queue, and between their slices the loop reads all that has come and sends all that is ready. So a
+// matching call waits for a slice or two, however long the queue is. It belongs to the loop's thread, and must outlive
+// the loop's run.
+class CallQueue {
+ public:
+  // Gets the present time, or the reason why the call is refused.
+  using Work = Callback<void(Result<Instant>)>;
+
+  static constexpr Duration kSlice = 250us;
+  // A slice lasts as long as the reading before it did, up to this, so that reading cannot starve the queue.
+  static constexpr Duration kLongestSlice = 1ms;
+
+  explicit CallQueue(net::Loop& loop) : loop_(loop) {}
+
+  // Calls `work` once, now or later. It is for a bulk call's work to move to another thread.
+  template <typename F>
+  void add(Urgency urgency, Instant deadline, F work) {
+    const Result<Instant> now = admit(urgency, deadline);
+    if (!now || urgency != Urgency::kOrdinary || (waiting_.empty() && *now - turn_start_ < kSlice)) return work(now);
+    waiting_.push_back({*now, deadline, std::move(work)});
+  }
+
+ private:
+  struct Waiting {
+    Instant since;
+    Instant deadline;
+    Work work;
+  };
+
+  Result<Instant> admit(Urgency urgency, Instant deadline);
+  Result<Instant> judge(Urgency urgency, Instant waiting_since, Instant deadline, Instant now) const;
+  void start_turn(Instant now);
+  void end_turn();
+  void run_slice(Instant now, Duration length);
+
+  net::Loop& loop_;
+  Shedder shedder_;
+  std::deque<Waiting> waiting_;
+  // In a turn the loop does all that is ready.
+  bool is_in_turn_ = false;
+  Instant turn_start_;
+  Instant slice_end_;
+};
+
+}  // namespace kestrel::query

@@ -1,0 +1,134 @@
+#include "query/call_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace kestrel::query {
+namespace {
+
+constexpr Duration kTripCost = 20us;
+constexpr Duration kMatchingCost = 50us;
+
+// A loop whose time passes only by work. In each round it reads the calls that have come, and runs what was posted.
+class Node final : public net::Loop {
+ public:
+  struct Outcomes {
+    size_t answered = 0;
+    size_t refused = 0;
+    size_t expired = 0;
+    // Until the answer was sent.
+    Duration longest = 0s;
+  };
+
+  // Sends each kind evenly, at this share of what the node can do.
+  void serve(Duration length, double trip_load, double matching_load) {
+    for (const auto& [urgency, gap] : {std::pair{Urgency::kOrdinary, kTripCost / trip_load},
+                                       std::pair{Urgency::kMatching, kMatchingCost / matching_load}}) {
+      for (Duration at = 0s; at < length; at += std::chrono::duration_cast<Duration>(gap)) expect(urgency, at);
+    }
+    run();
+  }
+  void expect(Urgency urgency, Duration after) { coming_.emplace(now_ + after, urgency); }
+  void stall(Duration length) { now_ += length; }
+
+  void run() {
+    while (!coming_.empty() || !posted_.empty()) {
+      if (posted_.empty()) now_ = std::max(now_, coming_.begin()->first);
+      for (const Instant polled = now_; !coming_.empty() && coming_.begin()->first <= polled;) {
+        const auto call = coming_.extract(coming_.begin());
+        read(call.mapped(), call.key());
+      }
+      for (const auto& work : std::exchange(posted_, {})) work();
+    }
+  }
+
+  Instant now() const override { return now_; }
+  void post(Callback<void()> work) override { posted_.push_back(std::move(work)); }
+  void flush() override {
+    for (const auto& [urgency, came] : std::exchange(unsent_, {})) {
+      of[urgency].longest = std::max(of[urgency].longest, now_ - came);
+    }
+  }
+  net::TimerId at(Instant /*due*/, Callback<void()> /*work*/) override { return {}; }
+  void cancel(net::TimerId /*timer*/) override {}
+  void send(std::string_view /*url*/, net::Request /*request*/, Duration /*timeout*/, net::Lane /*lane*/,
+            Callback<void(Result<net::Response>)> /*done*/) override {}
+
+  std::map<Urgency, Outcomes> of;
+  Duration patience = 300ms;
+
+ private:
+  void read(Urgency urgency, Instant came) {
+    queue_.add(urgency, came + patience, [this, urgency, came](const Result<Instant>& start) {
+      Outcomes& outcomes = of[urgency];
+      ++(start                                           ? outcomes.answered
+         : start.error().code == Code::kDeadlineExceeded ? outcomes.expired
+                                                         : outcomes.refused);
+      if (!start) return;
+      now_ += urgency == Urgency::kMatching ? kMatchingCost : kTripCost;
+      unsent_.emplace_back(urgency, came);
+    });
+  }
+
+  Instant now_{1h};
+  std::multimap<Instant, Urgency> coming_;
+  std::vector<Callback<void()>> posted_;
+  std::vector<std::pair<Urgency, Instant>> unsent_;
+  CallQueue queue_{*this};
+};
+
+TEST(CallQueue, AMatchingCallPassesABurstOfTripsAndNoneIsRefused) {
+  Node node;
+  for (int i = 0; i < 7'000; ++i) node.expect(Urgency::kOrdinary, 0s);
+  for (const Duration after : {0ms, 7ms, 130ms}) node.expect(Urgency::kMatching, after);
+  node.run();
+  EXPECT_EQ(node.of[Urgency::kMatching].answered, 3);
+  EXPECT_LT(node.of[Urgency::kMatching].longest, 2 * CallQueue::kSlice);
+  EXPECT_EQ(node.of[Urgency::kOrdinary].answered, 7'000);
+}
+
+TEST(CallQueue, RefusesNothingAfterAStallWhenThereIsRoom) {
+  Node node;
+  for (Duration at = 0s; at < 1s; at += 29us) node.expect(Urgency::kOrdinary, at);
+  node.stall(80ms);
+  node.run();
+  EXPECT_EQ(node.of[Urgency::kOrdinary].refused + node.of[Urgency::kOrdinary].expired, 0);
+}
+
+TEST(CallQueue, ShedsOnlyTripsInAnOverloadAndRecovers) {
+  Node node;
+  node.expect(Urgency::kBulk, 1s);
+  node.serve(2s, 1.8, 0.2);
+  EXPECT_EQ(node.of[Urgency::kBulk].refused, 1);
+  EXPECT_EQ(node.of[Urgency::kMatching].answered, 8'000);
+  EXPECT_LT(node.of[Urgency::kMatching].longest, 1ms);
+  EXPECT_GE(node.of[Urgency::kOrdinary].answered, 80'000);
+  EXPECT_GT(node.of[Urgency::kOrdinary].refused, 80'000);
+  EXPECT_EQ(node.of[Urgency::kOrdinary].expired, 0);
+
+  node.of.clear();
+  node.expect(Urgency::kBulk, 10ms);
+  node.serve(1s, 0.7, 0.2);
+  for (const auto& [urgency, outcomes] : node.of) EXPECT_EQ(outcomes.refused, 0);
+}
+
+TEST(CallQueue, ShedsMatchingCallsOnlyWhenTheyAloneAreTooMany) {
+  Node node;
+  node.serve(2s, 0.5, 2);
+  EXPECT_GT(node.of[Urgency::kMatching].refused, 30'000);
+  EXPECT_GT(node.of[Urgency::kMatching].answered, 38'000);
+  EXPECT_LT(node.of[Urgency::kMatching].expired, 100);
+}
+
+TEST(CallQueue, DropsCallsThatHaveWaitedUntilTheirDeadline) {
+  Node node;
+  for (int i = 0; i < 7'000; ++i) node.expect(Urgency::kOrdinary, 0s);
+  node.patience = 100ms;
+  node.run();
+  EXPECT_EQ(node.of[Urgency::kOrdinary].answered, node.patience / kTripCost);
+  EXPECT_EQ(node.of[Urgency::kOrdinary].expired, 2'000);
+}
+
+}  // namespace
+}  // namespace kestrel::query
