@@ -38,6 +38,8 @@ struct Spell {
   uint16_t overtakers = 0;
   uint16_t overtaker = 0;
   int32_t overtaken = 0;
+  // How far those who got through lately outnumbered those held up, where it was last slow.
+  uint8_t lead = 0;
   bool drove_in = false;
   bool got_away = false;
   // The last is where the driver was last slow.

@@ -34,6 +34,7 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .overtakers = 3,
                        .overtaker = 77,
                        .overtaken = -20,
+                       .lead = 130,
                        .drove_in = true,
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
                       {.driver = 2},

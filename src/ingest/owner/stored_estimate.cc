@@ -30,6 +30,7 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_overtakers(spell.overtakers);
   out.add_overtaker(spell.overtaker);
   out.add_overtaken(-spell.overtaken);
+  out.add_lead(spell.lead);
   out.add_mark_count(spell.marks.size());
   for (const Spell::Mark& mark : spell.marks) {
     out.add_mark_index(mark.index);
@@ -43,7 +44,7 @@ void encode(const Spell& spell, pb::Spells& out) {
 bool is_whole(const pb::Spells& in, size_t segments) {
   const auto all_have = [](int64_t size, const auto&... columns) { return ((columns.size() == size) && ...); };
   return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
-                  in.overtakers(), in.overtaker(), in.overtaken(), in.flags(), in.mark_count()) &&
+                  in.overtakers(), in.overtaker(), in.overtaken(), in.lead(), in.flags(), in.mark_count()) &&
          all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
                   in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
          std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
@@ -62,6 +63,7 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .overtakers = static_cast<uint16_t>(in.overtakers(i)),
                       .overtaker = static_cast<uint16_t>(in.overtaker(i)),
                       .overtaken = -in.overtaken(i),
+                      .lead = static_cast<uint8_t>(in.lead(i)),
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
                       .got_away = (in.flags(i) & kGotAway) != 0});
     for (; spells.back().marks.size() < in.mark_count(i); ++mark) {

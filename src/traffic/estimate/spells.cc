@@ -298,6 +298,7 @@ bool Spells::review(Spell& spell) const {
   const auto is_void = [&](const Spell::Mark& mark) {
     return mark.until < std::max(oldest, gates_[mark.index].passers[1].entered);
   };
+  if (!spell.marks.empty()) spell.lead = gates_[spell.marks.back().index].passers[0].lead;
   spell.marks.erase(std::remove_if(spell.marks.begin(), spell.marks.end(), is_void), spell.marks.end());
   return spell.heard >= oldest && !(spell.got_away && (spell.marks.empty() || spell.is_aside()));
 }
@@ -321,6 +322,7 @@ std::vector<Spell> Spells::review() {
 
 void Spells::restore(Spell spell) {
   shift(spell, now());
+  if (!spell.got_away && !spell.marks.empty()) gates_[spell.marks.back().index].passers[0].lead = spell.lead;
   // Of a driver's two spells, the present one comes first.
   uint32_t key = spell.driver;
   if (find(key, INT32_MAX) != nullptr) key = ~key;

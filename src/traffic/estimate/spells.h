@@ -38,7 +38,7 @@ class Spells {
     int32_t entered = INT32_MIN;
     DriverTag driver = 0;
     uint8_t took_s = 0;
-    // Kept in the first only: by how many the passers under poor GPS have lately outnumbered the drivers held up.
+    // Kept in the first only: see `lead_of_passers`.
     uint8_t lead = 0;
   };
   // The latest two drivers who got through a segment, the later one first.
