@@ -322,6 +322,23 @@ TEST_F(Street, MarksOrRefusesOldTraffic) {
   EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "degraded"));
 }
 
+TEST(Engine, ARouteThroughATownWhoseFeedHasStoppedIsDegraded) {
+  const test::Town town{"A---------B---------C", {.column_m = 1000}};
+  Staged staged = stage(town.map(), 1, [](SegmentId) { return map::Speed::from_kmh(36); });
+  const auto snapshot = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+  std::vector<SquareFeed> places = snapshot::places_of(snapshot->manifest.seals(0));
+  const Square middle = Square::at(town.place('B'));
+  *std::ranges::find(places, middle, &SquareFeed::square) = {middle, to_ms(11min), false, 6000, 30};
+  snapshot::set_places(places, *snapshot->manifest.mutable_seals(0));
+  snapshot->index_places();
+  staged.snapshot = snapshot;
+  TestCluster cluster{town.map()};
+  cluster.put(staged);
+  v1::RouteRequest trip;
+  for (const char mark : {'A', 'C'}) *trip.add_points() = point_at(town.place(mark));
+  EXPECT_GE(cluster.whole().route(trip)->snapshot().age_ms(), to_ms(11min));
+}
+
 TEST_F(Street, AnswersTheRestWhenAPointIsOffTheMap) {
   cluster.put(at_kmh(1, 36));
   *trip.add_sources() = point_at(Coordinate::from_degrees(0, 0));
