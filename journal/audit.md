@@ -250,3 +250,62 @@ Two more things were seen, which break no rule:
 - As the switch with a kill in it ended, 12 trips and routes of `load` failed, and two query nodes each refused a recorded
   call as overloaded. No matching call failed.
 - After the power loss, each ingest node's free space fell to 1.2 GB, where [old snapshots go early](../docs/store.md#budgets).
+
+## One snapshot for all clients
+
+The promise became that no client goes back behind what *any* client has seen, so the audit now holds every answer and every
+receipt against all that had been named when the call was sent. Three clients race from node to node with no floor. Other new
+rules are that a covered receipt is never denied, in calm or not, that ages grow while the feed is frozen, and that an admin's
+call needs a token.
+
+Two runs of 10.5 minutes had 3 ingest, 2 traffic and 5 query nodes, each on its own shared virtual machine of 4 cores, with
+`--degraded-after 40`. The map had 2 M segments, with a tenth of the mission's drivers and a quarter of its calls. **The mission
+load at 20 M segments was not run**, so the 21.8 s above has been neither repeated nor disproved.
+
+| Done to it | |
+|---|---|
+| Partitions | One query node, both ways and one way; each ingest node in turn; the query nodes from each other; most ingest nodes from most query nodes; ingest to query nodes one way; no majority for 40 s, with a query node killed in it |
+| Processes | The leader frozen; a query node killed and one frozen; a traffic node killed; three of five query nodes frozen with an ingest node dead; the drivers frozen (second run only) |
+| Disks and clocks | Power loss of one ingest node and of all nodes; wiped and old disks; clocks stepped by two hours both ways |
+| Maps | A switch in which the leader is killed, and a roll-back |
+
+The first run was at ee9b309. No time was wrong, and none of 121,403 answers and 7,334 receipts went back. Its rules for closures and
+snapping were still those of 0.3.0, so their verdicts meant nothing. It found these:
+
+| Finding | Cause | State |
+|---|---|---|
+| 13 covered receipts were denied, after a wiped disk and after the power loss | A node that had heard of no switch took that to mean that no snapshot was in service. A node that was cut off answered from what it had | Mended: it says `unavailable` unless it hears the query nodes or a majority. Giving ingest nodes leases of their own was considered, and left out because it changes the protocol for a call that is only polled |
+| After each cut or freeze, a query node marked 27 to 234 answers as degraded, for "no recent probes" | A snapshot that it fetched by id, having missed the announcement, had no index of places | Mended after the second run, with a unit test. No rule fired, as it was within the 20 s; it showed only in the table of faults |
+| None of 121 planted jams showed | The new detector took cars that it had never seen driving for a taxi rank. One batch of 16 or 32 s at 1 m/s showed at 0 of 20 sites, and one of 48 s, or with 36 m of driving first, at all 20 | Mended in the detector, where 16 s show again. The audit's cars now drive in, which also makes a site 5.6 times slower and not 4.5, against the 4 that it demands |
+| One matching call of 836,649 timed out, 10 s into the loss of the majority and with no query node struck | **Not found.** No other call of those 2 s failed, and the slowest trip took 49 ms. A pickup on a closed road was suspected, but takes 2 ms | **Open**. It broke `seamless`, and did not recur |
+
+The second run had the first mend, and **broke no rule**:
+
+| Promise | Cases |
+|---|---|
+| Exact | 44,373 times and 1,355 routes, under all 127 snapshots |
+| Monotonic | 124,604 answers and 7,444 receipts |
+| Durable, whole | 107 acknowledged jams, but only 2 refused ones; 3,267 receipts asked again |
+| Honest | 130,966 answers, 322 of them while the feed was silent |
+| Seamless | 264 reports of 2 s. The load made 849,763 matching calls, and lost some only in the power loss |
+| Recovers | 35,173 calls in calm. After all nodes lost power, calls failed until 4.9 s from the start, and were degraded until 5.5 s |
+
+In both runs, 14 routes of the load failed just as the query nodes were cut from each other, before calls took the detour.
+
+### Replaced tests
+
+| Test | Verdict | Since |
+|---|---|---|
+| `LimitsTheBodiesBeingReceived` | Looser: nothing checked the status or `Retry-After` of a refusal, or that room comes back | Both are checked |
+| `test_bodies_being_received_at_once` | Looser: a node with no limit at all would have passed | The node's memory must stay within the allowance |
+| `AtTheConnectionLimitNodesAndMonitoringGetIn`, `AWipedNodeFetchesTheHistoryAgain`, `takeover_test.cc` | As strict, or stricter | |
+| `carry_over_test.py` | Looser: what closures leave open was read from the cluster, so closing too much passed | Every way that can be reached and left without the closed ones must stay open |
+| `overrides_test.py` | Looser: any time above 0 passed for a driver on a closed road | The route must start where the driver is, and be no quicker than before |
+| `tests/faults` | As strict: only etcd's faults are gone, and `monotonic` holds calls with no floor against all clients | No planted bug ignores a floor any more, as `no-lease` took the place of `no-floor` |
+
+### Closures and changes of map
+
+A roll-back, and a closure that was set during a switch, could reopen a road. Having the publisher hold the switch would see every
+closure, but it would match every probe twice for as long as the closure lasts, and would still miss one that reached a node
+which had not heard of the switch. So whichever order comes second is refused, after a read from a majority. Two orders that
+are checked at the same moment can still both pass, and `override list` then shows the road as missing.
