@@ -11,6 +11,8 @@ constexpr Duration kMinHedgeDelay = 4ms;
 constexpr Duration kMaxHedgeDelay = 25ms;
 // By now a working node has answered or refused, so a hedge replaces a lost call and needs no budget.
 constexpr Duration kLostAfter = 120ms;
+// An answer that takes this much longer than the quickest shows a queue.
+constexpr Duration kSlowAfter = 10ms;
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
@@ -109,7 +111,8 @@ bool Balancer::attempt(const CallPtr& call) {
   const Past past{.tried = {call->tried.data(), call->tried.size()},
                   .was_sent = call->was_sent,
                   .met_overload = call->failure && call->failure->code == Code::kResourceExhausted,
-                  .patience = call->patience()};
+                  .patience = call->patience(),
+                  .hedge_delay = call->hedge_delay};
   Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr) return false;
   call->tried.push_back(peer);
@@ -165,6 +168,8 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   const Instant now = scope_.now();
   peer.health.note(health_after(reply), now);
   if (reply && reply->status == 429 && call->destination.role == cluster::pb::INGEST) peer.health.note_no_room(now);
+  const bool was_slow = call->effort.lane == net::Lane::kQuick && now - sent - kSlowAfter > least_latency_;
+  if (reply && (reply->status != 200 ? is_transient(net::error_in(*reply).code) : was_slow)) peer.health.note_behind(now);
   if (!call->done) return;
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);

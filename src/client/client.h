@@ -3,7 +3,7 @@
 //   kestrel::client::Client client{{.urls = {"http://127.0.0.1:8470"}}};
 //   const kestrel::Result<kestrel::v1::MatrixResponse> times = client.matrix(request);
 //
-// It sends each call straight to a replica of the call's region, hedges and retries within one deadline, and never
+// It sends each call straight to a node of its thread's home team, hedges and retries within one deadline, and never
 // accepts a snapshot older than one that it had received before the call began.
 #pragma once
 

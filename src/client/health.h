@@ -34,6 +34,11 @@ class Health {
   void note_no_room(Instant now) { short_of_room_until_ = now + kShunTime; }
   bool is_short_of_room(Instant now) const { return now < short_of_room_until_; }
 
+  // It has refused a query, or answered one late.
+  void note_behind(Instant now) { behind_until_ = now + kBehindTime; }
+  bool is_behind(Instant now) const { return now < behind_until_; }
+  bool is_silent_since(Instant then) const { return unanswered_since_ < then; }
+
   // Whether others should go first, even by a detour.
   bool is_shunned(Instant now) const { return now < shunned_until_; }
   // Whether it has long given no sign of life, though it has been called. A large call brings more patience.
@@ -46,11 +51,13 @@ class Health {
 
  private:
   static constexpr Duration kShunTime = 500ms;
+  static constexpr Duration kBehindTime = 100ms;
 
   uint64_t failures_ = 0;  // In a row.
   Instant last_sent_;
   Instant unanswered_since_ = Instant::max();
   Instant shunned_until_;
+  Instant behind_until_;
   Instant short_of_room_until_;
 };
 

@@ -22,23 +22,30 @@ NodeChooser::NodeChooser(const cluster::ViewSource& views, const Seeds& seeds, u
 
 Peer* NodeChooser::peer_at(const std::string& url) { return &by_url_.try_emplace(url, Peer{.url = url}).first->second; }
 
-void NodeChooser::follow_view() {
+void NodeChooser::follow_view(Instant now) {
   generation_ = views_.generation();
   const cluster::ViewPtr view = views_.view();
-  if (std::exchange(layout_hash_, view->layout_hash()) != view->layout_hash()) {
-    nodes_ = query_nodes_ = ingest_nodes_ = {};
-    for (const cluster::pb::Node& node : view->nodes()) {
-      nodes_.push_back(peer_at(node.url()));
-      nodes_.back()->regions.clear();
-      if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(nodes_.back());
-      if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(nodes_.back());
-    }
-    maps_.clear();
-    replicas_.clear();
-    for (const std::string& map_id : view->placed_maps()) add_replicas(*view, key_of_map(map_id));
-    streaks_.assign(replicas_.size(), {});
-  }
+  if (std::exchange(layout_hash_, view->layout_hash()) != view->layout_hash()) follow_layout(*view);
   for (cluster::NodeIndex node = 0; node < nodes_.size(); ++node) nodes_[node]->load = view->load(node);
+  if (self_ == nullptr) homes_.review(*view, now, random_);
+}
+
+void NodeChooser::follow_layout(const cluster::ClusterView& view) {
+  nodes_ = query_nodes_ = ingest_nodes_ = {};
+  self_ = nullptr;
+  for (const cluster::pb::Node& node : view.nodes()) {
+    Peer* peer = nodes_.emplace_back(peer_at(node.url()));
+    peer->regions.clear();
+    peer->team = node.team();
+    if (node.role() == cluster::pb::QUERY && node.name() == views_.self_name()) self_ = peer;
+    if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(peer);
+    if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(peer);
+  }
+  maps_.clear();
+  replicas_.clear();
+  for (const std::string& map_id : view.placed_maps()) add_replicas(view, key_of_map(map_id));
+  homes_.follow(view, random_);
+  if (self_ != nullptr) homes_.put_first(self_->team);
 }
 
 void NodeChooser::add_replicas(const cluster::ClusterView& view, MapKey map) {
@@ -50,6 +57,7 @@ void NodeChooser::add_replicas(const cluster::ClusterView& view, MapKey map) {
       replicas.push_back(nodes_[node]);
       nodes_[node]->regions.push_back(number);
     }
+    std::ranges::stable_sort(replicas, {}, &Peer::team);
   }
 }
 
@@ -78,41 +86,51 @@ bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now, Duratio
 }
 
 Peer* NodeChooser::choose_directly(const Destination& destination, const Past& past, Instant now) {
-  if (views_.generation() != generation_) follow_view();
+  if (views_.generation() != generation_) follow_view(now);
   static const List kNone;
   const bool ingest = destination.role == cluster::pb::INGEST;
   const RegionId region = number_of(destination.map, destination.region);
   const List& replicas = region.valid() ? replicas_[region.value] : kNone;
+  const RegionId also =
+      destination.also == destination.region ? RegionId{} : number_of(destination.map, destination.also);
+  if (Peer* near = replicas.empty() ? nullptr : nearest_home(replicas, past, now, also)) return near;
   if (destination.holders_only) return best_of_two(replicas, past, now);
 
   const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
-  const RegionId also =
-      destination.also == destination.region ? RegionId{} : number_of(destination.map, destination.also);
   Peer* chosen = best_of_two(first, past, now, also);
-  if (chosen != nullptr && !replicas.empty() && !past.was_sent && !also.valid()) {
-    chosen = keep_or_replace(streaks_[region.value], chosen, now);
-  }
   if (chosen != nullptr && !chosen->health.is_shunned(now)) return chosen;
   if (past.met_overload && !first.empty()) return chosen;
   Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, past, now);
   return chosen == nullptr || (seed != nullptr && !seed->health.is_shunned(now)) ? seed : chosen;
 }
 
-Peer* NodeChooser::keep_or_replace(Streak& streak, Peer* rival, Instant now) {
-  const bool goes_on = now < streak.until && !streak.peer->health.is_shunned(now) && streak.peer->in_flight > 0 &&
-                       streak.peer->in_flight <= rival->in_flight + kStreakLead;
-  // Lengths vary, so that clients do not fall into step.
-  if (!goes_on) streak = {rival, now + from_seconds(to_seconds(kLongestStreak) * random_.uniform(1.0 / 3, 1))};
-  return streak.peer;
+Peer* NodeChooser::nearest_home(const List& replicas, const Past& past, Instant now, RegionId also) {
+  Peer* first_behind = nullptr;
+  int behind = 0;
+  for (const cluster::TeamId team : homes_.order()) {
+    Peer* peer = best_of_two(std::ranges::equal_range(replicas, team, {}, &Peer::team), past, now, also);
+    if (peer == nullptr || peer == self_ || peer->health.is_shunned(now)) continue;
+    if (peer->in_flight > 0 && peer->health.is_silent_since(now - past.hedge_delay)) continue;
+    if (self_ != nullptr && team == self_->team) return peer;
+    if (peer->in_flight >= kMostInFlight) continue;
+    if (!peer->health.is_behind(now)) return peer;
+    if (first_behind == nullptr) first_behind = peer;
+    if (++behind == kMostTeamsBehind) break;
+  }
+  return first_behind;
 }
 
-Peer* NodeChooser::best_of_two(const List& candidates, const Past& past, Instant now, RegionId also) {
-  if (candidates.empty()) return nullptr;
+Peer* NodeChooser::best_of_two(std::span<Peer* const> candidates, const Past& past, Instant now, RegionId also) {
+  const auto is_open = [&](const Peer* peer) {
+    return std::ranges::count(past.tried, peer) == 0 && peer->health.takes(!past.was_sent, now);
+  };
+  if (candidates.size() < 2) return !candidates.empty() && is_open(candidates[0]) ? candidates[0] : nullptr;
   // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
   // keeps every client from flocking to the node that last reported least.
   const auto cost = [&](const Peer& peer) {
     const double trouble = peer.health.is_shunned(now) ? 1e9 : peer.health.is_short_of_room(now) ? 1e6 : 0;
-    return trouble + peer.in_flight + kCostOfFullLoad * peer.load + random_.uniform(0, 0.5);
+    const bool is_silent = peer.in_flight > 0 && peer.health.is_silent_since(now - past.hedge_delay);
+    return trouble + (is_silent ? 1e3 : 0) + peer.in_flight + kCostOfFullLoad * peer.load + random_.uniform(0, 0.5);
   };
   Peer* best = nullptr;
   double best_cost = 0;
@@ -123,7 +141,7 @@ Peer* NodeChooser::best_of_two(const List& candidates, const Past& past, Instant
   while (std::gcd(step, candidates.size()) != 1) ++step;
   for (size_t seen = 0; seen < candidates.size() && healthy < 2; ++seen, at = (at + step) % candidates.size()) {
     Peer* peer = candidates[at];
-    if (std::ranges::count(past.tried, peer) > 0 || !peer->health.takes(!past.was_sent, now)) continue;
+    if (!is_open(peer)) continue;
     const bool needs_help = also.valid() && !std::ranges::binary_search(peer->regions, also);
     if (!peer->health.is_shunned(now) && !needs_help) ++healthy;
     if (const double peer_cost = cost(*peer) + (needs_help ? kCostOfHelp : 0);

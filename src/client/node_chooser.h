@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/random.h"
 #include "client/health.h"
+#include "client/homes.h"
 #include "cluster/view_source.h"
 
 namespace kestrel::client {
@@ -34,6 +35,7 @@ struct Peer {
   std::string url;
   // Those that it is a replica of, ascending, as NodeChooser numbers them.
   std::vector<RegionId> regions;
+  cluster::TeamId team = 0;
   uint32_t in_flight = 0;
   // The share of its threads that the node says is busy.
   double load = 0;
@@ -49,6 +51,8 @@ struct Past {
   bool met_overload = false;
   // How long a working node may take over it.
   Duration patience{};
+  // A node that has answered nothing for this long is passed over.
+  Duration hedge_delay = 25ms;
 };
 
 // Nodes to fall back on where the view names none, or none that answers.
@@ -61,13 +65,15 @@ struct Seeds {
 
 // Chooses among the nodes of the cluster's view. For one thread.
 //
-// It takes the less busy of two random candidates, and then keeps to that one for a short streak of the region's
-// calls. Those share packets and wake-ups, which would cost as much as the answers if every call travelled alone.
+// A region's calls go to the thread's home team, where they share packets and wake-ups, which would cost as much as the
+// answers if every call travelled alone. They spill over to the next teams in the thread's order while the home is
+// behind or fails. A query node's home is its own team, which it leaves only in a failure.
 class NodeChooser {
  public:
-  static constexpr Duration kLongestStreak = 30ms;
-  // A streak also ends once its node has no call in flight, or this many more than another.
-  static constexpr uint32_t kStreakLead = 8;
+  // More calls in flight to one node would share no more, and only wait.
+  static constexpr uint32_t kMostInFlight = 64;
+  // If this many teams are behind, all probably are, and a call stays at home.
+  static constexpr int kMostTeamsBehind = 3;
 
   NodeChooser(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed);
 
@@ -79,19 +85,15 @@ class NodeChooser {
  private:
   using List = std::vector<Peer*>;
 
-  struct Streak {
-    Peer* peer = nullptr;
-    Instant until;
-  };
-
-  void follow_view();
+  void follow_view(Instant now);
+  void follow_layout(const cluster::ClusterView& view);
   Peer* choose_directly(const Destination& destination, const Past& past, Instant now);
   void add_replicas(const cluster::ClusterView& view, MapKey map);
   // The regions of all the maps that are placed are numbered in one row. Not valid for any other.
   RegionId number_of(MapKey map, RegionId region) const;
-  Peer* keep_or_replace(Streak& streak, Peer* rival, Instant now);
+  Peer* nearest_home(const List& replicas, const Past& past, Instant now, RegionId also);
   Peer* peer_at(const std::string& url);
-  Peer* best_of_two(const List& candidates, const Past& past, Instant now, RegionId also = {});
+  Peer* best_of_two(std::span<Peer* const> candidates, const Past& past, Instant now, RegionId also = {});
 
   const cluster::ViewSource& views_;
   const bool detours_;
@@ -102,8 +104,9 @@ class NodeChooser {
   List nodes_;
   // The one being served comes first.
   std::vector<std::pair<MapKey, IdRange<RegionId>>> maps_;
-  std::vector<List> replicas_;
-  std::vector<Streak> streaks_;  // As `replicas_`.
+  std::vector<List> replicas_;  // Each by team.
+  Homes homes_;
+  const Peer* self_ = nullptr;
   List query_nodes_;
   List ingest_nodes_;
   List query_seeds_;

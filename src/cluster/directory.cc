@@ -72,6 +72,7 @@ class Directory::Link {
     const ViewPtr known = views_.view();
     pb::HeartbeatRequest heartbeat;
     *heartbeat.mutable_node() = options_.self;
+    if (const pb::Node* seen = known->find(options_.self.name())) heartbeat.mutable_node()->set_team(seen->team());
     heartbeat.set_map(options_.map_id);
     for (const auto& reporter : reporters_) reporter(*heartbeat.mutable_report());
     drop_known_shapes(*heartbeat.mutable_report(), *known);
@@ -174,7 +175,7 @@ class Directory::Link {
 };
 
 Directory::Directory(net::Loop& loop, net::Router& router, DirectoryOptions options)
-    : link_(std::make_unique<Link>(loop, router, std::move(options), *this, leadership_)) {}
+    : ViewSource(options.self.name()), link_(std::make_unique<Link>(loop, router, std::move(options), *this, leadership_)) {}
 
 Directory::~Directory() = default;
 

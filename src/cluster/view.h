@@ -13,6 +13,8 @@ namespace kestrel::cluster {
 
 // A node's place in one view. Across views, know a node by its name or URL.
 using NodeIndex = uint32_t;
+// As in pb::Node. It is the same across views.
+using TeamId = uint32_t;
 
 // Who is in the cluster and who holds what. Immutable. It is advice on where to send work: it may be out of date,
 // and no answer's rightness rests on it. A default-made view is empty, and every region may be asked of any view.

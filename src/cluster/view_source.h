@@ -12,6 +12,10 @@ namespace kestrel::cluster {
 // Holds the newest view. Every method may be called from any thread.
 class ViewSource {
  public:
+  explicit ViewSource(std::string self_name = {}) : self_name_(std::move(self_name)) {}
+
+  // The node that holds these views. Empty in a client.
+  const std::string& self_name() const { return self_name_; }
   // Never null, and empty until a view has been heard.
   ViewPtr view() const;
   // Rises with each view. Far cheaper than view(), so a hot path can keep its own copy until this changes.
@@ -24,6 +28,7 @@ class ViewSource {
   void publish(ClusterView view);
 
  private:
+  const std::string self_name_;
   mutable std::mutex mutex_;
   ViewPtr view_ = std::make_shared<ClusterView>();
   std::atomic<uint64_t> generation_{0};

@@ -55,7 +55,9 @@ const cluster::pb::Node* parent_in_tree(const cluster::ClusterView& view, const 
   const uint64_t salt = request.has_region() ? request.region() + 1 : 0;
   std::ranges::sort(tree, {}, [salt](const cluster::pb::Node* node) { return hash64(node->name(), salt); });
   const size_t rank = std::ranges::find(tree, self_name, &cluster::pb::Node::name) - tree.begin();
-  return rank < kTreeRoots || rank == tree.size() ? nullptr : tree[(rank - kTreeRoots) / kTreeFanOut];
+  // Nodes that are loading the region or lag on it may be many, so they too spare the ingest nodes.
+  if (rank == tree.size()) return tree.size() > kTreeRoots ? tree[hash64(self_name, salt) % tree.size()] : nullptr;
+  return rank < kTreeRoots ? nullptr : tree[(rank - kTreeRoots) / kTreeFanOut];
 }
 
 template <typename In, typename Out>

@@ -14,7 +14,8 @@ namespace kestrel::snapshot {
 constexpr size_t kTreeRoots = 3;
 constexpr size_t kTreeFanOut = 8;
 
-// The query node from which `self_name` should fetch a blob. Null for a root, and for a node outside the tree.
+// The query node from which `self_name` should fetch a blob. Null if that is an ingest node. A node outside the tree
+// hangs from any node in it, unless all are roots.
 const cluster::pb::Node* parent_in_tree(const cluster::ClusterView& view, const std::string& self_name,
                                         const pb::GetBlobRequest& request);
 

@@ -2,60 +2,111 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+#include <numeric>
+
 #include "support/views.h"
 
 namespace kestrel::client {
 namespace {
 
-class Streaks : public testing::Test {
+std::vector<std::string> urls_of(size_t nodes) {
+  std::vector<std::string> urls;
+  while (urls.size() < nodes) urls.push_back(fmt::format("http://n{:03}:1", urls.size()));
+  return urls;
+}
+
+// Four teams of two nodes, of which one holds region 0 and the other region 1.
+class Teams : public testing::Test {
  protected:
-  Streaks() {
-    views.publish(test::query_view({"http://a:1", "http://b:1", "http://c:1", "http://d:1"}, {{0, 1, 2, 3}}));
+  explicit Teams(std::string self = {}) : views(std::move(self)) {
+    views.publish(test::query_view(urls_of(8), {{0, 2, 4, 6}, {1, 3, 5, 7}}, 2));
   }
 
-  Peer* choose() { return peers.choose(Destination::near(RegionId{0}), {}, now); }
+  Peer* choose(uint32_t region = 0) { return peers.choose(Destination::near(RegionId{region}), {}, now); }
 
   cluster::ViewSource views;
   NodeChooser peers{views, {}, 1};
   Instant now = Instant{} + 1h;
 };
 
-TEST_F(Streaks, KeepCallsThatAreMadeTogetherOnOneNode) {
-  Peer* first = choose();
-  for (uint32_t call = 1; call <= NodeChooser::kStreakLead; ++call) {
-    ++first->in_flight;
-    EXPECT_EQ(choose(), first);
-  }
+TEST_F(Teams, AThreadKeepsToOne) {
+  const cluster::TeamId home = choose()->team;
+  for (uint32_t call = 0; call < 1'000; ++call, now += 10ms) EXPECT_EQ(choose(call % 2)->team, home);
 }
 
-TEST_F(Streaks, EndWhenTheNodeFallsBehind) {
-  Peer* first = choose();
-  first->in_flight = NodeChooser::kStreakLead + 1;
-  EXPECT_NE(choose(), first);
+TEST_F(Teams, CallsFillOneAfterAnother) {
+  std::map<Peer*, uint32_t> calls;
+  for (uint32_t call = 0; call < 2 * NodeChooser::kMostInFlight; ++call) ++calls[choose()], ++choose()->in_flight;
+  EXPECT_THAT(calls, testing::AllOf(testing::SizeIs(2), testing::Each(testing::Pair(testing::_, 64))));
 }
 
-TEST_F(Streaks, EndWhenTheNodeFails) {
-  Peer* first = choose();
-  first->in_flight = 1;
-  first->health.note(Health::Outcome::kUnreachable, now);
-  EXPECT_NE(choose(), first);
+TEST_F(Teams, CallsLeaveAHomeThatIsBehindSilentOrDownAndComeBack) {
+  Peer* home = choose();
+  home->health.note_behind(now);
+  EXPECT_NE(choose(), home);
+  now += 1s;
+  ASSERT_EQ(choose(), home);
+
+  home->in_flight = 1;
+  home->health.note_sent(now);
+  now += 30ms;
+  EXPECT_NE(choose(), home);
+
+  home->in_flight = 0;
+  home->health.note(Health::Outcome::kUnreachable, now);
+  EXPECT_NE(choose(), home);
+  now += 1s;
+  EXPECT_EQ(choose(), home);
 }
 
-TEST_F(Streaks, DoNotHoldARetry) {
+TEST_F(Teams, CallsStayAtHomeWhenAllAreBehind) {
+  Peer* home = choose();
+  for (int team = 0; team < 4; ++team) choose()->health.note_behind(now);
+  EXPECT_EQ(choose(), home);
+}
+
+TEST_F(Teams, ARetryGoesToAnother) {
   const std::array tried{choose()};
-  tried[0]->in_flight = 1;
-  EXPECT_NE(peers.choose(Destination::near(RegionId{0}), {tried, true}, now), tried[0]);
+  EXPECT_NE(peers.choose(Destination::near(RegionId{0}), {tried, true}, now)->team, tried[0]->team);
 }
 
-TEST_F(Streaks, StillSpreadOneClientsCallsEvenly) {
-  std::map<Peer*, int> calls;
-  for (int call = 0; call < 40'000; ++call, now += 1ms) {
-    Peer* peer = choose();
-    peer->in_flight = 1;
-    ++calls[peer];
+struct OwnTeam : Teams {
+  OwnTeam() : Teams("http://n004:1") {}
+};
+
+TEST_F(OwnTeam, ANodePassesCallsOnWithinItUnlessThatFails) {
+  Peer* mate = choose(1);
+  EXPECT_EQ(mate->url, "http://n005:1");
+  mate->in_flight = 1'000;
+  mate->health.note_behind(now);
+  EXPECT_EQ(choose(1), mate);
+  mate->health.note(Health::Outcome::kUnreachable, now);
+  EXPECT_NE(choose(1), mate);
+  EXPECT_NE(choose(0)->url, "http://n004:1");
+}
+
+// Every thread brings the same load, and sees the others only in the nodes' loads of a second before.
+TEST(Homes, SpreadEvenlyWithinTwentySeconds) {
+  constexpr size_t kNodes = 50;
+  std::vector<uint32_t> all(kNodes);
+  std::iota(all.begin(), all.end(), 0);
+  for (const size_t threads_each : {1, 4, 20}) {
+    Random random{threads_each};
+    std::vector<Homes> threads(threads_each * kNodes);
+    for (Homes& homes : threads) homes.follow(test::query_view(urls_of(kNodes), {all}, 1), random);
+    std::deque<std::string> loads(5, std::string(kNodes, 0));
+    for (Instant now{1h}; now < Instant{1h} + 20s; now += 200ms, loads.pop_front()) {
+      const cluster::ClusterView view = test::query_view(urls_of(kNodes), {all}, 1, loads.front());
+      std::string& next = loads.emplace_back(kNodes, 0);
+      for (Homes& homes : threads) {
+        homes.review(view, now, random);
+        next[homes.order().front() - 1] += static_cast<char>(20 / threads_each);
+      }
+    }
+    // At most one thread too many, or a fifth.
+    EXPECT_LE(std::ranges::max(loads.back()), 20 + std::max<int>(4, 20 / threads_each)) << threads_each;
   }
-  EXPECT_THAT(calls, testing::SizeIs(4));
-  for (const auto& [peer, count] : calls) EXPECT_NEAR(count, 10'000, 1'500) << peer->url;
 }
 
 TEST(Choice, SparesBusyNodesThatAreNeighboursInTheView) {

@@ -11,11 +11,10 @@ using testing::HasSubstr;
 const MapKey kOld = key_of_map("old");
 const MapKey kNew = key_of_map("new");
 
-// The old map has two regions, of which the first is busy. The new one has three, and that load lies in the last.
+// The old map has two regions, and the new one three.
 class Switching : public testing::Test {
  protected:
   static constexpr int kQueryNodes = 12;
-  static constexpr double kBusyThreads = 5;
 
   Switching() {
     maps.set_committed("old");
@@ -67,8 +66,6 @@ class Switching : public testing::Test {
       pb::RegionReport& held = *report.add_regions();
       held.set_map(map.value);
       held.set_region(region.value);
-      const auto replicas = static_cast<double>(std::max<size_t>(1, view().replicas(region, map).size()));
-      if (map == kOld && region == RegionId{0}) held.set_load(static_cast<float>(kBusyThreads / replicas));
     }
   }
 
@@ -76,8 +73,6 @@ class Switching : public testing::Test {
     pb::MapShape shape;
     shape.set_map("new");
     for (int region = 0; region < 3; ++region) shape.add_region_segments(100);
-    shape.add_shares()->set_to(2);
-    shape.mutable_shares(0)->set_share(1);
     return shape;
   }
 
@@ -88,15 +83,14 @@ class Switching : public testing::Test {
   Controller controller_{options_, roster_, {}, now_};
 };
 
-TEST_F(Switching, ABusyRegionHasItsReplicasBeforeTheCallsCome) {
+TEST_F(Switching, EveryRegionHasItsReplicasBeforeTheCallsCome) {
   const size_t needed = view().replicas(RegionId{0}).size();
-  ASSERT_GT(needed, 2 * kLeastReplicas);
+  ASSERT_EQ(needed, kQueryNodes);
   EXPECT_FALSE(view().places(kNew));
   want_new_map();
   for (int step = 0; step < 100 && !view().is_ready_for(kNew); ++step) run_for(timers::kLeaderTick);
   EXPECT_TRUE(view().is_ready_for(kNew));
-  EXPECT_GE(view().replicas(RegionId{2}, kNew).size(), needed - 1);
-  EXPECT_EQ(view().replicas(RegionId{0}, kNew).size(), kLeastReplicas);
+  for (size_t region = 0; region < 3; ++region) EXPECT_EQ(view().replicas(RegionId{region}, kNew).size(), needed);
   EXPECT_EQ(view().layout().map(), "old");
 }
 

@@ -8,7 +8,11 @@
 namespace kestrel::cluster {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+
+// Four such nodes hold the map.
+constexpr uint64_t kSmall = 6'800'000;
 
 // A cluster that has been running under a steady load for a minute.
 struct Settled : SimulatedCluster {
@@ -38,7 +42,7 @@ TEST(Placement, ANewClusterIsWholeWithinFourSecondsAndLoadsNothingInVain) {
   SimulatedCluster cluster{1, {}};
   EXPECT_TRUE(cluster.world.run_until([&] { return cluster.is_whole(); }, 4s));
   cluster.world.run_for(60s);
-  EXPECT_LE(cluster.moves, 40 * (3 + 1) + 4);
+  EXPECT_LE(cluster.moves, 40 * (8 + 1) + 4);
 }
 
 TEST(Placement, WorksWithOneNodeOfEachRole) {
@@ -47,7 +51,7 @@ TEST(Placement, WorksWithOneNodeOfEachRole) {
 }
 
 TEST(Placement, KeepsEachRegionOnThreeMachines) {
-  Settled cluster{{.query = 9, .machines = 3}};
+  Settled cluster{{.query = 9, .machines = 3, .max_segments = 12'000'000}};
   cluster.offer_load(0.6, 0.6, RegionId{7});
   cluster.world.run_for(20s);
   cluster.offer_load(0.1);
@@ -84,12 +88,65 @@ TEST(Placement, WaitsForTheFirstQueryNode) {
   EXPECT_EQ(cluster.view().regions_of("query-0").size(), 40);
 }
 
-TEST(Placement, ALightlyLoadedClusterDoesNotCopyItsHotRegionEverywhere) {
-  SimulatedCluster cluster{1, {.query = 16}};
-  cluster.offer_load(0.25, 0.35);  // Half of all calls, with the region's share by size.
-  cluster.world.run_for(60s);
-  EXPECT_LE(cluster.view().replicas(RegionId{0}).size(), 10);
-  EXPECT_LE(cluster.imbalance(), 1.3);
+TEST(Placement, ANodeThatCanHoldTheMapIsATeamOfOne) {
+  const Settled cluster{{.query = 4, .max_segments = 17'200'000}};
+  EXPECT_THAT(cluster.whole_teams(), ElementsAre(1, 1, 1, 1));
+}
+
+TEST(Placement, NodesWithTooFewThreadsForTheMapShareIt) {
+  const Settled cluster{{.query = 6, .largest_region = 40'000'000}};
+  EXPECT_THAT(cluster.whole_teams(), ElementsAre(2, 2, 2));
+  for (int i = 0; i < 6; ++i) EXPECT_LT(cluster.replicas_on(fmt::format("query-{}", i)), 40);
+}
+
+TEST(Placement, LeftOverNodesReinforceTheTeams) {
+  Settled cluster{{.query = 19, .max_segments = kSmall}};
+  EXPECT_THAT(cluster.whole_teams(), ElementsAre(4, 5, 5, 5));
+  EXPECT_LE(cluster.lasting_imbalance(), 1.3);
+}
+
+TEST(Placement, ALeftOverNodeFillsAGapInATeam) {
+  Settled cluster{{.query = 17, .max_segments = kSmall}};
+  for (int i = 0; i < 17; i += 5) {
+    simulation::Machine& lost = cluster.machine(fmt::format("query-{}", i));
+    lost.cut_power();
+    cluster.world.run_for(10s);
+    EXPECT_THAT(cluster.whole_teams(), ElementsAre(4, 4, 4, 4));
+    lost.start();
+    cluster.world.run_for(10s);
+  }
+  EXPECT_EQ(cluster.misrouted, 0);
+}
+
+TEST(Placement, ATeamThatLosesANodeHelpsTheOthersAndFormsAgainWhenItReturns) {
+  Settled cluster{{.query = 16, .max_segments = kSmall}};
+  cluster.offer_load(0.1);
+  cluster.world.run_for(2s);
+  cluster.moves = 0;
+  cluster.machine("query-5").pause();
+  cluster.world.run_for(10s);
+  EXPECT_THAT(cluster.whole_teams(), ElementsAre(5, 5, 5));
+  cluster.machine("query-5").resume();
+  cluster.world.run_for(3s);
+  EXPECT_THAT(cluster.whole_teams(), ElementsAre(4, 4, 4, 4));
+  EXPECT_EQ(cluster.moves, 0);
+}
+
+TEST(Placement, ANewLeaderKeepsTheTeams) {
+  Settled cluster{{.query = 14, .max_segments = kSmall}};
+  cluster.offer_load(0.1);
+  cluster.world.run_for(2s);
+  const auto teams = [&] {
+    std::vector<TeamId> ids;
+    for (int i = 0; i < 14; ++i) ids.push_back(cluster.view().find(fmt::format("query-{}", i))->team());
+    return ids;
+  };
+  const std::vector<TeamId> before = teams();
+  cluster.moves = 0;
+  cluster.controller().cut_power();
+  cluster.world.run_for(20s);
+  EXPECT_EQ(teams(), before);
+  EXPECT_EQ(cluster.moves, 0);
 }
 
 class AtSize : public testing::TestWithParam<int> {};
@@ -97,7 +154,7 @@ INSTANTIATE_TEST_SUITE_P(Placement, AtSize, testing::Values(4, 16, 64));
 
 TEST_P(AtSize, FollowsAHotRegionWithinTenSecondsAndThenRests) {
   for (const uint64_t seed : simulation::seeds(2)) {
-    Settled cluster{{.query = GetParam()}, seed};
+    Settled cluster{{.query = GetParam(), .max_segments = GetParam() == 4 ? 0 : kSmall}, seed};
     for (const auto& [share, hot] : {std::pair{0.3, RegionId{5}}, {0.6, RegionId{5}}, {0.6, RegionId{20}}}) {
       cluster.offer_load(0.6, share, hot);
       cluster.world.run_for(10s);
@@ -108,7 +165,6 @@ TEST_P(AtSize, FollowsAHotRegionWithinTenSecondsAndThenRests) {
       EXPECT_LE(cluster.moves - before, 1 + GetParam() / 16) << "seed " << seed;
       EXPECT_LE(cluster.lasting_imbalance(), 1.3) << "seed " << seed;
     }
-    EXPECT_LE(cluster.view().replicas(RegionId{5}).size(), 3 + GetParam() / 8);
     EXPECT_EQ(cluster.misrouted, 0);
   }
 }
@@ -134,16 +190,6 @@ TEST(Placement, ReplacesADeadAndAFrozenNodeWithinFourSeconds) {
   cluster.world.run_for(1s);
   EXPECT_GT(cluster.replicas_on("query-3"), 0);
   EXPECT_LE(cluster.moves, moves + 2);  // It still has what it held.
-}
-
-TEST(Placement, AHotRegionKeepsItsReplicasWhileAnOverloadHidesItsLoad) {
-  Settled cluster{{.query = 4}};
-  cluster.offer_load(0.8, 0.5);
-  cluster.world.run_for(30s);
-  ASSERT_EQ(cluster.view().replicas(RegionId{0}).size(), 4);
-  cluster.offer_load(1.5, 0.24);
-  cluster.world.run_for(40s);
-  EXPECT_EQ(cluster.view().replicas(RegionId{0}).size(), 4);
 }
 
 TEST(Placement, ANewNodeGetsItsShare) {

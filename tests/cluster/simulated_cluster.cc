@@ -91,7 +91,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const Shape& shape)
     : world(seed), shape_(shape), demand_(shape.regions) {
   options_.map_id = "map";
   for (int i = 0; i < shape.ingest; ++i) options_.ingest_urls.push_back(url_of(name_of(pb::INGEST, i)));
-  for (int i = 1; i <= shape.regions; ++i) options_.region_segments.push_back(4'000'000 / i);  // Zipf, as metros are.
+  for (int i = 1; i <= shape.regions; ++i) options_.region_segments.push_back(shape.largest_region / i);  // Zipf, as metros are.
 
   for (int i = 0; i < shape.ingest; ++i) add_node(pb::INGEST, i);
   for (int i = 0; i < shape.traffic; ++i) add_node(pb::TRAFFIC, i);
@@ -134,12 +134,13 @@ void SimulatedCluster::offer_load(double busyness, double hot_share, RegionId ho
   demand_[hot.value] += total * hot_share;
 }
 
-// The demand comes in small lots, in random order, and each goes to the less loaded of two replicas.
+// The demand comes in small lots, in random order, and each goes to the less loaded of two replicas in a team. The
+// teams get shares by their sizes, as client::Homes brings about.
 void SimulatedCluster::send_calls() {
   world.after(kCallPeriod, [this] { send_calls(); });
   client_view_ = client_->program<ViewFollower>()->view();
   Random& random = world.random();
-  const double lot = 0.01 * kThreads;
+  const double lot = (shape_.query > 100 ? 0.1 : 0.01) * kThreads;
   std::vector<RegionId> lots;
   for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{demand_.size()}}) {
     for (const NodeIndex index : view().replicas(region)) {
@@ -151,11 +152,21 @@ void SimulatedCluster::send_calls() {
   for (size_t i = 1; i < lots.size(); ++i) std::swap(lots[i], lots[random.below(i + 1)]);
 
   for (auto& [name, own] : conditions) own.load.clear();
+  std::vector<TeamId> homes;
+  for (const pb::Node& node : view().nodes()) {
+    if (node.role() == pb::QUERY) homes.push_back(node.team());
+  }
+  size_t turn = 0;
   std::vector<double> loads(view().nodes().size());
   for (const RegionId region : lots) {
-    const auto replicas = view().replicas(region);
-    const NodeIndex one = replicas[random.below(replicas.size())];
-    const NodeIndex other = replicas[random.below(replicas.size())];
+    const TeamId home = homes[turn++ % homes.size()];
+    std::vector<NodeIndex> replicas;
+    std::ranges::copy_if(view().replicas(region), std::back_inserter(replicas),
+                         [&](NodeIndex index) { return view().node(index).team() == home; });
+    if (replicas.empty()) replicas.assign(view().replicas(region).begin(), view().replicas(region).end());
+    std::swap(replicas.front(), replicas[random.below(replicas.size())]);
+    const NodeIndex one = replicas.front();
+    const NodeIndex other = replicas.size() == 1 ? one : replicas[1 + random.below(replicas.size() - 1)];
     const NodeIndex chosen = loads[one] <= loads[other] ? one : other;
     loads[chosen] += lot;
     conditions[view().node(chosen).name()].load[region] += lot;
@@ -196,6 +207,22 @@ double SimulatedCluster::imbalance() const {
     total += load;
   }
   return most / total * static_cast<double>(view().urls_of(pb::QUERY).size());
+}
+
+std::vector<size_t> SimulatedCluster::whole_teams() const {
+  std::map<TeamId, size_t> sizes;
+  for (const pb::Node& node : view().nodes()) {
+    if (node.role() == pb::QUERY) ++sizes[node.team()];
+  }
+  for (const pb::RegionPlacement& region : view().layout().regions()) {
+    std::set<TeamId> serving;
+    for (const NodeIndex index : region.replicas()) serving.insert(view().node(index).team());
+    std::erase_if(sizes, [&](const auto& entry) { return !serving.contains(entry.first); });
+  }
+  std::vector<size_t> whole;
+  for (const auto& [team, size] : sizes) whole.push_back(size);
+  std::ranges::sort(whole);
+  return whole;
 }
 
 size_t SimulatedCluster::replicas_on(const std::string& name) const {

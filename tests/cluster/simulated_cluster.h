@@ -17,6 +17,8 @@ struct Shape {
   // Query nodes are dealt round this many machines; 0 gives each its own.
   int machines = 0;
   uint64_t max_segments = 0;
+  // With 40 regions, the map has 4.28 times as many segments.
+  uint32_t largest_region = 4'000'000;
   // Each ingest node has itself first in its list of them.
   bool self_first = false;
 };
@@ -60,6 +62,8 @@ class SimulatedCluster {
   bool is_whole(Owners owners = Owners::kWorking) const;
   // The busiest query node's load over the mean.
   double imbalance() const;
+  // The sizes of the teams that serve every region, ascending.
+  std::vector<size_t> whole_teams() const;
   size_t replicas_on(const std::string& name) const;
 
   template <typename In, typename Out>

@@ -79,7 +79,7 @@ std::set<std::string> Controller::drained() const {
 
 pb::Layout Controller::layout() const {
   pb::Layout layout;
-  for (const Member* member : living_) *layout.add_nodes() = member->node;
+  for (const Member* member : living_) (*layout.add_nodes() = member->node).set_team(maps_.team_of(*member));
   for (const std::string& name : drained()) layout.add_drained(name);
   maps_.write(layout);
   return layout;

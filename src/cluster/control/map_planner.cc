@@ -48,7 +48,8 @@ void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
   if (in_service == 0 || !placed_.contains(served_)) served_ = maps.committed();
   if (has_spread(living, now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
   std::erase_if(placed_, [&](const auto& entry) { return now - entry.second.last_needed > kLinger; });
-  for (auto& [id, placed] : placed_) placed.placement.plan(living, in_service, coming_loads(id), now);
+  if (!placed_.empty()) teams_.plan(living, region_sizes());
+  for (auto& [id, placed] : placed_) placed.placement.plan(living, teams_, in_service, now);
 }
 
 bool MapPlanner::follow_service(SnapshotId in_service) {
@@ -84,18 +85,14 @@ bool MapPlanner::has_spread(Members living, Instant now) {
   return names_lacking(living, wanted).empty() || now - *enough_since_ > kSpreadPatience;
 }
 
-// So that a busy region has its replicas before the calls come.
-std::vector<double> MapPlanner::coming_loads(const std::string& map_id) const {
-  const Placement* served = find(served_);
-  const pb::MapShape* shape = roster_.shape_of(map_id);
-  if (map_id == served_ || served == nullptr || shape == nullptr) return {};
-  std::vector<double> loads(find(map_id)->replicas().size());
-  for (const pb::MapShape::Share& share : shape->shares()) {
-    const RegionId from{share.from()};
-    if (!served->replicas().ids().contains(from) || share.to() >= loads.size()) continue;
-    loads[share.to()] += share.share() * served->replicas()[from].load;
+std::vector<Teams::RegionSizes> MapPlanner::region_sizes() const {
+  std::vector<Teams::RegionSizes> maps;
+  for (const auto& [id, placed] : placed_) {
+    Teams::RegionSizes& sizes = maps.emplace_back();
+    for (const ReplicaSet& set : placed.placement.replicas()) sizes.push_back(set.segments);
+    std::ranges::sort(sizes, std::greater{});
   }
-  return loads;
+  return maps;
 }
 
 void MapPlanner::write(pb::Layout& layout) const {

@@ -24,6 +24,8 @@ class MapPlanner {
   // Null unless the map is placed.
   const Placement* find(const std::string& map_id) const;
 
+  TeamId team_of(const Member& member) const { return teams_.of(member); }
+
   void write(pb::Layout& layout) const;
   // For Status::map_progress.
   std::string progress(Members living) const;
@@ -36,10 +38,11 @@ class MapPlanner {
 
   void keep_placed(const std::string& map_id, Instant now);
   bool has_spread(Members living, Instant now);
-  std::vector<double> coming_loads(const std::string& map_id) const;
+  std::vector<Teams::RegionSizes> region_sizes() const;
 
   const KnownNodes& roster_;
   std::string served_;
+  Teams teams_;
   std::map<std::string, Placed> placed_;
   // Since when enough nodes have had the wanted map to go on without the rest.
   std::optional<Instant> enough_since_;

@@ -22,11 +22,11 @@ std::vector<const Member*> workers_among(Members living, pb::Role role, MapKey m
 }
 
 Placement::Placement(const pb::MapShape& shape, Instant now)
-    : map_(key_of_map(shape.map())), replicas_(map_, sizes_in(shape), now), owners_(map_, sizes_in(shape), now) {}
+    : map_(key_of_map(shape.map())), replicas_(map_, sizes_in(shape)), owners_(map_, sizes_in(shape), now) {}
 
-void Placement::plan(Members living, SnapshotId due, std::span<const double> coming_loads, Instant now) {
+void Placement::plan(Members living, const Teams& teams, SnapshotId due, Instant now) {
   const std::vector<const Member*> query_nodes = workers_among(living, pb::QUERY, map_);
-  replicas_.plan(query_nodes, due, coming_loads, now);
+  replicas_.plan(query_nodes, teams, due, now);
   owners_.plan(workers_among(living, pb::TRAFFIC, map_), now);
   judge_readiness(query_nodes, now);
 }

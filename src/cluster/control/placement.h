@@ -16,7 +16,7 @@ class Placement {
   Placement(const pb::MapShape& shape, Instant now);
 
   // One step. See ReplicaPlanner::plan.
-  void plan(Members living, SnapshotId due, std::span<const double> coming_loads, Instant now);
+  void plan(Members living, const Teams& teams, SnapshotId due, Instant now);
 
   const IdVector<RegionId, ReplicaSet>& replicas() const { return replicas_.regions(); }
   const IdVector<RegionId, OwnerPlanner::Ownership>& owners() const { return owners_.regions(); }

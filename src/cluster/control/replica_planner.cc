@@ -2,267 +2,250 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 namespace kestrel::cluster {
 namespace {
 
-constexpr Duration kLoadSmoothing = 2s;
-// A replica should be at most this part of an average node's load, so that nodes can be filled evenly.
-constexpr double kLargestShare = 0.6;
-// A region gives up replicas only if it would not want them back at this multiple of its load, for this long.
-constexpr double kShrinkMargin = 1.5;
-// In an overload clients hold back the busiest regions' calls most, so those look quieter than they are.
-constexpr double kShrinkMarginInOverload = 3;
-constexpr Duration kShrinkAfter = 15s;
-// A replica moves only if it costs its new node no more than this part of what it costs the old one.
-constexpr double kMoveMargin = 0.8;
-constexpr Duration kLeastTenure = 10s;
-constexpr Duration kTidyPeriod = 500ms;
-constexpr size_t kNodesForEachMove = 16;
-// Loading competes with calls, so a node takes on no more at once, unless a region is short of copies.
-constexpr int kMostUnready = 2;
+using Team = Teams::Team;
 
-size_t distinct(const std::multiset<std::string_view>& names) {
-  return std::set<std::string_view>(names.begin(), names.end()).size();
-}
+// Long enough for the reported loads to show what the last copies have done.
+constexpr Duration kSharingPeriod = 2s;
+// A member gets help once it is this busy, and this many times as busy as its team.
+constexpr double kBusy = 0.3;
+constexpr double kUneven = 1.1;
 
 // The decisions of one step.
 class Round {
  public:
   Round(IdVector<RegionId, ReplicaSet>& regions, Members nodes, Instant now)
-      : regions_(regions), takers_(takers_among(nodes)), now_(now), burdens_(takers_, total_share()) {
-    std::multiset<std::string_view> machines;
-    for (const Member* taker : takers_) machines.insert(taker->node.machine());
-    least_machines_ = std::min(kLeastReplicas, distinct(machines));
-    for (const ReplicaSet& set : regions_) tally(set);
+      : regions_(regions), now_(now), stock_(nodes.empty() ? 0 : nodes.back()->index + 1) {
+    std::set<std::string_view> machines;
+    for (const Member* member : nodes) {
+      stock_[member->index].holds.resize(regions.size(), Hold::kNone);
+      if (member->node.draining()) continue;
+      takers_.push_back(member);
+      machines.insert(member->node.machine());
+    }
+    least_machines_ = std::min(kLeastReplicas, machines.size());
+    for (ReplicaSet& set : regions_) {
+      largest_first_.push_back(&set);
+      map_segments_ += set.segments;
+      for (const Holder& holder : set.holders) tally(set, holder);
+    }
+    std::ranges::stable_sort(largest_first_, std::greater{}, &ReplicaSet::segments);
   }
 
   size_t least_replicas() const { return std::min(kLeastReplicas, takers_.size()); }
 
-  // Large and busy regions choose first, as in any packing.
-  void grow() {
-    std::vector<ReplicaSet*> order;
-    for (ReplicaSet& set : regions_) order.push_back(&set);
-    std::ranges::stable_sort(order, std::greater{},
-                             [](const ReplicaSet* set) { return std::pair{set->load, set->segments}; });
-    for (ReplicaSet* set : order) give_first_copy(*set);
-    for (ReplicaSet* set : order) grow(*set);
+  // The members that have the map.
+  Team able_among(const Team& team) const {
+    Team able;
+    std::ranges::copy_if(team, std::back_inserter(able), [&](const Member* member) {
+      return member->index < stock_.size() && !stock_[member->index].holds.empty();
+    });
+    return able;
   }
 
-  void shrink() {
-    const double margin = burdens_.is_overload() ? kShrinkMarginInOverload : kShrinkMargin;
-    for (ReplicaSet& set : regions_) {
-      const size_t keep = replicas_for(set.load * margin);
-      if (set.counted() <= keep) set.last_needed_all = now_;
-      if (now_ - set.last_needed_all < kShrinkAfter || !set.is_settled()) continue;
-      for (size_t count = (set.counted() - keep + 3) / 4; count > 0; --count) release_dearest(set);
+  // Gives the team each region that it lacks.
+  void cover(const Team& team) {
+    for (ReplicaSet* set : largest_first_) {
+      if (copies_in(team, *set) > 0) continue;
+      if (const Member* taker = emptiest(team, *set)) {
+        give(*set, taker);
+      } else if (team.size() > 1) {
+        std::ignore = std::ranges::any_of(team, [&](const Member* one) { return make_room(team, one, *set); });
+      }
     }
   }
 
-  void rebalance() {
-    std::vector<const Member*> dearest = takers_;
-    std::ranges::stable_sort(dearest, std::greater{}, [&](const Member* member) { return burdens_.cost(member); });
-    // The very dearest may hold nothing that can move, so a few more get a try.
-    size_t moves = 1 + takers_.size() / kNodesForEachMove;
-    dearest.resize(std::min(dearest.size(), 4 * moves));
-    for (const Member* member : dearest) {
-      if (relieve(member) && --moves == 0) return;
+  // Where teams are few, or share machines, regions get further copies wherever there is room.
+  void add_spare_copies() {
+    for (size_t copies = 1; copies <= least_replicas(); ++copies) {
+      for (ReplicaSet* set : largest_first_) add_spare_copy(*set, copies);
+    }
+  }
+
+  // Members that hold too much hand regions over, and those that hold little, being new, take some.
+  void even_out_sizes(const Team& team) {
+    const double share = map_segments_ / static_cast<double>(team.size());
+    for (const Member* member : team) {
+      for (ReplicaSet* set : largest_first_) {
+        if (stock(member).kept > fair_segments(*member) && hold(member, *set) == Hold::kCounts) shed(team, member, *set);
+      }
+      if (stock(member).kept > 0) continue;
+      for (ReplicaSet* set : largest_first_) {
+        if (stock(member).kept < share && copies_in(team, *set) == 1 && has_fair_room(member, *set)) give(*set, member);
+      }
+    }
+  }
+
+  // Members with time to spare take a copy of what keeps the busiest one busy. Callers then even out the load.
+  void share_load(const Team& team) {
+    double mean = 0;
+    for (const Member* member : team) mean += member->load() / static_cast<double>(team.size());
+    const Member* busiest = *std::ranges::max_element(team, {}, &Member::load);
+    if (busiest->load() < std::max(kBusy, kUneven * mean)) return;
+    for (const Member* member : team) {
+      if (member->load() >= mean || stock(member).is_loading) continue;
+      const auto help = [&](const ReplicaSet* set) { return may_take(member, *set) ? set->load_on(*busiest) : 0; };
+      ReplicaSet& set = **std::ranges::max_element(largest_first_, {}, help);
+      if (help(&set) == 0) continue;
+      has_room(member, set) ? give(set, member) : void(make_room(team, member, set, help(&set) / 2));
     }
   }
 
  private:
-  enum class Urgency { kCanWait, kShortOfCopies };
+  enum class Hold : uint8_t { kNone, kCounts, kStuckOrOutgoing };
 
-  static std::vector<const Member*> takers_among(Members nodes) {
-    std::vector<const Member*> takers;
-    std::ranges::copy_if(nodes, std::back_inserter(takers),
-                         [](const Member* member) { return !member->node.draining(); });
-    return takers;
+  // What one node holds.
+  struct Stock {
+    IdVector<RegionId, Hold> holds;  // Empty if it lacks the map.
+    double held = 0;
+    double kept = 0;  // Without the regions that are on their way out.
+    bool is_loading = false;
+    bool is_stuck = false;
+  };
+
+  Stock& stock(const Member* member) { return stock_[member->index]; }
+  Hold& hold(const Member* member, const ReplicaSet& set) { return stock(member).holds[set.region]; }
+
+  void tally(const ReplicaSet& set, const Holder& holder) {
+    Stock& own = stock(holder.member);
+    own.holds[set.region] = holder.counts() ? Hold::kCounts : Hold::kStuckOrOutgoing;
+    own.held += set.segments;
+    own.kept += holder.outgoing ? 0 : set.segments;
+    own.is_loading |= !holder.outgoing && !holder.serving;
+    own.is_stuck |= !holder.outgoing && holder.stuck;
   }
 
-  Share total_share() const {
-    Share total;
-    for (const ReplicaSet& set : regions_) {
-      total.load += set.load;
-      total.segments += set.segments * static_cast<double>(std::max(least_replicas(), set.counted()));
+  size_t copies_in(const Team& team, const ReplicaSet& set) {
+    return std::ranges::count_if(team, [&](const Member* member) { return hold(member, set) == Hold::kCounts; });
+  }
+
+  // A node that still reports a region is about to drop it, and its report would pass for having loaded it again.
+  bool may_take(const Member* member, const ReplicaSet& set) {
+    return hold(member, set) == Hold::kNone && set.report_by(*member) == nullptr;
+  }
+  bool has_room(const Member* member, const ReplicaSet& set) {
+    return may_take(member, set) && stock(member).held + set.segments <= most_segments(*member);
+  }
+  bool has_fair_room(const Member* member, const ReplicaSet& set) {
+    return may_take(member, set) && stock(member).held + set.segments <= fair_segments(*member);
+  }
+
+  // Null if none has room for the region.
+  const Member* emptiest(const Team& candidates, const ReplicaSet& set) {
+    const auto price = [&](const Member* member) {
+      return std::tuple{!has_room(member, set), stock(member).is_stuck,
+                        (stock(member).held + set.segments) / fair_segments(*member)};
+    };
+    const auto best = std::ranges::min_element(candidates, {}, price);
+    return best != candidates.end() && has_room(*best, set) ? *best : nullptr;
+  }
+
+  void give(ReplicaSet& set, const Member* taker) {
+    tally(set, set.holders.emplace_back(Holder{.member = taker, .last_served = now_}));
+  }
+
+  void release(ReplicaSet& set, const Member* member) {
+    set.find(member)->outgoing = true;
+    hold(member, set) = Hold::kStuckOrOutgoing;
+    stock(member).kept -= set.segments;
+  }
+
+  void add_spare_copy(ReplicaSet& set, size_t copies) {
+    const std::set<std::string_view> used = set.machines(least_machines_);
+    const Member* taker = nullptr;
+    if (used.size() < std::min(copies, least_machines_)) {
+      Team elsewhere = takers_;
+      std::erase_if(elsewhere, [&](const Member* member) { return used.contains(member->node.machine()); });
+      taker = emptiest(elsewhere, set);
     }
-    return total;
+    // Better two replicas on one machine than one too few.
+    if (taker == nullptr && set.counted() < copies) taker = emptiest(takers_, set);
+    if (taker != nullptr) give(set, taker);
   }
 
-  // Callers even out the load among a region's replicas, so each is charged the same.
-  void tally(const ReplicaSet& set) {
-    const Share share = set.share_among(std::max(set.counted(), replicas_for(set.load)));
-    for (const Holder& holder : set.holders) {
-      if (holder.outgoing) continue;
-      burdens_.add(holder.member, share);
-      burdens_[holder.member].unready += !holder.serving;
-      burdens_[holder.member].stuck += holder.stuck;
+  // Whether the cluster would have enough copies of the region without this member's.
+  bool is_surplus(const Member* member, const ReplicaSet& set) const {
+    return set.counted() > least_replicas() &&
+           set.machines(least_machines_, member).size() == set.machines(least_machines_).size();
+  }
+
+  void shed(const Team& team, const Member* member, ReplicaSet& set) {
+    if (copies_in(team, set) == 1) {
+      const Member* taker = emptiest(team, set);
+      if (taker == nullptr || !has_fair_room(taker, set)) return;
+      give(set, taker);
     }
+    if (is_surplus(member, set)) release(set, member);
   }
 
-  size_t replicas_for(double load) const {
-    const double by_load = std::ceil(load / (kLargestShare * burdens_.usual_load()));
-    return std::max(least_replicas(), static_cast<size_t>(std::min(by_load, static_cast<double>(takers_.size()))));
-  }
-
-  // Where memory is short, no region may go unserved for the sake of another's spare copies.
-  void give_first_copy(ReplicaSet& set) {
-    if (!set.holders.empty() || takers_.empty()) return;
-    const Share share = set.share_among(replicas_for(set.load));
-    if (const Member* taker = cheapest_taker(set, share, {}, Urgency::kShortOfCopies)) give(set, taker, share);
-  }
-
-  void grow(ReplicaSet& set) {
-    const size_t wanted = replicas_for(set.load);
-    const Share share = set.share_among(wanted);
-    for (Holder& holder : set.holders) {  // Keeping a holder is cheaper than any new one.
-      if (!holder.outgoing || holder.member->node.draining() || set.counted() >= wanted) continue;
-      holder.outgoing = false;
-      holder.drop_at.reset();
+  // Has a member drop copies that its team can do without, the quietest first, if `wanted` then fits. Only a region
+  // that nobody holds may cost another its spare copies. Returns whether there will be room.
+  bool make_room(const Team& team, const Member* member, const ReplicaSet& wanted, double most_load = HUGE_VAL) {
+    if (!may_take(member, wanted)) return false;
+    std::vector<ReplicaSet*> needless;
+    std::ranges::copy_if(largest_first_, std::back_inserter(needless), [&](const ReplicaSet* set) {
+      return hold(member, *set) == Hold::kCounts && copies_in(team, *set) > 1 &&
+             (wanted.holders.empty() || is_surplus(member, *set));
+    });
+    std::ranges::stable_sort(needless, {}, [&](const ReplicaSet* set) { return set->load_on(*member); });
+    size_t count = 0;
+    for (double excess = stock(member).kept + wanted.segments - most_segments(*member); excess > 0; ++count) {
+      if (count == needless.size() || (most_load -= needless[count]->load_on(*member)) < 0) return false;
+      excess -= needless[count]->segments;
     }
-    while (set.counted() < wanted || distinct(set.machines()) < least_machines_) {
-      const Urgency urgency = set.holders.size() < least_replicas() ? Urgency::kShortOfCopies : Urgency::kCanWait;
-      const Member* taker = cheapest_taker(set, share, set.machines(), urgency);
-      // Better two replicas on one machine than one too few.
-      if (taker == nullptr && set.counted() < wanted) taker = cheapest_taker(set, share, {}, urgency);
-      if (taker == nullptr) return;
-      give(set, taker, share);
-    }
-  }
-
-  // Null if no node can take the region. While the region is on too few machines, those in `used` are passed over.
-  const Member* cheapest_taker(const ReplicaSet& set, Share share, const std::multiset<std::string_view>& used,
-                               Urgency urgency) {
-    const bool needs_new_machine = distinct(used) < least_machines_;
-    std::vector<bool> holds(takers_.back()->index + 1);
-    for (const Holder& holder : set.holders) {
-      if (holder.member->index < holds.size()) holds[holder.member->index] = true;
-    }
-    const Member* best = nullptr;
-    std::pair<bool, double> best_price{true, std::numeric_limits<double>::infinity()};
-    for (const Member* member : takers_) {
-      if (holds[member->index] || !has_room(member, share, urgency)) continue;
-      // It is about to drop the region, and its report would pass for having loaded it again.
-      if (set.report_by(*member) != nullptr) continue;
-      if (needs_new_machine && used.contains(member->node.machine())) continue;
-      const std::pair price{burdens_[member].stuck > 0, burdens_.cost_of_adding(member, share)};
-      if (price < best_price) std::tie(best, best_price) = std::pair{member, price};
-    }
-    return best;
-  }
-
-  bool has_room(const Member* member, Share share, Urgency urgency) {
-    const Burdens::Burden burden = burdens_[member];
-    const auto limit = static_cast<double>(member->node.max_segments());
-    if (limit > 0 && burden.carried.segments + share.segments > limit) return false;
-    return urgency == Urgency::kShortOfCopies || (burden.unready < kMostUnready && burden.stuck == 0);
-  }
-
-  void give(ReplicaSet& set, const Member* taker, Share share) {
-    set.holders.push_back({.member = taker, .since = now_});
-    burdens_.add(taker, share);
-    ++burdens_[taker].unready;
-  }
-
-  void release(Holder& holder, Share share) {
-    holder.outgoing = true;
-    burdens_.remove(holder.member, share);
-  }
-
-  void release_dearest(ReplicaSet& set) {
-    const Share share = set.share_among(set.counted());
-    const auto machines = set.machines();
-    const bool spare_machines = distinct(machines) > least_machines_;
-    Holder* dearest = nullptr;
-    for (Holder& holder : set.holders) {
-      if (!holder.counts() || (!spare_machines && machines.count(holder.member->node.machine()) == 1)) continue;
-      if (dearest == nullptr ||
-          burdens_.gain_of_removing(holder.member, share) > burdens_.gain_of_removing(dearest->member, share)) {
-        dearest = &holder;
-      }
-    }
-    if (dearest != nullptr) release(*dearest, share);
-  }
-
-  // Starts the move off a node that gains most, if any gains enough.
-  bool relieve(const Member* member) {
-    ReplicaSet* best = nullptr;
-    const Member* best_taker = nullptr;
-    double best_gain = 0;
-    for (ReplicaSet& set : regions_) {
-      const Holder* holder = set.find(member);
-      if (holder == nullptr || !holder->counts() || now_ - holder->since < kLeastTenure || !set.is_settled()) continue;
-      const Share share = set.share_among(set.counted());
-      auto others = set.machines();
-      others.erase(others.find(member->node.machine()));
-      const Member* taker = cheapest_taker(set, share, others, Urgency::kCanWait);
-      if (taker == nullptr) continue;
-      const double gain =
-          kMoveMargin * burdens_.gain_of_removing(member, share) - burdens_.cost_of_adding(taker, share);
-      if (gain > best_gain) std::tie(best, best_taker, best_gain) = std::tuple{&set, taker, gain};
-    }
-    if (best == nullptr) return false;
-    const Share share = best->share_among(best->counted());
-    release(*best->find(member), share);
-    give(*best, best_taker, share);
+    for (ReplicaSet* set : std::span{needless}.first(count)) release(*set, member);
+    // The room is spoken for, so no spare copy takes it meanwhile.
+    stock(member).held += wanted.segments;
+    stock(member).kept += wanted.segments;
     return true;
   }
 
   IdVector<RegionId, ReplicaSet>& regions_;
-  std::vector<const Member*> takers_;
   Instant now_;
-  Burdens burdens_;
+  std::vector<Stock> stock_;  // By the nodes' indexes.
+  Team takers_;
+  std::vector<ReplicaSet*> largest_first_;
+  double map_segments_ = 0;
   size_t least_machines_ = 0;
 };
 
-double reported_load(const ReplicaSet& set) {
-  double load = 0;
-  for (const Holder& holder : set.holders) {
-    if (const pb::RegionReport* report = set.report_by(*holder.member)) load += report->load();
-  }
-  return load;
-}
-
 }  // namespace
 
-ReplicaPlanner::ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now)
-    : last_planned_(now - 1h) {
+ReplicaPlanner::ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments) {
   for (const uint32_t segments : region_segments) {
-    regions_.add({.map = map,
-                  .region = RegionId{regions_.size()},
-                  .segments = static_cast<double>(segments),
-                  .last_needed_all = now});
+    regions_.add({.map = map, .region = RegionId{regions_.size()}, .segments = static_cast<double>(segments)});
   }
 }
 
-void ReplicaPlanner::plan(Members nodes, SnapshotId due, std::span<const double> coming_loads, Instant now) {
+void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Instant now) {
   for (const Member* member : nodes) {
     if (member->newcomer || !has_planned_) adopt_holdings(*member, now);
   }
   has_planned_ = true;
-  const double blend = 1 - std::exp(-to_seconds(now - std::exchange(last_planned_, now)) / to_seconds(kLoadSmoothing));
-  for (ReplicaSet& set : regions_) {
-    set.observe(due, now);
-    const double coming = coming_loads.empty() ? 0 : coming_loads[set.region.value];
-    set.load += blend * (reported_load(set) + coming - set.load);
-  }
+  for (ReplicaSet& set : regions_) set.observe(due, now);
 
+  const bool shares_load = now >= next_sharing_;
+  if (shares_load) next_sharing_ = now + kSharingPeriod;
   Round round{regions_, nodes, now};
-  round.grow();
-  if (now >= next_tidy_) {
-    round.shrink();
-    round.rebalance();
-    next_tidy_ = now + kTidyPeriod;
+  for (const auto& [id, members] : teams.all()) {
+    const Team team = round.able_among(members);
+    round.cover(team);
+    if (team.size() < 2) continue;
+    round.even_out_sizes(team);
+    if (shares_load) round.share_load(team);
   }
-  for (ReplicaSet& set : regions_) set.retire_outgoing(round.least_replicas(), now);
+  round.add_spare_copies();
+  for (ReplicaSet& set : regions_) set.retire_outgoing(teams, round.least_replicas(), now);
 }
 
 void ReplicaPlanner::adopt_holdings(const Member& newcomer, Instant now) {
   for (const pb::RegionReport& report : newcomer.report.regions()) {
     const RegionId region{report.region()};
     if (!regions_.ids().contains(region) || regions_[region].map.value != report.map()) continue;
-    regions_[region].holders.push_back({.member = &newcomer, .since = now});
+    regions_[region].holders.push_back({.member = &newcomer, .last_served = now});
   }
 }
 

@@ -9,15 +9,15 @@ namespace kestrel::cluster {
 
 constexpr size_t kLeastReplicas = 3;
 
-// Decides which query nodes hold each region. It does no I/O, and needs no memory of an earlier controller: what a
-// newcomer reports holding, it keeps.
+// Decides which query nodes hold each region: a member of every team, further members where one is too busy, and at
+// least three nodes in all. A copy stays until its room is needed. It does no I/O, and needs no memory of an earlier
+// controller: what a newcomer reports holding, it keeps.
 class ReplicaPlanner {
  public:
-  ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now);
+  ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments);
 
-  // One step. `nodes` are the live query nodes that have the map. `coming_loads` is empty, or has for each region
-  // the load that it will get once its map is served.
-  void plan(Members nodes, SnapshotId due, std::span<const double> coming_loads, Instant now);
+  // One step. `nodes` are the live query nodes that have the map.
+  void plan(Members nodes, const Teams& teams, SnapshotId due, Instant now);
 
   const IdVector<RegionId, ReplicaSet>& regions() const { return regions_; }
 
@@ -26,8 +26,7 @@ class ReplicaPlanner {
 
   IdVector<RegionId, ReplicaSet> regions_;
   bool has_planned_ = false;
-  Instant last_planned_;
-  Instant next_tidy_;
+  Instant next_sharing_;
 };
 
 }  // namespace kestrel::cluster

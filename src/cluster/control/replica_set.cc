@@ -21,7 +21,8 @@ void ReplicaSet::observe(SnapshotId due, Instant now) {
   std::vector<Holder*> laggards;
   size_t serving = 0;
   for (Holder& holder : holders) {
-    if (holder.member->node.draining()) holder.outgoing = true;
+    if (holder.member->node.draining()) holder.outgoing = holder.drains = true;
+    if (holder.drains && !holder.member->node.draining()) holder = {.member = holder.member, .last_served = now};
     const bool ready = !holder.drop_at && report_by(*holder.member) != nullptr;
     const bool behind = ready && staged_by(holder) < due;
     if (behind && (holder.serving || now < holder.barred_until)) holder.barred_until = now + kBarredFor;
@@ -42,12 +43,15 @@ void ReplicaSet::observe(SnapshotId due, Instant now) {
   }
 }
 
-void ReplicaSet::retire_outgoing(size_t least, Instant now) {
-  const bool all_serve =
-      std::ranges::all_of(holders, [](const Holder& holder) { return !holder.counts() || holder.serving; });
-  if (!all_serve || counted() < std::max<size_t>(1, least)) return;
+void ReplicaSet::retire_outgoing(const Teams& teams, size_t least, Instant now) {
+  const size_t others = std::ranges::count_if(holders, [](const Holder& one) { return one.counts() && one.serving; });
   for (Holder& holder : holders) {
     if (!holder.outgoing || holder.drop_at) continue;
+    const auto is_loading_teammate = [&](const Holder& other) {
+      return other.counts() && !other.serving && teams.of(*other.member) == teams.of(*holder.member);
+    };
+    const size_t needed = holder.drains ? std::max<size_t>(1, least) : 1;
+    if (others < needed || std::ranges::any_of(holders, is_loading_teammate)) continue;
     holder.serving = false;
     holder.drop_at = now + kDropDelay;
   }
@@ -66,12 +70,18 @@ bool ReplicaSet::is_settled() const {
   });
 }
 
-std::multiset<std::string_view> ReplicaSet::machines() const {
-  std::multiset<std::string_view> names;
+std::set<std::string_view> ReplicaSet::machines(size_t enough, const Member* without) const {
+  std::set<std::string_view> names;
   for (const Holder& holder : holders) {
-    if (holder.counts()) names.insert(holder.member->node.machine());
+    if (names.size() == enough) break;
+    if (holder.counts() && holder.member != without) names.insert(holder.member->node.machine());
   }
   return names;
+}
+
+double ReplicaSet::load_on(const Member& member) const {
+  const pb::RegionReport* report = report_by(member);
+  return report == nullptr ? 0 : report->load();
 }
 
 }  // namespace kestrel::cluster

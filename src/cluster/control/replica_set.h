@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/control/burdens.h"
+#include "cluster/control/teams.h"
 
 namespace kestrel::cluster {
 
@@ -13,10 +13,9 @@ struct Holder {
   bool counts() const { return !outgoing && !stuck; }
 
   const Member* member = nullptr;
-  Instant since;
   // Calls go to it.
   bool serving = false;
-  Instant last_served = since;
+  Instant last_served;
   // It fell behind, and stays out of the rotation until then.
   Instant barred_until;
   // It has been loading or lagging for too long, so another is wanted in its place.
@@ -25,14 +24,17 @@ struct Holder {
   // callers have heard.
   bool outgoing = false;
   std::optional<Instant> drop_at;
+  // It is outgoing because its node is draining, which may be undone.
+  bool drains = false;
 };
 
 // One region's holders, and the rules by which each comes into the rotation and leaves it.
 struct ReplicaSet {
   // Takes in the holders' reports. One that has not staged `due` is lagging.
   void observe(SnapshotId due, Instant now);
-  // Lets outgoing holders go, if at least `least` others serve and none is still loading.
-  void retire_outgoing(size_t least, Instant now);
+  // Lets outgoing holders go once others serve, `least` of them for a node that is draining, and no teammate is still
+  // loading the region.
+  void retire_outgoing(const Teams& teams, size_t least, Instant now);
 
   const pb::RegionReport* report_by(const Member& member) const { return member.report_on(map, region); }
   SnapshotId staged_by(const Holder& holder) const { return holder.member->staged(map, region); }
@@ -40,20 +42,15 @@ struct ReplicaSet {
   size_t counted() const;
   size_t serving() const { return std::ranges::count_if(holders, &Holder::serving); }
   bool is_settled() const;
-  // The machines of the holders that count, with a machine once for each.
-  std::multiset<std::string_view> machines() const;
-  Share share_among(size_t replicas) const {
-    return {load / static_cast<double>(std::max<size_t>(1, replicas)), segments};
-  }
+  // The machines of the holders that count, apart from `without`. It stops at `enough` of them.
+  std::set<std::string_view> machines(size_t enough, const Member* without = nullptr) const;
+  // Thread-seconds a second.
+  double load_on(const Member& member) const;
 
   MapKey map;
   RegionId region;
   double segments = 0;
-  // Smoothed over a few seconds.
-  double load = 0;
   std::vector<Holder> holders;
-  // The last time that it had no more replicas than it could use.
-  Instant last_needed_all;
 };
 
 }  // namespace kestrel::cluster

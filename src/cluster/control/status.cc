@@ -22,7 +22,6 @@ pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, Nod
   pb::RegionStatus status;
   status.set_region(set.region.value);
   status.set_segments(static_cast<uint32_t>(set.segments));
-  status.set_load(static_cast<float>(set.load));
   const auto charge = [&](const Member* member) -> const std::string& {
     pb::NodeStatus& node = *nodes.at(member->node.name());
     node.set_regions(node.regions() + 1);
@@ -30,6 +29,7 @@ pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, Nod
     return member->node.name();
   };
   for (const Holder& holder : set.holders) {
+    status.set_load(status.load() + static_cast<float>(set.load_on(*holder.member)));
     *(holder.serving ? status.add_replicas() : status.add_out_of_rotation()) = charge(holder.member);
   }
   if (owner == nullptr) return status;

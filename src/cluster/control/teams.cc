@@ -1,0 +1,131 @@
+#include "cluster/control/teams.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+#include "base/hash.h"
+
+namespace kestrel::cluster {
+namespace {
+
+// Customizing these every few seconds takes about a quarter of a core.
+constexpr double kSegmentsForEachThread = 30e6;
+
+// With room to spare for half of the other members to take a copy of any region that gets busy.
+bool can_hold(const Teams::Team& team, const Teams::RegionSizes& sizes) {
+  if (sizes.empty()) return true;
+  std::vector<double> rooms;
+  for (const Member* member : team) rooms.push_back(fair_segments(*member));
+  const double spare = std::reduce(rooms.begin(), rooms.end()) - std::reduce(sizes.begin(), sizes.end());
+  return spare >= sizes.front() * static_cast<double>(team.size() - 1) / 2 &&
+         std::ranges::all_of(sizes, [&](double size) { return (*std::ranges::max_element(rooms) -= size) >= 0; });
+}
+
+}  // namespace
+
+double most_segments(const Member& member) {
+  const uint64_t limit = member.node.max_segments();
+  return limit == 0 ? std::numeric_limits<double>::infinity() : static_cast<double>(limit);
+}
+
+double fair_segments(const Member& member) {
+  return std::min(most_segments(member), kSegmentsForEachThread * member.threads());
+}
+
+void Teams::plan(Members living, std::vector<RegionSizes> maps) {
+  maps_ = std::move(maps);
+  Team pool = regroup(living);
+  std::vector<Team> partial;
+  for (auto& [id, team] : teams_) is_enough(team) ? take_spares(team, pool) : partial.push_back(std::move(team));
+  std::erase_if(teams_, [](const auto& entry) { return entry.second.empty(); });
+
+  const Team left_over = complete_teams(std::move(partial), std::move(pool));
+  if (teams_.empty() && !left_over.empty()) {
+    found(left_over);
+  } else {
+    for (const Member* member : left_over) {
+      auto team = teams_.find(seats_[member].team);
+      if (team == teams_.end()) team = std::ranges::min_element(teams_, {}, [](auto& one) { return one.second.size(); });
+      join(member, team->first);
+    }
+  }
+  ids_.clear();
+  for (const Member* member : living) ids_.push_back(seats_[member].team);
+}
+
+// A node's limit counts each map alone.
+bool Teams::is_enough(const Team& team) const {
+  return !team.empty() && std::ranges::all_of(maps_, [&](const RegionSizes& sizes) { return can_hold(team, sizes); });
+}
+
+// Puts the nodes in the teams that they were in, and returns the others: the large first, and then by machine, so that
+// a team's calls stay on one machine and its loss breaks few teams.
+Teams::Team Teams::regroup(Members living) {
+  const std::map<const Member*, Seat> before = std::exchange(seats_, {});
+  teams_.clear();
+  Team free;
+  for (const Member* member : living) {
+    if (member->node.role() != pb::QUERY) continue;
+    const auto known = before.find(member);
+    const Seat seat = seats_[member] = known != before.end() ? known->second : Seat{member->node.team(), ++joinings_};
+    if (!member->node.draining()) (seat.team == 0 ? free : teams_[seat.team]).push_back(member);
+  }
+  for (auto& [id, team] : teams_) std::ranges::sort(team, {}, [&](const Member* one) { return seats_[one].order; });
+  std::ranges::stable_sort(free, {}, [](const Member* one) {
+    return std::pair{-static_cast<int64_t>(fair_segments(*one) / 1e6), std::string_view{one->node.machine()}};
+  });
+  return free;
+}
+
+// The last to join go first, so a team that has broken up forms again with the regions that it had.
+void Teams::take_spares(Team& team, Team& pool) const {
+  for (auto place = std::ssize(team) - 1; place >= 0 && team.size() > 1; --place) {
+    Team rest = team;
+    rest.erase(rest.begin() + place);
+    if (!is_enough(rest)) continue;
+    pool.push_back(team[place]);
+    team = std::move(rest);
+  }
+}
+
+// Fills the largest of the partial teams from the pool and then from the smallest, makes new teams of the rest, and
+// returns the nodes that are too few for another.
+Teams::Team Teams::complete_teams(std::vector<Team> partial, Team pool) {
+  std::ranges::stable_sort(partial, {}, &Team::size);
+  std::ranges::reverse(pool);
+  while (true) {
+    Team team;
+    if (!partial.empty()) {
+      team = std::move(partial.back());
+      partial.pop_back();
+    }
+    while (!is_enough(team)) {
+      if (pool.empty() && partial.empty()) return team;
+      if (pool.empty()) {
+        pool = std::move(partial.front());
+        partial.erase(partial.begin());
+      }
+      team.push_back(pool.back());
+      pool.pop_back();
+    }
+    found(team);
+  }
+}
+
+// It keeps the id of its first member's team if that is free. A new id comes from that member's name, so that a node
+// which restarts is the same home to its callers.
+void Teams::found(const Team& team) {
+  TeamId id = seats_[team.front()].team;
+  for (uint64_t salt = 0; id == 0 || teams_.contains(id); ++salt) {
+    id = static_cast<TeamId>(hash64(team.front()->node.name(), salt));
+  }
+  for (const Member* member : team) join(member, id);
+}
+
+void Teams::join(const Member* member, TeamId id) {
+  if (Seat& seat = seats_[member]; seat.team != id) seat = {id, ++joinings_};
+  teams_[id].push_back(member);
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/control/known_nodes.h"
+
+namespace kestrel::cluster {
+
+// The segments that fit in a query node's memory.
+double most_segments(const Member& member);
+// Those that it can also keep customized at a fair share of its threads.
+double fair_segments(const Member& member);
+
+// Groups the query nodes into teams, each of the fewest nodes that together hold the map. Nodes that are left over
+// reinforce the smallest teams, and if all nodes together are too few, they are one team. It does no I/O, and needs no
+// memory of an earlier leader: a newcomer stays in the team that it names, if that can be.
+class Teams {
+ public:
+  using Team = std::vector<const Member*>;
+  using RegionSizes = std::vector<double>;
+
+  // `maps` has the sizes of the regions of each map that a team must be able to hold, the largest first.
+  void plan(Members living, std::vector<RegionSizes> maps);
+
+  // Without the nodes that are draining.
+  const std::map<TeamId, Team>& all() const { return teams_; }
+  // A node that is draining stays in its last team, since it still takes calls. 0 for a node in none.
+  TeamId of(const Member& member) const { return member.index < ids_.size() ? ids_[member.index] : 0; }
+
+ private:
+  struct Seat {
+    TeamId team = 0;
+    uint64_t order = 0;  // Of joining.
+  };
+
+  bool is_enough(const Team& team) const;
+  Team regroup(Members living);
+  void take_spares(Team& team, Team& pool) const;
+  Team complete_teams(std::vector<Team> partial, Team pool);
+  void found(const Team& team);
+  void join(const Member* member, TeamId id);
+
+  std::vector<RegionSizes> maps_;
+  std::map<const Member*, Seat> seats_;
+  uint64_t joinings_ = 0;
+  std::map<TeamId, Team> teams_;
+  std::vector<TeamId> ids_;  // By the nodes' indexes.
+};
+
+}  // namespace kestrel::cluster
