@@ -169,7 +169,8 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   peer.health.note(health_after(reply), now);
   if (reply && reply->status == 429 && call->destination.role == cluster::pb::INGEST) peer.health.note_no_room(now);
   const bool was_slow = call->effort.lane == net::Lane::kQuick && now - sent - kSlowAfter > least_latency_;
-  if (reply && (reply->status != 200 ? is_transient(net::error_in(*reply).code) : was_slow)) peer.health.note_behind(now);
+  if (reply && (reply->status != 200 ? is_transient(net::error_in(*reply).code) : was_slow))
+    peer.health.note_behind(now);
   if (!call->done) return;
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);

@@ -175,7 +175,8 @@ class Directory::Link {
 };
 
 Directory::Directory(net::Loop& loop, net::Router& router, DirectoryOptions options)
-    : ViewSource(options.self.name()), link_(std::make_unique<Link>(loop, router, std::move(options), *this, leadership_)) {}
+    : ViewSource(options.self.name()),
+      link_(std::make_unique<Link>(loop, router, std::move(options), *this, leadership_)) {}
 
 Directory::~Directory() = default;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 namespace kestrel::cluster {
@@ -37,22 +38,27 @@ std::string state_of(const pb::NodeStatus& one) {
 }
 
 std::string node_table(const pb::Status& status) {
-  std::vector<Row> rows{{"NODE", "URL", "MACHINE", "STATE", "CORES", "LOAD", "REGIONS", "SEGMENTS", "SNAPSHOT", "AGE"}};
+  std::vector<Row> rows{
+      {"NODE", "URL", "MACHINE", "STATE", "CORES", "LOAD", "REGIONS", "SEGMENTS", "SNAPSHOT", "AGE", "TEAM"}};
+  // Numbered as they come, since their ids are long.
+  std::map<uint32_t, uint64_t> teams{{0, 0}};
   for (const pb::NodeStatus& one : status.nodes()) {
     const pb::Report& report = one.report();
     rows.push_back({one.node().name(), one.node().url(), one.node().machine(), state_of(one),
                     one.alive() ? fmt::format("{:.2f}", report.cores()) : "-",
                     one.regions() > 0 ? fmt::format("{:.0f}%", one.load() * 100) : "-", number_or_dash(one.regions()),
                     number_or_dash(one.segments()), number_or_dash(report.snapshot()),
-                    age(report.has_snapshot_age_ms(), report.snapshot_age_ms())});
+                    age(report.has_snapshot_age_ms(), report.snapshot_age_ms()),
+                    number_or_dash(teams.try_emplace(one.node().team(), teams.size()).first->second)});
   }
   return table(rows);
 }
 
 std::string region_table(const pb::Status& status, size_t most_regions) {
   std::vector<pb::RegionStatus> regions{status.regions().begin(), status.regions().end()};
-  std::ranges::stable_sort(regions, std::greater{},
-                           [](const auto& one) { return std::pair{one.load(), one.segments()}; });
+  std::ranges::stable_sort(regions, std::greater{}, [](const auto& one) {
+    return std::pair{one.load(), one.segments()};
+  });
   const size_t left_out = regions.size() - std::min(regions.size(), most_regions);
   regions.resize(regions.size() - left_out);
 

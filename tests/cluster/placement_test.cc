@@ -4,6 +4,7 @@
 
 #include "cluster/methods.h"
 #include "cluster/simulated_cluster.h"
+#include "cluster/status_text.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -102,7 +103,7 @@ TEST(Placement, NodesWithTooFewThreadsForTheMapShareIt) {
 TEST(Placement, LeftOverNodesReinforceTheTeams) {
   Settled cluster{{.query = 19, .max_segments = kSmall}};
   EXPECT_THAT(cluster.whole_teams(), ElementsAre(4, 5, 5, 5));
-  EXPECT_LE(cluster.lasting_imbalance(), 1.3);
+  EXPECT_LE(cluster.lasting_imbalance(), 1.3) << status_text(cluster.call("query-0", kStatus, {}).value(), 8);
 }
 
 TEST(Placement, ALeftOverNodeFillsAGapInATeam) {

@@ -136,6 +136,10 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
 
 pb::Status Controller::status(Instant now) const {
   pb::Status status = describe(roster_, maps_.find(maps_.served()), options_.ingest_urls, now);
+  for (pb::NodeStatus& one : *status.mutable_nodes()) {
+    const pb::Node* seen = view_.find(one.node().name());
+    one.mutable_node()->set_team(seen == nullptr ? 0 : seen->team());
+  }
   status.set_map(maps_.served());
   status.set_map_progress(maps_.progress(living_));
   status.set_controller(options_.self.name());

@@ -8,11 +8,23 @@ namespace {
 
 using Team = Teams::Team;
 
-// Long enough for the reported loads to show what the last copies have done.
-constexpr Duration kSharingPeriod = 2s;
-// A member gets help once it is this busy, and this many times as busy as its team.
+// A member gets help once it has been this busy, and this many times as busy as its team, for this long.
 constexpr double kBusy = 0.3;
-constexpr double kUneven = 1.1;
+constexpr double kUneven = 1.12;
+constexpr Duration kUnevenFor = 1500ms;
+// A region with a lesser load, in threads, is not worth copying.
+constexpr double kLeastHelp = 0.02;
+
+double mean_load(const Team& team) {
+  double sum = 0;
+  for (const Member* member : team) sum += member->load();
+  return sum / static_cast<double>(team.size());
+}
+
+bool is_uneven(const Team& team) {
+  const double limit = std::max(kBusy, kUneven * mean_load(team));
+  return std::ranges::any_of(team, [limit](const Member* member) { return member->load() > limit; });
+}
 
 // The decisions of one step.
 class Round {
@@ -53,7 +65,7 @@ class Round {
       if (const Member* taker = emptiest(team, *set)) {
         give(*set, taker);
       } else if (team.size() > 1) {
-        std::ignore = std::ranges::any_of(team, [&](const Member* one) { return make_room(team, one, *set); });
+        std::ignore = std::ranges::any_of(team, [&](const Member* one) { return give_or_make_room(team, one, *set); });
       }
     }
   }
@@ -70,7 +82,8 @@ class Round {
     const double share = map_segments_ / static_cast<double>(team.size());
     for (const Member* member : team) {
       for (ReplicaSet* set : largest_first_) {
-        if (stock(member).kept > fair_segments(*member) && hold(member, *set) == Hold::kCounts) shed(team, member, *set);
+        if (stock(member).kept > fair_segments(*member) && hold(member, *set) == Hold::kCounts)
+          shed(team, member, *set);
       }
       if (stock(member).kept > 0) continue;
       for (ReplicaSet* set : largest_first_) {
@@ -81,16 +94,16 @@ class Round {
 
   // Members with time to spare take a copy of what keeps the busiest one busy. Callers then even out the load.
   void share_load(const Team& team) {
-    double mean = 0;
-    for (const Member* member : team) mean += member->load() / static_cast<double>(team.size());
+    const double mean = mean_load(team);
     const Member* busiest = *std::ranges::max_element(team, {}, &Member::load);
-    if (busiest->load() < std::max(kBusy, kUneven * mean)) return;
+    std::vector<ReplicaSet*> hottest = largest_first_;
+    std::erase_if(hottest, [&](const ReplicaSet* set) { return set->load_on(*busiest) < kLeastHelp; });
+    std::ranges::stable_sort(hottest, std::greater{}, [&](const ReplicaSet* set) { return set->load_on(*busiest); });
     for (const Member* member : team) {
       if (member->load() >= mean || stock(member).is_loading) continue;
-      const auto help = [&](const ReplicaSet* set) { return may_take(member, *set) ? set->load_on(*busiest) : 0; };
-      ReplicaSet& set = **std::ranges::max_element(largest_first_, {}, help);
-      if (help(&set) == 0) continue;
-      has_room(member, set) ? give(set, member) : void(make_room(team, member, set, help(&set) / 2));
+      for (ReplicaSet* set : hottest) {
+        if (give_or_make_room(team, member, *set)) break;
+      }
     }
   }
 
@@ -104,6 +117,12 @@ class Round {
     double kept = 0;  // Without the regions that are on their way out.
     bool is_loading = false;
     bool is_stuck = false;
+  };
+
+  // A region that a node gives up, and the teammate that takes it, if one must.
+  struct Eviction {
+    ReplicaSet* set;
+    const Member* heir;
   };
 
   Stock& stock(const Member* member) { return stock_[member->index]; }
@@ -181,26 +200,73 @@ class Round {
     if (is_surplus(member, set)) release(set, member);
   }
 
-  // Has a member drop copies that its team can do without, the quietest first, if `wanted` then fits. Only a region
-  // that nobody holds may cost another its spare copies. Returns whether there will be room.
-  bool make_room(const Team& team, const Member* member, const ReplicaSet& wanted, double most_load = HUGE_VAL) {
+  // If the region does not fit, the member first drops copies that its team can do without, and then hands regions to
+  // teammates, the quietest first. Only a region that nobody holds may cost another its spare copies. Returns whether
+  // the member has the region now, or will have room for it.
+  bool give_or_make_room(const Team& team, const Member* member, ReplicaSet& wanted) {
     if (!may_take(member, wanted)) return false;
-    std::vector<ReplicaSet*> needless;
-    std::ranges::copy_if(largest_first_, std::back_inserter(needless), [&](const ReplicaSet* set) {
-      return hold(member, *set) == Hold::kCounts && copies_in(team, *set) > 1 &&
-             (wanted.holders.empty() || is_surplus(member, *set));
-    });
-    std::ranges::stable_sort(needless, {}, [&](const ReplicaSet* set) { return set->load_on(*member); });
-    size_t count = 0;
-    for (double excess = stock(member).kept + wanted.segments - most_segments(*member); excess > 0; ++count) {
-      if (count == needless.size() || (most_load -= needless[count]->load_on(*member)) < 0) return false;
-      excess -= needless[count]->segments;
+    if (has_room(member, wanted)) return give(wanted, member), true;
+    const std::optional<std::vector<Eviction>> evictions = plan_evictions(team, member, wanted);
+    if (!evictions) return false;
+    for (const auto& [set, heir] : *evictions) {
+      if (heir != nullptr) give(*set, heir);
+      release(*set, member);
     }
-    for (ReplicaSet* set : std::span{needless}.first(count)) release(*set, member);
-    // The room is spoken for, so no spare copy takes it meanwhile.
+    // The room is spoken for, so nothing else takes it meanwhile.
     stock(member).held += wanted.segments;
     stock(member).kept += wanted.segments;
     return true;
+  }
+
+  static double load_in(const Team& team, const ReplicaSet& set) {
+    double load = 0;
+    for (const Member* member : team) load += set.load_on(*member);
+    return load;
+  }
+
+  // Whether one region may push a copy of another off a member. It must be in far greater need, so that two never
+  // take turns.
+  bool outranks(const Team& team, const ReplicaSet& wanted, const ReplicaSet& other) {
+    double fair_load = 0;
+    for (const Member* one : team) fair_load += one->load() * one->threads() / static_cast<double>(team.size());
+    const auto overloads = [&](const ReplicaSet& set, size_t copies) {
+      return load_in(team, set) > kUneven * fair_load * static_cast<double>(copies);
+    };
+    const size_t copies = copies_in(team, wanted);
+    if (copies == 0) return true;
+    if (overloads(wanted, copies)) return !overloads(other, std::max<size_t>(1, copies_in(team, other) - 1));
+    return load_in(team, wanted) / wanted.segments > 2 * load_in(team, other) / other.segments;
+  }
+
+  std::optional<std::vector<Eviction>> plan_evictions(const Team& team, const Member* member,
+                                                      const ReplicaSet& wanted) {
+    const auto density = [&](const ReplicaSet* set) { return load_in(team, *set) / set->segments; };
+    const auto is_needless = [&](const ReplicaSet* set) {
+      return copies_in(team, *set) > 1 && (wanted.holders.empty() || is_surplus(member, *set));
+    };
+    std::vector<ReplicaSet*> order = largest_first_;
+    std::erase_if(order,
+                  [&](auto* set) { return hold(member, *set) != Hold::kCounts || !outranks(team, wanted, *set); });
+    std::ranges::stable_sort(order, {}, [&](auto* set) { return std::pair{!is_needless(set), density(set)}; });
+
+    std::vector<Eviction> evictions;
+    std::map<const Member*, double> promised;
+    double excess = stock(member).kept + wanted.segments - most_segments(*member);
+    for (ReplicaSet* set : order) {
+      if (excess <= 0) break;
+      const Member* heir = nullptr;
+      if (!is_needless(set)) {
+        const auto room = [&](const Member* mate) {
+          return may_take(mate, *set) ? most_segments(*mate) - stock(mate).held - promised[mate] : -1;
+        };
+        heir = *std::ranges::max_element(team, {}, room);
+        if (room(heir) < set->segments) continue;
+        promised[heir] += set->segments;
+      }
+      evictions.push_back({set, heir});
+      excess -= set->segments;
+    }
+    return excess <= 0 ? std::optional{evictions} : std::nullopt;
   }
 
   IdVector<RegionId, ReplicaSet>& regions_;
@@ -227,15 +293,16 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
   has_planned_ = true;
   for (ReplicaSet& set : regions_) set.observe(due, now);
 
-  const bool shares_load = now >= next_sharing_;
-  if (shares_load) next_sharing_ = now + kSharingPeriod;
+  std::map<TeamId, Instant> before = std::exchange(uneven_since_, {});
   Round round{regions_, nodes, now};
   for (const auto& [id, members] : teams.all()) {
     const Team team = round.able_among(members);
     round.cover(team);
     if (team.size() < 2) continue;
     round.even_out_sizes(team);
-    if (shares_load) round.share_load(team);
+    if (!is_uneven(team)) continue;
+    const Instant since = before.try_emplace(id, now).first->second;
+    now - since < kUnevenFor ? void(uneven_since_[id] = since) : round.share_load(team);
   }
   round.add_spare_copies();
   for (ReplicaSet& set : regions_) set.retire_outgoing(teams, round.least_replicas(), now);

@@ -26,7 +26,7 @@ class ReplicaPlanner {
 
   IdVector<RegionId, ReplicaSet> regions_;
   bool has_planned_ = false;
-  Instant next_sharing_;
+  std::map<TeamId, Instant> uneven_since_;
 };
 
 }  // namespace kestrel::cluster

@@ -46,7 +46,8 @@ void Teams::plan(Members living, std::vector<RegionSizes> maps) {
   } else {
     for (const Member* member : left_over) {
       auto team = teams_.find(seats_[member].team);
-      if (team == teams_.end()) team = std::ranges::min_element(teams_, {}, [](auto& one) { return one.second.size(); });
+      if (team == teams_.end())
+        team = std::ranges::min_element(teams_, {}, [](auto& one) { return one.second.size(); });
       join(member, team->first);
     }
   }
