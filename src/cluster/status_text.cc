@@ -56,9 +56,8 @@ std::string node_table(const pb::Status& status) {
 
 std::string region_table(const pb::Status& status, size_t most_regions) {
   std::vector<pb::RegionStatus> regions{status.regions().begin(), status.regions().end()};
-  std::ranges::stable_sort(regions, std::greater{}, [](const auto& one) {
-    return std::pair{one.load(), one.segments()};
-  });
+  std::ranges::stable_sort(regions, std::greater{},
+                           [](const auto& one) { return std::pair{one.load(), one.segments()}; });
   const size_t left_out = regions.size() - std::min(regions.size(), most_regions);
   regions.resize(regions.size() - left_out);
 
