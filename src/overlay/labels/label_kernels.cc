@@ -176,8 +176,18 @@ HWY_INLINE void extend_tile(Scratch out, std::span<const Term> terms, uint32_t i
     hn::Store(best[t], kTag, out[i + t / kVectors] + j + t % kVectors * kLanes);
 }
 
+template <size_t kVectors>
+HWY_INLINE void extend_panel(Scratch out, std::span<const Term> terms, uint32_t rows, uint32_t j) {
+  uint32_t i = 0;
+  for (; i + 4 <= rows; i += 4) extend_tile<4, kVectors>(out, terms, i, j);
+  if (rows - i == 3) extend_tile<3, kVectors>(out, terms, i, j);
+  if (rows - i == 2) extend_tile<2, kVectors>(out, terms, i, j);
+  if (rows - i == 1) extend_tile<1, kVectors>(out, terms, i, j);
+}
+
 void extend_rows(Scratch out, Shape shape, Costs costs, std::span<const LabelRow> rows) {
-  constexpr uint32_t kVectors = 2;
+  // AVX-512 has twice the registers.
+  constexpr uint32_t kMostVectors = kLanes == 16 ? 4 : 2;
   boost::container::small_vector<Term, 256> terms(rows.size(), boost::container::default_init);
   // The terms stay the same up to the end of the shortest row among them.
   for (uint32_t j = 0; j < shape.columns;) {
@@ -188,13 +198,14 @@ void extend_rows(Scratch out, Shape shape, Costs costs, std::span<const LabelRow
       count += rows[k].size > j ? 1 : 0;
       end = sooner(end, rows[k].size > j ? rows[k].size : end);
     }
-    for (end = (end + kRowPadding - 1) & ~(kRowPadding - 1); j < end; j += kVectors * kLanes) {
-      const std::span<const Term> some{terms.data(), count};
-      uint32_t i = 0;
-      for (; i + 4 <= shape.rows; i += 4) extend_tile<4, kVectors>(out, some, i, j);
-      if (shape.rows - i == 3) extend_tile<3, kVectors>(out, some, i, j);
-      if (shape.rows - i == 2) extend_tile<2, kVectors>(out, some, i, j);
-      if (shape.rows - i == 1) extend_tile<1, kVectors>(out, some, i, j);
+    const std::span<const Term> some{terms.data(), count};
+    for (end = whole_lines(end); j < end;) {
+      const uint32_t vectors = sooner((end - j) / kLanes, kMostVectors);
+      if (vectors == 4) extend_panel<4>(out, some, shape.rows, j);
+      if (vectors == 3) extend_panel<3>(out, some, shape.rows, j);
+      if (vectors == 2) extend_panel<2>(out, some, shape.rows, j);
+      if (vectors == 1) extend_panel<1>(out, some, shape.rows, j);
+      j += vectors * kLanes;
     }
   }
 }

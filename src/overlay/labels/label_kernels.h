@@ -51,14 +51,13 @@ uint32_t* list_floor_sums(uint32_t* out, const uint8_t* a, const uint8_t* b, Run
 // Labelling.
 
 // The labels of one exit or entry while they are being made, hub by hub. Beyond `size` they are all kFar, and those up
-// to a multiple of kRowPadding are in memory.
+// to the end of its last cache line are in memory.
 struct LabelRow {
   const uint32_t* times = nullptr;
   uint32_t size = 0;
 };
-constexpr uint32_t kRowPadding = 2 * kLineWords;
 
-// out[i][j] = the least of costs[k][i] + rows[k][j], capped at kFar. Writes each row to a multiple of kRowPadding.
+// out[i][j] = the least of costs[k][i] + rows[k][j], capped at kFar. Writes each row in whole cache lines.
 void extend_rows(Scratch out, Shape shape, Costs costs, std::span<const LabelRow> rows);
 
 // Turns rows into `hubs` columns and their floors. Both may be overwritten for two cache lines past their ends.

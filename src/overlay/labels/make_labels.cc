@@ -9,7 +9,6 @@
 namespace kestrel::overlay {
 namespace {
 
-using kernels::kRowPadding;
 using kernels::LabelRow;
 using LabelRows = std::span<const LabelRow>;
 
@@ -24,15 +23,14 @@ Arena& thread_arena() {
   return arena;
 }
 
-// A row's stride is no multiple of 4 KiB, where all rows would share one set of the cache.
+// Rows are an odd number of cache lines apart, or they would crowd into a few sets of the cache.
 kernels::Scratch take_label_rows(uint32_t rows, uint32_t columns, Arena& arena) {
-  const size_t stride =
-      (columns + kRowPadding - 1) / kRowPadding * kRowPadding + (columns > kRowPadding ? kLineWords : 0);
+  const size_t stride = whole_lines(columns) | kLineWords;
   return {arena.take<uint32_t>(rows * stride), stride};
 }
 
-void fill_far(kernels::Scratch rows, uint32_t count, uint32_t first_column) {
-  for (uint32_t i = 0; i < count; ++i) std::fill(rows[i] + first_column, rows[i] + rows.stride, kFar);
+void fill_far(kernels::Scratch rows, uint32_t count, uint32_t first_column, uint32_t columns) {
+  for (uint32_t i = 0; i < count; ++i) std::fill(rows[i] + first_column, rows[i] + whole_lines(columns), kFar);
 }
 
 // What a child has for each place on its boundary: `on_cut(i)` for its part of the cut, and else what its parent has.
@@ -63,7 +61,7 @@ class TableMaker {
     const uint32_t entries = block_.boundary[kEntries];
     std::fill_n(through_, block_.crossings(), kFar);
     const kernels::Scratch identity = take_label_rows(exits_, exits_, arena_);
-    fill_far(identity, exits_, 0);
+    fill_far(identity, exits_, 0, exits_);
     const std::span rows{arena_.take<LabelRow>(exits_), exits_};
     for (uint32_t exit = 0; exit < exits_; ++exit) {
       identity[exit][exit] = 0;
@@ -130,6 +128,18 @@ class TableMaker {
   uint8_t* end_ = nullptr;
 };
 
+// Starts loading a block's cells at stage 0, and at stage 1 what its tables are made from.
+void prefetch_block(CellCosts block, int stage) {
+  const Cell* last = block.cell;
+  if (stage == 0) return prefetch_exactly(last, sizeof(Cell) * (block->kind == Cell::kInner ? 2 * block->right_child : 1));
+  while (last->kind == Cell::kInner) last = &last->child(kRight);
+  for (CellCosts cell = block; cell.cell <= last; ++cell.cell) {
+    if (cell->kind != Cell::kInner) continue;
+    prefetch_exactly(cell->places, (2 * cell->cut_size() + cell->boundary[kExits] + cell->boundary[kEntries]) * sizeof(uint16_t));
+    prefetch_exactly(cell.matrices(), cell->cut_size() * cell->boundary[kExits] * sizeof(uint32_t));
+  }
+}
+
 class Labeller {
  public:
   Labeller(const Blocks& blocks, uint8_t* out) : blocks_(blocks), out_(out) {}
@@ -138,7 +148,7 @@ class Labeller {
     Arena& arena = thread_arena();
     const Arena::Mark mark = arena.mark();
     const kernels::Scratch at_border = take_label_rows(1, 1, arena);
-    fill_far(at_border, 1, 0);
+    fill_far(at_border, 1, 0, 1);
     at_border[0][kBorderHub] = 0;
     const auto all = [&](Boundary by, uint32_t size) {
       const std::span rows{arena.take<LabelRow>(root->boundary[by]), root->boundary[by]};
@@ -188,7 +198,7 @@ class Labeller {
       const uint32_t cut = cell->cut(by, side).size;
       const kernels::Scratch times = take_label_rows(cut, hubs + added, arena);
       kernels::extend_rows(times, {cut, hubs}, cell.with_boundary(by, side), rows);
-      fill_far(times, cut, hubs);
+      fill_far(times, cut, hubs, hubs + added);
       for (uint32_t i = 0; i < cut; ++i) add_new(i, times[i] + hubs);
       return for_child(*cell.cell, by, side, rows, [&](uint32_t i) { return LabelRow{times[i], hubs + added}; }, arena);
     };
@@ -216,7 +226,9 @@ class Labeller {
                              scratch);
       std::copy_n(floors, hubs.size, at(block.floors(by) + hubs.first));
     };
+    prefetch_block(cell, 0);
     store_part(kExits, labels.out, {0, block.hubs.leaving});
+    prefetch_block(cell, 1);
     store_part(kEntries, labels.in_by_leaving, {0, block.hubs.leaving});
     store_part(kEntries, labels.in_by_entering, {block.hubs.leaving, block.hubs.entering});
     const uint8_t* const end = TableMaker{block, &blocks_.leaves[block.first_leaf], bytes, arena}.make(cell);
