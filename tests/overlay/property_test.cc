@@ -141,6 +141,7 @@ class Trial {
       if (!expected) continue;
       ASSERT_NO_FATAL_FAILURE(check_drivable(*found));
       ASSERT_EQ(found->segments, expected->segments) << "pair " << pair;
+      ASSERT_EQ(search_.matrix(costs, {&from, 1}, {&to, 1}, false).regions, expected->regions);
       ASSERT_TRUE(found->source == expected->source && found->target == expected->target) << "pair " << pair;
       if (!line) continue;
       ++lines_by_labels_;

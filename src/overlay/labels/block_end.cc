@@ -39,6 +39,15 @@ Step* start_climb(const RegionLabels& labels, BlockEnd& end, Boundary by, Arena&
   return end.step = arena.make<Step>(labels.cell_of(*end.block), by, end.positions);
 }
 
+void leave_by_tables(const RegionLabels& labels, BlockEnd& source, Arena& arena) {
+  uint32_t* const times = arena.take<uint32_t>(source.block->boundary[kExits]);
+  for (const map::Position& position : source.positions) {
+    const BlockLeaf& leaf = labels.blocks().leaf_of(position.segment);
+    source.least = leave_block(labels, leaf, position, times, &position != source.positions.data());
+  }
+  source.times = times;
+}
+
 void finish_climb(BlockEnd& end, Arena& arena) {
   end.step->run(arena, kNoLimit);
   end.times = end.step->boundary;

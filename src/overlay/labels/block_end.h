@@ -46,5 +46,7 @@ inline uint32_t leave_block(const RegionLabels& labels, const BlockLeaf& leaf, m
   return kernels::leave_by_table(out, lowers, weight.ms() - weight.part_ms(source.offset), row, labels.table(leaf),
                                  leaf.exits);
 }
+// For all the positions of an end.
+void leave_by_tables(const RegionLabels& labels, BlockEnd& source, Arena& arena);
 
 }  // namespace kestrel::overlay

@@ -15,12 +15,15 @@ constexpr size_t kLeastLineBytes = 1 << 16;
 class BlockLister {
  public:
   BlockLister(const CellTree& tree, uint32_t block_segments) : root_(tree.root()), block_segments_(block_segments) {
-    add(tree.root(), {.hubs = {.leaving = kBorderHub + 1}}, 0);
+    const uint32_t border_hubs = kFirstBorderHub + std::ranges::max(root_.boundary);
+    fits = border_hubs <= UINT16_MAX;
+    exits = add(root_, {.hubs = {.leaving = static_cast<uint16_t>(border_hubs)}}, 0)[kExits];
   }
 
   std::vector<Block> blocks;
   std::vector<BlockLeaf> leaves;
   std::vector<BlockLink> links;
+  std::vector<BlockLink> exits;
   size_t label_bytes = 0;
   bool fits = true;
 
@@ -125,6 +128,7 @@ Blocks::Blocks(const CellTree& tree, uint32_t block_segments) : cells(&tree.root
   leaves = to_pages(lister.leaves, bytes);
   leaf_starts = to_pages(index_leaves(lister.leaves, segments), bytes);
   links = to_pages(lister.links, bytes);
+  exits = lister.exits;
   first_line_byte = lister.label_bytes;
   line_bytes = kLeastLineBytes + kLineBytesASegment * segments.size();
   fits = lister.fits && first_line_byte + line_bytes < UINT32_MAX;

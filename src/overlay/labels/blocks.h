@@ -8,10 +8,12 @@
 //
 // The hub leaves the second block's side too, unless the cut parts the two blocks. So a block has out-labels for the
 // hubs that *leave* its side, and in-labels for those and then for the hubs that *enter* its side. Hub 0 stands for the
-// region's whole border. A hub's times form a *column*, with one for each exit or entry, and its *floor* bounds them.
+// region's whole border, and the next ones are its exits, or in the in-labels its entries. A hub's times form a
+// *column*, with one for each exit or entry, and its *floor* bounds them.
 #pragma once
 
 #include <bit>
+#include <vector>
 
 #include "overlay/cells/cell_tree.h"
 
@@ -22,7 +24,11 @@ constexpr uint32_t kFar = (1U << 24) - 1;
 constexpr size_t kLabelBytes = 3;
 // A floor is a byte that counts 2^kHubFloorShift ms, rounded down and capped.
 constexpr int kHubFloorShift = 14;
+// A hub's *quarters* are four more floors, each for one floor_group() of its column, as the bytes of a word.
+using Quarters = uint32_t;
+static_assert(sizeof(Quarters) == kFloorGroups);
 constexpr uint32_t kBorderHub = 0;
+constexpr uint32_t kFirstBorderHub = 1;
 
 struct alignas(kCacheLine) Block {
   static constexpr int kMostDepth = 23;
@@ -36,12 +42,17 @@ struct alignas(kCacheLine) Block {
   // By kExits the out-labels, and by kEntries the in-labels.
   uint32_t hub_count(Boundary by) const { return hubs.leaving + (by == kExits ? 0 : hubs.entering); }
   size_t column_bytes(Boundary by) const { return kLabelBytes * boundary[by]; }
+  uint32_t first_cut_hub() const { return above[0].leaving; }
   size_t crossings() const { return size_t{boundary[kEntries]} * boundary[kExits]; }
 
   // Offsets into a snapshot's labels. Each part starts on a cache line.
   size_t floors(Boundary by) const { return first_byte + (by == kExits ? 0 : lines(hub_count(kExits))); }
+  size_t quarters(Boundary by) const {
+    return floors(kEntries) + lines(hub_count(kEntries)) +
+           (by == kExits ? 0 : lines(hub_count(kExits) * sizeof(Quarters)));
+  }
   size_t columns(Boundary by) const {
-    const size_t out = floors(kEntries) + lines(hub_count(kEntries));
+    const size_t out = quarters(kEntries) + lines(hub_count(kEntries) * sizeof(Quarters));
     return out + (by == kExits ? 0 : lines(hub_count(kExits) * column_bytes(kExits)));
   }
   size_t end_of_columns() const { return columns(kEntries) + lines(hub_count(kEntries) * column_bytes(kEntries)); }
@@ -133,6 +144,8 @@ struct Blocks {
   Pages<BlockLeaf> leaves;
   Pages<LeafStarts> leaf_starts;
   Pages<BlockLink> links;
+  // For each of the region's exits.
+  std::vector<BlockLink> exits;
   size_t bytes = 0;
   // The part of a snapshot's labels where lines are kept.
   size_t first_line_byte = 0;

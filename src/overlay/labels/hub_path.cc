@@ -12,6 +12,14 @@ class Walker {
     if (by == kEntries) locate_hub();
     is_lost_ = !pick(end.times);
   }
+  // Back from one of the region's exits, whose block it has to cross first.
+  Walker(const RegionLabels& labels, BlockLink exit, uint32_t hub, uint32_t time)
+      : labels_(labels),
+        by_(kEntries),
+        block_(&labels.blocks().blocks[exit.block]),
+        hub_(hub),
+        left_(time),
+        place_(exit.place) {}
 
   bool is_lost() const { return is_lost_; }
   bool is_done() const { return is_lost_ || left_ == 0; }
@@ -35,7 +43,7 @@ class Walker {
     const uint32_t from = place_, before = left_;
     is_lost_ = !pick(labels_.through(*block_, by_, from));
     if (is_lost_) return;
-    hops.push_back({block_, by_ == kExits ? from : place_, by_ == kExits ? place_ : from, before - left_});
+    hops.push_back({&labels_, block_, by_ == kExits ? from : place_, by_ == kExits ? place_ : from, before - left_});
     labels_.prefetch_slot(hops.back());
   }
 
@@ -53,6 +61,7 @@ class Walker {
 
   // The way to the hub stays on one side of its cut, where it has one number. The way from it may cross that cut.
   void locate_hub() {
+    if (hub_ < block_->first_cut_hub()) return;
     const bool leaves = hub_ < block_->hubs.leaving;
     const auto first_at = [&](int depth) -> uint32_t {
       return leaves ? block_->above[depth].leaving : block_->hubs.leaving + block_->above[depth].entering;
@@ -62,6 +71,7 @@ class Walker {
     leaves_right_ = is_on_right() == leaves;
   }
   void renumber_hub() {
+    if (hub_ < block_->first_cut_hub()) return;
     const Block::Hubs above = block_->above[depth_];
     hub_ = index_on_cut_ + (is_on_right() == leaves_right_ ? above.leaving : block_->hubs.leaving + above.entering);
   }
@@ -79,6 +89,13 @@ class Walker {
   uint32_t index_on_cut_ = 0;
   bool leaves_right_ = false;
 };
+
+void walk_on(Walker& walker, std::vector<Hop>& hops) {
+  while (!walker.is_done()) {
+    walker.enter_next_block();
+    walker.cross_block(hops);
+  }
+}
 
 }  // namespace
 
@@ -99,6 +116,43 @@ bool HubPath::trace(const HubMeeting& meeting) {
   }
   hops_.insert(hops_.end(), backwards_.rbegin(), backwards_.rend());
   return !forwards.is_lost() && !backwards.is_lost();
+}
+
+bool HubPath::trace(const Costs& costs, const BorderSearch& search, std::span<const Passage> passages) {
+  const BorderEnd &from = search.end(kExits), &to = search.end(kEntries);
+  const BlockEnd* const source = from.only_block_for(passages.front().exit_place);
+  const BlockEnd* const target = to.only_block_for(passages.back().entry_place);
+  if (source == nullptr || target == nullptr) return false;
+
+  hops_.clear();
+  const uint32_t exit = passages.front().exit_place, entry = passages.back().entry_place;
+  Walker forwards{*from.labels, kExits, *source, kFirstBorderHub + exit, from.label.times_ms[exit]};
+  source_ = {source->step, forwards.place()};
+  walk_on(forwards, hops_);
+  for (const Passage& passage : passages.subspan(1, passages.size() - 2)) {
+    if (!trace_through(costs, passage)) return false;
+  }
+  Walker backwards{*to.labels, kEntries, *target, kFirstBorderHub + entry, to.label.times_ms[entry]};
+  target_ = {target->step, backwards.place()};
+  const size_t first = hops_.size();
+  walk_on(backwards, hops_);
+  std::reverse(hops_.begin() + first, hops_.end());
+  return !forwards.is_lost() && !backwards.is_lost();
+}
+
+bool HubPath::trace_through(const Costs& costs, const Passage& passage) {
+  const RegionLabels* const labels = costs.labels[passage.region].get();
+  if (labels == nullptr) return false;
+  const std::vector<BlockLink>& exits = labels->blocks().exits;
+  const uint32_t time =
+      costs.top->border(passage.region).times_ms[passage.entry_place * exits.size() + passage.exit_place];
+  if (time >= kFar) return false;
+  const size_t first = hops_.size();
+  Walker backwards{*labels, exits[passage.exit_place], kFirstBorderHub + passage.entry_place, time};
+  backwards.cross_block(hops_);
+  walk_on(backwards, hops_);
+  std::reverse(hops_.begin() + first, hops_.end());
+  return !backwards.is_lost();
 }
 
 }  // namespace kestrel::overlay

@@ -36,8 +36,11 @@ class BlockPair {
     try_listed(best, arena);
     if (uint64_t{source_.least} + target_.least > best.time()) return;
     const uint32_t slack = (best.time() - source_.least - target_.least) >> kHubFloorShift;
-    load(list_parting(kernels::list_floor_sums(list_, out_floors_, in_floors_, {0, hubs_.common}, 0, slack),
-                      likely_ + 1, slack));
+    const uint32_t first = source_.block->first_cut_hub();
+    uint32_t* end = kernels::list_floor_sums(list_, out_floors_, in_floors_, {kBorderHub, 1}, 0, slack);
+    end =
+        kernels::list_floor_sums(end, out_floors_ + first, in_floors_ + first, {first, hubs_.common - first}, 0, slack);
+    load(list_parting(end, likely_ + 1, slack));
     try_listed(best, arena);
   }
 
@@ -86,15 +89,6 @@ class BlockPair {
   kernels::Hubs listed_;
   uint32_t likely_ = 0;
 };
-
-void leave_by_tables(const RegionLabels& labels, BlockEnd& source, Arena& arena) {
-  uint32_t* const times = arena.take<uint32_t>(source.block->boundary[kExits]);
-  for (const map::Position& position : source.positions) {
-    const BlockLeaf& leaf = labels.blocks().leaf_of(position.segment);
-    source.least = leave_block(labels, leaf, position, times, &position != source.positions.data());
-  }
-  source.times = times;
-}
 
 }  // namespace
 

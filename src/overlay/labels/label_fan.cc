@@ -86,8 +86,23 @@ void LabelFan::leave_blocks() {
   });
 }
 
+// Keeps the hubs whose quarters leave them a chance, given the least that the way on from each can take.
+void LabelFan::keep_hopeful(Group& group, const auto& time_onwards) {
+  const Quarters* const quarters = labels_->quarters(*group.block, kExits);
+  const auto offsets = std::bit_cast<std::array<uint8_t, kFloorGroups>>(group.offsets);
+  uint32_t kept = 0;
+  for (const uint32_t hub : std::span{group.list, group.listed}) {
+    const auto floors = std::bit_cast<std::array<uint8_t, kFloorGroups>>(quarters[hub]);
+    const uint32_t floor = sooner(sooner(floors[0] + offsets[0], floors[1] + offsets[1]),
+                                  sooner(floors[2] + offsets[2], floors[3] + offsets[3]));
+    group.list[kept] = hub;
+    kept += (floor << kHubFloorShift) + time_onwards(group.hubs->in_label(hub)) < group.slack ? 1 : 0;
+  }
+  group.listed = kept;
+}
+
 void LabelFan::search(const Costs& costs, BlockEnd& target, bool is_first) {
-  prefetch_exactly(labels_->floors(*target.block, kEntries), target.block->hub_count(kEntries));
+  prefetch_exactly(labels_->quarters(*target.block, kEntries), target.block->hub_count(kEntries) * sizeof(Quarters));
   Step* const climb = start_climb(*labels_, target, kEntries, arena_);
   plan_climbs(costs, {&climb, 1}, UINT32_MAX, arena_);
   const Group* beside_target = nullptr;
@@ -108,8 +123,12 @@ void LabelFan::search(const Costs& costs, BlockEnd& target, bool is_first) {
   for (Group& group : groups_) try_listed(group);
 
   for (Group& group : groups_) list_rest(group);
+  for (Group& group : groups_) {
+    keep_hopeful(group, [&](uint32_t hub) { return (uint32_t{in_floors_[hub]} << kHubFloorShift) + target_least_; });
+    want_listed(group);
+  }
   learn_wanted(target);
-  for (Group& group : groups_) drop_hopeless(group);
+  for (Group& group : groups_) keep_hopeful(group, [&](uint32_t hub) { return from_hubs_[hub]; });
   pipeline(
       groups_, kGroupsAhead, [&](const Group& group) { prefetch_listed(group); },
       [&](Group& group) { try_listed(group); });
@@ -120,7 +139,9 @@ void LabelFan::start_target(BlockEnd& target) {
   finish_climb(target, arena_);
   const uint32_t hubs = target.block->hub_count(kEntries);
   in_columns_ = labels_->columns(*target.block, kEntries);
-  in_floors_ = labels_->floors(*target.block, kEntries);
+  in_floors_ = arena_.take<uint8_t>(hubs);
+  kernels::raise_floors(in_floors_, labels_->quarters(*target.block, kEntries), hubs,
+                        kernels::quarter_offsets(target.times, in_columns_.height, target.least));
   target_least_ = target.least;
   from_hubs_ = take_times(hubs, arena_);
   wanted_ = {arena_.take<uint32_t>(hubs + 1), 1};
@@ -150,22 +171,29 @@ void LabelFan::search_inside(const Costs& costs, const Group& group, const Step&
   inside_.run_within(costs, target, {feet, count}, times_);
 }
 
+// A hub helps only if it is nearer to some exit than a source has time to spare on getting there.
 void LabelFan::list_rest(Group& group) {
-  group.slack = 0;
+  const uint32_t exits = group.block->boundary[kExits];
+  uint32_t* const lateness = take_times(exits, arena_);
+  uint32_t least = kNoPath;
   for (const Foot* foot = group.feet; foot != nullptr; foot = foot->next_in_group) {
-    group.slack = std::max(group.slack, times_[foot->source] - sooner(foot->least, times_[foot->source]));
+    least = kernels::lower_by_lead(lateness, foot->times, exits, kFar - times_[foot->source]);
   }
+  group.slack = kFar - sooner(least, kFar);
   group.listed = 0;
   if (group.slack <= target_least_) return;
+  group.offsets = kernels::quarter_offsets(lateness, exits, least);
+
   const SharedHubs& hubs = *group.hubs;
-  const uint32_t high = (group.slack - target_least_) >> kHubFloorShift;
+  const uint32_t first = group.block->first_cut_hub(), high = (group.slack - target_least_) >> kHubFloorShift;
   const uint8_t* const out = labels_->floors(*group.block, kExits);
   uint32_t* end =
-      kernels::list_floor_sums(group.list, out + 1, in_floors_ + 1, {kBorderHub + 1, hubs.common - 1}, 0, high);
+      kernels::list_floor_sums(group.list, out + first, in_floors_ + first, {first, hubs.common - first}, 0, high);
   end = kernels::list_floor_sums(end, out + hubs.common, in_floors_ + hubs.first_parting_in,
                                  {hubs.common, hubs.parting}, group.likely + 1, high);
   group.listed = end - group.list;
-  want_listed(group);
+  const Quarters* const quarters = labels_->quarters(*group.block, kExits);
+  for (const uint32_t hub : std::span{group.list, group.listed}) prefetch(quarters + hub);
 }
 
 void LabelFan::want_listed(const Group& group) {
@@ -185,17 +213,6 @@ void LabelFan::learn_wanted(const BlockEnd& target) {
   kernels::join_columns(found, target.times, in_columns_, wanted_);
   for (size_t i = 0; i < wanted_.size(); ++i) from_hubs_[wanted_[i]] = found[i];
   wanted_ = wanted_.first(0);
-}
-
-// The hubs' exact times to the target rule out most of those that their floors could not.
-void LabelFan::drop_hopeless(Group& group) {
-  const uint8_t* const floors = labels_->floors(*group.block, kExits);
-  uint32_t kept = 0;
-  for (const uint32_t hub : std::span{group.list, group.listed}) {
-    group.list[kept] = hub;
-    kept += (uint32_t{floors[hub]} << kHubFloorShift) + from_hubs_[group.hubs->in_label(hub)] < group.slack ? 1 : 0;
-  }
-  group.listed = kept;
 }
 
 void LabelFan::prefetch_listed(const Group& group) const {

@@ -46,6 +46,8 @@ class LabelFan {
     // exit.
     uint32_t likely = 0;
     uint32_t slack = 0;
+    // How much less slack the exits of each quarter have.
+    Quarters offsets = 0;
   };
 
   void list_feet(std::span<const End> sources);
@@ -58,7 +60,7 @@ class LabelFan {
   void list_rest(Group& group);
   void want_listed(const Group& group);
   void learn_wanted(const BlockEnd& target);
-  void drop_hopeless(Group& group);
+  void keep_hopeful(Group& group, const auto& time_onwards);
   void prefetch_listed(const Group& group) const;
   void try_listed(Group& group);
   void doubt_near_border();
@@ -69,8 +71,9 @@ class LabelFan {
   std::span<uint32_t> times_;
   std::span<Foot> feet_;
   std::vector<Group> groups_;
-  // For each in-label of the target's block: its floor, and the time from its hub to the target, or kUnknown.
-  const uint8_t* in_floors_ = nullptr;
+  // For each in-label of the target's block: its floor, raised for the target's place in the block, and the time from
+  // its hub to the target, or kUnknown.
+  uint8_t* in_floors_ = nullptr;
   uint32_t* from_hubs_ = nullptr;
   kernels::Columns in_columns_;
   std::span<uint32_t> wanted_;

@@ -22,6 +22,12 @@ alignas(kCacheLine) constexpr uint32_t kSpreadBytes[]{0x00020100, 0x00050403, 0x
 alignas(kCacheLine) constexpr uint32_t kPackBytes[]{0x04020100, 0x09080605, 0x0e0d0c0a, 0};
 alignas(kCacheLine) constexpr uint32_t kPackWords[]{0, 1, 2, 4, 5, 6, 8, 9, 10, 12, 13, 14, 0, 0, 0, 0};
 
+alignas(kCacheLine) constexpr auto kAllFar = [] {
+  std::array<uint32_t, kLanes> far{};
+  far.fill(kFar);
+  return far;
+}();
+
 HWY_INLINE Vector load_labels(const uint8_t* bytes) {
   Vector raw;
   std::memcpy(&raw, bytes, sizeof raw);
@@ -101,6 +107,16 @@ uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32
       hn::Store(some, kTag, out + first);
       least = hn::Min(least, some);
     }
+  }
+  return least_lane(least);
+}
+
+uint32_t lower_by_lead(uint32_t* out, const uint32_t* times, uint32_t size, uint32_t lead) {
+  Vector least = hn::Set(kTag, kNoPath);
+  for (uint32_t i = 0; i < size; i += kLanes) {
+    const Vector some = hn::Min(hn::Load(kTag, out + i), hn::Load(kTag, times + i) + hn::Set(kTag, lead));
+    hn::Store(some, kTag, out + i);
+    least = hn::Min(least, some);
   }
   return least_lane(least);
 }
@@ -226,21 +242,16 @@ HWY_INLINE void transpose(V* square) {
   }
 }
 
-void store_columns(uint8_t* columns, uint8_t* floors, std::span<const LabelRow> rows, uint32_t hubs,
-                   uint32_t* scratch) {
-  alignas(kCacheLine) uint32_t far[kLanes];
-  hn::Store(hn::Set(kTag, kFar), kTag, far);
+void store_columns(uint8_t* columns, std::span<const LabelRow> rows, uint32_t hubs, uint32_t* scratch) {
   const uint32_t height = rows.size();
   for (uint32_t j = 0; j < hubs; j += kLanes) {
-    Vector least = hn::Set(kTag, kFar);
     // The last rows go first, as their spare lanes spill into the next column's top.
     for (uint32_t group = (height + kLanes - 1) / kLanes; group-- > 0;) {
       Vector square[kLanes];
 #pragma GCC unroll 16
       for (uint32_t k = 0; k < kLanes; ++k) {
         const LabelRow& row = rows[sooner(group * kLanes + k, height - 1)];
-        square[k] = hn::Load(kTag, row.size > j ? row.times + j : far);
-        least = hn::Min(least, square[k]);
+        square[k] = hn::Load(kTag, row.size > j ? row.times + j : kAllFar.data());
       }
       transpose<std::countr_zero(kLanes)>(square);
 #pragma GCC unroll 16
@@ -249,9 +260,56 @@ void store_columns(uint8_t* columns, uint8_t* floors, std::span<const LabelRow> 
     const uint32_t count = sooner(kLanes, hubs - j) * height;
     uint8_t* const out = columns + kLabelBytes * j * height;
     for (uint32_t i = 0; i < count; i += kLanes) store_labels(out + kLabelBytes * i, hn::Load(kTag, scratch + i));
-    const auto units = hn::BitCast(hn::RebindToSigned<Tag>{}, hn::ShiftRight<kHubFloorShift>(least));
-    constexpr hn::Rebind<uint8_t, Tag> kBytes;
-    hn::StoreU(hn::DemoteTo(kBytes, units), kBytes, floors + j);
+  }
+}
+
+// Caps them at 255.
+HWY_INLINE void store_bytes(uint8_t* out, Vector values) {
+  constexpr hn::Rebind<uint8_t, Tag> kBytes;
+  hn::StoreU(hn::DemoteTo(kBytes, hn::BitCast(hn::RebindToSigned<Tag>{}, values)), kBytes, out);
+}
+
+void store_floors(uint8_t* floors, Quarters* quarters, std::span<const LabelRow> rows, uint32_t hubs) {
+  const Vector most = hn::Set(kTag, UINT8_MAX);
+  for (uint32_t j = 0; j < hubs; j += kLanes) {
+    Vector floor = most, four = hn::Zero(kTag);
+    for (uint32_t group = kFloorGroups; group-- > 0;) {
+      const Run part = floor_group(rows.size(), group);
+      Vector least = hn::Set(kTag, kFar);
+      for (const LabelRow& row : rows.subspan(part.first, part.size)) {
+        least = hn::Min(least, hn::Load(kTag, row.size > j ? row.times + j : kAllFar.data()));
+      }
+      const Vector units = hn::Min(hn::ShiftRight<kHubFloorShift>(least), most);
+      floor = hn::Min(floor, units);
+      four = hn::Or(hn::ShiftLeft<8>(four), units);
+    }
+    store_bytes(floors + j, floor);
+    hn::Store(four, kTag, quarters + j);
+  }
+}
+
+Quarters quarter_offsets(const uint32_t* times, uint32_t size, uint32_t least) {
+  Quarters offsets = 0;
+  for (uint32_t group = 0; group < kFloorGroups; ++group) {
+    const Run part = floor_group(size, group);
+    Vector best = hn::Set(kTag, kNoPath);
+    for (uint32_t i = 0; i < part.size; i += kLanes)
+      best = hn::Min(best, padded(hn::LoadU(kTag, times + part.first + i), i, part.size));
+    offsets |= sooner((least_lane(best) - least) >> kHubFloorShift, UINT8_MAX) << 8 * group;
+  }
+  return offsets;
+}
+
+void raise_floors(uint8_t* out, const Quarters* quarters, uint32_t size, Quarters offsets) {
+  for (uint32_t i = 0; i < size; i += kLanes) {
+    const Vector four = hn::LoadU(kTag, quarters + i);
+    Vector least = hn::Set(kTag, UINT8_MAX);
+#pragma GCC unroll 4
+    for (int shift = 0; shift < 32; shift += 8) {
+      const Vector floor = hn::And(hn::ShiftRightSame(four, shift), hn::Set(kTag, UINT8_MAX));
+      least = hn::Min(least, floor + hn::Set(kTag, offsets >> shift & UINT8_MAX));
+    }
+    store_bytes(out + i, least);
   }
 }
 
@@ -319,9 +377,28 @@ void extend_rows(Scratch out, Shape shape, Costs costs, std::span<const LabelRow
 }
 
 HWY_EXPORT(store_columns);
-void store_columns(uint8_t* columns, uint8_t* floors, std::span<const LabelRow> rows, uint32_t hubs,
-                   uint32_t* scratch) {
-  HWY_DYNAMIC_DISPATCH(store_columns)(columns, floors, rows, hubs, scratch);
+void store_columns(uint8_t* columns, std::span<const LabelRow> rows, uint32_t hubs, uint32_t* scratch) {
+  HWY_DYNAMIC_DISPATCH(store_columns)(columns, rows, hubs, scratch);
+}
+
+HWY_EXPORT(store_floors);
+void store_floors(uint8_t* floors, Quarters* quarters, std::span<const LabelRow> rows, uint32_t hubs) {
+  HWY_DYNAMIC_DISPATCH(store_floors)(floors, quarters, rows, hubs);
+}
+
+HWY_EXPORT(quarter_offsets);
+Quarters quarter_offsets(const uint32_t* times, uint32_t size, uint32_t least) {
+  return HWY_DYNAMIC_DISPATCH(quarter_offsets)(times, size, least);
+}
+
+HWY_EXPORT(raise_floors);
+void raise_floors(uint8_t* out, const Quarters* quarters, uint32_t size, Quarters offsets) {
+  HWY_DYNAMIC_DISPATCH(raise_floors)(out, quarters, size, offsets);
+}
+
+HWY_EXPORT(lower_by_lead);
+uint32_t lower_by_lead(uint32_t* out, const uint32_t* times, uint32_t size, uint32_t lead) {
+  return HWY_DYNAMIC_DISPATCH(lower_by_lead)(out, times, size, lead);
 }
 
 HWY_EXPORT(store_table);

@@ -1,7 +1,7 @@
 // The loops over labels, each written once and compiled for every vector width.
 //
 // As in cells/kernels.h, an input may be read up to a cache line past its end. *Padded* times lie in scratch memory,
-// and have kNoPath from their end to the end of their last cache line.
+// and have kNoPath from their end to the end of their last vector.
 #pragma once
 
 #include <optional>
@@ -37,6 +37,9 @@ void relax_by_columns(uint32_t* out, Columns columns, Hubs hubs, const uint32_t*
 // where that is less. Pads `out`, and returns its least.
 uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32_t* row, Columns table, uint32_t count);
 
+// out[i] = min(out[i], times[i] + lead) over padded times. Returns the least.
+uint32_t lower_by_lead(uint32_t* out, const uint32_t* times, uint32_t size, uint32_t lead);
+
 // The least of a[i] + b[i] over padded times.
 uint32_t least_padded_sum(const uint32_t* a, const uint32_t* b, uint32_t size);
 
@@ -47,6 +50,12 @@ std::optional<uint32_t> find_only_sum(const uint32_t* times, const uint8_t* colu
 // `high`, and returns the end of what it wrote.
 uint32_t least_floor_sum(const uint8_t* a, const uint8_t* b, uint32_t size);
 uint32_t* list_floor_sums(uint32_t* out, const uint8_t* a, const uint8_t* b, Run part, uint32_t low, uint32_t high);
+
+// For each quarter of some padded times, how far its least lies above `least`, as a floor.
+Quarters quarter_offsets(const uint32_t* times, uint32_t size, uint32_t least);
+
+// out[i] = the least over the four bytes of quarters[i] + offsets, capped at 255. Writes whole vectors.
+void raise_floors(uint8_t* out, const Quarters* quarters, uint32_t size, Quarters offsets);
 
 // Labelling.
 
@@ -60,9 +69,11 @@ struct LabelRow {
 // out[i][j] = the least of costs[k][i] + rows[k][j], capped at kFar. Writes each row in whole cache lines.
 void extend_rows(Scratch out, Shape shape, Costs costs, std::span<const LabelRow> rows);
 
-// Turns rows into `hubs` columns and their floors. Both may be overwritten for two cache lines past their ends.
-// `scratch` has kLineWords words for each row and for two more.
-void store_columns(uint8_t* columns, uint8_t* floors, std::span<const LabelRow> rows, uint32_t hubs, uint32_t* scratch);
+// Turns rows into `hubs` columns. It may overwrite a cache line past their end. `scratch` has kLineWords words for each
+// row and for two more.
+void store_columns(uint8_t* columns, std::span<const LabelRow> rows, uint32_t hubs, uint32_t* scratch);
+// Those columns' floors, into scratch memory.
+void store_floors(uint8_t* floors, Quarters* quarters, std::span<const LabelRow> rows, uint32_t hubs);
 
 // Stores each row as one column of `height` labels. It may overwrite a cache line past their end.
 void store_table(uint8_t* out, std::span<const LabelRow> rows, uint32_t height);

@@ -1,55 +1,72 @@
 #include "overlay/labels/label_trips.h"
 
 #include "map/geometry.h"
+#include "overlay/search/region_set.h"
 
 namespace kestrel::overlay {
 
-std::optional<uint32_t> LabelTrips::time(const Costs& costs, const End& source, const End& target) {
+std::optional<uint32_t> LabelTrips::time(const Costs& costs, const End& source, const End& target,
+                                         std::vector<RegionId>& regions) {
   arena_.clear();
-  const std::optional<HubMeeting> meeting = meet_at_hub(costs, source, target, false, arena_);
-  return meeting ? std::optional{meeting->time()} : std::nullopt;
+  if (const std::optional<HubMeeting> meeting = meet_at_hub(costs, source, target, false, arena_))
+    return meeting->time();
+  const std::optional<Meeting> meeting = across_.meet(costs, source, target, false, arena_);
+  if (!meeting) return std::nullopt;
+  for (const Passage& passage : across_.passages(*meeting)) add_region(regions, passage.region);
+  return meeting->time;
 }
 
-std::optional<HubMeeting> LabelTrips::trace(const Costs& costs, const End& source, const End& target) {
+std::optional<uint32_t> LabelTrips::trace(const Costs& costs, const End& source, const End& target) {
   arena_.clear();
   crossings_.clear();
-  const std::optional<HubMeeting> meeting = meet_at_hub(costs, source, target, true, arena_);
-  return meeting && path_.trace(*meeting) ? meeting : std::nullopt;
+  passages_ = {};
+  if (const std::optional<HubMeeting> meeting = meet_at_hub(costs, source, target, true, arena_)) {
+    return path_.trace(*meeting) ? std::optional{meeting->time()} : std::nullopt;
+  }
+  const std::optional<Meeting> meeting = across_.meet(costs, source, target, true, arena_);
+  if (!meeting) return std::nullopt;
+  passages_ = across_.passages(*meeting);
+  return path_.trace(costs, across_, passages_) ? std::optional{meeting->time} : std::nullopt;
+}
+
+Route LabelTrips::unpack(const Costs& costs) {
+  Route route = routes_.build(costs, path_.source(), crossings_, path_.target());
+  for (const Passage& passage : passages_) add_region(route.regions, passage.region);
+  return route;
 }
 
 std::optional<Route> LabelTrips::route(const Costs& costs, const End& source, const End& target) {
-  const std::optional<HubMeeting> meeting = trace(costs, source, target);
-  if (!meeting) return std::nullopt;
-  for (const Hop& hop : path_.hops()) crossings_.push_back(crossing_of(*meeting->labels, hop));
-  Route route = routes_.build(costs, path_.source(), crossings_, path_.target());
-  route.time_ms = meeting->time();
+  const std::optional<uint32_t> time = trace(costs, source, target);
+  if (!time) return std::nullopt;
+  for (const Hop& hop : path_.hops()) crossings_.push_back(crossing_of(hop));
+  Route route = unpack(costs);
+  route.time_ms = *time;
   return route;
 }
 
 std::optional<RouteLine> LabelTrips::line(const Costs& costs, const End& source, const End& target) {
-  const std::optional<HubMeeting> meeting = trace(costs, source, target);
-  if (!meeting) return std::nullopt;
-  const RegionLabels& labels = *meeting->labels;
+  const std::optional<uint32_t> time = trace(costs, source, target);
+  if (!time) return std::nullopt;
   kept_.clear();
   for (const Hop& hop : path_.hops()) {
-    if (const HopLine* const line = kept_.emplace_back(labels.find_line(hop))) {
+    if (const HopLine* const line = kept_.emplace_back(hop.labels->find_line(hop))) {
       prefetch_exactly(line, 3 * kCacheLine);
     } else {
       prefetch(hop.block->cell);
     }
   }
   for (size_t i = 0; i < kept_.size(); ++i) {
-    if (kept_[i] == nullptr) crossings_.push_back(crossing_of(labels, path_.hops()[i]));
+    if (kept_[i] == nullptr) crossings_.push_back(crossing_of(path_.hops()[i]));
   }
-  Route parts = routes_.build(costs, path_.source(), crossings_, path_.target());
-  RouteLine line = draw(costs.map(), labels, parts);
-  line.time_ms = meeting->time();
+  Route parts = unpack(costs);
+  RouteLine line = draw(costs.map(), parts);
+  line.time_ms = *time;
   line.regions = std::move(parts.regions);
   return line;
 }
 
 // `parts` lacks the hops whose lines are kept.
-RouteLine LabelTrips::draw(const map::Map& map, const RegionLabels& labels, const Route& parts) const {
+RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
   const std::span<const SegmentId> segments = parts.segments;
   const std::span<const uint32_t> starts = routes_.crossing_starts();
   size_t kept_bytes = 0;
@@ -71,7 +88,8 @@ RouteLine LabelTrips::draw(const map::Map& map, const RegionLabels& labels, cons
     uint64_t own_cm = 0;
     for (const SegmentId id : own) own_cm += map.segment(id).length_cm;
     const std::string_view bytes = writer.add(own);
-    if (own_cm <= UINT32_MAX) labels.keep_line(path_.hops()[i], own_cm, bytes, writer.last());
+    const Hop& hop = path_.hops()[i];
+    if (own_cm <= UINT32_MAX) hop.labels->keep_line(hop, own_cm, bytes, writer.last());
   }
   writer.add(segments.subspan(starts.back(), segments.size() - 1 - starts.back()));
   return {.length_cm = length_cm, .polyline = std::move(writer).end_at(parts.target)};

@@ -12,18 +12,25 @@ class LabelTrips {
  public:
   LabelTrips(Arena& arena, RouteBuilder& routes) : arena_(arena), routes_(routes) {}
 
-  std::optional<uint32_t> time(const Costs& costs, const End& source, const End& target);
+  // Adds the regions that the path passes between its ends' own.
+  std::optional<uint32_t> time(const Costs& costs, const End& source, const End& target,
+                               std::vector<RegionId>& regions);
   std::optional<Route> route(const Costs& costs, const End& source, const End& target);
   // Unpacks only the hops that no earlier route under this snapshot has taken.
   std::optional<RouteLine> line(const Costs& costs, const End& source, const End& target);
 
  private:
-  std::optional<HubMeeting> trace(const Costs& costs, const End& source, const End& target);
-  RouteLine draw(const map::Map& map, const RegionLabels& labels, const Route& parts) const;
+  // Finds the path's hops, and returns its time.
+  std::optional<uint32_t> trace(const Costs& costs, const End& source, const End& target);
+  Route unpack(const Costs& costs);
+  RouteLine draw(const map::Map& map, const Route& parts) const;
 
   Arena& arena_;
   RouteBuilder& routes_;
+  BorderSearch across_;
   HubPath path_;
+  // Empty if the path stays in one region.
+  std::span<const Passage> passages_;
   // One for each hop: null unless its line is kept.
   std::vector<const HopLine*> kept_;
   // Those of the other hops.

@@ -131,11 +131,13 @@ class TableMaker {
 // Starts loading a block's cells at stage 0, and at stage 1 what its tables are made from.
 void prefetch_block(CellCosts block, int stage) {
   const Cell* last = block.cell;
-  if (stage == 0) return prefetch_exactly(last, sizeof(Cell) * (block->kind == Cell::kInner ? 2 * block->right_child : 1));
+  if (stage == 0)
+    return prefetch_exactly(last, sizeof(Cell) * (block->kind == Cell::kInner ? 2 * block->right_child : 1));
   while (last->kind == Cell::kInner) last = &last->child(kRight);
   for (CellCosts cell = block; cell.cell <= last; ++cell.cell) {
     if (cell->kind != Cell::kInner) continue;
-    prefetch_exactly(cell->places, (2 * cell->cut_size() + cell->boundary[kExits] + cell->boundary[kEntries]) * sizeof(uint16_t));
+    prefetch_exactly(cell->places,
+                     (2 * cell->cut_size() + cell->boundary[kExits] + cell->boundary[kEntries]) * sizeof(uint16_t));
     prefetch_exactly(cell.matrices(), cell->cut_size() * cell->boundary[kExits] * sizeof(uint32_t));
   }
 }
@@ -147,15 +149,19 @@ class Labeller {
   void label(CellCosts root) const {
     Arena& arena = thread_arena();
     const Arena::Mark mark = arena.mark();
-    const kernels::Scratch at_border = take_label_rows(1, 1, arena);
-    fill_far(at_border, 1, 0, 1);
-    at_border[0][kBorderHub] = 0;
-    const auto all = [&](Boundary by, uint32_t size) {
-      const std::span rows{arena.take<LabelRow>(root->boundary[by]), root->boundary[by]};
-      std::ranges::fill(rows, LabelRow{at_border[0], size});
-      return rows;
-    };
-    descend(root, 0, {all(kExits, 1), all(kEntries, 1), all(kEntries, 0), {.leaving = kBorderHub + 1}}, arena);
+    const uint32_t border = std::ranges::max(root->boundary), hubs = blocks_.blocks[0].first_cut_hub();
+    const kernels::Scratch at_border = take_label_rows(border, hubs, arena);
+    fill_far(at_border, border, 0, hubs);
+    const std::span rows{arena.take<LabelRow>(border), border}, none{arena.take<LabelRow>(border), border};
+    for (uint32_t place = 0; place < border; ++place) {
+      at_border[place][kBorderHub] = at_border[place][kFirstBorderHub + place] = 0;
+      rows[place] = {at_border[place], hubs};
+      none[place] = {};
+    }
+    const uint32_t entries = root->boundary[kEntries];
+    descend(root, 0,
+            {rows.first(root->boundary[kExits]), rows.first(entries), none.first(entries), blocks_.blocks[0].above[0]},
+            arena);
     kernels::finish_streaming();
     arena.rewind(mark);
   }
@@ -221,10 +227,12 @@ class Labeller {
     const auto at = [&](size_t offset) { return bytes + offset - block.first_byte; };
     auto* const scratch = arena.take<uint32_t>(kLineWords * (std::ranges::max(block.boundary) + 2));
     const auto store_part = [&](Boundary by, LabelRows rows, Run hubs) {
-      auto* const floors = arena.take<uint8_t>(hubs.size + kSpillBytes);
-      kernels::store_columns(at(block.columns(by) + hubs.first * block.column_bytes(by)), floors, rows, hubs.size,
-                             scratch);
+      auto* const floors = arena.take<uint8_t>(hubs.size);
+      auto* const quarters = arena.take<Quarters>(hubs.size);
+      kernels::store_floors(floors, quarters, rows, hubs.size);
       std::copy_n(floors, hubs.size, at(block.floors(by) + hubs.first));
+      std::memcpy(at(block.quarters(by) + hubs.first * sizeof(Quarters)), quarters, hubs.size * sizeof(Quarters));
+      kernels::store_columns(at(block.columns(by) + hubs.first * block.column_bytes(by)), rows, hubs.size, scratch);
     };
     prefetch_block(cell, 0);
     store_part(kExits, labels.out, {0, block.hubs.leaving});

@@ -11,6 +11,7 @@ namespace kestrel::overlay {
 
 // The way across a block, from one of its entries to one of its exits.
 struct Hop {
+  const RegionLabels* labels = nullptr;
   const Block* block = nullptr;
   uint32_t entry = 0;
   uint32_t exit = 0;
@@ -44,6 +45,9 @@ class RegionLabels {
   CellCosts cell_of(const Block& block) const { return {block.cell, words_}; }
 
   const uint8_t* floors(const Block& block, Boundary by) const { return bytes_ + block.floors(by); }
+  const Quarters* quarters(const Block& block, Boundary by) const {
+    return reinterpret_cast<const Quarters*>(bytes_ + block.quarters(by));
+  }
   kernels::Columns columns(const Block& block, Boundary by) const {
     return {bytes_ + block.columns(by), block.boundary[by]};
   }

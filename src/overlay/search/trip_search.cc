@@ -30,7 +30,7 @@ void TripSearch::fill_pair(const Costs& costs, const End& source, const End& tar
 
 bool TripSearch::fill_by_labels(const Costs& costs, const End& source, const End& target, size_t pair, Matrix& matrix) {
   if (matrix.lengths_cm.empty()) {
-    const std::optional<uint32_t> time = by_labels_.time(costs, source, target);
+    const std::optional<uint32_t> time = by_labels_.time(costs, source, target, matrix.regions);
     if (time) matrix.times_ms[pair] = *time;
     return time.has_value();
   }
@@ -38,6 +38,7 @@ bool TripSearch::fill_by_labels(const Costs& costs, const End& source, const End
   if (!line) return false;
   matrix.times_ms[pair] = line->time_ms;
   matrix.lengths_cm[pair] = line->length_cm;
+  add_regions(matrix.regions, line->regions);
   return true;
 }
 
