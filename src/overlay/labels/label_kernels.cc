@@ -28,9 +28,16 @@ alignas(kCacheLine) constexpr auto kAllFar = [] {
   return far;
 }();
 
-HWY_INLINE Vector load_labels(const uint8_t* bytes) {
+// The vector of a column that starts at `first`. With AVX it does not wait for a cache line that lies beyond the column.
+HWY_INLINE Vector load_labels(const uint8_t* column, uint32_t first, [[maybe_unused]] uint32_t height) {
+  const uint8_t* const bytes = column + kLabelBytes * first;
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  const auto words = hn::FirstN(kTag, (kLabelBytes * sooner(height - first, kLanes) + 3) / 4);
+  const Vector raw = hn::MaskedLoad(words, kTag, reinterpret_cast<const uint32_t*>(bytes));
+#else
   Vector raw;
   std::memcpy(&raw, bytes, sizeof raw);
+#endif
   const Vector spread = hn::TableLookupLanes(raw, hn::SetTableIndices(kTag, kSpreadWords));
   return hn::And(hn::TableLookupBytes(spread, hn::LoadDup128(kTag, kSpreadBytes)), hn::Set(kTag, kFar));
 }
@@ -69,7 +76,7 @@ void join_columns(uint32_t* out, const uint32_t* times, Columns columns, Hubs hu
   for (const uint32_t hub : hubs) {
     Vector best = hn::Set(kTag, kFar);
     for (uint32_t i = 0; i < columns.height; i += kLanes) {
-      best = hn::Min(best, hn::Load(kTag, times + i) + load_labels(columns[hub] + kLabelBytes * i));
+      best = hn::Min(best, hn::Load(kTag, times + i) + load_labels(columns[hub], i, columns.height));
     }
     *out++ = least_lane(best);
   }
@@ -79,7 +86,7 @@ void relax_by_columns(uint32_t* out, Columns columns, Hubs hubs, const uint32_t*
   for (uint32_t i = 0; i < columns.height; i += kLanes) {
     Vector best = hn::Load(kTag, out + i);
     for (size_t k = 0; k < hubs.size(); ++k) {
-      best = hn::Min(best, hn::Set(kTag, times[k]) + load_labels(columns[hubs[k]] + kLabelBytes * i));
+      best = hn::Min(best, hn::Set(kTag, times[k]) + load_labels(columns[hubs[k]], i, columns.height));
     }
     hn::Store(padded(best, i, columns.height), kTag, out + i);
   }
@@ -96,7 +103,7 @@ uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32
     for (uint32_t k = 0; k < count; ++k) {
 #pragma GCC unroll 4
       for (uint32_t v = 0; v < kVectors; ++v) {
-        best[v] = hn::Min(best[v], hn::Set(kTag, row[k]) + load_labels(table[k] + kLabelBytes * (i + v * kLanes)));
+        best[v] = hn::Min(best[v], hn::Set(kTag, row[k]) + load_labels(table[k], i + v * kLanes, table.height));
       }
     }
 #pragma GCC unroll 4
@@ -137,7 +144,7 @@ HWY_INLINE uint64_t bits_of(D tag, decltype(hn::FirstN(tag, 0)) mask) {
 std::optional<uint32_t> find_only_sum(const uint32_t* times, const uint8_t* column, uint32_t height, uint32_t sum) {
   uint32_t count = 0, place = 0;
   for (uint32_t i = 0; i < height; i += kLanes) {
-    const Vector sums = padded(hn::LoadU(kTag, times + i) + load_labels(column + kLabelBytes * i), i, height);
+    const Vector sums = padded(hn::LoadU(kTag, times + i) + load_labels(column, i, height), i, height);
     const uint64_t equal = bits_of(kTag, hn::Eq(sums, hn::Set(kTag, sum)));
     count += std::popcount(equal);
     place += equal == 0 ? 0 : i + std::countr_zero(equal);
