@@ -10,6 +10,7 @@ namespace {
 
 // The first round tries the hubs whose floors are within so many units of the least.
 constexpr uint32_t kLikelyUnits = 2;
+constexpr uint32_t kLeastGuessMs = 300'000;
 constexpr uint32_t kUnknown = kNoPath;
 // How far the loads run ahead of the sums. A core can wait for only so many cache lines at once.
 constexpr size_t kFeetAhead = 6;
@@ -122,17 +123,33 @@ void LabelFan::search(const Costs& costs, BlockEnd& target, bool is_first) {
   learn_wanted(target);
   for (Group& group : groups_) try_listed(group);
 
-  for (Group& group : groups_) list_rest(group);
+  // A source that the likely hubs have not reached would let every hub in. Its group first tries as far as the others.
+  uint32_t usual_slack = target_least_ + kLeastGuessMs;
   for (Group& group : groups_) {
+    find_slack(group);
+    if (group.is_reached) usual_slack = std::max(usual_slack, group.slack);
+  }
+  for (Group& group : groups_) group.slack = sooner(group.slack, usual_slack);
+  try_rest(groups_, target);
+  for (Group& group : groups_) {
+    if (group.is_reached) continue;
+    find_slack(group);
+    if (group.slack > usual_slack) try_rest({&group, 1}, target);
+  }
+  from_border_ = sooner(from_border_, from_hubs_[kBorderHub]);
+}
+
+void LabelFan::try_rest(std::span<Group> groups, const BlockEnd& target) {
+  for (Group& group : groups) list_rest(group);
+  for (Group& group : groups) {
     keep_hopeful(group, [&](uint32_t hub) { return (uint32_t{in_floors_[hub]} << kHubFloorShift) + target_least_; });
     want_listed(group);
   }
   learn_wanted(target);
-  for (Group& group : groups_) keep_hopeful(group, [&](uint32_t hub) { return from_hubs_[hub]; });
+  for (Group& group : groups) keep_hopeful(group, [&](uint32_t hub) { return from_hubs_[hub]; });
   pipeline(
-      groups_, kGroupsAhead, [&](const Group& group) { prefetch_listed(group); },
+      groups, kGroupsAhead, [&](const Group& group) { prefetch_listed(group); },
       [&](Group& group) { try_listed(group); });
-  from_border_ = sooner(from_border_, from_hubs_[kBorderHub]);
 }
 
 void LabelFan::start_target(BlockEnd& target) {
@@ -172,18 +189,22 @@ void LabelFan::search_inside(const Costs& costs, const Group& group, const Step&
 }
 
 // A hub helps only if it is nearer to some exit than a source has time to spare on getting there.
-void LabelFan::list_rest(Group& group) {
+void LabelFan::find_slack(Group& group) {
   const uint32_t exits = group.block->boundary[kExits];
   uint32_t* const lateness = take_times(exits, arena_);
   uint32_t least = kNoPath;
+  group.is_reached = true;
   for (const Foot* foot = group.feet; foot != nullptr; foot = foot->next_in_group) {
     least = kernels::lower_by_lead(lateness, foot->times, exits, kFar - times_[foot->source]);
+    group.is_reached &= times_[foot->source] < kFar;
   }
   group.slack = kFar - sooner(least, kFar);
+  group.offsets = kernels::quarter_offsets(lateness, exits, least);
+}
+
+void LabelFan::list_rest(Group& group) {
   group.listed = 0;
   if (group.slack <= target_least_) return;
-  group.offsets = kernels::quarter_offsets(lateness, exits, least);
-
   const SharedHubs& hubs = *group.hubs;
   const uint32_t first = group.block->first_cut_hub(), high = (group.slack - target_least_) >> kHubFloorShift;
   const uint8_t* const out = labels_->floors(*group.block, kExits);

@@ -48,6 +48,8 @@ class LabelFan {
     uint32_t slack = 0;
     // How much less slack the exits of each quarter have.
     Quarters offsets = 0;
+    // Whether all its sources have a time.
+    bool is_reached = false;
   };
 
   void list_feet(std::span<const End> sources);
@@ -57,6 +59,8 @@ class LabelFan {
   void start_target(BlockEnd& target);
   void list_likely(Group& group);
   void search_inside(const Costs& costs, const Group& group, const Step& target);
+  void find_slack(Group& group);
+  void try_rest(std::span<Group> groups, const BlockEnd& target);
   void list_rest(Group& group);
   void want_listed(const Group& group);
   void learn_wanted(const BlockEnd& target);

@@ -28,7 +28,8 @@ alignas(kCacheLine) constexpr auto kAllFar = [] {
   return far;
 }();
 
-// The vector of a column that starts at `first`. With AVX it does not wait for a cache line that lies beyond the column.
+// The vector of a column that starts at `first`. With AVX it does not wait for a cache line that lies beyond the
+// column.
 HWY_INLINE Vector load_labels(const uint8_t* column, uint32_t first, [[maybe_unused]] uint32_t height) {
   const uint8_t* const bytes = column + kLabelBytes * first;
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
