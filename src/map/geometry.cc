@@ -36,8 +36,15 @@ Coordinate place_at(const SegmentPoints& points, Along along) {
 // A segment's points lie three dependent loads away. Taking each step for the whole path overlaps the misses.
 void prefetch_points(const Map& map, std::span<const SegmentId> path) {
   for (const SegmentId id : path) prefetch(&map.segment(id).road);
-  for (const SegmentId id : path) prefetch(&map.road(map.segment(id).road));
-  for (const SegmentId id : path) prefetch(map.points(map.segment(id).road).data());
+  for (const SegmentId id : path) {
+    prefetch(&map.road(map.segment(id).road));
+    prefetch(&map.road(map.segment(id).road.next()).first_point);
+  }
+  for (const SegmentId id : path) {
+    const std::span<const Coordinate> points = map.points(map.segment(id).road);
+    prefetch(&points.front());
+    prefetch(&points.back());
+  }
 }
 
 constexpr size_t kMaxPointBytes = 12;

@@ -10,6 +10,8 @@ namespace {
 // Real cities need about 20, generated metros 80, and an unbroken grid 700, where labels gain nothing.
 constexpr size_t kMostBytesASegment = 200;
 constexpr size_t kLineBytesASegment = 3;
+// Every search goes through the arrays of Blocks, so all but the smallest are rounded up to get huge pages.
+constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kLeastLineBytes = 1 << 16;
 
 class BlockLister {
@@ -113,21 +115,30 @@ std::vector<Blocks::LeafStarts> index_leaves(const std::vector<BlockLeaf>& leave
 }
 
 template <typename T>
-Pages<T> to_pages(const std::vector<T>& values, size_t& bytes) {
-  Pages<T> pages = allocate_pages<T>(values.size());
-  std::ranges::copy(values, pages.get());
-  bytes += values.size() * sizeof(T);
-  return pages;
+size_t bytes_of(const std::vector<T>& values) {
+  return Block::lines(values.size() * sizeof(T));
+}
+
+template <typename T>
+const T* copy_to(char*& memory, const std::vector<T>& values) {
+  T* const first = reinterpret_cast<T*>(std::exchange(memory, memory + bytes_of(values)));
+  std::ranges::uninitialized_copy(values, std::span{first, values.size()});
+  return first;
 }
 
 }  // namespace
 
 Blocks::Blocks(const CellTree& tree, uint32_t block_segments) : cells(&tree.root()), segments(tree.root().segments) {
   const BlockLister lister{tree, block_segments};
-  blocks = to_pages(lister.blocks, bytes);
-  leaves = to_pages(lister.leaves, bytes);
-  leaf_starts = to_pages(index_leaves(lister.leaves, segments), bytes);
-  links = to_pages(lister.links, bytes);
+  const std::vector<LeafStarts> starts = index_leaves(lister.leaves, segments);
+  bytes = bytes_of(lister.blocks) + bytes_of(lister.leaves) + bytes_of(starts) + bytes_of(lister.links);
+  if (bytes > kHugePageBytes / 8) bytes = (bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+  memory = allocate_pages<char>(bytes);
+  char* next = memory.get();
+  blocks = copy_to(next, lister.blocks);
+  leaves = copy_to(next, lister.leaves);
+  leaf_starts = copy_to(next, starts);
+  links = copy_to(next, lister.links);
   exits = lister.exits;
   first_line_byte = lister.label_bytes;
   line_bytes = kLeastLineBytes + kLineBytesASegment * segments.size();

@@ -139,11 +139,12 @@ struct Blocks {
   IdRange<SegmentId> segments;
   // False if the indexes below have overflowed.
   bool fits = true;
-  Pages<Block> blocks;
+  Pages<char> memory;
+  const Block* blocks = nullptr;
   // Without those that have no segments.
-  Pages<BlockLeaf> leaves;
-  Pages<LeafStarts> leaf_starts;
-  Pages<BlockLink> links;
+  const BlockLeaf* leaves = nullptr;
+  const LeafStarts* leaf_starts = nullptr;
+  const BlockLink* links = nullptr;
   // For each of the region's exits.
   std::vector<BlockLink> exits;
   size_t bytes = 0;

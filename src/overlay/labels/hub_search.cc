@@ -4,7 +4,7 @@ namespace kestrel::overlay {
 namespace {
 
 // The first round tries the hubs whose floors are within so many units of the least.
-constexpr uint32_t kLikelyUnits = 2;
+constexpr uint32_t kLikelyUnits = 4;
 
 // The search between one block of the source and one of the target. The first round gives a good time, and the second
 // tries every hub whose floors leave it a chance.

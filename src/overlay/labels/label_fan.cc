@@ -9,7 +9,7 @@ namespace kestrel::overlay {
 namespace {
 
 // The first round tries the hubs whose floors are within so many units of the least.
-constexpr uint32_t kLikelyUnits = 2;
+constexpr uint32_t kLikelyUnits = 6;
 constexpr uint32_t kLeastGuessMs = 300'000;
 constexpr uint32_t kUnknown = kNoPath;
 // How far the loads run ahead of the sums. A core can wait for only so many cache lines at once.

@@ -47,6 +47,9 @@ std::optional<Route> LabelTrips::route(const Costs& costs, const End& source, co
 std::optional<RouteLine> LabelTrips::line(const Costs& costs, const End& source, const End& target) {
   const std::optional<uint32_t> time = trace(costs, source, target);
   if (!time) return std::nullopt;
+  for (const End* end : {&source, &target}) {
+    for (const map::Position position : end->positions) prefetch(&costs.map().segment(position.segment));
+  }
   kept_.clear();
   for (const Hop& hop : path_.hops()) {
     if (const HopLine* const line = kept_.emplace_back(hop.labels->find_line(hop))) {
