@@ -129,7 +129,11 @@ void LabelFan::search(const Costs& costs, BlockEnd& target, bool is_first) {
     find_slack(group);
     if (group.is_reached) usual_slack = std::max(usual_slack, group.slack);
   }
-  for (Group& group : groups_) group.slack = sooner(group.slack, usual_slack);
+  for (Group& group : groups_) {
+    if (group.is_reached) continue;
+    group.slack = usual_slack;
+    group.offsets = 0;
+  }
   try_rest(groups_, target);
   for (Group& group : groups_) {
     if (group.is_reached) continue;
