@@ -29,6 +29,7 @@ class SnapBench {
     time("matching_ns", matching_pins(), kCallPins, [this](auto pins) { return snap(pins); });
     time("single_ns", scattered_pins(10), 1, [this](auto pins) { return snap(pins); });
     time("pair_ns", scattered_pins(10), 2, [this](auto pins) { return snap(pins); });
+    time("pair_without_headings_ns", without_headings(scattered_pins(10)), 2, [this](auto pins) { return snap(pins); });
     time("100_m_off_road_ns", scattered_pins(100), kCallPins, [this](auto pins) { return snap(pins); });
     for (const float radius_m : {25.0F, 50.0F, 100.0F}) {
       time(fmt::format("roads_within_{}_m_ns", radius_m), scattered_pins(5), 1,
@@ -60,6 +61,11 @@ class SnapBench {
   std::vector<map::Pin> scattered_pins(double error_m) {
     std::vector<map::Pin> pins(options_.calls * kCallPins);
     std::ranges::generate(pins, [&] { return driver_at(places_.anywhere(random_), error_m); });
+    return pins;
+  }
+
+  static std::vector<map::Pin> without_headings(std::vector<map::Pin> pins) {
+    for (map::Pin& pin : pins) pin.heading.reset();
     return pins;
   }
 

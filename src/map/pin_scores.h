@@ -17,21 +17,31 @@ struct Step {
   float per_metre = 0;
 };
 
+// Starts loading both of a piece's segments.
+inline void prefetch_segments(const Map& map, const TilePieces& pieces, size_t index) {
+  for (const PieceRow row : {kForwardRow, kBackwardRow}) {
+    const Segment* segment = map.arrays().segments.data() + (pieces.row(row)[index] & WayWord::kSegmentMask);
+    prefetch(segment);
+    prefetch(&segment->flags);
+  }
+}
+
 // Borrows the map and the pin.
 class PinScores {
  public:
   PinScores(const Map& map, const Pin& pin)
       : map_(map), pin_(pin), vicinity_(pin.place), penalties_(pin.heading ? pin.rule->moving : pin.rule->standing) {
     if (!pin.heading) return;
-    heading_east_ = static_cast<float>(cos_degrees(*pin.heading - 90.0));
-    heading_north_ = static_cast<float>(cos_degrees(*pin.heading));
+    aim_ = {static_cast<float>(cos_degrees(*pin.heading - 90.0)), static_cast<float>(cos_degrees(*pin.heading)),
+            kCrosswiseM};
   }
 
   const Vicinity& vicinity() const { return vicinity_; }
+  const Aim& aim() const { return aim_; }
 
   // From 1 for a step in the direction of the pin's heading to -1 for one in the opposite direction.
   float agreement(const Step& step) const {
-    return std::clamp((step.east * heading_east_ + step.north * heading_north_) * step.per_metre, -1.0F, 1.0F);
+    return std::clamp((step.east * aim_.east + step.north * aim_.north) * step.per_metre, -1.0F, 1.0F);
   }
 
   Step step_of(const NearPiece& piece) const {
@@ -73,8 +83,7 @@ class PinScores {
   const Pin& pin_;
   Vicinity vicinity_;
   const RoadPenalties& penalties_;
-  float heading_east_ = 0;
-  float heading_north_ = 0;
+  Aim aim_;
 };
 
 }  // namespace kestrel::map

@@ -2,7 +2,9 @@
 // docs/snapping.md gives the reasons. No score is below its distance, so a search to the best score misses nothing.
 #include "map/snap.h"
 
+#include <boost/container/static_vector.hpp>
 #include <limits>
+#include <utility>
 
 #include "base/error.h"
 #include "map/pin_scores.h"
@@ -13,62 +15,138 @@ namespace {
 
 // Most pins are settled within the first radius, whose tiles are prefetched.
 constexpr float kFirstRadiusM = 12;
+constexpr float kSecondRadiusM = 64;
 constexpr float kWidening = 3;
 // Up to here a search has too few tiles for their order to matter.
 constexpr float kNearM = 150;
-constexpr size_t kBatchPins = TilePrefetcher::kMaxPlaces;
-// Enough for memory to answer while earlier pins are placed.
-constexpr size_t kPinsAhead = 3;
+constexpr size_t kBatchPins = 64;
+// Enough for memory to answer while earlier pins are measured.
+constexpr size_t kPinsAhead = 8;
 
-// The search for one pin's road.
+template <typename T, size_t kCapacity>
+using Few = boost::container::static_vector<T, kCapacity>;
+
+// The search for one pin's road, in steps that each start the loads which the next needs. The first steps take the
+// piece that would win if all roads were plain two-way streets. It nearly always does, and then no other is scored.
 class Snapper {
  public:
-  Snapper(const Map& map, const Pin& pin, Snap& snap) : map_(map), pin_(pin), snap_(snap), scores_(map, pin) {}
-
-  void run() {
+  Snapper(const Map& map, const Pin& pin, Snap& snap)
+      : map_(map), pin_(pin), snap_(snap), scores_(map, pin), radius_m_(std::clamp(pin.radius_m, 0.0F, Pin::kMaxRadiusM)) {
     snap_.count = 0;
     snap_.place = pin_.place;
     snap_.distance_m = 0;
-    const float radius_m = std::clamp(pin_.radius_m, 0.0F, Pin::kMaxRadiusM);
-    for (float reach_m = std::min(kFirstRadiusM, radius_m);;
-         reach_m = std::min({reach_m * kWidening, best_score_, radius_m})) {
+    prefetch(&tiles().blocks[Block::home_slot(Block::key_at(pin.place), tiles().blocks.size())]);
+  }
+
+  void find_first_tiles() {
+    const Vicinity& vicinity = scores_.vicinity();
+    const auto add = [&](const Tile& tile) {
+      prefetch(&tiles().first_piece[tile.index]);
+      covered_m_ = std::max(covered_m_, vicinity.covered_m(tile));
+      keep(first_tiles_, {tile.index, vicinity.viewpoint(tile)});
+    };
+    if (const std::optional<Tile> own = tile_at(tiles(), pin_.place); own && vicinity.covered_m(*own) >= kFirstRadiusM)
+      return add(*own);
+    for_each_tile(tiles(), vicinity.box(kFirstRadiusM), add);
+  }
+
+  void prefetch_rows(PieceRow end) const {
+    for (const FirstTile& tile : first_tiles_) TilePieces{tiles(), tile.index}.prefetch_rows(kStartRow, end);
+  }
+
+  void find_likeliest() {
+    PieceDistances distances;
+    least_m_ = radius_m_;
+    for (const FirstTile& tile : first_tiles_) {
+      const TilePieces pieces{tiles(), tile.index};
+      for (size_t first = 0; first < pieces.size(); first += PieceDistances::kMaxPieces) {
+        const Likeliest found = likeliest_pieces(pieces.row(kStartRow) + first, pieces.row(kEndRow) + first,
+                                                 std::min(pieces.size() - first, PieceDistances::kMaxPieces), tile.from,
+                                                 scores_.aim(), distances);
+        if (found.score_m > least_m_) continue;
+        if (found.score_m < least_m_) likeliest_.clear();
+        least_m_ = found.score_m;
+        for (uint64_t lanes = found.pieces; lanes != 0; lanes &= lanes - 1) {
+          const int lane = std::countr_zero(lanes);
+          keep(likeliest_, {pieces, tile.from, first + lane, distances.square_m2[lane], distances.share[lane]});
+          for (const PieceRow row : {kForwardRow, kBackwardRow, kOffsetsRow}) prefetch(pieces.row(row) + first + lane);
+        }
+      }
+    }
+  }
+
+  // Without a heading, a score needs the segment.
+  void prefetch_likeliest_segments() const {
+    if (pin_.heading) return;
+    for (const NearPiece& piece : likeliest_) prefetch_segments(map_, piece.pieces, piece.index);
+  }
+
+  // Returns whether no other piece can win.
+  bool try_likeliest() {
+    for (const NearPiece& piece : likeliest_) consider(piece);
+    if (best_score_ <= std::min(least_m_, covered_m_) && !lost_some_) return true;
+    for_each_tile(tiles(), scores_.vicinity().box(second_reach_m()),
+                  [&](const Tile& tile) { prefetch(&tiles().first_piece[tile.index]); });
+    return false;
+  }
+
+  void prefetch_second_tiles() const {
+    for_each_tile(tiles(), scores_.vicinity().box(second_reach_m()),
+                  [&](const Tile& tile) { TilePieces{tiles(), tile.index}.prefetch_rows(kStartRow, kPieceRows); });
+  }
+
+  void search_all() {
+    for (float reach_m = second_reach_m();; reach_m = std::min({reach_m * kWidening, best_score_, radius_m_})) {
       search(reach_m);
-      if (best_score_ <= reach_m || reach_m >= radius_m) return;
+      if (best_score_ <= reach_m || reach_m >= radius_m_) return;
     }
   }
 
   // False only for a place that is too far from both ends of its road to count as a junction. It needs no segment.
   bool may_be_at_junction() const { return to_end_at_least_m_ < pin_.rule->junction_m; }
 
-  // The junction's roads are among those that the search came upon.
-  void prefetch_segments() const {
-    for (size_t index = 0; index < std::min(seen_count_, seen_.size()); ++index) {
-      prefetch(map_.arrays().segments.data() + (seen_[index] & WayWord::kSegmentMask));
-    }
+  void prefetch_ways() const {
+    prefetch_segments(map_, best_->pieces, best_->index);
+    best_->pieces.prefetch_rows(kForwardRow, kPieceRows);
   }
+  void prefetch_junction() const {
+    prefetch_arms(map_, *best_);
+    prefetch(&map_.arrays().junctions[nearer_end(map_, snap_.slots[0])]);
+  }
+  void move_to_its_junction() { move_to_junction(map_, pin_, scores_, snap_); }
 
  private:
+  struct FirstTile {
+    uint32_t index;
+    Viewpoint from;
+  };
+
+  const Tiles& tiles() const { return map_.arrays().tiles; }
+  float second_reach_m() const { return std::min({kSecondRadiusM, best_score_, radius_m_}); }
+
+  template <typename T, size_t kCapacity>
+  void keep(Few<T, kCapacity>& list, const T& item) {
+    if (list.size() < kCapacity) return list.push_back(item);
+    lost_some_ = true;
+  }
+
   void search(float reach_m) {
     // A square root may round down to the reach.
     const auto square = [](float metres) { return metres * metres * 1.000001F; };
     float limit_m2 = square(reach_m);
-    const Tiles& tiles = map_.arrays().tiles;
     const Vicinity& vicinity = scores_.vicinity();
     const auto open = [&](const Tile& tile) {
-      vicinity.for_each_piece<true>(tiles, tile, limit_m2, [&](const NearPiece& piece) {
+      vicinity.for_each_piece<true>(tiles(), tile, limit_m2, [&](const NearPiece& piece) {
         consider(piece);
-        // Near a junction its other roads are still looked at, for prefetch_segments.
-        limit_m2 = std::min(limit_m2, square(best_score_ + (may_be_at_junction() ? pin_.rule->junction_m : 0)));
+        limit_m2 = std::min(limit_m2, square(best_score_));
       });
       reach_m = std::min(reach_m, best_score_);
     };
-    if (reach_m <= kNearM) return for_each_tile(tiles, vicinity.box(reach_m), open);
-    vicinity.for_each_tile_outwards(tiles, reach_m, open);
+    if (reach_m <= kNearM) return for_each_tile(tiles(), vicinity.box(reach_m), open);
+    vicinity.for_each_tile_outwards(tiles(), reach_m, open);
   }
 
   void consider(const NearPiece& piece) {
-    seen_[seen_count_++ % seen_.size()] = piece.word(kForwardRow);
-    seen_[seen_count_++ % seen_.size()] = piece.word(kBackwardRow);
     const float distance_m = std::sqrt(piece.square_m2);
     if (distance_m > best_score_) return;
     const Step step = scores_.step_of(piece);
@@ -77,8 +155,7 @@ class Snapper {
     const float backward_score = distance_m + scores_.penalty_m(piece.word(kBackwardRow), -agreement);
     const float score = std::min(forward_score, backward_score);
     if (score > best_score_) return;
-    if (score < best_score_) snap_.count = 0;
-    best_score_ = score;
+    const bool ties = score == std::exchange(best_score_, score);
 
     bool forward = forward_score <= score + kBothWaysM;
     bool backward = backward_score <= score + kBothWaysM;
@@ -89,9 +166,20 @@ class Snapper {
     }
     const uint16_t offset = piece.offset();
     const auto mirrored = static_cast<uint16_t>(Position::kEnd - offset);
-    bool is_first = forward && snap_.add({WayWord::segment(piece.word(kForwardRow)), offset});
-    is_first |= backward && snap_.add({WayWord::segment(piece.word(kBackwardRow)), mirrored});
-    if (!is_first) return;
+    const std::array<Position, 2> ways{Position{WayWord::segment(piece.word(kForwardRow)), offset},
+                                       Position{WayWord::segment(piece.word(kBackwardRow)), mirrored}};
+    if (ties) {
+      bool is_first = forward && snap_.add(ways[0]);
+      is_first |= backward && snap_.add(ways[1]);
+      if (!is_first) return;
+    } else {
+      // No branch, as no predictor can guess the direction.
+      const int first = static_cast<int>(!forward) | (int{backward} & int{ways[1].segment < ways[0].segment});
+      snap_.slots[0] = ways[first];
+      snap_.slots[1] = ways[1 - first];
+      snap_.count = int{forward} + int{backward};
+    }
+    best_ = piece;
     const auto part = [&](int32_t units) {
       return static_cast<int32_t>(piece.share * units + std::copysign(0.5F, units));
     };
@@ -108,32 +196,56 @@ class Snapper {
   const Pin& pin_;
   Snap& snap_;
   PinScores scores_;
+  float radius_m_;
+  // The first tiles hold every piece within this distance.
+  float covered_m_ = kFirstRadiusM;
+  // No piece of theirs scores less, and only the likeliest can score as little.
+  float least_m_ = 0;
   float best_score_ = std::numeric_limits<float>::max();
-  // The latest way words.
-  std::array<uint32_t, 16> seen_;
-  size_t seen_count_ = 0;
   float to_end_at_least_m_ = std::numeric_limits<float>::max();
+  // A list was too short.
+  bool lost_some_ = false;
+  Few<FirstTile, 4> first_tiles_;
+  Few<NearPiece, 4> likeliest_;
+  std::optional<NearPiece> best_;
 };
 
+// Each step is made for all pins before the next, so that their cache misses overlap.
 void snap_batch(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps) {
-  std::array<Coordinate, kBatchPins> places;
-  std::ranges::transform(pins, places.begin(), &Pin::place);
-  TilePrefetcher prefetcher{map.arrays().tiles, std::span{places}.first(pins.size()), kFirstRadiusM};
-  std::array<uint8_t, kBatchPins> near_ends;
-  size_t near_end_count = 0;
+  Few<Snapper, kBatchPins> snappers;
+  for (size_t index = 0; index < pins.size(); ++index) snappers.emplace_back(map, pins[index], snaps[index]);
+  for (Snapper& snapper : snappers) snapper.find_first_tiles();
+
+  // Many pins are bound by the lines that they load, and a few by the wait for each.
+  const PieceRow end_row = pins.size() > kPinsAhead ? kForwardRow : kPieceRows;
+  for (size_t index = 0; index < std::min(kPinsAhead, pins.size()); ++index) snappers[index].prefetch_rows(end_row);
   for (size_t index = 0; index < pins.size(); ++index) {
-    prefetcher.load_through(index + kPinsAhead);
-    Snapper snapper{map, pins[index], snaps[index]};
-    snapper.run();
-    if (!snapper.may_be_at_junction()) continue;
-    snapper.prefetch_segments();
-    near_ends[near_end_count++] = index;
+    if (index + kPinsAhead < pins.size()) snappers[index + kPinsAhead].prefetch_rows(end_row);
+    snappers[index].find_likeliest();
   }
-  for (const size_t index : std::span{near_ends}.first(near_end_count)) {
-    prefetch(&map.arrays().junctions[nearer_end(map, snaps[index].slots[0])]);
+  for (const Snapper& snapper : snappers) snapper.prefetch_likeliest_segments();
+
+  Few<Snapper*, kBatchPins> unsettled;
+  Few<Snapper*, kBatchPins> near_ends;
+  const auto note_if_near_end = [&](Snapper& snapper) {
+    if (!snapper.may_be_at_junction()) return;
+    snapper.prefetch_ways();
+    near_ends.push_back(&snapper);
+  };
+  for (Snapper& snapper : snappers) {
+    if (snapper.try_likeliest()) {
+      note_if_near_end(snapper);
+    } else {
+      unsettled.push_back(&snapper);
+    }
   }
-  for (const size_t index : std::span{near_ends}.first(near_end_count))
-    move_to_junction(map, pins[index], snaps[index]);
+  for (const Snapper* snapper : unsettled) snapper->prefetch_second_tiles();
+  for (Snapper* snapper : unsettled) {
+    snapper->search_all();
+    note_if_near_end(*snapper);
+  }
+  for (const Snapper* snapper : near_ends) snapper->prefetch_junction();
+  for (Snapper* snapper : near_ends) snapper->move_to_its_junction();
 }
 
 }  // namespace
@@ -164,15 +276,6 @@ Snap snap(const Map& map, const Pin& pin) {
   Snap placed;
   snap(map, {&pin, 1}, {&placed, 1});
   return placed;
-}
-
-void append_arrivals(const Map& map, const Snap& snap, std::vector<Position>& arrivals) {
-  for (Position position : snap.positions()) {
-    do {
-      arrivals.push_back(position);
-      position.segment = position.segment.next();
-    } while (map.segments().contains(position.segment) && map.segment(position.segment).has(Segment::kCopy));
-  }
 }
 
 }  // namespace kestrel::map

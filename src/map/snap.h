@@ -51,7 +51,14 @@ void snap(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps);
 Snap snap(const Map& map, const Pin& pin);
 
 // Appends the positions where a trip to a snapped pin may end: its own, and the same places on their segments' copies.
-void append_arrivals(const Map& map, const Snap& snap, std::vector<Position>& arrivals);
+void append_arrivals(const Map& map, const Snap& snap, auto& arrivals) {
+  for (Position position : snap.positions()) {
+    do {
+      arrivals.push_back(position);
+      position.segment = position.segment.next();
+    } while (map.segments().contains(position.segment) && map.segment(position.segment).has(Segment::kCopy));
+  }
+}
 
 // The place on one road that is nearest to a point.
 struct NearRoad {

@@ -2,8 +2,6 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "map/pin_scores.h"
-
 namespace kestrel::map {
 namespace {
 
@@ -102,13 +100,24 @@ class Arms {
 
 }  // namespace
 
-void move_to_junction(const Map& map, const Pin& pin, Snap& snap) {
+void prefetch_arms(const Map& map, const NearPiece& piece) {
+  const TilePieces& pieces = piece.pieces;
+  const Coordinate end = pieces.point(piece.offset() <= Position::kEnd / 2 ? kStartRow : kEndRow, piece.index);
+  PieceDistances distances;
+  for (uint64_t touching = measure_pieces(pieces.row(kStartRow), pieces.row(kEndRow),
+                                          std::min(pieces.size(), PieceDistances::kMaxPieces),
+                                          {end.x, end.y, piece.from.metres_per_x}, kTouchingM2, distances);
+       touching != 0; touching &= touching - 1) {
+    prefetch_segments(map, pieces, std::countr_zero(touching));
+  }
+}
+
+void move_to_junction(const Map& map, const Pin& pin, const PinScores& scores, Snap& snap) {
   const Position first = snap.slots[0];
   const auto to_end = static_cast<uint16_t>(std::min<int>(first.offset, Position::kEnd - first.offset));
   if (part_cm(map.segment(first.segment), to_end) >= 100 * pin.rule->junction_m) return;
   const JunctionId junction = nearer_end(map, first);
   const Coordinate place = map.junction(junction);
-  const PinScores scores{map, pin};
   const float east = wrap_x(int64_t{place.x} - pin.place.x) * scores.vicinity().metres_per_x();
   const float north = (place.y - pin.place.y) * Vicinity::kMetresPerY;
   const float distance_m = std::sqrt(east * east + north * north);

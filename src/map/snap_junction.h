@@ -2,7 +2,7 @@
 // minutes away, so a pin there gets the junction itself.
 #pragma once
 
-#include "map/snap.h"
+#include "map/pin_scores.h"
 
 namespace kestrel::map {
 
@@ -13,6 +13,9 @@ inline JunctionId nearer_end(const Map& map, Position position) {
 
 // Takes a pin that is placed on its best road, and changes nothing unless that place counts as a junction which is
 // within the pin's radius. Without `curb`, the new positions depend only on the junction and on the pin's heading.
-void move_to_junction(const Map& map, const Pin& pin, Snap& snap);
+void move_to_junction(const Map& map, const Pin& pin, const PinScores& scores, Snap& snap);
+
+// Starts loading the segments that meet at the end of a piece which lies towards the nearer end of its road.
+void prefetch_arms(const Map& map, const NearPiece& piece);
 
 }  // namespace kestrel::map

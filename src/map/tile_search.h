@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <optional>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -26,6 +27,8 @@ struct Tile {
   // On the same side of the antimeridian as the box that found it.
   int64_t centre_x = 0;
   int32_t centre_y = 0;
+  // Units from its centre to its edges.
+  int32_t half = 0;
 };
 
 // Calls visit(Tile) for a block's tiles that touch `side`: the part of a box that for_each_side moved by `shift`.
@@ -44,7 +47,7 @@ void for_each_tile_of(const Block& block, const Box& side, int64_t shift, Visit 
   for (int32_t row = first_step(side.south - corner.y); row <= last_row; ++row) {
     for (int32_t column = first_column; column <= last_column; ++column) {
       visit(Tile{static_cast<uint32_t>(block.first_tile + (row << (Block::kBits - bits)) + column),
-                 corner.x + (column << bits) + half - shift, corner.y + (row << bits) + half});
+                 corner.x + (column << bits) + half - shift, corner.y + (row << bits) + half, half});
     }
   }
 }
@@ -69,12 +72,28 @@ void for_each_tile(const Tiles& tiles, const Box& box, Visit visit) {
   });
 }
 
+inline std::optional<Tile> tile_at(const Tiles& tiles, Coordinate place) {
+  const Block* const block = tiles.find(Block::key_at(place));
+  if (block == nullptr) return std::nullopt;
+  const int bits = block->tile_bits, side_bits = Block::kBits - bits;
+  const int32_t column = place.x >> bits, row = place.y >> bits, mask = (1 << side_bits) - 1, half = 1 << (bits - 1);
+  return Tile{static_cast<uint32_t>(block->first_tile + ((row & mask) << side_bits) + (column & mask)),
+              (column << bits) + half, (row << bits) + half, half};
+}
+
 // The pieces of one tile.
 class TilePieces {
  public:
   TilePieces(const Tiles& tiles, uint32_t tile)
       : words_(tiles.words.data() + size_t{kPieceRows} * tiles.first_piece[tile]),
         size_(tiles.first_piece[tile + 1] - tiles.first_piece[tile]) {}
+
+  // Starts loading the rows from `first` up to `end`.
+  void prefetch_rows(PieceRow first, PieceRow end) const {
+    constexpr size_t kWordsPerLine = 16;
+    for (const uint32_t* word = row(first); word < row(end); word += kWordsPerLine) prefetch(word);
+    prefetch(row(end) - 1);
+  }
 
   size_t size() const { return size_; }
   const uint32_t* row(PieceRow row) const { return words_ + row * size_; }
@@ -107,8 +126,8 @@ struct NearPiece {
     return static_cast<uint16_t>(first + share * (last - first) + 0.5F);  // NOLINT(bugprone-incorrect-roundings)
   }
 
-  const TilePieces& pieces;
-  const Viewpoint& from;
+  TilePieces pieces;
+  Viewpoint from;
   size_t index;
   float square_m2;
   float share;
@@ -134,12 +153,25 @@ class Vicinity {
     return {int64_t{place_.x} - x, int64_t{place_.x} + x, place_.y - y, place_.y + y};
   }
 
+  Viewpoint viewpoint(const Tile& tile) const {
+    return {static_cast<int32_t>(place_.x - tile.centre_x), place_.y - tile.centre_y, metres_per_x_};
+  }
+
+  // A radius within which the tile holds every piece. Negative for a place outside it.
+  float covered_m(const Tile& tile) const {
+    if (std::abs(tile.centre_x) + tile.half >= kHalfTurnUnits) return -1;
+    const Viewpoint from = viewpoint(tile);
+    // The spare units cover rounding.
+    return std::min((tile.half - std::abs(from.x) - 3) * metres_per_x_,
+                    (tile.half - std::abs(from.y) - 3) * kMetresPerY);
+  }
+
   // Calls visit(NearPiece) for the pieces of a tile within `limit_m2`, which the visitor may lower as it goes.
   // With kNearestFirst it starts from the nearest of each batch, after which a lowered limit often leaves no other.
   template <bool kNearestFirst = false, typename Visit>
   void for_each_piece(const Tiles& tiles, const Tile& tile, const float& limit_m2, Visit visit) const {
     const TilePieces pieces{tiles, tile.index};
-    const Viewpoint from{static_cast<int32_t>(place_.x - tile.centre_x), place_.y - tile.centre_y, metres_per_x_};
+    const Viewpoint from = viewpoint(tile);
     PieceDistances distances;
     for (size_t first = 0; first < pieces.size(); first += PieceDistances::kMaxPieces) {
       const size_t count = std::min(pieces.size() - first, PieceDistances::kMaxPieces);
@@ -215,46 +247,6 @@ class Vicinity {
 
   Coordinate place_;
   float metres_per_x_ = kMetresPerY;
-};
-
-// Loads the tiles around a batch of places ahead of their use. A look-up is three dependent loads, and making each for
-// the whole batch before the next lets the cache misses overlap.
-class TilePrefetcher {
- public:
-  static constexpr size_t kMaxPlaces = 64;
-
-  // Starts the first two loads.
-  TilePrefetcher(const Tiles& tiles, std::span<const Coordinate> places, float radius_m) : tiles_(tiles) {
-    for (const Coordinate place : places)
-      prefetch(&tiles.blocks[Block::home_slot(Block::key_at(place), tiles.blocks.size())]);
-    uint16_t count = 0;
-    for (const Coordinate place : places) {
-      for_each_tile(tiles, Vicinity{place}.box(radius_m), [&](const Tile& tile) {
-        prefetch(&tiles.first_piece[tile.index]);
-        if (count < wanted_.size()) wanted_[count++] = tile.index;
-      });
-      ends_[place_count_++] = count;
-    }
-  }
-
-  // Starts the last load for the places up to this one.
-  void load_through(size_t place) {
-    constexpr size_t kWordsPerLine = 16;
-    for (const size_t end = ends_[std::min(place, place_count_ - 1)]; loaded_ < end; ++loaded_) {
-      const TilePieces pieces{tiles_, wanted_[loaded_]};
-      for (size_t word = 0; word < kPieceRows * pieces.size(); word += kWordsPerLine)
-        prefetch(pieces.row(kStartRow) + word);
-      prefetch(pieces.row(kPieceRows));
-    }
-  }
-
- private:
-  const Tiles& tiles_;
-  std::array<uint32_t, 4 * kMaxPlaces> wanted_;
-  // Where each place's tiles end.
-  std::array<uint16_t, kMaxPlaces> ends_;
-  size_t place_count_ = 0;
-  size_t loaded_ = 0;
 };
 
 }  // namespace kestrel::map

@@ -15,7 +15,7 @@ void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const Si
   point.set_reason(std::move(reason));
 }
 
-void list_placements(const Side& side, const std::vector<map::Snap>& snaps,
+void list_placements(const Side& side, std::span<const map::Snap> snaps,
                      google::protobuf::RepeatedPtrField<v1::Placement>& placements) {
   for (const map::Snap& snap : snaps) {
     v1::Placement& placement = *placements.Add();
@@ -29,11 +29,16 @@ void list_placements(const Side& side, const std::vector<map::Snap>& snaps,
   }
 }
 
-std::vector<map::Snap> place_all(const overlay::Costs& costs, const Points& points, overlay::Direction direction,
-                                 MovedPoints& moved) {
-  std::vector<map::Snap> snaps = snap_all(costs.map(), points);
-  const std::string_view side = direction == overlay::Direction::kFromSource ? "source" : "target";
-  for (int i = 0; i < points.size(); ++i) clear_barriers(costs, points[i], direction, snaps[i], side, i, moved);
+Snaps place_all(const overlay::Costs& costs, const v1::MatrixRequest& request, MovedPoints& moved) {
+  Snaps snaps = snap_all(costs.map(), request.sources(), request.targets());
+  if (!costs.barriers.any()) return snaps;
+  const int sources = request.sources_size();
+  for (int i = 0; i < sources; ++i) {
+    clear_barriers(costs, request.sources(i), overlay::Direction::kFromSource, snaps[i], "source", i, moved);
+  }
+  for (int i = 0; i < request.targets_size(); ++i) {
+    clear_barriers(costs, request.targets(i), overlay::Direction::kToTarget, snaps[sources + i], "target", i, moved);
+  }
   return snaps;
 }
 
@@ -41,15 +46,14 @@ std::vector<map::Snap> place_all(const overlay::Costs& costs, const Points& poin
 
 MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request)
     : request_(request),
-      source_snaps_(place_all(costs, request.sources(), overlay::Direction::kFromSource, moved_)),
-      target_snaps_(place_all(costs, request.targets(), overlay::Direction::kToTarget, moved_)),
-      sources_(costs.map(), source_snaps_, overlay::Direction::kFromSource),
-      targets_(costs.map(), target_snaps_, overlay::Direction::kToTarget) {}
+      snaps_(place_all(costs, request, moved_)),
+      sources_(costs.map(), source_snaps(), overlay::Direction::kFromSource),
+      targets_(costs.map(), target_snaps(), overlay::Direction::kToTarget) {}
 
 bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
   if (!has_pairs()) return true;
   if (!sources_.is_held(costs) || !targets_.is_held(costs)) return false;
-  matrix_ = search.matrix(costs, sources_.ends(), targets_.ends(), request_.with_distances());
+  matrix_ = search.matrix(costs, span_of(sources_.ends()), span_of(targets_.ends()), request_.with_distances());
   return true;
 }
 
@@ -86,7 +90,7 @@ void MatrixJob::list_points_without_answers(Response& response) const {
   for (size_t pair = 0; pair < matrix_.times_ms.size(); ++pair) {
     if (matrix_.times_ms[pair] != kNoPath) source_joined[pair / columns] = target_joined[pair % columns] = true;
   }
-  const auto list = [&](const Side& side, const Points& points, const std::vector<map::Snap>& snaps,
+  const auto list = [&](const Side& side, const Points& points, std::span<const map::Snap> snaps,
                         const std::vector<bool>& joined, const char* no_way) {
     for (int i = 0; i < points.size(); ++i) {
       if (!snaps[i].placed()) {
@@ -96,8 +100,8 @@ void MatrixJob::list_points_without_answers(Response& response) const {
       }
     }
   };
-  list(sources_, request_.sources(), source_snaps_, source_joined, "no open road leads from it to any target");
-  list(targets_, request_.targets(), target_snaps_, target_joined, "no open road leads to it from any source");
+  list(sources_, request_.sources(), source_snaps(), source_joined, "no open road leads from it to any target");
+  list(targets_, request_.targets(), target_snaps(), target_joined, "no open road leads to it from any source");
 }
 
 Result<v1::MatrixResponse> MatrixJob::reply() {
@@ -107,17 +111,18 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   response->mutable_durations_ms()->Resize(static_cast<int>(times_ms.size()), 0);
   std::ranges::transform(times_ms, response->mutable_durations_ms()->begin(),
                          [](uint32_t ms) { return ms == kNoPath ? -1 : static_cast<int32_t>(ms); });
+  response->mutable_distances_m()->Reserve(static_cast<int>(matrix_.lengths_cm.size()));
   for (size_t pair = 0; pair < matrix_.lengths_cm.size(); ++pair) {
     response->add_distances_m(times_ms[pair] == kNoPath ? -1 : static_cast<double>(matrix_.lengths_cm[pair]) / 100);
   }
   if (std::ranges::find(times_ms, kNoPath) != times_ms.end()) list_points_without_answers(*response);
-  for (const auto& [side, snaps] : {std::pair{"source", &source_snaps_}, {"target", &target_snaps_}}) {
-    for (size_t i = 0; i < snaps->size(); ++i) list_if_off_road((*snaps)[i], side, i, *response->mutable_off_road());
+  for (const auto& [side, snaps] : {std::pair{"source", source_snaps()}, {"target", target_snaps()}}) {
+    for (size_t i = 0; i < snaps.size(); ++i) list_if_off_road(snaps[i], side, i, *response->mutable_off_road());
   }
   response->mutable_moved()->Swap(&moved_);
   if (request_.with_positions()) {
-    list_placements(sources_, source_snaps_, *response->mutable_source_positions());
-    list_placements(targets_, target_snaps_, *response->mutable_target_positions());
+    list_placements(sources_, source_snaps(), *response->mutable_source_positions());
+    list_placements(targets_, target_snaps(), *response->mutable_target_positions());
   }
   return response;
 }

@@ -25,13 +25,15 @@ class MatrixJob {
 
  private:
   bool has_pairs() const { return !sources_.parts().empty() && !targets_.parts().empty(); }
+  std::span<const map::Snap> source_snaps() const { return span_of(snaps_).first(request_.sources_size()); }
+  std::span<const map::Snap> target_snaps() const { return span_of(snaps_).last(request_.targets_size()); }
   void fold_parts();
   void list_points_without_answers(Response& response) const;
 
   const Request& request_;
   MovedPoints moved_;
-  std::vector<map::Snap> source_snaps_;
-  std::vector<map::Snap> target_snaps_;
+  // The sources' and then the targets'.
+  Snaps snaps_;
   Side sources_;
   Side targets_;
   overlay::Matrix matrix_;

@@ -6,12 +6,14 @@
 
 namespace kestrel::query {
 
-std::vector<map::Snap> snap_all(const map::Map& map, const Points& points) {
+Snaps snap_all(const map::Map& map, const Points& points, const Points& more) {
   map.check_not_overwritten();
-  std::vector<map::Pin> pins(points.size());
-  std::ranges::transform(points, pins.begin(), client::pin_of);
-  std::vector<map::Snap> snaps(pins.size());
-  map::snap(map, pins, snaps);
+  ShortList<map::Pin, 64> pins;
+  for (const Points* list : {&points, &more}) {
+    for (const v1::Point& point : *list) pins.push_back(client::pin_of(point));
+  }
+  Snaps snaps(pins.size());
+  map::snap(map, span_of(pins), {snaps.data(), snaps.size()});
   return snaps;
 }
 
@@ -53,9 +55,9 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
     const size_t first = positions_.size();
     if (direction == overlay::Direction::kToTarget) {
       map::append_arrivals(map, snaps[point], positions_);
-      std::ranges::sort(std::span{positions_}.subspan(first), {}, &map::Position::segment);
+      std::ranges::sort(std::span{positions_.data() + first, positions_.size() - first}, {}, &map::Position::segment);
     } else {
-      positions_.insert(positions_.end(), snaps[point].positions().begin(), snaps[point].positions().end());
+      for (const map::Position position : snaps[point].positions()) positions_.push_back(position);
     }
     for (auto at = static_cast<uint32_t>(first); at < positions_.size(); ++at) {
       const bool moved = !map.region(region).segments.contains(positions_[at].segment);
@@ -67,20 +69,21 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
   }
 }
 
-Side::Side(const map::Map& map, std::vector<map::Position> positions, Coordinate place, overlay::Direction direction)
+Side::Side(const map::Map& map, std::span<const map::Position> positions, Coordinate place, overlay::Direction direction)
     : direction_(direction),
       point_count_(1),
-      positions_(std::move(positions)),
+      positions_(positions.data(), positions.data() + positions.size()),
       parts_{{0, map.region_of(positions_.front().segment), 0, static_cast<uint32_t>(positions_.size()), place}} {}
 
-std::vector<overlay::End> Side::ends() const {
-  std::vector<overlay::End> ends(parts_.size());
-  std::ranges::transform(parts_, ends.begin(), [&](const Part& part) { return end(part); });
+Side::Ends Side::ends() const {
+  Ends ends;
+  ends.reserve(parts_.size());
+  for (const Part& part : parts_) ends.push_back(end(part));
   return ends;
 }
 
 bool Side::is_held(const overlay::Costs& costs) const {
-  return std::ranges::all_of(parts_, [&](const Part& part) { return costs.regions[part.region] != nullptr; });
+  return std::ranges::all_of(parts(), [&](const Part& part) { return costs.regions[part.region] != nullptr; });
 }
 
 }  // namespace kestrel::query

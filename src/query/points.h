@@ -1,8 +1,8 @@
 // A call's points, placed on the map.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <span>
-#include <vector>
 
 #include "client/points.h"
 #include "overlay/search.h"
@@ -12,8 +12,18 @@ namespace kestrel::query {
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 using MovedPoints = google::protobuf::RepeatedPtrField<v1::Moved>;
 
-// For points that have passed check_request.
-std::vector<map::Snap> snap_all(const map::Map& map, const Points& points);
+// Most calls are single trips, whose lists then need no allocation.
+template <typename T, size_t kInPlace>
+using ShortList = boost::container::small_vector<T, kInPlace>;
+using Snaps = ShortList<map::Snap, 2>;
+
+template <typename T, size_t kInPlace>
+std::span<const T> span_of(const ShortList<T, kInPlace>& list) {
+  return {list.data(), list.size()};
+}
+
+// For points that have passed check_request. Those of `more` follow, and their cache misses overlap with the others'.
+Snaps snap_all(const map::Map& map, const Points& points, const Points& more = {});
 // Moves a point as the snapshot's barriers require, and lists it in `moved` if its place has changed.
 void clear_barriers(const overlay::Costs& costs, const v1::Point& point, overlay::Direction direction, map::Snap& snap,
                     std::string_view side, int index, MovedPoints& moved);
@@ -36,30 +46,32 @@ struct Part {
 // The sources or the targets of a search.
 class Side {
  public:
+  using Ends = ShortList<overlay::End, 1>;
+
   Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction);
   // One point, at exactly these positions of one original and its copies.
-  Side(const map::Map& map, std::vector<map::Position> positions, Coordinate place, overlay::Direction direction);
+  Side(const map::Map& map, std::span<const map::Position> positions, Coordinate place, overlay::Direction direction);
 
   overlay::Direction direction() const { return direction_; }
   size_t point_count() const { return point_count_; }
   // By point, and then by region.
-  const std::vector<Part>& parts() const { return parts_; }
+  std::span<const Part> parts() const { return span_of(parts_); }
   bool has_one_part_a_point() const { return one_part_a_point_; }
   std::span<const map::Position> positions(const Part& part) const {
-    return std::span{positions_}.subspan(part.first_position, part.position_count);
+    return {positions_.data() + part.first_position, part.position_count};
   }
 
   overlay::End end(const Part& part) const { return {.positions = positions(part), .place = part.place}; }
   // One for each part.
-  std::vector<overlay::End> ends() const;
+  Ends ends() const;
   bool is_held(const overlay::Costs& costs) const;
 
  private:
   overlay::Direction direction_;
   size_t point_count_;
   bool one_part_a_point_ = true;
-  std::vector<map::Position> positions_;
-  std::vector<Part> parts_;
+  ShortList<map::Position, 8> positions_;
+  ShortList<Part, 1> parts_;
 };
 
 }  // namespace kestrel::query

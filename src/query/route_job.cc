@@ -42,23 +42,23 @@ void start_on(const map::Map& map, SegmentId driving, map::Snap& start) {
 
 RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, SegmentId driving)
     : map_(costs.map()), request_(request) {
-  std::vector<map::Snap> snaps = snap_all(map_, request.points());
-  std::vector<map::Snap> departures = departures_from(costs, snaps);
+  Snaps snaps = snap_all(map_, request.points());
+  Snaps departures = departures_from(costs, snaps);
   if (driving.valid()) start_on(map_, driving, departures.front());
-  add_legs(costs, std::move(snaps), departures);
+  add_legs(costs, snaps, departures);
 }
 
 RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const map::Snap& start)
     : map_(costs.map()), request_(request) {
-  std::vector<map::Snap> snaps = snap_all(map_, request.points());
-  std::vector<map::Snap> departures = departures_from(costs, snaps);
+  Snaps snaps = snap_all(map_, request.points());
+  Snaps departures = departures_from(costs, snaps);
   departures.front() = start;
-  add_legs(costs, std::move(snaps), departures);
+  add_legs(costs, snaps, departures);
 }
 
 // A waypoint is listed as moved if its arrival is.
-std::vector<map::Snap> RouteJob::departures_from(const overlay::Costs& costs, std::span<const map::Snap> snaps) {
-  std::vector<map::Snap> departures{snaps.begin(), snaps.end()};
+Snaps RouteJob::departures_from(const overlay::Costs& costs, const Snaps& snaps) {
+  Snaps departures = snaps;
   MovedPoints unlisted;
   for (int point = 0; point + 1 < request_.points_size(); ++point) {
     clear_barriers(costs, request_.points(point), overlay::Direction::kFromSource, departures[point], "point", point,
@@ -67,8 +67,8 @@ std::vector<map::Snap> RouteJob::departures_from(const overlay::Costs& costs, st
   return departures;
 }
 
-void RouteJob::add_legs(const overlay::Costs& costs, std::vector<map::Snap> snaps,
-                        std::span<const map::Snap> departures) {
+void RouteJob::add_legs(const overlay::Costs& costs, Snaps& snaps,
+                        const Snaps& departures) {
   snaps.front() = departures.front();
   for (int point = 0; point < request_.points_size(); ++point) {
     if (point > 0) {
@@ -77,9 +77,9 @@ void RouteJob::add_legs(const overlay::Costs& costs, std::vector<map::Snap> snap
     }
     add_stops(point, snaps[point], departures[point]);
   }
-  if (!std::ranges::all_of(snaps, &map::Snap::placed)) return;
+  if (!std::ranges::all_of(span_of(snaps), &map::Snap::placed)) return;
   for (size_t from = 0; from < stops_.size(); ++from) {
-    for (const Stop& to : std::ranges::equal_range(stops_, stops_[from].point + 1, {}, &Stop::point)) {
+    for (const Stop& to : std::ranges::equal_range(span_of(stops_), stops_[from].point + 1, {}, &Stop::point)) {
       legs_.push_back({.from = from,
                        .to = static_cast<size_t>(&to - stops_.data()),
                        .source = side_of(stops_[from], overlay::Direction::kFromSource),
@@ -98,7 +98,7 @@ void RouteJob::add_stops(int point, const map::Snap& snap, const map::Snap& depa
 Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
   const bool leaves = direction == overlay::Direction::kFromSource;
   if (!stop.pass) return {map_, {leaves ? &stop.departure : &stop.snap, 1}, direction};
-  return {map_, leaves ? std::vector{stop.pass->departure} : stop.pass->arrivals, stop.snap.place, direction};
+  return {map_, leaves ? std::span{&stop.pass->departure, 1} : std::span{stop.pass->arrivals}, stop.snap.place, direction};
 }
 
 bool RouteJob::needs_only_a_line() const {
@@ -140,12 +140,12 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
   co_return Result<>{};
 }
 
-Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
+Result<RouteJob::LegList> RouteJob::fastest_legs() const {
   struct Arrival {
     uint64_t time_ms = 0;
     const Leg* by = nullptr;
   };
-  std::vector<std::optional<Arrival>> arrivals(stops_.size());
+  ShortList<std::optional<Arrival>, 2> arrivals(stops_.size());
   arrivals.front() = Arrival{};
   int reached = 0;
   for (const Leg& leg : legs_) {
@@ -157,9 +157,9 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   if (!arrivals.back()) {
     return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", reached, reached + 1);
   }
-  std::vector<const Leg*> legs;
+  LegList legs;
   for (const Leg* leg = arrivals.back()->by; leg != nullptr; leg = arrivals[leg->from]->by) legs.push_back(leg);
-  std::ranges::reverse(legs);
+  std::reverse(legs.begin(), legs.end());
   return legs;
 }
 
@@ -171,7 +171,7 @@ v1::RouteResponse RouteJob::reply_from_line() {
   response.set_duration_ms(line_->time_ms);
   response.set_distance_m(response.legs(0).distance_m());
   response.set_polyline(std::move(line_->polyline));
-  regions_ = std::move(line_->regions);
+  regions_.assign(line_->regions.begin(), line_->regions.end());
   return response;
 }
 
@@ -180,7 +180,7 @@ Result<v1::RouteResponse> RouteJob::reply() {
   for (const Stop& stop : stops_) {
     if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
   }
-  const Result<std::vector<const Leg*>> legs = fastest_legs();
+  const Result<LegList> legs = fastest_legs();
   if (!legs) return error_of(legs);
   Result<Response> response;
   list_if_off_road(stops_.front().snap, "point", 0, *response->mutable_off_road());

@@ -19,8 +19,8 @@ class RouteJob {
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
-  std::span<const RegionId> regions_used() const { return regions_; }
   std::span<const Coordinate> places_passed() const { return passed_; }
+  std::span<const RegionId> regions_used() const { return span_of(regions_); }
   void append_places(std::vector<Coordinate>& places) const {
     for (const Stop& stop : stops_) {
       if (stop.snap.placed()) places.push_back(stop.snap.place);
@@ -47,26 +47,28 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
-  std::vector<map::Snap> departures_from(const overlay::Costs& costs, std::span<const map::Snap> snaps);
-  void add_legs(const overlay::Costs& costs, std::vector<map::Snap> snaps, std::span<const map::Snap> departures);
+  using LegList = ShortList<const Leg*, 1>;
+
+  Snaps departures_from(const overlay::Costs& costs, const Snaps& snaps);
+  void add_legs(const overlay::Costs& costs, Snaps& snaps, const Snaps& departures);
   void add_stops(int point, const map::Snap& snap, const map::Snap& departure);
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   bool needs_only_a_line() const;
   v1::RouteResponse reply_from_line();
   // The legs of the fastest way past every point, in driving order.
-  Result<std::vector<const Leg*>> fastest_legs() const;
+  Result<LegList> fastest_legs() const;
 
   const map::Map& map_;
   const Request& request_;
   MovedPoints moved_;
   // By point.
-  std::vector<Stop> stops_;
+  ShortList<Stop, 2> stops_;
   // From each stop to each of the next point's, by point. Empty if a point is off the map.
-  std::vector<Leg> legs_;
+  ShortList<Leg, 1> legs_;
   // In place of the only leg's route, if the reply needs no segments.
   std::optional<overlay::RouteLine> line_;
-  std::vector<RegionId> regions_;
   std::vector<Coordinate> passed_;
+  ShortList<RegionId, 4> regions_;
 };
 static_assert(Job<RouteJob>);
 

@@ -127,7 +127,7 @@ class GpsNoise : public testing::TestWithParam<const char*> {
     const std::array snaps{map::snap(map_, from), map::snap(map_, to)};
     const Side source{map_, std::span{snaps}.first(1), overlay::Direction::kFromSource};
     const Side target{map_, std::span{snaps}.last(1), overlay::Direction::kToTarget};
-    return std::ranges::min(search_.matrix(costs_, source.ends(), target.ends(), false).times_ms);
+    return std::ranges::min(search_.matrix(costs_, span_of(source.ends()), span_of(target.ends()), false).times_ms);
   }
 
   map::Map map_;
