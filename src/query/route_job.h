@@ -47,7 +47,7 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
-  using LegList = ShortList<const Leg*, 1>;
+  using LegList = ShortList<const Leg*, 4>;
 
   Snaps departures_from(const overlay::Costs& costs, const Snaps& snaps);
   void add_legs(const overlay::Costs& costs, Snaps& snaps, const Snaps& departures);
