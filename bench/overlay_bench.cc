@@ -150,7 +150,7 @@ class OverlayBench {
     };
     const size_t calls = options_.calls;
     run("matching", calls, times, [this] { return workload_.matching(); });
-    run("matching_distances", calls / 20, lengths, [this] { return workload_.matching(); });
+    run("matching_distances", calls / 4, lengths, [this] { return workload_.matching(); });
     run("scattering", calls / 4, times, [this] { return workload_.scattering(); });
     run("trip", calls * 2, times, [this] { return workload_.trip(); });
     run("trip_distances", calls, lengths, [this] { return workload_.trip(); });

@@ -31,7 +31,11 @@ using Few = boost::container::static_vector<T, kCapacity>;
 class Snapper {
  public:
   Snapper(const Map& map, const Pin& pin, Snap& snap)
-      : map_(map), pin_(pin), snap_(snap), scores_(map, pin), radius_m_(std::clamp(pin.radius_m, 0.0F, Pin::kMaxRadiusM)) {
+      : map_(map),
+        pin_(pin),
+        snap_(snap),
+        scores_(map, pin),
+        radius_m_(std::clamp(pin.radius_m, 0.0F, Pin::kMaxRadiusM)) {
     snap_.count = 0;
     snap_.place = pin_.place;
     snap_.distance_m = 0;

@@ -69,7 +69,8 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
   }
 }
 
-Side::Side(const map::Map& map, std::span<const map::Position> positions, Coordinate place, overlay::Direction direction)
+Side::Side(const map::Map& map, std::span<const map::Position> positions, Coordinate place,
+           overlay::Direction direction)
     : direction_(direction),
       point_count_(1),
       positions_(positions.data(), positions.data() + positions.size()),

@@ -67,8 +67,7 @@ Snaps RouteJob::departures_from(const overlay::Costs& costs, const Snaps& snaps)
   return departures;
 }
 
-void RouteJob::add_legs(const overlay::Costs& costs, Snaps& snaps,
-                        const Snaps& departures) {
+void RouteJob::add_legs(const overlay::Costs& costs, Snaps& snaps, const Snaps& departures) {
   snaps.front() = departures.front();
   for (int point = 0; point < request_.points_size(); ++point) {
     if (point > 0) {
@@ -98,7 +97,8 @@ void RouteJob::add_stops(int point, const map::Snap& snap, const map::Snap& depa
 Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
   const bool leaves = direction == overlay::Direction::kFromSource;
   if (!stop.pass) return {map_, {leaves ? &stop.departure : &stop.snap, 1}, direction};
-  return {map_, leaves ? std::span{&stop.pass->departure, 1} : std::span{stop.pass->arrivals}, stop.snap.place, direction};
+  return {map_, leaves ? std::span{&stop.pass->departure, 1} : std::span{stop.pass->arrivals}, stop.snap.place,
+          direction};
 }
 
 bool RouteJob::needs_only_a_line() const {

@@ -9,6 +9,24 @@
 
 namespace kestrel::overlay {
 
+struct ChildPlace {
+  Side side = kLeft;
+  const uint16_t* place = nullptr;
+};
+
+// Where a cut segment or, counting on after the cut, an element of the boundary is on a child's boundary.
+// Written without branches, since no predictor can guess the sides.
+inline ChildPlace in_child(const Cell& cell, Boundary by, uint32_t vertex) {
+  const uint32_t cut = cell.cut_size(), rightwards = cell.leaving[kLeft];
+  const uint32_t left_cut = cell.cut(by, kLeft).size, left_passed = cell.passed_by_left[by];
+  const bool on_cut = vertex < cut;
+  const bool right = on_cut ? (vertex < rightwards) == (by == kEntries) : vertex - cut >= left_passed;
+  const uint32_t cut_index =
+      (vertex < rightwards ? vertex : vertex - rightwards) + (right ? left_cut + left_passed : 0);
+  const uint32_t passed_index = right ? vertex : vertex - cut + left_cut;
+  return {right ? kRight : kLeft, cell.child_places(by, kLeft) + (on_cut ? cut_index : passed_index)};
+}
+
 // The path within a cell from one vertex to another. It leaves out the first one's segment and includes the second's.
 struct Crossing {
   static Crossing through(CellCosts cell, uint32_t entry, uint32_t exit, uint32_t time) {

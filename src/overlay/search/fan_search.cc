@@ -19,6 +19,8 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
                     std::span<uint32_t> times) {
   by_ = opposite(by);
   many_ = many;
+  limit_ = limit;
+  leaves_.clear();
   Step* const climb = last_step(costs, root_of(*costs.top), one, by, arena_);
   root_ = {.cell = root_of(*costs.top), .step = climb, .times = arena_.take<uint32_t>(0)};
   if (climb == nullptr) return;
@@ -30,6 +32,7 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
 
 void FanSearch::run_within(const Costs& costs, const Step& target, std::span<Foot> feet, std::span<uint32_t> times) {
   by_ = kExits;
+  leaves_.clear();
   std::ranges::sort(feet, {}, [](const Foot& foot) { return foot.position.segment; });
   root_ = {
       .cell = target.cell, .feet = feet, .step = &target, .times = take_times(target.cell->boundary[kExits], arena_)};
@@ -75,6 +78,7 @@ std::span<FanSearch::Foot> FanSearch::list_feet(const Costs& costs) {
 void FanSearch::plan(const Costs& costs, Visit& visit) {
   if (visit.cell->kind == Cell::kInner) return plan_children(visit);
   if (visit.cell->kind == Cell::kRegion) return plan_region(costs, visit);
+  leaves_.push_back(&visit);
   for (const Foot& foot : visit.feet) prefetch_start(visit.cell, by_, foot.position);
 }
 
@@ -85,7 +89,7 @@ void FanSearch::plan_region(const Costs& costs, Visit& visit) {
   KESTREL_CHECK(costs.regions[visit.cell->region] != nullptr);
   const Step* const step = visit.step != nullptr && visit.step->label == nullptr ? visit.step : nullptr;
   next_level_.push_back(visit.children[kLeft] =
-                            arena_.make<Visit>(root_of(*costs.regions[visit.cell->region]), positions, step));
+                            arena_.make<Visit>(root_of(*costs.regions[visit.cell->region]), positions, step, &visit));
 }
 
 void FanSearch::plan_children(Visit& visit) {
@@ -95,15 +99,42 @@ void FanSearch::plan_children(Visit& visit) {
   for (const Side side : kSides) {
     const std::span<Foot> feet = side == kLeft ? visit.feet.first(left) : visit.feet.subspan(left);
     if (feet.empty()) continue;
-    const CellCosts child = child_of(visit.cell, side);
-    prefetch(child.cell);
-    if (visit.cell->is_large) {
-      prefetch_places(*visit.cell.cell, by_, side);
-    } else {
-      prefetch_step(visit.cell, by_, side);
-    }
-    next_level_.push_back(visit.children[side] = arena_.make<Visit>(child, feet, child_step(visit.step, side)));
+    open_child(visit, side);
+    visit.children[side]->feet = feet;
+    next_level_.push_back(visit.children[side]);
   }
+}
+
+void FanSearch::open_child(Visit& visit, Side side) {
+  if (visit.children[side] != nullptr) return;
+  const CellCosts child = child_of(visit.cell, side);
+  prefetch(child.cell);
+  if (visit.cell->is_large) {
+    prefetch_places(*visit.cell.cell, by_, side);
+    const kernels::Costs rows = visit.cell.with_boundary(by_, side);
+    for (const uint32_t place : visit.picked) prefetch(rows[place], rows.stride * sizeof(uint32_t));
+  } else {
+    prefetch_step(visit.cell, by_, side);
+  }
+  visit.children[side] = arena_.make<Visit>(child, std::span<Foot>{}, child_step(visit.step, side), &visit);
+}
+
+FanSearch::Visit* FanSearch::reach_child(const Costs& costs, Visit& visit, Side side) {
+  Visit* child = visit.children[side];
+  if (child->times == nullptr) child->times = hand_down(visit, side, limit_);
+  if (child->cell->kind == Cell::kRegion) {
+    const std::shared_ptr<const RegionCosts>& region = costs.regions[child->cell->region];
+    if (region == nullptr) return nullptr;
+    Visit*& root = child->children[kLeft];
+    if (root == nullptr) root = arena_.make<Visit>(root_of(*region), std::span<Foot>{}, child->step, child);
+    root->times = child->times;
+    child = root;
+  }
+  if (child->cell->is_large && child->picked.data() == nullptr) {
+    find_nearest(*child);
+    pick_places(*child, limit_);
+  }
+  return child;
 }
 
 bool FanSearch::has_margins(const Visit& visit) const { return by_ == kExits && visit.cell->is_large; }

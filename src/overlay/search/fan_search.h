@@ -19,6 +19,24 @@ class FanSearch {
     bool is_label = false;
   };
 
+  // A cell of the descent.
+  struct Visit {
+    CellCosts cell;
+    std::span<Foot> feet;
+    // The one end's step in this cell, if it has one.
+    const Step* step = nullptr;
+    Visit* parent = nullptr;
+    // Of a kRegion cell, the left one is the root of its own tree.
+    std::array<Visit*, 2> children{};
+    // Between the one end and the boundary that the many climb by.
+    const uint32_t* times = nullptr;
+    // In a large cell, only some places on that boundary are tried.
+    uint32_t nearest = 0;
+    std::span<const uint32_t> picked;
+    // For PathTree, in a leaf: each segment's node.
+    uint32_t* nodes = nullptr;
+  };
+
   explicit FanSearch(Arena& arena) : arena_(arena) {}
 
   // `by` is kExits if the one end is the source. Lowers each of `times` to that of a path to or from its end in `many`,
@@ -32,21 +50,14 @@ class FanSearch {
   // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
   void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
 
- private:
-  struct Visit {
-    CellCosts cell;
-    std::span<Foot> feet;
-    // The one end's step in this cell, if it has one.
-    const Step* step = nullptr;
-    // Of a kRegion cell, the left one is the root of its own tree.
-    std::array<Visit*, 2> children{};
-    // Between the one end and the boundary that the many climb by.
-    const uint32_t* times = nullptr;
-    // In a large cell, only some places on that boundary are tried.
-    uint32_t nearest = 0;
-    std::span<const uint32_t> picked;
-  };
+  // After run(): the leaves that hold feet.
+  std::span<Visit* const> leaves() const { return leaves_; }
+  // These extend the descent into a child of an inner cell. The first starts loading what the second reads. For a
+  // region the second gives the root of its own tree, or null if it is not held.
+  void open_child(Visit& visit, Side side);
+  Visit* reach_child(const Costs& costs, Visit& visit, Side side);
 
+ private:
   std::span<Foot> list_feet(const Costs& costs);
   void descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times);
   void plan(const Costs& costs, Visit& visit);
@@ -64,7 +75,9 @@ class FanSearch {
   // What the many climb by.
   Boundary by_ = kExits;
   std::span<const End> many_;
+  uint32_t limit_ = kNoLimit;
   Visit root_;
+  std::vector<Visit*> leaves_;
   std::vector<Visit*> level_;
   std::vector<Visit*> next_level_;
 };

@@ -11,6 +11,8 @@ constexpr uint32_t kNearMs = 3'600'000;
 }  // namespace
 
 void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix) {
+  if (!matrix.lengths_cm.empty() && targets.size() == 1 && targets.front().label == nullptr)
+    return measure_tree(costs, sources, targets.front(), matrix);
   const Fans fans =
       targets.size() <= sources.size() ? Fans{kEntries, targets, sources} : Fans{kExits, sources, targets};
   std::vector<RegionId> near = search_fans(costs, fans, matrix);
@@ -26,12 +28,25 @@ void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span
   }
 }
 
+void ThinSearch::measure_tree(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
+  std::ranges::fill(matrix.lengths_cm, PathTree::kUntold);
+  search_fan(costs, target, kEntries, sources, [&](uint32_t limit) {
+    tree_.measure(costs, times_, std::min(limit, kNearMs), matrix.lengths_cm, matrix.regions);
+  });
+  matrix.times_ms = times_;
+  for (size_t source = 0; source < sources.size(); ++source) {
+    if (matrix.lengths_cm[source] != PathTree::kUntold) continue;
+    matrix.lengths_cm[source] = 0;
+    if (times_[source] != kNoPath) trips_.fill_pair(costs, sources[source], target, source, matrix);
+  }
+}
+
 std::vector<RegionId> ThinSearch::search_fans(const Costs& costs, const Fans& fans, Matrix& matrix) {
   std::vector<RegionId> near = matrix.regions;
   for (size_t one = 0; one < fans.few.size(); ++one) {
     const std::span<const End> rest = search_labels(costs, fans, one, matrix);
     if (rest.empty()) continue;
-    search_fan(costs, fans.few[one], fans.by, rest);
+    search_fan(costs, fans.few[one], fans.by, rest, [](uint32_t) {});
     uint32_t longest = 0;
     for (size_t other = 0; other < fans.many.size(); ++other) {
       if (times_[other] == kNoPath) continue;
@@ -57,11 +72,13 @@ std::span<const End> ThinSearch::search_labels(const Costs& costs, const Fans& f
   return untold_;
 }
 
-void ThinSearch::search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many) {
+void ThinSearch::search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many,
+                            const auto& after) {
   const uint32_t guess = horizon_.guess(one, many);
   times_.assign(many.size(), kNoPath);
   arena_.clear();
   fan_.run(costs, one, by, many, guess, times_);
+  after(guess);
   if (guess == kNoLimit) return;
 
   // What was found beyond the guess bounds the second search.
@@ -76,6 +93,7 @@ void ThinSearch::search_fan(const Costs& costs, const End& one, Boundary by, std
   if (limit == 0) return;
   arena_.clear();
   fan_.run(costs, one, by, beyond_, limit, times_);
+  after(limit);
 }
 
 }  // namespace kestrel::overlay

@@ -4,12 +4,14 @@
 
 #include "overlay/labels/label_fan.h"
 #include "overlay/search/fan_search.h"
+#include "overlay/search/path_tree.h"
 #include "overlay/search/trip_search.h"
 
 namespace kestrel::overlay {
 
-// A matrix with few rows or few columns, such as a matching call's: one fan from each end on its narrow side. A fan
-// keeps no paths, so pairs whose paths matter are then searched again as trips. Borrows its arguments.
+// A matrix with few rows or few columns, such as a matching call's: one fan from each end on its narrow side. Lengths
+// to one target come from the tree of its paths. Other pairs whose paths matter are searched again as trips. Borrows
+// its arguments.
 class ThinSearch {
  public:
   ThinSearch(Arena& arena, TripSearch& trips) : arena_(arena), trips_(trips) {}
@@ -29,16 +31,19 @@ class ThinSearch {
     std::span<const End> many;
   };
 
+  void measure_tree(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix);
   // Fills in the times, and returns the regions that the paths may pass through.
   std::vector<RegionId> search_fans(const Costs& costs, const Fans& fans, Matrix& matrix);
   // Fills in the times that labels can tell. Returns the many ends, with those that have their times left empty.
   std::span<const End> search_labels(const Costs& costs, const Fans& fans, size_t one, Matrix& matrix);
-  // Fills times_: first as far as the horizon guesses, and again for the ends that lie beyond.
-  void search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many);
+  // Fills times_: first as far as the horizon guesses, and again for the ends that lie beyond. Calls
+  // after(limit) after each search.
+  void search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many, const auto& after);
 
   Arena& arena_;
   TripSearch& trips_;
   FanSearch fan_{arena_};
+  PathTree tree_{fan_, arena_};
   LabelFan by_labels_{arena_};
   Horizon horizon_;
   std::vector<uint32_t> times_;

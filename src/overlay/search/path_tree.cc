@@ -1,0 +1,203 @@
+#include "overlay/search/path_tree.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "overlay/cells/kernels.h"
+#include "overlay/search/crossing.h"
+#include "overlay/search/region_set.h"
+
+namespace kestrel::overlay {
+namespace {
+
+// From the head of one of a leaf's segments to the target.
+uint32_t time_from(const FanSearch::Visit& leaf, uint32_t vertex) {
+  const uint32_t time = kernels::least_sum(leaf.cell.to_exits()[vertex], leaf.times, leaf.cell->boundary[kExits]);
+  return leaf.step == nullptr ? time : sooner(time, leaf.step->inner[vertex]);
+}
+
+void prefetch_turns(CellCosts leaf, uint32_t vertex) {
+  const uint32_t first = leaf->forks[vertex].first_to;
+  prefetch(leaf.weights() + first);
+  prefetch(leaf.to_exits()[first], Fork::kWays * leaf->boundary[kExits] * sizeof(uint32_t));
+  prefetch(&leaf->forks[first]);
+  prefetch(&leaf->forks[first + Fork::kWays - 1]);
+}
+
+}  // namespace
+
+void PathTree::measure(const Costs& costs, std::span<const uint32_t> times, uint32_t limit,
+                       std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions) {
+  costs_ = &costs;
+  map_ = &costs.map();
+  regions_ = &regions;
+  nodes_.clear();
+  ties_.clear();
+  starts_.clear();
+  for (const Visit* leaf : fan_.leaves()) {
+    for (const FanSearch::Foot& foot : leaf->feet)
+      prefetch(&leaf->cell->forks[leaf->cell->segments.index_of(foot.position.segment)]);
+  }
+  for (Visit* leaf : fan_.leaves()) {
+    for (const FanSearch::Foot& foot : leaf->feet) {
+      if (times[foot.end] <= limit) start(*leaf, foot, times[foot.end]);
+    }
+  }
+  walk();
+
+  for (const Start& start : starts_) lengths_cm[start.foot->end] = kUnmeasured;
+  for (const auto& [foot, node] : starts_) {
+    uint64_t length = length_of(node);
+    if (length != kUntold) length -= map::part_cm(map_->segment(foot->position.segment), foot->position.offset);
+    uint64_t& known = lengths_cm[foot->end];
+    known = known == kUnmeasured || known == length ? length : kUntold;
+  }
+}
+
+void PathTree::start(Visit& leaf, const FanSearch::Foot& foot, uint32_t time) {
+  const map::Position from = foot.position;
+  const uint32_t vertex = leaf.cell->segments.index_of(from.segment);
+  const uint32_t onwards = time_from(leaf, vertex);
+  if (time_to_head(leaf.cell, from) + onwards == time) starts_.push_back({&foot, node_at(leaf, vertex, onwards)});
+  if (leaf.step == nullptr) return;
+  const map::Weight weight = leaf.cell.weight(vertex);
+  for (const map::Position to : leaf.step->positions) {
+    if (to.segment != from.segment || to.offset < from.offset) continue;
+    if (weight.part_ms(to.offset) - weight.part_ms(from.offset) == time) starts_.push_back({&foot, last_node(to)});
+  }
+}
+
+void PathTree::walk() {
+  const auto step_all = [this](std::vector<Walker>& walkers, const auto& step) {
+    in_hand_.clear();
+    in_hand_.swap(walkers);
+    for (const Walker& walker : in_hand_) step(walker);
+  };
+  while (!turning_.empty() || !entering_.empty() || !descending_.empty()) {
+    step_all(turning_, [this](const Walker& walker) { turn(walker); });
+    step_all(entering_, [this](const Walker& walker) {
+      prefetch_turns(walker.visit->cell, walker.vertex);
+      turning_.push_back(walker);
+    });
+    step_all(descending_, [this](const Walker& walker) { descend(walker); });
+  }
+}
+
+void PathTree::turn(const Walker& walker) {
+  Visit& leaf = *walker.visit;
+  const CellCosts cell = leaf.cell;
+  for (const Fork* fork = &cell->forks[walker.vertex];; fork = &cell->forks[fork->more]) {
+    for (uint32_t way = 0; way < Fork::kWays; ++way) {
+      if (fork->extra_ms[way] == Fork::kBanned) continue;
+      const uint32_t to = fork->first_to + way;
+      const uint32_t onwards = time_from(leaf, to);
+      if (fork->time_of(way, time_to_enter(cell.weight(to))) + onwards == walker.time)
+        link(walker.node, node_at(leaf, to, onwards));
+    }
+    for (const map::Position target : leaf.step == nullptr ? std::span<const map::Position>{} : leaf.step->positions) {
+      if (time_onto(cell, *fork, target) == walker.time) link(walker.node, last_node(target));
+    }
+    if (fork->more == 0) break;
+  }
+  if (nodes_[walker.node].next == kNone) leave_leaf(walker);
+}
+
+// Goes up to the cell on whose cut the walker's segment is.
+void PathTree::leave_leaf(const Walker& walker) {
+  const Visit* visit = walker.visit;
+  const uint32_t* const row = visit->cell.to_exits()[walker.vertex];
+  uint32_t place = std::find(row, row + visit->cell->boundary[kExits], 0) - row;
+  KESTREL_CHECK(place < visit->cell->boundary[kExits]);
+  for (;; visit = visit->parent) {
+    const Cell& above = *visit->parent->cell.cell;
+    if (above.kind == Cell::kRegion) continue;
+    const Side side = visit->parent->children[kLeft] == visit ? kLeft : kRight;
+    const Run cut = above.cut(kExits, side), passed = above.passed(kExits, side);
+    const uint16_t* const places = above.child_places(kExits, side);
+    const uint32_t index = std::find(places, places + cut.size + passed.size, place) - places;
+    if (index < cut.size) {
+      prefetch(in_child(above, kEntries, cut.first + index).place);
+      fan_.open_child(*visit->parent, opposite(side));
+      return descending_.push_back({visit->parent, cut.first + index, walker.node, walker.time});
+    }
+    place = passed.first + index - cut.size;
+  }
+}
+
+// Goes down one level, from a cut segment or an entry of an inner cell whose child there is open.
+void PathTree::descend(Walker walker) {
+  const ChildPlace below = in_child(*walker.visit->cell.cell, kEntries, walker.vertex);
+  Visit* child = fan_.reach_child(*costs_, *walker.visit, below.side);
+  if (child == nullptr) {
+    nodes_[walker.node].length_cm = kUntold;
+    return;
+  }
+  const Cell& cell = *child->cell.cell;
+  if (child->parent != walker.visit) add_region(*regions_, cell.region);
+  if (cell.kind == Cell::kLeaf) {
+    const uint32_t vertex = cell.segments.size() + *below.place;
+    prefetch(&cell.forks[vertex]);
+    return entering_.push_back({child, vertex, walker.node, walker.time});
+  }
+  const uint32_t vertex = cell.cut_size() + *below.place;
+  const ChildPlace next = in_child(cell, kEntries, vertex);
+  prefetch(next.place);
+  fan_.open_child(*child, next.side);
+  descending_.push_back({child, vertex, walker.node, walker.time});
+}
+
+uint32_t PathTree::node_at(Visit& leaf, uint32_t vertex, uint32_t time) {
+  if (leaf.nodes == nullptr) {
+    leaf.nodes = arena_.take<uint32_t>(leaf.cell->segments.size());
+    kernels::fill_no_path(leaf.nodes, leaf.cell->segments.size());
+  }
+  uint32_t& node = leaf.nodes[vertex];
+  if (node != kNoPath) return node;
+  node = nodes_.size();
+  nodes_.push_back({leaf.cell->segments[vertex]});
+  prefetch_turns(leaf.cell, vertex);
+  prefetch(&map_->segment(nodes_.back().segment).length_cm);
+  turning_.push_back({&leaf, vertex, node, time});
+  return node;
+}
+
+uint32_t PathTree::last_node(map::Position target) {
+  nodes_.push_back({.length_cm = map::part_cm(map_->segment(target.segment), target.offset)});
+  return nodes_.size() - 1;
+}
+
+void PathTree::link(uint32_t from, uint32_t to) {
+  Node& node = nodes_[from];
+  if (node.next == kNone) {
+    node.next = to;
+  } else {
+    ties_.push_back({to, node.tie});
+    node.tie = ties_.size() - 1;
+  }
+}
+
+// Depth first, with a stack of its own because paths are long.
+uint64_t PathTree::length_of(uint32_t first) {
+  const auto push_from = [this](uint32_t node) {
+    for (; nodes_[node].length_cm == kUnmeasured; node = nodes_[node].next) unmeasured_.push_back(node);
+  };
+  push_from(first);
+  while (!unmeasured_.empty()) {
+    Node& node = nodes_[unmeasured_.back()];
+    if (node.tie != kNone && nodes_[ties_[node.tie].node].length_cm == kUnmeasured) {
+      push_from(ties_[node.tie].node);
+      continue;
+    }
+    const uint64_t onwards = nodes_[node.next].length_cm;
+    if (node.tie != kNone && nodes_[ties_[node.tie].node].length_cm == onwards) {
+      node.tie = ties_[node.tie].more;
+      continue;
+    }
+    node.length_cm =
+        node.tie != kNone || onwards == kUntold ? kUntold : onwards + map_->segment(node.segment).length_cm;
+    unmeasured_.pop_back();
+  }
+  return nodes_[first].length_cm;
+}
+
+}  // namespace kestrel::overlay
