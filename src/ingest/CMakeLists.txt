@@ -1,1 +1,1 @@
-kestrel_module(ingest kestrel_snapshot kestrel_traffic kestrel_overlay kestrel_client TBB::tbb Boost::headers)
+kestrel_module(ingest kestrel_snapshot kestrel_traffic kestrel_overlay kestrel_client PkgConfig::sodium TBB::tbb Boost::headers)

@@ -33,6 +33,7 @@ RegionGrid::RegionGrid(std::vector<Run> runs, std::vector<RegionId> regions)
     : runs_(std::move(runs)), regions_(std::move(regions)) {
   for (uint32_t index = 0; index < runs_.size(); ++index) first_run_.resize(runs_[index].row - runs_[0].row + 1, index);
   first_run_.push_back(runs_.size());
+  for (const Run& run : runs_) last_columns_.push_back(run.last_column);
 }
 
 Result<RegionGrid> RegionGrid::from_bytes(std::string_view bytes) {
@@ -68,7 +69,9 @@ std::string RegionGrid::to_bytes() const {
 std::span<const RegionId> RegionGrid::near(Coordinate place) const {
   const std::span<const Run> runs = runs_in(place.y >> kSquareBits);
   const int column = place.x >> kSquareBits;
-  const auto run = std::ranges::lower_bound(runs, column, {}, &Run::last_column);
+  if (runs.empty()) return {};
+  const std::span lasts = std::span{last_columns_}.subspan(runs.data() - runs_.data(), runs.size());
+  const auto run = runs.begin() + (std::ranges::lower_bound(lasts, column) - lasts.begin());
   if (run == runs.end() || run->first_column > column) return {};
   return regions_of(*run);
 }

@@ -60,6 +60,8 @@ class RegionGrid {
   }
 
   std::vector<Run> runs_;
+  // The runs' last columns, which a search reads in a sixth of the cache lines.
+  std::vector<int16_t> last_columns_;
   std::vector<RegionId> regions_;
   // For each row from the first run's on, and one more: where its runs start.
   std::vector<uint32_t> first_run_;

@@ -46,11 +46,13 @@ class RegionCosts {
 };
 
 // Takes one weight, or one speed, for each of layout->segments(), and keeps no reference to them. `waits`
-// has as many, or none.
+// has as many, or none. Cells whose speeds are as in `previous`, or as in the costs of this layout that were last
+// dropped, are not worked out again. The result is the same either way.
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
                                              std::span<const map::Weight> weights);
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
-                                             std::span<const map::Speed> speeds, std::span<const map::Wait> waits = {});
+                                             std::span<const map::Speed> speeds, std::span<const map::Wait> waits = {},
+                                             const RegionCosts* previous = nullptr);
 
 // All that the rest of the map needs to know of a region: the fastest way through it from each entry to each exit.
 // A way through starts at the entry's head and includes the whole exit, so no weight is shared between regions, and

@@ -1,10 +1,11 @@
-// Fills every cell's matrices, bottom-up.
+// Fills the matrices of the cells whose weights have changed, bottom-up.
 #include <tbb/blocked_range.h>
 #include <tbb/parallel_for.h>
 #include <tbb/parallel_invoke.h>
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "overlay/cells/scratch_times.h"
 #include "overlay/costs.h"
 
@@ -15,6 +16,7 @@ using kernels::Scratch;
 
 // Less work than these is not worth a task.
 constexpr uint32_t kTaskSegments = 4096;
+constexpr uint32_t kUpdateTaskSegments = 8192;
 constexpr size_t kTaskSums = size_t{1} << 20;
 
 constexpr size_t kPrefetchBytes = 4096;
@@ -130,28 +132,50 @@ class Table {
   Scratch times_;
 };
 
-// `WriteWeights` is called with each leaf and where its weights go, just before they are needed.
-template <typename WriteWeights>
-class Customizer {
- public:
-  Customizer(uint32_t* words, const Borders* borders, WriteWeights write_weights)
-      : words_(words), borders_(borders), write_weights_(write_weights) {}
+template <typename T>
+uint64_t hash_of(std::span<const T> values) {
+  return hash64({reinterpret_cast<const char*>(values.data()), values.size_bytes()});
+}
 
-  void fill_tree(const CellTree& tree) const {
-    Arena& arena = thread_arena();
-    const Arena::Mark mark = arena.mark();
-    const kernels::Shape through{tree.root().boundary[kEntries], tree.root().boundary[kExits]};
-    kernels::copy({words_ + tree.first_through, through.columns}, fill(tree.root(), arena), through);
-    arena.rewind(mark);
+uint64_t hash_of(uint64_t first, uint64_t second) { return hash_of<uint64_t>(std::array{first, second}); }
+
+// A source gives weights, and hashes what the weights of a run of segments follow from. Indexes count from the region's
+// first segment.
+struct WeightSource {
+  map::Weight weight(SegmentId /*id*/, size_t index) const { return weights[index]; }
+  uint64_t hash(Run run) const { return hash_of(weights.subspan(run.first, run.size)); }
+
+  std::span<const map::Weight> weights;
+};
+
+struct SpeedSource {
+  map::Weight weight(SegmentId id, size_t index) const {
+    return map.weight(id, speeds[index]).with(waits.empty() ? map::Wait{} : waits[index]);
+  }
+  uint64_t hash(Run run) const {
+    return hash_of(hash_of(speeds.subspan(run.first, run.size)),
+                   waits.empty() ? 0 : hash_of(waits.subspan(run.first, run.size)));
   }
 
- private:
+  const map::Map& map;
+  std::span<const map::Speed> speeds;
+  std::span<const map::Wait> waits;
+};
+
+// Fills a subtree from its weights, or the top overlay from its regions' borders.
+template <typename Source>
+class Customizer {
+ public:
+  Customizer(uint32_t* words, const Borders* borders, Source source, uint32_t kept_bits)
+      : words_(words), borders_(borders), source_(source), kept_bits_(kept_bits) {}
+
   // Each returns the cell's entry-to-exit times, which lie in `arena`.
   kernels::Costs fill(const Cell& cell, Arena& arena) const {
     if (cell.kind == Cell::kInner) return fill_inner(cell, arena);
     return cell.kind == Cell::kLeaf ? fill_leaf(cell, arena) : copy_border(cell, arena);
   }
 
+ private:
   kernels::Costs fill_inner(const Cell& cell, Arena& arena) const {
     const Table table{cell, arena};
     const auto add_child = [&](Side side, Arena& own) {
@@ -176,7 +200,9 @@ class Customizer {
     prefetch(cell.forks + cell.fork_count, cell.fork_count * sizeof(Fork));  // About the next leaf's.
     // The kernel reads past the weights, where another thread may be writing the next leaf's.
     auto* const weights = arena.take<uint32_t>(cell.segments.size());
-    write_weights_(cell, weights);
+    for (uint32_t i = 0, end = cell.segments.size(); i < end; ++i) {
+      weights[i] = source_.weight(cell.segments[i], cell.first_weight + i).bits & kept_bits_;
+    }
     std::copy_n(weights, cell.segments.size(), leaf.weights());
     auto* const fork_ms = arena.take<kernels::ForkTimes>(cell.fork_count);
     kernels::time_forks(fork_ms, cell, weights);
@@ -198,21 +224,92 @@ class Customizer {
 
   uint32_t* words_;
   const Borders* borders_;
-  WriteWeights write_weights_;
+  Source source_;
+  uint32_t kept_bits_;
 };
 
-// `weight_of` takes a segment and its index in the region.
-std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const RegionLayout> layout, size_t weight_count,
-                                                    const auto& weight_of) {
-  KESTREL_CHECK(weight_count == layout->segments().size());
-  const uint32_t kept_bits = layout->barriers() ? ~map::Weight::kClosedBit : ~0U;
-  const auto write_weights = [&](const Cell& leaf, uint32_t* out) {
-    for (uint32_t i = 0, end = leaf.segments.size(); i < end; ++i) {
-      out[i] = weight_of(leaf.segments[i], leaf.first_weight + i).bits & kept_bits;
+// Brings a region's words up to date, unit by unit. They may be new, or left from any earlier snapshot. A larger unit
+// follows from its children's entry-to-exit times alone, so a change climbs only as far as it alters those.
+template <typename Source>
+class Updater {
+ public:
+  // `previous` is another snapshot's words, or null.
+  Updater(const RegionLayout& layout, uint32_t* words, const uint32_t* previous, Source source)
+      : tree_(layout.tree()),
+        segments_(layout.segments()),
+        words_(words),
+        previous_(previous),
+        source_(source),
+        customizer_(words, nullptr, source, layout.barriers() ? ~map::Weight::kClosedBit : ~0U) {}
+
+  void update(const Unit& unit) const {
+    const uint64_t source = (unit.has_units() ? update_children(unit) : source_.hash(weights_of(unit))) | 1;
+    Unit::Stamp& stamp = stamp_in(words_, unit);
+    if (stamp.source == source) return;
+    stamp = {};  // In case the work below throws.
+    previous_ != nullptr&& stamp_in(previous_, unit).source == source ? copy(unit) : make(unit);
+    stamp = {source, hash_of<uint32_t>({words_ + unit.first_through, words_ + unit.end_word})};
+  }
+
+ private:
+  const Cell& cell_of(const Unit& unit) const { return tree_.cells[unit.cell]; }
+  Run weights_of(const Unit& unit) const {
+    const IdRange<SegmentId> own = cell_of(unit).segments;
+    return {own.first.value - segments_.first.value, own.size()};
+  }
+  Scratch through(const Unit& unit) const { return {words_ + unit.first_through, cell_of(unit).boundary[kExits]}; }
+  template <typename Word>
+  auto& stamp_in(Word* words, const Unit& unit) const {
+    using Stamp = std::conditional_t<std::is_const_v<Word>, const Unit::Stamp, Unit::Stamp>;
+    return reinterpret_cast<Stamp*>(words + tree_.first_stamp)[&unit - tree_.units.data()];
+  }
+
+  uint64_t update_children(const Unit& unit) const {
+    if (cell_of(unit).segments.size() > kUpdateTaskSegments) {
+      tbb::parallel_invoke([&] { update(unit.child(kRight)); }, [&] { update(unit.child(kLeft)); });
+    } else {
+      for (const Side side : kSides) update(unit.child(side));
     }
-  };
+    return hash_of(stamp_in(words_, unit.child(kLeft)).through, stamp_in(words_, unit.child(kRight)).through);
+  }
+
+  void copy(const Unit& unit) const {
+    std::copy(previous_ + unit.first_word, previous_ + unit.end_word, words_ + unit.first_word);
+    if (unit.has_units()) return;
+    const Run weights = weights_of(unit);
+    std::copy_n(previous_ + weights.first, weights.size, words_ + weights.first);
+  }
+
+  void make(const Unit& unit) const {
+    const Cell& cell = cell_of(unit);
+    Arena& arena = thread_arena();
+    const Arena::Mark mark = arena.mark();
+    kernels::copy(through(unit), unit.has_units() ? join_children(unit, arena) : customizer_.fill(cell, arena),
+                  {cell.boundary[kEntries], cell.boundary[kExits]});
+    arena.rewind(mark);
+  }
+
+  kernels::Costs join_children(const Unit& unit, Arena& arena) const {
+    const Table table{cell_of(unit), arena};
+    for (const Side side : kSides) table.add_child(side, through(unit.child(side)), arena);
+    table.close();
+    table.store({&cell_of(unit), words_}, arena);
+    return table.entries_to_exits();
+  }
+
+  const CellTree& tree_;
+  IdRange<SegmentId> segments_;
+  uint32_t* words_;
+  const uint32_t* previous_;
+  Source source_;
+  Customizer<Source> customizer_;
+};
+
+std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const RegionLayout> layout, const auto& source,
+                                                    const RegionCosts* previous) {
+  const bool is_alike = previous != nullptr && &previous->layout() == layout.get();
   std::shared_ptr<uint32_t> words = layout->tree().pool->take();
-  Customizer{words.get(), nullptr, write_weights}.fill_tree(layout->tree());
+  Updater{*layout, words.get(), is_alike ? previous->words() : nullptr, source}.update(layout->tree().units.front());
   layout->map().check_not_overwritten();
   return std::make_shared<const RegionCosts>(std::move(layout), std::move(words));
 }
@@ -221,29 +318,33 @@ std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const Region
 
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
                                              std::span<const map::Weight> weights) {
-  return customize_region(std::move(layout), weights.size(), [&](SegmentId, size_t index) { return weights[index]; });
+  KESTREL_CHECK(weights.size() == layout->segments().size());
+  return customize_region(std::move(layout), WeightSource{weights}, nullptr);
 }
 
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
-                                             std::span<const map::Speed> speeds, std::span<const map::Wait> waits) {
-  const map::Map& map = layout->map();
-  return customize_region(std::move(layout), speeds.size(), [&](SegmentId id, size_t index) {
-    return map.weight(id, speeds[index]).with(waits.empty() ? map::Wait{} : waits[index]);
-  });
+                                             std::span<const map::Speed> speeds, std::span<const map::Wait> waits,
+                                             const RegionCosts* previous) {
+  KESTREL_CHECK(speeds.size() == layout->segments().size() && (waits.empty() || waits.size() == speeds.size()));
+  const SpeedSource source{layout->map(), speeds, waits};
+  return customize_region(std::move(layout), source, previous);
 }
 
 std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders) {
   KESTREL_CHECK(borders.size() == layout->map().regions().size());
   std::shared_ptr<uint32_t> words = layout->tree().pool->take();
-  Customizer{words.get(), &borders, [](const Cell&, uint32_t*) {}}.fill_tree(layout->tree());
+  Arena& arena = thread_arena();
+  const Arena::Mark mark = arena.mark();
+  Customizer{words.get(), &borders, WeightSource{}, 0}.fill(layout->tree().root(), arena);
+  arena.rewind(mark);
   return std::make_shared<const TopCosts>(std::move(layout), std::move(borders), std::move(words));
 }
 
 map::Weight RegionCosts::weight(SegmentId segment) const { return {words()[layout_->segments().index_of(segment)]}; }
 
 std::span<const uint32_t> RegionCosts::times_through() const {
-  const CellTree& tree = layout_->tree();
-  return {words() + tree.first_through, size_t{tree.root().boundary[kEntries]} * tree.root().boundary[kExits]};
+  const Unit& root = layout_->tree().units.front();
+  return {words() + root.first_through, words() + root.end_word};
 }
 
 size_t RegionCosts::bytes() const { return layout_->tree().pool->bytes(); }

@@ -5,7 +5,10 @@
 namespace kestrel::traffic {
 
 MapTraffic::MapTraffic(const map::Map& map, const OnMatch& on_match) : map_(map), on_match_(on_match) {
-  for (const RegionId region : map.regions()) regions_.push_back(new_region(region));
+  for (const RegionId region : map.regions()) {
+    regions_.push_back(new_region(region));
+    steady_.emplace_back(map, region);
+  }
 }
 
 RegionTraffic MapTraffic::new_region(RegionId region) const {
@@ -15,17 +18,25 @@ RegionTraffic MapTraffic::new_region(RegionId region) const {
   return {map_, region, RegionTraffic::Options{threads, std::bind_front(on_match_, region)}};
 }
 
+Estimate MapTraffic::seal(RegionId region) {
+  Estimate estimate = regions_[region].estimate();
+  steady_[region].apply(estimate, now_unix_ms_);
+  return estimate;
+}
+
 void MapTraffic::restart_from_seals(int64_t now_unix_ms) {
   for (const RegionId region : map_.regions()) {
-    const Estimate sealed = regions_[region].estimate();
+    const Estimate sealed = seal(region);
     const Places::Memory places = regions_[region].places().memory();
     regions_[region] = new_region(region);
+    steady_[region] = {map_, region};
     regions_[region].restore(places, now_unix_ms, false);
     value_or_fail(regions_[region].restore(sealed, now_unix_ms));
   }
 }
 
 void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms, Use use) {
+  now_unix_ms_ = now_unix_ms;
   IdVector<RegionId, std::string> parts(regions_.size());
   for (const Fix& fix : fixes) {
     for (const RegionId region : map_.region_grid().near(fix.place)) pack_fix(fix, now_unix_ms, parts[region]);
@@ -42,7 +53,7 @@ void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms, Use us
 IdVector<SegmentId, map::Weight> MapTraffic::weights() {
   IdVector<SegmentId, map::Weight> weights(map_.segments().size());
   tbb::parallel_for(size_t{0}, regions_.size(), [&](size_t index) {
-    const Estimate estimate = regions_[RegionId{index}].estimate();
+    const Estimate estimate = seal(RegionId{index});
     const IdRange<SegmentId> segments = map_.region(RegionId{index}).segments;
     for (size_t at = 0; at < segments.size(); ++at) {
       weights[segments[at]] = map_.weight(segments[at], estimate.speeds[at]).with(estimate.waits[at]);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "traffic/region_traffic.h"
+#include "traffic/steady_speeds.h"
 
 namespace kestrel::traffic {
 
@@ -23,14 +24,18 @@ class MapTraffic {
   // Forgets all that a seal does not hold, as when every region gets a new owner.
   void restart_from_seals(int64_t now_unix_ms);
 
+  // As a snapshot made now would have them.
   IdVector<SegmentId, map::Weight> weights();
 
  private:
   RegionTraffic new_region(RegionId region) const;
+  Estimate seal(RegionId region);
 
   const map::Map& map_;
   OnMatch on_match_;
   IdVector<RegionId, RegionTraffic> regions_;
+  IdVector<RegionId, SteadySpeeds> steady_;
+  int64_t now_unix_ms_ = 0;
 };
 
 }  // namespace kestrel::traffic

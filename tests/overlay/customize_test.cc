@@ -3,6 +3,7 @@
 
 #include "base/random.h"
 #include "overlay/all_costs.h"
+#include "overlay/cells/cell_tree.h"
 #include "overlay/search.h"
 #include "support/maps.h"
 
@@ -43,6 +44,51 @@ TEST(Customize, IsExactAndTheSameOnAnyNumberOfThreads) {
     }
     const Matrix column = search.matrix(together, ends, {&ends[i], 1}, false);
     for (size_t j = 0; j < ends.size(); ++j) ASSERT_EQ(column.times_ms[j], table.times_ms[j * ends.size() + i]);
+  }
+}
+
+// Every time that a snapshot keeps, without the padding between them.
+std::vector<uint32_t> contents(const RegionCosts& costs) {
+  const CellTree& tree = costs.layout().tree();
+  std::vector<uint32_t> all{costs.words(), costs.words() + costs.layout().segments().size()};
+  for (const Cell& cell : std::span{tree.cells.get(), tree.cell_count}) {
+    const CellCosts own{&cell, costs.words()};
+    if (cell.kind == Cell::kLeaf) {
+      all.insert(all.end(), own.matrices(), own.matrices() + matrix_words(cell));
+      continue;
+    }
+    all.insert(all.end(), own.matrices(), own.cut_to_cut()[cell.cut_size()]);
+    const size_t exits = cell.boundary[kExits], boundaries = exits + cell.boundary[kEntries];
+    const size_t bytes = (cell.is_large ? exits * exits : 0) + (cell.has_floors ? 2 * kFloorGroups * boundaries : 0);
+    all.insert(all.end(), own.margins().first, own.margins().first + bytes);
+  }
+  all.insert(all.end(), costs.times_through().begin(), costs.times_through().end());
+  return all;
+}
+
+TEST(Customize, AfterAnyHistoryEqualsAFreshCustomization) {
+  const map::Map map = test::make_map(test::grid_network(110, 110), {.region_segments = 30'000});
+  const auto layout = std::make_shared<const RegionLayout>(map, RegionId{0});
+  const size_t count = layout->segments().size();
+  ASSERT_GT(layout->tree().units.size(), 15);
+  Random random{3};
+  std::vector<std::vector<map::Speed>> history{random_speeds(count, 1)};
+  std::vector<map::Wait> waits(count);
+  std::vector<std::shared_ptr<const RegionCosts>> held(3);
+  for (int step = 0; step < 60; ++step) {
+    // A step may go back to earlier speeds, change them all, or change a few speeds or waits, or nothing.
+    std::vector<map::Speed> speeds = random.below(4) == 0 ? history[random.below(history.size())] : history.back();
+    if (random.below(10) == 0) speeds = random_speeds(count, step);
+    for (uint32_t left = random.below(4); left > 0; --left) speeds[random.below(count)].code = random.below(256);
+    if (random.below(3) == 0) waits[random.below(count)].seconds = random.below(100);
+    const auto given_waits = random.below(8) == 0 ? std::span<const map::Wait>{} : std::span<const map::Wait>{waits};
+    history.push_back(speeds);
+
+    held[random.below(held.size())] = nullptr;
+    const auto costs = customize(layout, speeds, given_waits, held[random.below(held.size())].get());
+    const auto fresh = customize(std::make_shared<const RegionLayout>(map, RegionId{0}), speeds, given_waits);
+    ASSERT_TRUE(contents(*costs) == contents(*fresh)) << "step " << step;
+    held[random.below(held.size())] = costs;
   }
 }
 

@@ -1,13 +1,10 @@
 #include "ingest/intake/driver_hasher.h"
 
 #include <fmt/format.h>
-#include <openssl/evp.h>
 #include <openssl/sha.h>
+#include <sodium/crypto_shorthash_siphash24.h>
 
 #include <algorithm>
-#include <memory>
-
-#include "base/error.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -24,13 +21,10 @@ DriverHasher::DriverHasher(std::string_view secret, uint64_t cluster) {
 }
 
 traffic::DriverHash DriverHasher::operator()(std::string_view id) const {
-  static EVP_MAC* const siphash = EVP_MAC_fetch(nullptr, "SIPHASH", nullptr);
-  thread_local const std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context{EVP_MAC_CTX_new(siphash),
-                                                                                       EVP_MAC_CTX_free};
   std::array<uint64_t, 2> hash{};
-  KESTREL_CHECK(EVP_MAC_init(context.get(), key_.data(), key_.size(), nullptr) == 1 &&
-                EVP_MAC_update(context.get(), bytes_of(id), id.size()) == 1 &&
-                EVP_MAC_final(context.get(), reinterpret_cast<unsigned char*>(hash.data()), nullptr, sizeof hash) == 1);
+  static_assert(sizeof hash == crypto_shorthash_siphashx24_BYTES &&
+                sizeof key_ == crypto_shorthash_siphashx24_KEYBYTES);
+  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(hash.data()), bytes_of(id), id.size(), key_.data());
   return hash[0] >> (64 - traffic::kDriverBits);
 }
 

@@ -8,6 +8,7 @@
 namespace kestrel::ingest {
 
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
+  steady_.apply(draft.estimate, draft.seal.made_unix_ms());
   std::vector<map::Speed>& speeds = draft.estimate.speeds;
   std::vector<uint8_t>& evidence = draft.estimate.evidence;
   std::vector<map::Wait>& waits = draft.estimate.waits;

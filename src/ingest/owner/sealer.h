@@ -7,6 +7,7 @@
 #include "ingest/owner/barrier_keeper.h"
 #include "ingest/owner/tracker.h"
 #include "overlay/layout.h"
+#include "traffic/steady_speeds.h"
 
 namespace kestrel::ingest {
 
@@ -20,7 +21,8 @@ struct Sealed {
 // Makes the blobs of one region's seals. It does no I/O. Use it from one thread at a time.
 class Sealer {
  public:
-  Sealer(map::Map map, RegionId region) : map_(std::move(map)), region_(region), keeper_(map_, region) {}
+  Sealer(map::Map map, RegionId region)
+      : map_(std::move(map)), region_(region), steady_(map_, region), keeper_(map_, region) {}
 
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
 
@@ -29,6 +31,7 @@ class Sealer {
 
   const map::Map map_;
   const RegionId region_;
+  traffic::SteadySpeeds steady_;
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
   std::shared_ptr<const overlay::RegionLayout> layout_;

@@ -60,7 +60,7 @@ class TreeBuilder {
     } else {
       for (const RegionId region : map_.regions()) region_at_[map_.region(region).cell] = region;
     }
-    add(root);
+    add_unit(root);
     return finish();
   }
 
@@ -103,6 +103,18 @@ class TreeBuilder {
       if (!junctions.contains(map_.segment(id).head)) exits.push_back(link_of(map_, id));
     }
     return exits;
+  }
+
+  Boundaries add_unit(CellId id) {
+    const size_t index = units_.size();
+    units_.push_back({.cell = static_cast<uint32_t>(drafts_.size()), .first_word = static_cast<uint32_t>(words_)});
+    Boundaries boundaries = add(id);
+    Unit& unit = units_[index];
+    if (unit.has_units()) unit.first_word = drafts_[unit.cell].cell.first_word;
+    unit.first_through = words_;
+    words_ += boundaries[kEntries].size() * boundaries[kExits].size();
+    unit.end_word = checked<uint32_t>(words_, "times in one region");
+    return boundaries;
   }
 
   Boundaries add(CellId id) {
@@ -153,9 +165,12 @@ class TreeBuilder {
   }
 
   Boundaries add_inner(size_t index, const map::Cell& source) {
-    const Boundaries left = add(source.left);
+    const bool has_units = region_.valid() && drafts_[index].cell.segments.size() > Unit::kMostSegments;
+    const size_t unit = units_.size() - 1;
+    const Boundaries left = has_units ? add_unit(source.left) : add(source.left);
+    if (has_units) units_[unit].right_child = units_.size() - unit;
     drafts_[index].cell.right_child = drafts_.size() - index;
-    const Boundaries right = add(source.right);
+    const Boundaries right = has_units ? add_unit(source.right) : add(source.right);
 
     drafts_[index].first_place = places_.size();
     Cell& cell = drafts_[index].cell;
@@ -194,17 +209,18 @@ class TreeBuilder {
   }
 
   std::shared_ptr<const CellTree> finish() const {
-    const Cell& root = drafts_.front().cell;
     // Kernels read whole vectors, so both places and words end in spare room.
+    const size_t first_stamp = whole_lines(words_) + kLineWords;
+    const size_t stamp_words = units_.size() * sizeof(Unit::Stamp) / sizeof(uint32_t);
     auto tree = std::make_shared<CellTree>(CellTree{
         .cells = allocate_pages<Cell>(drafts_.size()),
         .cell_count = drafts_.size(),
         .places = allocate_pages<uint16_t>(places_.size() + kLineWords),
         .forks = allocate_pages<Fork>(fork_count_),
         .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + fork_count_ * sizeof(Fork),
-        .first_through = words_,
-        .pool =
-            std::make_shared<PagePool>(words_ + size_t{root.boundary[kEntries]} * root.boundary[kExits] + kLineWords),
+        .units = units_,
+        .first_stamp = first_stamp,
+        .pool = std::make_shared<PagePool>(first_stamp + stamp_words, stamp_words),
     });
     std::ranges::copy(places_, tree->places.get());
     tbb::parallel_for(size_t{0}, drafts_.size(), [&](size_t index) {
@@ -229,6 +245,7 @@ class TreeBuilder {
   std::vector<SegmentId> leaf_entry_ids_;
   uint32_t next_entry_ = 0;
   std::vector<Draft> drafts_;
+  std::vector<Unit> units_;
   std::vector<uint16_t> places_;
   size_t fork_count_ = 0;
   size_t words_ = 0;

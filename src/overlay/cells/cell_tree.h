@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "map/map.h"
 #include "overlay/cells/pages.h"
@@ -191,6 +192,30 @@ inline size_t matrix_words(const Cell& cell) {
   return cell.cut_size() * (cell.cut_size() + boundaries) + (bytes + sizeof(uint32_t) - 1) / sizeof(uint32_t);
 }
 
+// A cell whose entry-to-exit times a snapshot keeps, so that its parent can be customized without it. The units of a
+// region are its root and the children of every cell with over kMostSegments. A unit with no units below it is
+// customized as a whole, or not at all.
+struct Unit {
+  static constexpr uint32_t kMostSegments = 2048;
+
+  // Hashes of what a unit's words were made from, and of its entry-to-exit times. The first is 0 if they are not made.
+  struct Stamp {
+    uint64_t source = 0;
+    uint64_t through = 0;
+  };
+
+  bool has_units() const { return right_child != 0; }
+  // Units lie in preorder.
+  const Unit& child(Side side) const { return this[side == kLeft ? 1 : right_child]; }
+
+  uint32_t cell = 0;
+  uint32_t right_child = 0;
+  // Its own words, without the weights. The entry-to-exit times come last.
+  uint32_t first_word = 0;
+  uint32_t first_through = 0;
+  uint32_t end_word = 0;
+};
+
 struct CellTree {
   // Both throw a Failure if a cell has more than 65,535 rows or columns.
   static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region, const map::Barriers* barriers,
@@ -204,8 +229,9 @@ struct CellTree {
   Pages<uint16_t> places;
   Pages<Fork> forks;
   size_t bytes = 0;
-  // Where a snapshot's words keep the root's entry-to-exit times.
-  size_t first_through = 0;
+  std::vector<Unit> units;
+  // Where a snapshot's words keep a stamp for each unit.
+  size_t first_stamp = 0;
   // Memory for one snapshot's words.
   std::shared_ptr<PagePool> pool;
 };

@@ -31,7 +31,8 @@ Pages<T> allocate_pages(size_t count) {
 // would take as long as filling them. Safe to share between threads.
 class PagePool : public std::enable_shared_from_this<PagePool> {
  public:
-  explicit PagePool(size_t words) : words_(words) {}
+  // A new array ends in `zeros` words of 0. One that came back is as it was left.
+  explicit PagePool(size_t words, size_t zeros = 0) : words_(words), zeros_(zeros) {}
 
   size_t bytes() const { return words_ * sizeof(uint32_t); }
   std::shared_ptr<uint32_t> take();
@@ -40,6 +41,7 @@ class PagePool : public std::enable_shared_from_this<PagePool> {
   Pages<uint32_t> exchange_spare(Pages<uint32_t> spare);
 
   size_t words_;
+  size_t zeros_;
   std::mutex mutex_;
   Pages<uint32_t> spare_;
 };

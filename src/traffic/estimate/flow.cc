@@ -7,9 +7,9 @@ namespace kestrel::traffic {
 namespace {
 
 // Weights count whole passages.
-constexpr float kPaceMemoryS = 120;
+constexpr float kPaceMemoryS = 90;
 constexpr float kWaitMemoryS = 1800;
-constexpr float kPacePriorWeight = 1;
+constexpr float kPacePriorWeight = 0.65F;
 constexpr float kSignalPriorWeight = 2;
 constexpr float kWaitPriorWeight = 10;
 constexpr float kEvidencePerWeight = 16;
@@ -30,7 +30,7 @@ constexpr float kLongestRedS = 100;
 constexpr float kLongestGiveWayS = 15;
 constexpr float kShortestRedS = 2;
 // When a feed comes back, the time that it was away is made up for by halves, up to this much.
-constexpr float kLongestPauseS = 2 * kPaceMemoryS;
+constexpr float kLongestPauseS = 240;
 
 float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / kEvidencePerWeight; }
 

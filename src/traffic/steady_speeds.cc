@@ -1,0 +1,62 @@
+#include "traffic/steady_speeds.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+namespace kestrel::traffic {
+namespace {
+
+// A change is large if it doubles or halves a segment's time, and by more than this.
+constexpr uint32_t kLargeMs = 10'000;
+// Regions are refreshed at different moments, to spread the work.
+constexpr int64_t kStaggerMs = 11'000;
+
+// Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a fifth or the
+// wait by over 4 s.
+bool may_be_large(map::Speed old_speed, map::Speed speed, map::Wait old_wait, map::Wait wait) {
+  const int slower = std::min(old_speed.code, speed.code), faster = std::max(old_speed.code, speed.code);
+  return (faster - slower) * 10 > slower || std::abs(old_wait.seconds - wait.seconds) > 4;
+}
+
+}  // namespace
+
+void SteadySpeeds::apply(Estimate& estimate, int64_t unix_ms) {
+  if (estimate.speeds.size() < kLeastSegments) return;
+  const int64_t round = (unix_ms + region_.value * kStaggerMs) / kRefreshMs;
+  if (std::exchange(round_, round) != round) {
+    speeds_ = estimate.speeds;
+    waits_ = estimate.waits;
+  } else {
+    pass_urgent(estimate);
+    estimate.speeds = speeds_;
+    estimate.waits = waits_;
+  }
+  jammed_.clear();
+  const std::span<const uint8_t> evidence = estimate.evidence;
+  for (auto at = evidence.begin(); (at = std::find(at, evidence.end(), kJamEvidence)) != evidence.end(); ++at) {
+    jammed_.push_back(at - evidence.begin());
+  }
+}
+
+void SteadySpeeds::pass_urgent(const Estimate& estimate) {
+  const auto pass = [&](uint32_t index) {
+    speeds_[index] = estimate.speeds[index];
+    waits_[index] = estimate.waits[index];
+  };
+  std::ranges::for_each(jammed_, pass);
+  for (uint32_t index = 0, end = speeds_.size(); index < end; ++index) {
+    const bool is_suspect = may_be_large(speeds_[index], estimate.speeds[index], waits_[index], estimate.waits[index]);
+    if (estimate.evidence[index] == kJamEvidence || (is_suspect && is_large_change(estimate, index))) pass(index);
+  }
+}
+
+bool SteadySpeeds::is_large_change(const Estimate& estimate, uint32_t index) const {
+  const SegmentId id = map_.region(region_).segments[index];
+  const uint64_t old_ms = map_.weight(id, speeds_[index]).with(waits_[index]).ms();
+  const uint64_t new_ms = map_.weight(id, estimate.speeds[index]).with(estimate.waits[index]).ms();
+  const auto [less, more] = std::minmax(old_ms, new_ms);
+  return more - less > std::max<uint64_t>(kLargeMs, less);
+}
+
+}  // namespace kestrel::traffic
