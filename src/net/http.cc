@@ -15,6 +15,7 @@ namespace {
 
 // Retry-After counts whole seconds, which is too coarse for our own callers.
 constexpr std::string_view kRetryAfterMs = "Kestrel-Retry-After-Ms";
+constexpr size_t kLongestErrorBytes = size_t{1} << 20;
 
 // In the order of Code, as the Connect protocol lays down.
 constexpr std::array<int, 16> kStatusOfCode = {499, 500, 400, 504, 404, 409, 403, 429,
@@ -62,6 +63,11 @@ std::string_view take_until(std::string_view& text, char separator) {
   return taken;
 }
 
+uint64_t bit_for(std::string_view name) {
+  constexpr unsigned kWithoutCase = 31;
+  return name.empty() ? 1 : uint64_t{1} << ((name.size() * 5 + (name.back() & kWithoutCase)) % 64);
+}
+
 }  // namespace
 
 bool equal_ignoring_case(std::string_view a, std::string_view b) {
@@ -72,12 +78,14 @@ bool equal_ignoring_case(std::string_view a, std::string_view b) {
 void Headers::add(std::string_view name, std::string_view value) {
   constexpr size_t kUsualBytes = 160;
   if (text_.empty()) text_.reserve(kUsualBytes);
+  names_ |= bit_for(name);
   text_.append(name).append(": ").append(value);
   std::replace_if(text_.end() - std::ssize(value), text_.end(), [](char c) { return c == '\r' || c == '\n'; }, ' ');
   text_.append("\r\n");
 }
 
 std::optional<std::string_view> Headers::find(std::string_view name) const {
+  if ((names_ & bit_for(name)) == 0) return std::nullopt;
   for (std::string_view rest = text_; !rest.empty();) {
     const std::string_view line = take_until(rest, '\n');
     if (line.size() > name.size() && line[name.size()] == ':' &&
@@ -117,7 +125,8 @@ Response error_response(const Error& error) {
 
 Error error_in(const Response& failed) {
   const std::chrono::milliseconds wait{parse_unsigned(failed.headers.find(kRetryAfterMs).value_or("")).value_or(0)};
-  simdjson::dom::parser parser;
+  // Kept, since setting one up costs more than a refusal does.
+  thread_local simdjson::dom::parser parser{kLongestErrorBytes};
   const auto json = parser.parse(failed.body);
   if (const std::string code = text_in(json["code"]); code == code_name(code_named(code))) {
     return {code_named(code), text_in(json["message"]), wait, details_in(json["details"])};

@@ -37,6 +37,8 @@ class Headers {
 
  private:
   std::string text_;
+  // A bit for each name's hash. Most fields that a server looks for are absent, and this says so without a search.
+  uint64_t names_ = 0;
 };
 
 // The transport adds Host, Content-Length and the like.

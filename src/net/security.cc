@@ -20,7 +20,7 @@ std::string_view token_in(const Request& request) {
 // A browser lends its place on the network to any page that it shows, but it does say which page is calling.
 Result<> check_not_from_another_site(const Request& request, Access access, const Security& security) {
   const std::string_view host = request.headers.find("Host").value_or("localhost");
-  if (security.check_host) {
+  if (security.check_host && host != "localhost") {
     const Result<Address> address = Address::parse(host);
     if (!address || !(address->is_numeric() || address->is_loopback())) {
       return error(Code::kPermissionDenied,

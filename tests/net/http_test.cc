@@ -1,15 +1,12 @@
 // What a plain HTTP client sees, byte by byte.
-#include <arpa/inet.h>
 #include <fmt/format.h>
-#include <netinet/tcp.h>
 #include <poll.h>
-#include <sys/socket.h>
-#include <unistd.h>
 
 #include <deque>
 #include <thread>
 
 #include "net/echo_server.h"
+#include "net/raw_client.h"
 
 namespace kestrel::net {
 namespace {
@@ -18,38 +15,6 @@ using testing::AllOf;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::StartsWith;
-
-class RawClient {
- public:
-  explicit RawClient(const std::string& url) : socket_(socket(AF_INET, SOCK_STREAM, 0)) {
-    const sockaddr_in address{AF_INET, htons(Address::parse(url)->port), {htonl(INADDR_LOOPBACK)}};
-    const int on = 1;
-    setsockopt(socket_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    EXPECT_EQ(connect(socket_, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
-  }
-  RawClient(const RawClient&) = delete;
-  ~RawClient() { close(socket_); }
-
-  int descriptor() const { return socket_; }
-  RawClient& send(std::string_view bytes) {
-    EXPECT_EQ(::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
-    return *this;
-  }
-  RawClient& finish() {
-    shutdown(socket_, SHUT_WR);
-    return *this;
-  }
-
-  // Up to the end of `last`, or of the stream.
-  std::string read(std::string_view last = "\xff") const {
-    std::string bytes;
-    for (char byte = 0; !bytes.ends_with(last) && recv(socket_, &byte, 1, 0) == 1;) bytes += byte;
-    return bytes;
-  }
-
- private:
-  int socket_;
-};
 
 std::string post(std::string_view body, std::string_view fields = "", std::string_view path = kEcho.path) {
   return fmt::format("POST {} HTTP/1.1\r\nContent-Type: application/json\r\n{}Content-Length: {}\r\n\r\n{}", path,

@@ -20,6 +20,7 @@ class Http2Server final : public Protocol, private http2::Events {
   bool expects_request() const override { return farewell_ != Farewell::kSaid || input_bytes_ > 0; }
   Instant stalled_since() override;
   void go_away() override;
+  void say_farewell() override;
 
  private:
   enum class Stage { kHeader, kBody, kHandler, kWatching, kResponse };
@@ -65,7 +66,6 @@ class Http2Server final : public Protocol, private http2::Events {
   void write_grpc_error(Stream& stream, const Error& error);
   void submit(Stream& stream, const http2::Fields& fields, bool has_body);
   void watch_health(int32_t id);
-  void say_farewell();
 
   ServerConnection& connection_;
   std::unordered_map<int32_t, Stream> streams_;

@@ -193,7 +193,7 @@ void ServerConnection::watch_idleness() {
   if (unanswered_ > 0 && unsent_bytes() == 0) last_progress_ = loop().now();  // The wait is ours.
   const Instant due = std::min(last_progress_, protocol_ ? protocol_->stalled_since() : Instant::max()) + timeout;
   if (loop().now() >= due) {
-    go_away();
+    if (protocol_) protocol_->say_farewell();
     write_now();
     return close("idle");
   }

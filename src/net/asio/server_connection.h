@@ -76,6 +76,8 @@ class Protocol {
   virtual Instant stalled_since() { return Instant::max(); }
   // Tells the caller, if there is a way, to take further calls elsewhere.
   virtual void go_away() {}
+  // Likewise, just before the connection is closed, so that the caller knows which calls were not taken.
+  virtual void say_farewell() {}
 };
 
 // One caller's connection, and the limits on it, which are the same for each protocol. Its first bytes choose that.
