@@ -36,7 +36,6 @@ struct Balancer::Call {
   Effort effort;
   Callback<void(Result<net::Response>)> done;  // Empty once called.
   Budget& budget;
-  Gate* gate;  // Null unless it yields.
   Instant made;
   Instant started;  // Later, if it was held back.
   Duration hedge_delay{};
@@ -50,7 +49,6 @@ struct Balancer::Call {
   bool failure_from_server = false;
   bool answered_late = false;
 
-  bool gives_way(Instant now) const { return gate != nullptr && gate->throttle.is_holding_back(now); }
   // A node that has been silent since the call was sent is mute by the time of the hedge.
   Duration patience() const { return hedge_delay * 3 / 4; }
   // Its snapshot is gone, and only mute nodes have yet to say so.
@@ -68,29 +66,25 @@ void Balancer::send(const Destination& destination, net::Request request, const 
                     Callback<void(Result<net::Response>)> done) {
   const Instant now = scope_.now();
   Budget& budget = effort.is_urgent() ? urgent_budget_ : other_budget_;
-  Gate* gate = effort.yields ? &gates_[destination.region] : nullptr;
-  const auto call =
-      std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), budget, gate, now});
-  gate == nullptr || gate->throttle.admit(now) ? start(call) : hold_back(call);
+  const auto call = std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), budget, now});
+  !effort.yields || throttle_.admit(now) ? start(call) : hold_back(call);
 }
 
 // Waiting rides out a burst, or a limit that a stall of the client's own has caused.
 void Balancer::hold_back(const CallPtr& call) {
-  std::deque<CallPtr>& waiting = call->gate->waiting;
-  while (!waiting.empty() && !waiting.front()->done) waiting.pop_front();
-  waiting.push_back(call);
+  while (!waiting_.empty() && !waiting_.front()->done) waiting_.pop_front();
+  waiting_.push_back(call);
   call->timer = scope_.after((call->effort.deadline - call->made) / 2, [call] {
-    const Error refusal{Code::kResourceExhausted, "the region's nodes are overloaded; slow down or add query nodes",
-                        1s};
+    const Error refusal{Code::kResourceExhausted, "the query nodes are overloaded; slow down or add query nodes", 1s};
     std::exchange(call->done, nullptr)(tl::unexpected{refusal});
   });
 }
 
 // Newest first: when not all can go, those that do are then answered promptly.
-void Balancer::let_waiting_through(Gate& gate) {
-  while (!gate.waiting.empty() && (!gate.waiting.back()->done || gate.throttle.admit(scope_.now()))) {
-    const CallPtr call = std::move(gate.waiting.back());
-    gate.waiting.pop_back();
+void Balancer::let_waiting_through() {
+  while (!waiting_.empty() && (!waiting_.back()->done || throttle_.admit(scope_.now()))) {
+    const CallPtr call = std::move(waiting_.back());
+    waiting_.pop_back();
     if (call->done) start(call);
   }
 }
@@ -149,10 +143,14 @@ void Balancer::hedge_later(const CallPtr& call) {
   });
 }
 
+bool Balancer::gives_way(const Call& call) const {
+  return call.effort.yields && throttle_.is_holding_back(scope_.now());
+}
+
 bool Balancer::may_hedge(const Call& call) const {
   const Instant now = scope_.now();
   // In an overload every such call is slow, and a hedge would only have it answered twice.
-  if (call.gives_way(now)) return false;
+  if (gives_way(call)) return false;
   const bool is_cut = call.in_flight <= kMaxInFlight &&
                       peers_.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
   // A node may still be at work on a large call, so that gets one detour only.
@@ -192,7 +190,7 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
   if (call->effort.lane == net::Lane::kBulk && call->must_start_again(scope_.now())) {
     return finish(*call, tl::unexpected{*call->failure});
   }
-  const bool may_retry = !refused || (!call->gives_way(scope_.now()) && call->budget.spend());
+  const bool may_retry = !refused || (!gives_way(*call) && call->budget.spend());
   if (may_retry && attempt(call)) {
     retries_.fetch_add(1, std::memory_order_relaxed);
     return;
@@ -224,9 +222,9 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
 void Balancer::finish(Call& call, Result<net::Response> result) {
   scope_.cancel(call.timer);
   call.request = {};
-  if (call.gate != nullptr) {
-    call.gate->throttle.end(outcome_of(result, call.answered_late), call.started, scope_.now());
-    let_waiting_through(*call.gate);
+  if (call.effort.yields) {
+    throttle_.end(outcome_of(result, call.answered_late), call.started, scope_.now());
+    let_waiting_through();
   }
   std::exchange(call.done, nullptr)(std::move(result));
 }

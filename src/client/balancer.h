@@ -27,13 +27,13 @@ struct Effort {
   // Whether to go round again once every candidate has failed.
   bool persist;
   bool hedge = true;
-  // Whether it may wait, and fail unsent, while its region's replicas are overloaded.
+  // Whether it may wait, and fail unsent, while the query nodes are overloaded.
   bool yields = false;
 };
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
 // within one deadline. Three things keep that from adding to a cluster's trouble: a Budget for extra attempts, each
-// node's Health, and each region's Throttle. Belongs to one loop.
+// node's Health, and a Throttle. Belongs to one loop.
 class Balancer {
  public:
   Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds);
@@ -59,26 +59,22 @@ class Balancer {
   struct Call;
   using CallPtr = std::shared_ptr<Call>;
 
-  // One region's calls that yield.
-  struct Gate {
-    Throttle throttle;
-    // Oldest first. Some may have ended.
-    std::deque<CallPtr> waiting;
-  };
-
   void hold_back(const CallPtr& call);
-  void let_waiting_through(Gate& gate);
+  void let_waiting_through();
   void start(const CallPtr& call);
   bool attempt(const CallPtr& call);
   void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
   void on_failure(const CallPtr& call, const Error& failure, bool from_server);
   void hedge_later(const CallPtr& call);
+  bool gives_way(const Call& call) const;
   bool may_hedge(const Call& call) const;
   void start_round_later(const CallPtr& call, Duration at_least);
   void finish(Call& call, Result<net::Response> result);
 
   NodeChooser peers_;
-  std::map<RegionId, Gate> gates_;
+  // For the calls that yield. Those that wait are oldest first, and some may have ended.
+  Throttle throttle_;
+  std::deque<CallPtr> waiting_;
   // Other calls are many times more, and would leave none for matching calls just when those need it.
   Budget urgent_budget_;
   Budget other_budget_;

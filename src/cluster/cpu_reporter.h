@@ -1,30 +1,39 @@
 #pragma once
 
 #include <ctime>
+#include <deque>
 
 #include "base/clock.h"
+#include "base/timers.h"
 #include "cluster/cluster.pb.h"
 
 namespace kestrel::cluster {
 
-// For Directory::add_reporter: the cores that this process kept busy over about the last second.
+// For Directory::add_reporter: the cores that this process has lately kept busy.
 class CpuReporter {
  public:
+  // Work comes in a burst with each snapshot, so only whole periods give a steady figure.
+  static constexpr Duration kWindow = 3 * timers::kSnapshotPeriod;
+
   void operator()(pb::Report& report) {
-    const Instant now = BootClock::now();
-    if (now - since_ >= 1s) {
-      const std::clock_t used = std::clock();
-      cores_ = static_cast<double>(used - used_) / CLOCKS_PER_SEC / to_seconds(now - since_);
-      used_ = used;
-      since_ = now;
-    }
-    report.set_cores(static_cast<float>(cores_));
+    report.set_cores(static_cast<float>(cores(BootClock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC)));
+  }
+
+  // `used` is all the CPU time of the process, in seconds.
+  double cores(Instant now, double used) {
+    samples_.push_back({now, used});
+    while (now - samples_.front().at > kWindow && samples_.size() > 2) samples_.pop_front();
+    const Sample& first = samples_.front();
+    return now == first.at ? 0 : (used - first.used) / to_seconds(now - first.at);
   }
 
  private:
-  Instant since_ = BootClock::now();
-  std::clock_t used_ = std::clock();
-  double cores_ = 0;
+  struct Sample {
+    Instant at;
+    double used = 0;
+  };
+
+  std::deque<Sample> samples_;
 };
 
 }  // namespace kestrel::cluster

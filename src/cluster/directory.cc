@@ -81,6 +81,7 @@ class Directory::Link {
     heartbeat.set_term(allegiance_.term);
     heartbeat.set_orphaned(allegiance_.is_orphaned(scope_.now()));
     heartbeat.set_known_layout_hash(known->layout_hash());
+    heartbeat.set_missed_views(missed_views_);
     heartbeat.set_leader_is_fit(allegiance_.is_fit);
     heartbeat.set_drained(std::ranges::count(known->layout().drained(), options_.self.name()) != 0);
     if (candidate_) hear_self(heartbeat, *known);
@@ -100,12 +101,10 @@ class Directory::Link {
     if (answer && *answer) follow(options_.self.url(), std::move(**answer), known);
   }
 
-  // A controller has the shapes of the maps that it places. That of a wanted map also has its shares, and so stays.
+  // A controller has the shapes of the maps that it places.
   void drop_known_shapes(pb::Report& report, const ClusterView& known) const {
     if (allegiance_.is_orphaned(scope_.now()) || known.term() != allegiance_.term) return;
-    const auto is_known = [&](const pb::MapShape& shape) {
-      return shape.shares().empty() && known.region_count(key_of_map(shape.map())) > 0;
-    };
+    const auto is_known = [&](const pb::MapShape& shape) { return known.region_count(key_of_map(shape.map())) > 0; };
     auto& shapes = *report.mutable_shapes();
     shapes.erase(std::remove_if(shapes.begin(), shapes.end(), is_known), shapes.end());
   }
@@ -132,10 +131,31 @@ class Directory::Link {
     allegiance_ = {response.term(), response.leader(), now, response.leader_is_fit(), fit_at};
     // An unfit leader may be cut off from its peers, and so not know that they have chosen another.
     if (source == response.leader()) heard_directly_ = response.leader_is_fit() ? now : Instant{};
-    if (!response.has_view()) return;
-    Result<ClusterView> view = ClusterView::from(std::move(*response.mutable_view()), known);
-    if (!view) return complain(view.error());
-    if (view->is_newer_than(*views_.view())) views_.publish(std::move(*view));
+    if (response.has_view()) take_view(std::move(*response.mutable_view()), known);
+    if (!response.view_source().empty()) fetch_view(response.view_source());
+  }
+
+  void take_view(pb::View wire, const ClusterView& known) {
+    Result<ClusterView> view = ClusterView::from(std::move(wire), known);
+    view ? keep(std::move(*view)) : complain(view.error());
+  }
+
+  void keep(ClusterView view) {
+    if (!view.is_newer_than(*views_.view())) return;
+    views_.publish(std::move(view));
+    missed_views_ = 0;
+  }
+
+  void fetch_view(const std::string& url) {
+    ++missed_views_;
+    const ViewPtr known = views_.view();
+    pb::GetViewRequest request;
+    request.set_known_layout_hash(known->layout_hash());
+    scope_.call(url, kGetView, request, kHeartbeatTimeout, [this, known](Result<pb::View> wire) {
+      // The leader has this node in its view, so one without it is old, and no order to drop its regions.
+      const Result<ClusterView> view = wire ? ClusterView::from(std::move(*wire), *known) : error_of(wire);
+      if (view && view->find(options_.self.name()) != nullptr) keep(*view);
+    });
   }
 
   // Only of what an operator must put right, and only once.
@@ -166,6 +186,7 @@ class Directory::Link {
   std::function<std::vector<std::string>()> members_ = [] { return std::vector<std::string>{}; };
   uint64_t start_;
   uint64_t sequence_ = 0;
+  uint32_t missed_views_ = 0;
   net::TimerId extra_beat_;
   Allegiance allegiance_;
   Instant heard_directly_;

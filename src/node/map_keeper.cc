@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/memory.h"
-#include "map/region_shares.h"
 #include "node/map_copies.h"
 #include "snapshot/map_history.h"
 
@@ -20,17 +19,6 @@ cluster::pb::MapShape shape_of(const map::Map& map) {
   shape.set_map(map.id());
   for (const RegionId region : map.regions()) shape.add_region_segments(map.region(region).segments.size());
   return shape;
-}
-
-void add_shares(const map::Map& from, const map::Map& to, cluster::pb::MapShape& shape) {
-  for (const RegionId region : from.regions()) {
-    for (const auto& [there, part] : map::shares_of(from, region, to)) {
-      cluster::pb::MapShape::Share& share = *shape.add_shares();
-      share.set_from(region.value);
-      share.set_to(there.value);
-      share.set_share(static_cast<float>(part));
-    }
-  }
 }
 
 }  // namespace
@@ -143,11 +131,9 @@ void MapKeeper::describe_shapes(const cluster::pb::Maps& maps) {
   if (std::exchange(shapes_basis_, basis) == basis) return;
 
   std::vector<cluster::pb::MapShape> shapes;
-  const Result<map::Map> committed = library.find(maps.committed());
   for (const std::string& id : std::set{maps.committed(), maps.wanted(), served}) {
     const Result<map::Map> map = library.find(id);
     if (map) shapes.push_back(shape_of(*map));
-    if (map && committed && id == maps.wanted()) add_shares(*committed, *map, shapes.back());
   }
   const std::lock_guard lock{mutex_};
   shapes_ = std::move(shapes);

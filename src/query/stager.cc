@@ -147,6 +147,14 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
                   [&](RegionId region) { return !last->holds(region) && !std::ranges::binary_search(built, region); });
   }
   if (same && same->regions() == regions) return {};
+  // Each region's speeds spread down a tree of their own, so they come far sooner together than in turn. A map's
+  // first snapshot waits for layouts, longer than the speeds would be kept.
+  std::vector<RegionId> changed = regions;
+  std::erase_if(changed, [&](RegionId region) {
+    return last == nullptr ||
+           (last->holds(region) && last->snapshot->seal(region).speeds() == snapshot->seal(region).speeds());
+  });
+  feed_.prefetch_speeds(*snapshot, changed);
   const auto top = top_costs(*map, *snapshot, last);
   if (!top) return error_of(top);
   next.costs.top = *top;

@@ -32,6 +32,18 @@ net::Task<Result<std::vector<store::Bytes>>> fetch_all(Relay& relay, std::vector
   co_return blobs;
 }
 
+// The relay keeps them. A failure is met again by whoever wants the blob.
+net::Task<> prefetch(Relay& relay, std::vector<pb::GetBlobRequest> requests) {
+  std::ignore = co_await fetch_all(relay, std::move(requests));
+}
+
+pb::GetBlobRequest speeds_request(const Snapshot& snapshot, RegionId region) {
+  pb::GetBlobRequest request;
+  request.set_hash(snapshot.seal(region).speeds());
+  request.set_region(region.value);
+  return request;
+}
+
 // Puts the call off until the task runs on the loop.
 net::Task<Result<pb::SnapshotIds>> list(Origin& origin) { co_return co_await origin.ids(); }
 
@@ -99,12 +111,15 @@ Result<std::vector<SnapshotId>> Feed::kept_ids() const {
 
 Result<RegionSpeeds> Feed::speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const {
   if (const Result<> same = check_map(snapshot.manifest, map.id()); !same) return error_of(same);
-  pb::GetBlobRequest request;
-  request.set_hash(snapshot.seal(region).speeds());
-  request.set_region(region.value);
-  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, {request}));
+  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, {speeds_request(snapshot, region)}));
   if (!blobs) return error_of(blobs);
   return decode_speeds(map, region, *blobs->front());
+}
+
+void Feed::prefetch_speeds(const Snapshot& snapshot, std::span<const RegionId> regions) const {
+  std::vector<pb::GetBlobRequest> requests;
+  for (const RegionId region : regions) requests.push_back(speeds_request(snapshot, region));
+  parts_->scope.spawn(prefetch(parts_->relay, std::move(requests)));
 }
 
 Result<std::vector<std::string>> Feed::borders(const Snapshot& snapshot, std::span<const RegionId> regions) const {

@@ -48,6 +48,8 @@ class Feed {
   Result<std::vector<SnapshotId>> kept_ids() const;
   // One for each of the region's segments, overrides included. Fails as check_map does.
   Result<RegionSpeeds> speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const;
+  // Starts to fetch speeds that will be asked for within seconds, and returns at once.
+  void prefetch_speeds(const Snapshot& snapshot, std::span<const RegionId> regions) const;
   // For overlay::BorderCosts::from_bytes: one for each of `regions`, all fetched at once.
   Result<std::vector<std::string>> borders(const Snapshot& snapshot, std::span<const RegionId> regions) const;
   // Null if the region has none.

@@ -113,16 +113,11 @@ TEST_F(TroubledNodes, AStallOfTheClientCostsNoCall) {
   EXPECT_EQ(trips.answered, 3 * (300 * 9 + 500));
 }
 
-TEST_F(TroubledNodes, RefusedTripsStayWithTheClientAndHoldNoOtherRegionBack) {
+TEST_F(TroubledNodes, RefusedTripsStayWithTheClient) {
   for (int node = 0; node < 3; ++node) nodes[node].failure = Error{Code::kResourceExhausted, "busy", 1s};
   offer(1s, 49);
   EXPECT_LT(attempts(), 50'000 / 5);
   EXPECT_EQ(nodes[4].calls, 0) << "the seed would only pass the work back";
-
-  Tally elsewhere;
-  for (int trip = 0; trip < 100; ++trip) call(elsewhere, true, 1);
-  world.run_for(3ms);
-  EXPECT_EQ(elsewhere.answered, 100);
   world.run_for(1s);
 }
 

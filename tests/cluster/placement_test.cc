@@ -300,27 +300,45 @@ TEST(Placement, RefusesADrainThatCannotBeDone) {
   EXPECT_THAT(cluster.drain("traffic-0").error().message, HasSubstr("no other node can take"));
 }
 
-TEST(Placement, WorksWithAThousandNodes) {
-  SimulatedCluster cluster{1, {.traffic = 20, .query = 1'000, .regions = 200}};
+// Returns the bytes a second that the leader sends for each node, while a twentieth of the nodes are lost.
+double leaders_traffic_in_a_failure(int nodes) {
+  SimulatedCluster cluster{1, {.traffic = 20, .query = nodes}};
   cluster.offer_load(0.6);
-  cluster.world.run_for(15s);
-  ASSERT_TRUE(cluster.is_whole());
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.is_whole());
 
-  const auto traffic = [&] { return std::pair{cluster.world.network().messages(), cluster.world.network().bytes()}; };
-  const auto [messages, bytes] = traffic();
-  cluster.offer_load(0.6, 0.3, RegionId{50});
-  for (int i = 1; i <= 50; ++i) cluster.machine(fmt::format("query-{}", i)).cut_power();
-  cluster.world.run_for(11s);
+  const simulation::Machine& leader = cluster.controller();
+  const uint64_t before = cluster.world.network().bytes_from(leader);
+  cluster.offer_load(0.6, 0.3, RegionId{20});
+  const int lost = nodes / 20;
+  for (int i = 1; i <= lost; ++i) cluster.machine(fmt::format("query-{}", i)).cut_power();
+  cluster.world.run_for(7s);
   EXPECT_TRUE(cluster.is_whole());
   EXPECT_LE(cluster.imbalance(), 1.3);
-  for (int i = 51; i < 1'000; ++i) {
-    ASSERT_EQ(cluster.view_of(fmt::format("query-{}", i))->servable_snapshot(), cluster.newest_snapshot());
+  for (int i = lost + 1; i < nodes; ++i) {
+    const ViewPtr view = cluster.view_of(fmt::format("query-{}", i));
+    EXPECT_EQ(view->servable_snapshot(), cluster.newest_snapshot());
+    EXPECT_EQ(view->layout_hash(), cluster.view().layout_hash());
   }
-  const double node_seconds = 11.0 * 1'000;
-  const double messages_each = static_cast<double>(traffic().first - messages) / node_seconds;
-  EXPECT_LE(messages_each, 11);
-  fmt::print("imbalance {:.2f}; each node and second: {:.1f} messages, {:.0f} bytes\n", cluster.imbalance(),
-             messages_each, static_cast<double>(traffic().second - bytes) / node_seconds);
+  const double bytes = static_cast<double>(cluster.world.network().bytes_from(leader) - before) / 7 / nodes;
+  fmt::print("{} nodes: the leader sends {:.0f} bytes for each node and second\n", nodes, bytes);
+  return bytes;
+}
+
+TEST(Placement, TheLeadersTrafficGrowsInLineUpToAThousandNodes) {
+  EXPECT_LE(leaders_traffic_in_a_failure(1'000), 1.25 * leaders_traffic_in_a_failure(200));
+}
+
+TEST(Placement, ANodeThatIsCutFromItsPeersGetsTheViewFromTheLeader) {
+  Settled cluster{{.query = 40}};
+  simulation::Machine& lone = cluster.machine("query-9");  // The last by name.
+  for (int i = 0; i < 40; ++i) cluster.world.network().cut(lone, cluster.machine(fmt::format("query-{}", i)));
+  for (int i = 0; i < 3; ++i) {
+    simulation::Machine& ingest = cluster.machine(fmt::format("ingest-{}", i));
+    if (&ingest != &cluster.controller()) cluster.world.network().cut(lone, ingest);
+  }
+  cluster.world.run_for(12s);
+  EXPECT_EQ(cluster.view_of("query-9")->servable_snapshot(), cluster.newest_snapshot());
 }
 
 }  // namespace

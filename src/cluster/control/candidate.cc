@@ -14,6 +14,22 @@ constexpr int kLeaderBits = 24;
 // If leader after leader commits nothing, the work is slow. Each then gets more time, up to this many times as much.
 constexpr int kMostBackOff = 4;
 
+// A view grows with the cluster, so the leader gives it to only so many nodes, and sends the rest to those.
+constexpr NodeIndex kViewSources = 32;
+// The leader itself serves a node that so many of them have failed.
+constexpr uint32_t kMostMissedViews = 5;
+
+// Null if the node is to have the view from the leader.
+const pb::Node* view_source(const ClusterView& view, const Member& member, const pb::HeartbeatRequest& heartbeat) {
+  const bool is_direct =
+      member.index < kViewSources || member.node.role() == pb::INGEST || heartbeat.missed_views() >= kMostMissedViews;
+  if (is_direct || std::cmp_less(view.nodes().size(), kViewSources)) return nullptr;
+  // Steps of seven reach all of them, and leave a run of neighbours that have failed together.
+  NodeIndex place = member.index + 7 * heartbeat.missed_views();
+  if (view.node(place % kViewSources).url() == view.controller()) place += 7;
+  return &view.node(place % kViewSources);
+}
+
 }  // namespace
 
 Candidate::Candidate(net::Loop& loop, const DirectoryOptions& options, const Allegiance& allegiance,
@@ -66,7 +82,11 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
   const ClusterView& view = controller_->view();
   // A node that has just come back would take a view without it as an order to drop its regions.
   if (view.term() == term_ && view.find(heartbeat.node().name()) != nullptr) {
-    *response.mutable_view() = view.to_wire(heartbeat.known_layout_hash());
+    if (const pb::Node* source = view_source(view, roster_.members().at(heartbeat.node().name()), heartbeat)) {
+      response.set_view_source(source->url());
+    } else {
+      *response.mutable_view() = view.to_wire(heartbeat.known_layout_hash());
+    }
   }
   return response;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -34,7 +35,7 @@ class Network {
   }
 
   uint64_t messages() const { return messages_; }
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes_from(const Machine& machine) { return bytes_from_[&machine]; }
 
   // For Machine. `done` may never run.
   void call(Machine& from, std::string_view url, net::Request request, Callback<void(Result<net::Response>)> done);
@@ -52,7 +53,7 @@ class Network {
   std::set<std::pair<std::string, std::string>> cut_;
   std::set<std::pair<std::string, std::string>> blocked_;
   uint64_t messages_ = 0;
-  uint64_t bytes_ = 0;
+  std::map<const Machine*, uint64_t> bytes_from_;
 };
 
 }  // namespace kestrel::simulation
