@@ -93,18 +93,21 @@ class Round {
   }
 
   // Members with time to spare take a copy of what keeps the busiest one busy. Callers then even out the load.
-  void share_load(const Team& team) {
+  // Returns whether any has taken one, and not only begun to make room.
+  bool share_load(const Team& team) {
     const double mean = mean_load(team);
     const Member* busiest = *std::ranges::max_element(team, {}, &Member::load);
     std::vector<ReplicaSet*> hottest = largest_first_;
     std::erase_if(hottest, [&](const ReplicaSet* set) { return set->load_on(*busiest) < kLeastHelp; });
     std::ranges::stable_sort(hottest, std::greater{}, [&](const ReplicaSet* set) { return set->load_on(*busiest); });
+    bool has_given = false;
     for (const Member* member : team) {
       if (member->load() >= mean || stock(member).is_loading) continue;
-      for (ReplicaSet* set : hottest) {
-        if (give_or_make_room(team, member, *set)) break;
-      }
+      const auto chosen =
+          std::ranges::find_if(hottest, [&](auto* set) { return give_or_make_room(team, member, *set); });
+      has_given |= chosen != hottest.end() && hold(member, **chosen) == Hold::kCounts;
     }
+    return has_given;
   }
 
  private:
@@ -302,7 +305,7 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
     round.even_out_sizes(team);
     if (!is_uneven(team)) continue;
     const Instant since = before.try_emplace(id, now).first->second;
-    now - since < kUnevenFor ? void(uneven_since_[id] = since) : round.share_load(team);
+    if (now - since < kUnevenFor || !round.share_load(team)) uneven_since_[id] = since;
   }
   round.add_spare_copies();
   for (ReplicaSet& set : regions_) set.retire_outgoing(teams, round.least_replicas(), now);

@@ -34,6 +34,7 @@ void Network::serve(Machine& from, Machine& to, net::Request request, Callback<v
 
 void Network::carry(const Machine& from, const Machine& to, size_t bytes, Callback<void()> arrive) {
   ++messages_;
+  bytes_ += bytes;
   bytes_from_[&from] += bytes;
   Random& random = world_.random();
   if (&from == &to) return world_.after(world_.between(10us, 100us), std::move(arrive));

@@ -35,6 +35,7 @@ class Network {
   }
 
   uint64_t messages() const { return messages_; }
+  uint64_t bytes() const { return bytes_; }
   uint64_t bytes_from(const Machine& machine) { return bytes_from_[&machine]; }
 
   // For Machine. `done` may never run.
@@ -53,6 +54,7 @@ class Network {
   std::set<std::pair<std::string, std::string>> cut_;
   std::set<std::pair<std::string, std::string>> blocked_;
   uint64_t messages_ = 0;
+  uint64_t bytes_ = 0;
   std::map<const Machine*, uint64_t> bytes_from_;
 };
 
