@@ -4,7 +4,6 @@
 
 #include "cluster/methods.h"
 #include "cluster/simulated_cluster.h"
-#include "cluster/status_text.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -29,6 +28,23 @@ struct Settled : SimulatedCluster {
     double worst = 0;
     world.run_until([&] { return worst = std::max(worst, imbalance()), false; }, 5s);
     return worst;
+  }
+
+  // Each query node's load over ten seconds, against the mean.
+  std::vector<double> shares_of_load() {
+    std::map<std::string, double> sums;
+    double total = 0;
+    for (int sample = 0; sample < 40; ++sample, world.run_for(250ms)) {
+      for (const auto& [name, own] : conditions) {
+        for (const auto& [region, load] : own.load) sums[name] += load, total += load;
+      }
+    }
+    std::vector<double> shares;
+    for (const pb::Node& node : view().nodes()) {
+      if (node.role() == pb::QUERY) shares.push_back(sums[node.name()]);
+    }
+    for (double& share : shares) share *= static_cast<double>(shares.size()) / total;
+    return shares;
   }
 
   Result<pb::DrainResponse> drain(const std::string& name, bool undo = false) {
@@ -94,8 +110,15 @@ TEST(Placement, ANodeThatCanHoldTheMapIsATeamOfOne) {
   EXPECT_THAT(cluster.whole_teams(), ElementsAre(1, 1, 1, 1));
 }
 
+// Nodes of 4 GiB, and a map of 60 million segments with no region of over 6 million.
+TEST(Placement, SmallNodesHoldAFullSizeMap) {
+  const Settled cluster{
+      {.query = 21, .max_segments = 11'900'000, .largest_metro = 17'500'000, .largest_region = 6'000'000}};
+  EXPECT_THAT(cluster.whole_teams(), ElementsAre(7, 7, 7));
+}
+
 TEST(Placement, NodesWithTooFewThreadsForTheMapShareIt) {
-  const Settled cluster{{.query = 6, .largest_region = 40'000'000}};
+  const Settled cluster{{.query = 6, .largest_metro = 40'000'000}};
   EXPECT_THAT(cluster.whole_teams(), ElementsAre(2, 2, 2));
   for (int i = 0; i < 6; ++i) EXPECT_LT(cluster.replicas_on(fmt::format("query-{}", i)), 40);
 }
@@ -103,7 +126,7 @@ TEST(Placement, NodesWithTooFewThreadsForTheMapShareIt) {
 TEST(Placement, LeftOverNodesReinforceTheTeams) {
   Settled cluster{{.query = 19, .max_segments = kSmall}};
   EXPECT_THAT(cluster.whole_teams(), ElementsAre(4, 5, 5, 5));
-  EXPECT_LE(cluster.lasting_imbalance(), 1.3) << status_text(cluster.call("query-0", kStatus, {}).value(), 8);
+  EXPECT_THAT(cluster.shares_of_load(), testing::Each(testing::DoubleNear(1, 0.2)));
 }
 
 TEST(Placement, ALeftOverNodeFillsAGapInATeam) {
@@ -164,6 +187,7 @@ TEST_P(AtSize, FollowsAHotRegionWithinTenSecondsAndThenRests) {
       const uint64_t before = cluster.moves;
       cluster.world.run_for(60s);
       EXPECT_LE(cluster.moves - before, 1 + GetParam() / 16) << "seed " << seed;
+      EXPECT_LE(std::ranges::max(cluster.shares_of_load()), 1.2) << "seed " << seed;
       EXPECT_LE(cluster.lasting_imbalance(), 1.3) << "seed " << seed;
     }
     EXPECT_EQ(cluster.misrouted, 0);

@@ -92,7 +92,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const Shape& shape)
   options_.map_id = "map";
   for (int i = 0; i < shape.ingest; ++i) options_.ingest_urls.push_back(url_of(name_of(pb::INGEST, i)));
   for (int i = 1; i <= shape.regions; ++i)
-    options_.region_segments.push_back(shape.largest_region / i);  // Zipf, as metros are.
+    options_.region_segments.push_back(
+        std::min(shape.largest_metro / i, shape.largest_region));  // Zipf, as metros are.
 
   for (int i = 0; i < shape.ingest; ++i) add_node(pb::INGEST, i);
   for (int i = 0; i < shape.traffic; ++i) add_node(pb::TRAFFIC, i);

@@ -18,7 +18,8 @@ struct Shape {
   int machines = 0;
   uint64_t max_segments = 0;
   // With 40 regions, the map has 4.28 times as many segments.
-  uint32_t largest_region = 4'000'000;
+  uint32_t largest_metro = 4'000'000;
+  uint32_t largest_region = UINT32_MAX;
   // Each ingest node has itself first in its list of them.
   bool self_first = false;
 };
