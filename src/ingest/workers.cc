@@ -21,11 +21,13 @@ struct Crew {
 class WorkerThreads final : public Workers {
  public:
   explicit WorkerThreads(int threads)
-      : live_(threads, tbb::task_arena::priority::normal), catching_up_(threads, tbb::task_arena::priority::low) {}
+      : live_(threads, tbb::task_arena::priority::normal),
+        starting_(threads, tbb::task_arena::priority::low),
+        catching_up_(threads, tbb::task_arena::priority::low) {}
 
   int threads() const override { return live_.arena.max_concurrency(); }
   void start(Callback<void()> job, Pace pace) override {
-    Crew& crew = pace == Pace::kLive ? live_ : catching_up_;
+    Crew& crew = pace == Pace::kLive ? live_ : pace == Pace::kStarting ? starting_ : catching_up_;
     boost::asio::post(crew.pool, [&crew, pace, job = std::move(job)] {
       if (pace == Pace::kCatchingUp) yield_to_calls();
       crew.arena.execute(job);
@@ -34,6 +36,7 @@ class WorkerThreads final : public Workers {
 
  private:
   Crew live_;
+  Crew starting_;
   Crew catching_up_;
 };
 

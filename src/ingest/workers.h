@@ -12,8 +12,10 @@ namespace kestrel::ingest {
 // Where work runs that is too long for a loop. A simulation makes its own.
 class Workers {
  public:
-  // Catching up takes all the threads that it can get for seconds, and must not make a punctual region late.
-  enum class Pace { kLive, kCatchingUp };
+  // Catching up takes all the threads that it can get for seconds, and must not make a punctual region late. A new
+  // owner's first seconds have threads of their own too, but do not yield: other programs on the machine would starve
+  // them.
+  enum class Pace { kLive, kStarting, kCatchingUp };
 
   virtual ~Workers() = default;
   virtual int threads() const = 0;

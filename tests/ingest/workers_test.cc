@@ -1,12 +1,22 @@
 #include "ingest/workers.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <future>
 #include <latch>
 
 namespace kestrel::ingest {
 namespace {
+
+TEST(Workers, ANewOwnerDoesNotYieldToOtherPrograms) {
+  const std::unique_ptr<Workers> workers = make_worker_threads(1);
+  workers->start([] {}, Workers::Pace::kCatchingUp);
+  std::promise<int> niceness;
+  workers->start([&] { niceness.set_value(getpriority(PRIO_PROCESS, gettid())); }, Workers::Pace::kStarting);
+  EXPECT_EQ(niceness.get_future().get(), getpriority(PRIO_PROCESS, gettid()));
+}
 
 TEST(Workers, RunLiveJobsWhileEveryThreadIsCatchingUp) {
   std::latch released{1};

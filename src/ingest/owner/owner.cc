@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/scope_exit.h"
+#include "base/timers.h"
 #include "ingest/owner/stored_estimate.h"
 #include "snapshot/format.h"
 
@@ -76,7 +77,9 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
     return job();
   };
   const bool is_live = has_sealed_ && !reader_.behind_since();
-  return shop_.workers.run(shop_.loop, std::move(timed), is_live ? Workers::Pace::kLive : Workers::Pace::kCatchingUp);
+  const bool is_new = scope_.now() - started_ < timers::kLostOwnersProbesInSnapshotWithin;
+  using enum Workers::Pace;
+  return shop_.workers.run(shop_.loop, std::move(timed), is_live ? kLive : is_new ? kStarting : kCatchingUp);
 }
 
 net::Task<> Owner::run(pb::SealRequest first) {

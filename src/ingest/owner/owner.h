@@ -87,6 +87,7 @@ class Owner {
   int64_t calendar_step_ms_ = 0;
   bool gave_up_ = false;
 
+  const Instant started_ = shop_.loop.now();
   bool has_sealed_ = false;
   bool sealing_ = false;
 
