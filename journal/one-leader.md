@@ -40,6 +40,9 @@ Three rules came with merging the roles.
 The test of fruitless leaders found a fault in the first version. A node that had just heard of a new leader moved to the front
 of the line with its timer for the old one still running, and took over 100 ms later.
 
+A new leader's first round once waited up to 3 s for owners that were reading from the old one, so in one seed of 40 its term was
+committed late. That round now waits 300 ms, and an extra snapshot takes the late seals. All of 100 seeds commit within 3 s.
+
 ## One judge
 
 Reports show that an owner works, and seals show that its work arrives. We kept the seals: an owner that the leader cannot call
@@ -72,8 +75,18 @@ took 11.5 s down to 9.1 s. On real processes it gained nothing. The log showed 1
 which the owner made a seal that covered nothing new. Replay is now capped at 500,000 fixes. A region busier than that loses the
 stretch that each driver drove across the change, about 4 s of evidence.
 
-In the run of 15.7 s the new owner made no seal for over 5 s. A build had just started, and catching up runs at low priority, but we
-did not prove that this was the cause. A standby owner would remove the restore too, for twice the matching. It was not built.
+In the run of 15.7 s the new owner made no seal for over 5 s, just as a build had started. We got the same symptom by pinning the
+survivor to two cores beside two busy loops. The kernel's `schedstat` showed the cause: the restore took 1.3 s of CPU and waited 5.2 s
+for a core, because catching up ran at nice 5. A new owner's first 10 s now run at normal priority. The two versions ran side by
+side, three kills each, on a machine with a load of 50 to 80 on 32 cores:
+
+| Beside two busy loops | Nice 5 | Normal |
+|---|---|---|
+| The restore's wait for a core, in s | 10.4, 4.4, 8.6 | 3.1, 1.8, 1.9 |
+| From acknowledgement to the snapshot in service, which is about 1.8 s after its commit | 28.6, 23.8, 24.6 | 19.4, 15.4, 19.7 |
+
+So the target still needs a free core. With no busy loops, the old version took 7.8 and 11.3 s at a load of 35, and the new one 13.4
+and 13.8 s at a load of 50, where it also once took 38 s beside them. A standby owner would remove the restore too, for twice the matching. It was not built.
 
 ## After a power cut
 
