@@ -157,9 +157,9 @@ Result<RouteJob::LegList> RouteJob::fastest_legs() const {
   if (!arrivals.back()) {
     return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", reached, reached + 1);
   }
-  LegList legs;
-  for (const Leg* leg = arrivals.back()->by; leg != nullptr; leg = arrivals[leg->from]->by) legs.push_back(leg);
-  std::reverse(legs.begin(), legs.end());
+  Result<LegList> legs;
+  for (const Leg* leg = arrivals.back()->by; leg != nullptr; leg = arrivals[leg->from]->by) legs->push_back(leg);
+  std::reverse(legs->begin(), legs->end());
   return legs;
 }
 
