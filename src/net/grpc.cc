@@ -45,6 +45,7 @@ Result<std::string> inflated(std::string_view packed, size_t max_bytes) {
     state = inflate(&stream, Z_NO_FLUSH);
   }
   message.resize(stream.total_out);
+  message.shrink_to_fit();
   inflateEnd(&stream);
   if (message.size() > max_bytes) {
     return error(Code::kInvalidArgument, "the message inflates to over the limit of {} bytes; split the request",

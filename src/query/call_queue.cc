@@ -1,5 +1,7 @@
 #include "query/call_queue.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace kestrel::query {
@@ -42,7 +44,11 @@ void CallQueue::run_slice(Instant now, Duration length) {
   for (const Instant end = now + length; now < end && !waiting_.empty(); now = loop_.now()) {
     const Waiting call = std::move(waiting_.front());
     waiting_.pop_front();
-    call.work(judge(Urgency::kOrdinary, call.since, call.deadline, now));
+    try {
+      call.work(judge(Urgency::kOrdinary, call.since, call.deadline, now));
+    } catch (const std::exception& problem) {
+      spdlog::error("a call failed: {}", problem.what());  // Dropping its work answers the caller.
+    }
   }
   slice_end_ = now;
 }

@@ -1,8 +1,7 @@
 // gRPC between our own channel and server. Stock clients are in end_to_end/grpc_test.py.
 #include "net/grpc.h"
 
-#include <zlib.h>
-
+#include "net/deflated.h"
 #include "net/echo_server.h"
 #include "net/grpc_channel.h"
 #include "support/certificate.h"
@@ -36,16 +35,6 @@ class Caller {
   LoopThread thread_{"client"};
   GrpcChannel channel_;
 };
-
-std::string deflated(const std::string& message) {
-  std::string packed(compressBound(message.size()), '\0');
-  uLongf size = packed.size();
-  compress(reinterpret_cast<Bytef*>(packed.data()), &size, reinterpret_cast<const Bytef*>(message.data()),
-           message.size());
-  std::string body = grpc::with_prefix(packed.substr(0, size));
-  body[0] = 1;
-  return body;
-}
 
 TEST(Grpc, AnswersCallsInAnyOrder) {
   EchoServer echo;

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "net/deflated.h"
 #include "net/echo_server.h"
 #include "net/raw_client.h"
 
@@ -26,12 +27,13 @@ std::string preface(uint32_t window) {
   return NGHTTP2_CLIENT_MAGIC + frame(NGHTTP2_SETTINGS, 0, 0, setting);
 }
 
+using Field = std::pair<std::string_view, std::string_view>;
+
 // A GET is whole, and a POST lacks its body.
-std::string header(uint32_t stream, std::string_view verb, std::string_view path) {
-  using Field = std::pair<std::string_view, std::string_view>;
+std::string header(uint32_t stream, std::string_view verb, std::string_view path, std::vector<Field> fields = {}) {
+  fields.insert(fields.begin(), {{":method", verb}, {":scheme", "http"}, {":authority", "localhost"}, {":path", path}});
   std::string block;
-  for (const auto& [name, value] :
-       {Field{":method", verb}, Field{":scheme", "http"}, Field{":authority", "localhost"}, Field{":path", path}}) {
+  for (const auto& [name, value] : fields) {
     block.append(big_endian(name.size(), 2)).append(name).append(big_endian(value.size(), 1)).append(value);
   }
   const int end = verb == "GET" ? NGHTTP2_FLAG_END_STREAM : 0;
@@ -81,6 +83,23 @@ TEST(Http2, UnfinishedRequestsShareOneAllowance) {
     client.send(header(stream, "POST", kEcho.path) + frame(NGHTTP2_DATA, 0, stream, std::string(16'000, 'x')));
   }
   EXPECT_THAT(client.read("large requests"), HasSubstr("resource_exhausted"));
+}
+
+TEST(Http2, AnInflatedRequestIsChargedUntilItIsAnswered) {
+  EchoServer echo{{.max_receiving_bytes = 700'000}};
+  RawClient client{echo.start()};
+  const std::string body = deflated(text(std::string(400'000, 'x')).SerializeAsString());
+  client.send(preface(1 << 20));
+  client.send(header(1, "POST", kHold.path, {{"content-type", "application/grpc"}, {"grpc-encoding", "deflate"}}) +
+              frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, body));
+  const TextCall held = echo.held.get_future().get();
+  const auto from_another = [&] {
+    return LoopThread{"other"}.call(echo.server.url(), kEcho, held.request(), kPatience);
+  };
+  EXPECT_THAT(from_another(), FailsWith(Code::kResourceExhausted, "receiving"));
+  held.reply(text("released"));
+  client.read("released");
+  EXPECT_TRUE(from_another());
 }
 
 TEST(Http2, PingsDoNotKeepAStalledCallAlive) {

@@ -16,6 +16,8 @@ constexpr size_t kLargeResponseBytes = size_t{64} << 10;
 // How long a caller may take to confirm that it has seen a GOAWAY announced.
 constexpr Duration kFarewellPatience = 1s;
 constexpr Duration kWatchPeriod = 250ms;
+// A watch's request is read again in each period.
+constexpr size_t kLargestWatchBytes = size_t{8} << 10;
 
 int32_t id_of(const Ticket& ticket) { return static_cast<int32_t>(ticket.call); }
 
@@ -32,6 +34,11 @@ size_t Http2Server::on_bytes(std::string_view bytes) {
   if (const Result<> received = session_.receive(bytes); !received) connection_.close(received.error().message);
   if (session_.wants_to_send()) connection_.write_soon();
   return bytes.size();
+}
+
+// Frames for a caller that does not read pile up in nghttp2, and not in the outbox.
+bool Http2Server::wants_bytes() const {
+  return nghttp2_session_get_outbound_queue_size(session_.get()) < 2 * kMostUnanswered;
 }
 
 void Http2Server::fill_outbox(std::string& out) {
@@ -141,10 +148,9 @@ void Http2Server::take_request(Stream& stream) {
     Result<> whole = grpc::unwrap(body, stream.may_be_compressed, connection_.max_body_bytes(stream.ticket.access()));
     if (whole && stream.may_be_compressed) whole = hold_input(stream, body.capacity());
     if (!whole) return refuse(stream, error_response(whole.error()));
-    if (stream.request.target == kHealthWatchPath) {
-      stream.stage = Stage::kWatching;
-      return watch_health(id_of(stream.ticket));
-    }
+    if (stream.request.target == kHealthWatchPath) return start_watching(stream);
+    // What costs the caller little to send must not be free to hold.
+    if (stream.may_be_compressed) stream.ticket.input_bytes = std::exchange(stream.input_bytes, 0);
   }
   hold_input(stream, 0);
   stream.stage = Stage::kHandler;
@@ -171,6 +177,7 @@ void Http2Server::refuse_unfinished(const Response& refusal) {
 
 void Http2Server::write(const Ticket& ticket, Response response) {
   connection_.write_soon();
+  if (ticket.input_bytes > 0) connection_.hold_input(input_bytes_ -= ticket.input_bytes, Access::kOpen);
   Stream* stream = find(id_of(ticket));
   if (stream == nullptr) return;  // The caller has cancelled it.
   stream->stage = Stage::kResponse;
@@ -262,6 +269,14 @@ void Http2Server::on_stream_closed(int32_t id, uint32_t /*error_code*/) {
   if (opening_ == &closed.mapped()) opening_ = nullptr;
   output_bytes_ -= closed.mapped().output_bytes;
   if (closed.mapped().input_bytes > 0) hold_input(closed.mapped(), 0);
+}
+
+void Http2Server::start_watching(Stream& stream) {
+  if (stream.header_bytes + stream.request.body.size() > kLargestWatchBytes) {
+    return refuse(stream, error_response({Code::kInvalidArgument, "the request is too large for a health check"}));
+  }
+  stream.stage = Stage::kWatching;
+  watch_health(id_of(stream.ticket));
 }
 
 // All watches on a loop look at the same instants, and so share a wake-up.

@@ -13,6 +13,7 @@ class Http2Server final : public Protocol, private http2::Events {
   explicit Http2Server(ServerConnection& connection);
 
   size_t on_bytes(std::string_view bytes) override;
+  bool wants_bytes() const override;
   void fill_outbox(std::string& out) override;
   void write(const Ticket& ticket, Response response) override;
   size_t held_bytes() const override { return output_bytes_; }
@@ -65,6 +66,7 @@ class Http2Server final : public Protocol, private http2::Events {
   void write_grpc(Stream& stream, const Response& response);
   void write_grpc_error(Stream& stream, const Error& error);
   void submit(Stream& stream, const http2::Fields& fields, bool has_body);
+  void start_watching(Stream& stream);
   void watch_health(int32_t id);
 
   ServerConnection& connection_;

@@ -52,6 +52,8 @@ struct Ticket {
   const std::string* origin = nullptr;
   const Router::Route* route = nullptr;
   Instant arrived;
+  // Memory that stays charged until the request is answered.
+  size_t input_bytes = 0;
 };
 
 // How one connection's bytes become requests, and its responses bytes.
