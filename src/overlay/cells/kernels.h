@@ -63,6 +63,13 @@ uint32_t least_sum(const uint32_t* a, const uint32_t* b, uint32_t size);
 // The first i with a[i] + b[i] == sum, or `size`.
 uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum);
 
+// The ways of a fork that start a path of exactly `time`, given the times from the leaf's exits on. Bit `way` is set
+// for each, and bit Fork::kWays + `way` too if its segment is itself an exit.
+uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint32_t time);
+
+// Where a place is in a list that holds it.
+uint32_t find_place(const uint16_t* places, uint32_t place);
+
 // Customizing.
 
 // out[i][j] = min(out[i][j], a[i][k] + b[k][j]) over k < depth. `a` may be some columns of `out`.

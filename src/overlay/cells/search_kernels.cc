@@ -237,6 +237,33 @@ uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t 
   return size;
 }
 
+uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint32_t time) {
+  const uint32_t exits = leaf->boundary[kExits], last = leaf->segments.size() - 1;
+  uint32_t ways = 0;
+  for (uint32_t i = 0; i < exits; i += kLanes) {
+    const Vector left = hn::Set(kTag, time), onwards = hn::LoadU(kTag, times + i);
+    const auto in_time = hn::And(hn::FirstN(kTag, sooner(exits - i, kLanes)), hn::Lt(onwards, hn::Set(kTag, time + 1)));
+#pragma GCC unroll 4
+    for (uint32_t way = 0; way < Fork::kWays; ++way) {
+      const uint32_t to = sooner(fork.first_to + way, last);
+      const Vector row = hn::LoadU(kTag, leaf.to_exits()[to] + i);
+      const Vector onto = hn::Set(kTag, fork.time_of(way, time_to_enter(leaf.weight(to))));
+      const auto attains = hn::And(in_time, hn::Eq(row + onto, left - onwards));
+      ways |= (hn::AllFalse(kTag, attains) ? 0 : 1) << way;
+      ways |= (hn::AllFalse(kTag, hn::And(attains, hn::Eq(row, hn::Zero(kTag)))) ? 0 : 1) << (Fork::kWays + way);
+    }
+  }
+  return ways;
+}
+
+uint32_t find_place(const uint16_t* places, uint32_t place) {
+  constexpr hn::CappedTag<uint16_t, kLineWords> kPlaces;
+  for (uint32_t i = 0;; i += hn::Lanes(kPlaces)) {
+    const intptr_t lane = hn::FindFirstTrue(kPlaces, hn::Eq(hn::LoadU(kPlaces, places + i), hn::Set(kPlaces, place)));
+    if (lane >= 0) return i + lane;
+  }
+}
+
 }  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -298,6 +325,14 @@ HWY_EXPORT(least_sum);
 uint32_t least_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
   return HWY_DYNAMIC_DISPATCH(least_sum)(a, b, size);
 }
+
+HWY_EXPORT(find_ways);
+uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint32_t time) {
+  return HWY_DYNAMIC_DISPATCH(find_ways)(leaf, fork, times, time);
+}
+
+HWY_EXPORT(find_place);
+uint32_t find_place(const uint16_t* places, uint32_t place) { return HWY_DYNAMIC_DISPATCH(find_place)(places, place); }
 
 HWY_EXPORT(find_sum);
 uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum) {

@@ -19,7 +19,8 @@ uint32_t time_from(const FanSearch::Visit& leaf, uint32_t vertex) {
 void prefetch_turns(CellCosts leaf, uint32_t vertex) {
   const uint32_t first = leaf->forks[vertex].first_to;
   prefetch(leaf.weights() + first);
-  prefetch(leaf.to_exits()[first], Fork::kWays * leaf->boundary[kExits] * sizeof(uint32_t));
+  for (uint32_t way = 0; way < Fork::kWays; ++way) prefetch(leaf.to_exits()[first + way]);
+  prefetch(leaf.to_exits()[first + Fork::kWays - 1] + kLineWords - 1);
   prefetch(&leaf->forks[first]);
   prefetch(&leaf->forks[first + Fork::kWays - 1]);
 }
@@ -58,7 +59,10 @@ void PathTree::start(Visit& leaf, const FanSearch::Foot& foot, uint32_t time) {
   const map::Position from = foot.position;
   const uint32_t vertex = leaf.cell->segments.index_of(from.segment);
   const uint32_t onwards = time_from(leaf, vertex);
-  if (time_to_head(leaf.cell, from) + onwards == time) starts_.push_back({&foot, node_at(leaf, vertex, onwards)});
+  if (time_to_head(leaf.cell, from) + onwards == time) {
+    const bool is_exit = kernels::least(leaf.cell.to_exits()[vertex], leaf.cell->boundary[kExits]) == 0;
+    starts_.push_back({&foot, node_at(leaf, vertex, onwards, is_exit)});
+  }
   if (leaf.step == nullptr) return;
   const map::Weight weight = leaf.cell.weight(vertex);
   for (const map::Position to : leaf.step->positions) {
@@ -67,19 +71,20 @@ void PathTree::start(Visit& leaf, const FanSearch::Foot& foot, uint32_t time) {
   }
 }
 
-void PathTree::walk() {
+[[gnu::flatten]] void PathTree::walk() {
   const auto step_all = [this](std::vector<Walker>& walkers, const auto& step) {
     in_hand_.clear();
     in_hand_.swap(walkers);
     for (const Walker& walker : in_hand_) step(walker);
   };
-  while (!turning_.empty() || !entering_.empty() || !descending_.empty()) {
+  while (!turning_.empty() || !leaving_.empty() || !entering_.empty() || !descending_.empty()) {
     step_all(turning_, [this](const Walker& walker) { turn(walker); });
     step_all(entering_, [this](const Walker& walker) {
       prefetch_turns(walker.visit->cell, walker.vertex);
       turning_.push_back(walker);
     });
     step_all(descending_, [this](const Walker& walker) { descend(walker); });
+    step_all(leaving_, [this](const Walker& walker) { leave_leaf(walker); });
   }
 }
 
@@ -87,34 +92,44 @@ void PathTree::turn(const Walker& walker) {
   Visit& leaf = *walker.visit;
   const CellCosts cell = leaf.cell;
   for (const Fork* fork = &cell->forks[walker.vertex];; fork = &cell->forks[fork->more]) {
-    for (uint32_t way = 0; way < Fork::kWays; ++way) {
-      if (fork->extra_ms[way] == Fork::kBanned) continue;
+    const uint32_t found = kernels::find_ways(cell, *fork, leaf.times, walker.time);
+    uint32_t ways = found & ((1 << Fork::kWays) - 1);
+    if (leaf.step != nullptr) ways |= turn_in_last_leaf(walker, *fork);
+    for (; ways != 0; ways &= ways - 1) {
+      const int way = std::countr_zero(ways);
       const uint32_t to = fork->first_to + way;
-      const uint32_t onwards = time_from(leaf, to);
-      if (fork->time_of(way, time_to_enter(cell.weight(to))) + onwards == walker.time)
-        link(walker.node, node_at(leaf, to, onwards));
+      const uint32_t onwards = walker.time - fork->time_of(way, cell.weight(to).ms());
+      link(walker.node, node_at(leaf, to, onwards, (found >> (Fork::kWays + way) & 1) != 0));
     }
-    for (const map::Position target : leaf.step == nullptr ? std::span<const map::Position>{} : leaf.step->positions) {
-      if (time_onto(cell, *fork, target) == walker.time) link(walker.node, last_node(target));
-    }
-    if (fork->more == 0) break;
+    if (fork->more == 0) return;
   }
-  if (nodes_[walker.node].next == kNone) leave_leaf(walker);
+}
+
+// Ends the paths that turn onto a position of the target, and returns the ways that reach one without leaving the leaf.
+uint32_t PathTree::turn_in_last_leaf(const Walker& walker, const Fork& fork) {
+  const Step& target = *walker.visit->step;
+  for (const map::Position position : target.positions) {
+    if (time_onto(target.cell, fork, position) == walker.time) link(walker.node, last_node(position));
+  }
+  uint32_t ways = 0;
+  for (uint32_t way = 0; way < Fork::kWays; ++way) {
+    const uint32_t to = sooner(fork.first_to + way, target.cell->segments.size() - 1);
+    ways |= (fork.time_of(way, time_to_enter(target.cell.weight(to))) + target.inner[to] == walker.time ? 1 : 0) << way;
+  }
+  return ways;
 }
 
 // Goes up to the cell on whose cut the walker's segment is.
 void PathTree::leave_leaf(const Walker& walker) {
   const Visit* visit = walker.visit;
   const uint32_t* const row = visit->cell.to_exits()[walker.vertex];
-  uint32_t place = std::find(row, row + visit->cell->boundary[kExits], 0) - row;
-  KESTREL_CHECK(place < visit->cell->boundary[kExits]);
+  uint32_t place = kernels::find_sum(row, visit->times, visit->cell->boundary[kExits], walker.time);
   for (;; visit = visit->parent) {
     const Cell& above = *visit->parent->cell.cell;
     if (above.kind == Cell::kRegion) continue;
     const Side side = visit->parent->children[kLeft] == visit ? kLeft : kRight;
     const Run cut = above.cut(kExits, side), passed = above.passed(kExits, side);
-    const uint16_t* const places = above.child_places(kExits, side);
-    const uint32_t index = std::find(places, places + cut.size + passed.size, place) - places;
+    const uint32_t index = kernels::find_place(above.child_places(kExits, side), place);
     if (index < cut.size) {
       prefetch(in_child(above, kEntries, cut.first + index).place);
       fan_.open_child(*visit->parent, opposite(side));
@@ -146,7 +161,7 @@ void PathTree::descend(Walker walker) {
   descending_.push_back({child, vertex, walker.node, walker.time});
 }
 
-uint32_t PathTree::node_at(Visit& leaf, uint32_t vertex, uint32_t time) {
+uint32_t PathTree::node_at(Visit& leaf, uint32_t vertex, uint32_t time, bool is_exit) {
   if (leaf.nodes == nullptr) {
     leaf.nodes = arena_.take<uint32_t>(leaf.cell->segments.size());
     kernels::fill_no_path(leaf.nodes, leaf.cell->segments.size());
@@ -155,9 +170,9 @@ uint32_t PathTree::node_at(Visit& leaf, uint32_t vertex, uint32_t time) {
   if (node != kNoPath) return node;
   node = nodes_.size();
   nodes_.push_back({leaf.cell->segments[vertex]});
-  prefetch_turns(leaf.cell, vertex);
+  if (!is_exit) prefetch_turns(leaf.cell, vertex);
   prefetch(&map_->segment(nodes_.back().segment).length_cm);
-  turning_.push_back({&leaf, vertex, node, time});
+  (is_exit ? leaving_ : turning_).push_back({&leaf, vertex, node, time});
   return node;
 }
 

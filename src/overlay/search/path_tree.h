@@ -60,9 +60,10 @@ class PathTree {
   void start(Visit& leaf, const FanSearch::Foot& foot, uint32_t time);
   void walk();
   void turn(const Walker& walker);
+  uint32_t turn_in_last_leaf(const Walker& walker, const Fork& fork);
   void leave_leaf(const Walker& walker);
   void descend(Walker walker);
-  uint32_t node_at(Visit& leaf, uint32_t vertex, uint32_t time);
+  uint32_t node_at(Visit& leaf, uint32_t vertex, uint32_t time, bool is_exit);
   uint32_t last_node(map::Position target);
   void link(uint32_t from, uint32_t to);
   uint64_t length_of(uint32_t first);
@@ -79,6 +80,7 @@ class PathTree {
   std::vector<Walker> descending_;
   std::vector<Walker> entering_;
   std::vector<Walker> turning_;
+  std::vector<Walker> leaving_;
   std::vector<Walker> in_hand_;
   std::vector<uint32_t> unmeasured_;
 };
