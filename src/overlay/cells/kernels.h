@@ -67,6 +67,9 @@ uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t 
 // for each, and bit Fork::kWays + `way` too if its segment is itself an exit.
 uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint32_t time);
 
+// out[k][j] = rows[j][k] for k < `size`.
+void transpose(Scratch out, std::span<const uint32_t* const> rows, uint32_t size);
+
 // Where a place is in a list that holds it.
 uint32_t find_place(const uint16_t* places, uint32_t place);
 

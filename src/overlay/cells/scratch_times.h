@@ -12,6 +12,11 @@ inline uint32_t* take_times(uint32_t count, Arena& arena) {
   return times;
 }
 
+// Not cleared.
+inline kernels::Scratch take_blank_rows(size_t rows, size_t columns, Arena& arena) {
+  return {arena.take<uint32_t>(rows * whole_lines(columns)), whole_lines(columns)};
+}
+
 inline kernels::Scratch take_rows(size_t rows, size_t columns, Arena& arena) {
   return {take_times(rows * whole_lines(columns), arena), whole_lines(columns)};
 }

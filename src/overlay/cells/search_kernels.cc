@@ -205,6 +205,7 @@ bool lower(uint32_t* best, const uint32_t* times, uint32_t size) {
 
 uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size) {
   uint32_t best = kNoPath;
+#pragma GCC unroll 4
   for (uint32_t i = 0; i < size; ++i) best = sooner(best, out[i] = in[places[i]]);
   return best;
 }
@@ -254,6 +255,39 @@ uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint
     }
   }
   return ways;
+}
+
+// Sorting a square's words into even and odd, once for each bit of a lane's number, turns its rows into columns.
+template <size_t kCount, typename V>
+HWY_INLINE void flip_square(V* square) {
+  if constexpr (kCount > 1) {
+    V sorted[kLanes];
+#pragma GCC unroll 8
+    for (uint32_t r = 0; r < kLanes / 2; ++r) {
+      sorted[r] = ConcatEven(kTag, square[2 * r + 1], square[2 * r]);
+      sorted[kLanes / 2 + r] = ConcatOdd(kTag, square[2 * r + 1], square[2 * r]);
+    }
+#pragma GCC unroll 16
+    for (uint32_t r = 0; r < kLanes; ++r) square[r] = sorted[r];
+    flip_square<kCount / 2>(square);
+  }
+}
+
+void transpose(Scratch out, std::span<const uint32_t* const> rows, uint32_t size) {
+  for (size_t j = 0; j < rows.size(); j += kLanes) {
+    for (size_t ahead = j + kLanes; ahead < std::min(j + 2 * kLanes, rows.size()); ++ahead)
+      prefetch_exactly(rows[ahead], size * sizeof(uint32_t));
+    for (uint32_t k = 0; k < size; k += kLanes) {
+      Vector square[kLanes];
+#pragma GCC unroll 16
+      for (uint32_t r = 0; r < kLanes; ++r) square[r] = hn::LoadU(kTag, rows[std::min(j + r, rows.size() - 1)] + k);
+      flip_square<kLanes>(square);
+#pragma GCC unroll 16
+      for (uint32_t r = 0; r < kLanes; ++r) {
+        if (k + r < size) hn::Store(square[r], kTag, out[k + r] + j);
+      }
+    }
+  }
 }
 
 uint32_t find_place(const uint16_t* places, uint32_t place) {
@@ -329,6 +363,11 @@ uint32_t least_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
 HWY_EXPORT(find_ways);
 uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint32_t time) {
   return HWY_DYNAMIC_DISPATCH(find_ways)(leaf, fork, times, time);
+}
+
+HWY_EXPORT(transpose);
+void transpose(Scratch out, std::span<const uint32_t* const> rows, uint32_t size) {
+  HWY_DYNAMIC_DISPATCH(transpose)(out, rows, size);
 }
 
 HWY_EXPORT(find_place);

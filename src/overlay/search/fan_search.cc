@@ -185,6 +185,7 @@ const uint32_t* FanSearch::hand_down(const Visit& visit, Side side, uint32_t lim
 }
 
 void FanSearch::finish(const Visit& visit, std::span<uint32_t> times) {
+  if (visit.cell->kind == Cell::kLeaf && by_ == kEntries) return reach_targets(visit, times);
   for (const Foot& foot : visit.feet) {
     uint32_t time = kNoPath;
     if (visit.cell->kind == Cell::kLeaf) {
@@ -198,18 +199,28 @@ void FanSearch::finish(const Visit& visit, std::span<uint32_t> times) {
   }
 }
 
-uint32_t FanSearch::time_in_leaf(const Visit& leaf, const map::Position& position) {
+uint32_t FanSearch::time_in_leaf(const Visit& leaf, const map::Position& source) {
   const CellCosts cell = leaf.cell;
-  if (by_ == kExits) {
-    const uint32_t* const row = cell.to_exits()[cell->segments.index_of(position.segment)];
-    const uint32_t time =
-        add_times(time_to_head(cell, position), kernels::least_sum(row, leaf.times, cell->boundary[kExits]));
-    return leaf.step == nullptr ? time : std::min(time, path_in_leaf({&position, 1}, *leaf.step).time);
+  const uint32_t* const row = cell.to_exits()[cell->segments.index_of(source.segment)];
+  const uint32_t time =
+      add_times(time_to_head(cell, source), kernels::least_sum(row, leaf.times, cell->boundary[kExits]));
+  return leaf.step == nullptr ? time : std::min(time, path_in_leaf({&source, 1}, *leaf.step).time);
+}
+
+// One search of the leaf serves all of a target's positions in it.
+void FanSearch::reach_targets(const Visit& leaf, std::span<uint32_t> times) {
+  std::ranges::sort(leaf.feet, {}, &Foot::end);
+  const Arena::Mark mark = arena_.mark();
+  for (auto foot = leaf.feet.begin(); foot != leaf.feet.end(); arena_.rewind(mark)) {
+    const uint32_t end = foot->end;
+    auto* const positions = arena_.take<map::Position>(many_[end].positions.size());
+    size_t count = 0;
+    for (; foot != leaf.feet.end() && foot->end == end; ++foot) positions[count++] = foot->position;
+    Step target{.cell = leaf.cell, .by = kEntries, .positions = {positions, count}};
+    target.gather(arena_);
+    times[end] = sooner(times[end], kernels::least_sum(target.boundary, leaf.times, leaf.cell->boundary[kEntries]));
+    if (leaf.step != nullptr) times[end] = sooner(times[end], path_in_leaf(leaf.step->positions, target).time);
   }
-  Step target{.cell = cell, .by = kEntries, .positions = {&position, 1}};
-  target.gather(arena_);
-  const uint32_t time = kernels::least_sum(target.boundary, leaf.times, cell->boundary[kEntries]);
-  return leaf.step == nullptr ? time : std::min(time, path_in_leaf(leaf.step->positions, target).time);
 }
 
 void FanSearch::add_regions_within(uint32_t time, std::vector<RegionId>& regions) {

@@ -68,7 +68,8 @@ class FanSearch {
   void pick_places(Visit& visit, uint32_t limit);
   const uint32_t* hand_down(const Visit& visit, Side side, uint32_t limit);
   void finish(const Visit& visit, std::span<uint32_t> times);
-  uint32_t time_in_leaf(const Visit& leaf, const map::Position& position);
+  static uint32_t time_in_leaf(const Visit& leaf, const map::Position& source);
+  void reach_targets(const Visit& leaf, std::span<uint32_t> times);
   void add_regions_within(Visit visit, uint32_t time, std::vector<RegionId>& regions);
 
   Arena& arena_;

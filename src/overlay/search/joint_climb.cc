@@ -6,7 +6,7 @@ namespace kestrel::overlay {
 namespace {
 
 // For fewer, packing the rows costs more than the product saves.
-constexpr size_t kFewMembers = 12;
+constexpr size_t kFewMembers = 3;
 
 // out[i][j] = min(out[i][j], member i's time for k + by_cut[k][j]) over the cut segments k.
 void multiply_cuts(kernels::Scratch out, Members members, kernels::Costs by_cut, uint32_t columns, Arena& arena) {
@@ -30,12 +30,14 @@ void extend_jointly(Members members, Arena& arena) {
   const CellCosts cell = members.front().step->cell;
   const Boundary by = members.front().step->by;
   const uint32_t boundary = cell->boundary[by];
-  const kernels::Scratch by_cut = take_rows(cell->cut_size(), boundary, arena);
+  const kernels::Scratch by_cut = take_blank_rows(cell->cut_size(), boundary, arena);
+  const std::span rows{arena.take<const uint32_t*>(boundary), boundary};
   for (const Side side : kSides) {
     const Run cut = cell->cut(by, side);
-    kernels::copy_transposed(by_cut.from(cut.first), cell.with_boundary(by, side), {cut.size, boundary});
+    for (uint32_t place = 0; place < boundary; ++place) rows[place] = cell.with_boundary(by, side)[place];
+    kernels::transpose(by_cut.from(cut.first), rows, cut.size);
   }
-  const kernels::Scratch out = take_rows(kBatchMembers, boundary, arena);
+  const kernels::Scratch out = take_blank_rows(kBatchMembers, boundary, arena);
   for (size_t first = 0; first < members.size(); first += kBatchMembers) {
     const Members batch = batch_from(members, first);
     for (size_t i = 0; i < batch.size(); ++i) std::copy_n(batch[i].step->boundary, boundary, out[i]);
@@ -45,13 +47,20 @@ void extend_jointly(Members members, Arena& arena) {
   arena.rewind(mark);
 }
 
+void prefetch_children(const Step& step) {
+  for (const Step* child : step.children) {
+    if (child != nullptr) prefetch_exactly(child->boundary, child->cell->boundary[step.by] * sizeof(uint32_t));
+  }
+}
+
 }  // namespace
 
 void take_steps(Members members, Arena& arena) {
   const bool jointly = members.size() > kFewMembers && members.front().step->cell->is_large;
-  for (const Member member : members) {
-    member.step->gather(arena);
-    if (!jointly) member.step->extend(kNoLimit);
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (i + 1 < members.size()) prefetch_children(*members[i + 1].step);
+    members[i].step->gather(arena);
+    if (!jointly) members[i].step->extend(kNoLimit);
   }
   if (jointly) extend_jointly(members, arena);
 }

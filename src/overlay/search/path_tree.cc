@@ -19,6 +19,7 @@ uint32_t time_from(const FanSearch::Visit& leaf, uint32_t vertex) {
 void prefetch_turns(CellCosts leaf, uint32_t vertex) {
   const uint32_t first = leaf->forks[vertex].first_to;
   prefetch(leaf.weights() + first);
+  prefetch(leaf.weights() + first + Fork::kWays - 1);
   for (uint32_t way = 0; way < Fork::kWays; ++way) prefetch(leaf.to_exits()[first + way]);
   prefetch(leaf.to_exits()[first + Fork::kWays - 1] + kLineWords - 1);
   prefetch(&leaf->forks[first]);

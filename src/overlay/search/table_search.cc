@@ -1,5 +1,6 @@
 #include "overlay/search/table_search.h"
 
+#include <boost/container/static_vector.hpp>
 #include <numeric>
 
 #include "overlay/cells/scratch_times.h"
@@ -10,6 +11,10 @@ namespace kestrel::overlay {
 namespace {
 
 constexpr uint64_t kUnknown = ~uint64_t{0};
+// The climbs of so many ends are planned and loaded together, and still fit the cache when they run.
+constexpr size_t kLoadedEnds = 12;
+constexpr uint32_t kLoadedSegments = 1 << 14;
+constexpr size_t kRowsAhead = 2;
 
 // Some sources and targets in one inner cell, whose targets all have times for the same part of the cut.
 struct Block {
@@ -33,7 +38,7 @@ class TableSearch {
 
   void run(std::span<const End> sources, std::span<const End> targets) {
     const std::vector<uint32_t> rows = in_cell_order(sources), columns = in_cell_order(targets);
-    climb(plan(sources, rows, kExits), plan(targets, columns, kEntries));
+    climb(plan(sources, rows, kExits), plan(targets, columns, kEntries), false);
 
     tracing_ = true;
     odometer_.reset(costs_.map(), &costs_, with_lengths());
@@ -69,17 +74,27 @@ class TableSearch {
   }
 
   Members plan(std::span<const End> ends, std::span<const uint32_t> order, Boundary by) {
-    std::vector<Step*> steps;
+    size_t count = 0;
     Member* const members = arena_.take<Member>(ends.size());
     for (uint32_t i = 0; i < ends.size(); ++i) {
       Step* const step = last_step(costs_, root_of(*costs_.top), ends[order[i]], by, arena_);
       // A label at the root is of the only region, and no path leaves that.
       if (step == nullptr || (step->label != nullptr && step->cell->kind == Cell::kRegion)) continue;
-      members[steps.size()] = {step, by == kExits ? order[i] : i};
-      steps.push_back(step);
+      members[count++] = {step, by == kExits ? order[i] : i};
     }
-    plan_climbs(costs_, steps, 0, arena_);
-    return {members, steps.size()};
+    return {members, count};
+  }
+
+  // Lays out the next steps below some members, or all if the members are few. Returns whether it laid out all.
+  bool plan_below(Members sources, Members targets) {
+    const bool are_few = sources.size() + targets.size() <= kLoadedEnds;
+    boost::container::static_vector<Step*, kLoadedEnds> steps;
+    for (const Members members : {sources, targets}) {
+      for (const Member member : members)
+        are_few ? steps.push_back(member.step) : plan_children(costs_, *member.step, arena_);
+    }
+    plan_climbs(costs_, {steps.data(), steps.size()}, kLoadedSegments, arena_);
+    return are_few;
   }
 
   // The members whose step `pick` maps to a step, with that step.
@@ -93,17 +108,18 @@ class TableSearch {
   }
 
   // Takes the members of one cell. Labels are left out of the cells below it, since they meet nothing there.
-  void climb(Members sources, Members targets) {
+  void climb(Members sources, Members targets, bool is_planned) {
     if (sources.empty() && targets.empty()) return;
+    if (!is_planned) is_planned = plan_below(sources, targets);
     if ((sources.empty() ? targets : sources).front().step->cell->kind == Cell::kInner) {
       for (const Side side : kSides) {
         const auto child = [this, side](Step& step) -> Step* {
           Step* const below = step.children[side];
-          if (below == nullptr || below->cell->kind != Cell::kRegion) return below;
+          if (below == nullptr || below->label == nullptr || below->cell->kind != Cell::kRegion) return below;
           below->gather(arena_);
           return nullptr;
         };
-        climb(select(sources, child), select(targets, child));
+        climb(select(sources, child), select(targets, child), is_planned);
       }
     }
     take_steps(sources, arena_);
@@ -188,20 +204,23 @@ class TableSearch {
 
   void multiply_blocks(Members sources, Members targets, const auto& use) {
     Block block = block_for(batch_from(sources, 0).size(), targets);
-    const kernels::Scratch from_cut = take_rows(block.cut.size, targets.size(), arena_);
-    for (size_t j = 0; j < targets.size(); ++j) {
-      const uint32_t* const times = targets[j].step->inner + block.cut.first;
-      for (uint32_t k = 0, end = block.cut.size; k < end; ++k) from_cut[k][j] = times[k];
-    }
+    const kernels::Scratch from_cut = take_blank_rows(block.cut.size, targets.size(), arena_);
+    const std::span rows{arena_.take<const uint32_t*>(targets.size()), targets.size()};
+    for (size_t j = 0; j < targets.size(); ++j) rows[j] = targets[j].step->inner + block.cut.first;
+    kernels::transpose(from_cut, rows, block.cut.size);
     for (size_t first = 0; first < sources.size(); first += kBatchMembers) {
       block.sources = batch_from(sources, first);
       const kernels::Shape shape(block.sources.size(), targets.size());
-      for (const kernels::Scratch rows : {block.to_cut, block.to_targets}) {
-        kernels::fill_no_path(rows.first, shape.rows * rows.stride);
+      for (const kernels::Scratch out : {block.to_cut, block.to_targets}) {
+        kernels::fill_no_path(out.first, shape.rows * out.stride);
       }
       close_cuts(block.to_cut, block.sources, block.cut, arena_);
       kernels::multiply(block.to_targets, block.to_cut, from_cut, shape, block.cut.size);
       for (size_t i = 0; i < shape.rows; ++i) {
+        if (i + kRowsAhead < shape.rows) {
+          prefetch_exactly(&matrix_.times_ms[pair_of(block.sources[i + kRowsAhead], targets.front())],
+                           targets.size() * sizeof(uint32_t));
+        }
         for (const Run run : block.runs) use(block, i, run);
       }
     }
@@ -209,8 +228,8 @@ class TableSearch {
 
   Block block_for(size_t rows, Members targets) {
     Block block{.targets = targets, .cut = targets.front().step->cut_part()};
-    block.to_cut = take_rows(rows, block.cut.size, arena_);
-    block.to_targets = take_rows(rows, targets.size(), arena_);
+    block.to_cut = take_blank_rows(rows, block.cut.size, arena_);
+    block.to_targets = take_blank_rows(rows, targets.size(), arena_);
     for (uint32_t j = 0; j < targets.size(); ++j) {
       if (j == 0 || targets[j].line != targets[j - 1].line + 1) block.runs.push_back({j, 0});
       ++block.runs.back().size;
