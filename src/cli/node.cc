@@ -1,5 +1,4 @@
 #include "node/node.h"
-#include "query/label_keeper.h"
 
 #include <tbb/info.h>
 #include <unistd.h>

@@ -25,7 +25,8 @@ std::vector<SegmentId> read_steps(const map::Map& map, const Steps& steps) {
   std::vector<SegmentId> ids;
   uint64_t id = 0;
   for (const uint32_t step : steps) {
-    if ((id += step) >= map.segments().size()) break;
+    id += step;
+    if (id >= map.segments().size()) break;
     ids.emplace_back(id);
   }
   return ids;

@@ -23,6 +23,7 @@ class Arena {
   template <typename T>
   T* take(size_t count) {
     static_assert(std::is_trivially_destructible_v<T>);
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): T may well be a pointer.
     const size_t bytes = (count * sizeof(T) + kCacheLine - 1) & ~(kCacheLine - 1);
     if (bytes >= static_cast<size_t>(used_.end - used_.next)) open_chunk(bytes);
     used_.next += bytes;

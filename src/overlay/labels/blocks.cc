@@ -89,7 +89,7 @@ class BlockLister {
         if (depth < leaf.steps.size()) leaf.steps[depth] = std::min<size_t>(&cell.child(side) - &cell, UINT8_MAX);
         add_leaves(cell.child(side), leaf, depth + 1);
       }
-    } else if (cell.segments.size() > 0) {
+    } else if (!cell.segments.empty()) {
       leaf.first_segment = cell.segments.first;
       leaf.first_word = cell.first_word;
       leaf.table = label_bytes;

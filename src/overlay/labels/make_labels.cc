@@ -95,7 +95,7 @@ class TableMaker {
   }
 
   void finish_leaf(CellCosts leaf, LabelRows rows, std::span<const uint32_t> entries) {
-    if (leaf->segments.size() == 0) return;
+    if (leaf->segments.empty()) return;
     uint8_t* const table = bytes_ + next_leaf_++->table - block_.first_byte;
     kernels::store_table(table, rows, exits_);
     end_ = table + kLabelBytes * rows.size() * exits_;
