@@ -93,4 +93,4 @@ both are busy, so no order of threads inside it can help.
 - Some windows still miss, and we have not shown why. In those runs the load tool is late too, on cores of its own. One
   of the two had much steal time, and the other hardly any.
 - In one closing run 1,371 trips and routes failed. Their error was not kept.
-- A plain HTTP client gets an express thread only if it asks, and not when a node passes its call on.
+- Express threads served only the library, and [a queue in the loop](grpc.md) has replaced them.
