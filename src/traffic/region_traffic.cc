@@ -18,8 +18,8 @@ namespace {
 // the number of threads.
 constexpr size_t kSegmentsPerShard = 40'000;
 constexpr size_t kMaxShards = 16;
-// Threads that are woken for less, about 20 ms of work, spend more time spinning than they save.
-constexpr size_t kFixesWorthThreads = 20'000;
+// Threads that are woken for less, about 80 ms of work, spend more time spinning than they save.
+constexpr size_t kFixesWorthThreads = 80'000;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;

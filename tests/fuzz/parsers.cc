@@ -94,6 +94,7 @@ bool parse_json_as(std::string_view text) {
 }
 
 bool parse_json(std::string_view text) {
+  std::ignore = ingest::pack_encoded_batch(world().map, text, kNowUnixMs);
   return parse_json_as<v1::MatrixRequest>(text) || parse_json_as<v1::NavigateRequest>(text) ||
          parse_json_as<v1::PushProbesRequest>(text) || parse_json_as<v1::SetOverrideRequest>(text);
 }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/random.h"
 #include "ingest/intake/admission.h"
 #include "ingest/intake/receipt.h"
 #include "support/maps.h"
@@ -83,6 +84,39 @@ TEST(PackBatch, HashesDriversUnderTheClustersKey) {
   EXPECT_NE(stored({"secret", 1}), stored({"secret", 2}));
   EXPECT_NE(stored({"secret", 1}), stored({"other", 1}));
   EXPECT_NE(DriverHasher{}("d-1"), DriverHasher{}("d-2"));
+  // Stored fixes hold this hash. The value is from `openssl mac SIPHASH`.
+  EXPECT_EQ(DriverHasher{}("d-1"), 0x58fe34907b);
+}
+
+TEST(PackBatch, ReadsTheBinaryFormAsProtobufDoes) {
+  const test::Town town{"A-B"};
+  ASSERT_EQ(v1::Probe::descriptor()->field_count(), 8) << "read_probe() must know the new field";
+  Random random{1};
+  v1::PushProbesRequest request;
+  for (int i = 0; i < 8; ++i) {
+    add_probe(request, town.place('A'));
+    v1::Probe& probe = *request.mutable_probes(i);
+    if (i % 2 == 0) probe.set_heading(10 * i);
+    if (i % 3 == 0) probe.set_speed(i);
+    if (i % 4 == 1) probe.set_accuracy(5 * i);
+    if (i == 2) probe.set_vehicle("bicycle");
+    if (i == 6) probe.clear_driver();
+  }
+  int compared = 0, refused = 0;
+  for (int round = 0; round < 2000; ++round) {
+    std::string bytes = request.SerializeAsString();
+    if (round > 0) bytes[random.below(bytes.size())] = static_cast<char>(random.below(128));
+    const Result<PackedBatch> direct = pack_encoded_batch(town.map(), bytes, kNow);
+    v1::PushProbesRequest parsed;
+    refused += !direct;
+    if (!direct || !parsed.ParseFromString(bytes)) continue;
+    const Result<PackedBatch> expected = pack_batch(town.map(), parsed, kNow);
+    ASSERT_EQ(direct->entry.bytes(), expected->entry.bytes()) << "round " << round;
+    ASSERT_EQ(direct->reply.DebugString(), expected->reply.DebugString()) << "round " << round;
+    ++compared;
+  }
+  EXPECT_GT(compared, 1000);
+  EXPECT_GT(refused, 0);
 }
 
 TEST(PackBatch, GivesAProbeOnABorderToBothRegions) {
@@ -99,6 +133,8 @@ TEST(PackBatch, RefusesAnOversizedBatch) {
   v1::PushProbesRequest request;
   while (request.probes_size() <= kMaxProbesInBatch) request.add_probes();
   EXPECT_THAT(pack_batch(town.map(), request, kNow).error().message, HasSubstr("split the batch"));
+  EXPECT_THAT(pack_encoded_batch(town.map(), request.SerializeAsString(), kNow).error().message,
+              HasSubstr("split the batch"));
 }
 
 snapshot::Snapshot snapshot_of(size_t regions) {

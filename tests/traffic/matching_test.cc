@@ -114,7 +114,7 @@ TEST(Matching, GivesTheSameSpeedsOnAnyNumberOfThreads) {
   Scene four{kBlocks, {}, 4};
   for (Scene* scene : {&one, &four}) {
     // All in one upload, which is big enough to be shared out.
-    scene->add_stream({.route = "ABFGKLH", .phases = {{7}}, .error_m = 15}, 1000, 0.05);
+    scene->add_stream({.route = "ABFGKLH", .phases = {{7}}, .error_m = 15}, 4000, 0.0125);
     for (const auto& [at_s, fix] : std::exchange(scene->uploads(), {})) scene->upload(fix, 200);
     scene->run_until(210);
   }

@@ -61,15 +61,20 @@ void Intake::push(const net::ExchangePtr& exchange) {
 }
 
 Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
+  const Result<Packing> by = packing();
+  if (!by) return error_of(by);
+  const DriverHasher hasher{secret_, replica_.status()->cluster};
+  if (!exchange.request().has_type(net::kJsonType)) {
+    return pack_encoded_batch(by->map, exchange.request().body, calendar_.unix_ms(), by->stored_key, hasher);
+  }
   // A message that is used again keeps its probes and their strings, so decoding an ordinary batch allocates nothing.
   constexpr size_t kMaxReusedBytes = 1 << 20;
   thread_local v1::PushProbesRequest reused;
   v1::PushProbesRequest large;
   v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
   request.Clear();
-  return exchange.decode(request).and_then([this] { return packing(); }).and_then([&](const Packing& by) {
-    return pack_batch(by.map, request, calendar_.unix_ms(), by.stored_key, {secret_, replica_.status()->cluster});
-  });
+  return exchange.decode(request).and_then(
+      [&] { return pack_batch(by->map, request, calendar_.unix_ms(), by->stored_key, hasher); });
 }
 
 Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <protozero/pbf_reader.hpp>
 
 #include "ingest/intake/vehicle.h"
 #include "map/region_grid.h"
@@ -33,6 +34,112 @@ Result<> check_time(int64_t unix_ms, int64_t now_unix_ms) {
   }
   return {};
 }
+
+tl::unexpected<Error> too_many(int count) {
+  return reject("{} probes exceed {}; split the batch", count, kMaxProbesInBatch);
+}
+
+constexpr auto kBytes = protozero::pbf_wire_type::length_delimited;
+
+// Throws a protozero::exception if the probe is malformed.
+void read_probe(protozero::pbf_reader fields, v1::Probe& probe) {
+  using protozero::tag_and_type;
+  using v1::Probe;
+  constexpr auto kDouble = protozero::pbf_wire_type::fixed64;
+  const auto read_text = [&](std::string& text) {
+    const protozero::data_view view = fields.get_view();
+    text.assign(view.data(), view.size());
+  };
+  probe.Clear();
+  while (fields.next()) {
+    switch (fields.tag_and_type()) {
+      case tag_and_type(Probe::kDriverFieldNumber, kBytes):
+        read_text(*probe.mutable_driver());
+        break;
+      case tag_and_type(Probe::kUnixMsFieldNumber, protozero::pbf_wire_type::varint):
+        probe.set_unix_ms(fields.get_int64());
+        break;
+      case tag_and_type(Probe::kLonFieldNumber, kDouble):
+        probe.set_lon(fields.get_double());
+        break;
+      case tag_and_type(Probe::kLatFieldNumber, kDouble):
+        probe.set_lat(fields.get_double());
+        break;
+      case tag_and_type(Probe::kHeadingFieldNumber, kDouble):
+        probe.set_heading(fields.get_double());
+        break;
+      case tag_and_type(Probe::kSpeedFieldNumber, kDouble):
+        probe.set_speed(fields.get_double());
+        break;
+      case tag_and_type(Probe::kAccuracyFieldNumber, kDouble):
+        probe.set_accuracy(fields.get_double());
+        break;
+      case tag_and_type(Probe::kVehicleFieldNumber, kBytes):
+        read_text(*probe.mutable_vehicle());
+        break;
+      default:
+        fields.skip();
+    }
+  }
+}
+
+// Sorts one batch's probes into its regions' parts. A thread may have only one at a time.
+class Packer {
+ public:
+  Packer(const map::Map& map, int64_t now_unix_ms, const DriverHasher& hash_driver)
+      : map_(map), now_unix_ms_(now_unix_ms), hash_driver_(hash_driver), packed_(thread_parts()) {
+    packed_.resize(map.regions().size());
+    for (std::string& part : packed_) part.clear();
+  }
+
+  void add(const v1::Probe& probe) {
+    if (const Result<> packed = pack(probe); !packed) {
+      v1::Rejected& rejected = *reply_.add_rejected();
+      rejected.set_index(count_);
+      rejected.set_reason(packed.error().message);
+    }
+    ++count_;
+  }
+
+  PackedBatch finish(MapKey stored_key) {
+    reply_.set_accepted(count_ - reply_.rejected_size());
+    std::vector<RegionId> regions;
+    std::vector<store::Part> parts;
+    for (const RegionId region : map_.regions()) {
+      if (packed_[region].empty()) continue;
+      regions.push_back(region);
+      parts.push_back({region, packed_[region]});
+    }
+    return {store::Entry{parts, stored_key}, std::move(regions), std::move(reply_)};
+  }
+
+ private:
+  // Kept between batches for the sake of their capacity.
+  static IdVector<RegionId, std::string>& thread_parts() {
+    thread_local IdVector<RegionId, std::string> parts;
+    return parts;
+  }
+
+  Result<> pack(const v1::Probe& probe) {
+    const Result<traffic::Fix> fix = to_fix(probe, now_unix_ms_, hash_driver_);
+    if (!fix) return error_of(fix);
+    const std::span<const RegionId> near = regions_for(map_, *fix);
+    if (near.empty()) return reject("off the map: no road is near lon {}, lat {}", probe.lon(), probe.lat());
+    if (!is_car(probe)) {
+      reply_.set_ignored(reply_.ignored() + 1);
+      return {};
+    }
+    for (const RegionId region : near) traffic::pack_fix(*fix, now_unix_ms_, packed_[region]);
+    return {};
+  }
+
+  const map::Map& map_;
+  const int64_t now_unix_ms_;
+  const DriverHasher& hash_driver_;
+  IdVector<RegionId, std::string>& packed_;
+  v1::PushProbesResponse reply_;
+  int count_ = 0;
+};
 
 }  // namespace
 
@@ -67,46 +174,30 @@ std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& f
 
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
                                MapKey stored_key, const DriverHasher& hash_driver) {
-  if (request.probes_size() > kMaxProbesInBatch) {
-    return reject("{} probes exceed {}; split the batch", request.probes_size(), kMaxProbesInBatch);
-  }
-  // Kept between batches for the sake of their capacity.
-  thread_local IdVector<RegionId, std::string> packed;
-  packed.resize(map.regions().size());
+  if (request.probes_size() > kMaxProbesInBatch) return too_many(request.probes_size());
+  Packer packer{map, now_unix_ms, hash_driver};
+  for (const v1::Probe& probe : request.probes()) packer.add(probe);
+  return packer.finish(stored_key);
+}
 
-  v1::PushProbesResponse reply;
-  std::vector<RegionId> regions;
-  const auto add = [&](const v1::Probe& probe) -> Result<> {
-    const Result<traffic::Fix> fix = to_fix(probe, now_unix_ms, hash_driver);
-    if (!fix) return error_of(fix);
-    const std::span<const RegionId> near = regions_for(map, *fix);
-    if (near.empty()) return reject("off the map: no road is near lon {}, lat {}", probe.lon(), probe.lat());
-    if (!is_car(probe)) {
-      reply.set_ignored(reply.ignored() + 1);
-      return {};
+Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, int64_t now_unix_ms,
+                                       MapKey stored_key, const DriverHasher& hash_driver) {
+  Packer packer{map, now_unix_ms, hash_driver};
+  v1::Probe probe;
+  int count = 0;
+  try {
+    protozero::pbf_reader fields{request.data(), request.size()};
+    while (fields.next(v1::PushProbesRequest::kProbesFieldNumber, kBytes)) {
+      const protozero::pbf_reader encoded = fields.get_message();
+      if (++count > kMaxProbesInBatch) continue;
+      read_probe(encoded, probe);
+      packer.add(probe);
     }
-    for (const RegionId region : near) {
-      if (packed[region].empty()) regions.push_back(region);
-      traffic::pack_fix(*fix, now_unix_ms, packed[region]);
-    }
-    return {};
-  };
-  for (int index = 0; index < request.probes_size(); ++index) {
-    if (const Result<> added = add(request.probes(index)); !added) {
-      v1::Rejected& rejected = *reply.add_rejected();
-      rejected.set_index(index);
-      rejected.set_reason(added.error().message);
-    }
+  } catch (const protozero::exception&) {
+    return reject("the body is not a valid {}", v1::PushProbesRequest::default_instance().GetTypeName());
   }
-  reply.set_accepted(request.probes_size() - reply.rejected_size());
-
-  std::ranges::sort(regions);
-  std::vector<store::Part> parts;
-  parts.reserve(regions.size());
-  for (const RegionId region : regions) parts.push_back({region, packed[region]});
-  store::Entry entry{parts, stored_key};
-  for (const RegionId region : regions) packed[region].clear();
-  return PackedBatch{std::move(entry), std::move(regions), std::move(reply)};
+  if (count > kMaxProbesInBatch) return too_many(count);
+  return packer.finish(stored_key);
 }
 
 }  // namespace kestrel::ingest

@@ -40,5 +40,8 @@ struct PackedBatch {
 // A bad probe costs the batch nothing but itself. Fails only if there are too many.
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
                                MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {});
+// The same for a request in protobuf's binary form, which it reads one probe at a time. Fails too if that is malformed.
+Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, int64_t now_unix_ms,
+                                       MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {});
 
 }  // namespace kestrel::ingest

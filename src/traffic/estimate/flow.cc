@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "traffic/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -49,7 +51,7 @@ Flow::Flow(const map::Map& map, RegionId region) : segments_(map.region(region).
   }
 }
 
-void Flow::add(const std::vector<Passage>& passages) {
+KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
   for_each_in(segments_, passages, roads_, [](const Passage& passage, Road& road) { add(passage, road); });
 }
 
@@ -160,7 +162,7 @@ Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_
   return estimate;
 }
 
-void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
+KESTREL_HOT_PATH void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
   const float pace_kept = std::exp(-zone.faded_s / kPaceMemoryS);
   const float wait_kept = std::exp(-zone.faded_s / kWaitMemoryS);
   const auto weight_kept = static_cast<uint32_t>(pace_kept * 256);

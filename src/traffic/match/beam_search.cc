@@ -4,6 +4,8 @@
 
 #include "map/snap.h"
 
+#include "traffic/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -85,7 +87,8 @@ void BeamSearch::expect(const Forecast& forecast) {
   ++search_;
 }
 
-void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost) {
+KESTREL_HOT_PATH void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast,
+                                               float extra_cost) {
   expect(forecast);
   const float farthest_m = forecast.travel_m +
                            kFarthestErrors * std::sqrt(forecast.travel_variance + forecast_.step_variance()) +
@@ -253,7 +256,7 @@ Hypothesis* BeamSearch::claim(SegmentId segment, float cost) {
   return &candidates_[slot];
 }
 
-void BeamSearch::finish(std::vector<Hypothesis>& survivors) {
+KESTREL_HOT_PATH void BeamSearch::finish(std::vector<Hypothesis>& survivors) {
   // Costs above slots: floats that are not negative sort as their bits do.
   std::array<uint32_t, kMaxCandidates> order;
   size_t count = 0;

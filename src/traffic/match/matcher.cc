@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "traffic/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -66,7 +68,7 @@ void Track::note_time(int64_t unix_ms) {
   seen_unix_ms = std::max(seen_unix_ms, unix_ms);
 }
 
-void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms) {
+KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms) {
   ++output_.counts.fixes;
   if (is_stale(track, fix, now_unix_ms)) {
     ++output_.counts.stale;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "traffic/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -64,7 +66,7 @@ struct Motion::Travel {
   float doubt_m_s = 0;
 };
 
-Sighting Motion::sight(const Fix& fix, const Receiver& receiver) const {
+KESTREL_HOT_PATH Sighting Motion::sight(const Fix& fix, const Receiver& receiver) const {
   // The scale changes only as the car goes north or south. These squares are 730 m high.
   const bool keeps_scale = metres_per_x_ > 0 && (fix.place.y ^ place_.y) >> 16 == 0;
   const float standing_m_s = Leg::kStandingErrors * receiver.speed_error_m_s();
@@ -108,7 +110,8 @@ float Motion::jump_chance(const Fix& fix, const Sighting& sighting, const Foreca
   return std::min(ramp(square(miss_m) / (2 * variance), kJumpFromCost, kJumpSureCost), kMostJumpChance);
 }
 
-Forecast Motion::usual_forecast(const Fix& fix, const Sighting& sighting, const Receiver& receiver) const {
+KESTREL_HOT_PATH Forecast Motion::usual_forecast(const Fix& fix, const Sighting& sighting,
+                                                 const Receiver& receiver) const {
   const float elapsed_s = sighting.elapsed_s;
   const Travel expected = travel(fix, receiver, elapsed_s);
   const Forecast steady = expected.with(receiver.drift(elapsed_s), elapsed_s);

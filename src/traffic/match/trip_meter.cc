@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "traffic/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -67,7 +69,8 @@ Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
 
 }  // namespace
 
-void TripMeter::add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense, std::vector<Passage>& out) {
+KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense,
+                                     std::vector<Passage>& out) {
   if (!leg.path.is_known() || !sense.has_driven()) {
     *this = {};
     return;
