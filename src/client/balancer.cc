@@ -151,6 +151,9 @@ bool Balancer::may_hedge(const Call& call) const {
   const Instant now = scope_.now();
   // In an overload every such call is slow, and a hedge would only have it answered twice.
   if (gives_way(call)) return false;
+  // Likewise if it is only queued on a node that answers others. Hedges would then spread the queue to every node.
+  const auto answers = [now](const Peer* peer) { return peer->health.was_heard_since(now - kMinHedgeDelay); };
+  if (call.effort.yields && now - call.started < kLostAfter && std::ranges::any_of(call.tried, answers)) return false;
   const bool is_cut = call.in_flight <= kMaxInFlight &&
                       peers_.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
   // A node may still be at work on a large call, so that gets one detour only.

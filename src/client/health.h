@@ -26,6 +26,7 @@ class Health {
     const bool was_heard = outcome == Outcome::kAnswered || outcome == Outcome::kSaidUnavailable;
     shunned_until_ = was_heard ? Instant{} : now + kShunTime;
     if (was_heard) unanswered_since_ = Instant::max();
+    if (was_heard) last_heard_ = now;
     // A time-out may be due to the caller's haste.
     if (outcome != Outcome::kTimedOut) failures_ = outcome == Outcome::kAnswered ? 0 : failures_ + 1;
   }
@@ -37,6 +38,7 @@ class Health {
   // It has refused a query, or answered one late.
   void note_behind(Instant now) { behind_until_ = now + kBehindTime; }
   bool is_behind(Instant now) const { return now < behind_until_; }
+  bool was_heard_since(Instant then) const { return last_heard_ > then; }
   bool is_silent_since(Instant then) const { return unanswered_since_ < then; }
 
   // Whether others should go first, even by a detour.
@@ -55,6 +57,7 @@ class Health {
 
   uint64_t failures_ = 0;  // In a row.
   Instant last_sent_;
+  Instant last_heard_;
   Instant unanswered_since_ = Instant::max();
   Instant shunned_until_;
   Instant behind_until_;

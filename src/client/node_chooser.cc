@@ -105,7 +105,7 @@ Peer* NodeChooser::choose_directly(const Destination& destination, const Past& p
 }
 
 Peer* NodeChooser::nearest_home(const List& replicas, const Past& past, Instant now, RegionId also) {
-  Peer* first_behind = nullptr;
+  Peer* least_behind = nullptr;
   int behind = 0;
   for (const cluster::TeamId team : homes_.order()) {
     Peer* peer = best_of_two(std::ranges::equal_range(replicas, team, {}, &Peer::team), past, now, also);
@@ -114,10 +114,10 @@ Peer* NodeChooser::nearest_home(const List& replicas, const Past& past, Instant 
     if (self_ != nullptr && team == self_->team) return peer;
     if (peer->in_flight >= kMostInFlight) continue;
     if (!peer->health.is_behind(now)) return peer;
-    if (first_behind == nullptr) first_behind = peer;
+    if (least_behind == nullptr || peer->in_flight < least_behind->in_flight) least_behind = peer;
     if (++behind == kMostTeamsBehind) break;
   }
-  return first_behind;
+  return least_behind;
 }
 
 Peer* NodeChooser::best_of_two(std::span<Peer* const> candidates, const Past& past, Instant now, RegionId also) {

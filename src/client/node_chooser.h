@@ -72,7 +72,7 @@ class NodeChooser {
  public:
   // More calls in flight to one node would share no more, and only wait.
   static constexpr uint32_t kMostInFlight = 64;
-  // If this many teams are behind, all probably are, and a call stays at home.
+  // If this many teams are behind, all probably are, and a call goes to the one of them that has fewest.
   static constexpr int kMostTeamsBehind = 3;
 
   NodeChooser(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed);

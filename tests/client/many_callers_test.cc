@@ -1,0 +1,148 @@
+// Many client threads against teams of one node, in simulated time: overload, and the loss of a home.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "client/balancer.h"
+#include "client/methods.h"
+#include "query/shedder.h"
+#include "simulation/world/world.h"
+#include "support/views.h"
+
+namespace kestrel::client {
+namespace {
+
+using simulation::Machine;
+
+constexpr size_t kNodes = 8;
+constexpr size_t kThreads = 16;
+constexpr Duration kCost = 250us;
+constexpr double kCapacity = kNodes * (1s / kCost);
+constexpr Duration kViewPeriod = 200ms;
+
+// Matching calls skip the queue, and a refusal costs a quarter of an answer.
+struct Node {
+  void serve(Machine& machine, const net::Call<v1::MatrixRequest, v1::MatrixResponse>& call, Instant now) {
+    const bool is_matching = call.request().sources_size() > 0;
+    if (free_at <= now) shedder.note_caught_up(now);
+    const Duration wait = is_matching ? 0ms : std::max(free_at, now) - now;
+    const Result<> admitted = shedder.admit(is_matching ? Urgency::kMatching : Urgency::kOrdinary, wait, now);
+    free_at = std::max(free_at, now) + (admitted ? kCost : kCost / 4);
+    asked += kCost;
+    if (!admitted) return call.reply(error_of(admitted));
+    machine.after(wait + kCost, [call] { call.reply(v1::MatrixResponse{}); });
+  }
+
+  query::Shedder shedder;
+  Instant free_at;
+  Duration asked{};
+  double load = 0;
+};
+
+class ManyCallers : public testing::Test {
+ protected:
+  ManyCallers() {
+    for (Node& node : nodes_) {
+      urls_.push_back(fmt::format("http://node{}:1", urls_.size()));
+      machines.push_back(&world.add_machine(urls_.back(), [this, &node](Machine& own) {
+        own.router().handle(kMatrix, [this, &node, &own](const auto& call) { node.serve(own, call, world.now()); });
+        return std::make_shared<int>();
+      }));
+    }
+    publish_loads();
+    for (; threads.size() < kThreads; world.run_for(1ms)) {
+      threads.push_back(&world.add_machine(fmt::format("http://client{}:1", threads.size()), [this](Machine& own) {
+        return std::make_shared<Balancer>(own, views_, Seeds{});
+      }));
+    }
+  }
+  ~ManyCallers() override { world.shut_down(); }
+
+  // Counts anew. One call in 25 is a matching call.
+  void offer(double share_of_capacity, Duration time) {
+    matching_waits.clear();
+    answered = failed = failed_matching = 0;
+    for (const Instant end = world.now() + time; world.now() < end;) {
+      call(*threads[world.random().below(kThreads)], world.random().chance(0.04));
+      world.run_for(from_seconds(world.random().uniform(0, 2) / (share_of_capacity * kCapacity)));
+    }
+  }
+
+  Duration matching_p99() {
+    std::ranges::sort(matching_waits);
+    return matching_waits.at(matching_waits.size() * 99 / 100);
+  }
+
+  simulation::World world{1};
+  std::vector<Machine*> machines;
+  std::vector<Machine*> threads;
+  std::vector<Duration> matching_waits;
+  int answered = 0;
+  int failed = 0;
+  int failed_matching = 0;
+
+ private:
+  void call(Machine& thread, bool is_matching) {
+    v1::MatrixRequest request;
+    if (is_matching) request.add_sources();
+    Effort effort = Effort::quick(thread.now() + 300ms);
+    effort.yields = !is_matching;
+    thread.program<Balancer>()->call(Destination::near(RegionId{0}), kMatrix, request, effort,
+                                     [this, is_matching, made = world.now()](const auto& reply) {
+                                       ++(reply ? answered : is_matching ? failed_matching : failed);
+                                       if (is_matching) matching_waits.push_back(world.now() - made);
+                                     });
+  }
+
+  // A node that fails stays in the view, so the callers must cope alone.
+  void publish_loads() {
+    std::string loads;
+    for (Node& node : nodes_) {
+      node.load += 0.3 * (to_seconds(std::exchange(node.asked, 0ms)) / to_seconds(kViewPeriod) - node.load);
+      loads.push_back(static_cast<char>(static_cast<uint8_t>(std::min(255.0, 100 * node.load))));
+    }
+    std::vector<uint32_t> all(kNodes);
+    std::iota(all.begin(), all.end(), 0);
+    views_.publish(test::query_view(urls_, {all}, 1, loads));
+    world.after(kViewPeriod, [this] { publish_loads(); });
+  }
+
+  std::array<Node, kNodes> nodes_;
+  std::vector<std::string> urls_;
+  cluster::ViewSource views_;
+};
+
+TEST_F(ManyCallers, NoCallIsRefusedAtSeventyPercentEvenFromAColdStart) {
+  offer(0.7, 10s);
+  EXPECT_EQ(failed + failed_matching, 0);
+}
+
+TEST_F(ManyCallers, AtTwiceTheCapacityMostOfItIsServedAndEveryMatchingCall) {
+  offer(0.7, 1s);
+  offer(2, 10s);
+  fmt::print("served {:.0f}% of the capacity\n", 10 * answered / kCapacity);
+  EXPECT_GE(answered, 0.85 * 10 * kCapacity);
+  EXPECT_EQ(failed_matching, 0);
+
+  offer(0.7, 1s);
+  offer(0.7, 3s);
+  EXPECT_EQ(failed + failed_matching, 0);
+}
+
+TEST_F(ManyCallers, ALostHomeCostsNoCallAndLittleTime) {
+  offer(0.5, 5s);
+  const auto cut = [&](Machine& node) {
+    for (const Machine* thread : threads) world.network().cut(node, *thread);
+  };
+  const std::vector<std::function<void(Machine&)>> faults{&Machine::kill, &Machine::pause, cut};
+  for (size_t node = 0; node < faults.size(); ++node) {
+    faults[node](*machines[node]);
+    offer(0.5, 2s);
+    fmt::print("fault {}: a matching p99 of {:.1f} ms\n", node, 1000 * to_seconds(matching_p99()));
+    EXPECT_EQ(failed + failed_matching, 0);
+    EXPECT_LE(matching_p99(), 15ms);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::client
