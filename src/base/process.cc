@@ -71,6 +71,7 @@ void ChildProcess::signal(int number) const {
 
 void ChildProcess::ask_to_end() const {
   signal(SIGTERM);
+  signal(SIGINT);
   signal(SIGCONT);
 }
 
@@ -96,6 +97,14 @@ bool StopSignals::wait(Duration patience) {
   const timespec timeout{.tv_sec = patience / 1s, .tv_nsec = (patience % 1s).count()};
   stopped_ = stopped_ || sigtimedwait(&signals, nullptr, &timeout) > 0;
   return stopped_;
+}
+
+void StopSignals::sleep_until_another(Duration time) {
+  const Instant deadline = BootClock::now() + time;
+  stopped_ = false;
+  // Pausing and resuming the process ends a wait early.
+  for (Duration left = time; left > 0s && !wait(left);) left = deadline - BootClock::now();
+  stopped_ = true;
 }
 
 }  // namespace kestrel

@@ -26,7 +26,7 @@ class ChildProcess {
   pid_t pid() const { return pid_; }
   // Does nothing once the child has been seen to end, since its id may then be another's.
   void signal(int number) const;
-  // SIGTERM, which also reaches a paused child.
+  // Both stop signals, which tell a node not to wait for load balancers. They also reach a paused child.
   void ask_to_end() const;
   // Waits up to `patience`. If the child has ended says how, as in "exited with status 2".
   const std::optional<std::string>& ending(Duration patience = 0s);
@@ -43,6 +43,8 @@ class StopSignals {
 
   // True once either has come.
   bool wait(Duration patience);
+  // Sleeps for `time`, unless one more comes.
+  void sleep_until_another(Duration time);
 
  private:
   bool stopped_ = false;

@@ -96,7 +96,7 @@ int run(const Options& options) {
   node::Node node{settings};
   while (!stop.wait(1h)) {
   }
-  node.leave();
+  node.leave(stop);
   return kExitOk;
 }
 

@@ -166,14 +166,14 @@ Vitals Node::vitals() const {
   return vitals;
 }
 
-void Node::leave() {
+void Node::leave(StopSignals& signals) {
   spdlog::info("{} is stopping", directory_.self().name());
   stopping_ = true;
   server_.begin_leaving();
   directory_.report_now();
   if (ingest_) ingest_->publish_early();
   // First, so that the view shows a successor which has only just started.
-  std::this_thread::sleep_for(stop_delay_);
+  signals.sleep_until_another(stop_delay_);
   hand_over_regions();
   server_.finish_plain_calls(kLongestLastCall);
 }

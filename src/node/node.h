@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "api/front.h"
+#include "base/process.h"
 #include "ingest/ingest_role.h"
 #include "ingest/traffic_role.h"
 #include "net/server.h"
@@ -34,7 +35,8 @@ struct NodeOptions {
   // Only in the demo: the simulator that takes the live map's orders.
   std::string simulator_url;
   // How long a node that is leaving fails /ready before it closes its port, for load balancers to notice.
-  Duration stop_delay = 2s;
+  // HAProxy's stock checks take 6 s.
+  Duration stop_delay = 10s;
   net::ServerOptions server;
   // Only the role's own are used, and their credentials and threads come from above.
   ingest::IngestOptions ingest;
@@ -49,8 +51,8 @@ class Node {
   ~Node();
 
   // Hands the node's work to others and finishes the calls under way, so that destroying it fails none. Blocks for a
-  // bounded time.
-  void leave();
+  // bounded time. One more signal ends the stop delay.
+  void leave(StopSignals& signals);
 
  private:
   void start_role(NodeOptions& options);

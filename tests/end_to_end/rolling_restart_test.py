@@ -30,6 +30,8 @@ def ready_connection(url):
 
 
 class RollingRestart(ClusterTest):
+    node_flags = ("--stop-delay", 2)
+
     def call_without_retrying(self, url, connection, done):
         """A plain HTTP client, which keeps its connection until it is told to close it. Returns how often it was."""
         probe = {"driver": "plain", "unixMs": int(time.time() * 1000), **self.middles[0]}
@@ -106,6 +108,18 @@ class StaleList(ClusterTest):
 
     def controller(self):
         return json.loads(run("status", "--url", self.url, "--json").stdout or "{}").get("controller")
+
+
+class Hurry(ClusterTest):
+    node_flags = ("--stop-delay", 10 * PATIENCE_S)
+
+    def test_a_second_signal_ends_the_stop_delay(self):
+        node = self.nodes[0]
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_for("it to fail /ready", lambda: get(node["url"] + "/ready")[0] == 503)
+        self.assertIn("durationMs", self.call("Route", {"points": self.middles[:2]}, node["url"]))
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_for("it to end", lambda: not Path(f"/proc/{node['pid']}").exists())
 
 
 class HandOver(ClusterTest):

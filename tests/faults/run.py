@@ -118,7 +118,7 @@ def run(options: argparse.Namespace, folder: Path) -> list[str]:
     history.mkdir()
     ports = free_ports(options.port)
     foreign_disk = make_foreign_disk(options, folder, ports)
-    flags = ["--degraded-after", str(options.degraded_after)]
+    flags = ["--degraded-after", str(options.degraded_after), "--stop-delay", "2"]
     cluster = LocalCluster(options.programs, options.map, folder / "cluster", ports, flags)
     nemesis = Nemesis(cluster, history / "faults.log", foreign_disk, options.next_map, Random(options.seed))
     try:
