@@ -10,7 +10,7 @@ install(TARGETS kestrel RUNTIME DESTINATION ${home})
 install(FILES ${PROJECT_BINARY_DIR}/maplibre/maplibre-gl-license.txt DESTINATION share/doc/kestrel/licenses
         RENAME maplibre-gl OPTIONAL)
 install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)
-install(DIRECTORY deploy/prometheus deploy/grafana DESTINATION share/kestrel/deploy)
+install(DIRECTORY deploy/prometheus deploy/grafana deploy/haproxy deploy/nginx deploy/grpc DESTINATION share/kestrel/deploy)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY docs DESTINATION share/doc/kestrel)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/kestrel)

@@ -1,0 +1,1 @@
+# Ordinary clients and balancers

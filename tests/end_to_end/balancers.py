@@ -1,0 +1,42 @@
+"""Runs HAProxy and nginx with the settings in deploy/, changing only their addresses and folders."""
+
+import re
+import subprocess
+from pathlib import Path
+
+DEPLOY = Path(__file__).resolve().parents[2] / "deploy"
+EXAMPLE_NODE = re.compile(r"^.*10\.0\.0\.(\d):8470.*\n", re.MULTILINE)
+
+
+def with_nodes(settings, addresses):
+    def list_all(line):
+        lines = [
+            line[0].replace("10.0.0.1:8470", at).replace("query-0", f"query-{i}") for i, at in enumerate(addresses)
+        ]
+        return "".join(lines) if line[1] == "1" else ""
+
+    return EXAMPLE_NODE.sub(list_all, settings)
+
+
+def start_haproxy(programs, folder, port, addresses, settings=None):
+    """The process, and the URL for each way of calling."""
+    settings = with_nodes(settings or (DEPLOY / "haproxy/haproxy.cfg").read_text(), addresses)
+    file = folder / f"haproxy-{port}.cfg"
+    file.write_text(settings.replace(":8480", f"127.0.0.1:{port}").replace("abns@kestrel", f"abns@kestrel-{port}"))
+    url = f"http://127.0.0.1:{port}"
+    return subprocess.Popen([programs / "haproxy", "-f", file]), {"http": url, "grpc": url}
+
+
+def start_nginx(programs, folder, port, addresses):
+    """Likewise. It takes the next port too."""
+    nodes = (DEPLOY / "nginx/kestrel-nodes.conf").read_text()
+    (folder / "kestrel-nodes.conf").write_text(with_nodes(nodes, addresses))
+    folders = "".join(f"{kind}_temp_path .;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+    settings = (DEPLOY / "nginx/nginx.conf").read_text().replace("http {", "http {" + folders)
+    settings = settings.replace("listen 8480", f"listen 127.0.0.1:{port}")
+    (folder / "nginx.conf").write_text(settings.replace("listen 8481", f"listen 127.0.0.1:{port + 1}"))
+    as_a_test = f"daemon off; pid nginx.pid; user {folder.owner()};"
+    process = subprocess.Popen(
+        [programs / "nginx", "-p", folder, "-c", "nginx.conf", "-e", "error.log", "-g", as_a_test]
+    )
+    return process, {"http": f"http://127.0.0.1:{port}", "grpc": f"http://127.0.0.1:{port + 1}"}

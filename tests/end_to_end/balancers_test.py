@@ -1,0 +1,187 @@
+"""Clients that never retry lose no matching call behind the shipped settings, whatever befalls a query node."""
+
+import contextlib
+import itertools
+import json
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+
+import grpc
+from balancers import DEPLOY, start_haproxy, start_nginx
+from harness import KESTREL, PATIENCE_S, command, free_ports, get, post, stop, succeed, wait_for
+
+sys.path.append(str(Path(__file__).parents[1] / "faults"))
+from links import OUTSIDE  # noqa: E402
+from local_cluster import PORTS_OF_NODE, LocalCluster  # noqa: E402
+
+PROGRAMS = Path(KESTREL).parent
+PROTO = "kestrel/v1/kestrel.proto"
+# HAProxy's own defaults: a check every 2 s, three failures to take a node out, and no retry on another node.
+STOCK_HAPROXY = """
+listen callers
+    mode http
+    bind :8480
+    timeout connect 5s
+    timeout client 120s
+    timeout server 120s
+    balance roundrobin
+    option httpchk GET /ready
+    server query-0 10.0.0.1:8470 check
+"""
+
+
+class Balancers(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        osm, cls.map = cls.folder / "small.osm.pbf", cls.folder / "small.map"
+        succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 5, "--out", osm)
+        succeed("map", "build", osm, "--out", cls.map, "--region-segments", 8000)
+        region = json.loads(succeed("map", "info", cls.map, "--json"))["regions"][0]
+        cls.middle = {"lon": region["lon"], "lat": region["lat"]}
+
+        cls.port = free_ports()
+        ports = itertools.count(cls.port + 8, PORTS_OF_NODE)
+        cls.cluster = LocalCluster(PROGRAMS, cls.map, cls.folder / "cluster", ports, [])
+        cls.addClassCleanup(lambda: cls.cluster.stop(list(cls.cluster.nodes)))
+        cls.cluster.bring_up({"ingest": 3, "traffic": 1, "query": 3})
+        cls.queries = cls.cluster.named("query")
+        cls.headers = {"Authorization": f"Bearer {cls.cluster.secret_file.read_text()}"}
+        # The nodes' own ports, which refuse connections while a node is down, and those whose links can be cut.
+        cls.direct = [f"127.0.0.1:{cls.cluster.nodes[name].port}" for name in cls.queries]
+        cls.linked = [f"127.0.0.1:{cls.cluster.nodes[name].public_port}" for name in cls.queries]
+
+    def setUp(self):
+        wait_for("every node to be ready", lambda: all(map(self.cluster.is_ready, self.queries)))
+
+    def start(self, start_balancer, port, *settings):
+        process, urls = start_balancer(PROGRAMS, self.folder, port, *settings)
+        self.addCleanup(stop, process)
+        wait_for("the balancer", lambda: process.poll() is not None or get(urls["http"] + "/ready")[0] == 200)
+        self.assertIsNone(process.poll())
+        return list(urls.items())
+
+    def start_both(self, addresses):
+        return self.start(start_haproxy, self.port, addresses) + self.start(start_nginx, self.port + 1, addresses)
+
+    @contextlib.contextmanager
+    def calls(self, ways):
+        """Keeps calls in flight in each way. Leaving waits for more calls, and then for all their answers."""
+        loads = []
+        for via, url in ways:
+            flags = ["--via", via, "--clients", 6, "--url", url, "--token-file", self.cluster.secret_file]
+            flags += ["--scale", 0, "--matching", 100, "--deadline-ms", 1000 * PATIENCE_S, "--window", 1, "--json"]
+            log = self.folder / f"load-{len(loads)}.jsonl"
+            with log.open("w") as out:
+                load = subprocess.Popen(
+                    command("load", "--map", self.map, *flags), stdin=subprocess.DEVNULL, stdout=out
+                )
+            self.addCleanup(stop, load)
+            loads.append((load, log))
+
+        def wait_for_windows(count):
+            ends = [log.read_text().count("\n") + count for _, log in loads]
+            for (load, log), end in zip(loads, ends):
+                wait_for("calls", lambda: log.read_text().count("\n") >= end or load.poll() is not None)
+
+        wait_for_windows(1)
+        yield
+        wait_for_windows(3)
+        for load, _ in loads:
+            load.send_signal(signal.SIGINT)
+        for way, (load, log) in zip(ways, loads):
+            with self.subTest(way=way):
+                load.wait(PATIENCE_S)
+                matching = json.loads(log.read_text().splitlines()[-1])["timings"][0]
+                self.assertEqual(matching["failed"], 0, matching)
+                self.assertGreater(matching["count"], 100)
+
+    def test_a_node_is_killed(self):
+        self.addCleanup(self.cluster.start, self.queries[:1])
+        with self.calls(self.start_both(self.direct)):
+            # So that it dies with calls in its hands.
+            self.cluster.send(self.queries[:1], signal.SIGSTOP)
+            time.sleep(0.05)
+            self.cluster.stop(self.queries[:1])
+
+    def test_a_node_is_frozen(self):
+        self.addCleanup(self.cluster.send, self.queries[1:2], signal.SIGCONT)
+        with self.calls(self.start_both(self.direct)):
+            self.cluster.send(self.queries[1:2], signal.SIGSTOP)
+
+    def test_a_node_is_cut_off(self):
+        pairs = [(self.queries[2], other) for other in [OUTSIDE, *self.cluster.nodes]]
+        links = frozenset(pairs + [pair[::-1] for pair in pairs])
+        with self.calls(self.start_both(self.linked)):
+            self.cluster.links.cut(links)
+            self.addCleanup(self.cluster.links.mend, links)
+
+    def test_nodes_restart_in_turn_even_behind_stock_checks(self):
+        stock = self.start(start_haproxy, self.port + 3, self.direct, STOCK_HAPROXY)[:1]
+        with self.calls(self.start_both(self.direct) + stock):
+            for name in self.queries:
+                self.cluster.stop([name], signal.SIGTERM)
+                # HAProxy's stock settings try a closed port again for 3 s.
+                time.sleep(4)
+                self.cluster.start([name])
+                wait_for(f"{name} to be ready", lambda: self.cluster.is_ready(name))
+        self.assertEqual(self.cluster.crashes, [])
+
+    def test_a_small_call_may_take_longer_than_the_quick_tries(self):
+        """It waits for a snapshot that comes seconds later."""
+        question = {"sources": [self.middle], "targets": [self.middle]}
+        for url in [url for via, url in self.start_both(self.direct) if via == "http"]:
+            floor = int(post(url, "Matrix", question, headers=self.headers)[1]["snapshot"]["id"]) + 1
+            status, reply = post(url, "Matrix", question | {"minSnapshot": floor}, headers=self.headers)
+            self.assertEqual(status, 200, reply)
+            self.assertGreaterEqual(int(reply["snapshot"]["id"]), floor)
+
+    def test_large_calls_pass(self):
+        question = {"sources": [self.middle] * 600, "targets": [self.middle] * 600}
+        for via, url in self.start_both(self.direct):
+            if via == "http":
+                status, reply = post(url, "Matrix", question, headers=self.headers)
+                self.assertEqual((status, len(reply.get("durationsMs", []))), (200, 360_000))
+            flags = ["--via", via, "--clients", 1, "--url", url, "--token-file", self.cluster.secret_file]
+            succeed(
+                "load", "--map", self.map, *flags, "--scale", 0, "--dispatch", "--seconds", 3, "--deadline-ms", 60000
+            )
+
+    def test_the_grpc_service_config_rides_out_a_kill(self):
+        options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
+        channel = self.enterContext(grpc.insecure_channel("ipv4:" + ",".join(self.direct), options))
+        subprocess.run(["protoc", f"--python_out={self.folder}", f"-I{DEPLOY}/../proto", PROTO], check=True)
+        sys.path.insert(0, str(self.folder))
+        from kestrel.v1.kestrel_pb2 import MatrixRequest, MatrixResponse
+
+        matrix = channel.unary_unary("/kestrel.v1.Kestrel/Matrix", MatrixRequest.SerializeToString)
+        request = MatrixRequest(sources=[self.middle] * 50, targets=[self.middle])
+        metadata = [("authorization", self.headers["Authorization"])]
+        done = Event()
+
+        def call_until_done():
+            answers = []
+            while not done.wait(0.005) or not answers:
+                answers.append(MatrixResponse.FromString(matrix(request, metadata=metadata)))
+            return {len(answer.durations_ms) for answer in answers}
+
+        self.addCleanup(self.cluster.start, self.queries[:1])
+        with ThreadPoolExecutor() as pool:
+            callers = [pool.submit(call_until_done) for _ in range(4)]
+            time.sleep(1)
+            self.cluster.send(self.queries[:1], signal.SIGSTOP)
+            time.sleep(0.5)
+            self.cluster.stop(self.queries[:1])
+            done.set()
+        self.assertEqual([caller.result() for caller in callers], [{50}] * 4)
+
+
+if __name__ == "__main__":
+    unittest.main()
