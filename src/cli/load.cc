@@ -11,6 +11,8 @@ constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard in
 Exits with 1 if any call failed.)";
 
 constexpr double kCallsPerThread = 30'000;
+// Their calls share no system call, and cost over twice as much.
+constexpr double kStockCallsPerThread = 18'000;
 constexpr double kMostCallsPerSecond = 1e8;
 
 struct Options {
@@ -49,7 +51,8 @@ std::unique_ptr<sim::Service> connect(const Options& options, const sim::Rates& 
   client::Options cluster = options.cluster.for_client();
   cluster.json = options.send_json;
   cluster.query_deadline = from_seconds(options.deadline_ms / 1000);
-  cluster.threads = options.threads.value_or(std::clamp(std::ceil(rates.total() / kCallsPerThread), 1.0, 64.0));
+  const double per_thread = options.via == "library" ? kCallsPerThread : kStockCallsPerThread;
+  cluster.threads = options.threads.value_or(std::clamp(std::ceil(rates.total() / per_thread), 1.0, 64.0));
   if (options.osrm) return sim::connect_to_osrm(cluster);
   if (options.via == "library") return sim::connect_to_kestrel(cluster);
   if (options.via == "grpc" && options.send_json) fail(Code::kInvalidArgument, "--send-json does not go with gRPC");
@@ -146,7 +149,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
       ->check(between(1, 600'000))
       ->capture_default_str();
-  app.add_option("--threads", options.threads, "By default one for 30,000 calls a second")->check(between(1, 256));
+  app.add_option("--threads", options.threads, "By default one for 30,000 calls a second, or 18,000 of stock clients")
+      ->check(between(1, 256));
   app.footer(kOrderHelp);
 }
 

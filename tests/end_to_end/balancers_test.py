@@ -54,9 +54,8 @@ class Balancers(unittest.TestCase):
         cls.cluster.bring_up({"ingest": 3, "traffic": 1, "query": 3})
         cls.queries = cls.cluster.named("query")
         cls.headers = {"Authorization": f"Bearer {cls.cluster.secret_file.read_text()}"}
-        # The nodes' own ports, which refuse connections while a node is down, and those whose links can be cut.
+        # The nodes' own ports, which unlike their links refuse connections while a node is down.
         cls.direct = [f"127.0.0.1:{cls.cluster.nodes[name].port}" for name in cls.queries]
-        cls.linked = [f"127.0.0.1:{cls.cluster.nodes[name].public_port}" for name in cls.queries]
 
     def setUp(self):
         wait_for("every node to be ready", lambda: all(map(self.cluster.is_ready, self.queries)))
@@ -119,7 +118,9 @@ class Balancers(unittest.TestCase):
     def test_a_node_is_cut_off(self):
         pairs = [(self.queries[2], other) for other in [OUTSIDE, *self.cluster.nodes]]
         links = frozenset(pairs + [pair[::-1] for pair in pairs])
-        with self.calls(self.start_both(self.linked)):
+        # During a cut every link is slow to take a new connection, so the other nodes are called directly.
+        linked = f"127.0.0.1:{self.cluster.nodes[self.queries[2]].public_port}"
+        with self.calls(self.start_both([*self.direct[:2], linked])):
             self.cluster.links.cut(links)
             self.addCleanup(self.cluster.links.mend, links)
 
