@@ -31,6 +31,7 @@ Staged stage(const map::Map& map, SnapshotId id, const std::function<map::Speed(
     for (int near = 0; near < 9; ++near) squares.insert(Square::at(point).moved(near / 3 - 1, near % 3 - 1));
   }
   std::vector<SquareFeed> places;
+  places.reserve(squares.size());
   for (const Square square : squares) places.push_back({square});
   overlay::Borders borders;
   for (const RegionId region : map.regions()) {
