@@ -1,8 +1,11 @@
 #include <tbb/info.h>
 
+#include "base/memory.h"
 #include "cli/output.h"
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
+#include "prepare/build_map.h"
+#include "query/label_keeper.h"
 #include "store/admin.h"
 
 namespace kestrel::cli {
@@ -21,6 +24,8 @@ int up(const Options& options) {
   cluster::LaunchOptions launch = options.launch;
   launch.program = this_program();
   launch.cores = tbb::info::default_concurrency();
+  launch.max_segments = usable_memory_bytes() / query::kBytesForEachSegment;
+  launch.largest_region = prepare::BuildOptions{}.region_segments;
   launch.tls = options.security.uses_tls();
   launch.security_flags = options.security.flags();
   launch.credentials = options.security.credentials();

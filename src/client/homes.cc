@@ -59,7 +59,9 @@ void Homes::review(const cluster::ClusterView& view, Instant now, Random& random
   double lacking = 0;
   for (const auto& [team, work] : teams) {
     const double lack = all.load() * work.threads - work.busy;
-    if (lack > 0 && random.chance(lack / (lacking += lack))) put_first(team);
+    if (lack <= 0) continue;
+    lacking += lack;
+    if (random.chance(lack / lacking)) put_first(team);
   }
 }
 

@@ -161,8 +161,8 @@ TEST(Placement, ANewLeaderKeepsTheTeams) {
   cluster.offer_load(0.1);
   cluster.world.run_for(2s);
   const auto teams = [&] {
-    std::vector<TeamId> ids;
-    for (int i = 0; i < 14; ++i) ids.push_back(cluster.view().find(fmt::format("query-{}", i))->team());
+    std::vector<TeamId> ids(14);
+    for (int i = 0; i < 14; ++i) ids[i] = cluster.view().find(fmt::format("query-{}", i))->team();
     return ids;
   };
   const std::vector<TeamId> before = teams();

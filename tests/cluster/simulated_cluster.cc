@@ -222,6 +222,7 @@ std::vector<size_t> SimulatedCluster::whole_teams() const {
     std::erase_if(sizes, [&](const auto& entry) { return !serving.contains(entry.first); });
   }
   std::vector<size_t> whole;
+  whole.reserve(sizes.size());
   for (const auto& [team, size] : sizes) whole.push_back(size);
   std::ranges::sort(whole);
   return whole;

@@ -35,6 +35,13 @@ std::vector<std::string> share_of_cores(const LaunchOptions& options) {
   return {"--threads", std::to_string(std::max(2, options.cores / options.query))};
 }
 
+// Likewise every one would take a whole copy of the map, if one copy fits.
+std::vector<std::string> share_of_memory(const LaunchOptions& options) {
+  const auto sets_limit = [](const std::string& flag) { return flag.starts_with("--max-segments"); };
+  if (options.max_segments == 0 || std::ranges::any_of(options.node_flags, sets_limit)) return {};
+  return {"--max-segments", std::to_string(std::max(options.largest_region, options.max_segments / options.query))};
+}
+
 std::vector<std::string> command_line(const Process& process, const pb::LocalCluster& cluster,
                                       const LaunchOptions& options) {
   std::vector<std::string> argv{options.program};
@@ -43,6 +50,7 @@ std::vector<std::string> command_line(const Process& process, const pb::LocalClu
   add({"--ingest", fmt::to_string(fmt::join(urls_of(cluster, "ingest"), ","))});
   add(options.node_flags);
   if (process.role() == "query") add(share_of_cores(options));
+  if (process.role() == "query") add(share_of_memory(options));
   add({"--data", process.data(), "--listen", value_or_fail(net::Address::parse(process.url())).authority()});
   add(options.security_flags);
   return argv;

@@ -18,6 +18,9 @@ struct LaunchOptions {
   int traffic = 1;
   int query = 3;
   int cores = 1;
+  // The segments that fit in the machine's memory, or 0 to leave that to each node, and the most in one region.
+  uint64_t max_segments = 0;
+  uint64_t largest_region = 0;
   // The address that the nodes listen on and are known by.
   std::string host = "127.0.0.1";
   int port = 8470;
