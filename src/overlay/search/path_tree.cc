@@ -140,26 +140,29 @@ void PathTree::leave_leaf(const Walker& walker) {
   }
 }
 
-// Goes down one level, from a cut segment or an entry of an inner cell whose child there is open.
+// Goes down from a cut segment or an entry of an inner cell whose child there is open, until it has to open another.
 void PathTree::descend(Walker walker) {
-  const ChildPlace below = in_child(*walker.visit->cell.cell, kEntries, walker.vertex);
-  Visit* child = fan_.reach_child(*costs_, *walker.visit, below.side);
-  if (child == nullptr) {
-    nodes_[walker.node].length_cm = kUntold;
-    return;
+  for (ChildPlace below = in_child(*walker.visit->cell.cell, kEntries, walker.vertex);;) {
+    Visit* const child = fan_.reach_child(*costs_, *walker.visit, below.side);
+    if (child == nullptr) {
+      nodes_[walker.node].length_cm = kUntold;
+      return;
+    }
+    const Cell& cell = *child->cell.cell;
+    if (child->parent != walker.visit) add_region(*regions_, cell.region);
+    walker.visit = child;
+    if (cell.kind == Cell::kLeaf) {
+      walker.vertex = cell.segments.size() + *below.place;
+      prefetch(&cell.forks[walker.vertex]);
+      return entering_.push_back(walker);
+    }
+    walker.vertex = cell.cut_size() + *below.place;
+    below = in_child(cell, kEntries, walker.vertex);
+    if (child->children[below.side] != nullptr) continue;
+    prefetch(below.place);
+    fan_.open_child(*child, below.side);
+    return descending_.push_back(walker);
   }
-  const Cell& cell = *child->cell.cell;
-  if (child->parent != walker.visit) add_region(*regions_, cell.region);
-  if (cell.kind == Cell::kLeaf) {
-    const uint32_t vertex = cell.segments.size() + *below.place;
-    prefetch(&cell.forks[vertex]);
-    return entering_.push_back({child, vertex, walker.node, walker.time});
-  }
-  const uint32_t vertex = cell.cut_size() + *below.place;
-  const ChildPlace next = in_child(cell, kEntries, vertex);
-  prefetch(next.place);
-  fan_.open_child(*child, next.side);
-  descending_.push_back({child, vertex, walker.node, walker.time});
 }
 
 uint32_t PathTree::node_at(Visit& leaf, uint32_t vertex, uint32_t time, bool is_exit) {
