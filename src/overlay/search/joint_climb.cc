@@ -6,7 +6,7 @@ namespace kestrel::overlay {
 namespace {
 
 // For fewer, packing the rows costs more than the product saves.
-constexpr size_t kFewMembers = 3;
+constexpr size_t kFewMembers = 8;
 
 // out[i][j] = min(out[i][j], member i's time for k + by_cut[k][j]) over the cut segments k.
 void multiply_cuts(kernels::Scratch out, Members members, kernels::Costs by_cut, uint32_t columns, Arena& arena) {
