@@ -140,7 +140,7 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
   co_return Result<>{};
 }
 
-Result<RouteJob::LegList> RouteJob::fastest_legs() const {
+Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   struct Arrival {
     uint64_t time_ms = 0;
     const Leg* by = nullptr;
@@ -157,7 +157,7 @@ Result<RouteJob::LegList> RouteJob::fastest_legs() const {
   if (!arrivals.back()) {
     return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", reached, reached + 1);
   }
-  Result<LegList> legs;
+  Result<std::vector<const Leg*>> legs;
   for (const Leg* leg = arrivals.back()->by; leg != nullptr; leg = arrivals[leg->from]->by) legs->push_back(leg);
   std::reverse(legs->begin(), legs->end());
   return legs;
@@ -180,7 +180,7 @@ Result<v1::RouteResponse> RouteJob::reply() {
   for (const Stop& stop : stops_) {
     if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
   }
-  const Result<LegList> legs = fastest_legs();
+  const Result<std::vector<const Leg*>> legs = fastest_legs();
   if (!legs) return error_of(legs);
   Result<Response> response;
   list_if_off_road(stops_.front().snap, "point", 0, *response->mutable_off_road());

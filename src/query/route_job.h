@@ -47,8 +47,6 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
-  using LegList = ShortList<const Leg*, 4>;
-
   Snaps departures_from(const overlay::Costs& costs, const Snaps& snaps);
   void add_legs(const overlay::Costs& costs, Snaps& snaps, const Snaps& departures);
   void add_stops(int point, const map::Snap& snap, const map::Snap& departure);
@@ -56,7 +54,7 @@ class RouteJob {
   bool needs_only_a_line() const;
   v1::RouteResponse reply_from_line();
   // The legs of the fastest way past every point, in driving order.
-  Result<LegList> fastest_legs() const;
+  Result<std::vector<const Leg*>> fastest_legs() const;
 
   const map::Map& map_;
   const Request& request_;
