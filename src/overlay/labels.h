@@ -37,7 +37,9 @@ class LabelLayout {
 };
 
 // `costs` must be of the same RegionLayout. Runs in parallel, in the caller's TBB arena. The result keeps both.
+// What lies within a block is copied from `previous`, if that has the same layout and the same weights there.
 std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayout> layout,
-                                                std::shared_ptr<const RegionCosts> costs);
+                                                std::shared_ptr<const RegionCosts> costs,
+                                                const RegionLabels* previous = nullptr);
 
 }  // namespace kestrel::overlay

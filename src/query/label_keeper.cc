@@ -21,9 +21,9 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
       choose(costs, (max_segments_ - std::min(held_segments, max_segments_)) * kBytesForEachSegment);
   costs.labels.assign(chosen.empty() ? 0 : regions_.size(), nullptr);
   tbb::parallel_for_each(chosen, [&](RegionId id) {
-    const bool is_same =
-        last != nullptr && last->regions[id] == costs.regions[id] && !last->labels.empty() && last->labels[id];
-    costs.labels[id] = is_same ? last->labels[id] : make_labels(regions_[id].layout, costs.regions[id]);
+    const auto previous = last != nullptr && !last->labels.empty() ? last->labels[id] : nullptr;
+    const bool is_same = previous && last->regions[id] == costs.regions[id];
+    costs.labels[id] = is_same ? previous : make_labels(regions_[id].layout, costs.regions[id], previous.get());
   });
   return demand_;
 }

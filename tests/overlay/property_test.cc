@@ -125,7 +125,14 @@ class Trial {
     for (const auto& region : costs.regions) {
       costs.labels.emplace_back();
       if (region == nullptr || random_.chance(0.1)) continue;
-      costs.labels.back() = make_labels(std::make_shared<LabelLayout>(region->shared_layout(), block_segments), region);
+      // By way of a snapshot in which a few weights differ, so that some blocks are copied and others made.
+      std::vector<map::Weight> earlier;
+      for (const SegmentId id : region->layout().segments()) {
+        earlier.push_back(id.value % 97 == 0 ? map::Weight{1000} : region->weight(id));
+      }
+      const auto layout = std::make_shared<LabelLayout>(region->shared_layout(), block_segments);
+      const auto previous = make_labels(layout, customize(region->shared_layout(), earlier));
+      costs.labels.back() = make_labels(layout, region, previous.get());
     }
     return costs;
   }

@@ -144,7 +144,8 @@ void prefetch_block(CellCosts block, int stage) {
 
 class Labeller {
  public:
-  Labeller(const Blocks& blocks, uint8_t* out) : blocks_(blocks), out_(out) {}
+  Labeller(const Blocks& blocks, uint8_t* out, const RegionLabels* previous)
+      : blocks_(blocks), out_(out), previous_(previous) {}
 
   void label(CellCosts root) const {
     Arena& arena = thread_arena();
@@ -234,26 +235,49 @@ class Labeller {
       std::memcpy(at(block.quarters(by) + hubs.first * sizeof(Quarters)), quarters, hubs.size * sizeof(Quarters));
       kernels::store_columns(at(block.columns(by) + hubs.first * block.column_bytes(by)), rows, hubs.size, scratch);
     };
-    prefetch_block(cell, 0);
+    const bool is_unchanged = has_previous_weights(cell);
+    if (!is_unchanged) prefetch_block(cell, 0);
     store_part(kExits, labels.out, {0, block.hubs.leaving});
-    prefetch_block(cell, 1);
+    if (!is_unchanged) prefetch_block(cell, 1);
     store_part(kEntries, labels.in_by_leaving, {0, block.hubs.leaving});
     store_part(kEntries, labels.in_by_entering, {block.hubs.leaving, block.hubs.entering});
-    const uint8_t* const end = TableMaker{block, &blocks_.leaves[block.first_leaf], bytes, arena}.make(cell);
+    const uint8_t* const end = is_unchanged
+                                   ? copy_tables(block, bytes)
+                                   : TableMaker{block, &blocks_.leaves[block.first_leaf], bytes, arena}.make(cell);
     kernels::stream(out_ + block.first_byte, bytes, Block::lines(end - bytes));
+  }
+
+  bool has_previous_weights(CellCosts cell) const {
+    if (previous_ == nullptr || cell->segments.empty()) return false;
+    const uint32_t first = blocks_.segments.index_of(cell->segments.first);
+    return std::equal(cell.words + first, cell.words + first + cell->segments.size(), previous_->words() + first);
+  }
+
+  // Does what TableMaker would. The slots for lines start empty, as the lines stay behind.
+  const uint8_t* copy_tables(const Block& block, uint8_t* bytes) const {
+    auto* const through = reinterpret_cast<uint32_t*>(bytes + block.through() - block.first_byte);
+    std::fill_n(std::copy_n(previous_->through(block, kExits, 0), 2 * block.crossings(), through), block.crossings(),
+                0);
+    const BlockLeaf& first = blocks_.leaves[block.first_leaf];
+    const BlockLeaf& last = blocks_.leaf_of(block.cell->segments[block.cell->segments.size() - 1]);
+    const size_t size = last.table - first.table + last.exits * block.column_bytes(kExits);
+    return std::copy_n(previous_->table(first).first, size, bytes + first.table - block.first_byte);
   }
 
   const Blocks& blocks_;
   uint8_t* const out_;
+  const RegionLabels* const previous_;
 };
 
 }  // namespace
 
 std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayout> layout,
-                                                std::shared_ptr<const RegionCosts> costs) {
+                                                std::shared_ptr<const RegionCosts> costs,
+                                                const RegionLabels* previous) {
   KESTREL_CHECK(layout->layout().get() == &costs->layout() && layout->blocks().fits);
   std::shared_ptr<uint32_t> memory = layout->blocks().pool->take();
-  Labeller{layout->blocks(), reinterpret_cast<uint8_t*>(memory.get())}.label(
+  if (previous != nullptr && &previous->blocks() != &layout->blocks()) previous = nullptr;
+  Labeller{layout->blocks(), reinterpret_cast<uint8_t*>(memory.get()), previous}.label(
       {&costs->layout().tree().root(), costs->words()});
   return std::make_shared<const RegionLabels>(std::move(layout), std::move(costs), std::move(memory));
 }
