@@ -120,19 +120,35 @@ class Trial {
     ASSERT_THAT(found.regions, testing::ElementsAreArray(regions));
   }
 
+  // By way of a snapshot in which a few weights differ, so that some blocks and their lines are copied and others made.
   Costs with_labels(Costs costs) {
     const uint32_t block_segments = 4U << random_.below(7);
-    for (const auto& region : costs.regions) {
-      costs.labels.emplace_back();
-      if (region == nullptr || random_.chance(0.1)) continue;
-      // By way of a snapshot in which a few weights differ, so that some blocks are copied and others made.
-      std::vector<map::Weight> earlier;
-      for (const SegmentId id : region->layout().segments()) {
-        earlier.push_back(id.value % 97 == 0 ? map::Weight{1000} : region->weight(id));
+    Weights weights = weights_;
+    for (const SegmentId id : weights.ids()) {
+      if (id.value % 97 == 0) weights[id] = {1000};
+    }
+    Costs earlier = costs;
+    std::vector<std::shared_ptr<const LabelLayout>> layouts(costs.regions.size());
+    earlier.labels.resize(layouts.size());
+    for (const RegionId id : map_.regions()) {
+      if (costs.regions[id] == nullptr || random_.chance(0.1)) continue;
+      const auto& layout = costs.regions[id]->shared_layout();
+      const std::span own{weights.data() + layout->segments().first.value, layout->segments().size()};
+      layouts[id.value] = std::make_shared<LabelLayout>(layout, block_segments);
+      earlier.labels[id] = make_labels(layouts[id.value], earlier.regions[id] = customize(layout, own));
+    }
+    // The top overlay is not that snapshot's, so only trips within a region can be asked for.
+    for (const Positions& source : sources_) {
+      for (const Positions& target : targets_) {
+        if (source.empty() || target.empty()) continue;
+        if (map_.region_of(source[0].segment) == map_.region_of(target[0].segment))
+          search_.line(earlier, {source}, {target});
       }
-      const auto layout = std::make_shared<LabelLayout>(region->shared_layout(), block_segments);
-      const auto previous = make_labels(layout, customize(region->shared_layout(), earlier));
-      costs.labels.back() = make_labels(layout, region, previous.get());
+    }
+    for (const RegionId id : map_.regions()) {
+      const RegionLabels* const previous = earlier.labels[id].get();
+      costs.labels.push_back(previous == nullptr ? nullptr
+                                                 : make_labels(layouts[id.value], costs.regions[id], previous));
     }
     return costs;
   }

@@ -144,8 +144,8 @@ void prefetch_block(CellCosts block, int stage) {
 
 class Labeller {
  public:
-  Labeller(const Blocks& blocks, uint8_t* out, const RegionLabels* previous)
-      : blocks_(blocks), out_(out), previous_(previous) {}
+  Labeller(const Blocks& blocks, uint8_t* out, const RegionLabels& made, const RegionLabels* previous)
+      : blocks_(blocks), out_(out), made_(made), previous_(previous) {}
 
   void label(CellCosts root) const {
     Arena& arena = thread_arena();
@@ -245,6 +245,9 @@ class Labeller {
                                    ? copy_tables(block, bytes)
                                    : TableMaker{block, &blocks_.leaves[block.first_leaf], bytes, arena}.make(cell);
     kernels::stream(out_ + block.first_byte, bytes, Block::lines(end - bytes));
+    if (!is_unchanged) return;
+    kernels::finish_streaming();
+    made_.keep_lines_of(*previous_, block);
   }
 
   bool has_previous_weights(CellCosts cell) const {
@@ -253,7 +256,7 @@ class Labeller {
     return std::equal(cell.words + first, cell.words + first + cell->segments.size(), previous_->words() + first);
   }
 
-  // Does what TableMaker would. The slots for lines start empty, as the lines stay behind.
+  // Does what TableMaker would. The slots for lines start empty.
   const uint8_t* copy_tables(const Block& block, uint8_t* bytes) const {
     auto* const through = reinterpret_cast<uint32_t*>(bytes + block.through() - block.first_byte);
     std::fill_n(std::copy_n(previous_->through(block, kExits, 0), 2 * block.crossings(), through), block.crossings(),
@@ -266,6 +269,7 @@ class Labeller {
 
   const Blocks& blocks_;
   uint8_t* const out_;
+  const RegionLabels& made_;
   const RegionLabels* const previous_;
 };
 
@@ -277,9 +281,10 @@ std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayou
   KESTREL_CHECK(layout->layout().get() == &costs->layout() && layout->blocks().fits);
   std::shared_ptr<uint32_t> memory = layout->blocks().pool->take();
   if (previous != nullptr && &previous->blocks() != &layout->blocks()) previous = nullptr;
-  Labeller{layout->blocks(), reinterpret_cast<uint8_t*>(memory.get()), previous}.label(
-      {&costs->layout().tree().root(), costs->words()});
-  return std::make_shared<const RegionLabels>(std::move(layout), std::move(costs), std::move(memory));
+  const CellCosts root{&costs->layout().tree().root(), costs->words()};
+  auto labels = std::make_shared<const RegionLabels>(std::move(layout), std::move(costs), memory);
+  Labeller{labels->blocks(), reinterpret_cast<uint8_t*>(memory.get()), *labels, previous}.label(root);
+  return labels;
 }
 
 }  // namespace kestrel::overlay

@@ -13,4 +13,14 @@ void RegionLabels::keep_line(const Hop& hop, uint32_t length_cm, std::string_vie
   std::atomic_ref{slot_of(hop)}.store(at, std::memory_order_release);
 }
 
+void RegionLabels::keep_lines_of(const RegionLabels& other, const Block& block) const {
+  Hop hop{.block = &block};
+  for (hop.entry = 0; hop.entry < block.boundary[kEntries]; ++hop.entry) {
+    for (hop.exit = 0; hop.exit < block.boundary[kExits]; ++hop.exit) {
+      if (const HopLine* const line = other.find_line(hop))
+        keep_line(hop, line->length_cm, line->polyline(), line->last);
+    }
+  }
+}
+
 }  // namespace kestrel::overlay

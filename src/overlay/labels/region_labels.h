@@ -65,6 +65,8 @@ class RegionLabels {
   void prefetch_slot(const Hop& hop) const { prefetch(&slot_of(hop)); }
   // Does nothing once the memory for lines is used up.
   void keep_line(const Hop& hop, uint32_t length_cm, std::string_view polyline, Coordinate last) const;
+  // From labels of the same layout, in which the block has the same weights.
+  void keep_lines_of(const RegionLabels& other, const Block& block) const;
 
  private:
   uint32_t* through_words(const Block& block) const { return reinterpret_cast<uint32_t*>(bytes_ + block.through()); }
