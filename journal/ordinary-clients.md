@@ -58,6 +58,21 @@ What went wrong on the way:
 | HAProxy's plain `httpchk` over HTTP/2 | The check failed on healthy nodes, until it was given a `Host` | The check is HTTP/1.1 |
 | Checks over HTTP/2 | They timed out at the 80 ms connect timeout, whatever `timeout check` said. A short stall took out all three nodes, and 252 of 362 calls failed | The same, in a backend with its own timeouts |
 | 35 s for both of HAProxy's passes | A long try that met the lost node ran out just as it was about to be sent again: 4 of 717 failed | The outer pass has 110 s |
+| Passing a header on before its body | When HAProxy itself stalled, the short timeout fell between the two. With a 2 ms timeout and HAProxy paused on purpose, 26 of 58,160 calls were reset or hung | `wait-for-body`: none of 58,165 |
+
+`bench/balancers` calls both balancers in both protocols at once, with three query nodes of two threads. These runs, one
+each, came before `wait-for-body`. They are far below the mission's peak, as the machine had no more to give.
+
+| Fault | At 4,400 calls/s: failed calls of any kind | Slowest matching call, ms | At 21,800 calls/s: failed matching calls | Slowest, ms | The tool's own worst lateness, ms |
+|---|---|---|---|---|---|
+| None | 0 | 56 | 0 of 6,596 | 298 | 125 |
+| Killed | 0 | 41 | 0 of 14,757 | 231 | 111 |
+| Frozen | 0 | 82 | 0 of 11,288 | 83 | 6 |
+| Cut off | 0 | 101 | 0 of 11,363 | 210 | 5 |
+| Restarted in turn | 0 | 94 | **5 of 40,709** | **474** | 327 |
+
+At the higher rate the nodes were short of CPU in three rows, where they refused trips and routes as overloaded, even
+with no fault. Four of the five failures were such refusals, and the fifth was the reset that `wait-for-body` mends.
 
 Limits that remain:
 
@@ -65,5 +80,5 @@ Limits that remain:
   has not been taken out yet, and wait there. We saw 1.2 s.
 - The short tries multiply the work of queries that take over 80 ms by up to four.
 - If every node fails its checks for 2 s, HAProxy answers 503 until one passes again.
-- With the machine so full that the load tool ran 500 ms late, a few gRPC calls in 10,000 were reset by the balancers.
-  We suspect a timeout between a response's header and its end, after which no balancer can retry.
+- With the machine so full that the load tool ran 500 ms late, nginx reset a few gRPC calls in 10,000. We suspect the same
+  timeout between header and body, and know of no setting that holds a gRPC header back.
