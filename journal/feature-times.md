@@ -1,6 +1,6 @@
 # Timing the features that nobody had tuned
 
-The matching call had benchmarks and little else did. `bench/features` [times everything](../docs/feature-times.md), and
+The matching call had benchmarks and little else did. `bench/features` [times everything](feature-table.md), and
 counts the CPU time of server threads apart, since that is what matching calls wait for. Figures are single runs on a
 shared, busy machine, in milliseconds of CPU unless marked.
 

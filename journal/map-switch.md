@@ -71,3 +71,12 @@ drivers). Trimming takes 18 to 33 ms on a query node, once, and nodes take turns
 `KESTREL_SEEDS=100-499 ingest_test --gtest_filter='*MapSwitch*:*ToAndFro'` passed: the production store, publisher and
 owners in simulation, with switches and roll-backs among kills, pauses, cuts and clock steps. Dropping the other
 map's parts, or the inherited speeds, each fails the one test that is meant for it.
+
+## Measured
+
+Commit 1a07a94, on a shared 32-core machine: `kestrel up --query 4 --traffic 2 -- --threads 1` on 2 M segments, under
+`simulate --drivers 600000` and `load --scale 0.1`. Staging took 6 s, the switch 18 s and the roll-back 16 s. None of
+about a million calls failed, and no batch waited over 9.4 s for a snapshot. The manual's memory figures are from six
+switches in a row on the same map. At 20 M segments under the mission load, on separate machines (commit b35af9d),
+staging took 192 s: 50 s for the upload and about as long for each round of copies. A switch there (commit 044657f) took
+29 s, and no recorded call failed.

@@ -83,3 +83,6 @@ lacked `overrides`, and its queries were run over that outage.
 
 Two things are left. With no token, `kestrel map stage` asks for the query token, which its first call needs, and only then
 for the admin's. And a client that starts cold under TLS and load has taken up to 280 ms for its first calls.
+
+Counting a call for the metrics cost 41 to 44 ns (`kestrel_bench counting`, commit `e89ae08`, on a shared 32-core AMD EPYC VM).
+Every other metric is worked out when it is scraped.

@@ -6,7 +6,7 @@ The overlay stores a dense matrix for every bisection. The starting design chose
 only with RoutingKit, a general library: 15 against 78 µs for a matching call on Porto, 83 against 425 on 2.3 M segments,
 and 426 against 4,193 on a grid. That could have been tuning and not design. So the two usual designs were written for
 this job, on the same cells, with vector kernels and huge pages. The current figures are in
-[docs/peers.md](../docs/peers.md). Those here are CPU times on a loaded machine, where repeats differed by up to 2x.
+[Beside other engines](peers.md). Those here are CPU times on a loaded machine, where repeats differed by up to 2x.
 
 ## A sparse contraction hierarchy
 

@@ -1,3 +1,11 @@
+// A manifest passes three stages, each of which a majority syncs:
+//
+//   Accepted   A node accepts a manifest if it holds all of its blobs, and if the id is higher, and the term and
+//              coverage no lower, than in any that may have been committed. Acceptance by a majority commits it.
+//   Decided    The node knows that the manifest is committed, and gives it to whoever asks for its id.
+//   Published  The node knows that a majority knows. It gives the manifest out as the newest, and trims probes by it.
+//
+// Several publishers may therefore work at once. Nodes also compare their lists of manifests every second.
 #pragma once
 
 #include <functional>

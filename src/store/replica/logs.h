@@ -1,3 +1,26 @@
+// How batches are replicated.
+//
+// Each ingest node is the only writer of one log, and every node holds a copy of every log. A *position* is an epoch
+// and an index, and the writer takes a higher epoch each time that it starts. A *receipt* is a writer and a position. A
+// *coverage* has one position for each writer, and covers everything at or before it, earlier epochs included.
+//
+// A writer appends a batch to its own copy and pushes it to each peer, one page at a time, so a slow peer gets larger
+// pages and nothing is queued for a frozen one. Each node syncs at most once in 4 ms, or in up to 16 ms when over 1,250
+// batches arrive a second. The batch is acknowledged when any majority has synced it, with or without the writer. A log
+// that nobody is pushing, such as a dead node's, is pulled from whichever node has more of it. A batch is one entry, so
+// every reader gets all of it or none.
+//
+// Every message between members has a header with the membership, each disk's known progress, and the ends of the
+// sender's synced logs. An empty push every 50 ms keeps these fresh. An acknowledged batch is on a majority, so it lies
+// at or before the highest log ends in the replies of any majority that was asked afterwards. A node can therefore
+// serve a read alone, and say up to what time that read includes every acknowledged batch.
+//
+// A crash can leave unacknowledged entries on a few copies. If the restarted writer does not continue from them, they
+// are *orphans*, and every copy drops them. Readers get only *settled* entries, which can never become orphans. An
+// entry and all before it are settled once a majority holds it while none of that majority knows of a cutoff from a
+// later epoch, because the writer is then sure to find it in its last catching up. A *cutoff* is a settled position,
+// announced by a restarted writer, that covers all that it acknowledged in earlier epochs. Readers do not wait for
+// older epochs' entries beyond the cutoff, even if the writer dies again.
 #pragma once
 
 #include <map>

@@ -1,3 +1,7 @@
+// The members change by joint consensus. New nodes first copy the data as learners, with no vote. Then every operation
+// needs a majority of both the old and the new set, while each node catches up as at a start. Once both majorities have
+// caught up, only the new set counts. The node that leads a change takes a ballot as in Paxos, so two changes at once
+// cannot split the cluster: one of them fails with `aborted`.
 #pragma once
 
 #include "base/random.h"

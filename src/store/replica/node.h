@@ -1,3 +1,22 @@
+// An ingest node's part of the store. It starts in these steps:
+//
+//   Open      It reads every entry, and checks that each names the one before it. Probes that were already in a
+//             snapshot four back are dropped unread.
+//   Survey    Before it writes anything, it asks its peers which cluster lists it and how far they saw its disk get.
+//   Join      It takes a new epoch, and has peers sync that epoch before they say what they hold. These are its
+//             *witnesses*. With a sound disk it needs a majority, itself included. With a lost disk it needs enough
+//             sound peers that every majority contains one.
+//   Catch up  It fetches the witnesses' manifests, the newest blobs, and the logs up to their highest ends.
+//   Count     It takes part in majorities.
+//   Cut off   It announces its own log's cutoff (logs.h), and catches up again with a majority that has synced that.
+//   Serve     It opens its epoch with an empty entry, and takes batches. It reports `serving` once it also has every
+//             older blob that any member has.
+//
+// Epochs make it safe to lose a disk. A node's vote, such as "I have synced this batch", counts only while no later
+// epoch of that node is known. Any majority that includes an old vote of the restarted node also includes one of its
+// witnesses. If that witness voted before the join, the node fetches the data from it while catching up. If it voted
+// after the join, its reply carries the new epoch, which cancels the old vote. So a vote whose data was lost never
+// completes a majority, and a writer's earlier process can acknowledge nothing more.
 #pragma once
 
 #include "base/random.h"

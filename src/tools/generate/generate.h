@@ -1,4 +1,9 @@
 // Made-up countries for tests and benchmarks, as OpenStreetMap files. docs/maps.md describes them.
+//
+// Every fifth metro touches a larger one. A downtown is an unbroken grid of 56 m blocks, and arterials lie about 900 m
+// apart, every fourth a dual carriageway. Below a million segments there is one metro for each 25,000, and from 20,000
+// segments up the built map is within 10% of the size asked for. A test pins the output by hash, so that benchmarks
+// always run on the same maps.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,7 @@
 # Beside other engines
 
+These measurements are from before 0.3.0. [Running the benchmarks](../docs/benchmarks.md) says how to repeat them.
+
 On one core, Kestrel answers at least 91 times as many matching calls as OSRM on each map measured, 25 to 74 times as many
 single trips, and 15 to 29 times as many routes. Its 50-to-1 search is 13 to 61 times as fast as RoutingKit's on
 generated maps, and 4 to 6 times on Porto.
@@ -19,7 +21,7 @@ factor of two. `bench/maps` makes the maps:
 
 Calls answered for each second of the server's CPU time, snapping included. The ratio is that of the worst run.
 
-| Map | Call | OSRM | Kestrel, native API | Ratio | Kestrel, [OSRM's API](osrm.md) | Ratio |
+| Map | Call | OSRM | Kestrel, native API | Ratio | Kestrel, [OSRM's API](../docs/osrm.md) | Ratio |
 |---|---|---|---|---|---|---|
 | Porto | Matching, 50 to 1 | 113, 118, 134 | 14332, 15250, 13976 | 104 | 10520, 9746, 11070 | 82 |
 | | Single trip | 1991, 1648, 1854 | 50125, 48293, 52171 | 25 | 37222, 30449, 32000 | 17 |
@@ -35,7 +37,7 @@ Calls answered for each second of the server's CPU time, snapping included. The 
   measured. The profile is its own car profile with `weight_name = 'duration'` and no exclude classes.
 - Each server has one thread and 8 calls in flight, for 4 s a run. Both have free-flow speeds. Kestrel's time is its
   query node's; its other nodes answer no calls.
-- The calls are the [load tool's](testing-tools.md), from a fresh seed each run, and ask for times without distances. In
+- The calls are the [load tool's](../docs/testing-tools.md), from a fresh seed each run, and ask for times without distances. In
   OSRM's API a trip is a 1 x 1 `table`, a route has `overview=full`, headings are `bearings` with a range of 45°, and
   hints and waypoints are off.
 - No call failed. A sample of Kestrel's answers, 84 calls a map from the last run, equalled Dijkstra's. OSRM's were only checked to be `Ok`.
@@ -72,8 +74,8 @@ Kestrel's free-flow route over OSRM's, for 2,000 random pairs of points within 3
 | Distance | 0.83 | 0.96 | 1.00 | 1.25 | 1.46 |
 
 Both found a route for every pair, and 83% of the times are within 10%. Neither is the truth: the engines assume
-different [speeds and turn costs](maps.md). Of the four largest ratios, 1.5 to 1.9, three began with a point that the
-engines [snapped](snapping.md) to different roads, and in two OSRM, with duration weights, cut through a driveway, which
+different [speeds and turn costs](../docs/maps.md). Of the four largest ratios, 1.5 to 1.9, three began with a point that the
+engines [snapped](../docs/snapping.md) to different roads, and in two OSRM, with duration weights, cut through a driveway, which
 Kestrel forbids.
 
 Of 80 right and wrong calls to `table`, `route` and `nearest`, 66 got the same status and `code` from both. Kestrel's
