@@ -9,26 +9,31 @@ untuned study that came before this code.
 | **Maps** | |
 | [Generator](generator.md) | How to make a country that is no easier than a real one |
 | [Import](import.md), [pitfalls](pitfalls.md) | Restrictions via ways and service roads; other engines' bugs, each with its test |
+| [Timed rules](timed-rules.md), [barriers](barriers.md) | Conditions and time zones; waits, bans and closures in a snapshot |
 | [Cells](cells.md), [regions](regions.md) | How the map is cut, and where sharding stops |
 | [Snapping](snapping.md) | The spatial index, and which road a point gets |
 | [Map switch](map-switch.md), [OSM identity](osm-identity.md) | Changing maps under load; carrying speeds and overrides over |
 | **Searches** | |
 | [Overlay](overlay.md), [its rivals](overlay-rivals.md) | Dense matrices for every bisection, against a sparse hierarchy and a multilevel Dijkstra |
+| [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |
 | **Traffic** | |
 | [Map matching](map-matching.md), [speeds and jams](speeds-and-jams.md) | From fixes to roads; quick jams against false ones |
+| [Queues](queues.md), [ordinary speeds](ordinary-speeds.md), [ages by place](ages-by-place.md) | Jams that stop and go; waits at lights and quiet suburbs; when a town's traffic is old |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md) | Bursts, and taking over a region without overloading the store |
 | **Cluster** | |
 | [Majority store](majority-store.md), [publishing](publishing.md) | Durable probes with no leader; who makes a snapshot, and how old it is |
-| [Placement](placement.md), [etcd](etcd.md) | Which node holds a region; why nothing waits for etcd |
-| [Transport](transport.md) | The HTTP server and its cost |
+| [One switch](one-switch.md), [one leader](one-leader.md), [etcd](etcd.md) | Snapshots that never go back for any client; who decides, and why etcd went |
+| [Teams](teams.md), [placement](placement.md) | Whole copies and a home for each caller, against regions spread thin |
+| [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md) | What a client does with a call, and what is refused first |
-| [Mission load](mission-load.md), [tail latency](tail-latency.md) | What only the whole cluster showed; why matching calls have threads of their own |
+| [Mission load](mission-load.md), [tail latency](tail-latency.md) | What only the whole cluster showed; what sets the matching p99 |
 | **Operating** | |
-| [Defaults](defaults.md) | Which caveats became safe defaults |
+| [Defaults](defaults.md), [hardening](hardening.md) | Which caveats became safe defaults; vehicles, tokens on loopback, and budgets for clients |
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |
 | **Checking** | |
 | [Simulated world](simulated-world.md), [load and verify](load-and-verify.md) | A truth to score against; latencies and answers that can be trusted |
+| [Traffic judge](traffic-judge.md) | Scoring jams against a traffic simulator that we did not write |
 | [Store simulation](store-simulation.md), [fault testing](fault-testing.md), [audit](audit.md) | Seeded faults in one process; faults on real ones; the promises checked from outside, under the mission load |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

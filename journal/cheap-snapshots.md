@@ -69,7 +69,7 @@ small changes only with the refresh, and stopping the descent where a cell's lab
 | Change | Measured |
 |---|---|
 | SipHash from libsodium, in place of OpenSSL's set-up for each call. The hashes are the same | From 6% of an ingest node to 3% |
-| Up to 16 ms between syncs when many batches share one | The threads that write and replicate fell from 0.22 to 0.19 cores. The median acknowledgement rose from 7.5 to 23 ms |
+| Up to 16 ms between syncs when many batches share one | The threads that write and replicate fell from 0.22 to 0.19 cores. The median acknowledgement rose from 7.5 to 23 ms, which is too dear, so it was taken out again |
 | Reading binary batches one probe at a time | About 9% of a node went on protobuf; the whole packing loop now takes 4% |
 | A binary search of the region grid with no branches | Lost: no gain, as the time goes on cache misses |
 | The same search over a compact array of columns | Kept, but it is still 7% of a node |

@@ -1,6 +1,5 @@
 #include "store/replica/storage.h"
 
-#include <algorithm>
 #include <limits>
 
 namespace kestrel::store {
@@ -8,8 +7,7 @@ namespace {
 
 constexpr std::string_view kFormatName = "kestrel store 1";
 // A sync costs about the same whatever it holds, so under load they are spaced out. Pushes then slow down with them.
-// The gap grows with the batches that share a sync, so a few senders that wait for each reply are not held back.
-constexpr Duration kLeastSyncGap = 4ms, kMostSyncGap = 16ms, kSyncGapPerBatch = 800us;
+constexpr Duration kSyncInterval = 4ms;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{64} << 20;
 
 Bytes share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }
@@ -104,10 +102,9 @@ void Storage::schedule_write() {
 
 void Storage::write_next() {
   if (failed_) return;
+  next_write_ = scope_.now() + kSyncInterval;
   writing_ = std::exchange(next_, {});
   std::vector<Disk::Change>& changes = writing_->changes;
-  const int64_t batches = std::ranges::count(changes, keys::kEntry, [](const auto& change) { return change.key[0]; });
-  next_write_ = scope_.now() + std::clamp(batches * kSyncGapPerBatch, kLeastSyncGap, kMostSyncGap);
   if (sequence_ == 0) changes.push_back({keys::make(keys::kFormat), share(std::string{kFormatName})});
   if (writing_->advances_sequence) {
     changes.push_back({keys::make(keys::kSequence), share(keys::make(keys::kSequence, {sequence_ + 1}))});
