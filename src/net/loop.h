@@ -46,6 +46,8 @@ class Loop {
 
   // Sends now the requests and responses that would leave at the end of this turn. Only from a posted callback.
   virtual void flush() {}
+  // While they are held, only flush() sends them. Call it once more after the hold has ended.
+  virtual void hold_writes(bool /*is_held*/) {}
 
   TimerId after(Duration delay, Callback<void()> work) { return at(now() + delay, std::move(work)); }
 };

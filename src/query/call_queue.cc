@@ -9,6 +9,7 @@ namespace kestrel::query {
 Result<Instant> CallQueue::admit(Urgency urgency, Instant deadline) {
   const Instant now = loop_.now();
   if (!is_in_turn_) start_turn(now);
+  has_unsent_matching_ |= urgency == Urgency::kMatching;
   if (urgency == Urgency::kMatching || waiting_.empty()) return judge(urgency, turn_start_, deadline, now);
   // A trip is judged when its turn comes, unless the queue is so long that even its refusals do not keep up.
   const Duration grace = urgency == Urgency::kOrdinary ? Shedder::kLongestWait : 0ms;
@@ -30,13 +31,23 @@ void CallQueue::start_turn(Instant now) {
 
 void CallQueue::end_turn() {
   is_in_turn_ = false;
-  loop_.flush();
+  send_if_due(loop_.now());
   const Instant now = loop_.now();
   shedder_.note_turn(turn_start_, now);
   if (waiting_.empty()) return;
   const Duration length = std::clamp(now - slice_end_, kSlice, kLongestSlice);
   if (!is_in_turn_) start_turn(now);
   run_slice(now, length);
+  send_if_due(slice_end_);
+}
+
+void CallQueue::send_if_due(Instant now) {
+  const Duration wait = waiting_.empty() ? 0s : now - waiting_.front().since;
+  loop_.hold_writes(!waiting_.empty());
+  if (!std::exchange(has_unsent_matching_, false) && now - last_sent_ < std::min(wait / kHoldsInAWait, kLongestHold)) {
+    return;
+  }
+  last_sent_ = now;
   loop_.flush();
 }
 

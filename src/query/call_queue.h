@@ -10,9 +10,11 @@ namespace kestrel::query {
 // Puts matching calls first on a loop that carries every kind of call.
 //
 // A matching call runs as soon as it has been read. So do trips and routes, until they have had a slice of the loop's
-// turn. Further ones queue, and between their slices the loop reads all that has come and sends all that is ready. So a
-// matching call waits for a slice or two, however long the queue is. It belongs to the loop's thread, and must outlive
-// the loop's run.
+// turn. Further ones queue, and between their slices the loop reads all that has come. So a matching call waits for a
+// slice or two, however long the queue is. It belongs to the loop's thread, and must outlive the loop's run.
+//
+// A node that is behind cannot spare a packet for each slice. So answers leave with the next matching call's, or when
+// they have been held for a small share of the queue's wait.
 class CallQueue {
  public:
   // Gets the present time, or the reason why the call is refused.
@@ -21,6 +23,8 @@ class CallQueue {
   static constexpr Duration kSlice = 250us;
   // A slice lasts as long as the reading before it did, up to this, so that reading cannot starve the queue.
   static constexpr Duration kLongestSlice = 1ms;
+  static constexpr int kHoldsInAWait = 6;
+  static constexpr Duration kLongestHold = 3ms;
 
   explicit CallQueue(net::Loop& loop) : loop_(loop) {}
 
@@ -44,6 +48,7 @@ class CallQueue {
   void start_turn(Instant now);
   void end_turn();
   void run_slice(Instant now, Duration length);
+  void send_if_due(Instant now);
 
   net::Loop& loop_;
   Shedder shedder_;
@@ -52,6 +57,8 @@ class CallQueue {
   bool is_in_turn_ = false;
   Instant turn_start_;
   Instant slice_end_;
+  Instant last_sent_;
+  bool has_unsent_matching_ = false;
 };
 
 }  // namespace kestrel::query

@@ -53,7 +53,11 @@ void AsioLoop::send(std::string_view url, Request request, Duration timeout, Lan
 }
 
 void AsioLoop::write_soon(std::shared_ptr<Wire> wire) {
-  if (writers_.empty()) asio::post(*io_, [this] { flush(); });
+  if (writers_.empty()) {
+    asio::post(*io_, [this] {
+      if (!are_writes_held_) flush();
+    });
+  }
   writers_.push_back(std::move(wire));
 }
 

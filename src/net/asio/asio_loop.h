@@ -50,6 +50,7 @@ class AsioLoop final : public Loop {
             Callback<void(Result<Response>)> done) override;
 
   void flush() override;
+  void hold_writes(bool is_held) override { are_writes_held_ = is_held; }
 
   // Has the wire write at the end of this turn, or at a flush() before that.
   void write_soon(std::shared_ptr<Wire> wire);
@@ -76,6 +77,7 @@ class AsioLoop final : public Loop {
   uint64_t timers_made_ = 0;
   std::vector<std::shared_ptr<Wire>> writers_;
   std::vector<std::shared_ptr<Wire>> writing_;
+  bool are_writes_held_ = false;
   std::unique_ptr<ConnectionPool> pool_;
 };
 
