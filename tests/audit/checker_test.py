@@ -348,6 +348,9 @@ class CheckerTest(unittest.TestCase):
         (story := Story()).calls["detour"].reply["best"].update(segments=[15, 5, 6])
         story.calls["detour"].reply["current"].clear()
         self.assertEqual(story.broken_rules(), set())
+        story.calls["detour"].reply["best"].update(segments=[15, 5, 6, 4, 5, 6])
+        rules = {"no_route_enters_a_closed_road", "navigation_reports_a_closed_road_ahead"}
+        self.assertEqual(story.broken_rules(), rules)
 
     def test_a_closure_excuses_from_the_snapping_rule_only_points_that_it_bars(self):
         for shut_in, second, is_excused in [([1], 350, True), ([15], 350, False), ([1], 25, False)]:

@@ -39,6 +39,13 @@ class Survey:
             return self.is_near(point)
         return not segments.isdisjoint(self.truth.shut_in + self.truth.cut_off)
 
+    def is_way_out(self, call, segments):
+        """Whether the route keeps to what is shut in until it has left the closed road for good."""
+        if not self.truth:
+            return self.is_near(points_of(call.request)[0])
+        last = max(index for index, segment in enumerate(segments) if segment in self.road)
+        return segments[0] in self.truth.shut_in and self.road.union(self.truth.shut_in).issuperset(segments[:last])
+
     def parts_a_network(self):
         lost = (self.truth.shut_in, self.truth.cut_off) if self.truth else ()
         return any(len(segments) >= OWN_NETWORK_SEGMENTS for segments in lost)
@@ -93,10 +100,10 @@ def no_route_enters_a_closed_road(record, _):
             routes.setdefault(call.snapshot, []).append((call, segments))
     for survey in surveys(record):
         closed = {look.snapshot for look in survey.closed_looks}
-        for snapshot in closed if survey.truth else ():
+        for snapshot in closed:
             for call, segments in routes.get(snapshot, []):
                 entered = survey.road.intersection(segments[1:])
-                is_right = not entered or segments[0] in survey.truth.shut_in
+                is_right = not entered or survey.is_way_out(call, segments)
                 yield case(is_right, call.sent, call, "enters", entered)
 
 
@@ -170,7 +177,6 @@ def navigation_reports_a_closed_road_ahead(record, _):
                 is_right = not problem
                 if is_closed[call.snapshot]:
                     best = call.reply["best"].get("segments", [0])
-                    may_be_shut_in = not survey.truth or best[0] in survey.truth.shut_in
-                    is_way_out = may_be_shut_in and not survey.road.isdisjoint(best)
+                    is_way_out = not survey.road.isdisjoint(best) and survey.is_way_out(call, best)
                     is_right = (problem == "closed" and call.reply.get("changeRoute")) or (is_way_out and not problem)
                 yield case(is_right, call.sent, call, "has the problem", problem)

@@ -217,6 +217,24 @@ TEST(Placement, ReplacesADeadAndAFrozenNodeWithinFourSeconds) {
   EXPECT_LE(cluster.moves, moves + 2);  // It still has what it held.
 }
 
+TEST(Placement, AHotRegionKeepsItsReplicasWhileAnOverloadHidesItsLoad) {
+  Settled cluster{{.query = 16, .max_segments = kSmall}};
+  cluster.offer_load(0.8, 0.5);
+  cluster.world.run_for(30s);
+  const size_t replicas = cluster.view().replicas(RegionId{0}).size();
+  ASSERT_GT(replicas, cluster.whole_teams().size());
+  cluster.offer_load(1.5, 0.24);
+  cluster.world.run_for(40s);
+  EXPECT_EQ(cluster.view().replicas(RegionId{0}).size(), replicas);
+}
+
+TEST(Placement, ALightLoadOnAHotRegionIsSpreadEvenly) {
+  SimulatedCluster cluster{1, {.query = 16, .max_segments = kSmall}};
+  cluster.offer_load(0.25, 0.35);  // Half of all calls, with the region's share by size.
+  cluster.world.run_for(60s);
+  EXPECT_LE(cluster.imbalance(), 1.3);
+}
+
 TEST(Placement, ANewNodeGetsItsShare) {
   Settled cluster{{.query = 4}};
   cluster.add_node(pb::QUERY, 4);
@@ -325,14 +343,15 @@ TEST(Placement, RefusesADrainThatCannotBeDone) {
 }
 
 // Returns the bytes a second that the leader sends for each node, while a twentieth of the nodes are lost.
-double leaders_traffic_in_a_failure(int nodes) {
-  SimulatedCluster cluster{1, {.traffic = 20, .query = nodes}};
+double leaders_traffic_in_a_failure(int nodes, int regions = 40) {
+  SimulatedCluster cluster{1, {.traffic = 20, .query = nodes, .regions = regions}};
   cluster.offer_load(0.6);
   cluster.world.run_for(10s);
   EXPECT_TRUE(cluster.is_whole());
 
   const simulation::Machine& leader = cluster.controller();
   const uint64_t before = cluster.world.network().bytes_from(leader);
+  const uint64_t messages_before = cluster.world.network().messages();
   cluster.offer_load(0.6, 0.3, RegionId{20});
   const int lost = nodes / 20;
   for (int i = 1; i <= lost; ++i) cluster.machine(fmt::format("query-{}", i)).cut_power();
@@ -344,6 +363,8 @@ double leaders_traffic_in_a_failure(int nodes) {
     EXPECT_EQ(view->servable_snapshot(), cluster.newest_snapshot());
     EXPECT_EQ(view->layout_hash(), cluster.view().layout_hash());
   }
+  const auto messages = static_cast<double>(cluster.world.network().messages() - messages_before);
+  EXPECT_LE(messages / 7 / nodes, 22) << "each node asks five times a second to be heard, and as often for the view";
   const double bytes = static_cast<double>(cluster.world.network().bytes_from(leader) - before) / 7 / nodes;
   fmt::print("{} nodes: the leader sends {:.0f} bytes for each node and second\n", nodes, bytes);
   return bytes;
@@ -351,6 +372,10 @@ double leaders_traffic_in_a_failure(int nodes) {
 
 TEST(Placement, TheLeadersTrafficGrowsInLineUpToAThousandNodes) {
   EXPECT_LE(leaders_traffic_in_a_failure(1'000), 1.25 * leaders_traffic_in_a_failure(200));
+}
+
+TEST(Placement, WorksWithAThousandNodesAndTwoHundredRegions) {
+  EXPECT_LE(leaders_traffic_in_a_failure(1'000, 200), 5'000);
 }
 
 TEST(Placement, ANodeThatIsCutFromItsPeersGetsTheViewFromTheLeader) {

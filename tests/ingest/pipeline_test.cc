@@ -4,6 +4,7 @@
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
+#include "snapshot/overrides.h"
 #include "support/maps.h"
 
 namespace kestrel::ingest {
@@ -358,6 +359,7 @@ TEST_P(PipelineTest, AnOverrideShowsWithinTenSecondsAndExpires) {
   EXPECT_EQ(kmh(), 0);
   EXPECT_GT(kmh(4), 25);
   EXPECT_FALSE(listed().overrides().at(0).in_effect());  // No query node here answers from a snapshot.
+  EXPECT_TRUE(snapshot::list_overrides(*cluster_.newest(), cluster_.newest().get()).overrides().at(0).in_effect());
   run_for(1min);
   EXPECT_GT(kmh(), 25);
   EXPECT_EQ(listed().overrides_size(), 0);

@@ -139,7 +139,9 @@ TEST_F(PlacesTest, ARouteIsAsOldAsATownThatItCrossesButNotAsAnEmptyRoad) {
 TEST_F(PlacesTest, TheEndOfAShiftIsUsualBeforeAnswersAreDegraded) {
   run_for(30min);
   fleets_['A'].cars /= 20;
-  run_for(7min);
+  run_for(4min);
+  EXPECT_GT(age_s('A'), 200) << "it may yet be a collapse";
+  run_for(3min);
   EXPECT_LT(age_s('A'), 15);
 }
 
@@ -150,6 +152,13 @@ TEST_F(PlacesTest, ACollapseToATrickleBecomesUsualOnlyAfterAnHour) {
   EXPECT_GT(age_s('A'), 57 * 60);
   run_for(5min);
   EXPECT_LT(age_s('A'), 15);
+}
+
+TEST_F(PlacesTest, AFeedThatHasStoppedNeverBecomesUsual) {
+  run_for(8min);
+  fleets_['A'] = {.cars = 1, .is_parked = true};
+  run_for(10h);
+  EXPECT_NEAR(age_s('A'), 36'000, 6);
 }
 
 TEST_F(PlacesTest, ATownWhoseFeedIsLateIsThatOld) {

@@ -96,6 +96,16 @@ TEST(CallQueue, RefusesNothingAfterAStallWhenThereIsRoom) {
   EXPECT_EQ(node.of[Urgency::kOrdinary].refused + node.of[Urgency::kOrdinary].expired, 0);
 }
 
+TEST(CallQueue, BurstsCostNoLargeCall) {
+  Node node;
+  for (Duration burst = 0s; burst < 10s; burst += 1s) {
+    for (int i = 0; i < 5'000; ++i) node.expect(Urgency::kOrdinary, burst);
+    for (Duration after = 0s; after <= 100ms; after += 1ms) node.expect(Urgency::kBulk, burst + after);
+  }
+  node.run();
+  EXPECT_EQ(node.of[Urgency::kBulk].answered, 1'010);
+}
+
 TEST(CallQueue, ShedsOnlyTripsInAnOverloadAndRecovers) {
   Node node;
   node.expect(Urgency::kBulk, 1s);
@@ -128,6 +138,16 @@ TEST(CallQueue, DropsCallsThatHaveWaitedUntilTheirDeadline) {
   node.run();
   EXPECT_EQ(node.of[Urgency::kOrdinary].answered, node.patience / kTripCost);
   EXPECT_EQ(node.of[Urgency::kOrdinary].expired, 2'000);
+}
+
+TEST(CallQueue, DropsCallsOfEveryKindThatAreReadAfterTheirDeadline) {
+  for (const Urgency urgency : {Urgency::kMatching, Urgency::kOrdinary, Urgency::kBulk}) {
+    Node node;
+    node.expect(urgency, 0s);
+    node.stall(node.patience);
+    node.run();
+    EXPECT_EQ(node.of[urgency].expired, 1);
+  }
 }
 
 }  // namespace
