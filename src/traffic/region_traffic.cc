@@ -56,7 +56,7 @@ class RegionTraffic::Parts {
     }
     now_unix_ms_ = made_unix_ms;
     flow_.restore(estimate);
-    jams_.restore(estimate.spells);
+    jams_.restore(estimate.spells, estimate.evidence);
     held_jams_.remember(estimate);
     return {};
   }

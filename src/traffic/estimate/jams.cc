@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "traffic/arithmetic.h"
+#include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -21,10 +22,16 @@ constexpr float kFreshS = 120;
 constexpr float kStaleS = 400;
 constexpr float kLeadShare = 0.5F;
 // Probe cars this far apart are in one jam, along a corridor and round corners, unless somebody has got through
-// between.
+// between. Two that creep may be twice as far apart, since neither can be at a kerb.
 constexpr float kTogetherM = 260;
 constexpr float kRoundCornersM = 70;
 constexpr size_t kMostSearched = 40;
+// One driver weighs less than this.
+constexpr float kSeveralWeight = 1;
+// A queue that is only presumed to reach a segment is no slower there than this, as a wrong standstill costs minutes.
+constexpr float kPresumedSpeed = 2;
+// A driver who gets away has driven at least this far.
+constexpr float kClearM = 40;
 
 bool is_live(const Queue& queue) { return !queue.is_over && queue.weight >= kQueueWeight; }
 
@@ -37,7 +44,12 @@ Jams::Jams(const map::Map& map, RegionId region)
       spells_(map, region, corridors_),
       owners_(segments_.size()) {}
 
-void Jams::restore(std::span<const Spell> spells) {
+void Jams::restore(std::span<const Spell> spells, std::span<const uint8_t> evidence) {
+  constexpr float kEvidencePerPassage = 16;
+  for (uint32_t index = 0; index < evidence.size(); ++index) {
+    if (evidence[index] != kJamEvidence)
+      spells_.restore_lead(index, static_cast<float>(evidence[index]) / kEvidencePerPassage);
+  }
   for (const Spell& spell : spells) spells_.restore(spell);
 }
 
@@ -62,12 +74,23 @@ std::vector<Trace> Jams::traces_of(std::span<const Spell> spells) const {
   // Floats that are not negative sort as their bits do.
   std::ranges::sort(traces, {},
                     [](const Trace& t) { return uint64_t{t.corridor} << 32 | std::bit_cast<uint32_t>(t.from_m); });
+  mark_strays(traces);
   return traces;
+}
+
+void Jams::mark_strays(std::span<Trace> traces) const {
+  for (auto first = traces.begin(), end = first; first != traces.end(); first = end) {
+    float weight = 0;
+    for (; end != traces.end() && end->mark->index == first->mark->index; ++end) weight += end->weight;
+    for (Trace& trace : std::span{first, end})
+      trace.is_stray = weight < kSeveralWeight && is_passed(trace.mark->index, trace.spell->since);
+  }
 }
 
 bool Jams::are_joined(const Trace& behind, const Trace& ahead) const {
   const float gap_m = ahead.from_m - behind.to_m;
-  if (behind.corridor != ahead.corridor || gap_m > kTogetherM) return false;
+  const float most_m = kTogetherM * (1 + std::min(behind.spell->creeping, ahead.spell->creeping));
+  if (behind.corridor != ahead.corridor || gap_m > most_m || (gap_m > kClearM && behind.shows_head())) return false;
   return reach(behind, Corridors::kAhead, gap_m, std::max(behind.spell->since, ahead.spell->since)) >= gap_m;
 }
 
@@ -136,7 +159,7 @@ void Jams::find_ways(size_t from, const Queue& queue, std::vector<Way>& ways) co
 }
 
 // Queues that lead into each other stand or fall together, and a driver counts once among them.
-std::vector<bool> Jams::prove(std::span<const Queue> queues, std::span<const Way> ways) {
+std::vector<bool> Jams::prove(std::span<const Queue> queues, std::span<const Way> ways) const {
   boost::disjoint_sets_with_storage<> groups{queues.size()};
   for (const Way& way : ways) groups.union_set(way.from, way.to);
   std::vector<float> weights(queues.size());
@@ -153,6 +176,15 @@ std::vector<bool> Jams::prove(std::span<const Queue> queues, std::span<const Way
 
   std::vector<bool> proven(queues.size());
   for (size_t queue = 0; queue < queues.size(); ++queue) proven[queue] = weights[groups.find_set(queue)] >= kJamWeight;
+  // A jam spreads backwards. One driver at its very front is not in it, if others have got through there meanwhile.
+  std::vector<bool> leads_on(queues.size());
+  for (const Way& way : ways) leads_on[way.from] = leads_on[way.from] || way.from != way.to;
+  for (const Way& way : ways) {
+    const Queue& front = queues[way.to];
+    if (!leads_on[way.to] && way.from != way.to && front.weight < kSeveralWeight &&
+        is_passed(front.head.mark->index, queues[way.from].since))
+      proven[way.to] = false;
+  }
   return proven;
 }
 
@@ -166,9 +198,11 @@ void Jams::cover(const Queue& queue, std::vector<Jammed>& jammed) const {
        index = corridors_[index].next[Corridors::kAhead]) {
     const Corridors::Link& link = corridors_[index];
     const float within_m = std::min(to_m, link.end_m()) - std::max(from_m, link.start_m);
-    if (within_m > 0)
-      jammed.push_back(
-          {index, within_m / link.length_m, queue.speed_m_s(std::max(from_m, link.start_m) + within_m / 2)});
+    if (within_m <= 0) continue;
+    const bool is_presumed = link.start_m > corridors_[queue.head.mark->index].start_m ||
+                             link.start_m < corridors_[queue.tail.mark->index].start_m;
+    const float speed_m_s = queue.speed_m_s(std::max(from_m, link.start_m) + within_m / 2);
+    jammed.push_back({index, within_m / link.length_m, is_presumed ? std::max(speed_m_s, kPresumedSpeed) : speed_m_s});
   }
 }
 
@@ -186,7 +220,7 @@ std::vector<Jams::Jammed> Jams::find(std::vector<Spell>& saved) {
     if (proven[queue]) cover(queues[queue], jammed);
   }
   for (const Way& way : ways) {
-    if (!proven[way.from] || queues[way.from].ahead_m == 0 || way.from == way.to) continue;
+    if (!proven[way.to] || queues[way.from].ahead_m == 0 || way.from == way.to) continue;
     for (const uint32_t index : way.path)
       jammed.push_back({index, 1, queues[way.from].speed_m_s(queues[way.from].head.to_m)});
   }

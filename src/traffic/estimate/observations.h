@@ -73,7 +73,7 @@ struct Pass {
   float seconds = 0;
   // How long ago it ended.
   float age_s = 0;
-  // False where GPS is so poor that the driver may have been in the next street.
+  // False where GPS is so poor that the driver may have been in the next street, or its track began on the segment.
   bool is_certain = true;
 };
 

@@ -28,13 +28,15 @@ constexpr float kLeastSpeed = 0.14F;
 constexpr float kStandstillSpeed = 0.28F;
 constexpr float kStandstillS = 700;
 
-// A queue reaches beyond its outermost probe cars by a share of the mean gap between them, and by these distances. The
-// last two are for cars that creep, which must have road to gain.
+// A queue reaches beyond its outermost probe cars by a share of the mean gap between them, and by these distances.
 constexpr float kGapShare = 0.35F;
 constexpr float kAheadM = 25;
 constexpr float kBehindM = 20;
-constexpr float kAheadCreepM = 180;
-constexpr float kBehindCreepM = 100;
+// Cars that creep must have road to gain. Until they have covered this much, the rest is presumed, most of it ahead.
+constexpr float kCreepM = 500;
+constexpr float kCreepAheadShare = 0.64F;
+// A trace that weighs less does not carry the head across a gap.
+constexpr float kHeadWeight = 0.5F;
 
 // Cars get away within this distance of a queue's head while it lasts, and further back when it dissolves. One that has
 // done so within this time shows where the head is.
@@ -53,9 +55,15 @@ bool only_stands(const Spell& spell) { return spell.moved_up < 0.5F && spell.cre
 
 bool stands_aside(const Spell& spell) { return spell.is_aside() || !spell.drove_in; }
 
-bool got_away_here(const Trace& trace) { return trace.spell->got_away && trace.mark == &trace.spell->marks.back(); }
+// An ordinary stop ahead of a queue is no part of it.
+bool is_beyond(const Trace& trace, const Trace& head) {
+  if (trace.is_stray && !head.is_stray && trace.mark->index != head.mark->index) return true;
+  return trace.weight < kHeadWeight && head.weight >= kHeadWeight && trace.from_m > head.to_m + kRankGapM;
+}
 
 }  // namespace
+
+bool Trace::shows_head() const { return got_away_here() && -mark->until < kHeadKnownS; }
 
 Queue::Queue(std::span<const Trace> traces) : members(traces.begin(), traces.end()) {
   std::ranges::sort(members, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.mark->until, -t.to_m}; });
@@ -120,6 +128,7 @@ void Queue::measure_extent(std::span<const Trace> traces) {
     if (!std::ranges::binary_search(members, trace.spell->driver, {}, [](const Trace& t) { return t.spell->driver; }))
       continue;
     if (tail.mark == nullptr) tail = head = trace;
+    if (is_beyond(trace, head)) continue;
     gaps_m += std::max(0.F, trace.from_m - head.to_m);
     if (trace.to_m > head.to_m) head = trace;
   }
@@ -129,13 +138,14 @@ void Queue::measure_extent(std::span<const Trace> traces) {
   for (const Trace& member : members) {
     all += member.weight;
     creeping += member.weight * member.spell->creeping;
-    is_head_known |= got_away_here(member) && member.to_m > head.to_m - kHeadM / 2 && -member.mark->until < kHeadKnownS;
+    is_head_known |= member.shows_head() && member.to_m > head.to_m - kHeadM / 2;
     since = std::min(since, member.spell->since);
   }
   const float gap_m = kGapShare * gaps_m / static_cast<float>(std::max<size_t>(members.size() - 1, 1));
   const float creep = square(creeping / all) * ramp(all, 0.85F, 1.7F);
-  ahead_m = is_head_known ? 0 : gap_m + kAheadM + kAheadCreepM * creep;
-  behind_m = gap_m + kBehindM + kBehindCreepM * creep;
+  const float unseen_m = creep * std::max(0.F, kCreepM - (head.to_m - tail.from_m));
+  ahead_m = is_head_known ? 0 : gap_m + kAheadM + kCreepAheadShare * unseen_m;
+  behind_m = gap_m + kBehindM + (1 - kCreepAheadShare) * unseen_m;
 }
 
 float Queue::speed_m_s(float at_m) const {
@@ -159,7 +169,7 @@ bool Queue::has_ended() const {
   };
   const Trace& last = *std::ranges::max_element(members, {}, last_heard);
   if (last.is_present()) return false;
-  const bool has_dissolved = got_away_here(last) && last.to_m < head.to_m - kHeadM;
+  const bool has_dissolved = last.got_away_here() && last.to_m < head.to_m - kHeadM;
   return static_cast<float>(-last.mark->until) > (has_dissolved ? kDissolvesS : kOutlastsS);
 }
 

@@ -11,6 +11,9 @@ namespace kestrel::traffic {
 struct Trace {
   // Whether the car was last heard here, and was slow then.
   bool is_present() const { return !spell->got_away && mark == &spell->marks.back(); }
+  bool got_away_here() const { return spell->got_away && mark == &spell->marks.back(); }
+  // Whether it got away from here so lately that the road ahead is taken to be clear.
+  bool shows_head() const;
 
   uint32_t corridor = 0;
   float from_m = 0;
@@ -19,6 +22,8 @@ struct Trace {
   float weight = 0;
   const Spell::Mark* mark = nullptr;
   const Spell* spell = nullptr;
+  // Whether the driver is the only one held up on a segment that others get through, as at a kerb just past a jam.
+  bool is_stray = false;
 };
 
 // What the drivers who have been held up on one stretch of a corridor say together.

@@ -320,6 +320,10 @@ std::vector<Spell> Spells::review() {
   return spells;
 }
 
+void Spells::restore_lead(uint32_t index, float passages) {
+  gates_[index].passers[0].lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
+}
+
 void Spells::restore(Spell spell) {
   shift(spell, now());
   if (!spell.got_away && !spell.marks.empty()) gates_[spell.marks.back().index].passers[0].lead = spell.lead;

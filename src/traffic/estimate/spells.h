@@ -30,7 +30,9 @@ class Spells {
   // When the latest driver who got through a segment entered it.
   int32_t passed(uint32_t index) const { return gates_[index].passers[0].entered; }
 
-  // Takes a spell whose times count from the present. Call it first.
+  // Takes the fading count of a segment's ordinary passages. One is a full lead, as leads do not fade. Call it first.
+  void restore_lead(uint32_t index, float passages);
+  // Takes a spell whose times count from the present. Call it next.
   void restore(Spell spell);
 
  private:

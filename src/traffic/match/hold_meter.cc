@@ -72,7 +72,11 @@ float gain_m(const Leg& leg) {
 void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
   if (spell_.is_on) spell_.shift = spell_.shift + leg.step;
   if (!leg.path.is_known()) {
-    entered_ = {};
+    // A new track, such as a new owner's, begins part of the way along a segment.
+    const Piece& piece = graph[leg.path.to.piece];
+    entered_ = leg.to_m_s * kSlowPace > piece.free_flow_m_s() ? piece.segment : SegmentId{};
+    entered_s_ = 0;
+    saw_entry_ = false;
     has_driven_ |= leg.to_m_s < 0 && leg.step.length() > kSkippedErrors * leg.error_m;
     float& clock_s = run_s_ > 0 || !spell_.is_on ? run_s_ : spell_.lasted_s;
     clock_s += leg.elapsed_s;
@@ -113,7 +117,8 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     spell_.ran_light |= piece.signal && spell_.is_on;
     const float ago_s = std::clamp(left_m * s_per_m, 0.F, leg.elapsed_s);
     if (piece.segment == entered_) {
-      const Pass pass{piece.segment, driver, entered_s_ - ago_s, leg.age_s + ago_s, leg.error_m < kCertainErrorM};
+      const bool is_certain = saw_entry_ && leg.error_m < kCertainErrorM;
+      const Pass pass{piece.segment, driver, entered_s_ - ago_s, leg.age_s + ago_s, is_certain};
       if (spell_.is_reported) {
         out.held.emplace_back(pass);
       } else if (s_per_m * piece.free_flow_m_s() < kSlowPace) {
@@ -122,6 +127,7 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     }
     entered_ = graph[at].segment;
     entered_s_ = ago_s;
+    saw_entry_ = true;
   }
 }
 

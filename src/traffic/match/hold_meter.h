@@ -57,9 +57,10 @@ class HoldMeter {
   // Since the latest slow leg.
   float run_s_ = 0;
   float run_m_ = 0;
-  // The segment that the car was last seen to enter, and how long ago.
+  // The segment that the car was last seen to enter, or was first found driving on, and how long ago.
   SegmentId entered_;
   float entered_s_ = 0;
+  bool saw_entry_ = false;
   bool has_driven_ = false;
   bool has_got_away_ = false;
 };

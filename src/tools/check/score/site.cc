@@ -147,6 +147,21 @@ class Judge {
     });
   }
 
+  // The delay on the whole stretch at the pooled true pace of the probe cars that were on it between two times.
+  double felt_delay_ms(int64_t from_ms, int64_t until_ms) const {
+    std::map<uint64_t, const SiteLog::Sighting*> before;
+    double spent_ms = 0;
+    double gained_ms = 0;
+    for (const SiteLog::Sighting& one : log_.sightings) {
+      if (one.unix_ms < from_ms || one.unix_ms > until_ms) continue;
+      if (const SiteLog::Sighting* last = std::exchange(before[one.driver], &one)) {
+        spent_ms += one.unix_ms - last->unix_ms;
+        gained_ms += std::max<int64_t>(0, progress_ms(one.position) - progress_ms(last->position));
+      }
+    }
+    return free_ms_ * (spent_ms / std::max(gained_ms, 1.0) - 1);
+  }
+
   JamVerdict judge_jam(Moments jam) const {
     const std::vector<SiteLog::Sighting> probes = first_fixes_in(jam);
     JamVerdict verdict{jam.front().unix_ms, jam.back().unix_ms, probes.size()};
@@ -168,12 +183,14 @@ class Judge {
   void judge_showing(Moments jam, JamVerdict& verdict) const {
     verdict.true_delay_s = median_s(jam, &Judge::true_delay_ms);
     verdict.answered_delay_s = median_s(jam, &Judge::answered_delay_ms);
+    const double felt_ms = felt_delay_ms(verdict.third_probe_ms, verdict.third_probe_ms + JamVerdict::kShowWithinMs);
     bool shown = false;
     bool dropped = false;
     for (const Moment& moment : jam) {
       if (!moment.truth.jammed) continue;
       const int64_t after_ms = moment.unix_ms - verdict.third_probe_ms;
       if (carries_half(moment) && !std::exchange(shown, true)) verdict.shown_after_s = after_ms / 1000.0;
+      verdict.was_felt |= after_ms <= JamVerdict::kShowWithinMs && 2 * felt_ms >= true_delay_ms(moment);
       if (shown || after_ms >= JamVerdict::kShowWithinMs) verdict.carried.add(carries_half(moment));
       dropped |= shown && 4 * answered_delay_ms(moment) < true_delay_ms(moment);
       verdict.flickered |= dropped && carries_half(moment);
@@ -194,8 +211,9 @@ class Judge {
     double truths_ms = 0;
     for (const Moment& moment : calm) {
       const Moments around = between(moments_, moment.unix_ms - kLookBackMs, moment.unix_ms + kLookAheadMs);
-      const bool is_false = std::ranges::all_of(
-          around, [&](const Moment& near) { return is_false_jam(moment.answer_ms, near.truth.ms); });
+      const int64_t worst_ms = std::ranges::max(around, {}, [](const Moment& near) { return near.truth.ms; }).truth.ms;
+      const bool is_false = is_false_jam(moment.answer_ms, worst_ms);
+      verdict.false_at_free_flow.add(is_false && is_false_jam(free_ms_, worst_ms));
       if (is_false && verdict.false_jams.hits == 0) verdict.first_false_ms = moment.unix_ms;
       verdict.false_jams.add(is_false);
       answers_ms += moment.answer_ms;

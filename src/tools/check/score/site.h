@@ -55,6 +55,8 @@ struct JamVerdict {
   double true_delay_s = 0;
   double answered_delay_s = 0;
   bool flickered = false;
+  // Whether its probe cars' own true pace, in the time allowed for it to show, amounted to half of the delay.
+  bool was_felt = false;
   // Nothing if it never showed, or no two probes got through in time.
   std::optional<double> cleared_after_s;
 };
@@ -63,6 +65,8 @@ struct SiteVerdict {
   std::vector<JamVerdict> jams;
   // Of the answers before its first jam.
   Share false_jams;
+  // Those of them that free flow would be too. The router charges for a U-turn, and a recording may not.
+  Share false_at_free_flow;
   int64_t first_false_ms = 0;
   // The mean answer against the mean truth, over the same time.
   std::optional<double> error_percent;
