@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "sim/city.h"
+#include "support/town.h"
 #include "tools/check/score/local_engine.h"
 #include "tools/check/score/matching.h"
 #include "tools/check/score/planted_sites.h"
@@ -167,6 +168,15 @@ TEST_F(RecordingTest, RefusesOtherFiles) {
   EXPECT_THROW(score(map_, options_), Failure);
   std::ofstream{options_.recording} << "kestrel drives 1";
   EXPECT_THROW(score(map_, options_), Failure);
+}
+
+TEST(TrueDrive, AStandstillAtTheVeryStartOfAStretchIsAJam) {
+  const test::Town town{"A-B", {.column_m = 333}};
+  const TrueTraffic traffic{[](SegmentId, double, int64_t unix_ms) { return unix_ms < 300'000 ? 0 : 14.0; },
+                            [](SegmentId, const map::Turn&) { return 0.0; }};
+  const sim::Stretch stretch{{town.segment("AB")}, 666};
+  EXPECT_TRUE(true_drive(town.map(), traffic, stretch, 0).jammed);
+  EXPECT_FALSE(true_drive(town.map(), traffic, stretch, 300'000).jammed);
 }
 
 TEST_F(ScoreTest, AnOracleHasNoErrorWhereFreeFlowHasMuch) {

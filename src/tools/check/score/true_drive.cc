@@ -7,6 +7,7 @@ namespace kestrel::check {
 namespace {
 
 constexpr double kStepM = 10;
+constexpr double kRoundingM = 1e-3;
 constexpr double kStepS = 1;
 constexpr double kLongestS = 900;
 
@@ -22,13 +23,10 @@ const map::Turn& turn_after(const map::Map& map, const sim::Stretch& stretch, si
 }
 
 bool has_jam(std::span<const Mark> marks) {
-  const Mark* from = marks.data();
-  for (const Mark& to : marks) {
-    if (to.metres < kJamM) continue;
-    while (to.metres - from[1].metres >= kJamM) ++from;
-    if (to.seconds - from->seconds >= kJamSlowness * (to.free_seconds - from->free_seconds)) return true;
-  }
-  return false;
+  return std::ranges::any_of(marks, [&](const Mark& from) {
+    const auto to = std::ranges::lower_bound(marks, from.metres + kJamM - kRoundingM, {}, &Mark::metres);
+    return to != marks.end() && to->seconds - from.seconds >= kJamSlowness * (to->free_seconds - from.free_seconds);
+  });
 }
 
 }  // namespace
