@@ -144,20 +144,43 @@ TEST(Queues, CarsThatComeOnLineInAMovingQueueShowIt) {
   }
 }
 
+// Downtown blocks are short, so a detector that doubts a jam for each earlier passer on each segment is 50 s late here.
 TEST(Queues, EarlierPassersDoNotDelayAJamOnABusyRoadWithPoorGps) {
-  Scene scene{kAvenue, kMain.options()};
-  // At 400 s, all who are between C and F slow to 1 m/s, and so do those who get there later.
-  for (double start_s = 0; start_s < 500; start_s += 1.5) {
-    const double fast_s = std::max(400 - start_s, 400.0 / 15);
-    scene.add({.route = std::string{kRoute},
+  constexpr std::string_view kBlocks = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
+  test::TownOptions options = kMain.options();
+  options.column_m = 20;
+  Scene scene{"A-B-C-D-E-F-G-H-I-J-K-L-M-N-O-P-Q-R-S-T-U-V-W-X-Y-Z", options};
+  // At 400 s, all who are on the 560 m from G to U slow to 2 m/s, and so do those who get there later.
+  for (double start_s = 0; start_s < 500; ++start_s) {
+    const double fast_s = std::max(400 - start_s, 240.0 / 15);
+    scene.add({.route = std::string{kBlocks},
                .start_s = start_s,
-               .phases = {{15, fast_s}, {fast_s < 1000.0 / 15 ? 1.0 : 15, 300}},
+               .phases = {{15, fast_s}, {fast_s < 800.0 / 15 ? 2.0 : 15, 300}},
                .error_m = 35});
   }
-  scene.run_until(400);
-  EXPECT_LT(delay_s(scene, kMain), 15);
-  scene.run_until(430);
-  EXPECT_GT(delay_s(scene, kMain), (600 - 40) / 2);
+  const auto delay_at = [&](int second) {
+    scene.run_until(second);
+    double seconds = -560.0 / 15;
+    for (size_t block = 6; block < 20; ++block) seconds += 40 * 3.6 / scene.kmh(kBlocks.substr(block, 2));
+    return seconds;
+  };
+  EXPECT_LT(delay_at(400), 15);
+  for (int second = 425; second < 500; second += 5) EXPECT_GT(delay_at(second), (560.0 / 2 - 560.0 / 15) / 2) << second;
+}
+
+TEST(Queues, ACarThatParksJustPastAJamDoesNotLengthenIt) {
+  Scene scene{kAvenue, kMain.options()};
+  // The jam is on the last 150 m of CD. Its fifth car stops for good 30 m further on.
+  for (int number = 0; number < 30; ++number) {
+    Car car{std::string{kRoute}, 12.0 * number, {{15, 30}, {1.5, 100}, {15}}};
+    if (number == 4) car.phases = {{15, 30}, {1.5, 100}, {15, 2}, {0, 1000}};
+    scene.add(car);
+  }
+  for (int second = 220; second < 400; second += 5) {
+    scene.run_until(second);
+    ASSERT_LT(scene.kmh("CD"), 10) << second;
+    ASSERT_LT(720 / scene.kmh("DE") - 720 / kMain.kmh, 30) << second;
+  }
 }
 
 // Eight cars creep from 100 s to 160 s, and go on creeping. The fixes of that minute are uploaded at `lands_s`, and the
@@ -229,6 +252,32 @@ TEST(Queues, ARankThatOthersHavePassedIsNoJamForTheNextOwner) {
   scene.take_over();
   scene.run_until(900);
   for (const char* segment : {"CD", "DE"}) EXPECT_GT(scene.lowest_kmh(segment), 0.7 * kMain.kmh) << segment;
+}
+
+TEST(Queues, ARankIsNoJamThoughNobodyPassesAndItsCarsAreAllNewToTheOwner) {
+  Scene scene{kAvenue, kMain.options()};
+  scene.add_stream({.route = "CD", .phases = {{15, 6}, {0, 200}}}, 30, 0.1);
+  scene.add_stream({.route = "CD", .phases = {{15, 5}, {0, 55}, {1, 12}, {0, 100}}}, 3, 0.1);
+  // Had anybody seen them drive in and stand, with no car getting past, they would be a standstill.
+  std::erase_if(scene.uploads(), [](const auto& upload) { return upload.first < 20; });
+  scene.run_until(60);
+  scene.take_over();
+  scene.run_until(200);
+  EXPECT_GT(scene.lowest_kmh("CD"), 0.75 * kMain.kmh);
+}
+
+// Those who are on the road when the owner changes count as passers, though nobody saw them enter it.
+TEST(Queues, ANewOwnerClearsALongSegmentByTheCarsAlreadyOnIt) {
+  test::TownOptions options = kMain.options();
+  options.column_m = 750;
+  Scene scene{"A-B-C", options};
+  scene.add_stream({"ABC", 0, {{15, 20}, {1.5, 200}}}, 4, 5);
+  scene.add_stream({"ABC", 240, {{15}}}, 4, 4);
+  scene.run_until(260);
+  EXPECT_LT(scene.kmh("AB"), 25);
+  scene.take_over();
+  scene.run_until(370);
+  EXPECT_GT(scene.kmh("AB"), 0.7 * kMain.kmh);
 }
 
 TEST(Queues, AStandstillShowsThoughTheNextLaneRanOnAtFirst) {

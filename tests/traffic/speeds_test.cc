@@ -184,6 +184,7 @@ TEST(Jams, ShowSoonAfterTheThirdDriverAndSpareTheOtherDirection) {
   // The third driver enters the jam at 47 s.
   scene.run_until(60);
   EXPECT_NEAR(scene.kmh("CD"), 7.2, 2);
+  EXPECT_LT(scene.kmh("DE"), 12);
   EXPECT_GT(scene.lowest_kmh("EF"), 0.8 * kFreeKmh);
   EXPECT_GT(scene.lowest_kmh("BC"), 0.8 * kFreeKmh);
   EXPECT_GT(scene.lowest_kmh("DC"), 0.8 * kFreeKmh);

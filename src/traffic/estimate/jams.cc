@@ -35,6 +35,15 @@ constexpr float kClearM = 40;
 
 bool is_live(const Queue& queue) { return !queue.is_over && queue.weight >= kQueueWeight; }
 
+void mark_strays(std::span<Trace> traces) {
+  for (auto first = traces.begin(), end = first; first != traces.end(); first = end) {
+    float weight = 0;
+    for (; end != traces.end() && end->mark->index == first->mark->index; ++end) weight += end->weight;
+    for (Trace& trace : std::span{first, end})
+      trace.is_stray = weight < kSeveralWeight && trace.passed > trace.spell->since;
+  }
+}
+
 }  // namespace
 
 Jams::Jams(const map::Map& map, RegionId region)
@@ -66,6 +75,7 @@ std::vector<Trace> Jams::traces_of(std::span<const Spell> spells) const {
       const Corridors::Link& link = corridors_[mark.index];
       const auto metres = [&](float offset) { return link.start_m + link.length_m * offset / map::Position::kEnd; };
       Trace trace{link.corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell};
+      trace.passed = std::max(spells_.passed(mark.index), 0) - spells_.now();
       if (!trace.is_present()) trace.weight *= 1 - ramp(static_cast<float>(-mark.until), kFreshS, kStaleS);
       trace.weight *= 1 - kLeadShare * spells_.lead_of_passers(mark.index);
       if (trace.weight > kLeastWeight) traces.push_back(trace);
@@ -76,15 +86,6 @@ std::vector<Trace> Jams::traces_of(std::span<const Spell> spells) const {
                     [](const Trace& t) { return uint64_t{t.corridor} << 32 | std::bit_cast<uint32_t>(t.from_m); });
   mark_strays(traces);
   return traces;
-}
-
-void Jams::mark_strays(std::span<Trace> traces) const {
-  for (auto first = traces.begin(), end = first; first != traces.end(); first = end) {
-    float weight = 0;
-    for (; end != traces.end() && end->mark->index == first->mark->index; ++end) weight += end->weight;
-    for (Trace& trace : std::span{first, end})
-      trace.is_stray = weight < kSeveralWeight && is_passed(trace.mark->index, trace.spell->since);
-  }
 }
 
 bool Jams::are_joined(const Trace& behind, const Trace& ahead) const {
@@ -159,7 +160,7 @@ void Jams::find_ways(size_t from, const Queue& queue, std::vector<Way>& ways) co
 }
 
 // Queues that lead into each other stand or fall together, and a driver counts once among them.
-std::vector<bool> Jams::prove(std::span<const Queue> queues, std::span<const Way> ways) const {
+std::vector<bool> Jams::prove(std::span<const Queue> queues, std::span<const Way> ways) {
   boost::disjoint_sets_with_storage<> groups{queues.size()};
   for (const Way& way : ways) groups.union_set(way.from, way.to);
   std::vector<float> weights(queues.size());
@@ -175,14 +176,16 @@ std::vector<bool> Jams::prove(std::span<const Queue> queues, std::span<const Way
   for (const auto& [group, driver, weight] : words) weights[group] += weight;
 
   std::vector<bool> proven(queues.size());
-  for (size_t queue = 0; queue < queues.size(); ++queue) proven[queue] = weights[groups.find_set(queue)] >= kJamWeight;
+  for (size_t queue = 0; queue < queues.size(); ++queue) {
+    const bool is_stray = queues[queue].weight < kSeveralWeight && queues[queue].head.is_stray;
+    proven[queue] = weights[groups.find_set(queue)] >= kJamWeight && !is_stray;
+  }
   // A jam spreads backwards. One driver at its very front is not in it, if others have got through there meanwhile.
   std::vector<bool> leads_on(queues.size());
   for (const Way& way : ways) leads_on[way.from] = leads_on[way.from] || way.from != way.to;
   for (const Way& way : ways) {
     const Queue& front = queues[way.to];
-    if (!leads_on[way.to] && way.from != way.to && front.weight < kSeveralWeight &&
-        is_passed(front.head.mark->index, queues[way.from].since))
+    if (!leads_on[way.to] && front.weight < kSeveralWeight && front.head.passed > queues[way.from].since)
       proven[way.to] = false;
   }
   return proven;
@@ -220,9 +223,9 @@ std::vector<Jams::Jammed> Jams::find(std::vector<Spell>& saved) {
     if (proven[queue]) cover(queues[queue], jammed);
   }
   for (const Way& way : ways) {
-    if (!proven[way.to] || queues[way.from].ahead_m == 0 || way.from == way.to) continue;
-    for (const uint32_t index : way.path)
-      jammed.push_back({index, 1, queues[way.from].speed_m_s(queues[way.from].head.to_m)});
+    if (!proven[way.from] || !proven[way.to] || queues[way.from].ahead_m == 0 || way.from == way.to) continue;
+    const float speed_m_s = std::max(queues[way.from].speed_m_s(queues[way.from].head.to_m), kPresumedSpeed);
+    for (const uint32_t index : way.path) jammed.push_back({index, 1, speed_m_s});
   }
   // Where two queues reach one segment, the one that costs more time counts.
   std::ranges::sort(jammed, {}, [](const Jammed& jam) { return std::pair{jam.index, jam.speed_m_s / jam.share}; });

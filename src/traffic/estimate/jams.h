@@ -44,12 +44,11 @@ class Jams {
   };
 
   std::vector<Trace> traces_of(std::span<const Spell> spells) const;
-  void mark_strays(std::span<Trace> traces) const;
   bool are_joined(const Trace& behind, const Trace& ahead) const;
   std::vector<Queue> queues_of(std::span<const Trace> traces) const;
   void set_owner(const Queue& queue, uint32_t owner);
   void find_ways(size_t from, const Queue& queue, std::vector<Way>& ways) const;
-  std::vector<bool> prove(std::span<const Queue> queues, std::span<const Way> ways) const;
+  static std::vector<bool> prove(std::span<const Queue> queues, std::span<const Way> ways);
   bool is_passed(uint32_t index, int32_t since) const { return spells_.passed(index) > spells_.now() + since; }
   float reach(const Trace& from, Corridors::Way way, float most_m, int32_t since) const;
   void cover(const Queue& queue, std::vector<Jammed>& jammed) const;

@@ -9,8 +9,9 @@
 namespace kestrel::traffic {
 namespace {
 
-// Cars at a rank are this close together. Among many of them a few always seem to be traffic.
+// Cars at a rank are this close together, and no faster. Among many of them a few always seem to be traffic.
 constexpr float kRankGapM = 30;
+constexpr float kRankSpeed = 0.7F;
 constexpr float kDoubtPerAside = 0.1F;
 // A car has overtaken another if it came this much later and is this far ahead.
 constexpr int32_t kLaterS = 10;
@@ -55,10 +56,13 @@ bool only_stands(const Spell& spell) { return spell.moved_up < 0.5F && spell.cre
 
 bool stands_aside(const Spell& spell) { return spell.is_aside() || !spell.drove_in; }
 
-// An ordinary stop ahead of a queue is no part of it.
+// An ordinary stop ahead of a queue is no part of it, and nor is a place that its cars left long ago.
 bool is_beyond(const Trace& trace, const Trace& head) {
   if (trace.is_stray && !head.is_stray && trace.mark->index != head.mark->index) return true;
-  return trace.weight < kHeadWeight && head.weight >= kHeadWeight && trace.from_m > head.to_m + kRankGapM;
+  const auto is_telling = [](const Trace& t) {
+    return t.weight >= kHeadWeight && static_cast<float>(-t.mark->until) < kOutlastsS;
+  };
+  return !is_telling(trace) && is_telling(head) && trace.from_m > head.to_m + kRankGapM;
 }
 
 }  // namespace
@@ -79,6 +83,7 @@ Queue::Queue(std::span<const Trace> traces) : members(traces.begin(), traces.end
 }
 
 // A car that has drawn up right behind one that stands aside has joined it, unless it went past another such car first.
+// Nor has one that outruns a rank, on a segment that nobody has got through while that car was being passed.
 void Queue::leave_out_ranks() {
   std::vector<Trace> aside;
   for (const Trace& member : members) {
@@ -88,9 +93,13 @@ void Queue::leave_out_ranks() {
   std::ranges::sort(members, {}, [](const Trace& t) { return std::pair{-t.to_m, t.spell->driver}; });
   decltype(members) kept;
   float rank_tail_m = 1e9;
+  int32_t rank_since = INT32_MIN;
   for (const Trace& member : members) {
     const auto is_overtaken = [&](const Trace& other) { return other.is_present() && has_overtaken(member, other); };
-    const bool has_joined = member.to_m > rank_tail_m - kRankGapM && std::ranges::none_of(aside, is_overtaken);
+    const bool is_traffic = member.passed < rank_since && member.spell->gained_m > kRankSpeed * member.spell->spent_s;
+    const bool has_joined =
+        member.to_m > rank_tail_m - kRankGapM && !is_traffic && std::ranges::none_of(aside, is_overtaken);
+    if (stands_aside(*member.spell)) rank_since = member.spell->is_aside() ? member.spell->since : INT32_MIN;
     if (!has_joined && !stands_aside(*member.spell)) {
       kept.push_back(member);
     } else {

@@ -22,6 +22,8 @@ struct Trace {
   float weight = 0;
   const Spell::Mark* mark = nullptr;
   const Spell* spell = nullptr;
+  // When the latest driver who got through its segment entered it.
+  int32_t passed = INT32_MIN;
   // Whether the driver is the only one held up on a segment that others get through, as at a kerb just past a jam.
   bool is_stray = false;
 };
