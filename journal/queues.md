@@ -74,6 +74,86 @@ our own world lie just past or opposite a real jam: an overstated reach, or cars
 With a new owner every 100 s, false jams triple. The cases that we read were downtown or at ranks. Sealing how far passers
 lead helped little. Starting every segment with a full lead gave 1.0 in place of 1.6, but a quarter fewer queues showed in 30 s.
 
+## A second pass, from the cases
+
+We printed each false jam and each miss with the spells behind it, and mended causes. Tuning used Porto's seeds 1 and 2,
+its two SUMO recordings and Monaco's. Figures are percentages, each against the code of that moment, so they do not add up.
+
+| Cause | Change | Effect |
+|---|---|---|
+| A car leaves a jam, stops at a kerb or a light within 200 m, and the stop has the weight of its whole spell | A lone driver on a segment that others get through neither moves the head nor has a queue of its own | Past or opposite a jam, 1.3 to 0.45 |
+| One standing car round the corner ahead borrowed the jam's proof | A jam spreads only backwards to a lone driver | The same, 2.1 to 1.7 |
+| Queues were joined across the place where cars get away | They are cut there | Where cars stand, 0.62 to 0.55 |
+| 25 m of presumed standstill is 90 s on the next segment | Presumed road is no slower than 2 m/s | Where cars stand in SUMO, 0.88 to 0.82 |
+| A creep reached 180 m ahead however long it had been watched | It is presumed to be 500 m long in all | Past a steady creep, 4.0 to 2.8 |
+| Creeping cars 300 m apart were not joined | They join at up to 520 m | Steady creeps in 30 s, 60 to 66 |
+| A head that cars left minutes ago took the speed of those standing behind | It is dropped after 100 s | At SUMO's ranks, 1.3 to 0.6 |
+| A new owner forgot the passers' lead, and the cars in mid-segment | The lead comes from the sealed evidence, and those cars are uncertain passers | With lost nodes, 0.82 to 0.68 for the second part, and 0.77 to 0.68 for the first |
+| One car parked at a jam's head made the whole queue a rank | Cars that outrun a rank, where nobody gets past, are traffic | Found by a new test; no change in the score |
+
+These did not pay, and were not kept:
+
+| Tried | Result |
+|---|---|
+| Dropping a lone driver's trace altogether, or wherever passers lead | Fewer false jams, and 1 to 4 points fewer shown in SUMO |
+| Letting two getaways in mid-segment void what lay ahead | Cleared 3 points more in our world, and 3 fewer in SUMO |
+| Weights of 1.3, 1.4 and 1.6 for a jam | 1.3 shows 2 to 3 points more in SUMO, and raises false jams in our world from 0.48 to 0.62 |
+| Keeping lighter spells, and trusting a second stop at lights sooner | 1 point more shown, and false jams at lights from 0.3 to 1.2 |
+| Ending a rank at any segment that nobody passes | False jams at SUMO's ranks went from 0.8 to 10, as ranks go round corners |
+| A new owner presumes a recent passer on every busy segment | False jams from 0.70 to 0.46, and 1 point fewer shown. Sealing the real passers should get the first without the second |
+| A getaway after 120 m, a slower standstill, a longer creep, a wider search round corners | At most 2 points shown, or 0.4 of false jams on other roads |
+
+### What the judge counts
+
+- **A fault, now mended.** Its window could skip a stretch's first metres, so a standstill there was no jam, and the right answer
+  was a false one. With the same estimator, false jams on other roads went from 2.3 to 1.1 on seed 1, and those jams now have to show.
+  Figures past or opposite a jam, and where cars stand, did not move.
+- **U-turns.** The router charges 15 or 30 s for one and a recording's truth charges nothing, so on such a stretch even free flow
+  is a false jam (48 s against 15, from the first answer to the last). These still count, and have a row of their own: 0.18 of Porto's 0.79 and 1.41 of
+  Malta's 2.45. Without them both maps still miss.
+- **The delay is not overstated for a jam that lasts.** Planted jams end after 330 s, and the true time knows that. With the
+  same jams never ending, the median answer is 98% of the true delay, in place of 207%. But then only 80% show in 120 s and 25% of queues in 30 s, so
+  short jams flatter those two figures.
+
+### Held-out results
+
+One run of the final code, on Porto 112 / Malta 111. [The judge's file](traffic-judge.md) has the figures before it.
+
+| | Own | Own, lost nodes | Own, 60 M | SUMO 5% | SUMO 15% | 15%, lost nodes | SUMO 100% |
+|---|---|---|---|---|---|---|---|
+| Shown within 120 s | 97 / 100 | 100 / 100 | 100 / 100 | 84 / 78 | 88 / 90 | 88 / 89 | 88 / 82 |
+| Of those that probes felt | 97 / 100 | 100 / 100 | 100 / 100 | 86 / 85 | 89 / 93 | 88 / 92 | 90 / 86 |
+| Queues within 30 s | 33 / 21 | 32 / 21 | 64 / 69 | 67 / 55 | 63 / 57 | 64 / 56 | 48 / 43 |
+| Flickered | 4 / 9 | 4 / 18 | 5 / 2 | 36 / 22 | 23 / 22 | 23 / 24 | 25 / 23 |
+| Gone within 60 s | 97 / 96 | 99 / 92 | 97 / 93 | 97 / 92 | 96 / 96 | 93 / 89 | 98 / 98 |
+| False, where cars stand | 0.21 / 0.13 | 0.50 / 0.25 | 1.36 / 0.83 | 0.88 / 3.58 | 0.79 / 2.45 | 0.74 / 3.71 | 0.82 / 0.76 |
+| False, past or opposite a jam | 1.23 / 0.54 | 1.18 / 1.02 | 3.64 / 3.12 | | | | |
+| False, all other roads | 1.07 / 0.51 | 1.03 / 0.93 | 3.40 / 3.20 | 0.36 / 0.68 | 0.36 / 0.55 | 0.42 / 0.61 | 0.43 / 0.41 |
+
+Fewer false jams had a price. Queues shown in 30 s fell by up to 9 points, and jams shown in 120 s by up to 6 (Porto, SUMO 5%). With lost
+nodes on Malta, flicker rose from 1 jam in 44 to 8, and false jams in SUMO from 3.21 to 3.71.
+
+### The limits that remain
+
+Of 292 jams in the two tuning recordings, 46 were late or never shown, a little before the final code. We sorted them by rule:
+
+| Jams | Cause | Could an observer of the probes know? |
+|---|---|---|
+| 19 | Gridlock, with a true time of 14 to 15 minutes. Several were answered with about 430 s, just short of half | In 6 the probes' own pace never came to half of it. For the rest, only by guessing that any standstill lasts 15 minutes |
+| 12 | Lights that cannot cope. Most probes stand for one red of 30 to 70 s, and the true delay is 80 to 250 s | Yes, from many cars together. One spell looks ordinary, and ordinary traffic leaves out a stop before the light's own segment |
+| 7 | Found, but on too little of the stretch or too fast | Mostly |
+| 5 | Cars that others get past, at a rank or in the next lane | Not by positions alone |
+| 3 | Too few spells with any weight | Not settled |
+
+So the judge is not to blame for most misses, and the best next step is an estimator of queues at lights.
+
+- **False jams at 60 M's density** that we read are downtown, beside a real jam. With 35 m of GPS error, dozens of its hundreds of cars are
+  placed in the next street, and a weight of 1.5 does not grow with the traffic.
+- **False jams in SUMO** are ranks that few probes pass, and segments at a junction that a real queue shares with a free way.
+- **Steady creeps** show in 30 s on 86% of motorways, 67% of main and tertiary roads and 40% of side streets (seed 1, all jams
+  made steady), up from 79%, 60% and 36%. That is still short of the witness rules' 85% to 93%, which were measured on main roads in another world.
+  Below about 0.7 m/s a creep is within a phone's error of speed, and looks like standing for the first half minute.
+
 ## Cost
 
 Queues cost more than witnesses, chiefly at each estimate, where Porto's 8,000 spells are copied, sorted and pooled in
