@@ -1,7 +1,7 @@
 // Exact travel times, distances and routes under one snapshot's costs.
 //
 // A pair's time is the least over its source's and its target's positions. Where several paths take that time, one of
-// them is the pair's path, by a rule that looks only at the cells and the weights (see docs/overlay.md). So a pair has
+// them is the pair's path, by a rule that looks only at the cells and the weights (search/crossing.h). So a pair has
 // the same time and the same length in every call, whichever regions are held and whichever ends are labels.
 #pragma once
 

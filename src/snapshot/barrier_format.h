@@ -1,4 +1,4 @@
-// The stored form of a region's barriers. docs/snapshots.md gives its bytes.
+// The stored form of a region's barriers. snapshot.proto gives its bytes.
 #pragma once
 
 #include <memory>

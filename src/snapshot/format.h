@@ -1,4 +1,4 @@
-// The stored forms of manifests and seals. docs/snapshots.md gives their bytes.
+// The stored forms of manifests and seals. snapshot.proto gives their bytes.
 #pragma once
 
 #include <span>

@@ -12,7 +12,7 @@
 
 namespace kestrel::ingest {
 
-// The blob that names these roads of `map`, and these boxes. docs/snapshots.md gives its bytes.
+// The blob that names these roads of `map`, and these boxes. snapshot.proto gives its bytes.
 std::string name_roads(const map::Map& map, std::vector<RoadSpeed> roads, std::span<const v1::Box> boxes = {});
 
 // An override on one map.

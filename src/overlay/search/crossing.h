@@ -1,5 +1,13 @@
 // Unpacking stored times into paths. No parent pointers are kept: a path is found again by seeing which sums attain its
 // time. Every choice among ties looks only at the cell and the two vertices, which makes paths the same in every call.
+//
+// These rules pick among equally fast paths:
+//
+//   1. Of the cells where a fastest path has its highest cut segment, take the last in postorder.
+//   2. On that cut, take the first segment at which such a path last enters the target's child, and then the first by
+//      which it leaves the source's.
+//   3. Between an end and a cell's boundary, take the first cut segment that attains the time, if there is one.
+//   4. Across a cell, go to the nearest cut segment on a fastest path, and repeat. In a leaf, take the first turn.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,24 @@
 // The truth that simulated drivers live in, and that Kestrel's estimates are scored against.
+//
+// The simulator's model, here and in car.h, fleet.h, phone.h and uplink.h, is as follows.
+//
+// Speeds are about three quarters of free flow, and less downtown. They drift by district, block, road and segment, and
+// change every minute. Lights have cycles of 60 to 100 s, and are red for 30 to 55%. Cars wait 2 to 35 m before the
+// junction. A metro is an unbroken area of dense roads, and its downtown is a circle of 1 to 2 km around its densest
+// spot.
+//
+// Drivers are spread like the roads, with more on through roads and downtown. They make trips within 5 km of home by
+// allowed turns, and differ in pace by 8%. A shift lasts an hour on average. A fifth of cars are parked. Trips end with
+// 10 to 70 s at the kerb, and one in 20 with up to 400 s. 1% of cars creep in queues of 60, 7 m every 25 s, on roads
+// where the others pass freely.
+//
+// The GPS error is 4 m on each axis, or 35 m downtown, and drifts with a memory of 30 s. Downtown it jumps about once a
+// minute. 0.3% of fixes are 50 to 300 m off, and 0.1% are at (0, 0). 15% of phones give no heading, speed or accuracy.
+// Headings are 5 degrees off (15 downtown), and random at a standstill. 1% of clocks are wrong by up to 2 minutes, and
+// 0.2% by hours.
+//
+// Of uploads, 2% are lost, 1% repeated, 3% late by up to 20 s, and 0.2% by up to 3 minutes. 0.1% of moving devices lie:
+// they report a crawl, or race through lights and jams.
 #pragma once
 
 #include <array>
