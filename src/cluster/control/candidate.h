@@ -20,13 +20,15 @@ struct Allegiance {
   Instant fit_at;
 };
 
-// An ingest node's standing for leader, which is the cluster's only election. A node is fit if it could publish: it has
-// no problem, is not stopping, and hears most ingest nodes. The others take over in turn, the fit ones first:
-//  - from a leader that is silent, if one more node of any role misses it. So placement needs no majority;
-//  - if they are fit, from a leader that is not, or that commits nothing.
+// An ingest node's part in electing the leader. A node is *fit* if it could publish snapshots: it has no problem, is
+// not stopping, and hears a majority of the ingest nodes. Candidates try to take over in turn, the fit ones first, in
+// two cases:
 //
-// Two leaders at once do no harm. Views are only advice, the store refuses the manifests of the lower term, and that
-// leader gives way when it hears from the other.
+//   - The leader is silent, and one more node of any role misses it too. So placement needs no majority.
+//   - The candidate is fit, and the leader is either unfit or commits no snapshots.
+//
+// Two leaders at once do no harm. Their views only guide where work is sent, and the store refuses manifests of the
+// lower term. The leader with the lower term steps down when it hears from the other.
 class Candidate {
  public:
   // Borrows all that it is given.
@@ -65,7 +67,8 @@ class Candidate {
   // The highest term in the store, and since when that has been above this node's own.
   uint64_t stored_term_ = 0;
   Instant outranked_since_;
-  // The newest snapshot, when it came or the leader last changed, and how often that has changed since it came.
+  // The newest snapshot, the time of that snapshot or of a later change of leader, and the number of changes of leader
+  // since the snapshot.
   SnapshotId snapshot_ = 0;
   uint64_t followed_term_ = 0;
   Instant progressed_;

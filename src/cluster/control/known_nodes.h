@@ -36,7 +36,8 @@ struct Member {
   bool alive = false;
   bool newcomer = false;  // It was not alive at the one before.
   NodeIndex index = 0;    // Among the living.
-  // The regions whose seals it is slow with, by the leader's verdict, and whether it has stalled on each.
+  // The regions that the leader has found this node slow to seal. The value says whether sealing has stopped
+  // altogether.
   std::map<std::pair<MapKey, RegionId>, bool> slow_on;
 };
 
@@ -60,9 +61,10 @@ class KnownNodes {
 
   const std::map<std::string, Member>& members() const { return members_; }
   bool has_heard_lately(const std::string& name, Instant now) const;
-  // As the newest snapshot that an ingest node has reported names them. Empty if none has reported one.
+  // The drained nodes, according to the newest snapshot that an ingest node has reported. Empty if none has reported
+  // one.
   const std::optional<std::set<std::string>>& saved_drained() const { return saved_drained_; }
-  // As the newest snapshot that any node has heard of gives them.
+  // The cluster's maps, according to the newest snapshot that any node has heard of.
   const pb::Maps& maps() const { return maps_; }
   // Null if no node has described that map.
   const pb::MapShape* shape_of(const std::string& map_id) const;

@@ -22,7 +22,7 @@ class OwnerPlanner {
     Instant since;
   };
 
-  // Until when each start of a node is given no regions that others can keep.
+  // For each slow node's process, the instant until which it gets only regions that no other node can take.
   using Bench = std::map<uint64_t, Instant>;
 
   OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now);

@@ -9,31 +9,31 @@ namespace kestrel::cluster {
 
 // A query node's hold on one region.
 struct Holder {
-  // It is one of the replicas that the region is meant to have.
+  // Whether it counts towards the number of replicas that the region should have.
   bool counts() const { return !outgoing && !stuck; }
 
   const Member* member = nullptr;
   // Calls go to it.
   bool serving = false;
   Instant last_served;
-  // It fell behind, and stays out of the rotation until then.
+  // A holder that fell behind gets no calls until this instant.
   Instant barred_until;
   // It has been loading or lagging for too long, so another is wanted in its place.
   bool stuck = false;
-  // It goes once the others can do without it. It then stops serving, and drops the region a little later, when
-  // callers have heard.
+  // The holder is to be removed once the other replicas suffice. It then stops serving, and drops the region at
+  // `drop_at`, by when callers have the new view.
   bool outgoing = false;
   std::optional<Instant> drop_at;
   // It is outgoing because its node is draining, which may be undone.
   bool drains = false;
 };
 
-// One region's holders, and the rules by which each comes into the rotation and leaves it.
+// One region's holders, and the rules by which each starts and stops getting calls.
 struct ReplicaSet {
   // Takes in the holders' reports. One that has not staged `due` is lagging.
   void observe(SnapshotId due, Instant now);
-  // Lets outgoing holders go once others serve, `least` of them for a node that is draining, and no teammate is still
-  // loading the region.
+  // Removes an outgoing holder once other replicas serve the region and no teammate is still loading it. A holder whose
+  // node is draining waits until `least` others serve.
   void retire_outgoing(const Teams& teams, size_t least, Instant now);
 
   const pb::RegionReport* report_by(const Member& member) const { return member.report_on(map, region); }

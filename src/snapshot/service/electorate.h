@@ -16,8 +16,9 @@ constexpr size_t kMostQueryVoters = 9;
 
 using InstantOf = std::function<Instant(const pb::Voter&)>;
 
-// The lower median of a group that is not empty. Each voter of some majority has this instant or a later one, and some
-// voter of every majority has it or an earlier one.
+// The lower median of the voters' instants. The group must not be empty. For the ends of grants, it is the last instant
+// at which a majority still grants. For the times at which voters stop, it is the first instant at which no majority
+// can grant.
 Instant median_of(const pb::VoterGroup& group, const InstantOf& instant_of);
 
 // The current groups, and then the former ones.
@@ -29,7 +30,7 @@ void succeed(pb::Electorate& electorate, const pb::Electorate& earlier, Snapshot
 // Makes `groups` the current ones of snapshot `id`, and forgets those that the switch to `in_service` has stopped.
 void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, SnapshotId id, SnapshotId in_service);
 
-// A node that runs in this process. It has no life yet.
+// Describes a node that runs in this process. Its `life` is not set yet.
 pb::Voter this_voter(const std::string& name, const std::string& url);
 // Whether `witness`, a voter in this process, can see for certain that the other's process has ended.
 bool has_ended(const pb::Voter& voter, const pb::Voter& witness);

@@ -1,9 +1,16 @@
 // The rules that keep answers from ever going back to an older snapshot. They do no I/O.
 //
-// A node answers from a snapshot only under a *lease* on it: grants from a majority of one of the snapshot's groups of
-// voters. A *switch* makes voters stop granting on older snapshots, and is *cleared* when the grants have ended of
-// enough voters to meet every majority. Only then may an answer name its snapshot. All that a node knows only grows,
-// and no switch is undone, so notes may be lost, late or repeated, and any node can finish what another began.
+// A query node answers from a snapshot only while it holds a *lease* on it. Each snapshot names two groups of voters:
+// the ingest nodes, and some query nodes. A voter gives *grants*, which last for kLease. A node holds a lease while it
+// has grants from a majority of either group.
+//
+// A *switch* to a newer snapshot makes the voters stop granting on older ones. The ingest nodes stop first, so that the
+// query nodes can go on alone if the ingest nodes fail. The switch is *cleared* once so many voters' old grants have
+// expired that no group can still give a majority. From then on no node can answer from an older snapshot, and only
+// then may an answer name the new one.
+//
+// Nodes exchange what they know in *notes*. That knowledge only grows and no switch is undone. So notes may be lost,
+// late or repeated, and any node can finish a switch that another began. A *life* is one run of a node's process.
 #pragma once
 
 #include <map>
@@ -28,13 +35,13 @@ class Leases {
   // The snapshot must be committed.
   void begin(const pb::Switch& to, Instant now);
   void raise_target(SnapshotId id) { target_ = std::max(target_, id); }
-  // Voters that give no more grants, by their lives, and since when that has been known.
+  // Names the lives of voters that will give no more grants, each with the time since which that has been known.
   void set_gone(std::map<uint64_t, Instant> gone, Instant now);
 
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
   bool is_gone(const pb::Voter& voter) const { return voter.life() == 0 || gone_.contains(voter.life()); }
-  // Those from the one in service on.
+  // The known switches, from the one to the snapshot in service onwards.
   const std::map<SnapshotId, pb::Electorate>& switches() const { return switches_; }
   SnapshotId newest() const { return switches_.empty() ? 0 : switches_.rbegin()->first; }
   // Whether the newest switch lacks only the query nodes' consent.
@@ -43,7 +50,8 @@ class Leases {
   Instant ingest_lease_until() const { return lease_until(newest(), false); }
 
  private:
-  // For each snapshot, the instant by which certain leases on all older ones have ended.
+  // For each snapshot, the instant by which the leases on all older snapshots have ended. An instance tracks those
+  // given by one voter, by the ingest nodes, or by anyone.
   class Clearances {
    public:
     void add(SnapshotId id, Instant by);
@@ -54,7 +62,7 @@ class Leases {
     // Instant::max() if it is not known.
     Instant of(SnapshotId id) const;
     SnapshotId newest() const { return by_.empty() ? 0 : by_.rbegin()->first; }
-    // Ascending in both.
+    // Both the ids and the instants ascend.
     const std::map<SnapshotId, Instant>& all() const { return by_; }
 
    private:
@@ -73,7 +81,7 @@ class Leases {
   std::map<SnapshotId, pb::Electorate> switches_;
   Clearances of_ingest_nodes_;
   Clearances of_all_;
-  // By URL: a node vouches for its earlier lives.
+  // By URL and not by life, since a restarted node also waits out the grants of its earlier lives.
   std::map<std::string, Clearances> of_voter_;
   std::map<uint64_t, Instant> gone_;
   // The grants that this node holds, by the grantor's life and then by snapshot.

@@ -9,10 +9,10 @@
 
 namespace kestrel::snapshot {
 
-// How far a snapshot has spread over the replicas of the region that has least of it.
+// How many replicas have staged a snapshot, in the region where the fewest have.
 enum class Spread {
   kNowhere,
-  // A region that has no replica still lacks it, and every other has it somewhere.
+  // Every region that has replicas has it on one of them, but some region has no replica.
   kWhereServed,
   kOneReplica,
   kMostReplicas,
@@ -28,7 +28,7 @@ class QueryNodes {
   bool hears(const std::string& url) const { return nodes_.contains(url); }
 
   Spread spread_of(const Snapshot& snapshot, const cluster::ClusterView& view) const;
-  // Those that should vote, on as many machines as there are. It replaces no more of `before` than it must.
+  // Picks the voting query nodes, on as many machines as possible. It keeps as many of `before` as it can.
   pb::VoterGroup choose_voters(const pb::VoterGroup& before, const cluster::ClusterView& view) const;
 
  private:

@@ -21,7 +21,7 @@ class Switcher {
     std::function<std::vector<std::string>()> members;
     // A committed snapshot, or for id 0 the newest. Null if it is not known.
     std::function<SnapshotPtr(SnapshotId)> committed;
-    // Other nodes should vote than those that the newest snapshot names, so the next should come soon.
+    // Asks for the next snapshot early, because the voters that the newest one names should be replaced.
     std::function<void()> hurry;
   };
 
@@ -32,7 +32,7 @@ class Switcher {
     bool is_stalled = false;
     // Why, if an operator should know.
     std::string problem;
-    // The names of the query nodes that they wait for, if most are silent.
+    // If most voting query nodes are silent, their names. Newer snapshots wait for them.
     std::vector<std::string> lost_voters;
   };
 
@@ -53,7 +53,7 @@ class Switcher {
   struct Wait {
     SnapshotId target = 0;
     Instant since;
-    // When it first had spread so far.
+    // When the target first reached each degree of spread.
     std::map<Spread, Instant> reached;
     std::optional<Instant> roll_call;
   };

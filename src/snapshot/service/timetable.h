@@ -5,20 +5,21 @@
 
 namespace kestrel::snapshot {
 
-// For so long after a lease has ended, calls wait for the next. Around a switch that takes about one round trip.
+// After a lease has ended, calls wait this long for the next one. During a switch the wait is about one round trip.
 constexpr Duration kLongestDoubt = 200ms;
 
-// Which snapshot is in service when, on one node's clock. It stays true however old it is.
+// Which snapshot is in service at which time, on one node's clock. An old copy is safe to use: its leases merely
+// expire.
 struct Timetable {
   struct Slot {
-    // Whether it may answer any call that has arrived by `now`.
+    // Whether the node may answer from `snapshot` a call that has arrived by `now`.
     bool is_sure(Instant now) const { return now < lease_until; }
     bool has_lapsed(Instant now) const { return now >= lease_until + kLongestDoubt; }
 
-    // From then on no node is sure of an older snapshot, so an answer may name this one. 0 if there is none.
+    // After `from`, no node holds a lease on an older snapshot, so an answer may name this one. 0 if there is none.
     SnapshotId snapshot = 0;
     Instant from = Instant::max();
-    // Until then no answer names a newer one.
+    // Until this instant, no node answers from a newer snapshot.
     Instant lease_until = Instant::min();
   };
 
@@ -26,7 +27,8 @@ struct Timetable {
 
   Slot current;
   Slot next;
-  // The newest snapshot that a switch has begun to, and the one to stage for the switch after. Neither ever falls.
+  // The snapshot of the newest switch that has begun, and the snapshot to stage for the next switch. Neither ever
+  // falls.
   SnapshotId switching_to = 0;
   SnapshotId target = 0;
 };

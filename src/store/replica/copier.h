@@ -30,8 +30,8 @@ class Copier {
 
   net::Task<> push_to(Member member);
   net::Task<> pull(MemberId writer);
-  // The peers that are up and have more of this log, unless its writer is pushing it. Only those in the newest epoch
-  // will do, since the others may hold the very orphans that this copy has just dropped.
+  // The peers that are up and have more of this log, unless its writer is pushing it. Only peers whose copy has reached
+  // the newest epoch are used, since the others may hold the orphans that this copy has just dropped.
   Members peers_to_pull_from(MemberId writer);
 
   net::Scope& scope_;

@@ -46,8 +46,9 @@ class Log {
   // Takes note that an entry is settled, and so are those before it that this copy has synced.
   void settle(Position position);
 
-  // The entries must lie beyond the end, each after the one that it names. Orphans make way for them. If this copy then
-  // lacks what they go on from, it takes none, and its end has moved back to where they must be asked for.
+  // Appends entries. They must lie beyond the log's end, and each must follow the predecessor that it names. Orphans
+  // that conflict with them are dropped. If this copy then lacks the first one's predecessor, it appends nothing, and
+  // its new end tells the caller from where to fetch.
   void append(std::span<const EntryPtr> entries);
   // Drops the entries up to `floor`, and moves the end there if it was lower.
   void trim(Position floor);

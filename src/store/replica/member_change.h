@@ -1,7 +1,3 @@
-// The members change by joint consensus. New nodes first copy the data as learners, with no vote. Then every operation
-// needs a majority of both the old and the new set, while each node catches up as at a start. Once both majorities have
-// caught up, only the new set counts. The node that leads a change takes a ballot as in Paxos, so two changes at once
-// cannot split the cluster: one of them fails with `aborted`.
 #pragma once
 
 #include "base/random.h"
@@ -9,12 +5,13 @@
 
 namespace kestrel::store {
 
-// Changes the set of ingest nodes in steps, such that the quorums of each step meet those of the next: the new nodes
-// copy the data as learners; then everything needs a majority of both sets; then, once a majority of the new set holds
-// all that came before, only that.
+// Changes the set of ingest nodes by joint consensus, so that the quorums of each step overlap those of the next. First
+// the new nodes copy the data as learners, with no vote. Then every operation needs a majority of both the old and the
+// new set, while each node catches up as at a start. Once both majorities have caught up, only the new set counts.
 //
-// Any node may lead a change. As in Paxos it takes a higher ballot, builds on the newest membership that a quorum
-// knows, and stops when it hears of a higher one. Ballots and memberships travel in every header.
+// Any node may lead a change. As in Paxos it takes a higher ballot, and builds on the newest membership that a quorum
+// knows. It stops with `aborted` when it hears of a higher ballot, so two changes at once cannot split the cluster.
+// Ballots and memberships travel in every header.
 class MemberChange {
  public:
   MemberChange(net::Scope& scope, Roster& roster, MemberLinks& peers, Random& random)

@@ -33,7 +33,7 @@ class MemberLinks {
 
   // Runs after every header that was taken in.
   std::function<void()> on_news;
-  // Runs if a peer knows of a later start of this node. Nothing more may be vouched for then.
+  // Runs if a peer knows of a later start of this node. This start must then confirm no more writes.
   std::function<void()> on_superseded;
 
   bool counts() const { return counts_; }
@@ -57,9 +57,9 @@ class MemberLinks {
   // have left the end of this one out, so it is not counted.
   Position held_by_quorum(MemberId writer, uint64_t epoch) const;
 
-  // False once the sender is known to have restarted. It may have lost its disk, and its word with it.
+  // False once the sender is known to have restarted. It may have lost its disk, so its earlier replies prove nothing.
   bool still_stands(const pb::Header& header) const;
-  // The usual goal: a quorum of nodes that count.
+  // The usual goal: replies from a quorum of nodes that have caught up.
   Goal quorum() const;
 
   template <typename In, typename Out>

@@ -38,7 +38,8 @@ class Reads {
   Logs& logs_;
   Coverage settled_;
   std::optional<Instant> complete_as_of_;
-  // Those that `settled_` has not reached yet, oldest first. One may never be reached, if its only holder has died.
+  // The bounds that `settled_` has not reached yet, oldest first. One may never be reached, if the only node with those
+  // entries has died.
   std::deque<Bound> bounds_;
 };
 

@@ -5,21 +5,23 @@
 
 namespace kestrel::store {
 
-// Brings this node up to date with everything that any quorum has vouched for.
+// Copies to this node everything that any majority has confirmed as stored. node.h says why that is safe.
 class Recovery {
  public:
-  // More witnesses than are needed make up for a rollback that was too small for any of them to notice.
+  // How long to wait for more witnesses than are needed. An extra one may hold writes that this disk lost in a rollback
+  // too small for any peer to notice.
   static constexpr Duration kPatience = 500ms;
 
   Recovery(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Logs& logs, Catalog& catalog,
            Blobs& blobs);
 
-  // One attempt. The witnesses sync this node's epoch and membership before they say what they hold, so whatever they
-  // vouch for later comes with that news: it voids this node's earlier votes, and fences its earlier starts. It
-  // waits up to `patience` for more witnesses than it needs.
+  // Makes one attempt to catch up. Each witness syncs this node's new epoch and membership before it says what it
+  // holds. Its later replies to anyone carry that epoch, which cancels this node's earlier votes and stops its earlier
+  // processes from acknowledging.
   net::Task<Result<>> catch_up(Duration patience);
 
-  // For a change of members. It also copies the history, since those who hold that may be about to leave.
+  // Catches up during a change of members. It also copies the old snapshots, since the nodes that hold them may be
+  // about to leave.
   net::Task<Result<pb::PeerReply>> on_catch_up(pb::CatchUpRequest&);
 
  private:

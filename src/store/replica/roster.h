@@ -18,8 +18,9 @@ struct Progress {
 
 Progress progress_in(const pb::Roster& roster, MemberId member);
 
-// A writer's word, at its start `epoch`, that none of its earlier starts acknowledged anything beyond `last`, which is
-// settled. Whoever knows this leaves it to that start whether the entries beyond are kept.
+// A restarted writer announces that it acknowledged nothing beyond `last` before its start `epoch`. `last` is settled.
+// A node that knows the cutoff does not settle older epochs' entries beyond it, because the restarted writer decides
+// whether those are kept.
 struct Cutoff {
   uint64_t epoch = 0;
   Position last;
@@ -51,7 +52,8 @@ class Roster {
   // The last position, up to `end`, that may have been acknowledged.
   Position cut_off(const Receipt& end) const;
 
-  // Whether the disk holds all that this node ever vouched for. Only then can it tell others what they have missed.
+  // Whether the disk still holds everything that this node ever confirmed as stored. Only then can the node be a
+  // witness for a peer that is catching up.
   bool trusted() const { return trusted_; }
   // Takes effect on disk with the next change.
   void distrust() { trusted_ = false; }
