@@ -4,11 +4,9 @@
 // and an index, and the writer takes a higher epoch each time that it starts. A *receipt* is a writer and a position. A
 // *coverage* has one position for each writer, and covers everything at or before it, earlier epochs included.
 //
-// A writer appends a batch to its own copy and pushes it to each peer, one page at a time, so a slow peer gets larger
-// pages and nothing is queued for a frozen one. Each node syncs at most once in 4 ms, or in up to 16 ms when over 1,250
-// batches arrive a second. The batch is acknowledged when any majority has synced it, with or without the writer. A log
-// that nobody is pushing, such as a dead node's, is pulled from whichever node has more of it. A batch is one entry, so
-// every reader gets all of it or none.
+// A writer appends a batch to its own copy and pushes it to each peer (copier.h). Each node syncs at most once in 4 ms.
+// The batch is acknowledged when any majority has synced it, with or without the writer. A batch is one entry, so every
+// reader gets all of it or none.
 //
 // Every message between members has a header with the membership, each disk's known progress, and the ends of the
 // sender's synced logs. An empty push every 50 ms keeps these fresh. An acknowledged batch is on a majority, so it lies
