@@ -45,7 +45,9 @@ class Node final : public net::Loop {
 
   Instant now() const override { return now_; }
   void post(Callback<void()> work) override { posted_.push_back(std::move(work)); }
+  void hold_writes(bool is_held) override { are_writes_held = is_held; }
   void flush() override {
+    packets += unsent_.empty() ? 0 : 1;
     for (const auto& [urgency, came] : std::exchange(unsent_, {})) {
       of[urgency].longest = std::max(of[urgency].longest, now_ - came);
     }
@@ -57,6 +59,8 @@ class Node final : public net::Loop {
 
   std::map<Urgency, Outcomes> of;
   Duration patience = 300ms;
+  size_t packets = 0;
+  bool are_writes_held = false;
 
  private:
   void read(Urgency urgency, Instant came) {
@@ -86,6 +90,16 @@ TEST(CallQueue, AMatchingCallPassesABurstOfTripsAndNoneIsRefused) {
   EXPECT_EQ(node.of[Urgency::kMatching].answered, 3);
   EXPECT_LT(node.of[Urgency::kMatching].longest, 2 * CallQueue::kSlice);
   EXPECT_EQ(node.of[Urgency::kOrdinary].answered, 7'000);
+}
+
+TEST(CallQueue, AnswersOfALongQueueSharePacketsAndTheLastLeavesAtOnce) {
+  Node node;
+  for (int i = 0; i < 7'000; ++i) node.expect(Urgency::kOrdinary, 0s);
+  node.run();
+  EXPECT_LT(node.packets, 70);
+  EXPECT_GT(node.packets, 40);
+  EXPECT_EQ(node.of[Urgency::kOrdinary].longest, 7'000 * kTripCost);
+  EXPECT_FALSE(node.are_writes_held);
 }
 
 TEST(CallQueue, RefusesNothingAfterAStallWhenThereIsRoom) {
