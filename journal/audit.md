@@ -301,7 +301,18 @@ In both runs, 14 routes of the load failed just as the query nodes were cut from
 | `AtTheConnectionLimitNodesAndMonitoringGetIn`, `AWipedNodeFetchesTheHistoryAgain`, `takeover_test.cc` | As strict, or stricter | |
 | `carry_over_test.py` | Looser: what closures leave open was read from the cluster, so closing too much passed | Every way that can be reached and left without the closed ones must stay open |
 | `overrides_test.py` | Looser: any time above 0 passed for a driver on a closed road | The route must start where the driver is, and be no quicker than before |
-| `tests/faults` | As strict: only etcd's faults are gone, and `monotonic` holds calls with no floor against all clients | No planted bug ignores a floor any more, as `no-lease` took the place of `no-floor` |
+| `tests/faults` | As strict: only etcd's faults are gone, and `monotonic` holds calls with no floor against all clients | `no-floor` is planted again, as a node with no lease that takes any floor for met. The run catches it |
+| `Shedder`, now `call_queue_test.cc` | Looser: nothing showed that a burst costs no large call, or that a late matching call is dropped | Both are checked |
+| `express_test.cc` | Express threads are gone. A matching call must now pass 7,000 queued trips, on a simulated loop | No test does that over sockets |
+| `Streaks`, now `Teams` and `Homes` | As strict | |
+| `RefusedTripsStayWithTheClient` | Looser, and so is the client. It has one throttle and not one for each region, so an overloaded region holds other regions' trips back: 2 of 100 passed in 3 ms | **Open**. It costs nothing where each node holds the whole map |
+| The two tests of a hot region's replicas | Dropped, though teams of several still copy hot regions | Both are back, with small nodes. The limits on the number of copies are not, as idle copies now stay |
+| 1,000 nodes | Looser: 40 regions for 200, and no limit on messages | 200 regions are tried too. A node's messages went from at most 11 a second to 20, as the view takes a call of its own. The limit is 22 |
+| `LeftOverNodesReinforceTheTeams` | Looser, and the miss was no noise. Five of eight seeds pass 1.3 for a moment, and one reaches 1.85. In 4 of 16 runs of 100 s, regions moved about while a node had 1.29 to 1.55 times the mean load for up to 30 s | **Open**, in teams of several only. A margin before a copy is pushed out did not help |
+| `ALastingFallBecomesUsualOnlyAfterHours` | Looser by design: a feed at 1% is old for an hour and not for three | A fall to 5% must age at first, and a stopped feed is still old after 10 hours |
+| `in_effect` in `pipeline_test.cc` | Looser: it no longer showed that an override is in effect within 10 s | It must be, under the newest snapshot |
+| The audit's jam cars drive in | Sound: it changes what is planted. Jams are now judged for 100 s, and not 60 | |
+| The audit's routes and navigation at closures | Looser: a driver who was shut in could come back to the closed road, and with no export of the open road no route was judged | A route must leave for good. With no export, only drivers within 3 km are excused |
 
 ### Closures and changes of map
 
