@@ -163,6 +163,10 @@ cache lines. A narrower beam in the open saved nothing. **The target of no fewer
 shared machine, `kestrel_bench traffic` gave 1.24 million a core against 1.33 for 0.3.0, and up to 15% fewer under load.
 Matching alone is about as fast as it was. An estimate takes 54 ns a segment against 20, of which about 25 are for queues.
 
+The second pass left matching as it was, and made an estimate about 5% dearer. The best of 16 runs in turns, before and after, gave
+667 and 666 ns a fix, 56 and 59 ns a segment, and 1.22 and 1.21 million fixes a core. The medians were 0.96 and 0.90 million, on
+a machine so busy that each program's runs spread from 0.8 to 1.2.
+
 ## Wrong guesses
 
 - That a spell should bridge any run shorter than 200 m. Downtown, ordinary driving between lights then became one long
