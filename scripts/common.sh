@@ -45,7 +45,7 @@ unpack_programs() {
   apt_get update
   scratch=$(mktemp -d)
   (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package" && dpkg -x ./*.deb .)
-  for program in "$@"; do install -t "$folder" "$scratch"/usr/*bin/"$program"; done
+  for program in "$@"; do install -D -t "$folder" "$scratch"/usr/*bin/"$program"; done
   rm -r "$scratch"
 }
 
