@@ -82,10 +82,12 @@ class Limits(ClusterTest):
                 "application/json": b'{"%s":[%s{}]}' % (field, b"{}," * (BODY // 3 - 10)),
             }
             for kind, body in empty_items.items():
+                is_binary_batch = (method, kind) == ("PushProbes", "application/proto")
+                reason = b"8388608 probes exceed 100000" if is_binary_batch else b"items is over the limit"
                 with self.subTest(method=method, kind=kind), ThreadPoolExecutor(4) as pool:
                     for status, text in pool.map(lambda _: send(url, method, kind, body), range(4)):
                         self.assertEqual(status, 400, text)
-                        self.assertIn(b"items is over the limit", text)
+                        self.assertIn(reason, text)
 
     def test_slow_uploads_hold_up_neither_batches_nor_snapshots(self):
         head = f"POST /kestrel.v1.Kestrel/PushProbes HTTP/1.1\r\nContent-Length: {BODY}\r\n\r\n".encode()
