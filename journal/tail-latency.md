@@ -3,7 +3,7 @@
 ## The problem
 
 On separate machines the matching p99 was 9.3 ms in the median window, against a target of 5, and the network hid why. On
-one machine the load tool fell behind. [Scale](../docs/scale.md#on-one-machine) has the closing figures. Unless marked,
+one machine the load tool fell behind. [Scale-out](scale-out.md#on-one-machine) has the closing figures. Unless marked,
 those here are from 32-thread Zen 3 VMs under the mission load at 20 M segments.
 
 ## Getting a figure at all
