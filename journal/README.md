@@ -18,6 +18,7 @@ untuned study that came before this code.
 | [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |
+| [Timings](timings.md), [peers](peers.md), [feature table](feature-table.md) | Releases timed in turn; Kestrel beside OSRM and RoutingKit; every call and tool |
 | **Traffic** | |
 | [Map matching](map-matching.md), [speeds and jams](speeds-and-jams.md) | From fixes to roads; quick jams against false ones |
 | [Queues](queues.md), [ordinary speeds](ordinary-speeds.md), [ages by place](ages-by-place.md) | Jams that stop and go; waits at lights and quiet suburbs; when a town's traffic is old |
@@ -28,7 +29,7 @@ untuned study that came before this code.
 | [Teams](teams.md), [placement](placement.md) | Whole copies and a home for each caller, against regions spread thin |
 | [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md) | What a client does with a call, and what is refused first |
-| [Mission load](mission-load.md), [tail latency](tail-latency.md) | What only the whole cluster showed; what sets the matching p99 |
+| [Mission load](mission-load.md), [tail latency](tail-latency.md), [scale-out](scale-out.md) | What only the whole cluster showed; what sets the matching p99; teams and ordinary clients on separate machines |
 | **Operating** | |
 | [Defaults](defaults.md), [hardening](hardening.md) | Which caveats became safe defaults; vehicles, tokens on loopback, and budgets for clients |
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |

@@ -88,6 +88,18 @@ side, three kills each, on a machine with a load of 50 to 80 on 32 cores:
 So the target still needs a free core. With no busy loops, the old version took 7.8 and 11.3 s at a load of 35, and the new one 13.4
 and 13.8 s at a load of 50, where it also once took 38 s beside them. A standby owner would remove the restore too, for twice the matching. It was not built.
 
+Under all the mission's probes at 20 M segments, we killed the owner of the region of 4.9 M segments, once in each row. Three
+groups of cores on one otherwise idle machine each ran an ingest and a traffic node.
+
+| Cores in a group | Longest from acknowledgement to a snapshot in service, with no fault | After the kill |
+|---|---|---|
+| 4 | 7.5 to 11.5 s | 13.8 s |
+| 2 | 7.9 to 15.6 s | 20.1 s |
+
+With two cores, the survivor that already had the second largest region got the largest too, and took 27 s to catch up. Neither run
+showed the stall of [39 s on separate machines](scale-out.md#balancers-and-the-lost-owner), so that may come from slow reads over
+their network.
+
 ## After a power cut
 
 Owners now date their own first seal, a region of unknown age is asked again every second, and an extra snapshot follows when the
