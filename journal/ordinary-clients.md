@@ -74,6 +74,22 @@ each, came before `wait-for-body`. They are far below the mission's peak, as the
 At the higher rate the nodes were short of CPU in three rows, where they refused trips and routes as overloaded, even
 with no fault. Four of the five failures were such refusals, and the fifth was the reset that `wait-for-body` mends.
 
+Later we gave the whole machine to `bench/balancers`, at 20 M segments with three query nodes of four threads (3819efb), once at
+each rate. At half of the mission's calls HAProxy took seven cores, nginx about as many, and the load tools four.
+
+| At 73,000 calls/s | Failed matching calls: HAProxy, nginx | Slowest answered over HTTP/1.1, ms: HAProxy, nginx |
+|---|---|---|
+| No fault, from a cold start | 0, 0 | 847, 2,785 |
+| Killed | 0, 2 | 149, 281 |
+| Frozen | 0, 0 | 123, 4,094 |
+| Cut off | 0, 7 | 95, 229 |
+| Restarted in turn | 0, 2 | 159, 940 |
+
+All of nginx's failures were over gRPC. Trips and routes were refused in every row. At the whole rate the rolling restart
+collapsed: 216,482 of 585,301 matching calls failed, and at times HAProxy's checks timed out on every node. Two nodes of four
+threads have too little room for that rate, and the short tries then multiply the load. A budget for retries would bound that,
+and is the next thing to try.
+
 Limits that remain:
 
 - When the balancer or every node stalls for longer than the three short tries, the long try may meet a frozen node that
