@@ -111,7 +111,7 @@ Through HTTP, with speeds changing, one thread answers about 7,000 matching call
 second. Of the project's targets, those for map matching, memory and `map build` are met on that map. Most others are
 missed, by 1.2 to 3 times.
 
-[Beside other engines](../docs/peers.md) compares Kestrel with OSRM, RoutingKit and two rival designs. [Scale](../docs/scale.md) has the
+[Beside other engines](peers.md) compares Kestrel with OSRM, RoutingKit and two rival designs. [Scale](../docs/scale.md) has the
 whole cluster under load.
 
 ### How it was measured
@@ -144,7 +144,7 @@ For one core and the 20 M map, unless marked.
 | Routes with geometry a second, HTTP | 20,000 | 7,419 | 8,977 (8,615-9,189) | 10,375 (10,003-11,871) | No |
 | 50-to-1 search, µs | 30 | 133 | 98 (92-99) | 91 (84-92) | No; yes on Porto |
 | The same on the grid, µs | 100 | 349 | 153 (151-164) | 124 (121-125) | No |
-| The same, as a multiple of RoutingKit's speed | 10 | | | See [peers](../docs/peers.md#the-search-alone) | Yes; no on Porto |
+| The same, as a multiple of RoutingKit's speed | 10 | | | See [peers](peers.md#the-search-alone) | Yes; no on Porto |
 | 1,000 x 1,000 matrix in a metro, ms | 30 | 55 | 38 (37-39) | 38 (37-39) | No; yes on Porto and 2 M |
 | Customization, ns a segment | 40 | 126 | 123 (121-125) | 58 (58-59) | No |
 | The same on 16 cores, ns a segment | Near a 16th | 11.5 | 10.2 (10.1-10.4) | 5.1 (4.6-5.5) | No: 11 times as fast |
@@ -207,7 +207,7 @@ The journal has every attempt with its numbers, under [the overlay](overlay.md) 
 
 | Miss | Limit | Other designs tried |
 |---|---|---|
-| 50-to-1 search, trips and routes | Cache misses. A call reads rows scattered over a snapshot of 1.4 GB, and a line from memory cost 10 to 15 ns. On Porto, which fits in the cache, the same code is three to four times as fast | A guessed bound, margins between exits and floors for climbs, all shipped. A sparse CCH and a multilevel Dijkstra, both [slower](../docs/peers.md) |
+| 50-to-1 search, trips and routes | Cache misses. A call reads rows scattered over a snapshot of 1.4 GB, and a line from memory cost 10 to 15 ns. On Porto, which fits in the cache, the same code is three to four times as fast | A guessed bound, margins between exits and floors for climbs, all shipped. A sparse CCH and a multilevel Dijkstra, both [slower](peers.md) |
 | 10 times RoutingKit on Porto | Cuts there are a few segments wide, so the time goes on branches and not on vector work | Larger leaves; unrolled loops |
 | Calls through HTTP | The same cache misses, made worse by sharing caches with everything else. In a profile of the server thread at the baseline, the search was about four fifths of a matching call, snapping 9%, the kernel 4% and protobuf 1% | The search's, above; and for the rest see the journal on [transport](transport.md) and [snapping](snapping.md) |
 | 1,000 x 1,000 | Half is the 2,000 climbs, which write their times at every level | Targets in cell order; one product for all climbs in a cell |
