@@ -320,3 +320,43 @@ A roll-back, and a closure that was set during a switch, could reopen a road. Ha
 closure, but it would match every probe twice for as long as the closure lasts, and would still miss one that reached a node
 which had not heard of the switch. So whichever order comes second is refused, after a read from a majority. Two orders that
 are checked at the same moment can still both pass, and `override list` then shows the road as missing.
+
+## The mission load at 68bfb7f
+
+**No time was wrong, no batch was lost and no client went back. But the cluster did not recover within 20 s, and after a power cut
+it stayed behind for the rest of the run.** Nothing was changed afterwards, so every finding here is open.
+
+One run of 10.7 minutes had the mission load on 20 M segments, with `--degraded-after 40` and `--snapshot-disk 3GB`. It had 3 ingest nodes
+of 4 cores, and 2 traffic and 5 query nodes of 8, each on a shared AMD EPYC virtual machine with 8 GB for its data. The network's
+tunnels took about a quarter of each ingest machine. The load made 96 M calls through the library, and 1.0 M pushes.
+
+| In this order | Seconds from its end to the last failed call of `load` | Failed push | Degraded answer |
+|---|---|---|---|
+| While a map was staged: a query node killed, cut off, and cut one way; an ingest node killed; the leader and a traffic node frozen | None | None | None |
+| Each ingest node cut off in turn, 25 s | None | None | **23**, when the next fault began |
+| Query nodes apart, a split, and a one-way cut, 31 s | **25** | Before it | Before it |
+| No majority for 41 s, with a query node killed | Before it | 1 | 14 |
+| A switch of 50 s, with the leader killed for 16 s | None | None | None |
+| Every node without power for 29 s, and a roll-back 45 s later | 15, and again in the roll-back | **Over 86** | **Over 91** |
+| A wiped and an old ingest disk, a traffic node killed and a query node frozen, all during that backlog | 9 | 7 after the last | 22 after the last, when the drivers were frozen for 21 s |
+
+| Promise | Result |
+|---|---|
+| Exact | Kept by 29,250 times and 872 routes, under 106 of 118 snapshots. 2 of 29 exports in calm failed. Two disks had been under 1.5 GiB and warned of it, but the third was being rebuilt and did not, so the exception for budgets does not apply |
+| Monotonic, one meaning | Kept: 78,298 answers, 3,767 receipts and 56,085 repeated trips |
+| Durable, fresh | Kept: 377 acknowledged jams, 29 refused ones and 2,414 batches |
+| Seamless | Kept: 560 reports of 2 s. No matching call failed but in the power cut, so the one lost without a majority did not recur |
+| Closures, OSRM, library, snapping, tokens | Kept |
+| Recovers | **Broken** by 3,206 of 31,337 recorded calls and 45 of 655 reports. `map rollback` ended with exit 3 after 20 s, though the cluster did go back |
+| Live | **Broken** by 95 of 1,881 pushes, from 20 s after the power cut on. They timed out |
+| Overrides | **Broken** by 18 of 239 looks, from the end of the switch on |
+| Honest | Kept as promised, but 518 of 1,394 answers **broke** the rule for a silent feed. Their ages counted from 2.2 s after the drivers froze, which is 0.8 s more than it allows. Not traced |
+| Whole | **Broken** by 1 of 377 jams. In one area of the first covering snapshot, 2 sites were over five times slower and 7 twice as slow, where the rule needs four times at 4. So the batch counted there, weakly. Not traced |
+
+The largest regions catch up barely faster than their probes come. A minute after the restart, the largest was 37 s and 19 M fixes behind.
+Both traffic nodes were 78% idle, and the ingest machines 82% busy with no thread near its limit. So reading the store is the limit, and not matching.
+The ingest nodes also took 6 to 12 s to open their disks, and one then caught up for 21 s. Two suspects are untested: the purge that now flushes and
+compacts every 2 s, and the small size of each read. The run at c3d700b had ingest nodes of the same size, and was degraded for 21.8 s.
+
+The failures at 25 s were 1% of one load machine's trips and routes for 6 s, which its own throttle refused. The other load machine had none, and the
+cause was not found. The 12 failures after a switch with a kill in it did not recur, so they too were not traced.
