@@ -90,6 +90,19 @@ baseline's idle cost read 0.9 to 1.0 cores against 0.6 later, and the new side's
 | Trip | 35.5, 47.7, 47.0 | 31.4, 29.1, 28.2 | 1.6 | 56.5, 48.5, 46.7 | 25.8, 23.7, 25.4 | 1.9 |
 | Route | 73.7, 103.6, 99.1 | 86.5, 60.0, 56.7 | 1.7 | 119, 108, 103 | 56.2, 53.7, 45.4 | 2.0 |
 
+## `547f81f` against `68bfb7f`
+
+Did the last changes make one machine worse? `bench/one_machine --via grpc --seconds 20` ran on the development machine, in the order
+old, new, new, old. The load tool ran 120 to 190 ms late at p99, so the latencies say nothing.
+
+| | `547f81f` | `68bfb7f` |
+|---|---|---|
+| The cluster's cores | 17.5, 17.8 | 18.8, 19.7 |
+| Failed trips and routes; no matching call failed | 44,146, 22,710 | 66,840, 57,630 |
+
+Both pairs point the same way, so the later commit may well be dearer. In between, the store went back from a sync every 16 ms to
+0.3.0's 4 ms, answers began to share packets, and the jam rules changed. We did not find out which it is.
+
 ## 0.3.0 against `6a7e296`
 
 This earlier run had four clusters at once. They fought for memory bandwidth, so later runs had at most two.

@@ -73,7 +73,7 @@ def print_verdict(record, examples):
     for outcome in outcomes:
         print(f"{outcome.promise:12} {outcome.judged:8} {len(outcome.broken):7}  {outcome.rule.replace('_', ' ')}")
         broken = sorted(outcome.broken, key=lambda case: case.instant)
-        for case in broken[:: -(-len(broken) // examples) or 1]:
+        for case in broken[:: -(-len(broken) // max(examples, 1)) or 1][:examples]:
             second = case.instant - record.calls[0].sent
             print(f"    at {second:.1f} s, {timeline.describe(case.instant)}:", *case.evidence)
     broken = sorted({outcome.promise for outcome in outcomes if outcome.broken})
