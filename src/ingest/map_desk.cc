@@ -36,19 +36,39 @@ MapDesk::MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps,
 net::Task<> MapDesk::answer(Call call) {
   const snapshot::SnapshotPtr known = bulletin_.newest();
   if (!known) co_return call.reply(error(Code::kUnavailable, "this node has no snapshot yet"));
-  const Result<pb::MapOrder> order = plan(call.request(), known->manifest);
+  Result<pb::MapOrder> order = plan(call.request(), known->manifest);
   if (!order) co_return call.reply(error_of(order));
   if (!order->has_staged() && !call.request().force()) {
-    const Result<> held = co_await closures_.check_map_order(known->manifest, *order);
+    const Result<> held = co_await propose(*order);
     if (!held) co_return call.reply(error_of(held));
   }
-
-  pb::Order change;
-  *change.mutable_map_order() = *order;
-  const auto appending = append_order(scope_.loop(), replica_, known->manifest, change);
-  const Result<store::Receipt> stored = co_await appending;
+  const Result<store::Receipt> stored = co_await append(*order);
   if (stored) spdlog::info("an order about maps is stored: {}", call.request().ShortDebugString());
   call.reply(stored.map([](const store::Receipt&) { return pb::Empty{}; }));
+}
+
+net::Task<Result<>> MapDesk::propose(pb::MapOrder& order) {
+  const Result<std::string> outcome = co_await closures_.outcome_of(order);
+  if (!outcome) co_return error_of(outcome);
+  if (outcome->empty()) co_return Result<>{};
+  pb::MapOrder notice;
+  pb::MapOrder::Proposal& proposal = *notice.add_proposals();
+  proposal.set_map(*outcome);
+  proposal.set_version(std::max(order.last_switch().version(), order.rollback_version()));
+  const Result<store::Receipt> stored = co_await append(notice);
+  if (!stored) co_return error_of(stored);
+  const Result<> held = co_await closures_.check_proposal(*outcome);
+  proposal.set_withdrawn(true);
+  *order.mutable_proposals() = notice.proposals();
+  if (held) co_return held;
+  co_await append(notice);  // If this fails, closing the roads that the map lacks is refused until the next order.
+  co_return held;
+}
+
+net::Future<Result<store::Receipt>> MapDesk::append(const pb::MapOrder& order) {
+  pb::Order change;
+  *change.mutable_map_order() = order;
+  return append_order(scope_.loop(), replica_, bulletin_.newest()->manifest, change);
 }
 
 Result<pb::MapOrder> MapDesk::plan(const pb::OrderMapRequest& request, const pb::Manifest& known) {

@@ -18,6 +18,9 @@ class MapDesk {
   using Call = net::Call<snapshot::pb::OrderMapRequest, snapshot::pb::Empty>;
 
   net::Task<> answer(Call call);
+  // Succeeds if the order may be given, as it reopens no closed road. The order then ends the proposal.
+  net::Task<Result<>> propose(snapshot::pb::MapOrder& order);
+  net::Future<Result<store::Receipt>> append(const snapshot::pb::MapOrder& order);
   Result<snapshot::pb::MapOrder> plan(const snapshot::pb::OrderMapRequest& request,
                                       const snapshot::pb::Manifest& known);
   Result<> check_switch(const snapshot::pb::OrderMapRequest& request, const snapshot::pb::Manifest& known) const;

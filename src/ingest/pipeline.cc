@@ -46,7 +46,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                  std::bind_front(&Pipeline::complete, this), options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
-      closures_(loop, maps, store_, workers),
+      closures_(loop, maps, store_, workers, bulletin_),
       overrides_(loop, router, maps, replica, workers, closures_, calendar_, bulletin_, switcher_),
       map_orders_(loop, router, maps, replica, closures_, calendar_, bulletin_),
       scope_(loop) {

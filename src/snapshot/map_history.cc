@@ -12,6 +12,20 @@ void keep_later(Order& held, const Order& other) {
   if (rank(other) > rank(held)) held = other;
 }
 
+void enter_proposals(pb::MapOrder& held, const pb::MapOrder& order) {
+  auto& open = *held.mutable_proposals();
+  open.Add(order.proposals().begin(), order.proposals().end());
+  const auto has_ended = [&](const pb::MapOrder::Proposal& one) {
+    return one.version() < std::max(held.last_switch().version(), held.rollback_version()) ||
+           std::ranges::any_of(
+               order.proposals(),
+               [&](const pb::MapOrder::Proposal& other) {
+                 return other.withdrawn() && other.version() == one.version() && other.map() == one.map();
+               });
+  };
+  open.erase(std::remove_if(open.begin(), open.end(), has_ended), open.end());
+}
+
 }  // namespace
 
 MapKey stored_key(const pb::Manifest& manifest, std::string_view map_id) {
@@ -39,6 +53,7 @@ void enter_map_order(pb::Manifest& manifest, const pb::MapOrder& order) {
   keep_later(*held.mutable_staged(), order.staged());
   keep_later(*held.mutable_last_switch(), order.last_switch());
   held.set_rollback_version(std::max(held.rollback_version(), order.rollback_version()));
+  enter_proposals(held, order);
 }
 
 pb::Manifest switched_to(pb::Manifest manifest, const std::string& map_id, size_t region_count) {

@@ -21,7 +21,7 @@ bool is_rolled_back(const pb::Manifest& manifest);
 // The map that a switch or a roll-back is under way to, or empty.
 std::string_view next_map(const pb::Manifest& manifest);
 
-// Orders may come in any order.
+// Orders may come in any order. A proposal that comes after its withdrawal stays until the next switch or roll-back.
 void enter_map_order(pb::Manifest& manifest, const pb::MapOrder& order);
 
 // The manifest as it is once it has switched to `map_id`, with a blank seal for each region.

@@ -19,13 +19,15 @@ net::Task<bool> is_lost(store::StoreClient& store, store::BlobHash hash) {
   co_return !blob && blob.error().code == Code::kNotFound;
 }
 
-net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view bytes, pb::Manifest& manifest) {
+net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view bytes, pb::Manifest& manifest,
+                                 Orders wanted) {
   pb::Order change;
   const bool parsed = change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   if (parsed && change.has_map_order()) {
     enter_map_order(manifest, change.map_order());
     co_return Result<>{};
   }
+  if (wanted == Orders::kOfMapsOnly) co_return Result<>{};
   if (!parsed || (is_active(change.override()) && change.override().fits().empty())) {
     spdlog::error("passing over a change of overrides that is damaged");
     co_return Result<>{};
@@ -42,7 +44,8 @@ net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view byt
 
 }  // namespace
 
-net::Task<Result<>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest) {
+net::Task<Result<std::optional<Instant>>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest,
+                                                                Orders wanted) {
   store::pb::Coverage& coverage = *manifest.mutable_overrides()->mutable_coverage();
   for (int reads = 0; reads < kMaxReads; ++reads) {
     std::vector<store::Cursor> cursors{{orders_region(manifest), store::Coverage{coverage}}};
@@ -51,14 +54,14 @@ net::Task<Result<>> read_override_changes(store::StoreClient& store, pb::Manifes
     const store::RegionRead& read = results->front();
     if (read.skipped) co_return error(Code::kAborted, "another node has published meanwhile");
     for (const store::RegionRead::Item& item : read.items) {
-      const Result<> entered = co_await enter_change(store, item.bytes, manifest);
-      if (!entered) co_return entered;
+      const Result<> entered = co_await enter_change(store, item.bytes, manifest, wanted);
+      if (!entered) co_return error_of(entered);
     }
     coverage.Clear();
     read.coverage.save(coverage);
-    if (!read.more) break;
+    if (!read.more) co_return read.complete_as_of;
   }
-  co_return Result<>{};
+  co_return std::optional<Instant>{};
 }
 
 net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry) {

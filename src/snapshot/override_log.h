@@ -7,9 +7,13 @@
 
 namespace kestrel::snapshot {
 
+enum class Orders { kAll, kOfMapsOnly };
+
 // Enters every change after the coverage of the manifest's table, and stores their blobs. One that was made on another
 // map still has that map's blob and regions: see ingest::OverrideFitter.
-net::Task<Result<>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest);
+// Returns the instant before which every acknowledged change has been read, if that is known.
+net::Task<Result<std::optional<Instant>>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest,
+                                                                Orders wanted = Orders::kAll);
 
 // Stores an override's roads, and names them in the entry.
 net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry);

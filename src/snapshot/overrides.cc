@@ -15,6 +15,10 @@ void erase_if(google::protobuf::RepeatedPtrField<T>& items, Predicate unwanted) 
   items.erase(std::remove_if(items.begin(), items.end(), unwanted), items.end());
 }
 
+bool concerns(const pb::Override& entry, RegionId region) {
+  return std::binary_search(entry.regions().begin(), entry.regions().end(), region.value);
+}
+
 void list_missing_roads(const pb::Override& entry, const std::string& served_map, v1::Override& listed) {
   for (const pb::OverrideFit& fit : entry.fits()) {
     if (fit.missing_roads() == 0) continue;
@@ -121,10 +125,16 @@ std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId reg
   for (const bool ignoring : {true, false}) {
     for (const pb::Override& entry : table.overrides()) {
       if ((entry.about().action() == kIgnoreLiveAction) != ignoring) continue;
-      if (std::binary_search(entry.regions().begin(), entry.regions().end(), region.value)) {
-        blobs.push_back(entry.blob());
-      }
+      if (concerns(entry, region)) blobs.push_back(entry.blob());
     }
+  }
+  return blobs;
+}
+
+std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId region) {
+  std::vector<uint64_t> blobs;
+  for (const pb::Override& entry : table.overrides()) {
+    if (is_active(entry) && may_close(entry) && !concerns(entry, region)) blobs.push_back(entry.blob());
   }
   return blobs;
 }

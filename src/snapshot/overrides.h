@@ -36,6 +36,9 @@ void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region,
 
 // Neither removed nor expired.
 inline bool is_active(const pb::Override& entry) { return entry.blob() != 0; }
+inline bool may_close(const pb::Override& entry) {
+  return entry.about().action() == kCloseAction || entry.about().action() == kSpeedFileAction;
+}
 const pb::Override* find_override(const pb::OverrideTable& table, std::string_view name);
 
 // Null if the override has not been fitted to that map.
@@ -52,6 +55,8 @@ void expire_overrides(pb::OverrideTable& table, int64_t unix_ms);
 
 // The blobs to apply to a region, in order.
 std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region);
+// The blobs of the other overrides that may close a road.
+std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId region);
 
 // The active overrides, as users see them.
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot);

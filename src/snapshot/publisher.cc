@@ -132,8 +132,8 @@ pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandat
 net::Task<Result<>> Publisher::enter_orders(pb::Manifest& manifest) {
   pb::OverrideTable& overrides = *manifest.mutable_overrides();
   if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
-  const Result<> read = co_await read_override_changes(store_, manifest);
-  if (!read) co_return read;
+  const auto read = co_await read_override_changes(store_, manifest);
+  if (!read) co_return error_of(read);
   expire_overrides(overrides, calendar_.unix_ms());
   co_return co_await fit_overrides_(manifest);
 }

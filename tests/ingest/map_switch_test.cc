@@ -1,7 +1,11 @@
 // Switches between two maps. All times are simulated, and History checks every snapshot that any node hears of.
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::ingest {
@@ -159,6 +163,45 @@ TEST_P(MapSwitch, AMajorityOfIngestNodesFinishesItAloneWhereverThePublisherDies)
   ASSERT_TRUE(comes_to(new_, 1min));
   world_.run_for(30s);
   EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 25);
+}
+
+TEST_P(MapSwitch, OfAClosureAndASwitchThatWouldReopenItAtMostOnePasses) {
+  OrderMapRequest staging, switching;
+  staging.set_stage(SimulatedCluster::shorter_map().id());
+  switching.set_switch_to(staging.stage());
+  order(staging);
+  world_.run_for(10s);
+  v1::SetOverrideRequest closing;
+  closing.set_name("works");
+  closing.set_duration_s(3600);
+  closing.set_close(true);
+  closing.mutable_roads()->add_ways(old_.road(old_.segment(SimulatedCluster::street(14)).road).osm_way);
+  v1::RemoveOverrideRequest removal;
+  removal.set_name(closing.name());
+
+  std::set<std::pair<bool, bool>> outcomes;
+  for (Duration closure_is_later = -1500ms; closure_is_later <= 1500ms; closure_is_later += 100ms) {
+    std::optional<bool> closed, switched;
+    const auto send = [&](Duration after, size_t node, const auto& method, const auto& request, auto& passed) {
+      cluster_.query->after(after, [&, node] {
+        net::call(*cluster_.query, cluster_.ingest[node]->url(), method, request, 10s, [&](const auto& reply) {
+          passed = reply.has_value();
+          EXPECT_TRUE(reply || reply.error().code == Code::kFailedPrecondition) << reply.error().message;
+        });
+      });
+    };
+    send(2s + closure_is_later, 0, client::kSetOverride, closing, closed);
+    send(2s, 1, snapshot::kOrderMap, switching, switched);
+    ASSERT_TRUE(world_.run_until([&] { return closed && switched; }, 15s));
+    ASSERT_FALSE(*closed && *switched);
+    outcomes.emplace(*closed, *switched);
+    world_.run_for(6s);
+    EXPECT_EQ(snapshot::next_map(cluster_.newest()->manifest), *switched ? staging.stage() : "");
+    if (*switched) order(rollback_order());
+    value_or_fail(cluster_.call(*cluster_.ingest[0], client::kRemoveOverride, removal));
+    ASSERT_EQ(cluster_.newest()->manifest.maps().order().proposals_size(), 0);
+  }
+  EXPECT_THAT(outcomes, testing::IsSupersetOf({std::pair{true, false}, std::pair{false, true}}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MapSwitch, testing::ValuesIn(simulation::seeds(4)));

@@ -60,6 +60,7 @@ struct SimulatedCluster::IngestNode {
         pipeline(machine, machine.router(), maps, replica, workers, views, directory.leadership(),
                  {machine.url(), cluster.ingest_urls_}) {
     maps.add(next_map());
+    maps.add(shorter_map());
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.on_change([&](const cluster::ViewPtr& view) { views.publish(cluster.with_assignments(*view)); });
     pipeline.on_newest([&](const snapshot::SnapshotPtr& newest) { cluster.history.note_snapshot(*newest, machine); });
@@ -168,6 +169,11 @@ const map::Map& SimulatedCluster::map() {
 const map::Map& SimulatedCluster::next_map() {
   static const map::Map map =
       test::make_map(test::grid_network(kBlocks + 1, 2, kBlockM), {.region_segments = 18, .leaf_junctions = 2});
+  return map;
+}
+
+const map::Map& SimulatedCluster::shorter_map() {
+  static const map::Map map = test::make_map(test::grid_network(kBlocks, 2, kBlockM), {.region_segments = 40});
   return map;
 }
 

@@ -35,6 +35,8 @@ class SimulatedCluster {
   static const map::Map& map();
   // The same streets in other regions, and so with other numbers. Every node has it.
   static const map::Map& next_map();
+  // The street without its last block. Only the ingest nodes have it, so a switch to it can be ordered but never ends.
+  static const map::Map& shorter_map();
   // An eastbound segment of the street.
   static SegmentId street(size_t block, const map::Map& on = map());
 

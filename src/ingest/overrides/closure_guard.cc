@@ -2,9 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "ingest/overrides/named_roads.h"
 #include "snapshot/map_history.h"
-#include "snapshot/override_log.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -12,12 +13,8 @@ namespace {
 namespace pb = snapshot::pb;
 
 constexpr size_t kMostWaysNamed = 5;
-constexpr Duration kReadPatience = 2s;
-constexpr Duration kReadPause = 50ms;
-
-bool may_close(const pb::Override& entry) {
-  return entry.about().action() == snapshot::kCloseAction || entry.about().action() == snapshot::kSpeedFileAction;
-}
+constexpr Duration kReadPatience = 5s;
+constexpr Duration kReadPause = 20ms;
 
 // The map that is served once all orders have been carried out.
 std::string final_map(const pb::Manifest& manifest) {
@@ -25,23 +22,41 @@ std::string final_map(const pb::Manifest& manifest) {
   return next.empty() ? manifest.map() : std::string{next};
 }
 
+// With the proposed ones. A proposal whose node has died stays, but nodes keep only maps that an order names.
+std::set<std::string> coming_maps(const pb::Manifest& manifest) {
+  std::set<std::string> maps{final_map(manifest)};
+  const pb::MapOrder& order = manifest.maps().order();
+  const std::set<std::string> kept{order.staged().map(), order.last_switch().from(), order.last_switch().to()};
+  for (const pb::MapOrder::Proposal& proposal : order.proposals()) {
+    if (kept.contains(proposal.map())) maps.insert(proposal.map());
+  }
+  return maps;
+}
+
 }  // namespace
 
-net::Task<Result<>> ClosureGuard::check_map_order(pb::Manifest manifest, pb::MapOrder order) {
-  const Result<> read = co_await enter_acknowledged_orders(manifest);
-  if (!read) co_return read;
-  const std::string ordered_before = final_map(manifest);
-  snapshot::enter_map_order(manifest, order);
-  const std::string next_id = final_map(manifest);
-  if (next_id == manifest.map() || next_id == ordered_before) co_return Result<>{};
+net::Task<Result<std::string>> ClosureGuard::outcome_of(pb::MapOrder order) {
+  Result<pb::Manifest> manifest = co_await with_acknowledged(snapshot::Orders::kOfMapsOnly);
+  if (!manifest) co_return error_of(manifest);
+  const std::string ordered_before = final_map(*manifest);
+  snapshot::enter_map_order(*manifest, order);
+  co_return final_map(*manifest) == ordered_before ? "" : final_map(*manifest);
+}
 
+net::Task<Result<>> ClosureGuard::check_proposal(std::string map_id) {
+  const Result<pb::Manifest> manifest = co_await with_acknowledged(snapshot::Orders::kAll);
+  if (!manifest) co_return error_of(manifest);
   std::vector<std::string> reopened;
-  for (const pb::Override& entry : manifest.overrides().overrides()) {
-    if (!snapshot::is_active(entry) || !may_close(entry)) continue;
+  for (const pb::Override& entry : manifest->overrides().overrides()) {
+    if (!snapshot::is_active(entry) || !snapshot::may_close(entry)) continue;
+    // It may have been set on a map that this node has yet to hear is served.
+    const bool is_known = entry.fits().empty() || snapshot::find_fit(entry, manifest->map()) != nullptr;
+    const std::string closed_on = is_known ? manifest->map() : entry.fits(0).map();
+    if (closed_on == map_id) continue;
     Result<std::string> roads = co_await snapshot::get_override_roads(store_, entry);
     // The next snapshot names the roads of an override that has only segments.
     if (!roads) co_return error(Code::kUnavailable, "cannot check the closures yet: {}", roads.error().message);
-    const Result<std::string> ways = co_await lost_ways(manifest.map(), next_id, std::move(*roads));
+    const Result<std::string> ways = co_await lost_ways(closed_on, map_id, std::move(*roads));
     if (!ways) co_return error_of(ways);
     if (!ways->empty()) reopened.push_back(fmt::format("override '{}' ({})", entry.about().name(), *ways));
   }
@@ -50,35 +65,33 @@ net::Task<Result<>> ClosureGuard::check_map_order(pb::Manifest manifest, pb::Map
       Code::kFailedPrecondition,
       "map {} lacks roads that are closed by {}, and any that were drawn anew would reopen; close them with "
       "--box under the same name, or add --force",
-      next_id, fmt::join(reopened, " and "));
+      map_id, fmt::join(reopened, " and "));
 }
 
-net::Task<Result<>> ClosureGuard::check_override(pb::Manifest manifest, const pb::Order& change) {
-  if (!may_close(change.override()) || manifest.maps().order().staged().map().empty()) co_return Result<>{};
-  const Result<> read = co_await enter_acknowledged_orders(manifest);
-  if (!read) co_return read;
-  const std::string next_id = final_map(manifest);
-  if (next_id == change.map()) co_return Result<>{};
-  const Result<std::string> ways = co_await lost_ways(change.map(), next_id, change.roads());
-  if (!ways) co_return error_of(ways);
-  if (ways->empty()) co_return Result<>{};
-  co_return error(Code::kFailedPrecondition,
-                  "the cluster is switching to map {}, which lacks {}, so a road that was drawn anew would reopen; "
-                  "nothing is set: close it with --box, or after the switch",
-                  next_id, *ways);
+net::Task<Result<>> ClosureGuard::check_override(const pb::Order& change) {
+  if (!snapshot::may_close(change.override())) co_return Result<>{};
+  const Result<pb::Manifest> manifest = co_await with_acknowledged(snapshot::Orders::kOfMapsOnly);
+  if (!manifest) co_return error_of(manifest);
+  for (const std::string& map_id : coming_maps(*manifest)) {
+    if (map_id == change.map()) continue;
+    const Result<std::string> ways = co_await lost_ways(change.map(), map_id, change.roads());
+    if (!ways) co_return error_of(ways);
+    if (ways->empty()) continue;
+    co_return error(Code::kFailedPrecondition,
+                    "the cluster was told to switch to map {}, which lacks {}, so a road that was drawn anew would "
+                    "reopen; close it with --box, or after the switch",
+                    map_id, *ways);
+  }
+  co_return Result<>{};
 }
 
-// An order that was acknowledged a moment ago is in no snapshot yet.
-net::Task<Result<>> ClosureGuard::enter_acknowledged_orders(pb::Manifest& manifest) {
-  const store::Cursor cursor{snapshot::orders_region(manifest), store::Coverage{manifest.overrides().coverage()}};
+net::Task<Result<pb::Manifest>> ClosureGuard::with_acknowledged(snapshot::Orders wanted) {
+  pb::Manifest manifest = bulletin_.newest()->manifest;
   for (const Instant asked = scope_.now(); scope_.now() < asked + kReadPatience;) {
-    std::vector<store::Cursor> cursors{cursor};
-    const Result<std::vector<store::RegionRead>> reads = co_await store_.read(std::move(cursors));
-    if (reads && reads->front().horizon && reads->front().horizon->as_of >= asked) {
-      const Result<> entered = co_await snapshot::read_override_changes(store_, manifest);
-      if (entered) co_return entered;
-    }
+    const Result<std::optional<Instant>> as_of = co_await snapshot::read_override_changes(store_, manifest, wanted);
+    if (as_of && *as_of >= asked) co_return manifest;
     co_await scope_.sleep(kReadPause);
+    if (!as_of) manifest = bulletin_.newest()->manifest;
   }
   co_return error(Code::kUnavailable, "this node cannot read the newest orders from a majority of ingest nodes");
 }

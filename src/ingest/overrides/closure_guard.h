@@ -3,34 +3,40 @@
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "net/scope.h"
-#include "snapshot/snapshot.pb.h"
-#include "store/store_client.h"
+#include "snapshot/bulletin.h"
+#include "snapshot/override_log.h"
 
 namespace kestrel::ingest {
 
 // Keeps a change of maps from reopening a closed road: one that the next map lacks may only have been drawn anew.
-// Whichever of the closure and the change of maps is ordered second fails with `failed_precondition`. Orders count from
-// their acknowledgement, so the checks need a majority.
+// Each side first stores what it means to do, and then reads the other's orders from a majority. So of a closure and a
+// change of maps that conflict, at least one sees the other, and fails with `failed_precondition`.
 //
-// Belongs to its loop, apart from the constructor. Borrows its arguments.
+// Belongs to its loop, apart from the constructor. Borrows its arguments. The bulletin must have a snapshot.
 class ClosureGuard {
  public:
-  ClosureGuard(net::Loop& loop, const map::Library& maps, store::StoreClient& store, Workers& workers)
-      : maps_(maps), store_(store), workers_(workers), scope_(loop) {}
+  ClosureGuard(net::Loop& loop, const map::Library& maps, store::StoreClient& store, Workers& workers,
+               const snapshot::Bulletin& bulletin)
+      : maps_(maps), store_(store), workers_(workers), bulletin_(bulletin), scope_(loop) {}
 
-  // For a switch or a roll-back. `manifest` is the newest that this node knows.
-  net::Task<Result<>> check_map_order(snapshot::pb::Manifest manifest, snapshot::pb::MapOrder order);
-  // For an override that is about to be set.
-  net::Task<Result<>> check_override(snapshot::pb::Manifest manifest, const snapshot::pb::Order& change);
+  // The map that would be served in the end, were this order given after all that have been acknowledged. Empty if
+  // the order would change nothing.
+  net::Task<Result<std::string>> outcome_of(snapshot::pb::MapOrder order);
+  // Call it once a proposal of that map is stored, and give the order only if it passes.
+  net::Task<Result<>> check_proposal(std::string map_id);
+  // Call it once the override is stored. A call before that spares most refused ones from being stored at all.
+  net::Task<Result<>> check_override(const snapshot::pb::Order& change);
 
  private:
-  net::Task<Result<>> enter_acknowledged_orders(snapshot::pb::Manifest& manifest);
+  // The newest manifest, with every order that was acknowledged before the call.
+  net::Task<Result<snapshot::pb::Manifest>> with_acknowledged(snapshot::Orders wanted);
   // Names the closed ways that the second map lacks. Empty if there are none.
   net::Task<Result<std::string>> lost_ways(std::string from_id, std::string to_id, std::string roads);
 
   const map::Library& maps_;
   store::StoreClient& store_;
   Workers& workers_;
+  const snapshot::Bulletin& bulletin_;
   net::Scope scope_;
 };
 

@@ -61,11 +61,15 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (std::count_if(entries.begin(), entries.end(), stays) >= kMaxOverrides) {
     co_return error(Code::kFailedPrecondition, "there are {} overrides; remove some, or merge them", kMaxOverrides);
   }
-  const Result<> holds = co_await closures_.check_override((*known)->manifest, planned->change);
-  if (!holds) co_return error_of(holds);
+  if (!(*known)->manifest.maps().order().staged().map().empty()) {
+    const Result<> would_hold = co_await closures_.check_override(planned->change);
+    if (!would_hold) co_return error(would_hold.error().code, "nothing is set: {}", would_hold.error().message);
+  }
 
-  const Result<store::Receipt> stored = co_await append(std::move(planned->change), **known);
+  const Result<store::Receipt> stored = co_await append(planned->change, **known);
   if (!stored) co_return error_of(stored);
+  const Result<> holds = co_await closures_.check_override(planned->change);
+  if (!holds) co_return error(holds.error().code, "the override is set, but may not last: {}", holds.error().message);
   const v1::Override& about = planned->reply.override();
   spdlog::info("override '{}' set: {} on {} segments for {} s", about.name(), about.action(), about.segments(),
                request.duration_s());
