@@ -16,6 +16,8 @@ constexpr size_t kMostStuckBeyond = 100'000;
 constexpr size_t kMostInTrap = 200'000;
 // What a turn against a timed rule adds to a way out, so that it is the last resort.
 constexpr uint64_t kUnlawfulCm = 100'000;
+// A way out of a trap is beside a way in if a car can get from one to the other this quickly without entering.
+constexpr uint32_t kBesideMs = 180'000;
 
 class Plan {
  public:
@@ -25,6 +27,7 @@ class Plan {
         segments_(map.region(region).segments),
         ruled_out_(ruled_out),
         marks_(marks_of(map, closed, ruled_out)),
+        runs_read_(map.segments().size() / BarrierPlan::kRunSegments + 1),
         predecessors_(map),
         usual_core_(core_of(map, [](TurnKey) { return true; })),
         core_(core_of(map, [this](TurnKey turn) { return is_lawful(turn); })),
@@ -33,7 +36,8 @@ class Plan {
         usual_arriving_(map, usual_core_, backward([](TurnKey) { return true; })),
         arriving_(map, core_, backward([this](TurnKey turn) { return is_open(turn) && !is_stuck(turn.from); })) {}
 
-  Barriers make() && {
+  BarrierPlan make() && {
+    if (is_unaffected()) return {{}, std::move(runs_read_)};
     list_stuck();
     find_ways_out();
     let_traps_out();
@@ -45,7 +49,7 @@ class Plan {
     }
     std::ranges::sort(barriers.stuck, {}, &Barriers::Stuck::segment);
     list_cut_off(barriers);
-    return barriers;
+    return {std::move(barriers), std::move(runs_read_)};
   }
 
  private:
@@ -85,9 +89,13 @@ class Plan {
     };
   }
 
-  bool is_closed(SegmentId id) { return (marks_[id] & kClosed) != 0; }
+  bool has(SegmentId id, Mark mark) {
+    runs_read_[id.value / BarrierPlan::kRunSegments] = true;
+    return (marks_[id] & mark) != 0;
+  }
+  bool is_closed(SegmentId id) { return has(id, kClosed); }
   bool is_ruled_out(TurnKey turn) {
-    return (marks_[turn.to] & kEndsRuledTurn) != 0 && std::ranges::binary_search(ruled_out_, turn);
+    return has(turn.to, kEndsRuledTurn) && std::ranges::binary_search(ruled_out_, turn);
   }
   bool is_lawful(TurnKey turn) { return !is_closed(turn.to) && !is_ruled_out(turn); }
   bool is_trapped(SegmentId id) { return !leaving_.is_joined(id) && usual_leaving_.is_joined(id); }
@@ -100,7 +108,20 @@ class Plan {
   }
   bool is_open(TurnKey turn) { return is_lawful(turn) && !is_stuck(turn.to); }
 
-  // Those in the region and at its entries, and those beyond it that their ways out may take.
+  // Nothing is barred inside the region, and cars come to its border and go from it as they usually do.
+  bool is_unaffected() {
+    const auto is_barred = [&](SegmentId id) { return is_closed(id) || has(id, kEndsRuledTurn); };
+    const auto is_left = [&](SegmentId id) { return !is_closed(id) && !is_trapped(id); };
+    const auto is_reached = [&](SegmentId id) { return arriving_.is_joined(id) || !usual_arriving_.is_joined(id); };
+    for (const SegmentId id : segments_) {
+      if (is_barred(id)) return false;
+    }
+    return std::ranges::all_of(map_.exits(region_), is_left) && std::ranges::all_of(map_.entries(region_), is_left) &&
+           std::ranges::all_of(map_.entries(region_), is_reached);
+  }
+
+  // Those in the region and at its entries, then those beyond it that their ways out may take, and then those by which
+  // a trap's way out may come.
   void list_stuck() {
     std::vector<SegmentId> found;
     const auto add = [&](SegmentId id) {
@@ -109,8 +130,11 @@ class Plan {
     for (const SegmentId id : segments_) add(id);
     for (const SegmentId id : map_.entries(region_)) add(id);
     const size_t most = found.size() + kMostStuckBeyond;
-    for (size_t at = 0; at < found.size() && found.size() < most; ++at) {
-      for (const Turn& turn : map_.turns(found[at])) add(turn.to);
+    for (const bool goes_back : {false, true}) {
+      for (size_t at = 0; at < found.size() && found.size() < most; ++at) {
+        for (const Turn& turn : map_.turns(found[at])) add(turn.to);
+        if (goes_back) std::ranges::for_each(predecessors_.of(found[at]), add);
+      }
     }
   }
 
@@ -152,15 +176,17 @@ class Plan {
   // A trap is a network of its own that cars can enter but not leave. It has a barred turn at its edge.
   void let_traps_out() {
     std::vector<SegmentId> edges;
-    for (const TurnKey turn : ruled_out_) edges.push_back(turn.from);
+    for (const TurnKey turn : ruled_out_) {
+      if (segments_.contains(turn.to)) edges.push_back(turn.from);
+    }
     for (const auto& [id, way] : stuck_) std::ranges::copy(predecessors_.of(id), std::back_inserter(edges));
     std::ranges::sort(edges);
     for (const SegmentId edge : edges) {
       if (is_stuck(edge)) continue;
       // Whatever leads to an edge that has been judged needs no way out of its own.
-      const Part part = spread_from(edge, kMostInTrap, [this](SegmentId id) { return (marks_[id] & kJudged) != 0; });
+      Part part = spread_from(edge, kMostInTrap, [this](SegmentId id) { return (marks_[id] & kJudged) != 0; });
       marks_[edge] |= kJudged;
-      if (part.is_whole && part.segments.size() >= kOwnNetworkSegments && has_entrance(part)) let_out(part);
+      if (part.is_whole && part.segments.size() >= kOwnNetworkSegments) let_out(std::move(part));
     }
   }
 
@@ -178,16 +204,29 @@ class Plan {
     return part;
   }
 
-  bool has_entrance(const Part& part) {
-    return std::ranges::any_of(part.segments, [&](SegmentId to) {
-      return std::ranges::any_of(predecessors_.of(to), [&](SegmentId from) {
-        return !part.members.contains(from) && !is_stuck(from) && is_open({to, from}) && arriving_.is_joined(from);
-      });
-    });
+  // Takes in the roads that lead only to the trap. Returns those where cars from the main network can last avoid it.
+  std::set<SegmentId> widen_to_approaches(Part& trap) {
+    Reach avoiding{map_, {}, forward([&](TurnKey turn) { return is_open(turn) && !trap.members.contains(turn.to); })};
+    std::set<SegmentId> approaches;
+    for (size_t at = 0; at < trap.segments.size(); ++at) {
+      const SegmentId to = trap.segments[at];
+      for (const SegmentId from : predecessors_.of(to)) {
+        if (trap.members.contains(from) || is_stuck(from) || !is_open({to, from})) continue;
+        if (!avoiding.is_joined(from)) {
+          trap.members.insert(from);
+          trap.segments.push_back(from);
+        } else if (arriving_.is_joined(from)) {
+          approaches.insert(from);
+        }
+      }
+    }
+    return approaches;
   }
 
-  // Allows the shortest way from a trap to a larger network.
-  void let_out(const Part& trap) {
+  // Allows the shortest way from a trap to a larger network that is of no use to through traffic, if there is one.
+  void let_out(Part trap) {
+    const std::set<SegmentId> approaches = widen_to_approaches(trap);
+    if (approaches.empty()) return;
     using Label = std::pair<uint64_t, TurnKey>;
     std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
     std::unordered_map<SegmentId, SegmentId> came_from;
@@ -207,17 +246,74 @@ class Plan {
       if (in_smaller.contains(turn.to) || !came_from.emplace(turn.to, turn.from).second) continue;
       if (is_stuck(turn.to)) {
         offer_turns(turn.to, length_cm + map_.segment(turn.to).length_cm);
-      } else if (Part beyond = spread_from(turn.to, larger, [](SegmentId) { return false; }); beyond.is_whole) {
-        in_smaller.merge(beyond.members);
-      } else {
-        for (SegmentId id = turn.to; came_from.contains(id); id = came_from[id]) let_out_.insert({id, came_from[id]});
-        return;
+        continue;
       }
+      std::vector<TurnKey> added;
+      SegmentId first = turn.to;
+      for (SegmentId id = turn.to; came_from.contains(id); id = came_from[id]) {
+        if (let_out_.insert({id, came_from[id]}).second) added.push_back({id, came_from[id]});
+        first = id;
+      }
+      if (is_beside_all(approaches, landings_from(first, trap))) {
+        Part beyond = spread_from(turn.to, larger, [](SegmentId) { return false; });
+        if (!beyond.is_whole) return;
+        in_smaller.merge(beyond.members);
+      }
+      for (const TurnKey unwanted : added) let_out_.erase(unwanted);
     }
   }
 
+  // The open segments outside a trap at which a car may come out, once it is on `first`.
+  std::vector<SegmentId> landings_from(SegmentId first, const Part& trap) {
+    std::vector<SegmentId> reached{first}, landings;
+    std::unordered_set<SegmentId> seen{first};
+    for (size_t at = 0; at < reached.size(); ++at) {
+      const SegmentId from = reached[at];
+      if (!is_stuck(from)) {
+        if (!trap.members.contains(from)) landings.push_back(from);
+        continue;
+      }
+      for (const Turn& turn : map_.turns(from)) {
+        if (is_allowed({turn.to, from}) && seen.insert(turn.to).second) reached.push_back(turn.to);
+      }
+    }
+    return landings;
+  }
+
+  // Whether open roads lead soon from every approach to every landing, and no later than the way through the trap.
+  bool is_beside_all(const std::set<SegmentId>& approaches, std::span<const SegmentId> landings) {
+    return std::ranges::all_of(approaches, [&](SegmentId approach) {
+      const auto round = times_from(approach, [this](TurnKey turn) { return is_open(turn); });
+      if (!std::ranges::all_of(landings, [&](SegmentId id) { return round.contains(id); })) return false;
+      const auto any = times_from(approach, [this](TurnKey turn) { return is_allowed(turn); });
+      return std::ranges::all_of(landings, [&](SegmentId id) { return any.at(id) == round.at(id); });
+    });
+  }
+
+  // At free flow, from the head of `start` to the tail of each segment within kBesideMs.
+  std::unordered_map<SegmentId, uint32_t> times_from(SegmentId start, const std::function<bool(TurnKey)>& passes) {
+    using Label = std::pair<uint32_t, SegmentId>;
+    std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
+    const auto offer_turns = [&](SegmentId from, uint32_t ms) {
+      for (const Turn& turn : map_.turns(from)) {
+        if (ms + turn.cost_ms <= kBesideMs && passes({turn.to, from})) queue.emplace(ms + turn.cost_ms, turn.to);
+      }
+    };
+    std::unordered_map<SegmentId, uint32_t> times;
+    for (offer_turns(start, 0); !queue.empty();) {
+      const auto [ms, id] = queue.top();
+      queue.pop();
+      const Segment& segment = map_.segment(id);
+      const Weight weight = weight_of(segment.length_cm, segment.free_flow, segment.free_flow);
+      if (times.emplace(id, ms).second) offer_turns(id, ms + weight.ms());
+    }
+    return times;
+  }
+
   bool is_allowed(TurnKey turn) {
-    return is_open(turn) || let_out_.contains(turn) || (is_stuck(turn.from) && stuck_.at(turn.from).next == turn.to);
+    if (is_open(turn) || let_out_.contains(turn)) return true;
+    const auto stuck = stuck_.find(turn.from);
+    return stuck != stuck_.end() && stuck->second.next == turn.to;
   }
 
   void list_banned(Barriers& barriers) {
@@ -252,6 +348,7 @@ class Plan {
   const IdRange<SegmentId> segments_;
   const std::span<const TurnKey> ruled_out_;
   SegmentMarks marks_;
+  std::vector<bool> runs_read_;
   Predecessors predecessors_;
   // What is usual holds with nothing closed.
   const std::vector<SegmentId> usual_core_;
@@ -266,8 +363,8 @@ class Plan {
 
 }  // namespace
 
-Barriers plan_barriers(const Map& map, RegionId region, std::span<const SegmentId> closed,
-                       std::span<const TurnKey> ruled_out) {
+BarrierPlan plan_barriers(const Map& map, RegionId region, std::span<const SegmentId> closed,
+                          std::span<const TurnKey> ruled_out) {
   return Plan{map, region, closed, ruled_out}.make();
 }
 

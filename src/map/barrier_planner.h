@@ -7,9 +7,20 @@
 
 namespace kestrel::map {
 
-// `closed` includes copies. Both lists ascend, and hold at least what lies in regions_near(region). The search follows
-// them over the region's borders, so neighbours agree on a way out. It takes a few passes over the region's turns.
-Barriers plan_barriers(const Map& map, RegionId region, std::span<const SegmentId> closed,
-                       std::span<const TurnKey> ruled_out);
+struct BarrierPlan {
+  static constexpr uint32_t kRunSegments = 4096;
+
+  // If not, closing the segment or banning a turn onto it would give the same plan.
+  bool depends_on(SegmentId id) const { return runs_read[id.value / kRunSegments]; }
+
+  Barriers barriers;
+  std::vector<bool> runs_read;
+};
+
+// Both lists are of the whole map. `closed` includes copies, and `ruled_out` ascends. The search follows them over the
+// region's borders, so all regions agree on a way out. It takes a few passes over the region's turns, or only a look
+// at its border if nothing that is barred has an effect on it.
+BarrierPlan plan_barriers(const Map& map, RegionId region, std::span<const SegmentId> closed,
+                          std::span<const TurnKey> ruled_out);
 
 }  // namespace kestrel::map

@@ -14,7 +14,7 @@
 namespace kestrel::map {
 
 // A group of streets that is cut off whole and is this large counts as a network of its own, like a town beyond a
-// closed bridge. Trips within it go on, and its drivers are let out only if cars can still come in.
+// closed bridge. Trips within it go on, and its drivers are let out only beside where cars can still come in.
 constexpr uint32_t kOwnNetworkSegments = 1000;
 
 // A few bits for every segment of a map, which take memory only where they are used.
@@ -84,8 +84,8 @@ class Reach {
 // allowed turns. Otherwise nothing.
 std::vector<SegmentId> core_of(const Map& map, const std::function<bool(TurnKey)>& is_allowed);
 
-// The regions whose closures can shut in or cut off streets of `region`, itself included, ascending. They are its
-// neighbours, and those beyond a neighbour that is small. The relation holds both ways.
+// The region itself, its neighbours, and those beyond a neighbour that is small, ascending. The relation holds both
+// ways.
 std::vector<RegionId> regions_near(const Map& map, RegionId region);
 
 }  // namespace kestrel::map

@@ -50,15 +50,12 @@ class Judge {
 
 }  // namespace
 
-InForce rules_in_force(const Map& map, std::span<const RegionId> regions, int64_t unix_ms) {
+InForce rules_in_force(const Map& map, int64_t unix_ms) {
   Judge judge{map, unix_ms / 1000};
   InForce in_force;
   for (const TimedRule& rule : map.arrays().timed_rules) {
     const bool closes = rule.turn == TimedRule::kNone;
-    const Segment& segment = map.segment(rule.segment);
-    const JunctionId junction = closes ? segment.tail : segment.head;
-    const auto holds_it = [&](RegionId region) { return map.region(region).junctions.contains(junction); };
-    if (std::ranges::none_of(regions, holds_it) || !judge.is_in_force(rule)) continue;
+    if (!judge.is_in_force(rule)) continue;
     if (closes) in_force.closed.push_back(rule.segment);
     if (!closes) in_force.banned_turns.push_back(map.arrays().first_turn[rule.segment.value] + rule.turn);
   }

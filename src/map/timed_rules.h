@@ -6,7 +6,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "map/map.h"
@@ -17,18 +16,14 @@ namespace kestrel::map {
 struct InForce {
   bool operator==(const InForce&) const = default;
 
-  // The regions' segments that nobody may enter.
+  // The segments that nobody may enter.
   std::vector<SegmentId> closed;
-  // Indexes into Map::Arrays::turns, of turns at the regions' junctions: from their own segments and their entries.
+  // Indexes into Map::Arrays::turns.
   std::vector<uint32_t> banned_turns;
 };
 
 // Depends on the map's bytes alone, which hold its time zone's offsets, so every node gets the same. Rules start and
 // end on whole minutes. If the map has several time zones, a rule is in force while it is so in any of them.
-// `regions` ascend.
-InForce rules_in_force(const Map& map, std::span<const RegionId> regions, int64_t unix_ms);
-inline InForce rules_in_force(const Map& map, RegionId region, int64_t unix_ms) {
-  return rules_in_force(map, {&region, 1}, unix_ms);
-}
+InForce rules_in_force(const Map& map, int64_t unix_ms);
 
 }  // namespace kestrel::map

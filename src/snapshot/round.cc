@@ -25,6 +25,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     *request.mutable_previous() = previous;
     basis.at_least(manifest.map(), region).save(*request.mutable_at_least());
     for (const uint64_t blob : overrides_for(manifest.overrides(), region)) request.add_overrides(blob);
+    for (const uint64_t blob : far_closures_for(manifest.overrides(), region)) request.add_far_closures(blob);
     request.set_unix_ms(unix_ms);
     request.set_rewrite(blobs_lost.has_value());
     request.set_hold_ms(to_ms(period + timers::kOwnersHold));

@@ -204,10 +204,7 @@ TEST(TimeZones, ComeFromTheCountryAndThePlaceUnlessOneIsGiven) {
 }
 
 size_t closed_at(const map::Map& map, const std::string& utc) {
-  size_t closed = 0;
-  for (const RegionId region : map.regions())
-    closed += rules_in_force(map, region, seconds_at(utc) * 1000).closed.size();
-  return closed;
+  return rules_in_force(map, seconds_at(utc) * 1000).closed.size();
 }
 
 TEST(RulesInForce, FollowTheLocalClockThroughSummerTime) {
@@ -225,18 +222,14 @@ TEST(RulesInForce, HoldByEveryClockThatTheMapMayHave) {
   EXPECT_EQ(closed_at(map, "2027-01-04 12:00"), 0);
 }
 
-TEST(RulesInForce, NameEachBannedTurnInTheRegionOfItsJunction) {
+TEST(RulesInForce, NameEachBannedTurn) {
   const Streets streets =
       town("").restriction("restriction:conditional=no_entry @ Mo", {"AB", "B", "BX"}).import({.time_zone = "UTC"});
   const map::Map map = test::make_map(streets.network, {.region_segments = 3, .leaf_junctions = 1});
   std::vector<int64_t> ways;
-  for (const RegionId region : map.regions()) {
-    EXPECT_EQ(rules_in_force(map, region, seconds_at(kTuesday) * 1000), map::InForce{});
-    for (const uint32_t turn : rules_in_force(map, region, seconds_at(kMonday) * 1000).banned_turns) {
-      const SegmentId onto = map.arrays().turns[turn].to;
-      EXPECT_EQ(map.region_of(onto), region);
-      ways.push_back(map.road(map.segment(onto).road).osm_way);
-    }
+  EXPECT_EQ(rules_in_force(map, seconds_at(kTuesday) * 1000), map::InForce{});
+  for (const uint32_t turn : rules_in_force(map, seconds_at(kMonday) * 1000).banned_turns) {
+    ways.push_back(map.road(map.segment(map.arrays().turns[turn].to).road).osm_way);
   }
   EXPECT_THAT(ways, ElementsAre(4));
 }

@@ -83,7 +83,7 @@ TEST(MapFileOfVersion1, OpensWithItsIdAndItsZone) {
   EXPECT_EQ(map.id(), "7d76af1717984555");
   EXPECT_EQ(map.version(), 1);
   EXPECT_EQ(map.segments().size(), 10);
-  EXPECT_EQ(rules_in_force(map, RegionId{0}, 0), InForce{});
+  EXPECT_EQ(rules_in_force(map, 0), InForce{});
   int copies = 0;
   for (const SegmentId id : map.segments()) {
     copies += map.segment(id).has(Segment::kCopy) ? 1 : 0;

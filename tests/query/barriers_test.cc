@@ -29,7 +29,7 @@ class Closures {
       weights.add(conditions_.weight(id));
     }
     for (const RegionId region : map.regions()) {
-      const map::Barriers planned = map::plan_barriers(map, region, closed, ruled_out);
+      const map::Barriers planned = map::plan_barriers(map, region, closed, ruled_out).barriers;
       conditions_.barriers.set(region,
                                value_or_fail(snapshot::decode_barriers(map, snapshot::encode_barriers(planned))));
       EXPECT_EQ(*conditions_.barriers.of(region), planned);
@@ -247,41 +247,64 @@ TEST(Barriers, OnAGridEveryDriverGetsATimeToEveryPickupWhateverIsClosed) {
   }
 }
 
-// A grid is parted into a town of 1,500 segments and a city, but for a bridge in the southernmost street.
-TEST(Barriers, ATownIsLeftButNotEnteredOverABridgeThatIsClosedOneWay) {
-  for (const uint32_t region_segments : {100'000U, 3000U}) {
-    const map::Map map = test::make_map(test::grid_network(60, 20), {.region_segments = region_segments});
-    const Plane plane{Coordinate::from_degrees(10, 45)};
-    const auto at = [&](SegmentId id, uint16_t offset) {
-      return plane.to_metres(map::pose_at(map, {id, offset}).place);
-    };
-    const auto point = [&](double east_m) {
-      const Coordinate place = plane.to_coordinate({east_m, 1000});
-      v1::Point made;
-      made.set_lon(place.lon());
-      made.set_lat(place.lat());
-      return made;
-    };
-    const auto closing = [&](bool way_out, bool way_in) {
-      std::vector<SegmentId> closed;
-      for (const SegmentId id : map.segments()) {
-        const Metres from = at(id, 0);
-        const bool leaves = from.east < 2050;
-        if (leaves == (at(id, map::Position::kEnd).east < 2050)) continue;
-        if (from.north > 50 || (leaves ? way_out : way_in)) closed.push_back(id);
-      }
-      return Closures{map, closed};
-    };
-    const auto has_routes = [&](Closures closures) {
-      EXPECT_TRUE(closures.route({point(150), point(1550)}));
-      return std::pair{closures.route({point(150), point(5050)}).has_value(),
-                       closures.route({point(5050), point(150)}).has_value()};
-    };
-    EXPECT_EQ(has_routes(closing(true, false)), std::pair(true, true));
-    EXPECT_EQ(has_routes(closing(false, true)), std::pair(true, false));
-    EXPECT_EQ(has_routes(closing(true, true)), std::pair(false, false));
+// A grid is parted into a town of 1,500 segments and a city, but for bridges in the southernmost street and perhaps the
+// northernmost, which is 1.9 km away. Works in the city make the way through the town the shorter between them.
+class Bridges : public testing::TestWithParam<uint32_t> {
+ protected:
+  struct Open {
+    bool way_out = false;
+    bool way_in = false;
+  };
+
+  Metres at(SegmentId id, uint16_t offset) const { return plane.to_metres(map::pose_at(map, {id, offset}).place); }
+  v1::Point point(double east_m, double north_m = 1000) const {
+    const Coordinate place = plane.to_coordinate({east_m, north_m});
+    v1::Point made;
+    made.set_lon(place.lon());
+    made.set_lat(place.lat());
+    return made;
+  }
+  Closures with(Open south, bool north_way_in = false) const {
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      const Metres from = at(id, 0), to = at(id, map::Position::kEnd);
+      const bool leaves = from.east < 2050;
+      const bool is_open =
+          from.north < 50 ? (leaves ? south.way_out : south.way_in) : !leaves && north_way_in && from.north > 1850;
+      const bool is_works = !leaves && from.east < 4050 && (from.north < 950) != (to.north < 950);
+      if (is_works || (leaves != (to.east < 2050) && !is_open)) closed.push_back(id);
+    }
+    return {map, closed};
+  }
+  // Out of the town, and into it.
+  std::pair<bool, bool> has_routes(Closures&& closures) const {
+    EXPECT_TRUE(closures.route({point(150), point(1550)}));
+    return {closures.route({point(150), point(5050)}).has_value(),
+            closures.route({point(5050), point(150)}).has_value()};
+  }
+
+  const map::Map map = test::make_map(test::grid_network(60, 20), {.region_segments = GetParam()});
+  const Plane plane{Coordinate::from_degrees(10, 45)};
+};
+
+TEST_P(Bridges, ATownIsLeftButNotEnteredOverOneThatIsClosedOneWay) {
+  EXPECT_EQ(has_routes(with({.way_in = true})), std::pair(true, true));
+  EXPECT_EQ(has_routes(with({.way_out = true})), std::pair(true, false));
+  EXPECT_EQ(has_routes(with({})), std::pair(false, false));
+}
+
+TEST_P(Bridges, NobodyCutsThroughATownToLeaveOverAClosedOne) {
+  for (const bool south_way_in : {false, true}) {
+    Closures closures = with({.way_in = south_way_in}, true);
+    for (const auto& [from_m, to_m] : {std::pair{1900, 0}, std::pair{0, 1900}}) {
+      const v1::RouteResponse route = value_or_fail(closures.route({point(2150, from_m), point(2150, to_m)}));
+      for (const uint32_t id : route.segments()) ASSERT_FALSE(closures.conditions().speeds[SegmentId{id}].is_closed());
+    }
+    EXPECT_EQ(has_routes(std::move(closures)), std::pair(!south_way_in, true));
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(RegionsOfUpTo, Bridges, testing::Values(100'000, 3000));
 
 }  // namespace
 }  // namespace kestrel::query

@@ -134,7 +134,7 @@ class Fitting {
     map::Speed speed;
   };
 
-  // A closure also concerns the regions near it, as it may shut in their streets or bar their ways out.
+  // A closure is in effect only once the regions near it have it too, as it may well shut in their streets.
   std::set<RegionId> regions_to_tell(std::span<const snapshot::SetSpeed> speeds) const {
     std::set<RegionId> touched, closing;
     for (const auto& [segment, speed] : speeds) (speed.is_closed() ? closing : touched).insert(map_.region_of(segment));

@@ -1,12 +1,10 @@
 #include "ingest/owner/barrier_keeper.h"
 
-#include "map/barrier_planner.h"
 #include "snapshot/barrier_format.h"
 
 namespace kestrel::ingest {
 namespace {
 
-// With those beyond the region, as the way out of a closure may cross its border.
 std::vector<SegmentId> closed_by(const std::vector<OverrideSpeeds>& overrides, const map::InForce& in_force) {
   std::vector<SegmentId> closed = in_force.closed;
   for (const OverrideSpeeds& speeds : overrides) {
@@ -14,8 +12,6 @@ std::vector<SegmentId> closed_by(const std::vector<OverrideSpeeds>& overrides, c
       if (speed.is_closed()) closed.push_back(segment);
     }
   }
-  std::ranges::sort(closed);
-  closed.erase(std::ranges::unique(closed).begin(), closed.end());
   return closed;
 }
 
@@ -33,19 +29,29 @@ std::vector<map::TurnKey> keys_of(const map::Map& map, const std::vector<uint32_
 
 }  // namespace
 
+BarrierKeeper::Barred BarrierKeeper::Barred::relevant_to(const map::BarrierPlan& plan) const {
+  Barred some;
+  std::ranges::copy_if(closed, std::back_inserter(some.closed), [&](SegmentId id) { return plan.depends_on(id); });
+  std::ranges::copy_if(turns, std::back_inserter(some.turns),
+                       [&](map::TurnKey key) { return plan.depends_on(key.to); });
+  std::ranges::sort(some.closed);
+  some.closed.erase(std::ranges::unique(some.closed).begin(), some.closed.end());
+  return some;
+}
+
 void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms) {
-  map::InForce in_force = map::rules_in_force(map_, near_, unix_ms);
+  map::InForce in_force = map::rules_in_force(map_, unix_ms);
   if (in_force == in_force_ && overrides == overrides_) return;
   overrides_ = overrides;
-  std::vector<SegmentId> closed = closed_by(overrides, in_force);
-  if (in_force == in_force_ && closed == closed_) return;
   in_force_ = std::move(in_force);
-  closed_ = std::move(closed);
+  const Barred barred{closed_by(overrides, in_force_), keys_of(map_, in_force_.banned_turns)};
+  if ((plan_ ? barred.relevant_to(*plan_) : barred) == barred_) return;
 
-  map::Barriers planned;
-  if (!closed_.empty() || !in_force_.banned_turns.empty()) {
-    planned = map::plan_barriers(map_, region_, closed_, keys_of(map_, in_force_.banned_turns));
-  }
+  plan_ = map::plan_barriers(map_, region_, barred.closed, barred.turns);
+  barred_ = barred.relevant_to(*plan_);
+  map::Barriers planned = std::move(plan_->barriers);
+  // A new object would have the region's layout built again.
+  if (barriers_ && planned == *barriers_) return;
   barriers_ = planned == map::Barriers{} ? nullptr : std::make_shared<const map::Barriers>(std::move(planned));
   blob_ = barriers_ ? snapshot::encode_barriers(*barriers_) : "";
 }

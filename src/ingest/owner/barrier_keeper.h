@@ -1,10 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "map/main_network.h"
+#include "map/barrier_planner.h"
 #include "map/timed_rules.h"
 #include "snapshot/overrides.h"
 
@@ -13,27 +14,36 @@ namespace kestrel::ingest {
 using OverrideSpeeds = std::shared_ptr<const std::vector<snapshot::SetSpeed>>;
 
 // Keeps one region's barriers from one seal to the next, and plans them anew when a closure or a timed rule has started
-// or ended. Use it from one thread at a time.
+// or ended where the last plan looked. Use it from one thread at a time.
 class BarrierKeeper {
  public:
-  BarrierKeeper(const map::Map& map, RegionId region)
-      : map_(map), region_(region), near_(map::regions_near(map, region)) {}
+  BarrierKeeper(const map::Map& map, RegionId region) : map_(map), region_(region) {}
 
+  // `overrides` include every one that closes a road, anywhere on the map.
   void update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms);
 
   // Null if there are none, and the blob is then empty.
   const std::shared_ptr<const map::Barriers>& barriers() const { return barriers_; }
   const std::string& blob() const { return blob_; }
-  // The segments that a timed rule closes, in the region and near it.
+  // The segments that a timed rule closes, anywhere on the map.
   const std::vector<SegmentId>& closed_by_rules() const { return in_force_.closed; }
 
  private:
+  struct Barred {
+    bool operator==(const Barred&) const = default;
+    Barred relevant_to(const map::BarrierPlan& plan) const;
+
+    std::vector<SegmentId> closed;
+    std::vector<map::TurnKey> turns;
+  };
+
   const map::Map map_;
   const RegionId region_;
-  const std::vector<RegionId> near_;
   std::vector<OverrideSpeeds> overrides_;
-  std::vector<SegmentId> closed_;
   map::InForce in_force_;
+  std::optional<map::BarrierPlan> plan_;
+  // What was barred, of all that the plan depends on.
+  Barred barred_;
   std::shared_ptr<const map::Barriers> barriers_;
   std::string blob_;
 };

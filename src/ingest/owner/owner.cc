@@ -198,7 +198,9 @@ net::Task<Result<pb::Seal>> Owner::store_seal(const pb::SealRequest& request, Dr
 
 net::Task<Result<>> Owner::load_overrides(const pb::SealRequest& request) {
   std::vector<OverrideSpeeds> wanted;
-  for (const store::BlobHash hash : request.overrides()) {
+  std::vector<store::BlobHash> hashes{request.overrides().begin(), request.overrides().end()};
+  hashes.insert(hashes.end(), request.far_closures().begin(), request.far_closures().end());
+  for (const store::BlobHash hash : hashes) {
     OverrideSpeeds held = shop_.overrides[hash].lock();
     if (!held) {
       const Result<std::string> blob = co_await shop_.store.get_blob(hash);
