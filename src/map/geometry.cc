@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/prefetch.h"
+#include "base/square.h"
 #include "map/lines.h"
 
 namespace kestrel::map {
@@ -48,6 +49,7 @@ void prefetch_points(const Map& map, std::span<const SegmentId> path) {
 }
 
 constexpr size_t kMaxPointBytes = 12;
+constexpr size_t kUsualSquares = 16;
 constexpr int kPolylineBase = 63;
 constexpr int kPolylineMore = 0x20;
 
@@ -141,10 +143,13 @@ PolylineWriter::PolylineWriter(const Map& map, std::span<const SegmentId> segmen
   for (const SegmentId id : segments) points += SegmentPoints{map, id}.size() - 1;
   text_.resize(encoded_bytes + points * kMaxPointBytes);
   end_ = text_.data();
+  passed_.reserve(kUsualSquares);
 }
 
 void PolylineWriter::add(Coordinate point) {
-  if (point == last_ && end_ != text_.data()) return;
+  const bool is_first = passed_.empty();
+  if (point == last_ && !is_first) return;
+  if (Square::at(point) != Square::at(last_) || is_first) passed_.push_back(point);
   end_ = write_number(to_steps<10>(point.y) - to_steps<10>(last_.y), end_);
   end_ = write_number(to_steps<10>(point.x) - to_steps<10>(last_.x), end_);
   last_ = point;
@@ -157,27 +162,29 @@ void PolylineWriter::start_at(Position source) {
   for (size_t index = start.index + 1; index < points.size(); ++index) add(points[index]);
 }
 
-std::string_view PolylineWriter::add(std::span<const SegmentId> segments) {
+LinePart PolylineWriter::add(std::span<const SegmentId> segments) {
   const char* const first = end_;
+  const size_t first_passed = passed_.size();
   for (const SegmentId id : segments) {
     const SegmentPoints points{map_, id};
     for (size_t index = 1; index < points.size(); ++index) add(points[index]);
   }
-  return {first, end_};
+  return {{first, end_}, std::span{passed_}.subspan(first_passed), last_};
 }
 
-void PolylineWriter::add_encoded(std::string_view bytes, Coordinate last) {
-  end_ = std::ranges::copy(bytes, end_).out;
-  last_ = last;
+void PolylineWriter::add(const LinePart& part) {
+  end_ = std::ranges::copy(part.polyline, end_).out;
+  passed_.insert(passed_.end(), part.passed.begin(), part.passed.end());
+  last_ = part.last;
 }
 
-std::string PolylineWriter::end_at(Position target) && {
+Line PolylineWriter::end_at(Position target) && {
   const SegmentPoints points{map_, target.segment};
   const Along end = locate(points, target.offset);
   for (size_t index = 1; index <= end.index; ++index) add(points[index]);
   add(place_at(points, end));
   text_.resize(end_ - text_.data());
-  return std::move(text_);
+  return {std::move(text_), std::move(passed_)};
 }
 
 Result<std::vector<Coordinate>> decode_polyline(std::string_view text, int precision) {

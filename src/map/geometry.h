@@ -45,6 +45,19 @@ void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_
 std::string encode_polyline(std::span<const Coordinate> line, int precision = 6);
 Result<std::vector<Coordinate>> decode_polyline(std::string_view text, int precision = 6);
 
+// A polyline of precision 6, and the first point in each Square that it passes, once for each time that it does.
+struct Line {
+  std::string polyline;
+  std::vector<Coordinate> passed;
+};
+
+// What some whole segments add to a Line. Borrows it.
+struct LinePart {
+  std::string_view polyline;
+  std::span<const Coordinate> passed;
+  Coordinate last;
+};
+
 // Writes a path's polyline of precision 6 part by part. A polyline holds differences, so the same segments after the
 // same one have the same bytes in every path, and those can be kept.
 //
@@ -56,20 +69,19 @@ class PolylineWriter {
 
   // Up to the end of the first segment.
   void start_at(Position source);
-  // Whole segments. Returns their bytes.
-  std::string_view add(std::span<const SegmentId> segments);
-  // What add() has returned, and what last() was then.
-  void add_encoded(std::string_view bytes, Coordinate last);
+  // Whole segments. What it returns is good until the next call.
+  LinePart add(std::span<const SegmentId> segments);
+  // What add() has returned.
+  void add(const LinePart& part);
   // From the start of the last segment.
-  std::string end_at(Position target) &&;
-
-  Coordinate last() const { return last_; }
+  Line end_at(Position target) &&;
 
  private:
   void add(Coordinate point);
 
   const Map& map_;
   std::string text_;
+  std::vector<Coordinate> passed_;
   char* end_ = nullptr;
   Coordinate last_;
 };

@@ -85,8 +85,9 @@ struct Route {
 struct RouteLine {
   uint32_t time_ms = 0;
   uint64_t length_cm = 0;
-  // Of precision 6.
+  // As in map::Line.
   std::string polyline;
+  std::vector<Coordinate> passed;
   std::vector<RegionId> regions;
 };
 

@@ -171,6 +171,7 @@ v1::RouteResponse RouteJob::reply_from_line() {
   response.set_duration_ms(line_->time_ms);
   response.set_distance_m(response.legs(0).distance_m());
   response.set_polyline(std::move(line_->polyline));
+  passed_ = std::move(line_->passed);
   regions_.assign(line_->regions.begin(), line_->regions.end());
   return response;
 }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "base/square.h"
 #include "map/geometry.h"
 #include "overlay/all_costs.h"
 #include "overlay/cells/cell_tree.h"
@@ -171,6 +172,9 @@ class Trial {
       std::vector<Coordinate> points;
       map::append_path_points(map_, expected->segments, expected->source.offset, expected->target.offset, points);
       ASSERT_EQ(line->polyline, map::encode_polyline(points));
+      std::vector<Coordinate> passed;
+      std::ranges::unique_copy(points, std::back_inserter(passed), {}, &Square::at);
+      ASSERT_EQ(line->passed, passed);
       ASSERT_EQ(line->time_ms, expected->time_ms);
       ASSERT_EQ(line->length_cm, expected->length_cm);
       ASSERT_EQ(line->regions, expected->regions);

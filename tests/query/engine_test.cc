@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "map/geometry.h"
 #include "net/echo_server.h"
+#include "overlay/labels.h"
 #include "query/region_work.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
@@ -324,20 +325,29 @@ TEST_F(Street, MarksOrRefusesOldTraffic) {
 }
 
 TEST(Engine, ARouteThroughATownWhoseFeedHasStoppedIsDegraded) {
-  const test::Town town{"A---------B---------C", {.column_m = 1000}};
+  const test::Town town{"A1>D>>>>E>>>B>>>F>>>>G>2C",
+                        {.column_m = 1000, .build = {.region_segments = 2, .leaf_junctions = 2}}};
   Staged staged = stage(town.map(), 1, [](SegmentId) { return map::Speed::from_kmh(36); });
   const auto snapshot = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
   std::vector<SquareFeed> places = snapshot::places_of(snapshot->manifest.seals(0));
   const Square middle = Square::at(town.place('B'));
   *std::ranges::find(places, middle, &SquareFeed::square) = {middle, to_ms(11min), false, 6000, 30};
-  snapshot::set_places(places, *snapshot->manifest.mutable_seals(0));
+  for (auto& seal : *snapshot->manifest.mutable_seals()) snapshot::set_places(places, seal);
   snapshot->index_places();
   staged.snapshot = snapshot;
   TestCluster cluster{town.map()};
   cluster.put(staged);
   v1::RouteRequest trip;
-  for (const char mark : {'A', 'C'}) *trip.add_points() = point_at(town.place(mark));
-  EXPECT_GE(cluster.whole().route(trip)->snapshot().age_ms(), to_ms(11min));
+  for (const char mark : {'1', '2'}) *trip.add_points() = point_at(town.place(mark));
+  const auto age_ms = [&] { return cluster.whole().route(trip).value().snapshot().age_ms(); };
+  EXPECT_GE(age_ms(), to_ms(11min));
+
+  for (const auto& costs : staged.costs.regions) {
+    staged.costs.labels.add(make_labels(std::make_shared<overlay::LabelLayout>(costs->shared_layout()), costs));
+  }
+  cluster.put(staged);
+  EXPECT_GE(age_ms(), to_ms(11min)) << "by labels";
+  EXPECT_GE(age_ms(), to_ms(11min)) << "by the lines that the last route has kept";
 }
 
 TEST_F(Street, AnswersTheRestWhenAPointIsOffTheMap) {

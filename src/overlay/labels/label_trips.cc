@@ -82,7 +82,7 @@ RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
   const uint32_t* start = starts.data();
   for (size_t i = 0; i < kept_.size(); ++i) {
     if (const HopLine* const line = kept_[i]) {
-      writer.add_encoded(line->polyline(), line->last);
+      writer.add(line->part());
       length_cm += line->length_cm;
       continue;
     }
@@ -90,12 +90,13 @@ RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
     ++start;
     uint64_t own_cm = 0;
     for (const SegmentId id : own) own_cm += map.segment(id).length_cm;
-    const std::string_view bytes = writer.add(own);
+    const map::LinePart part = writer.add(own);
     const Hop& hop = path_.hops()[i];
-    if (own_cm <= UINT32_MAX) hop.labels->keep_line(hop, own_cm, bytes, writer.last());
+    if (own_cm <= UINT32_MAX) hop.labels->keep_line(hop, own_cm, part);
   }
   writer.add(segments.subspan(starts.back(), segments.size() - 1 - starts.back()));
-  return {.length_cm = length_cm, .polyline = std::move(writer).end_at(parts.target)};
+  map::Line line = std::move(writer).end_at(parts.target);
+  return {.length_cm = length_cm, .polyline = std::move(line.polyline), .passed = std::move(line.passed)};
 }
 
 }  // namespace kestrel::overlay

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <string_view>
 
+#include "map/geometry.h"
 #include "overlay/labels.h"
 #include "overlay/labels/blocks.h"
 #include "overlay/labels/label_kernels.h"
@@ -18,12 +19,17 @@ struct Hop {
   uint32_t time = 0;
 };
 
-// What a route needs of a hop if it needs no segments. Its polyline's bytes follow it in memory.
+// What a route needs of a hop if it needs no segments. The places that it passes follow it in memory, and then its
+// polyline's bytes.
 struct HopLine {
-  std::string_view polyline() const { return {reinterpret_cast<const char*>(this + 1), bytes}; }
+  map::LinePart part() const {
+    const auto* const passed = reinterpret_cast<const Coordinate*>(this + 1);
+    return {{reinterpret_cast<const char*>(passed + places), bytes}, {passed, places}, last};
+  }
 
   uint32_t length_cm = 0;
-  uint32_t bytes = 0;
+  uint16_t places = 0;
+  uint16_t bytes = 0;
   Coordinate last;
 };
 
@@ -63,8 +69,8 @@ class RegionLabels {
     return at == 0 ? nullptr : reinterpret_cast<const HopLine*>(bytes_ + at);
   }
   void prefetch_slot(const Hop& hop) const { prefetch(&slot_of(hop)); }
-  // Does nothing once the memory for lines is used up.
-  void keep_line(const Hop& hop, uint32_t length_cm, std::string_view polyline, Coordinate last) const;
+  // Does nothing once the memory for lines is used up, or for a huge line.
+  void keep_line(const Hop& hop, uint32_t length_cm, const map::LinePart& part) const;
   // From labels of the same layout, in which the block has the same weights.
   void keep_lines_of(const RegionLabels& other, const Block& block) const;
 
