@@ -20,8 +20,11 @@ Behind a plain proxy every caller comes from loopback, so the address proves not
 | A file for each port under `/tmp` | Cleaners remove it under a running cluster, and nodes started by hand still share nothing |
 | **One secret for each user, in the state folder** | Built. Nodes and commands need no flag, and `up` puts the path in each `argv` |
 
-Commands send it only to loopback addresses. The price: one user's local clusters can administer each other, and another
-user who listens on a port that a command is pointed at learns it. A shared machine wants `--secret-file`. The live map's
+The price is that one user's local clusters can administer each other. At first commands sent it to any loopback address, so
+another user who listened on a port that a command or a node called learnt it. Now the caller asks the kernel (`sock_diag`) who
+owns the other end, after connecting and before the first byte. Having the server prove that it knows the secret would need a
+round trip, and a binding to the connection against relays. A token from a file goes wherever it is pointed, as its node may well
+run as another user; TLS protects that. The live map's
 demo orders moved to the class of pushes, since moving simulated drivers can do no more than pushing probes can.
 
 ## Memory and connections

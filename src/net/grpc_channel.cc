@@ -16,7 +16,7 @@ struct GrpcChannel::Parts {
 
 GrpcChannel::GrpcChannel(AsioLoop& loop, std::string_view url, const Credentials& credentials)
     : parts_(std::make_unique<Parts>(Parts{loop, value_or_fail(Address::parse(url))})) {
-  if (!credentials.is_local || parts_->address.is_loopback()) parts_->token = credentials.token;
+  if (!credentials.is_local) parts_->token = credentials.token;  // Queries and pushes need no local secret.
   if (parts_->address.tls) parts_->tls = make_client_tls(credentials);
 }
 

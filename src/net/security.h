@@ -24,7 +24,7 @@ struct Credentials {
   std::string token;
   // Certificates that https servers are checked against; the system's if empty.
   std::filesystem::path ca_file;
-  // The token is a local secret, and goes only to loopback addresses.
+  // The token is a local secret, and goes only to a loopback server of this user or of root.
   bool is_local = false;
 };
 

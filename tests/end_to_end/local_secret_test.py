@@ -1,7 +1,10 @@
 """On loopback, where a proxy's callers look like any other, admin calls and reads of probes need the local secret."""
 
+import contextlib
 import os
+import socket
 import subprocess
+import time
 import unittest
 
 from harness import LOCAL_SECRET, PATIENCE_S, ClusterTest, as_admin, command, get, post, stop, succeed, wait_for
@@ -13,6 +16,16 @@ GUARDED = [
     ("kestrel.store.pb.Store", "Salvage"),
     ("kestrel.store.pb.Store", "Read"),
 ]
+NOBODY = 65534
+
+
+@contextlib.contextmanager
+def acting_as(user):
+    os.seteuid(user)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
 
 
 class LocalSecret(ClusterTest):
@@ -58,6 +71,32 @@ class LocalSecret(ClusterTest):
         self.addCleanup(stop, subprocess.Popen(command(*words)))
         wait_for("it to be ready", lambda: get(f"http://{address}/ready")[0] == 200)
         self.check_guarded(f"http://{address}")
+
+
+@unittest.skipUnless(os.geteuid() == 0, "only root can listen as another user")
+class AnotherUsersPort(unittest.TestCase):
+    def request_to(self, user, host="127.0.0.1", accept_after_s=0.0):
+        """The head of the first request that a command sends to a listener of that user."""
+        LOCAL_SECRET.parent.mkdir(exist_ok=True)
+        if not LOCAL_SECRET.exists():
+            LOCAL_SECRET.touch(0o600)
+            LOCAL_SECRET.write_text("0123456789abcdef" * 2)
+        with acting_as(user):
+            listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        listener.settimeout(PATIENCE_S)
+        words = command("override", "list", "--url", f"http://{host}:{listener.getsockname()[1]}")
+        self.addCleanup(stop, subprocess.Popen(words, stderr=subprocess.DEVNULL))
+        time.sleep(accept_after_s)
+        with acting_as(user):
+            connection = self.enterContext(listener.accept()[0])
+        return connection.recv(65536).decode()
+
+    def test_it_gets_the_call_without_the_secret(self):
+        for options in ({}, {"host": "localhost"}, {"accept_after_s": 1}):
+            self.assertIn("Authorization: Bearer ", self.request_to(0, **options))
+            request = self.request_to(NOBODY, **options)
+            self.assertIn("ListOverrides HTTP/1.1\r\n", request)
+            self.assertNotIn(LOCAL_SECRET.read_text().strip(), request)
 
 
 if __name__ == "__main__":

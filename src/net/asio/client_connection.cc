@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "net/asio/socket_owner.h"
+
 namespace kestrel::net {
 namespace {
 
@@ -10,12 +12,27 @@ constexpr size_t kMaxBodyBytes = size_t{1} << 30;
 
 }  // namespace
 
-ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token)
+ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls,
+                                   const Credentials& credentials)
     : Wire(loop, Socket{loop.io()}, tls),
       address_(std::move(address)),
       first_lines_(fmt::format(" HTTP/1.1\r\nHost: {}\r\n", address_.authority())),
-      token_line_(token.empty() ? "" : fmt::format("Authorization: Bearer {}\r\n", token)),
-      parser_(kMaxHeaderBytes) {}
+      parser_(kMaxHeaderBytes) {
+  if (credentials.token.empty() || (credentials.is_local && !address_.is_loopback())) return;
+  token_line_ = fmt::format("Authorization: Bearer {}\r\n", credentials.token);
+  if (credentials.is_local) unchecked_tokens_.emplace();
+}
+
+// Another user's node still gets the calls, as some need no token.
+void ClientConnection::on_connected() {
+  const std::optional<std::vector<size_t>> places = std::exchange(unchecked_tokens_, std::nullopt);
+  if (!places) return;
+  const Result<bool> is_own = is_served_by_own_user(socket());
+  if (!is_own) return close(is_own.error().message);
+  if (*is_own) return;
+  for (auto place = places->rbegin(); place != places->rend(); ++place) outbox().erase(*place, token_line_.size());
+  token_line_.clear();
+}
 
 void ClientConnection::send(const Request& request, Duration timeout, Done done) {
   const Instant now = loop().now();
@@ -28,7 +45,10 @@ void ClientConnection::send(const Request& request, Duration timeout, Done done)
 
   std::string& out = outbox();
   out.append(request.verb).append(" ").append(request.target).append(first_lines_);
-  if (!token_line_.empty() && !request.anonymous && !request.headers.find("Authorization")) out.append(token_line_);
+  if (!token_line_.empty() && !request.anonymous && !request.headers.find("Authorization")) {
+    if (unchecked_tokens_) unchecked_tokens_->push_back(out.size());
+    out.append(token_line_);
+  }
   const fmt::format_int timeout_ms{std::max<int64_t>(1, to_ms(timeout))};
   out.append("Connect-Timeout-Ms: ").append(timeout_ms.data(), timeout_ms.size()).append("\r\n");
   finish_message(call, request.headers, request.body);

@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "net/asio/parser.h"
+#include "net/security.h"
 
 namespace kestrel::net {
 
@@ -12,7 +14,7 @@ class ClientConnection final : public Wire {
  public:
   using Done = Callback<void(Result<Response>)>;
 
-  ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const std::string& token);
+  ClientConnection(AsioLoop& loop, Address address, asio::ssl::context* tls, const Credentials& credentials);
 
   void connect() { connect_to(address_, ""); }
   void send(const Request& request, Duration timeout, Done done);
@@ -32,6 +34,7 @@ class ClientConnection final : public Wire {
   void deliver_response();
   void finish(Pending& call, Result<Response> result);
 
+  void on_connected() override;
   size_t on_bytes(std::string_view bytes) override;
   void on_end_of_input() override;
   void on_closed(std::string_view reason) override;
@@ -39,6 +42,8 @@ class ClientConnection final : public Wire {
   Address address_;
   std::string first_lines_;  // From the end of the target.
   std::string token_line_;
+  // While it is unknown whether the server may see a local secret: where the outbox has it.
+  std::optional<std::vector<size_t>> unchecked_tokens_;
   std::optional<Parser<Response>> parser_;
   std::map<uint64_t, Pending> calls_;
   uint64_t calls_made_ = 0;

@@ -77,9 +77,8 @@ Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, si
 
 ClientConnection* ConnectionPool::open(const Address& address, Connections& connections) {
   if (address.tls && !tls_) tls_ = make_client_tls(credentials_);  // Loading the system's certificates is slow.
-  const bool may_see_token = !credentials_.is_local || address.is_loopback();
-  connections.push_back(std::make_shared<ClientConnection>(loop_, address, address.tls ? tls_.get() : nullptr,
-                                                           may_see_token ? credentials_.token : ""));
+  connections.push_back(
+      std::make_shared<ClientConnection>(loop_, address, address.tls ? tls_.get() : nullptr, credentials_));
   connections.back()->connect();
   return connections.back().get();
 }

@@ -61,6 +61,8 @@ void Wire::connect_to_any(const std::vector<Tcp::endpoint>& endpoints, const std
 void Wire::open_as_server() { open(asio::ssl::stream_base::server); }
 
 void Wire::open_as_client(const std::string& host) {
+  on_connected();
+  if (closed_) return;
   if (tls_) {
     tls_->set_verify_callback(asio::ssl::host_name_verification{host});
     SSL_set_tlsext_host_name(tls_->native_handle(), host.c_str());

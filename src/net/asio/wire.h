@@ -35,6 +35,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   // `tls` is null for a plain connection.
   Wire(AsioLoop& loop, Socket socket, asio::ssl::context* tls);
 
+  // After connect_to() has connected, and before the first byte is sent.
+  virtual void on_connected() {}
   // Takes what it can from the start of `bytes`, and returns how many it took.
   virtual size_t on_bytes(std::string_view bytes) = 0;
   // While this is false nothing is read. Call resume_reading() when it may have become true.
