@@ -43,7 +43,9 @@ void leave_by_tables(const RegionLabels& labels, BlockEnd& source, Arena& arena)
   uint32_t* const times = arena.take<uint32_t>(source.block->boundary[kExits]);
   for (const map::Position& position : source.positions) {
     const BlockLeaf& leaf = labels.blocks().leaf_of(position.segment);
-    source.least = leave_block(labels, leaf, position, times, &position != source.positions.data());
+    const Departure from{labels, leaf, position};
+    source.least = kernels::leave_by_table(times, &position != source.positions.data(), from.to_head, from.row,
+                                           labels.table(leaf), leaf.exits);
   }
   source.times = times;
 }

@@ -36,16 +36,19 @@ inline void prefetch_leaving(const RegionLabels& labels, const BlockLeaf& leaf, 
   prefetch(labels.words() + labels.blocks().segments.index_of(id));
   prefetch_exactly(labels.words() + leaf.first_word + size_t{id.value - leaf.first_segment.value} * leaf.exits,
                    leaf.exits * sizeof(uint32_t));
-  prefetch_exactly(labels.table(leaf).first, leaf.exits * labels.table(leaf).bytes());
+  labels.table(leaf).prefetch(0, std::max<size_t>(leaf.exits, 1));
 }
-inline uint32_t leave_block(const RegionLabels& labels, const BlockLeaf& leaf, map::Position source, uint32_t* out,
-                            bool lowers) {
-  const map::Weight weight{labels.words()[labels.blocks().segments.index_of(source.segment)]};
-  const uint32_t* const row =
-      labels.words() + leaf.first_word + size_t{source.segment.value - leaf.first_segment.value} * leaf.exits;
-  return kernels::leave_by_table(out, lowers, weight.ms() - weight.part_ms(source.offset), row, labels.table(leaf),
-                                 leaf.exits);
-}
+struct Departure {
+  Departure(const RegionLabels& labels, const BlockLeaf& leaf, map::Position source)
+      : row(labels.words() + leaf.first_word + size_t{source.segment.value - leaf.first_segment.value} * leaf.exits) {
+    const map::Weight weight{labels.words()[labels.blocks().segments.index_of(source.segment)]};
+    to_head = weight.ms() - weight.part_ms(source.offset);
+  }
+
+  uint32_t to_head = 0;
+  // From the head of its segment to its leaf's exits.
+  const uint32_t* row;
+};
 // For all the positions of an end.
 void leave_by_tables(const RegionLabels& labels, BlockEnd& source, Arena& arena);
 

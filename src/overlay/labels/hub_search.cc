@@ -53,8 +53,8 @@ class BlockPair {
   void load(const uint32_t* end) {
     listed_ = {list_, end};
     for (const uint32_t hub : listed_) {
-      prefetch_exactly(out_[hub], out_.bytes());
-      prefetch_exactly(in_[hubs_.in_label(hub)], in_.bytes());
+      out_.prefetch(hub);
+      in_.prefetch(hubs_.in_label(hub));
     }
   }
 

@@ -11,79 +11,47 @@
 
 namespace kestrel::overlay {
 
-// Borrows the arena, and clears it for each call.
-class LabelFan {
- public:
-  explicit LabelFan(Arena& arena) : arena_(arena) {}
+// One search, and what it leaves in the arena. Borrows that, and clears it for each call.
+struct LabelFan {
+  // Some hubs that a group has tried, with the times from them to the target.
+  struct Tried {
+    kernels::Hubs hubs;
+    const uint32_t* onwards = nullptr;
+    const Tried* more = nullptr;
+  };
+
+  // One position of a source.
+  struct Foot {
+    map::Position position;
+    uint32_t source = 0;
+    uint32_t least = 0;
+    const BlockLeaf* leaf = nullptr;
+    // Padded: to its block's exits.
+    uint32_t* times = nullptr;
+  };
+
+  struct Group {
+    const Block* block = nullptr;
+    std::span<Foot> feet;
+    // Padded: from the exits to the target. Exact for those by which a fastest path of one of its sources leaves.
+    uint32_t* times = nullptr;
+    // They include the hubs of all those paths. A hub may come twice.
+    const Tried* tried = nullptr;
+  };
+
+  explicit LabelFan(Arena& arena) : arena(arena) {}
 
   // Gives each source its time, or kNoPath where labels cannot tell: it is in another region, its time is kFar or more,
   // or a path that leaves the region might be as fast. False, and writes nothing, if the target's region has no labels.
   bool run(const Costs& costs, std::span<const End> sources, const End& target, std::span<uint32_t> times);
 
- private:
-  // One position of a source.
-  struct Foot {
-    map::Position position;
-    uint32_t source = 0;
-    const BlockLeaf* leaf = nullptr;
-    // Padded: to its block's exits.
-    uint32_t* times = nullptr;
-    uint32_t least = 0;
-    Foot* next_in_group = nullptr;
-  };
-
-  struct Group {
-    const Block* block = nullptr;
-    Foot* feet = nullptr;
-    // The rest is for one block of the target.
-    std::optional<SharedHubs> hubs;
-    // Padded: from the exits to the target, by the hubs tried so far.
-    uint32_t* times = nullptr;
-    // The hubs to try next.
-    uint32_t* list = nullptr;
-    uint32_t listed = 0;
-    // The first round took the sums of floors up to `likely`. The second takes hubs that may be within `slack` of an
-    // exit.
-    uint32_t likely = 0;
-    uint32_t slack = 0;
-    // How much less slack the exits of each quarter have.
-    Quarters offsets = 0;
-    // Whether all its sources have a time.
-    bool is_reached = false;
-  };
-
-  void list_feet(std::span<const End> sources);
-  void group_feet();
-  void leave_blocks();
-  void search(const Costs& costs, BlockEnd& target, bool is_first);
-  void start_target(BlockEnd& target);
-  void list_likely(Group& group);
-  void search_inside(const Costs& costs, const Group& group, const Step& target);
-  void find_slack(Group& group);
-  void try_rest(std::span<Group> groups, const BlockEnd& target);
-  void list_rest(Group& group);
-  void want_listed(const Group& group);
-  void learn_wanted(const BlockEnd& target);
-  void keep_hopeful(Group& group, const auto& time_onwards);
-  void prefetch_listed(const Group& group) const;
-  void try_listed(Group& group);
-  void doubt_near_border();
-
-  Arena& arena_;
-  FanSearch inside_{arena_};
-  const RegionLabels* labels_ = nullptr;
-  std::span<uint32_t> times_;
-  std::span<Foot> feet_;
-  std::vector<Group> groups_;
-  // For each in-label of the target's block: its floor, raised for the target's place in the block, and the time from
-  // its hub to the target, or kUnknown.
-  uint8_t* in_floors_ = nullptr;
-  uint32_t* from_hubs_ = nullptr;
-  kernels::Columns in_columns_;
-  std::span<uint32_t> wanted_;
-  uint32_t target_least_ = 0;
-  // From the region's border to the target.
-  uint32_t from_border_ = kFar;
+  Arena& arena;
+  const RegionLabels* labels = nullptr;
+  std::span<BlockEnd> targets;
+  // What depends on the target is for the last of its blocks.
+  std::span<Group> groups;
+  // Of the paths that stay in that block.
+  FanSearch inside{arena};
 };
 
 }  // namespace kestrel::overlay

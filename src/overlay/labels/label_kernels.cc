@@ -10,15 +10,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "overlay/cells/lanes.h"
+#include "overlay/labels/label_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
-constexpr uint32_t kLanes = hn::MaxLanes(kTag);
-// Bytes can be shuffled only within 16, so labels move in fours: first as three words, and then byte by byte.
-alignas(kCacheLine) constexpr uint32_t kSpreadWords[]{0, 1, 2, 0, 3, 4, 5, 0, 6, 7, 8, 0, 9, 10, 11, 0};
-alignas(kCacheLine) constexpr uint32_t kSpreadBytes[]{0x00020100, 0x00050403, 0x00080706, 0x000b0a09};
 alignas(kCacheLine) constexpr uint32_t kPackBytes[]{0x04020100, 0x09080605, 0x0e0d0c0a, 0};
 alignas(kCacheLine) constexpr uint32_t kPackWords[]{0, 1, 2, 4, 5, 6, 8, 9, 10, 12, 13, 14, 0, 0, 0, 0};
 
@@ -28,21 +24,6 @@ alignas(kCacheLine) constexpr auto kAllFar = [] {
   return far;
 }();
 
-// The vector of a column that starts at `first`. With AVX it does not wait for a cache line that lies beyond the
-// column.
-HWY_INLINE Vector load_labels(const uint8_t* column, uint32_t first, [[maybe_unused]] uint32_t height) {
-  const uint8_t* const bytes = column + kLabelBytes * first;
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
-  const auto words = hn::FirstN(kTag, (kLabelBytes * sooner(height - first, kLanes) + 3) / 4);
-  const Vector raw = hn::MaskedLoad(words, kTag, reinterpret_cast<const uint32_t*>(bytes));
-#else
-  Vector raw;
-  std::memcpy(&raw, bytes, sizeof raw);
-#endif
-  const Vector spread = hn::TableLookupLanes(raw, hn::SetTableIndices(kTag, kSpreadWords));
-  return hn::And(hn::TableLookupBytes(spread, hn::LoadDup128(kTag, kSpreadBytes)), hn::Set(kTag, kFar));
-}
-
 // Overwrites a quarter of a vector more.
 HWY_INLINE void store_labels(uint8_t* bytes, Vector times) {
   const Vector in_fours = hn::TableLookupBytes(times, hn::LoadDup128(kTag, kPackBytes));
@@ -50,18 +31,6 @@ HWY_INLINE void store_labels(uint8_t* bytes, Vector times) {
       in_fours, hn::IndicesFromVec(kTag, hn::And(hn::Load(kTag, kPackWords), hn::Set(kTag, kLanes - 1))));
   std::memcpy(bytes, &packed, sizeof packed);
 }
-
-// The lanes of the vector at `first` that lie within `size`.
-HWY_INLINE auto within(uint32_t first, uint32_t size) {
-  return hn::Lt(hn::BitCast(hn::RebindToSigned<Tag>{}, hn::Iota(kTag, 0)),
-                hn::Set(hn::RebindToSigned<Tag>{}, static_cast<int32_t>(size - first)));
-}
-
-HWY_INLINE Vector padded(Vector times, uint32_t first, uint32_t size) {
-  return hn::IfThenElse(hn::RebindMask(kTag, within(first, size)), times, hn::Set(kTag, kNoPath));
-}
-
-HWY_INLINE uint32_t least_lane(Vector times) { return hn::GetLane(hn::MinOfLanes(kTag, times)); }
 
 uint32_t pad_times(uint32_t* times, uint32_t size) {
   Vector least = hn::Set(kTag, kNoPath);
@@ -73,79 +42,10 @@ uint32_t pad_times(uint32_t* times, uint32_t size) {
   return least_lane(least);
 }
 
-void join_columns(uint32_t* out, const uint32_t* times, Columns columns, Hubs hubs) {
-  for (const uint32_t hub : hubs) {
-    Vector best = hn::Set(kTag, kFar);
-    for (uint32_t i = 0; i < columns.height; i += kLanes) {
-      best = hn::Min(best, hn::Load(kTag, times + i) + load_labels(columns[hub], i, columns.height));
-    }
-    *out++ = least_lane(best);
-  }
-}
-
-void relax_by_columns(uint32_t* out, Columns columns, Hubs hubs, const uint32_t* times) {
-  for (uint32_t i = 0; i < columns.height; i += kLanes) {
-    Vector best = hn::Load(kTag, out + i);
-    for (size_t k = 0; k < hubs.size(); ++k) {
-      best = hn::Min(best, hn::Set(kTag, times[k]) + load_labels(columns[hubs[k]], i, columns.height));
-    }
-    hn::Store(padded(best, i, columns.height), kTag, out + i);
-  }
-}
-
-// Takes a cache line's worth of times for each pass over the table, whatever the vectors' width.
-uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32_t* row, Columns table,
-                        uint32_t count) {
-  constexpr uint32_t kVectors = kLineWords / kLanes;
-  Vector least = hn::Set(kTag, kNoPath);
-  for (uint32_t i = 0; i < table.height; i += kLineWords) {
-    Vector best[kVectors];
-    for (Vector& some : best) some = hn::Set(kTag, kFar);
-    for (uint32_t k = 0; k < count; ++k) {
-#pragma GCC unroll 4
-      for (uint32_t v = 0; v < kVectors; ++v) {
-        best[v] = hn::Min(best[v], hn::Set(kTag, row[k]) + load_labels(table[k], i + v * kLanes, table.height));
-      }
-    }
-#pragma GCC unroll 4
-    for (uint32_t v = 0; v < kVectors; ++v) {
-      const uint32_t first = i + v * kLanes;
-      Vector some = padded(best[v] + hn::Set(kTag, sooner(start, kFar)), first, table.height);
-      if (lowers) some = hn::Min(some, hn::Load(kTag, out + first));
-      hn::Store(some, kTag, out + first);
-      least = hn::Min(least, some);
-    }
-  }
-  return least_lane(least);
-}
-
-uint32_t lower_by_lead(uint32_t* out, const uint32_t* times, uint32_t size, uint32_t lead) {
-  Vector least = hn::Set(kTag, kNoPath);
-  for (uint32_t i = 0; i < size; i += kLanes) {
-    const Vector some = hn::Min(hn::Load(kTag, out + i), hn::Load(kTag, times + i) + hn::Set(kTag, lead));
-    hn::Store(some, kTag, out + i);
-    least = hn::Min(least, some);
-  }
-  return least_lane(least);
-}
-
-uint32_t least_padded_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
-  Vector best = hn::Set(kTag, kNoPath);
-  for (uint32_t i = 0; i < size; i += kLanes) best = hn::Min(best, hn::Load(kTag, a + i) + hn::Load(kTag, b + i));
-  return least_lane(best);
-}
-
-template <typename D>
-HWY_INLINE uint64_t bits_of(D tag, decltype(hn::FirstN(tag, 0)) mask) {
-  std::array<uint8_t, 8> bytes{};
-  hn::StoreMaskBits(tag, mask, bytes.data());
-  return std::bit_cast<uint64_t>(bytes);
-}
-
 std::optional<uint32_t> find_only_sum(const uint32_t* times, const uint8_t* column, uint32_t height, uint32_t sum) {
   uint32_t count = 0, place = 0;
   for (uint32_t i = 0; i < height; i += kLanes) {
-    const Vector sums = padded(hn::LoadU(kTag, times + i) + load_labels(column, i, height), i, height);
+    const Vector sums = padded(hn::LoadU(kTag, times + i) + LabelLoader{i, height}(column), i, height);
     const uint64_t equal = bits_of(kTag, hn::Eq(sums, hn::Set(kTag, sum)));
     count += std::popcount(equal);
     place += equal == 0 ? 0 : i + std::countr_zero(equal);
@@ -296,31 +196,6 @@ void store_floors(uint8_t* floors, Quarters* quarters, std::span<const LabelRow>
   }
 }
 
-Quarters quarter_offsets(const uint32_t* times, uint32_t size, uint32_t least) {
-  Quarters offsets = 0;
-  for (uint32_t group = 0; group < kFloorGroups; ++group) {
-    const Run part = floor_group(size, group);
-    Vector best = hn::Set(kTag, kNoPath);
-    for (uint32_t i = 0; i < part.size; i += kLanes)
-      best = hn::Min(best, padded(hn::LoadU(kTag, times + part.first + i), i, part.size));
-    offsets |= sooner((least_lane(best) - least) >> kHubFloorShift, UINT8_MAX) << 8 * group;
-  }
-  return offsets;
-}
-
-void raise_floors(uint8_t* out, const Quarters* quarters, uint32_t size, Quarters offsets) {
-  for (uint32_t i = 0; i < size; i += kLanes) {
-    const Vector four = hn::LoadU(kTag, quarters + i);
-    Vector least = hn::Set(kTag, UINT8_MAX);
-#pragma GCC unroll 4
-    for (int shift = 0; shift < 32; shift += 8) {
-      const Vector floor = hn::And(hn::ShiftRightSame(four, shift), hn::Set(kTag, UINT8_MAX));
-      least = hn::Min(least, floor + hn::Set(kTag, offsets >> shift & UINT8_MAX));
-    }
-    store_bytes(out + i, least);
-  }
-}
-
 void store_table(uint8_t* out, std::span<const LabelRow> rows, uint32_t height) {
   for (const LabelRow& row : rows) {
     for (uint32_t i = 0; i < height; i += kLanes) store_labels(out + kLabelBytes * i, hn::Load(kTag, row.times + i));
@@ -348,20 +223,10 @@ void join_columns(uint32_t* out, const uint32_t* times, Columns columns, Hubs hu
   HWY_DYNAMIC_DISPATCH(join_columns)(out, times, columns, hubs);
 }
 
-HWY_EXPORT(relax_by_columns);
-void relax_by_columns(uint32_t* out, Columns columns, Hubs hubs, const uint32_t* times) {
-  HWY_DYNAMIC_DISPATCH(relax_by_columns)(out, columns, hubs, times);
-}
-
 HWY_EXPORT(leave_by_table);
 uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32_t* row, Columns table,
                         uint32_t count) {
   return HWY_DYNAMIC_DISPATCH(leave_by_table)(out, lowers, start, row, table, count);
-}
-
-HWY_EXPORT(least_padded_sum);
-uint32_t least_padded_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
-  return HWY_DYNAMIC_DISPATCH(least_padded_sum)(a, b, size);
 }
 
 HWY_EXPORT(find_only_sum);
@@ -392,21 +257,6 @@ void store_columns(uint8_t* columns, std::span<const LabelRow> rows, uint32_t hu
 HWY_EXPORT(store_floors);
 void store_floors(uint8_t* floors, Quarters* quarters, std::span<const LabelRow> rows, uint32_t hubs) {
   HWY_DYNAMIC_DISPATCH(store_floors)(floors, quarters, rows, hubs);
-}
-
-HWY_EXPORT(quarter_offsets);
-Quarters quarter_offsets(const uint32_t* times, uint32_t size, uint32_t least) {
-  return HWY_DYNAMIC_DISPATCH(quarter_offsets)(times, size, least);
-}
-
-HWY_EXPORT(raise_floors);
-void raise_floors(uint8_t* out, const Quarters* quarters, uint32_t size, Quarters offsets) {
-  HWY_DYNAMIC_DISPATCH(raise_floors)(out, quarters, size, offsets);
-}
-
-HWY_EXPORT(lower_by_lead);
-uint32_t lower_by_lead(uint32_t* out, const uint32_t* times, uint32_t size, uint32_t lead) {
-  return HWY_DYNAMIC_DISPATCH(lower_by_lead)(out, times, size, lead);
 }
 
 HWY_EXPORT(store_table);

@@ -4,6 +4,7 @@
 // and have kNoPath from their end to the end of their last vector.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "overlay/cells/kernels.h"
@@ -15,6 +16,10 @@ namespace kestrel::overlay::kernels {
 struct Columns {
   size_t bytes() const { return kLabelBytes * height; }
   const uint8_t* operator[](size_t column) const { return first + column * bytes(); }
+  // Starts loading all that the kernels read of some columns, which for a short one is a whole vector.
+  void prefetch(size_t column, size_t count = 1) const {
+    prefetch_exactly((*this)[column], (count - 1) * bytes() + std::max(bytes() + 3, kCacheLine));
+  }
 
   const uint8_t* first = nullptr;
   uint32_t height = 0;
@@ -30,18 +35,9 @@ uint32_t pad_times(uint32_t* times, uint32_t size);
 // out[k] = the least of times[i] + columns[hubs[k]][i], capped at kFar. `times` are padded.
 void join_columns(uint32_t* out, const uint32_t* times, Columns columns, Hubs hubs);
 
-// out[i] = min(out[i], columns[hubs[k]][i] + times[k]) over all k. `out` is padded, and stays so.
-void relax_by_columns(uint32_t* out, Columns columns, Hubs hubs, const uint32_t* times);
-
 // out[i] = start + the least of row[k] + table[k][i] over k < `count`, each part capped at kFar. If `lowers`, only
 // where that is less. Pads `out`, and returns its least.
 uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32_t* row, Columns table, uint32_t count);
-
-// out[i] = min(out[i], times[i] + lead) over padded times. Returns the least.
-uint32_t lower_by_lead(uint32_t* out, const uint32_t* times, uint32_t size, uint32_t lead);
-
-// The least of a[i] + b[i] over padded times.
-uint32_t least_padded_sum(const uint32_t* a, const uint32_t* b, uint32_t size);
 
 // The i with times[i] + column[i] == sum, unless there are several.
 std::optional<uint32_t> find_only_sum(const uint32_t* times, const uint8_t* column, uint32_t height, uint32_t sum);
@@ -50,12 +46,6 @@ std::optional<uint32_t> find_only_sum(const uint32_t* times, const uint8_t* colu
 // `high`, and returns the end of what it wrote.
 uint32_t least_floor_sum(const uint8_t* a, const uint8_t* b, uint32_t size);
 uint32_t* list_floor_sums(uint32_t* out, const uint8_t* a, const uint8_t* b, Run part, uint32_t low, uint32_t high);
-
-// For each quarter of some padded times, how far its least lies above `least`, as a floor.
-Quarters quarter_offsets(const uint32_t* times, uint32_t size, uint32_t least);
-
-// out[i] = the least over the four bytes of quarters[i] + offsets, capped at 255. Writes whole vectors.
-void raise_floors(uint8_t* out, const Quarters* quarters, uint32_t size, Quarters offsets);
 
 // Labelling.
 
