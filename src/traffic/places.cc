@@ -25,6 +25,14 @@ int columns_across(Square square, int rows) {
   return static_cast<int>(std::lround(rows / std::max(std::cos(square.centre().lat() * kRadiansPerDegree), 0.25)));
 }
 
+// The least of some weighted values at which their weights add up to `weight`.
+int64_t value_at(std::vector<std::pair<int64_t, float>>& values, float weight) {
+  std::ranges::sort(values);
+  auto found = values.begin();
+  for (float below = found->second; below < weight; below += found->second) ++found;
+  return found->first;
+}
+
 }  // namespace
 
 void Places::restore(const Memory& memory, int64_t unix_ms) {
@@ -78,9 +86,12 @@ void Places::add(std::span<const Fix> fixes, int64_t received_unix_ms) {
     const int64_t lateness_ms = std::clamp<int64_t>(received_unix_ms - fix.unix_ms, 0, kPackedTimeRangeMs);
     const uint64_t seen = source.fixes++;
     const uint64_t slot = seen < source.lateness_ms.size() ? seen : (mix64(seen + fix.driver) >> 32) * (seen + 1) >> 32;
-    if (slot < source.lateness_ms.size()) source.lateness_ms[slot] = static_cast<int32_t>(lateness_ms);
+    if (slot < source.lateness_ms.size()) {
+      source.lateness_ms[slot] = static_cast<int32_t>(lateness_ms);
+      source.own_unix_ms[slot] = received_unix_ms - lateness_ms;
+    }
     source.timely += lateness_ms <= kTimelyMs;
-    source.latest.add({received_unix_ms, received_unix_ms - lateness_ms});
+    source.received_unix_ms = std::max(source.received_unix_ms, received_unix_ms);
   }
 }
 
@@ -105,7 +116,10 @@ std::map<Square, Places::Heard> Places::spread_sources() {
     Source& source = sources_[index];
     if (source.fixes == 0) continue;
     const auto sample = std::span{source.lateness_ms}.first(std::min<size_t>(source.fixes, source.lateness_ms.size()));
+    const auto times = std::span{source.own_unix_ms}.first(sample.size());
     std::ranges::sort(sample);
+    std::ranges::sort(times, std::greater{});
+    const int64_t own_unix_ms = times[static_cast<size_t>(kLeastShare * static_cast<float>(times.size()))];
     const int near = columns_across(square, 1);
     const int far = columns_across(square, 2);
     for (int row = -2; row <= 2; ++row) {
@@ -114,12 +128,13 @@ std::map<Square, Places::Heard> Places::spread_sources() {
         Heard& heard = all[square.moved(row, column)];
         heard.fixes += weight * static_cast<float>(source.fixes);
         heard.timely += weight * static_cast<float>(source.timely);
-        heard.latest.add(source.latest);
+        heard.received_unix_ms = std::max(heard.received_unix_ms, source.received_unix_ms);
+        heard.own_unix_ms.emplace_back(own_unix_ms, weight * static_cast<float>(source.fixes));
         heard.lateness_ms.emplace_back(sample[sample.size() / 2], weight * static_cast<float>(source.fixes));
       }
     }
     source.fixes = source.timely = 0;
-    source.latest = {};
+    source.received_unix_ms = 0;
   }
   return all;
 }
@@ -137,11 +152,10 @@ bool Places::has_roads(Square square) {
   return known->second;
 }
 
-int64_t Places::Heard::own_unix_ms() {
-  std::ranges::sort(lateness_ms);
-  auto median = lateness_ms.begin();
-  for (float below = median->second; below < fixes / 2; below += median->second) ++median;
-  return std::min(latest.received_unix_ms - median->first, latest.own_unix_ms);
+// The round's last few fixes do not count, as they may be all that is left of a feed that stopped earlier in it.
+int64_t Places::Heard::time_unix_ms() {
+  return std::min(received_unix_ms - value_at(lateness_ms, fixes / 2),
+                  value_at(own_unix_ms, (1 - kLeastShare) * fixes));
 }
 
 void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms) {
@@ -152,7 +166,7 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   place.usual.add(heard.timely, elapsed_s);
   if (!is_fed) return;
 
-  const int64_t own_unix_ms = heard.own_unix_ms();
+  const int64_t own_unix_ms = heard.time_unix_ms();
   const int64_t time_ms = clock_ms_ - std::max<int64_t>(now_unix_ms - own_unix_ms, 0);
   place.fixes = place.waited_s = 0;
   place.fed_ms = clock_ms_;

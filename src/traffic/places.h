@@ -49,17 +49,6 @@ class Places {
   Memory memory() const;
 
  private:
-  // Of some fixes: when the last was received, and the latest time at which one was taken.
-  struct Latest {
-    void add(Latest other) {
-      received_unix_ms = std::max(received_unix_ms, other.received_unix_ms);
-      own_unix_ms = std::max(own_unix_ms, other.own_unix_ms);
-    }
-
-    int64_t received_unix_ms = 0;
-    int64_t own_unix_ms = 0;
-  };
-
   // The fixes in one square.
   struct Source {
     bool repeats_a_loner(const Fix& fix);
@@ -70,22 +59,24 @@ class Places {
     };
     // The last two drivers that counted, and where.
     std::array<Anchor, 2> anchors;
-    // The rest is of this round. `lateness_ms` is an even sample.
+    // The rest is of this round. The arrays are an even sample.
     uint32_t fixes = 0;
     uint32_t timely = 0;
-    Latest latest;
+    int64_t received_unix_ms = 0;
     std::array<int32_t, 15> lateness_ms{};
+    std::array<int64_t, 15> own_unix_ms{};
   };
 
   // What one place has heard in a round.
   struct Heard {
-    int64_t own_unix_ms();
+    int64_t time_unix_ms();
 
     float fixes = 0;
     float timely = 0;
-    Latest latest;
-    // Each square's median lateness, and its weight.
-    std::vector<std::pair<int32_t, float>> lateness_ms;
+    int64_t received_unix_ms = 0;
+    // With each square's weight: its median lateness, and when all but its last few fixes had been taken.
+    std::vector<std::pair<int64_t, float>> lateness_ms;
+    std::vector<std::pair<int64_t, float>> own_unix_ms;
   };
 
   struct Place {

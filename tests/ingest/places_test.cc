@@ -93,6 +93,14 @@ TEST_F(PlacesTest, OneParkedPhoneKeepsNoPlaceFresh) {
   EXPECT_GT(age_s('C'), 800);
 }
 
+TEST_F(PlacesTest, AFewFixesJustAfterAFeedHasStoppedDoNotMakeItYounger) {
+  run_for(10min + 1s);
+  fleets_['A'] = {4};
+  run_for(29s);
+  EXPECT_GE(age_s('A'), 29);
+  EXPECT_GE(age_s('B'), 29);
+}
+
 TEST_F(PlacesTest, AFeedThatFallsToAHundredthIsOldUntilItIsBackWhoeverOwnsIt) {
   fleets_['C'] = {20};
   run_for(75s);
