@@ -19,6 +19,10 @@ constexpr Duration kAskAgainAfter = 1s;
 
 }  // namespace
 
+bool SealOrders::Region::lacks_overrides() const {
+  return !std::ranges::equal((offer ? offer->seal : request.previous()).overrides(), request.overrides());
+}
+
 SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Calendar& calendar, Duration period)
     : views_(views), calendar_(calendar), crews_(period), scope_(loop) {
   scope_.every(timers::kLeaderTick, [this] { start_new_workers(); });
@@ -78,16 +82,18 @@ bool SealOrders::all_are_met() const {
 void SealOrders::note_used() {
   for (Region& region : regions_) region.missed = !region.delivered || region.is_catching_up();
   has_latecomer_ = false;
+  lacked_overrides_ = std::ranges::any_of(regions_, &Region::lacks_overrides);
 }
 
 bool SealOrders::have_latecomers_arrived() const {
+  if (lacked_overrides_ && std::ranges::none_of(regions_, &Region::lacks_overrides)) return true;
   return has_latecomer_ && std::ranges::all_of(regions_, &Region::delivered);
 }
 
 void SealOrders::reset() {
   regions_.clear();
   crews_.reset();
-  has_latecomer_ = false;
+  has_latecomer_ = lacked_overrides_ = false;
 }
 
 // A large region takes seconds to restore and replay, so neither its start nor its end waits for the next round.
@@ -135,6 +141,8 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
     const bool advanced =
         reply && take_offer(id, worker, {reply->seal(), from_ages(reply->ages(), sent), sent, round}, at_least);
+    // It was still at work on an earlier request when the overrides changed.
+    if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
     if (round != round_ && !was_awaited) return;
     region.awaited = advanced ? 0 : std::max(0, region.awaited - 1);
     end_round_if_done();

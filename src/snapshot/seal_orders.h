@@ -39,7 +39,8 @@ class SealOrders {
 
   // Call it when the seals go into a manifest.
   void note_used();
-  // Whether a region was behind in that manifest because its worker was only starting, and all have a seal now.
+  // Whether a region was behind in that manifest because its worker was only starting, and all have a seal now; or
+  // whether some lacked a change of overrides, and all have it now.
   bool have_latecomers_arrived() const;
 
   std::vector<cluster::pb::SlowOwner> verdicts() const { return crews_.verdicts(); }
@@ -49,6 +50,7 @@ class SealOrders {
  private:
   struct Region {
     bool is_catching_up() const { return offer && !offer->freshness.complete_as_of; }
+    bool lacks_overrides() const;
 
     pb::SealRequest request;
     std::optional<Offer> offer;
@@ -76,6 +78,7 @@ class SealOrders {
   uint64_t layout_followed_ = 0;
   uint64_t round_ = 0;
   bool has_latecomer_ = false;
+  bool lacked_overrides_ = false;
   net::Future<std::monostate> round_done_;
   net::Scope scope_;
 };

@@ -365,6 +365,17 @@ TEST_P(PipelineTest, AnOverrideShowsWithinTenSecondsAndExpires) {
   EXPECT_EQ(listed().overrides_size(), 0);
 }
 
+TEST_P(PipelineTest, AnOverrideShowsWithinTenSecondsThoughEverySealIsLate) {
+  for (auto& [machine, jobs] : cluster_.jobs) jobs.delay = 1100ms;
+  for (int speed_kmh = 5; speed_kmh < 20; ++speed_kmh) {
+    run_for(world_.between(0s, 5s));
+    set_override("works", 3, speed_kmh, 1h);
+    const Instant set = world_.now();
+    while (kmh() != speed_kmh && world_.now() < set + 1min) run_for(100ms);
+    EXPECT_LT(to_seconds(world_.now() - set), 10);
+  }
+}
+
 TEST_P(PipelineTest, AnAcknowledgedOverrideOutlivesAPowerLossAndItsRemovalToo) {
   set_override("works", 3, 0, 1h, 0);
   set_override("works", 3, 5, 1h, 1);
