@@ -19,7 +19,7 @@ using snapshot::pb::OrderMapRequest;
 constexpr Duration kPollPeriod = 250ms;
 // The status is the controller's, and so a little ahead of the other nodes.
 constexpr Duration kViewsArriveWithin = 1s;
-// Outlasts a change of controller, or the restart of the node that is called.
+// For one try, and for all tries however short the timeout. It outlasts a change of controller.
 constexpr Duration kCallPatience = 15s;
 
 struct Options {
@@ -60,7 +60,7 @@ class Session {
   explicit Session(const Options& options) : options_(options), caller_("map", options.any.credentials.read()) {}
 
   Status status() const {
-    Status status = call(cluster::kStatus, {});
+    Status status = value_or_fail(call(cluster::kStatus, {}, BootClock::now()));
     if (status.maps().as_of() == 0) fail(Code::kUnavailable, "the cluster has no snapshot yet");
     return status;
   }
@@ -71,7 +71,13 @@ class Session {
     bar.finish();
   }
 
-  void order(const OrderMapRequest& request) const { call(snapshot::kOrderMap, request); }
+  void order(const OrderMapRequest& request) const {
+    const auto stored = call(snapshot::kOrderMap, request, BootClock::now() + from_seconds(options_.timeout_s));
+    if (stored) return;
+    const bool is_unsure = is_transient(stored.error().code);
+    fail(stored.error().code, "{}{}", stored.error().message,
+         is_unsure ? "; the order may still have been stored, so see `kestrel status`" : "");
+  }
 
   // Waits for the order to show in a snapshot, and then for it to be carried out. Both are judged by the status.
   template <typename IsOrdered, typename IsDone>
@@ -79,7 +85,9 @@ class Session {
     const Instant deadline = BootClock::now() + from_seconds(options_.timeout_s);
     std::string shown = "the order is stored, and waits for the next snapshot";
     for (uint64_t ordered_as_of = 0;; std::this_thread::sleep_for(kPollPeriod)) {
-      Status status = call(cluster::kStatus, {});
+      Result<Status> reply = call(cluster::kStatus, {}, deadline);
+      if (!reply) fail(reply.error().code, "the order is stored, but cannot be followed: {}", reply.error().message);
+      Status& status = *reply;
       if (is_ordered(status.maps())) {
         if (is_done(status)) return status;
         ordered_as_of = status.maps().as_of();
@@ -99,14 +107,15 @@ class Session {
 
  private:
   template <typename In, typename Out>
-  Out call(const net::Method<In, Out>& method, const In& request) const {
-    for (const Instant deadline = BootClock::now() + kCallPatience;; std::this_thread::sleep_for(kPollPeriod)) {
+  Result<Out> call(const net::Method<In, Out>& method, const In& request, Instant until) const {
+    for (const Instant deadline = std::max(until, BootClock::now() + kCallPatience);;
+         std::this_thread::sleep_for(kPollPeriod)) {
       const Result<net::Response> response =
           caller_.send(options_.any.url, net::encode_request(method.path, request), kCallPatience);
       has_answered_ = has_answered_ || response;
       Result<Out> reply = net::decode_response<Out>(response);
       const bool try_again = !reply && has_answered_ && is_transient(reply.error().code) && BootClock::now() < deadline;
-      if (!try_again) return value_or_fail(std::move(reply));
+      if (!try_again) return reply;
     }
   }
 

@@ -1,5 +1,8 @@
 """A running cluster takes a new map and goes back, under load and through the loss of nodes and files."""
 
+import contextlib
+import http.client
+import http.server
 import json
 import os
 import shutil
@@ -10,6 +13,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
 
@@ -189,6 +193,36 @@ class WithOneNodeUnfit(TwoMaps):
 
         folder.unlink()
         self.wait_until_all_serve(self.new)
+
+
+class ThroughABusyNode(TwoMaps):
+    def test_a_roll_back_reports_its_end_though_the_status_is_long_unavailable(self):
+        node, busy_until = urlsplit(self.url).netloc, [0.0]
+
+        class Relay(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                if time.monotonic() < busy_until[0]:
+                    return self.send_error(503)
+                with contextlib.closing(http.client.HTTPConnection(node)) as connection:
+                    connection.request("POST", self.path, body, dict(self.headers))
+                    reply = connection.getresponse()
+                    self.send_response(reply.status)
+                    self.send_header("Content-Type", reply.headers["Content-Type"])
+                    self.end_headers()
+                    self.wfile.write(reply.read())
+                if self.path.endswith("/OrderMap"):
+                    busy_until[0] = time.monotonic() + 18
+
+            def log_message(self, *_):
+                pass
+
+        self.tool("map", "stage", self.next_map)
+        self.tool("map", "switch")
+        relay = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Relay))
+        threading.Thread(target=relay.serve_forever).start()
+        self.addCleanup(relay.shutdown)
+        self.assertIn(self.old, succeed("map", "rollback", "--url", f"http://127.0.0.1:{relay.server_port}"))
 
 
 class Mistakes(TwoMaps):
