@@ -1,6 +1,7 @@
 #include "net/asio/asio_loop.h"
 
 #include <boost/asio/executor_work_guard.hpp>
+#include <thread>
 
 #include "net/asio/connection_pool.h"
 
@@ -11,12 +12,6 @@ void Mailbox::post(Callback<void()> work) {
   if (io_ == nullptr) return;
   if (waiting_.empty()) asio::post(*io_, [this] { drain(); });
   waiting_.push_back(std::move(work));
-}
-
-void Mailbox::run_loop() {
-  running_here = this;
-  const auto keep_running = asio::make_work_guard(*io_);
-  io_->run();
 }
 
 void Mailbox::close() {
@@ -68,7 +63,17 @@ void AsioLoop::flush() {
   writing_.clear();
 }
 
-void AsioLoop::run() { mailbox_->run_loop(); }
+void AsioLoop::run() {
+  mailbox_->claim_this_thread();
+  const auto keep_running = asio::make_work_guard(*io_);
+  while (io_->run_one() != 0) {
+    if (!napper_.naps()) continue;
+    const Instant start = now();
+    napper_.review(start);
+    io_->poll();
+    std::this_thread::sleep_for(start + Napper::kPeriod - now());
+  }
+}
 
 void AsioLoop::close() {
   mailbox_->close();

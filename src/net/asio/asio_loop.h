@@ -8,6 +8,7 @@
 
 #include "net/asio/asio.h"
 #include "net/loop.h"
+#include "net/napper.h"
 #include "net/security.h"
 
 namespace kestrel::net {
@@ -22,7 +23,7 @@ class Mailbox {
 
   void post(Callback<void()> work);
   bool is_this_thread() const { return running_here == this; }
-  void run_loop();
+  void claim_this_thread() const { running_here = this; }
   void close();
 
  private:
@@ -55,6 +56,7 @@ class AsioLoop final : public Loop {
   // Has the wire write at the end of this turn, or at a flush() before that.
   void write_soon(std::shared_ptr<Wire> wire);
 
+  Napper& napper() { return napper_; }
   asio::io_context& io() { return *io_; }
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
 
@@ -78,6 +80,7 @@ class AsioLoop final : public Loop {
   std::vector<std::shared_ptr<Wire>> writers_;
   std::vector<std::shared_ptr<Wire>> writing_;
   bool are_writes_held_ = false;
+  Napper napper_;
   std::unique_ptr<ConnectionPool> pool_;
 };
 

@@ -133,6 +133,7 @@ Result<> ServerConnection::hold_input(size_t bytes, Access access) {
 }
 
 void ServerConnection::dispatch(Ticket ticket, Request request) {
+  if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
   ++unanswered_;
   last_progress_ = ticket.arrived = last_read();
   // Weak, since an exchange may outlive the server.
