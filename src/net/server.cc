@@ -48,15 +48,17 @@ void check_safe(const Address& address, const Security& security) {
   }
 }
 
-// Runs on the last worker's loop, whose pending operation owns it once it has started.
+// Runs on a loop of its own, whose pending operation owns it once it has started. A worker's loop would accept one
+// connection in each of its turns. After a stall, callers would then give up and reconnect faster than that, for good.
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
-  Listener(const Address& address, Service& service, std::deque<Worker>& workers)
-      : service_(service), workers_(workers), acceptor_(workers.back().thread.asio().io()) {
+  Listener(AsioLoop& loop, const Address& address, Service& service, std::deque<Worker>& workers)
+      : loop_(loop), service_(service), workers_(workers), acceptor_(loop.io()) {
     try {
       Tcp::resolver resolver{acceptor_.get_executor()};
       const auto found = resolver.resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service);
       acceptor_ = Tcp::acceptor{acceptor_.get_executor(), found.begin()->endpoint()};
+      acceptor_.non_blocking(true);
       endpoint_ = acceptor_.local_endpoint();
     } catch (const boost::system::system_error& problem) {
       fail(Code::kFailedPrecondition, "cannot listen on {}: {}", address.authority(), problem.code().message());
@@ -67,44 +69,47 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
   void accept() {
     if (!acceptor_.is_open()) return;
-    acceptor_.async_accept([this, self = shared_from_this()](ErrorCode problem, Tcp::socket socket) {
-      if (problem) {  // Out of files, most likely, so an immediate retry would spin.
-        workers_.back().thread.loop().after(50ms, [self] { self->accept(); });
-        return;
-      }
-      hand_over(std::move(socket));
-      accept();
-    });
+    if (!take_waiting()) {  // Out of files, most likely, so an immediate retry would spin.
+      loop_.after(50ms, [self = shared_from_this()] { self->accept(); });
+      return;
+    }
+    acceptor_.async_wait(Tcp::acceptor::wait_read, [self = shared_from_this()](ErrorCode) { self->accept(); });
   }
 
   // Connections that the kernel has taken would be reset, so they are accepted first.
   void close() {
-    ErrorCode problem;
-    problem = acceptor_.non_blocking(true, problem);
-    while (!problem) {
-      Tcp::socket socket = acceptor_.accept(problem);
-      if (!problem) hand_over(std::move(socket));
-    }
-    problem = acceptor_.close(problem);
+    take_waiting();
+    ErrorCode ignored;
+    ignored = acceptor_.close(ignored);
   }
 
  private:
-  void hand_over(Tcp::socket accepted) {
+  // Returns whether it took them all. Asio's own accept would add each to this loop, only for it to be taken off again.
+  bool take_waiting() {
+    for (int accepted = 0; (accepted = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
+      if (!hand_over(accepted)) ::close(accepted);
+    }
+    return errno == EAGAIN;
+  }
+
+  bool hand_over(int accepted) {
     size_t total = 0;
     for (const Worker& worker : workers_) total += worker.census.connections;
     const size_t limit = service_.options.max_connections;
-    if (total >= limit + kSpareConnections) return;
+    if (total >= limit + kSpareConnections) return false;
     Worker& worker =
         *std::ranges::min_element(workers_, {}, [](const Worker& one) { return one.census.connections.load(); });
     AsioLoop& loop = worker.thread.asio();
     Socket socket{loop.io()};
     ErrorCode problem;
-    if (socket.assign(endpoint_.protocol(), accepted.release(), problem)) return;
+    if (socket.assign(endpoint_.protocol(), accepted, problem)) return false;
     ++worker.census.connections;
     loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census,
                                                                total >= limit)] { connection->start(); });
+    return true;
   }
 
+  AsioLoop& loop_;
   Service& service_;
   std::deque<Worker>& workers_;
   Tcp::acceptor acceptor_;
@@ -118,6 +123,7 @@ struct Server::Parts {
 
   Service service;
   std::deque<Worker> workers;
+  LoopThread accepting{"accept"};
   std::shared_ptr<Listener> listener;
   std::weak_ptr<Listener> started_listener;
   std::string url;
@@ -135,7 +141,7 @@ Server::Server(ServerOptions settings) : parts_(std::make_unique<Parts>(std::mov
   for (size_t i = 0; i < std::max<size_t>(1, options.threads); ++i) {
     parts_->workers.emplace_back(fmt::format("io-{}", i), options.credentials);
   }
-  parts_->listener = std::make_shared<Listener>(address, parts_->service, parts_->workers);
+  parts_->listener = std::make_shared<Listener>(parts_->accepting.asio(), address, parts_->service, parts_->workers);
   address.port = parts_->listener->port();
   parts_->url = address.url();
 }
@@ -152,7 +158,7 @@ void Server::start(const Router& router) {
   KESTREL_CHECK(parts_->listener != nullptr);
   parts_->service.router = &router;
   parts_->started_listener = parts_->listener;
-  loop(loop_count() - 1).post([listener = std::move(parts_->listener)] { listener->accept(); });
+  parts_->accepting.loop().post([listener = std::move(parts_->listener)] { listener->accept(); });
 }
 
 CallCountsByRoute Server::calls() const {
@@ -169,24 +175,22 @@ CallCountsByRoute Server::calls() const {
 void Server::begin_leaving() { parts_->service.leaving = true; }
 
 void Server::finish_plain_calls(Duration patience) {
-  parts_->workers.back().thread.run([this] {
+  parts_->accepting.run([this] {
     if (const auto listener = parts_->started_listener.lock()) listener->close();
   });
   // Only now, or a gRPC client would connect to this node again.
   parts_->service.is_port_closed = true;
   std::ranges::for_each(parts_->workers, &Worker::send_callers_away);
   const Instant deadline = BootClock::now() + patience;
-  // In the order in which connections are handed on, so that none slips by.
-  while (std::any_of(parts_->workers.rbegin(), parts_->workers.rend(), std::mem_fn(&Worker::has_plain_call)) &&
-         BootClock::now() < deadline) {
+  while (std::ranges::any_of(parts_->workers, &Worker::has_plain_call) && BootClock::now() < deadline) {
     std::this_thread::sleep_for(10ms);
   }
 }
 
 void Server::stop() {
   parts_->listener.reset();
-  // Each before those that it hands connections to.
-  std::for_each(parts_->workers.rbegin(), parts_->workers.rend(), [](Worker& worker) { worker.thread.stop(); });
+  parts_->accepting.stop();
+  for (Worker& worker : parts_->workers) worker.thread.stop();
 }
 
 }  // namespace kestrel::net

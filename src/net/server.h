@@ -34,7 +34,7 @@ struct ServerOptions {
 };
 
 // A server of HTTP/1.1, HTTP/2 and gRPC on one port, with one loop for each thread.
-// A new connection goes to the loop that has fewest.
+// One more thread accepts connections, and gives each to the loop that has fewest.
 class Server {
  public:
   // Takes the port and starts the loops, but accepts nothing yet. Throws a Failure if the port is in use, or if the

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <deque>
+#include <filesystem>
 #include <thread>
 
 #include "net/echo_server.h"
@@ -41,6 +42,23 @@ TEST_F(HttpTest, ReadsARequestThatComesByteByByte) {
   RawClient client{url};
   for (const char byte : post(kOne)) client.send({&byte, 1});
   EXPECT_THAT(client.read(kOne), StartsWith(kOk));
+}
+
+// Or a busy node would take new connections more slowly than callers give them up.
+TEST_F(HttpTest, AcceptsConnectionsWhileItsLoopsAreBusy) {
+  const auto open_files = [] { return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {}); };
+  std::promise<void> release;
+  echo.server.loop(0).post([busy = release.get_future()] { busy.wait(); });
+  constexpr int kClients = 50;
+  const auto with_both_ends = open_files() + 2L * kClients;
+  std::deque<RawClient> clients;
+  while (clients.size() < kClients) clients.emplace_back(url).send(post(kOne));
+  for (const Instant end = BootClock::now() + kPatience; open_files() < with_both_ends && BootClock::now() < end;) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GE(open_files(), with_both_ends);
+  release.set_value();
+  for (const RawClient& client : clients) EXPECT_THAT(client.read(kOne), StartsWith(kOk));
 }
 
 TEST_F(HttpTest, AnswersPipelinedRequestsInTurn) {
