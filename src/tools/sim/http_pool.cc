@@ -23,7 +23,8 @@ class HttpPool::Connection final : public net::Wire {
   void send(Call call) {
     done_ = std::move(call.done);
     parser_.emplace(kMaxHeaderBytes);
-    deadline_ = loop().at(call.deadline, [self = shared()] { self->give_up(); });
+    is_busy_ = true;
+    timer_ = loop().at(call.deadline, [self = shared(), end = loop().now() + call.timeout] { self->give_up(end); });
     const net::Request& request = call.request;
     const fmt::format_int length{request.body.size()};
     std::string& out = outbox();
@@ -33,22 +34,30 @@ class HttpPool::Connection final : public net::Wire {
   }
 
  private:
-  // The only way to abandon a call in HTTP/1.1.
-  void give_up() {
-    const Done done = take_call();
-    close("abandoned");
-    done(error(Code::kDeadlineExceeded, "{} did not answer in time", pool_.address_.url()));
+  void give_up(Instant end_of_read_timeout) {
+    timer_ = loop().at(end_of_read_timeout, [self = shared()] { self->abandon(); });
+    std::exchange(done_, nullptr)(error(Code::kDeadlineExceeded, "{} did not answer in time", pool_.address_.url()));
   }
 
+  // Closing is the only way to abandon a call in HTTP/1.1. A reset frees the port at once, and not after a minute.
+  // Real clients each have their own machine's ports, but these share one's, and would run out of them.
+  void abandon() {
+    net::ErrorCode ignored;
+    ignored = socket().set_option(net::Socket::linger{true, 0}, ignored);
+    close("abandoned");
+  }
+
+  // Empty if the call has been given up.
   Done take_call() {
-    loop().cancel(deadline_);
+    loop().cancel(timer_);
+    is_busy_ = false;
     return std::exchange(done_, nullptr);
   }
 
   size_t on_bytes(std::string_view bytes) override {
     std::string_view rest = bytes;
     while (!rest.empty() && !is_closed()) {
-      const Result<bool> progressed = done_ ? parser_->feed(rest) : error(Code::kInternal, "it spoke unasked");
+      const Result<bool> progressed = is_busy_ ? parser_->feed(rest) : error(Code::kInternal, "it spoke unasked");
       if (!progressed) close(progressed.error().message);
       if (!progressed.value_or(false)) break;
       if (parser_->is_done()) deliver_response();
@@ -65,11 +74,11 @@ class HttpPool::Connection final : public net::Wire {
     } else {
       close("not kept alive");
     }
-    done(std::move(response));
+    if (done) done(std::move(response));
   }
 
   void on_end_of_input() override {
-    if (done_ && parser_->is_header_done() && parser_->need_eof()) deliver_response();
+    if (is_busy_ && parser_->is_header_done() && parser_->need_eof()) deliver_response();
     close("it closed the connection");
   }
 
@@ -83,7 +92,8 @@ class HttpPool::Connection final : public net::Wire {
 
   HttpPool& pool_;
   std::optional<net::Parser<net::Response>> parser_;
-  net::TimerId deadline_;
+  bool is_busy_ = false;
+  net::TimerId timer_;
   Done done_;
 };
 
@@ -97,7 +107,7 @@ HttpPool::HttpPool(net::AsioLoop& loop, net::Address address, net::asio::ssl::co
       connections_left_(most_connections) {}
 
 void HttpPool::send(net::Request request, Duration timeout, Done done) {
-  waiting_.push_back({std::move(request), loop_.now() + timeout, std::move(done)});
+  waiting_.push_back({std::move(request), timeout, loop_.now() + timeout, std::move(done)});
   send_waiting_calls();
 }
 

@@ -22,13 +22,15 @@ class HttpPool {
   HttpPool& operator=(const HttpPool&) = delete;
   ~HttpPool() = default;
 
-  // Like Loop::send. While every connection is busy the call waits here, and its timeout runs.
+  // Like Loop::send. While every connection is busy the call waits here, and its timeout runs. The call fails
+  // when that ends. As with a stock read timeout, its connection is closed only once it has itself waited that long.
   void send(net::Request request, Duration timeout, Done done);
 
  private:
   class Connection;
   struct Call {
     net::Request request;
+    Duration timeout;
     Instant deadline;
     Done done;
   };
