@@ -16,11 +16,17 @@ constexpr Duration kSlowAfter = 10ms;
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
+constexpr size_t kMostIdleGates = 256;
 
-Throttle::Outcome outcome_of(const Result<net::Response>& result, bool answered_late) {
-  if (!result && result.error().code == Code::kResourceExhausted) return Throttle::Outcome::kRefused;
-  const bool late = result ? answered_late : result.error().code == Code::kDeadlineExceeded;
-  return late ? Throttle::Outcome::kLate : Throttle::Outcome::kInTime;
+// For an answer that took `delay` longer than the quickest, to a caller who would wait for `patience`.
+Throttle::Outcome outcome_of(Duration delay, Duration patience) {
+  if (delay > patience / 4) return Throttle::Outcome::kLate;
+  return delay > patience / 12 ? Throttle::Outcome::kInTime : Throttle::Outcome::kPrompt;
+}
+
+Throttle::Outcome outcome_of(const Error& failure) {
+  if (failure.code == Code::kResourceExhausted) return Throttle::Outcome::kRefused;
+  return failure.code == Code::kDeadlineExceeded ? Throttle::Outcome::kLate : Throttle::Outcome::kInTime;
 }
 
 Health::Outcome health_after(const Result<net::Response>& reply) {
@@ -47,8 +53,11 @@ struct Balancer::Call {
   net::TimerId timer;
   std::optional<Error> failure;
   bool failure_from_server = false;
-  bool answered_late = false;
+  Duration answer_delay{};
+  // Null unless it yields.
+  Gate* gate = nullptr;
 
+  Duration time_allowed() const { return effort.deadline - made; }
   // A node that has been silent since the call was sent is mute by the time of the hedge.
   Duration patience() const { return hedge_delay * 3 / 4; }
   // Its snapshot is gone, and only mute nodes have yet to say so.
@@ -67,26 +76,46 @@ void Balancer::send(const Destination& destination, net::Request request, const 
   const Instant now = scope_.now();
   Budget& budget = effort.is_urgent() ? urgent_budget_ : other_budget_;
   const auto call = std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), budget, now});
-  !effort.yields || throttle_.admit(now) ? start(call) : hold_back(call);
+  if (!effort.yields) return start(call);
+  Gate& gate = *(call->gate = &gate_to(destination, now));
+  ++gate.calls;
+  let_waiting_through(gate);
+  gate.waiting.empty() && gate.throttle.admit(now) ? start(call) : hold_back(call);
 }
 
-// Waiting rides out a burst, or a limit that a stall of the client's own has caused.
+// A new set of replicas is the time to forget the sets that have gone.
+Balancer::Gate& Balancer::gate_to(const Destination& destination, Instant now) {
+  const uint64_t set = peers_.replica_set(destination, now);
+  if (const auto found = gates_.find(set); found != gates_.end()) return found->second;
+  if (gates_.size() >= kMostIdleGates) std::erase_if(gates_, [](const auto& entry) { return entry.second.calls == 0; });
+  return gates_[set];
+}
+
+// Waiting rides out a burst, or a limit that a stall has caused. A call waits for as long as an answer could still
+// come.
 void Balancer::hold_back(const CallPtr& call) {
-  while (!waiting_.empty() && !waiting_.front()->done) waiting_.pop_front();
-  waiting_.push_back(call);
-  call->timer = scope_.after((call->effort.deadline - call->made) / 2, [call] {
+  Gate& gate = *call->gate;
+  gate.shedder.set_long_wait(call->time_allowed() / 3);
+  const bool has_room = gate.shedder.has_room_behind(gate.waiting.size());
+  if (has_room) gate.waiting.push_back(call);
+  call->timer = scope_.after(has_room ? call->time_allowed() * 5 / 6 : 0ms, [call] {
+    --call->gate->calls;
     const Error refusal{Code::kResourceExhausted, "the query nodes are overloaded; slow down or add query nodes", 1s};
     std::exchange(call->done, nullptr)(tl::unexpected{refusal});
   });
 }
 
-// Newest first: when not all can go, those that do are then answered promptly.
-void Balancer::let_waiting_through() {
-  while (!waiting_.empty() && (!waiting_.back()->done || throttle_.admit(scope_.now()))) {
-    const CallPtr call = std::move(waiting_.back());
-    waiting_.pop_back();
-    if (call->done) start(call);
+void Balancer::let_waiting_through(Gate& gate) {
+  if (gate.waiting.empty()) return;
+  const Instant now = scope_.now();
+  while (!gate.waiting.empty() && (!gate.waiting.front()->done || gate.throttle.admit(now))) {
+    const CallPtr call = std::move(gate.waiting.front());
+    gate.waiting.pop_front();
+    if (!call->done) continue;
+    gate.shedder.note_served(now);
+    start(call);
   }
+  gate.shedder.note_wait(gate.waiting.empty() ? 0s : now - gate.waiting.front()->made, now);
 }
 
 void Balancer::start(const CallPtr& call) {
@@ -109,6 +138,10 @@ bool Balancer::attempt(const CallPtr& call) {
                   .hedge_delay = call->hedge_delay};
   Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr) return false;
+  // Then the stall is everybody's, and second copies of all the trips would double what it leaves to catch up on.
+  const bool is_silent =
+      peer->in_flight > 0 && peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay));
+  if (call->effort.yields && call->in_flight > 0 && is_silent) return false;
   call->tried.push_back(peer);
   call->was_sent = true;
   ++call->in_flight;
@@ -144,16 +177,18 @@ void Balancer::hedge_later(const CallPtr& call) {
 }
 
 bool Balancer::gives_way(const Call& call) const {
-  return call.effort.yields && throttle_.is_holding_back(scope_.now());
+  return call.gate != nullptr && call.gate->throttle.is_holding_back(scope_.now());
 }
 
 bool Balancer::may_hedge(const Call& call) const {
   const Instant now = scope_.now();
-  // In an overload every such call is slow, and a hedge would only have it answered twice.
-  if (gives_way(call)) return false;
+  const auto was_heard_within = [&](Duration time) {
+    return std::ranges::any_of(call.tried, [&](const Peer* peer) { return peer->health.was_heard_since(now - time); });
+  };
+  // In an overload every such call is slow, and unless its node is lost a hedge would only have it answered twice.
+  if (gives_way(call) && was_heard_within(kLostAfter / 2)) return false;
   // Likewise if it is only queued on a node that answers others. Hedges would then spread the queue to every node.
-  const auto answers = [now](const Peer* peer) { return peer->health.was_heard_since(now - kMinHedgeDelay); };
-  if (call.effort.yields && now - call.started < kLostAfter && std::ranges::any_of(call.tried, answers)) return false;
+  if (call.effort.yields && now - call.started < kLostAfter && was_heard_within(kMinHedgeDelay)) return false;
   const bool is_cut = call.in_flight <= kMaxInFlight &&
                       peers_.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
   // A node may still be at work on a large call, so that gets one detour only.
@@ -177,7 +212,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
   if (call->effort.lane == net::Lane::kQuick) usual_latency_ += (now - sent - usual_latency_) / 64;
   least_latency_ = std::min(least_latency_, now - sent);
-  call->answered_late = now - sent - least_latency_ > (call->effort.deadline - call->made) / 4;
+  call->answer_delay = now - sent - least_latency_;
   finish(*call, std::move(reply));
 }
 
@@ -222,13 +257,22 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
   });
 }
 
+// A call that was held back times out early, while it still waits at its node. It keeps its place for the usual time.
+void Balancer::leave_gate(const Call& call, const Result<net::Response>& result) {
+  const auto outcome = result ? outcome_of(call.answer_delay, call.time_allowed()) : outcome_of(result.error());
+  const auto leave = [this, &gate = *call.gate, outcome, started = call.started] {
+    gate.throttle.end(outcome, started, scope_.now());
+    --gate.calls;
+    let_waiting_through(gate);
+  };
+  if (result || outcome != Throttle::Outcome::kLate) return leave();
+  scope_.after(call.started + call.time_allowed() - scope_.now(), leave);
+}
+
 void Balancer::finish(Call& call, Result<net::Response> result) {
   scope_.cancel(call.timer);
   call.request = {};
-  if (call.effort.yields) {
-    throttle_.end(outcome_of(result, call.answered_late), call.started, scope_.now());
-    let_waiting_through();
-  }
+  if (call.gate != nullptr) leave_gate(call, result);
   std::exchange(call.done, nullptr)(std::move(result));
 }
 

@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "client/budget.h"
 #include "client/node_chooser.h"
+#include "client/shedder.h"
 #include "client/throttle.h"
 #include "net/scope.h"
 
@@ -33,7 +35,7 @@ struct Effort {
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
 // within one deadline. Three things keep that from adding to a cluster's trouble: a Budget for extra attempts, each
-// node's Health, and a Throttle. Belongs to one loop.
+// node's Health, and a Throttle for each set of replicas. Belongs to one loop.
 class Balancer {
  public:
   Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds);
@@ -59,8 +61,19 @@ class Balancer {
   struct Call;
   using CallPtr = std::shared_ptr<Call>;
 
+  // Where the calls that yield wait for one set of replicas.
+  struct Gate {
+    Throttle throttle;
+    Shedder shedder;
+    // Oldest first. Some may have ended.
+    std::deque<CallPtr> waiting;
+    // Those that have not ended, whether they wait or not.
+    size_t calls = 0;
+  };
+
+  Gate& gate_to(const Destination& destination, Instant now);
   void hold_back(const CallPtr& call);
-  void let_waiting_through();
+  void let_waiting_through(Gate& gate);
   void start(const CallPtr& call);
   bool attempt(const CallPtr& call);
   void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
@@ -69,12 +82,11 @@ class Balancer {
   bool gives_way(const Call& call) const;
   bool may_hedge(const Call& call) const;
   void start_round_later(const CallPtr& call, Duration at_least);
+  void leave_gate(const Call& call, const Result<net::Response>& result);
   void finish(Call& call, Result<net::Response> result);
 
   NodeChooser peers_;
-  // For the calls that yield. Those that wait are oldest first, and some may have ended.
-  Throttle throttle_;
-  std::deque<CallPtr> waiting_;
+  std::map<uint64_t, Gate> gates_;
   // Other calls are many times more, and would leave none for matching calls just when those need it.
   Budget urgent_budget_;
   Budget other_budget_;

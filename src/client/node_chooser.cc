@@ -43,6 +43,7 @@ void NodeChooser::follow_layout(const cluster::ClusterView& view) {
   }
   maps_.clear();
   replicas_.clear();
+  replica_sets_.clear();
   for (const std::string& map_id : view.placed_maps()) add_replicas(view, key_of_map(map_id));
   homes_.follow(view, random_);
   if (self_ != nullptr) homes_.put_first(self_->team);
@@ -53,9 +54,11 @@ void NodeChooser::add_replicas(const cluster::ClusterView& view, MapKey map) {
   maps_.emplace_back(map, numbers);
   for (const RegionId number : numbers) {
     List& replicas = replicas_.emplace_back();
+    uint64_t& set = replica_sets_.emplace_back();
     for (const cluster::NodeIndex node : view.replicas(RegionId{numbers.index_of(number)}, map)) {
       replicas.push_back(nodes_[node]);
       nodes_[node]->regions.push_back(number);
+      set += std::hash<std::string>{}(nodes_[node]->url);
     }
     std::ranges::stable_sort(replicas, {}, &Peer::team);
   }
@@ -66,6 +69,12 @@ RegionId NodeChooser::number_of(MapKey map, RegionId region) const {
     if (placed == map || !map.valid()) return region.value < numbers.size() ? numbers[region.value] : RegionId{};
   }
   return {};
+}
+
+uint64_t NodeChooser::replica_set(const Destination& destination, Instant now) {
+  if (views_.generation() != generation_) follow_view(now);
+  const RegionId region = number_of(destination.map, destination.region);
+  return region.valid() ? replica_sets_[region.value] : 0;
 }
 
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {

@@ -79,6 +79,8 @@ class NodeChooser {
 
   // A candidate that has not been tried and takes the call, or null if there is none. Nodes live as long as this.
   Peer* choose(const Destination& destination, const Past& past, Instant now);
+  // The same number for destinations that have the same replicas, and so are overloaded together.
+  uint64_t replica_set(const Destination& destination, Instant now);
   // Whether a call should take a detour, because every node that it has tried is mute.
   bool is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const;
 
@@ -105,6 +107,7 @@ class NodeChooser {
   // The one being served comes first.
   std::vector<std::pair<MapKey, IdRange<RegionId>>> maps_;
   std::vector<List> replicas_;  // Each by team.
+  std::vector<uint64_t> replica_sets_;
   Homes homes_;
   const Peer* self_ = nullptr;
   List query_nodes_;

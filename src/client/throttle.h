@@ -18,7 +18,8 @@ class Throttle {
   // Or this long after its last cut. Calls that come in bursts meet it every time, and widen it by only one a burst.
   static constexpr Duration kLongestLimit = 10s;
 
-  enum class Outcome { kInTime, kLate, kRefused };
+  // A prompt answer shows that the nodes have no queue to speak of.
+  enum class Outcome { kPrompt, kInTime, kLate, kRefused };
 
   // Whether another call may be sent. If so, end() must follow.
   bool admit(Instant now);

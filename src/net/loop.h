@@ -48,6 +48,8 @@ class Loop {
   virtual void flush() {}
   // While they are held, only flush() sends them. Call it once more after the hold has ended.
   virtual void hold_writes(bool /*is_held*/) {}
+  // Whether the last turn left connections unread, as one turn reads only so many. Ask once in each turn.
+  virtual bool has_more_to_read() { return false; }
 
   TimerId after(Duration delay, Callback<void()> work) { return at(now() + delay, std::move(work)); }
 };

@@ -5,27 +5,52 @@
 #include <algorithm>
 
 namespace kestrel::query {
+namespace {
+
+tl::unexpected<Error> expired() {
+  return error(Code::kDeadlineExceeded, "the call waited on this node until its deadline");
+}
+
+tl::unexpected<Error> overloaded() {
+  return tl::unexpected{Error{Code::kResourceExhausted, "this node is overloaded; slow down or add query nodes", 1s}};
+}
+
+}  // namespace
 
 Result<Instant> CallQueue::admit(Urgency urgency, Instant deadline) {
   const Instant now = loop_.now();
   if (!is_in_turn_) start_turn(now);
   has_unsent_matching_ |= urgency == Urgency::kMatching;
-  if (urgency == Urgency::kMatching || waiting_.empty()) return judge(urgency, turn_start_, deadline, now);
-  // A trip is judged when its turn comes, unless the queue is so long that even its refusals do not keep up.
-  const Duration grace = urgency == Urgency::kOrdinary ? Shedder::kLongestWait : 0ms;
-  return judge(urgency, waiting_.front().since + grace, deadline, now);
+  if (now >= deadline) return expired();
+  if (!has_room_for(urgency, now)) return overloaded();
+  return now;
 }
 
-Result<Instant> CallQueue::judge(Urgency urgency, Instant waiting_since, Instant deadline, Instant now) const {
-  if (now >= deadline) return error(Code::kDeadlineExceeded, "the call waited on this node until its deadline");
-  return shedder_.admit(urgency, now - waiting_since, now).map([now] { return now; });
+bool CallQueue::has_room_for(Urgency urgency, Instant now) const {
+  if (urgency == Urgency::kBulk) return !shedder_.is_overloaded();
+  if (urgency == Urgency::kOrdinary) return shedder_.has_room_behind(waiting_.size());
+  // Too many matching calls make each turn longer than the last. After a stall the turns get shorter.
+  const Duration long_turn = shedder_.long_wait();
+  const Duration turn = now - turn_start_;
+  return turn <= long_turn || !(shedder_.is_overloaded() || (last_turn_ > long_turn && turn > last_turn_));
+}
+
+// An overload is not seen at once. Until it is, a refusal in time saves the caller from giving up its connection.
+Result<Instant> CallQueue::take_from_queue(const Waiting& call, Instant now) {
+  if (now >= call.deadline) return expired();
+  if (now - call.since > kLongestWait) return overloaded();
+  shedder_.note_served(now);
+  return now;
 }
 
 // What is posted runs once the loop has done all that is ready now.
 void CallQueue::start_turn(Instant now) {
   is_in_turn_ = true;
   turn_start_ = slice_end_ = now;
-  if (waiting_.empty()) shedder_.note_caught_up(now);
+  if (waiting_.empty() && now - turn_end_ >= client::Shedder::kShortWait) {
+    last_turn_ = 0s;
+    shedder_.note_wait(0s, now);
+  }
   loop_.post([this] { end_turn(); });
 }
 
@@ -33,16 +58,27 @@ void CallQueue::end_turn() {
   is_in_turn_ = false;
   send_if_due(loop_.now());
   const Instant now = loop_.now();
-  shedder_.note_turn(turn_start_, now);
+  turn_end_ = now;
+  last_turn_ = now - turn_start_;
+  // Calls have waited in the sockets, where they cannot be seen, for as long as the turn took.
+  shedder_.note_wait(std::max(oldest_wait(now), last_turn_), now);
+  const Duration length = slice_length(now);
   if (waiting_.empty()) return;
-  const Duration length = std::clamp(now - slice_end_, kSlice, kLongestSlice);
   if (!is_in_turn_) start_turn(now);
   run_slice(now, length);
   send_if_due(slice_end_);
 }
 
+// Reading comes first, as matching calls may be among the unread.
+Duration CallQueue::slice_length(Instant now) {
+  if (loop_.has_more_to_read()) return kSlice;
+  const Duration reading = now - slice_end_;
+  return shedder_.is_overloaded() ? std::clamp(kSliceToReadingInOverload * reading, kSlice, kLongestSliceInOverload)
+                                  : std::clamp(reading, kSlice, kLongestSlice);
+}
+
 void CallQueue::send_if_due(Instant now) {
-  const Duration wait = waiting_.empty() ? 0s : now - waiting_.front().since;
+  const Duration wait = oldest_wait(now);
   loop_.hold_writes(!waiting_.empty());
   if (!std::exchange(has_unsent_matching_, false) && now - last_sent_ < std::min(wait / kHoldsInAWait, kLongestHold)) {
     return;
@@ -56,7 +92,7 @@ void CallQueue::run_slice(Instant now, Duration length) {
     const Waiting call = std::move(waiting_.front());
     waiting_.pop_front();
     try {
-      call.work(judge(Urgency::kOrdinary, call.since, call.deadline, now));
+      call.work(take_from_queue(call, now));
     } catch (const std::exception& problem) {
       spdlog::error("a call failed: {}", problem.what());  // Dropping its work answers the caller.
     }

@@ -2,16 +2,23 @@
 
 #include <deque>
 
+#include "base/error.h"
+#include "client/methods.h"
+#include "client/shedder.h"
 #include "net/loop.h"
-#include "query/shedder.h"
 
 namespace kestrel::query {
+
+using client::Urgency;
 
 // Puts matching calls first on a loop that carries every kind of call.
 //
 // A matching call runs as soon as it has been read. So do trips and routes, until they have had a slice of the loop's
 // turn. Further ones queue, and between their slices the loop reads all that has come. So a matching call waits for a
 // slice or two, however long the queue is. It belongs to the loop's thread, and must outlive the loop's run.
+//
+// In an overload it refuses large calls, and the trips and routes for which the queue has no room. Matching calls are
+// refused only if they alone are too many.
 //
 // A node that is behind cannot spare a packet for each slice. So answers leave with the next matching call's, or when
 // they have been held for a small share of the queue's wait.
@@ -23,8 +30,13 @@ class CallQueue {
   static constexpr Duration kSlice = 250us;
   // A slice lasts as long as the reading before it did, up to this, so that reading cannot starve the queue.
   static constexpr Duration kLongestSlice = 1ms;
+  // Reading and refusing would otherwise take all the time. Calls that gather meanwhile share reads and writes.
+  static constexpr int kSliceToReadingInOverload = 3;
+  static constexpr Duration kLongestSliceInOverload = 12ms;
   static constexpr int kHoldsInAWait = 6;
   static constexpr Duration kLongestHold = 3ms;
+  // What a stall of 300 ms leaves at 70% load. With its time in the network, a call that waits longer is too late.
+  static constexpr Duration kLongestWait = 220ms;
 
   explicit CallQueue(net::Loop& loop) : loop_(loop) {}
 
@@ -44,18 +56,23 @@ class CallQueue {
   };
 
   Result<Instant> admit(Urgency urgency, Instant deadline);
-  Result<Instant> judge(Urgency urgency, Instant waiting_since, Instant deadline, Instant now) const;
+  bool has_room_for(Urgency urgency, Instant now) const;
+  Result<Instant> take_from_queue(const Waiting& call, Instant now);
+  Duration oldest_wait(Instant now) const { return waiting_.empty() ? 0s : now - waiting_.front().since; }
   void start_turn(Instant now);
   void end_turn();
+  Duration slice_length(Instant now);
   void run_slice(Instant now, Duration length);
   void send_if_due(Instant now);
 
   net::Loop& loop_;
-  Shedder shedder_;
+  client::Shedder shedder_;
   std::deque<Waiting> waiting_;
   // In a turn the loop does all that is ready.
   bool is_in_turn_ = false;
   Instant turn_start_;
+  Instant turn_end_;
+  Duration last_turn_{};
   Instant slice_end_;
   Instant last_sent_;
   bool has_unsent_matching_ = false;

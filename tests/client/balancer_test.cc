@@ -121,6 +121,18 @@ TEST_F(TroubledNodes, RefusedTripsStayWithTheClient) {
   world.run_for(1s);
 }
 
+TEST_F(TroubledNodes, AnOverloadedRegionHoldsBackNoOtherRegionsTrips) {
+  for (const int node : {0, 1, 2, 4}) nodes[node].cost = 1ms;
+  Tally elsewhere;
+  for (int ms = 0; ms < 3'000; ++ms) {
+    call(elsewhere, true, 1);
+    offer(1ms, 19);
+  }
+  world.run_for(1s);
+  EXPECT_GT(trips.failed[Code::kResourceExhausted], 40'000);
+  EXPECT_EQ(elsewhere.answered, 3'000);
+}
+
 TEST_F(TroubledNodes, AMatchingCallOutlastsAMomentInWhichEveryReplicaRefuses) {
   for (Node& node : nodes) node.failure = Error{Code::kResourceExhausted, "busy", 1s};
   call(matching, false);

@@ -5,7 +5,7 @@
 
 #include "client/balancer.h"
 #include "client/methods.h"
-#include "query/shedder.h"
+#include "client/shedder.h"
 #include "simulation/world/world.h"
 #include "support/views.h"
 
@@ -24,16 +24,17 @@ constexpr Duration kViewPeriod = 200ms;
 struct Node {
   void serve(Machine& machine, const net::Call<v1::MatrixRequest, v1::MatrixResponse>& call, Instant now) {
     const bool is_matching = call.request().sources_size() > 0;
-    if (free_at <= now) shedder.note_caught_up(now);
-    const Duration wait = is_matching ? 0ms : std::max(free_at, now) - now;
-    const Result<> admitted = shedder.admit(is_matching ? Urgency::kMatching : Urgency::kOrdinary, wait, now);
-    free_at = std::max(free_at, now) + (admitted ? kCost : kCost / 4);
+    const Duration queued = std::max(free_at, now) - now;
+    shedder.note_wait(queued, now);
+    const bool is_admitted = is_matching || !shedder.is_overloaded() || queued <= shedder.long_wait();
+    free_at = now + queued + (is_admitted ? kCost : kCost / 4);
     asked += kCost;
-    if (!admitted) return call.reply(error_of(admitted));
+    if (!is_admitted) return call.reply(tl::unexpected{Error{Code::kResourceExhausted, "overloaded", 1s}});
+    const Duration wait = is_matching ? 0ms : queued;
     machine.after(wait + kCost, [call] { call.reply(v1::MatrixResponse{}); });
   }
 
-  query::Shedder shedder;
+  Shedder shedder;
   Instant free_at;
   Duration asked{};
   double load = 0;
@@ -68,6 +69,23 @@ class ManyCallers : public testing::Test {
     }
   }
 
+  // Each answer brings the thread's next call.
+  void keep_in_flight(int calls_of_each_thread, Duration time) {
+    calls_again_until_ = world.now() + time;
+    for (Machine* thread : threads) {
+      for (int i = 0; i < calls_of_each_thread; ++i) call(*thread, false);
+    }
+    world.run_for(time);
+  }
+
+  // The callers go on calling.
+  void stall(std::span<Machine* const> nodes, Duration after, Duration length) {
+    for (Machine* node : nodes) {
+      world.after(after, [node] { node->pause(); });
+      world.after(after + length, [node] { node->resume(); });
+    }
+  }
+
   Duration matching_p99() {
     std::ranges::sort(matching_waits);
     return matching_waits.at(matching_waits.size() * 99 / 100);
@@ -88,9 +106,10 @@ class ManyCallers : public testing::Test {
     Effort effort = Effort::quick(thread.now() + 300ms);
     effort.yields = !is_matching;
     thread.program<Balancer>()->call(Destination::near(RegionId{0}), kMatrix, request, effort,
-                                     [this, is_matching, made = world.now()](const auto& reply) {
+                                     [this, &thread, is_matching, made = world.now()](const auto& reply) {
                                        ++(reply ? answered : is_matching ? failed_matching : failed);
                                        if (is_matching) matching_waits.push_back(world.now() - made);
+                                       if (world.now() < calls_again_until_) call(thread, is_matching);
                                      });
   }
 
@@ -108,6 +127,7 @@ class ManyCallers : public testing::Test {
   }
 
   std::array<Node, kNodes> nodes_;
+  Instant calls_again_until_;
   std::vector<std::string> urls_;
   cluster::ViewSource views_;
 };
@@ -124,9 +144,27 @@ TEST_F(ManyCallers, AtTwiceTheCapacityMostOfItIsServedAndEveryMatchingCall) {
   EXPECT_GE(answered, 0.85 * 10 * kCapacity);
   EXPECT_EQ(failed_matching, 0);
 
-  offer(0.7, 1s);
+  offer(0.7, 300ms);
   offer(0.7, 3s);
   EXPECT_EQ(failed + failed_matching, 0);
+}
+
+TEST_F(ManyCallers, AStallOfSomeNodesOrOfAllCostsNoCall) {
+  offer(0.5, 3s);
+  for (const size_t nodes : {size_t{1}, kNodes / 2, kNodes}) {
+    for (const Duration length : {100ms, 200ms}) {
+      stall({machines.data(), nodes}, 100ms, length);
+      offer(0.5, 2s);
+      EXPECT_EQ(failed + failed_matching, 0) << nodes << " nodes for " << to_ms(length) << " ms";
+    }
+  }
+}
+
+TEST_F(ManyCallers, CallersThatWaitForEachAnswerAreNotRefused) {
+  stall(machines, 1s, 150ms);
+  keep_in_flight(128, 5s);
+  EXPECT_EQ(failed, 0);
+  EXPECT_GE(answered, 0.9 * 5 * kCapacity);
 }
 
 TEST_F(ManyCallers, ALostHomeCostsNoCallAndLittleTime) {

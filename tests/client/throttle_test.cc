@@ -48,6 +48,17 @@ TEST_F(Throttling, CostsNoCallAfterASingleStall) {
   }
 }
 
+TEST_F(Throttling, OpensWithinAFewRoundTripsOnceAnswersArePrompt) {
+  for (int turn = 0; turn < 20; ++turn) end(admitted_of(500), Outcome::kLate, 100ms);
+  int in_flight = admitted_of(500);
+  ASSERT_EQ(in_flight, 32);
+  for (int answers = 0; answers < 2'000; ++answers) {
+    end(1, Outcome::kPrompt, 0ms);
+    in_flight += admitted_of(500) - 1;
+  }
+  EXPECT_GE(in_flight, 500);
+}
+
 TEST_F(Throttling, LimitsAsSoonAsMostAnswersAreLate) {
   end(admitted_of(300), Outcome::kLate, 100ms);
   EXPECT_LT(admitted_of(300), 300);

@@ -23,14 +23,19 @@ class Node final : public net::Loop {
 
   // Sends each kind evenly, at this share of what the node can do.
   void serve(Duration length, double trip_load, double matching_load) {
+    expect_load(0s, length, trip_load, matching_load);
+    run();
+  }
+  void expect_load(Duration start, Duration end, double trip_load, double matching_load) {
     for (const auto& [urgency, gap] : {std::pair{Urgency::kOrdinary, kTripCost / trip_load},
                                        std::pair{Urgency::kMatching, kMatchingCost / matching_load}}) {
-      for (Duration at = 0s; at < length; at += std::chrono::duration_cast<Duration>(gap)) expect(urgency, at);
+      for (Duration at = start; at < end; at += std::chrono::duration_cast<Duration>(gap)) expect(urgency, at);
     }
-    run();
   }
   void expect(Urgency urgency, Duration after) { coming_.emplace(now_ + after, urgency); }
   void stall(Duration length) { now_ += length; }
+  // In the middle of a turn.
+  void stall_later(Duration after, Duration length) { stalls_.emplace(now_ + after, length); }
 
   void run() {
     while (!coming_.empty() || !posted_.empty()) {
@@ -59,6 +64,8 @@ class Node final : public net::Loop {
 
   std::map<Urgency, Outcomes> of;
   Duration patience = 300ms;
+  // When the last call came that was refused or expired.
+  Instant last_failed;
   size_t packets = 0;
   bool are_writes_held = false;
 
@@ -69,7 +76,11 @@ class Node final : public net::Loop {
       ++(start                                           ? outcomes.answered
          : start.error().code == Code::kDeadlineExceeded ? outcomes.expired
                                                          : outcomes.refused);
-      if (!start) return;
+      if (!start) {
+        last_failed = std::max(last_failed, came);
+        return;
+      }
+      if (!stalls_.empty() && stalls_.begin()->first <= now_) now_ += stalls_.extract(stalls_.begin()).mapped();
       now_ += urgency == Urgency::kMatching ? kMatchingCost : kTripCost;
       unsent_.emplace_back(urgency, came);
     });
@@ -77,6 +88,7 @@ class Node final : public net::Loop {
 
   Instant now_{1h};
   std::multimap<Instant, Urgency> coming_;
+  std::map<Instant, Duration> stalls_;
   std::vector<Callback<void()>> posted_;
   std::vector<std::pair<Urgency, Instant>> unsent_;
   CallQueue queue_{*this};
@@ -103,11 +115,25 @@ TEST(CallQueue, AnswersOfALongQueueSharePacketsAndTheLastLeavesAtOnce) {
 }
 
 TEST(CallQueue, RefusesNothingAfterAStallWhenThereIsRoom) {
+  for (const Duration stall : {80ms, 160ms, 290ms}) {
+    Node node;
+    node.stall(stall);
+    node.expect_load(-stall, 5s, 0.6, 0.1);
+    for (const Duration after : {2s, 4s}) node.stall_later(after, stall);
+    node.patience = 3s;
+    node.run();
+    EXPECT_EQ(node.last_failed, Instant{}) << to_ms(stall);
+  }
+}
+
+TEST(CallQueue, RefusalsEndWithTheOverload) {
   Node node;
-  for (Duration at = 0s; at < 1s; at += 29us) node.expect(Urgency::kOrdinary, at);
-  node.stall(80ms);
+  const Instant end = node.now() + 2s;
+  node.expect_load(0s, 2s, 1.8, 0.2);
+  node.expect_load(2s, 3s, 0.6, 0.1);
   node.run();
-  EXPECT_EQ(node.of[Urgency::kOrdinary].refused + node.of[Urgency::kOrdinary].expired, 0);
+  EXPECT_GT(node.of[Urgency::kOrdinary].refused, 80'000);
+  EXPECT_LT(node.last_failed, end + 1ms);
 }
 
 TEST(CallQueue, BurstsCostNoLargeCall) {

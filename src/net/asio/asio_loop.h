@@ -52,6 +52,8 @@ class AsioLoop final : public Loop {
 
   void flush() override;
   void hold_writes(bool is_held) override { are_writes_held_ = is_held; }
+  bool has_more_to_read() override { return std::exchange(reads_, 0) >= kReadsOfAFullTurn; }
+  void count_read() { ++reads_; }
 
   // Has the wire write at the end of this turn, or at a flush() before that.
   void write_soon(std::shared_ptr<Wire> wire);
@@ -67,6 +69,9 @@ class AsioLoop final : public Loop {
   void close();
 
  private:
+  // Asio takes 128 events from each poll, and a few are not reads.
+  static constexpr size_t kReadsOfAFullTurn = 120;
+
   void set_alarm(Instant due);
   void run_due_timers();
 
@@ -81,6 +86,7 @@ class AsioLoop final : public Loop {
   std::vector<std::shared_ptr<Wire>> writing_;
   bool are_writes_held_ = false;
   Napper napper_;
+  size_t reads_ = 0;
   std::unique_ptr<ConnectionPool> pool_;
 };
 

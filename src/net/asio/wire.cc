@@ -99,6 +99,7 @@ void Wire::read() {
     filled_ += count;
     moved_ += count;
     last_read_ = loop_.now();
+    loop_.count_read();
     reading_ = false;
     resume_reading();
   };
