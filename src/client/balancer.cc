@@ -19,9 +19,10 @@ constexpr uint32_t kMaxInFlight = 3;
 constexpr size_t kMostIdleGates = 256;
 
 // For an answer that took `delay` longer than the quickest, to a caller who would wait for `patience`.
+// At the usual patience an answer is late before its node would refuse calls, so the queue moves here instead.
 Throttle::Outcome outcome_of(Duration delay, Duration patience) {
-  if (delay > patience / 4) return Throttle::Outcome::kLate;
-  return delay > patience / 12 ? Throttle::Outcome::kInTime : Throttle::Outcome::kPrompt;
+  if (delay > patience / 8) return Throttle::Outcome::kLate;
+  return delay > patience / 15 ? Throttle::Outcome::kInTime : Throttle::Outcome::kPrompt;
 }
 
 Throttle::Outcome outcome_of(const Error& failure) {

@@ -31,7 +31,7 @@ bool CallQueue::has_room_for(Urgency urgency, Instant now) const {
   if (urgency == Urgency::kOrdinary) return shedder_.has_room_behind(waiting_.size());
   // Too many matching calls make each turn longer than the last. After a stall the turns get shorter.
   const Duration long_turn = shedder_.long_wait();
-  const Duration turn = now - turn_start_;
+  const Duration turn = now - slice_end_;
   return turn <= long_turn || !(shedder_.is_overloaded() || (last_turn_ > long_turn && turn > last_turn_));
 }
 
@@ -73,8 +73,9 @@ void CallQueue::end_turn() {
 Duration CallQueue::slice_length(Instant now) {
   if (loop_.has_more_to_read()) return kSlice;
   const Duration reading = now - slice_end_;
-  return shedder_.is_overloaded() ? std::clamp(kSliceToReadingInOverload * reading, kSlice, kLongestSliceInOverload)
-                                  : std::clamp(reading, kSlice, kLongestSlice);
+  // Reading that takes very long is mostly matching calls, and they need the time.
+  if (!shedder_.is_overloaded() || reading >= shedder_.long_wait()) return std::clamp(reading, kSlice, kLongestSlice);
+  return std::clamp(kSliceToReadingInOverload * reading, kSlice, kLongestSliceInOverload);
 }
 
 void CallQueue::send_if_due(Instant now) {
