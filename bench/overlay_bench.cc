@@ -93,7 +93,6 @@ class OverlayBench {
       blocks[region] = std::make_shared<overlay::LabelLayout>(layouts_[region], options_.block_segments);
       if (!blocks[region]->is_worth_labelling()) continue;
       fixed += blocks[region]->bytes();
-      snapshot += blocks[region]->label_bytes();
     }
     for (const auto& [name, threads] : {std::pair{"first_label_ns", options_.threads}, {"label_ns", 1}}) {
       costs_.labels.assign(map_.regions().size(), nullptr);
@@ -102,6 +101,7 @@ class OverlayBench {
           costs_.labels[region] = make_labels(blocks[region], costs_.regions[region]);
       });
     }
+    for (const auto& labels : costs_.labels) snapshot += labels ? bytes_of(*labels) : 0;
     const double segments = map_.segments().size();
     fmt::print("label_bytes_a_segment layout {:.1f} each_of_2_snapshots {:.1f}\n", fixed / segments,
                snapshot / segments);

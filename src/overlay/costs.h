@@ -24,35 +24,44 @@ namespace kestrel::overlay {
 // The time of a path that does not exist, or takes this long or longer.
 constexpr uint32_t kNoPath = (1U << 31) - 1;
 
+struct Cell;
+
 // The cost matrices of one region's cells. Dropping it hands its memory to the layout, for the next snapshot.
 class RegionCosts {
  public:
-  RegionCosts(std::shared_ptr<const RegionLayout> layout, std::shared_ptr<const uint32_t> words)
-      : layout_(std::move(layout)), words_(std::move(words)) {}
+  struct Parts;
+  RegionCosts(std::shared_ptr<const RegionLayout> layout, std::shared_ptr<const Parts> parts);
 
   const RegionLayout& layout() const { return *layout_; }
   const std::shared_ptr<const RegionLayout>& shared_layout() const { return layout_; }
   // Of one of the region's own segments.
   map::Weight weight(SegmentId segment) const;
+  // With what it shares with other snapshots.
   size_t bytes() const;
 
   // As in BorderCosts.
   std::span<const uint32_t> times_through() const;
-  const uint32_t* words() const { return words_.get(); }
+  // The weights, and this snapshot's copy of the layout's cells, which says where the matrices are from there.
+  const uint32_t* words() const { return words_; }
+  const Cell* cells() const { return cells_; }
+  const Parts& parts() const { return *parts_; }
 
  private:
   std::shared_ptr<const RegionLayout> layout_;
-  std::shared_ptr<const uint32_t> words_;
+  std::shared_ptr<const Parts> parts_;
+  const uint32_t* words_;
+  const Cell* cells_;
 };
 
-// Takes one weight, or one speed, for each of layout->segments(), and keeps no reference to them. `waits`
-// has as many, or none. Cells whose speeds are as in `previous`, or as in the costs of this layout that were last
-// dropped, are not worked out again. The result is the same either way.
+// Takes one weight, or one speed, for each of layout->segments(), and keeps no reference to them. `waits` has as many,
+// or none. Cells whose speeds are as in `previous` are shared with it, and the result is the same either way. Given the
+// last reference to `previous`, it works in that one's memory.
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
-                                             std::span<const map::Weight> weights);
+                                             std::span<const map::Weight> weights,
+                                             std::shared_ptr<const RegionCosts> previous = nullptr);
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
                                              std::span<const map::Speed> speeds, std::span<const map::Wait> waits = {},
-                                             const RegionCosts* previous = nullptr);
+                                             std::shared_ptr<const RegionCosts> previous = nullptr);
 
 // All that the rest of the map needs to know of a region: the fastest way through it from each entry to each exit.
 // A way through starts at the entry's head and includes the whole exit, so no weight is shared between regions, and

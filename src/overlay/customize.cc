@@ -228,111 +228,130 @@ class Customizer {
   uint32_t kept_bits_;
 };
 
-// Brings a region's words up to date, unit by unit. They may be new, or left from any earlier snapshot. A larger unit
-// follows from its children's entry-to-exit times alone, so a change climbs only as far as it alters those.
+uint32_t* words_of(const RegionCosts::Parts& parts) { return reinterpret_cast<uint32_t*>(parts.own.get()); }
+
+Cell* cells_of(const CellTree& tree, const RegionCosts::Parts& parts) {
+  return reinterpret_cast<Cell*>(words_of(parts) + tree.weight_words());
+}
+
+// Brings a copy of an earlier snapshot up to date, unit by unit. A larger unit follows from its children's
+// entry-to-exit times alone, so a change climbs only as far as it alters those.
 template <typename Source>
 class Updater {
  public:
-  // `previous` is another snapshot's words, or null.
-  Updater(const RegionLayout& layout, uint32_t* words, const uint32_t* previous, Source source)
+  Updater(const RegionLayout& layout, RegionCosts::Parts& parts, Source source)
       : tree_(layout.tree()),
-        segments_(layout.segments()),
-        words_(words),
-        previous_(previous),
+        parts_(parts),
+        words_(words_of(parts)),
+        cells_(cells_of(tree_, parts)),
         source_(source),
-        customizer_(words, nullptr, source, layout.barriers() ? ~map::Weight::kClosedBit : ~0U) {}
+        customizer_(words_, nullptr, source, layout.barriers() ? ~map::Weight::kClosedBit : ~0U) {}
 
   void update(const Unit& unit) const {
-    const uint64_t source = (unit.has_units() ? update_children(unit) : source_.hash(weights_of(unit))) | 1;
-    Unit::Stamp& stamp = stamp_in(words_, unit);
-    if (stamp.source == source) return;
-    stamp = {};  // In case the work below throws.
-    previous_ != nullptr&& stamp_in(previous_, unit).source == source ? copy(unit) : make(unit);
-    stamp = {source, hash_of<uint32_t>({words_ + unit.first_through, words_ + unit.end_word})};
+    const uint64_t source = unit.has_units() ? update_children(unit) : source_.hash(weights_of(unit));
+    std::shared_ptr<const UnitCosts>& costs = costs_of(unit);
+    if (costs && costs->source == source) return place_cells(unit, *costs);
+    costs = nullptr;
+    costs = make(unit, source);
   }
 
  private:
-  const Cell& cell_of(const Unit& unit) const { return tree_.cells[unit.cell]; }
-  Run weights_of(const Unit& unit) const {
-    const IdRange<SegmentId> own = cell_of(unit).segments;
-    return {own.first.value - segments_.first.value, own.size()};
+  const Cell& shape_of(const Unit& unit) const { return tree_.cells[unit.cells.first]; }
+  std::shared_ptr<const UnitCosts>& costs_of(const Unit& unit) const {
+    return parts_.units[&unit - tree_.units.data()];
   }
-  Scratch through(const Unit& unit) const { return {words_ + unit.first_through, cell_of(unit).boundary[kExits]}; }
-  template <typename Word>
-  auto& stamp_in(Word* words, const Unit& unit) const {
-    using Stamp = std::conditional_t<std::is_const_v<Word>, const Unit::Stamp, Unit::Stamp>;
-    return reinterpret_cast<Stamp*>(words + tree_.first_stamp)[&unit - tree_.units.data()];
+  Run weights_of(const Unit& unit) const {
+    const IdRange<SegmentId> own = shape_of(unit).segments;
+    return {own.first.value - tree_.root().segments.first.value, own.size()};
+  }
+  Scratch through(const Unit& unit, const UnitCosts& costs) const {
+    return {costs.words() + unit.first_through, shape_of(unit).boundary[kExits]};
   }
 
   uint64_t update_children(const Unit& unit) const {
-    if (cell_of(unit).segments.size() > kUpdateTaskSegments) {
+    if (shape_of(unit).segments.size() > kUpdateTaskSegments) {
       tbb::parallel_invoke([&] { update(unit.child(kRight)); }, [&] { update(unit.child(kLeft)); });
     } else {
       for (const Side side : kSides) update(unit.child(side));
     }
-    return hash_of(stamp_in(words_, unit.child(kLeft)).through, stamp_in(words_, unit.child(kRight)).through);
+    return hash_of(costs_of(unit.child(kLeft))->through, costs_of(unit.child(kRight))->through);
   }
 
-  void copy(const Unit& unit) const {
-    std::copy(previous_ + unit.first_word, previous_ + unit.end_word, words_ + unit.first_word);
-    if (unit.has_units()) return;
-    const Run weights = weights_of(unit);
-    std::copy_n(previous_ + weights.first, weights.size, words_ + weights.first);
+  void place_cells(const Unit& unit, const UnitCosts& costs) const {
+    const auto first_word = static_cast<int32_t>(costs.words() - words_);
+    for (uint32_t i = unit.cells.first; i < unit.cells.end(); ++i) {
+      std::construct_at(cells_ + i, tree_.cells[i])->first_word += first_word;
+    }
   }
 
-  void make(const Unit& unit) const {
-    const Cell& cell = cell_of(unit);
+  std::shared_ptr<const UnitCosts> make(const Unit& unit, uint64_t source) const {
+    UnitCosts costs{parts_.heap->take(unit.words * sizeof(uint32_t)), source};
+    place_cells(unit, costs);
+    const Cell& cell = cells_[unit.cells.first];
     Arena& arena = thread_arena();
     const Arena::Mark mark = arena.mark();
-    kernels::copy(through(unit), unit.has_units() ? join_children(unit, arena) : customizer_.fill(cell, arena),
+    kernels::copy(through(unit, costs), unit.has_units() ? join_children(unit, arena) : customizer_.fill(cell, arena),
                   {cell.boundary[kEntries], cell.boundary[kExits]});
     arena.rewind(mark);
+    costs.through = hash_of<uint32_t>({costs.words() + unit.first_through, costs.words() + unit.words});
+    return std::make_shared<const UnitCosts>(std::move(costs));
   }
 
   kernels::Costs join_children(const Unit& unit, Arena& arena) const {
-    const Table table{cell_of(unit), arena};
-    for (const Side side : kSides) table.add_child(side, through(unit.child(side)), arena);
+    const Cell& cell = cells_[unit.cells.first];
+    const Table table{cell, arena};
+    for (const Side side : kSides) table.add_child(side, through(unit.child(side), *costs_of(unit.child(side))), arena);
     table.close();
-    table.store({&cell_of(unit), words_}, arena);
+    table.store({&cell, words_}, arena);
     return table.entries_to_exits();
   }
 
   const CellTree& tree_;
-  IdRange<SegmentId> segments_;
+  RegionCosts::Parts& parts_;
   uint32_t* words_;
-  const uint32_t* previous_;
+  Cell* cells_;
   Source source_;
   Customizer<Source> customizer_;
 };
 
 std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const RegionLayout> layout, const auto& source,
-                                                    const RegionCosts* previous) {
-  const bool is_alike = previous != nullptr && &previous->layout() == layout.get();
-  std::shared_ptr<uint32_t> words = layout->tree().pool->take();
-  Updater{*layout, words.get(), is_alike ? previous->words() : nullptr, source}.update(layout->tree().units.front());
-  layout->map().check_not_overwritten();
-  return std::make_shared<const RegionCosts>(std::move(layout), std::move(words));
+                                                    std::shared_ptr<const RegionCosts> previous) {
+  const CellTree& tree = layout->tree();
+  return tree.heaps->with_room([&](const std::shared_ptr<Heap>& heap) {
+    const auto parts = std::make_shared<RegionCosts::Parts>(heap, heap->take(tree.own_bytes()));
+    if (previous && previous->parts().heap == heap) {
+      std::copy_n(previous->words(), layout->segments().size(), words_of(*parts));
+      parts->units = previous->parts().units;
+    }
+    previous = nullptr;
+    parts->units.resize(tree.units.size());
+    Updater{*layout, *parts, source}.update(tree.units.front());
+    layout->map().check_not_overwritten();
+    return std::make_shared<const RegionCosts>(layout, parts);
+  });
 }
 
 }  // namespace
 
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
-                                             std::span<const map::Weight> weights) {
+                                             std::span<const map::Weight> weights,
+                                             std::shared_ptr<const RegionCosts> previous) {
   KESTREL_CHECK(weights.size() == layout->segments().size());
-  return customize_region(std::move(layout), WeightSource{weights}, nullptr);
+  return customize_region(std::move(layout), WeightSource{weights}, std::move(previous));
 }
 
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
                                              std::span<const map::Speed> speeds, std::span<const map::Wait> waits,
-                                             const RegionCosts* previous) {
+                                             std::shared_ptr<const RegionCosts> previous) {
   KESTREL_CHECK(speeds.size() == layout->segments().size() && (waits.empty() || waits.size() == speeds.size()));
   const SpeedSource source{layout->map(), speeds, waits};
-  return customize_region(std::move(layout), source, previous);
+  return customize_region(std::move(layout), source, std::move(previous));
 }
 
 std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders) {
   KESTREL_CHECK(borders.size() == layout->map().regions().size());
-  std::shared_ptr<uint32_t> words = layout->tree().pool->take();
+  std::shared_ptr<uint32_t> words{allocate_pages<uint32_t>(layout->tree().units.front().words + kLineWords).release(),
+                                  FreePages{}};
   Arena& arena = thread_arena();
   const Arena::Mark mark = arena.mark();
   Customizer{words.get(), &borders, WeightSource{}, 0}.fill(layout->tree().root(), arena);
@@ -340,17 +359,24 @@ std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layou
   return std::make_shared<const TopCosts>(std::move(layout), std::move(borders), std::move(words));
 }
 
+RegionCosts::RegionCosts(std::shared_ptr<const RegionLayout> layout, std::shared_ptr<const Parts> parts)
+    : layout_(std::move(layout)),
+      parts_(std::move(parts)),
+      words_(words_of(*parts_)),
+      cells_(cells_of(layout_->tree(), *parts_)) {}
+
 map::Weight RegionCosts::weight(SegmentId segment) const { return {words()[layout_->segments().index_of(segment)]}; }
 
 std::span<const uint32_t> RegionCosts::times_through() const {
   const Unit& root = layout_->tree().units.front();
-  return {words() + root.first_through, words() + root.end_word};
+  const uint32_t* const own = parts_->units.front()->words();
+  return {own + root.first_through, own + root.words};
 }
 
-size_t RegionCosts::bytes() const { return layout_->tree().pool->bytes(); }
+size_t RegionCosts::bytes() const { return layout_->tree().snapshot_bytes; }
 
 size_t TopCosts::bytes() const {
-  size_t bytes = layout_->tree().pool->bytes();
+  size_t bytes = layout_->tree().units.front().words * sizeof(uint32_t);
   for (const auto& border : borders_) bytes += border->times_ms.size() * (sizeof(uint32_t) + sizeof(uint64_t));
   return bytes;
 }

@@ -25,21 +25,24 @@ class LabelLayout {
   const std::shared_ptr<const RegionLayout>& layout() const { return layout_; }
   // False if the cuts are so wide that labels would be slower than the search that they replace, or too large to index.
   bool is_worth_labelling() const;
-  // Of this object, and of one snapshot's labels.
+  // Of this object, and the most that one snapshot's labels can take.
   size_t bytes() const;
-  size_t label_bytes() const;
+  size_t most_label_bytes() const;
 
-  const struct Blocks& blocks() const { return *blocks_; }
+  const struct BlockPlan& plan() const { return *plan_; }
 
  private:
   std::shared_ptr<const RegionLayout> layout_;
-  std::unique_ptr<const Blocks> blocks_;
+  std::unique_ptr<const BlockPlan> plan_;
 };
 
 // `costs` must be of the same RegionLayout. Runs in parallel, in the caller's TBB arena. The result keeps both.
-// What lies within a block is copied from `previous`, if that has the same layout and the same weights there.
+// What lies within a block is shared with `previous`, if that has the same layout and the same weights there.
 std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayout> layout,
                                                 std::shared_ptr<const RegionCosts> costs,
                                                 const RegionLabels* previous = nullptr);
+
+// With what they share with other snapshots.
+size_t bytes_of(const RegionLabels& labels);
 
 }  // namespace kestrel::overlay

@@ -60,7 +60,7 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
     if (is_wanted && (!region.layout || region.layout->layout() != costs.regions[id]->shared_layout())) {
       region.layout = std::make_shared<const overlay::LabelLayout>(costs.regions[id]->shared_layout());
       // One snapshot is in service while the next is staged.
-      region.bytes = region.layout->bytes() + 2 * region.layout->label_bytes();
+      region.bytes = region.layout->bytes() + 2 * region.layout->most_label_bytes();
       region.is_unfit = !region.layout->is_worth_labelling();
     }
     if (!is_wanted || region.is_unfit || *region.bytes >= spare_bytes) {

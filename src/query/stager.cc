@@ -214,7 +214,7 @@ Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const m
   const Result<snapshot::RegionSpeeds> speeds = feed_.speeds(map, snapshot, region);
   if (!speeds) return error_of(speeds);
   return overlay::customize(layouts_.region(map, region, barriers), speeds->speeds, speeds->waits,
-                            last != nullptr ? last->costs.regions[region].get() : nullptr);
+                            last != nullptr ? last->costs.regions[region] : nullptr);
 }
 
 }  // namespace kestrel::query

@@ -9,8 +9,6 @@ namespace {
 
 // A change is large if it doubles or halves a segment's time, and by more than this.
 constexpr uint32_t kLargeMs = 10'000;
-// Regions are refreshed at different moments, to spread the work.
-constexpr int64_t kStaggerMs = 11'000;
 
 // Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a fifth or the
 // wait by over 4 s.
@@ -23,11 +21,12 @@ bool may_be_large(map::Speed old_speed, map::Speed speed, map::Wait old_wait, ma
 
 void SteadySpeeds::apply(Estimate& estimate, int64_t unix_ms) {
   if (estimate.speeds.size() < kLeastSegments) return;
-  const int64_t round = (unix_ms + region_.value * kStaggerMs) / kRefreshMs;
-  if (std::exchange(round_, round) != round) {
+  const std::optional<int64_t> last_unix_ms = std::exchange(last_unix_ms_, unix_ms);
+  if (!last_unix_ms || *last_unix_ms < 0 || unix_ms < *last_unix_ms || unix_ms - *last_unix_ms >= kRefreshMs) {
     speeds_ = estimate.speeds;
     waits_ = estimate.waits;
   } else {
+    refresh(estimate, *last_unix_ms, unix_ms);
     pass_urgent(estimate);
     estimate.speeds = speeds_;
     estimate.waits = waits_;
@@ -37,6 +36,18 @@ void SteadySpeeds::apply(Estimate& estimate, int64_t unix_ms) {
   for (auto at = evidence.begin(); (at = std::find(at, evidence.end(), kJamEvidence)) != evidence.end(); ++at) {
     jammed_.push_back(at - evidence.begin());
   }
+}
+
+void SteadySpeeds::refresh(const Estimate& estimate, int64_t from_unix_ms, int64_t to_unix_ms) {
+  const auto index_at = [&](int64_t unix_ms) { return unix_ms % kRefreshMs * std::ssize(speeds_) / kRefreshMs; };
+  const auto pass = [&](int64_t first, int64_t end) {
+    std::copy(estimate.speeds.begin() + first, estimate.speeds.begin() + end, speeds_.begin() + first);
+    std::copy(estimate.waits.begin() + first, estimate.waits.begin() + end, waits_.begin() + first);
+  };
+  const int64_t first = index_at(from_unix_ms), end = index_at(to_unix_ms);
+  if (first <= end) return pass(first, end);
+  pass(first, std::ssize(speeds_));
+  pass(0, end);
 }
 
 void SteadySpeeds::pass_urgent(const Estimate& estimate) {

@@ -8,7 +8,8 @@
 namespace kestrel::traffic {
 
 // Holds back the small changes in a region's estimates, so that most cells keep their costs from one snapshot to the
-// next. A change to a jam and any large change pass at once, and all the rest once in kRefreshMs.
+// next. A change to a jam and any large change pass at once, and all the rest once in kRefreshMs. That refresh sweeps
+// through the region, so each snapshot changes about as many cells.
 class SteadySpeeds {
  public:
   static constexpr int64_t kRefreshMs = 30'000;
@@ -21,12 +22,13 @@ class SteadySpeeds {
   void apply(Estimate& estimate, int64_t unix_ms);
 
  private:
+  void refresh(const Estimate& estimate, int64_t from_unix_ms, int64_t to_unix_ms);
   void pass_urgent(const Estimate& estimate);
   bool is_large_change(const Estimate& estimate, uint32_t index) const;
 
   map::Map map_;
   RegionId region_;
-  std::optional<int64_t> round_;
+  std::optional<int64_t> last_unix_ms_;
   std::vector<map::Speed> speeds_;
   std::vector<map::Wait> waits_;
   // The segments that were jammed in the last estimate.

@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "overlay/all_costs.h"
 #include "overlay/cells/cell_tree.h"
+#include "overlay/labels/region_labels.h"
 #include "overlay/search.h"
 #include "support/maps.h"
 
@@ -51,7 +52,7 @@ TEST(Customize, IsExactAndTheSameOnAnyNumberOfThreads) {
 std::vector<uint32_t> contents(const RegionCosts& costs) {
   const CellTree& tree = costs.layout().tree();
   std::vector<uint32_t> all{costs.words(), costs.words() + costs.layout().segments().size()};
-  for (const Cell& cell : std::span{tree.cells.get(), tree.cell_count}) {
+  for (const Cell& cell : std::span{costs.cells(), tree.cell_count}) {
     const CellCosts own{&cell, costs.words()};
     if (cell.kind == Cell::kLeaf) {
       all.insert(all.end(), own.matrices(), own.matrices() + matrix_words(cell));
@@ -85,10 +86,71 @@ TEST(Customize, AfterAnyHistoryEqualsAFreshCustomization) {
     history.push_back(speeds);
 
     held[random.below(held.size())] = nullptr;
-    const auto costs = customize(layout, speeds, given_waits, held[random.below(held.size())].get());
+    const auto costs = customize(layout, speeds, given_waits, held[random.below(held.size())]);
     const auto fresh = customize(std::make_shared<const RegionLayout>(map, RegionId{0}), speeds, given_waits);
     ASSERT_TRUE(contents(*costs) == contents(*fresh)) << "step " << step;
     held[random.below(held.size())] = costs;
+  }
+}
+
+size_t shared_cells(const RegionCosts& a, const RegionCosts& b) {
+  size_t count = 0;
+  for (size_t i = 0; i < a.layout().tree().cell_count; ++i)
+    count += a.words() + a.cells()[i].first_word == b.words() + b.cells()[i].first_word ? 1 : 0;
+  return count;
+}
+
+TEST(Customize, SharesUnchangedCellsAndKeepsAnyNumberOfSnapshotsWhole) {
+  const map::Map map = test::make_map(test::grid_network(70, 70), {.region_segments = 30'000});
+  const auto layout = std::make_shared<const RegionLayout>(map, RegionId{0});
+  std::vector<map::Speed> speeds = random_speeds(layout->segments().size(), 1);
+  std::vector held{customize(layout, std::span{speeds})};
+  std::vector<std::vector<uint32_t>> expected{contents(*held.back())};
+  Random random{4};
+  for (int step = 0; step < 40; ++step) {
+    ++speeds[random.below(speeds.size())].code;
+    held.push_back(customize(layout, speeds, {}, held.back()));
+    expected.push_back(contents(*customize(std::make_shared<const RegionLayout>(map, RegionId{0}), std::span{speeds})));
+  }
+  EXPECT_GT(shared_cells(*held[0], *held[1]), layout->tree().cell_count * 3 / 4);
+  EXPECT_NE(held.front()->parts().heap, held.back()->parts().heap);
+  for (size_t i = 0; i < held.size(); ++i) EXPECT_TRUE(contents(*held[i]) == expected[i]) << "snapshot " << i;
+}
+
+// Each snapshot outlives the one whose blocks and kept lines it shares.
+TEST(Customize, LabelsThatShareBlocksAnswerAsTheCellsDo) {
+  const map::Map map = test::make_map(test::grid_network(70, 70), {.region_segments = 30'000});
+  const RegionId region{0};
+  Costs costs = test::all_costs(map, test::free_flow_weights(map));
+  const auto layout = costs.regions[region]->shared_layout();
+  std::vector<map::Speed> speeds = random_speeds(map.segments().size(), 1);
+  for (map::Speed& speed : speeds) speed.code = 40 + speed.code / 2;
+  Random random{5};
+  Search search;
+  for (const uint32_t block_segments : {300, 5000}) {
+    const auto blocks = std::make_shared<LabelLayout>(layout, block_segments);
+    std::shared_ptr<const RegionLabels> labels;
+    size_t shared = 0;
+    for (int step = 0; step < 8; ++step) {
+      speeds[random.below(speeds.size())].code = 250;
+      costs.regions[region] = customize(layout, speeds, {}, costs.regions[region]);
+      const auto next = make_labels(blocks, costs.regions[region], labels.get());
+      for (size_t i = 0; labels && i < next->parts().insides.size(); ++i)
+        shared += next->parts().insides[i] == labels->parts().insides[i] ? 1 : 0;
+      Costs labelled = costs;
+      labelled.labels.assign(1, labels = next);
+      Random same{6};
+      for (int call = 0; call < 300; ++call) {
+        const map::Position from{SegmentId{same.below(speeds.size())}}, to{SegmentId{same.below(speeds.size())}};
+        const End source{{&from, 1}}, target{{&to, 1}};
+        const Route expected = search.route(costs, source, target).value();
+        ASSERT_EQ(search.matrix(labelled, {&source, 1}, {&target, 1}, false).times_ms[0], expected.time_ms);
+        if (const auto line = search.line(labelled, source, target)) {
+          ASSERT_EQ(line->length_cm, expected.length_cm);
+        }
+      }
+    }
+    EXPECT_GT(shared, 7);
   }
 }
 

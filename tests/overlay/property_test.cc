@@ -148,6 +148,11 @@ class Trial {
     }
     for (const RegionId id : map_.regions()) {
       const RegionLabels* const previous = earlier.labels[id].get();
+      if (previous != nullptr) {
+        const auto layout = costs.regions[id]->shared_layout();
+        const std::span own{weights_.data() + layout->segments().first.value, layout->segments().size()};
+        costs.regions[id] = customize(layout, own, earlier.regions[id]);
+      }
       costs.labels.push_back(previous == nullptr ? nullptr
                                                  : make_labels(layouts[id.value], costs.regions[id], previous));
     }

@@ -53,7 +53,7 @@ TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
   EXPECT_THAT(stage(full, {{1, 1000}}), IsEmpty());
 
   const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
-  LabelKeeper tight{map.segments().size() + 3 * one.label_bytes() / kBytesForEachSegment};
+  LabelKeeper tight{map.segments().size() + 3 * one.most_label_bytes() / kBytesForEachSegment};
   stage(tight, {});
   EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
 }

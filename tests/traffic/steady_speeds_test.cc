@@ -9,6 +9,9 @@ namespace {
 
 class SteadySpeedsTest : public testing::Test {
  protected:
+  // A segment that the refresh does not reach in the first 20 s.
+  static constexpr uint32_t kLate = 60'000;
+
   static const map::Map& large_map() {
     static const map::Map map = test::make_map(test::grid_network(130, 130), {.region_segments = 100'000});
     return map;
@@ -32,36 +35,44 @@ class SteadySpeedsTest : public testing::Test {
   Estimate now_;
 };
 
-TEST_F(SteadySpeedsTest, SmallChangesWaitForTheRefreshAndNoLonger) {
-  const Estimate before = now_;
+TEST_F(SteadySpeedsTest, SmallChangesPassASixthAtATimeAndAllWithinTheRefresh) {
+  int64_t unix_ms = 7000;
+  sealed_at(unix_ms);
   now_.speeds.assign(now_.speeds.size(), map::Speed::from_kmh(25));
-  now_.waits[7].seconds = 3;
-  const Estimate held = sealed_at(5000);
-  EXPECT_TRUE(held.speeds == before.speeds && held.waits == before.waits);
-  const Estimate refreshed = sealed_at(SteadySpeeds::kRefreshMs);
-  EXPECT_TRUE(refreshed.speeds == now_.speeds && refreshed.waits == now_.waits);
+  now_.waits.assign(now_.waits.size(), map::Wait{3});
+  for (int sixths = 1; sixths <= 6; ++sixths) {
+    const Estimate sealed = sealed_at(unix_ms += SteadySpeeds::kRefreshMs / 6);
+    const auto passed = std::ranges::count(sealed.speeds, now_.speeds[0]);
+    EXPECT_NEAR(passed, now_.speeds.size() * sixths / 6, sixths == 6 ? 0 : 1);
+    EXPECT_EQ(std::ranges::count(sealed.waits, now_.waits[0]), passed);
+  }
+}
+
+TEST_F(SteadySpeedsTest, ALongPauseRefreshesEverything) {
+  now_.speeds.assign(now_.speeds.size(), map::Speed::from_kmh(25));
+  EXPECT_TRUE(sealed_at(SteadySpeeds::kRefreshMs + 1).speeds == now_.speeds);
 }
 
 TEST_F(SteadySpeedsTest, LargeChangesPassAtOnce) {
-  now_.speeds[3] = map::Speed::from_kmh(2);
-  now_.waits[9].seconds = 100;
+  now_.speeds[kLate] = map::Speed::from_kmh(2);
+  now_.waits[kLate + 6].seconds = 100;
   const Estimate sealed = sealed_at(5000);
   EXPECT_TRUE(sealed.speeds == now_.speeds && sealed.waits == now_.waits);
 }
 
 TEST_F(SteadySpeedsTest, TheStartAndTheEndOfTheMildestJamPassAtOnce) {
-  now_.speeds[3] = map::Speed::from_kmh(29);
-  now_.evidence[3] = kJamEvidence;
-  EXPECT_EQ(sealed_at(5000).speeds[3].kmh(), 29);
-  now_.speeds[3] = map::Speed::from_kmh(30);
-  now_.evidence[3] = 0;
-  EXPECT_EQ(sealed_at(10'000).speeds[3].kmh(), 30);
+  now_.speeds[kLate] = map::Speed::from_kmh(29);
+  now_.evidence[kLate] = kJamEvidence;
+  EXPECT_EQ(sealed_at(5000).speeds[kLate].kmh(), 29);
+  now_.speeds[kLate] = map::Speed::from_kmh(30);
+  now_.evidence[kLate] = 0;
+  EXPECT_EQ(sealed_at(10'000).speeds[kLate].kmh(), 30);
 }
 
 TEST_F(SteadySpeedsTest, AClockThatStepsBackHoldsNothingLonger) {
   sealed_at(3'600'000);
-  now_.speeds[3] = map::Speed::from_kmh(29);
-  EXPECT_EQ(sealed_at(60'000).speeds[3].kmh(), 29);
+  now_.speeds[kLate] = map::Speed::from_kmh(29);
+  EXPECT_EQ(sealed_at(60'000).speeds[kLate].kmh(), 29);
 }
 
 }  // namespace

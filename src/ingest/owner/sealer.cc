@@ -2,7 +2,6 @@
 
 #include "base/hash.h"
 #include "ingest/owner/stored_estimate.h"
-#include "overlay/costs.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
@@ -40,7 +39,8 @@ std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::
   if (!layout_ || layout_->barriers() != keeper_.barriers()) {
     layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, keeper_.barriers());
   }
-  return overlay::border_costs(*overlay::customize(layout_, speeds, waits)).to_bytes();
+  costs_ = overlay::customize(layout_, speeds, waits, std::move(costs_));
+  return overlay::border_costs(*costs_).to_bytes();
 }
 
 }  // namespace kestrel::ingest

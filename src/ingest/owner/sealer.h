@@ -6,7 +6,7 @@
 
 #include "ingest/owner/barrier_keeper.h"
 #include "ingest/owner/tracker.h"
-#include "overlay/layout.h"
+#include "overlay/costs.h"
 #include "traffic/steady_speeds.h"
 
 namespace kestrel::ingest {
@@ -35,6 +35,7 @@ class Sealer {
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
   std::shared_ptr<const overlay::RegionLayout> layout_;
+  std::shared_ptr<const overlay::RegionCosts> costs_;
 };
 
 }  // namespace kestrel::ingest

@@ -56,7 +56,6 @@ class TreeBuilder {
     const CellId root = region_.valid() ? map_.region(region_).cell : CellId{0};
     if (region_.valid()) {
       list_leaf_entries(root);
-      words_ = whole_lines(map_.region(region_).segments.size());
     } else {
       for (const RegionId region : map_.regions()) region_at_[map_.region(region).cell] = region;
     }
@@ -107,13 +106,15 @@ class TreeBuilder {
 
   Boundaries add_unit(CellId id) {
     const size_t index = units_.size();
-    units_.push_back({.cell = static_cast<uint32_t>(drafts_.size()), .first_word = static_cast<uint32_t>(words_)});
+    units_.push_back({.cells = {static_cast<uint32_t>(drafts_.size())}});
+    const size_t parents_words = std::exchange(words_, 0);
     Boundaries boundaries = add(id);
     Unit& unit = units_[index];
-    if (unit.has_units()) unit.first_word = drafts_[unit.cell].cell.first_word;
+    unit.cells.size = unit.has_units() ? 1 : drafts_.size() - unit.cells.first;
     unit.first_through = words_;
-    words_ += boundaries[kEntries].size() * boundaries[kExits].size();
-    unit.end_word = checked<uint32_t>(words_, "times in one region");
+    unit.words =
+        checked<int32_t>(words_ + boundaries[kEntries].size() * boundaries[kExits].size(), "times in one cell");
+    words_ = parents_words;
     return boundaries;
   }
 
@@ -132,7 +133,7 @@ class TreeBuilder {
       cell.boundary[by] = checked<uint16_t>(boundaries[by].size(), "roads around one cell");
     cell.is_large = size_t{cell.cut_size()} * cell.boundary[kExits] >= kLargeWords;
     cell.has_floors = size_t{cell.cut_size()} * cell.boundary[kExits] >= kFloorWords;
-    cell.first_word = checked<uint32_t>(words_, "times in one region");
+    cell.first_word = checked<int32_t>(words_, "times in one cell");
     words_ += matrix_words(cell);
     return boundaries;
   }
@@ -209,9 +210,7 @@ class TreeBuilder {
   }
 
   std::shared_ptr<const CellTree> finish() const {
-    // Kernels read whole vectors, so both places and words end in spare room.
-    const size_t first_stamp = whole_lines(words_) + kLineWords;
-    const size_t stamp_words = units_.size() * sizeof(Unit::Stamp) / sizeof(uint32_t);
+    // Kernels read whole vectors, so the places end in spare room.
     auto tree = std::make_shared<CellTree>(CellTree{
         .cells = allocate_pages<Cell>(drafts_.size()),
         .cell_count = drafts_.size(),
@@ -219,8 +218,6 @@ class TreeBuilder {
         .forks = allocate_pages<Fork>(fork_count_),
         .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + fork_count_ * sizeof(Fork),
         .units = units_,
-        .first_stamp = first_stamp,
-        .pool = std::make_shared<PagePool>(first_stamp + stamp_words, stamp_words),
     });
     std::ranges::copy(places_, tree->places.get());
     tbb::parallel_for(size_t{0}, drafts_.size(), [&](size_t index) {
@@ -232,6 +229,11 @@ class TreeBuilder {
       cell.places = places;
       if (cell.kind == Cell::kLeaf) forks_of(draft).write(forks, places + cell.boundary[kExits]);
     });
+    if (!region_.valid()) return tree;
+    tree->snapshot_bytes = Heap::room_for(tree->own_bytes());
+    for (const Unit& unit : units_) tree->snapshot_bytes += Heap::room_for(unit.words * sizeof(uint32_t));
+    checked<int32_t>(tree->snapshot_bytes / sizeof(uint32_t), "times in one region");
+    tree->heaps = std::make_unique<HeapSource>(tree->snapshot_bytes);
     return tree;
   }
 
@@ -248,6 +250,7 @@ class TreeBuilder {
   std::vector<Unit> units_;
   std::vector<uint16_t> places_;
   size_t fork_count_ = 0;
+  // Of the unit that is being added.
   size_t words_ = 0;
 };
 

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "map/map.h"
+#include "overlay/cells/heap.h"
 #include "overlay/cells/pages.h"
 #include "overlay/costs.h"
 
@@ -92,8 +93,8 @@ struct alignas(kCacheLine) Cell {
 
   const uint16_t* places = nullptr;
   const Fork* forks = nullptr;
-  // Where in a snapshot's words the matrices start.
-  uint32_t first_word = 0;
+  // From a snapshot's words to the matrices, in that snapshot's copy of the cell. In the tree, from its unit's start.
+  int32_t first_word = 0;
   uint32_t right_child = 0;
   SegmentId child_split;
   IdRange<SegmentId> segments;
@@ -178,7 +179,7 @@ struct BasicCellCosts {
   Word* weights() const { return words + cell->first_weight; }
 
   const Cell* cell = nullptr;
-  // A region's weights and then its matrices, or the top overlay's matrices.
+  // A region's weights, or the top overlay's matrices.
   Word* words = nullptr;
 };
 using CellCosts = BasicCellCosts<const uint32_t>;
@@ -193,27 +194,36 @@ inline size_t matrix_words(const Cell& cell) {
 }
 
 // A cell whose entry-to-exit times a snapshot keeps, so that its parent can be customized without it. The units of a
-// region are its root and the children of every cell with over kMostSegments. A unit with no units below it is
-// customized as a whole, or not at all.
+// region are its root and the children of every cell with over kMostSegments. A unit with no units below it owns all
+// the cells below it, and any other only its own. A unit is customized as a whole, or shared with an earlier snapshot.
 struct Unit {
   static constexpr uint32_t kMostSegments = 2048;
-
-  // Hashes of what a unit's words were made from, and of its entry-to-exit times. The first is 0 if they are not made.
-  struct Stamp {
-    uint64_t source = 0;
-    uint64_t through = 0;
-  };
 
   bool has_units() const { return right_child != 0; }
   // Units lie in preorder.
   const Unit& child(Side side) const { return this[side == kLeft ? 1 : right_child]; }
 
-  uint32_t cell = 0;
+  Run cells;
   uint32_t right_child = 0;
-  // Its own words, without the weights. The entry-to-exit times come last.
-  uint32_t first_word = 0;
+  // Its cells' matrices come first, and then the entry-to-exit times.
   uint32_t first_through = 0;
-  uint32_t end_word = 0;
+  uint32_t words = 0;
+};
+
+struct UnitCosts {
+  uint32_t* words() const { return reinterpret_cast<uint32_t*>(memory.get()); }
+
+  Heap::Piece memory;
+  // Hashes of what it was made from, and of its entry-to-exit times.
+  uint64_t source = 0;
+  uint64_t through = 0;
+};
+
+struct RegionCosts::Parts {
+  std::shared_ptr<Heap> heap;
+  // The weights, and then the cells.
+  Heap::Piece own;
+  std::vector<std::shared_ptr<const UnitCosts>> units;
 };
 
 struct CellTree {
@@ -223,6 +233,9 @@ struct CellTree {
   static std::shared_ptr<const CellTree> above_regions(const map::Map& map);
 
   const Cell& root() const { return cells[0]; }
+  // Of RegionCosts::Parts::own.
+  size_t weight_words() const { return whole_lines(root().segments.size()); }
+  size_t own_bytes() const { return weight_words() * sizeof(uint32_t) + cell_count * sizeof(Cell); }
 
   Pages<Cell> cells;
   size_t cell_count = 0;
@@ -230,10 +243,9 @@ struct CellTree {
   Pages<Fork> forks;
   size_t bytes = 0;
   std::vector<Unit> units;
-  // Where a snapshot's words keep a stamp for each unit.
-  size_t first_stamp = 0;
-  // Memory for one snapshot's words.
-  std::shared_ptr<PagePool> pool;
+  // Of a region's snapshot that shares nothing.
+  size_t snapshot_bytes = 0;
+  std::unique_ptr<HeapSource> heaps;
 };
 
 // A region's entries in the overlay's order.

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
-#include <mutex>
 
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
@@ -26,25 +25,6 @@ template <typename T>
 Pages<T> allocate_pages(size_t count) {
   return Pages<T>{static_cast<T*>(allocate_huge(count * sizeof(T)))};
 }
-
-// Hands out arrays of one size, and keeps the last one that came back: faulting in fresh pages for every snapshot
-// would take as long as filling them. Safe to share between threads.
-class PagePool : public std::enable_shared_from_this<PagePool> {
- public:
-  // A new array ends in `zeros` words of 0. One that came back is as it was left.
-  explicit PagePool(size_t words, size_t zeros = 0) : words_(words), zeros_(zeros) {}
-
-  size_t bytes() const { return words_ * sizeof(uint32_t); }
-  std::shared_ptr<uint32_t> take();
-
- private:
-  Pages<uint32_t> exchange_spare(Pages<uint32_t> spare);
-
-  size_t words_;
-  size_t zeros_;
-  std::mutex mutex_;
-  Pages<uint32_t> spare_;
-};
 
 using kestrel::prefetch;
 

@@ -8,26 +8,19 @@ namespace kestrel::overlay {
 namespace {
 
 // Real cities need about 20, generated metros 80, and an unbroken grid 700, where labels gain nothing.
-constexpr size_t kMostBytesASegment = 200;
+constexpr size_t kMostBytesASegment = 215;
 constexpr size_t kLineBytesASegment = 3;
-// Every search goes through the arrays of Blocks, so all but the smallest are rounded up to get huge pages.
-constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kLeastLineBytes = 1 << 16;
 
 class BlockLister {
  public:
-  BlockLister(const CellTree& tree, uint32_t block_segments) : root_(tree.root()), block_segments_(block_segments) {
-    const uint32_t border_hubs = kFirstBorderHub + std::ranges::max(root_.boundary);
-    fits = border_hubs <= UINT16_MAX;
-    exits = add(root_, {.hubs = {.leaving = static_cast<uint16_t>(border_hubs)}}, 0)[kExits];
-  }
+  BlockLister(const CellTree& tree, BlockPlan& plan) : root_(tree.root()), plan_(plan) {}
 
-  std::vector<Block> blocks;
-  std::vector<BlockLeaf> leaves;
-  std::vector<BlockLink> links;
-  std::vector<BlockLink> exits;
-  size_t label_bytes = 0;
-  bool fits = true;
+  void list() {
+    const uint32_t border_hubs = kFirstBorderHub + std::ranges::max(root_.boundary);
+    plan_.fits = border_hubs <= UINT16_MAX;
+    plan_.exits = add(root_, {.hubs = {.leaving = static_cast<uint16_t>(border_hubs)}}, 0)[kExits];
+  }
 
  private:
   using Boundaries = std::array<std::vector<BlockLink>, 2>;
@@ -35,10 +28,10 @@ class BlockLister {
   // Returns which block has each exit and entry of the cell, and where.
   Boundaries add(const Cell& cell, Block block, int depth) {
     block.above[depth] = block.hubs;
-    if (cell.kind != Cell::kInner || cell.segments.size() <= block_segments_ || depth == Block::kMostDepth) {
+    if (cell.kind != Cell::kInner || cell.segments.size() <= plan_.block_segments || depth == Block::kMostDepth) {
       return add_block(cell, block);
     }
-    fits &= block.hubs.leaving + block.hubs.entering + cell.cut_size() <= UINT16_MAX;
+    plan_.fits &= block.hubs.leaving + block.hubs.entering + cell.cut_size() <= UINT16_MAX;
     Boundaries own, on_cut{std::vector<BlockLink>(cell.cut_size()), std::vector<BlockLink>(cell.cut_size())};
     for (const Side side : kSides) {
       Block below = block;
@@ -55,26 +48,31 @@ class BlockLister {
     }
     for (uint32_t i = 0; i < cell.cut_size(); ++i) {
       const BlockLink exit = on_cut[kExits][i], entry = on_cut[kEntries][i];
-      links[blocks[exit.block].first_link + exit.place] = entry;
-      links[blocks[entry.block].first_link + blocks[entry.block].boundary[kExits] + entry.place] = exit;
+      const Block &from = plan_.blocks[exit.block], &to = plan_.blocks[entry.block];
+      plan_.links[from.first_link + exit.place] = entry;
+      plan_.links[to.first_link + to.boundary[kExits] + entry.place] = exit;
     }
     return own;
   }
 
   Boundaries add_block(const Cell& cell, Block block) {
-    const uint32_t index = blocks.size();
+    const uint32_t index = plan_.blocks.size(), first_leaf = plan_.leaves.size();
     block.cell = &cell;
     block.boundary = cell.boundary;
-    block.first_link = links.size();
-    block.first_leaf = leaves.size();
-    block.first_byte = label_bytes;
-    links.resize(links.size() + cell.boundary[kExits] + cell.boundary[kEntries]);
-    label_bytes += block.end_byte() - block.first_byte;
+    block.first_link = plan_.links.size();
+    plan_.blocks.push_back(block);
+    plan_.links.resize(plan_.links.size() + cell.boundary[kExits] + cell.boundary[kEntries]);
+    inside_bytes_ = block.tables();
     add_leaves(
         cell,
         {.block = index, .block_cell = static_cast<uint32_t>(&cell - &root_), .block_exits = cell.boundary[kExits]}, 0);
-    label_bytes = Block::lines(label_bytes);
-    blocks.push_back(block);
+    plan_.insides.push_back(
+        {{first_leaf, static_cast<uint32_t>(plan_.leaves.size() - first_leaf)}, static_cast<uint32_t>(inside_bytes_)});
+    size_t most_bytes = block.columns();
+    for (const Boundary by : {kExits, kEntries})
+      most_bytes += Block::lines(block.hub_count(by) * block.column_bytes(by));
+    plan_.fits &= most_bytes <= kFar && inside_bytes_ <= UINT32_MAX;
+    plan_.most_label_bytes += Heap::room_for(most_bytes) + Heap::room_for(inside_bytes_);
 
     Boundaries own;
     for (const Boundary by : {kExits, kEntries}) {
@@ -91,16 +89,17 @@ class BlockLister {
       }
     } else if (!cell.segments.empty()) {
       leaf.first_segment = cell.segments.first;
-      leaf.first_word = cell.first_word;
-      leaf.table = label_bytes;
+      leaf.table = inside_bytes_ / sizeof(uint32_t);
       leaf.exits = cell.boundary[kExits];
-      leaves.push_back(leaf);
-      label_bytes += kLabelBytes * leaf.exits * leaf.block_exits;
+      plan_.leaves.push_back(leaf);
+      inside_bytes_ += (kLabelBytes * leaf.exits * leaf.block_exits + 3) / sizeof(uint32_t) * sizeof(uint32_t);
     }
   }
 
   const Cell& root_;
-  const uint32_t block_segments_;
+  BlockPlan& plan_;
+  // Of the block that is being added.
+  size_t inside_bytes_ = 0;
 };
 
 std::vector<Blocks::LeafStarts> index_leaves(const std::vector<BlockLeaf>& leaves, IdRange<SegmentId> segments) {
@@ -119,43 +118,29 @@ size_t bytes_of(const std::vector<T>& values) {
   return Block::lines(values.size() * sizeof(T));
 }
 
-template <typename T>
-const T* copy_to(char*& memory, const std::vector<T>& values) {
-  T* const first = reinterpret_cast<T*>(std::exchange(memory, memory + bytes_of(values)));
-  std::ranges::uninitialized_copy(values, std::span{first, values.size()});
-  return first;
-}
-
 }  // namespace
 
-Blocks::Blocks(const CellTree& tree, uint32_t block_segments) : cells(&tree.root()), segments(tree.root().segments) {
-  const BlockLister lister{tree, block_segments};
-  const std::vector<LeafStarts> starts = index_leaves(lister.leaves, segments);
-  bytes = bytes_of(lister.blocks) + bytes_of(lister.leaves) + bytes_of(starts) + bytes_of(lister.links);
-  if (bytes > kHugePageBytes / 8) bytes = (bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
-  memory = allocate_pages<char>(bytes);
-  char* next = memory.get();
-  blocks = copy_to(next, lister.blocks);
-  leaves = copy_to(next, lister.leaves);
-  leaf_starts = copy_to(next, starts);
-  links = copy_to(next, lister.links);
-  exits = lister.exits;
-  first_line_byte = lister.label_bytes;
-  line_bytes = kLeastLineBytes + kLineBytesASegment * segments.size();
-  fits = lister.fits && first_line_byte + line_bytes < UINT32_MAX;
-  pool = std::make_shared<PagePool>((first_line_byte + line_bytes) / sizeof(uint32_t) + kLineWords);
+BlockPlan::BlockPlan(const CellTree& tree, uint32_t block_segments) : block_segments(block_segments) {
+  BlockLister{tree, *this}.list();
+  leaves.shrink_to_fit();
+  leaf_starts = index_leaves(leaves, tree.root().segments);
+  bytes = bytes_of(blocks) + bytes_of(leaves) + bytes_of(leaf_starts) + bytes_of(links);
+  line_bytes = kLeastLineBytes + kLineBytesASegment * tree.root().segments.size();
+  const size_t snapshot_bytes = Heap::room_for(bytes + line_bytes) + most_label_bytes;
+  fits &= snapshot_bytes <= Heap::kMostBytes;
+  heaps = std::make_unique<HeapSource>(snapshot_bytes);
 }
 
 LabelLayout::LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments)
-    : layout_(std::move(layout)), blocks_(std::make_unique<Blocks>(layout_->tree(), block_segments)) {}
+    : layout_(std::move(layout)), plan_(std::make_unique<BlockPlan>(layout_->tree(), block_segments)) {}
 
 LabelLayout::~LabelLayout() = default;
 
 bool LabelLayout::is_worth_labelling() const {
-  return blocks_->fits && blocks_->first_line_byte <= kMostBytesASegment * blocks_->segments.size();
+  return plan_->fits && plan_->most_label_bytes <= kMostBytesASegment * layout_->segments().size();
 }
 
-size_t LabelLayout::bytes() const { return blocks_->bytes; }
-size_t LabelLayout::label_bytes() const { return blocks_->pool->bytes(); }
+size_t LabelLayout::bytes() const { return plan_->bytes; }
+size_t LabelLayout::most_label_bytes() const { return plan_->bytes + plan_->line_bytes + plan_->most_label_bytes; }
 
 }  // namespace kestrel::overlay

@@ -10,6 +10,9 @@
 // hubs that *leave* its side, and in-labels for those and then for the hubs that *enter* its side. Hub 0 stands for the
 // region's whole border, and the next ones are its exits, or in the in-labels its entries. A hub's times form a
 // *column*, with one for each exit or entry, and its *floor* bounds them.
+//
+// The ways to far hubs soon merge, so most columns equal another plus a constant. A block keeps each column once, less
+// its least time, and a hub has a *ref*: where its column is, and that time.
 #pragma once
 
 #include <bit>
@@ -27,6 +30,8 @@ constexpr int kHubFloorShift = 14;
 // A hub's *quarters* are four more floors, each for one floor_group() of its column, as the bytes of a word.
 using Quarters = uint32_t;
 static_assert(sizeof(Quarters) == kFloorGroups);
+// A ref is two labels: the column's distance in bytes from the first ref, and its offset.
+constexpr size_t kRefBytes = 2 * kLabelBytes;
 constexpr uint32_t kBorderHub = 0;
 constexpr uint32_t kFirstBorderHub = 1;
 
@@ -45,30 +50,32 @@ struct alignas(kCacheLine) Block {
   uint32_t first_cut_hub() const { return above[0].leaving; }
   size_t crossings() const { return size_t{boundary[kEntries]} * boundary[kExits]; }
 
-  // Offsets into a snapshot's labels. Each part starts on a cache line.
-  size_t floors(Boundary by) const { return first_byte + (by == kExits ? 0 : lines(hub_count(kExits))); }
+  // Offsets into the labels' heap. Each part starts on a cache line. These parts are one snapshot's own.
+  size_t floors(Boundary by) const { return first_line * kCacheLine + (by == kExits ? 0 : lines(hub_count(kExits))); }
   size_t quarters(Boundary by) const {
     return floors(kEntries) + lines(hub_count(kEntries)) +
            (by == kExits ? 0 : lines(hub_count(kExits) * sizeof(Quarters)));
   }
-  size_t columns(Boundary by) const {
+  size_t refs(Boundary by) const {
     const size_t out = quarters(kEntries) + lines(hub_count(kEntries) * sizeof(Quarters));
-    return out + (by == kExits ? 0 : lines(hub_count(kExits) * column_bytes(kExits)));
+    return out + (by == kExits ? 0 : lines(hub_count(kExits) * kRefBytes));
   }
-  size_t end_of_columns() const { return columns(kEntries) + lines(hub_count(kEntries) * column_bytes(kEntries)); }
-  // Words: the times through the block with a row for each entry, then with a row for each exit, and then a slot for
-  // each crossing's line.
-  size_t through() const { return end_of_columns(); }
-  size_t end_byte() const { return through() + lines(3 * crossings() * sizeof(uint32_t)); }
+  // A word for each crossing, which leads to its line.
+  size_t slots() const { return refs(kEntries) + lines(hub_count(kEntries) * kRefBytes); }
+  size_t columns() const { return slots() + lines(crossings() * sizeof(uint32_t)); }
+  // These depend only on the weights *inside* the block, so snapshots share them. First come the times through it as
+  // words, with a row for each entry and then with a row for each exit.
+  size_t through() const { return inside_line * kCacheLine; }
+  size_t tables() const { return through() + lines(2 * crossings() * sizeof(uint32_t)); }
 
   static constexpr size_t lines(size_t bytes) { return (bytes + kCacheLine - 1) & ~(kCacheLine - 1); }
 
   const Cell* cell = nullptr;
   // The sides taken from the root, from the highest bit down.
   uint32_t path = 0;
-  uint32_t first_byte = 0;
+  uint32_t first_line = 0;
+  uint32_t inside_line = 0;
   uint32_t first_link = 0;
-  uint32_t first_leaf = 0;
   std::array<uint16_t, 2> boundary{};
   Hubs hubs;
   // How many hubs the cells above each depth have.
@@ -103,8 +110,8 @@ struct BlockLink {
 struct alignas(32) BlockLeaf {
   SegmentId first_segment;
   // Of its matrix in the region's costs.
-  uint32_t first_word = 0;
-  // Of its *table* in the labels: for each of its exits, a column of times to its block's exits.
+  int32_t first_word = 0;
+  // Its *table*, in words from the start of the labels' heap: for each of its exits, a column of times to its block's.
   uint32_t table = 0;
   uint32_t block = 0;
   // Where in the tree its block is.
@@ -115,9 +122,8 @@ struct alignas(32) BlockLeaf {
   std::array<uint8_t, 8> steps{};
 };
 
+// One snapshot's copy of the plan below, with the places of its own cells and labels.
 struct Blocks {
-  Blocks(const CellTree& tree, uint32_t block_segments);
-
   const BlockLeaf& leaf_of(SegmentId id) const {
     const uint32_t index = segments.index_of(id);
     const LeafStarts& near = leaf_starts[index / 32];
@@ -135,11 +141,8 @@ struct Blocks {
     uint32_t starts = 0;
   };
 
-  const Cell* cells;
+  const Cell* cells = nullptr;
   IdRange<SegmentId> segments;
-  // False if the indexes below have overflowed.
-  bool fits = true;
-  Pages<char> memory;
   const Block* blocks = nullptr;
   // Without those that have no segments.
   const BlockLeaf* leaves = nullptr;
@@ -147,11 +150,34 @@ struct Blocks {
   const BlockLink* links = nullptr;
   // For each of the region's exits.
   std::vector<BlockLink> exits;
+};
+
+// What all snapshots' labels have in common. Its offsets are as if each block were alone in the heap.
+struct BlockPlan {
+  BlockPlan(const CellTree& tree, uint32_t block_segments);
+
+  struct Inside {
+    Run leaves;
+    uint32_t bytes = 0;
+  };
+
+  uint32_t block_segments;
+  std::vector<Block> blocks;
+  // For each block.
+  std::vector<Inside> insides;
+  std::vector<BlockLeaf> leaves;
+  std::vector<Blocks::LeafStarts> leaf_starts;
+  std::vector<BlockLink> links;
+  std::vector<BlockLink> exits;
+  // False if an index has overflowed.
+  bool fits = true;
+  // Of the arrays above.
   size_t bytes = 0;
-  // The part of a snapshot's labels where lines are kept.
-  size_t first_line_byte = 0;
+  // For kept lines.
   size_t line_bytes = 0;
-  std::shared_ptr<PagePool> pool;
+  // Of all blocks' labels, if no two hubs shared a column.
+  size_t most_label_bytes = 0;
+  std::unique_ptr<HeapSource> heaps;
 };
 
 }  // namespace kestrel::overlay

@@ -47,8 +47,8 @@ std::optional<Meeting> BorderSearch::meet(const Costs& costs, const End& source,
     end.label.direction = by == kExits ? Direction::kFromSource : Direction::kToTarget;
     end.blocks = split_by_block(blocks, (by == kExits ? source : target).positions, by == kEntries || for_path, arena);
     for (BlockEnd& block : end.blocks) {
-      const kernels::Columns columns = end.labels->columns(*block.block, by);
-      prefetch_exactly(columns[kFirstBorderHub], blocks.cells->boundary[by] * columns.bytes());
+      const kernels::HubColumns columns = end.labels->columns(*block.block, by);
+      columns.prefetch_refs({kFirstBorderHub, blocks.cells->boundary[by]});
       if (by == kExits && !for_path) {
         leave_by_tables(*end.labels, block, arena);
         continue;

@@ -32,9 +32,9 @@ class Walker {
     block_ = &labels_.blocks().blocks[link.block];
     place_ = link.place;
     if (by_ == kEntries) renumber_hub();
-    const kernels::Columns columns = labels_.columns(*block_, by_);
+    const kernels::HubColumns columns = labels_.columns(*block_, by_);
     prefetch_exactly(labels_.through(*block_, by_, place_), columns.height * sizeof(uint32_t));
-    prefetch_exactly(columns[hub_], columns.bytes());
+    columns.prefetch_refs({hub_, 1});
     prefetch_exactly(labels_.blocks().links_of(*block_, by_), columns.height * sizeof(BlockLink));
   }
 
@@ -49,7 +49,7 @@ class Walker {
 
  private:
   bool pick(const uint32_t* times) {
-    const kernels::Columns columns = labels_.columns(*block_, by_);
+    const kernels::HubColumns columns = labels_.columns(*block_, by_);
     const std::optional<uint32_t> place = kernels::find_only_sum(times, columns[hub_], columns.height, left_);
     if (!place) return false;
     place_ = *place;

@@ -23,6 +23,8 @@ class BlockPair {
     prefetch_exactly(out_floors_, hubs_.common + hubs_.parting);
     prefetch_exactly(in_floors_, hubs_.common);
     prefetch_exactly(in_floors_ + hubs_.first_parting_in, hubs_.parting);
+    out_.prefetch_refs({hubs_.common, hubs_.parting});
+    in_.prefetch_refs({hubs_.first_parting_in, hubs_.parting});
   }
 
   // Needs no times of the ends yet, so the columns load while those are found.
@@ -83,8 +85,8 @@ class BlockPair {
   const SharedHubs hubs_;
   const uint8_t* const out_floors_;
   const uint8_t* const in_floors_;
-  const kernels::Columns out_;
-  const kernels::Columns in_;
+  const kernels::HubColumns out_;
+  const kernels::HubColumns in_;
   uint32_t* const list_;
   kernels::Hubs listed_;
   uint32_t likely_ = 0;

@@ -105,7 +105,7 @@ class Onwards {
   Hubs wanted() const { return {wanted_, end_wanted_}; }
 
   const BlockEnd& target_;
-  const Columns columns_;
+  const HubColumns columns_;
   uint32_t* times_;
   uint32_t* nearest_;
   uint32_t* wanted_;
@@ -123,6 +123,7 @@ class GroupSearch {
         columns_(labels.columns(*group.block, kExits)),
         parting_chunks_((hubs_.parting + kLanes - 1) / kLanes) {
     prefetch_exactly(quarters_ + hubs_.common, std::max(parting_chunks_, 1U) * sizeof(Vector));
+    columns_.prefetch_refs({hubs_.common, hubs_.parting});
     const uint32_t most_chunks = parting_chunks_ + hubs_.common / kLanes + 2;
     chunks_ = arena.take<Chunk>(most_chunks);
     group.times = arena.take<uint32_t>(columns_.height);
@@ -188,12 +189,16 @@ class GroupSearch {
   void try_listed(const Onwards& onwards, std::span<uint32_t> times, Arena& arena) {
     if (listed_.empty()) return;
     auto* const from_hubs = arena.take<uint32_t>(listed_.size());
-    for (size_t k = 0; k < listed_.size(); ++k) from_hubs[k] = onwards[hubs_.in_label(listed_[k])];
+    auto* const with_offsets = arena.take<uint32_t>(listed_.size());
+    for (size_t k = 0; k < listed_.size(); ++k) {
+      from_hubs[k] = onwards[hubs_.in_label(listed_[k])];
+      with_offsets[k] = from_hubs[k] + columns_[listed_[k]].offset;
+    }
     group_.tried = arena.make<LabelFan::Tried>(listed_, from_hubs, group_.tried);
     uint32_t* const from_exits = group_.times;
     for_each_panel(columns_.height, [&](const auto& panel) HWY_ATTR {
       panel.relax(
-          from_hubs, listed_.size(), [this](uint32_t k) { return columns_[listed_[k]]; },
+          with_offsets, listed_.size(), [this](uint32_t k) { return columns_[listed_[k]].labels; },
           [from_exits](uint32_t i, Vector best)
               HWY_ATTR { hn::Store(hn::Min(best, hn::Load(kTag, from_exits + i)), kTag, from_exits + i); });
     });
@@ -237,7 +242,7 @@ class GroupSearch {
   Group& group_;
   const SharedHubs hubs_;
   const Quarters* const quarters_;
-  const Columns columns_;
+  const HubColumns columns_;
   const uint32_t parting_chunks_;
   uint32_t chunk_count_ = 0;
   Chunk* chunks_;

@@ -114,11 +114,12 @@ HWY_INLINE void for_each_panel(uint32_t height, const auto& use) {
   if (first < height) use(Panel<1>{first, height});
 }
 
-inline void join_columns(uint32_t* out, const uint32_t* times, Columns columns, Hubs hubs) {
+inline void join_columns(uint32_t* out, const uint32_t* times, HubColumns columns, Hubs hubs) {
   if (columns.height == 0) std::fill_n(out, hubs.size(), kFar);
   for_each_panel(columns.height, [=](const auto& panel) HWY_ATTR {
     for (size_t k = 0; k < hubs.size(); ++k) {
-      const uint32_t time = panel.join(times, columns[hubs[k]]);
+      const Column column = columns[hubs[k]];
+      const uint32_t time = sooner(panel.join(times, column.labels) + column.offset, kFar);
       out[k] = panel.first == 0 ? time : sooner(time, out[k]);
     }
   });

@@ -33,19 +33,24 @@ struct HopLine {
   Coordinate last;
 };
 
+// The memory of one snapshot's labels of one region.
+struct LabelParts {
+  std::shared_ptr<Heap> heap;
+  // The arrays of `blocks`, and then the kept lines.
+  Heap::Piece own;
+  Blocks blocks;
+  // For each block.
+  std::vector<Heap::Piece> hubs;
+  std::vector<std::shared_ptr<const Heap::Piece>> insides;
+};
+
 // One snapshot's labels of one region. Safe to share between threads. Only the kept lines change, and only by growing.
 class RegionLabels {
  public:
-  RegionLabels(std::shared_ptr<const LabelLayout> layout, std::shared_ptr<const RegionCosts> costs,
-               std::shared_ptr<uint32_t> memory)
-      : blocks_(layout->blocks()),
-        words_(costs->words()),
-        bytes_(reinterpret_cast<uint8_t*>(memory.get())),
-        layout_(std::move(layout)),
-        costs_(std::move(costs)),
-        memory_(std::move(memory)) {}
+  RegionLabels(std::shared_ptr<const LabelLayout> layout, std::shared_ptr<const RegionCosts> costs, LabelParts parts);
 
-  const Blocks& blocks() const { return blocks_; }
+  const Blocks& blocks() const { return parts_.blocks; }
+  const LabelParts& parts() const { return parts_; }
   // Those of the region's costs.
   const uint32_t* words() const { return words_; }
   CellCosts cell_of(const Block& block) const { return {block.cell, words_}; }
@@ -54,39 +59,44 @@ class RegionLabels {
   const Quarters* quarters(const Block& block, Boundary by) const {
     return reinterpret_cast<const Quarters*>(bytes_ + block.quarters(by));
   }
-  kernels::Columns columns(const Block& block, Boundary by) const {
-    return {bytes_ + block.columns(by), block.boundary[by]};
+  kernels::HubColumns columns(const Block& block, Boundary by) const {
+    return {bytes_ + block.refs(by), block.boundary[by]};
   }
-  kernels::Columns table(const BlockLeaf& leaf) const { return {bytes_ + leaf.table, leaf.block_exits}; }
+  kernels::Columns table(const BlockLeaf& leaf) const {
+    return {bytes_ + leaf.table * sizeof(uint32_t), leaf.block_exits};
+  }
   // The times through a block between one place on the opposite boundary and every exit, or every entry.
   const uint32_t* through(const Block& block, Boundary by, uint32_t place) const {
-    return through_words(block) + (by == kExits ? 0 : block.crossings()) + size_t{place} * block.boundary[by];
+    return reinterpret_cast<const uint32_t*>(bytes_ + block.through()) + (by == kExits ? 0 : block.crossings()) +
+           size_t{place} * block.boundary[by];
   }
 
   // Null unless it has been kept.
   const HopLine* find_line(const Hop& hop) const {
     const uint32_t at = std::atomic_ref{slot_of(hop)}.load(std::memory_order_acquire);
-    return at == 0 ? nullptr : reinterpret_cast<const HopLine*>(bytes_ + at);
+    return at == 0 ? nullptr : reinterpret_cast<const HopLine*>(lines_ + at);
   }
   void prefetch_slot(const Hop& hop) const { prefetch(&slot_of(hop)); }
   // Does nothing once the memory for lines is used up, or for a huge line.
   void keep_line(const Hop& hop, uint32_t length_cm, const map::LinePart& part) const;
-  // From labels of the same layout, in which the block has the same weights.
-  void keep_lines_of(const RegionLabels& other, const Block& block) const;
+  // From labels of the same layout, in which that block has the same weights.
+  void keep_lines_of(const RegionLabels& other, uint32_t block) const;
 
  private:
-  uint32_t* through_words(const Block& block) const { return reinterpret_cast<uint32_t*>(bytes_ + block.through()); }
+  uint32_t* slots_of(const Block& block) const { return reinterpret_cast<uint32_t*>(bytes_ + block.slots()); }
   uint32_t& slot_of(const Hop& hop) const {
-    return through_words(*hop.block)[2 * hop.block->crossings() + hop.entry * hop.block->boundary[kExits] + hop.exit];
+    return slots_of(*hop.block)[hop.entry * hop.block->boundary[kExits] + hop.exit];
   }
 
-  const Blocks& blocks_;
+  LabelParts parts_;
   const uint32_t* words_;
   uint8_t* bytes_;
+  uint8_t* lines_;
+  size_t line_bytes_;
   std::shared_ptr<const LabelLayout> layout_;
   std::shared_ptr<const RegionCosts> costs_;
-  std::shared_ptr<uint32_t> memory_;
-  alignas(kCacheLine) mutable std::atomic<size_t> line_bytes_used_{0};
+  // A slot of 0 is empty, so no line starts there.
+  alignas(kCacheLine) mutable std::atomic<size_t> line_bytes_used_{alignof(HopLine)};
 };
 
 }  // namespace kestrel::overlay

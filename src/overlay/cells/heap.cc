@@ -1,0 +1,103 @@
+#include "overlay/cells/heap.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <new>
+
+#include "overlay/cells/pages.h"
+
+namespace kestrel::overlay {
+namespace {
+
+constexpr size_t kHugePage = size_t{2} << 20;
+constexpr uint8_t kIdleSnapshots = 12;
+// A node usually holds two snapshots, and for a moment three.
+constexpr size_t kSnapshotsInAHeap = 4;
+
+constexpr size_t round_up(size_t bytes, size_t unit) { return (bytes + unit - 1) / unit * unit; }
+
+void* reserve(size_t bytes) {
+  void* const memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc{};
+  return memory;
+}
+
+std::byte* first_huge_page(void* memory) {
+  const auto address = reinterpret_cast<uintptr_t>(memory);
+  return static_cast<std::byte*>(memory) + (round_up(address, kHugePage) - address);
+}
+
+}  // namespace
+
+Heap::Heap(size_t bytes)
+    : bytes_(round_up(bytes, kHugePage)),
+      mapping_(reserve(bytes_ + kHugePage)),
+      first_(first_huge_page(mapping_)),
+      idle_snapshots_(bytes_ / kHugePage, kIdleSnapshots) {
+  if (bytes >= kSnapshotsInAHeap * kHugePage) madvise(first_, bytes_, MADV_HUGEPAGE);
+  add_hole(0, bytes);
+}
+
+Heap::~Heap() { munmap(mapping_, bytes_ + kHugePage); }
+
+size_t Heap::room_for(size_t bytes) { return round_up(bytes, kCacheLine) + kCacheLine; }
+
+// The smallest hole that fits is most often the one that the same piece of an earlier snapshot left.
+Heap::Piece Heap::take(size_t bytes) {
+  bytes = room_for(bytes);
+  const std::scoped_lock lock{mutex_};
+  const auto hole = holes_by_size_.lower_bound({bytes, 0});
+  if (hole == holes_by_size_.end()) throw Full{};
+  const auto [size, offset] = *hole;
+  remove_hole(offset, size);
+  if (size > bytes) add_hole(offset + bytes, size - bytes);
+  for (size_t page = offset / kHugePage; page * kHugePage < offset + bytes; ++page) idle_snapshots_[page] = 0;
+  return {first_ + offset, {this, bytes}};
+}
+
+void Heap::give_back(size_t offset, size_t bytes) {
+  const std::scoped_lock lock{mutex_};
+  if (const auto after = holes_.find(offset + bytes); after != holes_.end()) {
+    bytes += after->second;
+    remove_hole(after->first, after->second);
+  }
+  if (auto before = holes_.lower_bound(offset); before != holes_.begin()) {
+    if (const auto [first, size] = *--before; first + size == offset) {
+      remove_hole(first, size);
+      offset = first;
+      bytes += size;
+    }
+  }
+  add_hole(offset, bytes);
+}
+
+void Heap::release_idle_pages() {
+  const std::scoped_lock lock{mutex_};
+  for (auto hole = holes_by_size_.lower_bound({kHugePage, 0}); hole != holes_by_size_.end(); ++hole) {
+    const auto [size, offset] = *hole;
+    for (size_t page = round_up(offset, kHugePage) / kHugePage; (page + 1) * kHugePage <= offset + size; ++page) {
+      uint8_t& idle = idle_snapshots_[page];
+      if (idle < kIdleSnapshots && ++idle == kIdleSnapshots)
+        madvise(first_ + page * kHugePage, kHugePage, MADV_DONTNEED);
+    }
+  }
+}
+
+void Heap::add_hole(size_t offset, size_t bytes) {
+  holes_.emplace(offset, bytes);
+  holes_by_size_.emplace(bytes, offset);
+}
+
+void Heap::remove_hole(size_t offset, size_t bytes) {
+  holes_.erase(offset);
+  holes_by_size_.erase({bytes, offset});
+}
+
+std::shared_ptr<Heap> HeapSource::other_than(const std::shared_ptr<Heap>& full) {
+  const std::scoped_lock lock{mutex_};
+  if (heap_ == full) heap_ = std::make_shared<Heap>(std::min(kSnapshotsInAHeap * snapshot_bytes_, Heap::kMostBytes));
+  return heap_;
+}
+
+}  // namespace kestrel::overlay

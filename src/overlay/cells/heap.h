@@ -1,0 +1,91 @@
+// Memory in which snapshots share what has not changed between them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <vector>
+
+namespace kestrel::overlay {
+
+// One range of addresses, so that 32 bits lead from any piece of it to any other. It takes memory only as that is first
+// written, and keeps what comes back: faulting in fresh pages would take as long as filling them. Safe to share between
+// threads.
+class Heap {
+ public:
+  // As far as a signed count of words reaches.
+  static constexpr size_t kMostBytes = size_t{8} << 30;
+
+  struct Full {};
+
+  struct GiveBack {
+    void operator()(std::byte* piece) const { heap->give_back(piece - heap->first_, bytes); }
+
+    Heap* heap;
+    size_t bytes;
+  };
+  // It must not outlive its heap.
+  using Piece = std::unique_ptr<std::byte[], GiveBack>;
+
+  explicit Heap(size_t bytes);
+  Heap(const Heap&) = delete;
+  ~Heap();
+
+  // How much of a heap a piece of this size takes.
+  static size_t room_for(size_t bytes);
+
+  // A piece starts on a cache line and is not cleared. The line after its last may be read. Throws Full.
+  Piece take(size_t bytes);
+  // Call it once for each snapshot. The system gets back the pages that have been unused for the last dozen.
+  void release_idle_pages();
+
+  std::byte* first() const { return first_; }
+
+ private:
+  void give_back(size_t offset, size_t bytes);
+  void add_hole(size_t offset, size_t bytes);
+  void remove_hole(size_t offset, size_t bytes);
+
+  const size_t bytes_;
+  void* const mapping_;
+  std::byte* const first_;
+
+  std::mutex mutex_;
+  // Sizes by offset, and both by size.
+  std::map<size_t, size_t> holes_;
+  std::set<std::pair<size_t, size_t>> holes_by_size_;
+  // For each huge page.
+  std::vector<uint8_t> idle_snapshots_;
+};
+
+// The heap for the snapshots of one layout. Safe to share between threads.
+class HeapSource {
+ public:
+  // `snapshot_bytes` is the most room that one snapshot takes, and at most Heap::kMostBytes.
+  explicit HeapSource(size_t snapshot_bytes) : snapshot_bytes_(snapshot_bytes) {}
+
+  // Returns make(heap). If very many snapshots are alive and fill the heap, it starts again with a new one.
+  auto with_room(const auto& make) {
+    for (std::shared_ptr<Heap> heap;;) {
+      heap = other_than(heap);
+      heap->release_idle_pages();
+      try {
+        return make(heap);
+      } catch (const Heap::Full&) {
+        continue;
+      }
+    }
+  }
+
+ private:
+  std::shared_ptr<Heap> other_than(const std::shared_ptr<Heap>& full);
+
+  const size_t snapshot_bytes_;
+  std::mutex mutex_;
+  std::shared_ptr<Heap> heap_;
+};
+
+}  // namespace kestrel::overlay

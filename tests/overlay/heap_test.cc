@@ -1,0 +1,44 @@
+#include "overlay/cells/heap.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace kestrel::overlay {
+namespace {
+
+constexpr size_t kMiB = 1 << 20;
+
+TEST(Heap, PiecesNeverOverlapAndHolesJoinAgain) {
+  Heap heap{kMiB};
+  Random random{1};
+  std::vector<Heap::Piece> pieces(50);
+  std::vector<size_t> sizes(pieces.size());
+  for (int step = 0; step < 5000; ++step) {
+    const size_t i = random.below(pieces.size());
+    ASSERT_EQ(std::count(pieces[i].get(), pieces[i].get() + sizes[i], static_cast<std::byte>(i)), sizes[i]);
+    pieces[i] = heap.take(sizes[i] = random.below(10'000));
+    std::fill_n(pieces[i].get(), sizes[i], static_cast<std::byte>(i));
+  }
+  EXPECT_THROW(heap.take(kMiB - 64), Heap::Full);
+  pieces.clear();
+  EXPECT_EQ(heap.take(kMiB - 64).get(), heap.first());
+}
+
+TEST(Heap, GivesBackOnlyPagesThatHaveLongBeenIdle) {
+  Heap heap{16 * kMiB};
+  Heap::Piece kept = heap.take(3 * kMiB), dropped = heap.take(6 * kMiB);
+  std::fill_n(kept.get(), 3 * kMiB, std::byte{1});
+  std::fill_n(dropped.get(), 6 * kMiB, std::byte{2});
+  dropped = nullptr;
+  heap.release_idle_pages();
+  EXPECT_EQ(heap.first()[5 * kMiB], std::byte{2});
+  for (int snapshot = 0; snapshot < 20; ++snapshot) heap.release_idle_pages();
+  EXPECT_EQ(heap.first()[5 * kMiB], std::byte{0});
+  EXPECT_EQ(std::count(kept.get(), kept.get() + 3 * kMiB, std::byte{1}), 3 * kMiB);
+}
+
+}  // namespace
+}  // namespace kestrel::overlay
