@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "overlay/labels.h"
+#include "overlay/search/crossing.h"
 
 namespace kestrel::overlay {
 namespace {
@@ -11,6 +12,12 @@ namespace {
 constexpr size_t kMostBytesASegment = 215;
 constexpr size_t kLineBytesASegment = 3;
 constexpr size_t kLeastLineBytes = 1 << 16;
+
+SegmentId exit_segment(const Cell& cell, uint32_t place) {
+  if (cell.kind != Cell::kInner) return cell.segments[cell.exit_vertices()[place]];
+  const ChildPlace below = in_child(cell, kExits, cell.cut_size() + place);
+  return exit_segment(cell.child(below.side), *below.place);
+}
 
 class BlockLister {
  public:
@@ -47,8 +54,9 @@ class BlockLister {
       }
     }
     for (uint32_t i = 0; i < cell.cut_size(); ++i) {
-      const BlockLink exit = on_cut[kExits][i], entry = on_cut[kEntries][i];
+      BlockLink exit = on_cut[kExits][i], entry = on_cut[kEntries][i];
       const Block &from = plan_.blocks[exit.block], &to = plan_.blocks[entry.block];
+      exit.segment = entry.segment = exit_segment(*from.cell, exit.place);
       plan_.links[from.first_link + exit.place] = entry;
       plan_.links[to.first_link + to.boundary[kExits] + entry.place] = exit;
     }

@@ -105,6 +105,7 @@ struct SharedHubs {
 struct BlockLink {
   uint32_t block = SegmentId::kNone;
   uint32_t place = 0;
+  SegmentId segment;
 };
 
 struct alignas(32) BlockLeaf {

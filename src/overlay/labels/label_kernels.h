@@ -26,8 +26,16 @@ struct Columns {
   uint32_t height = 0;
 };
 
+inline uint32_t label_at(const uint8_t* column, uint32_t place) {
+  uint32_t word = 0;
+  std::memcpy(&word, column + kLabelBytes * place, sizeof word);
+  return word & kFar;
+}
+
 // A hub's times are its labels plus the offset. A sum of kFar or more stands for any such time.
 struct Column {
+  uint32_t operator[](uint32_t place) const { return label_at(labels, place) + offset; }
+
   const uint8_t* labels = nullptr;
   uint32_t offset = 0;
 };

@@ -32,6 +32,7 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
 
 void FanSearch::run_within(const Costs& costs, const Step& target, std::span<Foot> feet, std::span<uint32_t> times) {
   by_ = kExits;
+  limit_ = kNoLimit;
   leaves_.clear();
   std::ranges::sort(feet, {}, [](const Foot& foot) { return foot.position.segment; });
   root_ = {

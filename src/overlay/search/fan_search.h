@@ -50,6 +50,7 @@ class FanSearch {
   // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
   void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
 
+  Visit& root() { return root_; }
   // After run(): the leaves that hold feet.
   std::span<Visit* const> leaves() const { return leaves_; }
   // These extend the descent into a child of an inner cell. The first starts loading what the second reads. For a

@@ -7,12 +7,16 @@ namespace {
 
 // A fan knows only which regions are near. For times longer than this that is too many, and the paths are traced.
 constexpr uint32_t kNearMs = 3'600'000;
+// So many trips take less time than a tree of paths through the cells.
+constexpr ptrdiff_t kFewTrips = 6;
+
+bool is_on_map(const End& end) { return end.label != nullptr || !end.positions.empty(); }
 
 }  // namespace
 
 void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix) {
   if (!matrix.lengths_cm.empty() && targets.size() == 1 && targets.front().label == nullptr)
-    return measure_tree(costs, sources, targets.front(), matrix);
+    return measure(costs, sources, targets.front(), matrix);
   const Fans fans =
       targets.size() <= sources.size() ? Fans{kEntries, targets, sources} : Fans{kExits, sources, targets};
   std::vector<RegionId> near = search_fans(costs, fans, matrix);
@@ -28,16 +32,33 @@ void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span
   }
 }
 
-void ThinSearch::measure_tree(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
+void ThinSearch::measure(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
   std::ranges::fill(matrix.lengths_cm, PathTree::kUntold);
+  if (by_labels_.run(costs, sources, target, matrix.times_ms))
+    lengths_by_labels_.measure(costs, matrix.times_ms, matrix.lengths_cm, matrix.regions);
+  const auto is_untold = [&](size_t source) { return matrix.lengths_cm[source] == PathTree::kUntold; };
+  if (std::ranges::count(matrix.lengths_cm, PathTree::kUntold) > kFewTrips) {
+    untold_.assign(sources.size(), {});
+    for (size_t source = 0; source < sources.size(); ++source) {
+      if (is_untold(source)) untold_[source] = sources[source];
+    }
+    measure_tree(costs, untold_, target, matrix);
+  }
+  for (size_t source = 0; source < sources.size(); ++source) {
+    if (!is_untold(source)) continue;
+    matrix.lengths_cm[source] = 0;
+    if (is_on_map(sources[source])) trips_.fill_pair(costs, sources[source], target, source, matrix);
+  }
+}
+
+void ThinSearch::measure_tree(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
   search_fan(costs, target, kEntries, sources, [&](uint32_t limit) {
     tree_.measure(costs, times_, std::min(limit, kNearMs), matrix.lengths_cm, matrix.regions);
   });
-  matrix.times_ms = times_;
   for (size_t source = 0; source < sources.size(); ++source) {
-    if (matrix.lengths_cm[source] != PathTree::kUntold) continue;
-    matrix.lengths_cm[source] = 0;
-    if (times_[source] != kNoPath) trips_.fill_pair(costs, sources[source], target, source, matrix);
+    if (!is_on_map(sources[source])) continue;
+    matrix.times_ms[source] = times_[source];
+    if (times_[source] == kNoPath) matrix.lengths_cm[source] = 0;
   }
 }
 
@@ -65,7 +86,7 @@ std::span<const End> ThinSearch::search_labels(const Costs& costs, const Fans& f
   for (size_t other = 0; other < fans.many.size(); ++other) {
     matrix.times_ms[fans.pair(one, other)] = times_[other];
     const End& end = fans.many[other];
-    if (times_[other] != kNoPath || (end.label == nullptr && end.positions.empty())) continue;
+    if (times_[other] != kNoPath || !is_on_map(end)) continue;
     untold_.resize(fans.many.size());
     untold_[other] = end;
   }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "overlay/labels/label_fan.h"
+#include "overlay/labels/fan_lengths.h"
 #include "overlay/search/fan_search.h"
 #include "overlay/search/path_tree.h"
 #include "overlay/search/trip_search.h"
@@ -31,6 +31,8 @@ class ThinSearch {
     std::span<const End> many;
   };
 
+  void measure(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix);
+  // For those of `sources` that are not left empty.
   void measure_tree(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix);
   // Fills in the times, and returns the regions that the paths may pass through.
   std::vector<RegionId> search_fans(const Costs& costs, const Fans& fans, Matrix& matrix);
@@ -45,6 +47,7 @@ class ThinSearch {
   FanSearch fan_{arena_};
   PathTree tree_{fan_, arena_};
   LabelFan by_labels_{arena_};
+  FanLengths lengths_by_labels_{by_labels_};
   Horizon horizon_;
   std::vector<uint32_t> times_;
   std::vector<End> beyond_;

@@ -1,0 +1,281 @@
+// The turns are the map's, with those that a snapshot bans among them. One of those may use up the right time by
+// chance, but then so does an allowed one, which counts as a tie.
+#include "overlay/labels/legs.h"
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "overlay/labels/legs.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "overlay/labels/label_lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace kestrel::overlay::kernels::HWY_NAMESPACE {
+namespace {
+
+// Few segments have more turns. Trying so many at each spares a branch that no predictor can guess.
+constexpr uint32_t kUsualTurns = 4;
+
+// A leg that has come to the head of a segment.
+struct Walker {
+  // Up to the segment's tail, from the first one's. It wraps around if it is less than the part of `joins` that came
+  // before the join.
+  uint64_t length_cm = 0;
+  const Walker* joins = nullptr;
+  const BlockLeaf* leaf = nullptr;
+  const map::Turn* turns = nullptr;
+  // The column for its leaf's exit in the leaf's matrix, by segment id.
+  Rows<const uint32_t> to_exit;
+  uint32_t last_turn = 0;
+  SegmentId at;
+  uint32_t block_exit = 0;
+  // The times to the leaf's exit, and from there to the block's.
+  uint32_t in_leaf = 0;
+  uint32_t beyond = 0;
+  bool is_tied = false;
+};
+
+// The walkers that take one step next.
+class Queue {
+ public:
+  Queue(size_t walkers, Arena& arena) : first_(arena.take<Walker*>(walkers + 1)), end_(first_) {}
+
+  bool empty() const { return first_ == end_; }
+  void add(Walker& walker, bool is_wanted = true) {
+    *end_ = &walker;
+    end_ += static_cast<size_t>(is_wanted);
+  }
+  HWY_INLINE void drain(const auto& step) {
+    for (Walker* const walker : std::span{first_, std::exchange(end_, first_)}) step(*walker);
+  }
+
+ private:
+  Walker** const first_;
+  Walker** end_;
+};
+
+// Each step starts loading what the walker's next one reads.
+class Walk {
+ public:
+  Walk(const map::Map& map, const RegionLabels& labels, size_t walkers, Arena& arena)
+      : segments_(map.arrays().segments.data()),
+        first_turn_(map.arrays().first_turn.data()),
+        turns_(map.arrays().turns.data()),
+        weights_(labels.words() - labels.blocks().segments.first.value),
+        labels_(labels),
+        blocks_(labels.blocks()),
+        traces_(arena.take<Trace>(kTraces)),
+        leaving_(walkers, arena),
+        finding_(walkers, arena),
+        loading_(walkers, arena),
+        entering_(walkers, arena),
+        aiming_(walkers, arena),
+        turning_(walkers, arena) {
+    std::fill_n(traces_, kTraces, Trace{});
+  }
+
+  void start(const Leg& leg, Walker& walker) {
+    walker = {.leaf = leg.leaf, .at = leg.first, .block_exit = leg.exit, .beyond = leg.time};
+    if (leg.leaf == nullptr) {
+      look_at_turns(walker);
+      return leaving_.add(walker);
+    }
+    const map::Turn stay{leg.first};
+    walker.turns = &stay;
+    pick_leaf_exit(walker, [](const map::Turn&) { return 0U; });
+  }
+
+  void run() {
+    while (!leaving_.empty() || !loading_.empty() || !aiming_.empty()) {
+      aiming_.drain([this](Walker& walker) HWY_ATTR { aim_in_leaf(walker); });
+      loading_.drain([this](Walker& walker) HWY_ATTR { load_table(walker); });
+      leaving_.drain([this](Walker& walker) HWY_ATTR { join_or_go_on(walker); });
+      finding_.drain([this](Walker& walker) HWY_ATTR { find_leaf(walker); });
+      turning_.drain([this](Walker& walker) HWY_ATTR { turn_in_leaf(walker); });
+      entering_.drain([this](Walker& walker) HWY_ATTR {
+        pick_leaf_exit(walker, [this](const map::Turn& turn) { return time_onto(turn); });
+      });
+    }
+  }
+
+ private:
+  // The walker that last left a leaf by a segment for a block's exit, and its length until then.
+  struct Trace {
+    SegmentId segment;
+    uint32_t block_exit = 0;
+    const Walker* walker = nullptr;
+    uint64_t length_cm = 0;
+  };
+  static constexpr size_t kTraces = 512;
+
+  Rows<const uint32_t> rows_of(const BlockLeaf& leaf) const {
+    return {labels_.words() + leaf.first_word - size_t{leaf.first_segment.value} * leaf.exits, leaf.exits};
+  }
+  const uint32_t* weight_of(SegmentId id) const { return weights_ + id.value; }
+  uint32_t time_onto(const map::Turn& turn) const {
+    return turn.cost_ms + sooner(time_to_enter({*weight_of(turn.to)}), kFar);
+  }
+
+  // Calls use(turn, is_new) for each of a walker's turns, and again for its last to make up the usual number.
+  HWY_INLINE static void for_each_turn(const Walker& walker, const auto& use) {
+#pragma GCC unroll 4
+    for (uint32_t i = 0; i < kUsualTurns; ++i) use(walker.turns[sooner(i, walker.last_turn)], i <= walker.last_turn);
+    for (uint32_t i = kUsualTurns; i <= walker.last_turn; ++i) use(walker.turns[i], true);
+  }
+
+  HWY_INLINE void look_at_turns(Walker& walker) const {
+    const uint32_t* const first = first_turn_ + walker.at.value;
+    walker.turns = turns_ + first[0];
+    walker.last_turn = first[1] - first[0] - 1;
+    prefetch(walker.turns);
+    prefetch(turns_ + first[1] - 1);
+    prefetch(&segments_[walker.at.value].length_cm);
+  }
+
+  HWY_INLINE void go_on(Walker& walker, uint32_t ways) {
+    walker.is_tied = ways != 1;
+    if (walker.is_tied) return;
+    look_at_turns(walker);
+    aiming_.add(walker, walker.in_leaf != 0);
+    leaving_.add(walker, static_cast<int>(walker.in_leaf == 0) & static_cast<int>(walker.beyond != 0));
+  }
+
+  // What any turn needs, and the step after it.
+  HWY_INLINE void pass_segment(Walker& walker) const {
+    walker.length_cm += segments_[walker.at.value].length_cm;
+    prefetch(weight_of(walker.turns[0].to));
+    prefetch(first_turn_ + walker.turns[0].to.value);
+    prefetch(weight_of(walker.turns[walker.last_turn].to));
+    prefetch(first_turn_ + walker.turns[walker.last_turn].to.value + 1);
+  }
+
+  HWY_INLINE void aim_in_leaf(Walker& walker) {
+    pass_segment(walker);
+    for_each_turn(walker, [&](const map::Turn& turn, bool) { prefetch(walker.to_exit[turn.to.value]); });
+    turning_.add(walker);
+  }
+
+  HWY_INLINE void turn_in_leaf(Walker& walker) {
+    uint32_t ways = 0, to = 0;
+    for_each_turn(walker, [&](const map::Turn& turn, bool is_new) {
+      const uint32_t time = time_onto(turn) + *walker.to_exit[turn.to.value];
+      const uint32_t attains = static_cast<uint32_t>(time == walker.in_leaf) & static_cast<uint32_t>(is_new);
+      ways += attains;
+      to |= turn.to.value & -attains;
+    });
+    walker.at = SegmentId{to};
+    if (ways == 1) walker.in_leaf = *walker.to_exit[to];
+    go_on(walker, ways);
+  }
+
+  HWY_INLINE void join_or_go_on(Walker& walker) {
+    Trace& trace = traces_[(walker.at.value + 67 * walker.block_exit) % kTraces];
+    if (trace.segment == walker.at && trace.block_exit == walker.block_exit) {
+      walker.length_cm -= trace.length_cm;
+      walker.joins = trace.walker;
+      return;
+    }
+    trace = {walker.at, walker.block_exit, &walker, walker.length_cm};
+    blocks_.prefetch_leaf_of(walker.turns[0].to);
+    finding_.add(walker);
+  }
+
+  HWY_INLINE void find_leaf(Walker& walker) {
+    pass_segment(walker);
+    prefetch(walker.leaf = &blocks_.leaf_of(walker.turns[0].to));
+    loading_.add(walker);
+  }
+
+  HWY_INLINE void load_table(Walker& walker) {
+    const BlockLeaf& leaf = *walker.leaf;
+    const Columns table = labels_.table(leaf);
+    const Rows<const uint32_t> rows = rows_of(leaf);
+    for (uint32_t k = 0; k < leaf.exits; ++k) prefetch(table[k] + kLabelBytes * walker.block_exit);
+    for_each_turn(walker, [&](const map::Turn& turn, bool) {
+      prefetch(rows[turn.to.value]);
+      prefetch(rows[turn.to.value] + kLanes - 1);
+    });
+    entering_.add(walker);
+  }
+
+  HWY_INLINE void pick_leaf_exit(Walker& walker, const auto& time_onto) {
+    const BlockLeaf& leaf = *walker.leaf;
+    const Columns table = labels_.table(leaf);
+    const Rows<const uint32_t> rows = rows_of(leaf);
+    const uint8_t* const to_exit = table.first + kLabelBytes * walker.block_exit;
+    uint32_t ways = 0, to = 0, exit = 0;
+    for (uint32_t first = 0; first < leaf.exits; first += kLanes) {
+      const Vector places = hn::Min(hn::Iota(kTag, 0) + hn::Set(kTag, first), hn::Set(kTag, leaf.exits - 1));
+      const Vector words = hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(to_exit),
+                                            hn::BitCast(kSignedTag, places * hn::Set(kTag, table.bytes())));
+      const Vector left = hn::Set(kTag, walker.beyond) - hn::And(words, hn::Set(kTag, kFar));
+      const Mask in_time = hn::AndNot(is_below(left, hn::Zero(kTag)), within(first, leaf.exits));
+      for_each_turn(walker, [&](const map::Turn& turn, bool is_new) HWY_ATTR {
+        const Vector times = hn::LoadU(kTag, rows[turn.to.value] + first) + hn::Set(kTag, time_onto(turn));
+        const uint64_t lanes = bits_of(kTag, hn::And(in_time, hn::Eq(times, left))) & -static_cast<uint64_t>(is_new);
+        const uint32_t if_any = -static_cast<uint32_t>(lanes != 0);
+        ways += std::popcount(lanes);
+        to |= turn.to.value & if_any;
+        exit |= (first + std::countr_zero(lanes)) & if_any;
+      });
+    }
+    if (ways == 1) {
+      walker.at = SegmentId{to};
+      walker.to_exit = rows.from(0, exit);
+      walker.in_leaf = rows[to][exit];
+      walker.beyond = label_at(table[exit], walker.block_exit);
+    }
+    go_on(walker, ways);
+  }
+
+  const map::Segment* const segments_;
+  const uint32_t* const first_turn_;
+  const map::Turn* const turns_;
+  // By segment id.
+  const uint32_t* const weights_;
+  const RegionLabels& labels_;
+  const Blocks& blocks_;
+  Trace* const traces_;
+  Queue leaving_;
+  Queue finding_;
+  Queue loading_;
+  Queue entering_;
+  Queue aiming_;
+  Queue turning_;
+};
+
+std::optional<uint64_t> length_of(const map::Map& map, const Leg& leg, const Walker* walker) {
+  uint64_t length_cm = walker->length_cm;
+  while (walker->joins != nullptr) length_cm += (walker = walker->joins)->length_cm;
+  if (walker->is_tied) return std::nullopt;
+  return length_cm + map.segment(walker->at).length_cm - map.segment(leg.first).length_cm;
+}
+
+}  // namespace
+
+void walk_legs(const map::Map& map, const RegionLabels& labels, std::span<Leg> legs, Arena& arena) {
+  for (const Leg& leg : legs) prefetch(&map.arrays().first_turn[leg.first.value]);
+  Walk walk{map, labels, legs.size(), arena};
+  auto* const walkers = arena.take<Walker>(legs.size());
+  for (size_t i = 0; i < legs.size(); ++i) walk.start(legs[i], walkers[i]);
+  walk.run();
+  for (size_t i = 0; i < legs.size(); ++i) legs[i].length_cm = length_of(map, legs[i], &walkers[i]);
+}
+
+}  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace kestrel::overlay {
+
+using namespace kernels;
+HWY_EXPORT(walk_legs);
+
+void measure_legs(const map::Map& map, const RegionLabels& labels, std::span<Leg> legs, Arena& arena) {
+  HWY_DYNAMIC_DISPATCH(walk_legs)(map, labels, legs, arena);
+}
+
+}  // namespace kestrel::overlay
+#endif
