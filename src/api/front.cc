@@ -120,8 +120,9 @@ void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
   const Instant deadline = std::min(exchange->deadline(), exchange->arrived() + kIngestPatience);
   const bool is_change =
       path == client::kSetOverride.path || path == client::kRemoveOverride.path || path == snapshot::kOrderMap.path;
-  forward(exchange, client::Destination::ingest(),
-          is_change ? client::Effort::unhedged(deadline) : client::Effort::bulk(deadline));
+  using client::Effort;
+  const auto effort = is_change ? Effort::unhedged : path == client::kPushProbes.path ? Effort::push : Effort::bulk;
+  forward(exchange, client::Destination::ingest(), effort(deadline));
 }
 
 void Front::forward_piece(const net::ExchangePtr& exchange) {

@@ -17,6 +17,7 @@ constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
 constexpr size_t kMostIdleGates = 256;
+constexpr uint64_t kIngestGate = UINT64_MAX;
 
 // For an answer that took `delay` longer than the quickest, to a caller who would wait for `patience`.
 // At the usual patience an answer is late before its node would refuse calls, so the queue moves here instead.
@@ -86,7 +87,7 @@ void Balancer::send(const Destination& destination, net::Request request, const 
 
 // A new set of replicas is the time to forget the sets that have gone.
 Balancer::Gate& Balancer::gate_to(const Destination& destination, Instant now) {
-  const uint64_t set = peers_.replica_set(destination, now);
+  const uint64_t set = destination.role == cluster::pb::INGEST ? kIngestGate : peers_.replica_set(destination, now);
   if (const auto found = gates_.find(set); found != gates_.end()) return found->second;
   if (gates_.size() >= kMostIdleGates) std::erase_if(gates_, [](const auto& entry) { return entry.second.calls == 0; });
   return gates_[set];
@@ -101,7 +102,11 @@ void Balancer::hold_back(const CallPtr& call) {
   if (has_room) gate.waiting.push_back(call);
   call->timer = scope_.after(has_room ? call->time_allowed() * 5 / 6 : 0ms, [call] {
     --call->gate->calls;
-    const Error refusal{Code::kResourceExhausted, "the query nodes are overloaded; slow down or add query nodes", 1s};
+    const Error refusal{Code::kResourceExhausted,
+                        call->destination.role == cluster::pb::INGEST
+                            ? "probes are being sent faster than the ingest nodes take them"
+                            : "the query nodes are overloaded; slow down or add query nodes",
+                        1s};
     std::exchange(call->done, nullptr)(tl::unexpected{refusal});
   });
 }
@@ -142,7 +147,8 @@ bool Balancer::attempt(const CallPtr& call) {
   // Then the stall is everybody's, and second copies of all the trips would double what it leaves to catch up on.
   const bool is_silent =
       peer->in_flight > 0 && peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay));
-  if (call->effort.yields && call->in_flight > 0 && is_silent) return false;
+  const bool is_trip = call->effort.yields && call->effort.lane == net::Lane::kQuick;
+  if (is_trip && call->in_flight > 0 && is_silent) return false;
   call->tried.push_back(peer);
   call->was_sent = true;
   ++call->in_flight;
@@ -190,6 +196,8 @@ bool Balancer::may_hedge(const Call& call) const {
   if (gives_way(call) && was_heard_within(kLostAfter / 2)) return false;
   // Likewise if it is only queued on a node that answers others. Hedges would then spread the queue to every node.
   if (call.effort.yields && now - call.started < kLostAfter && was_heard_within(kMinHedgeDelay)) return false;
+  // A second copy of a batch would fill the link that the first is waiting for.
+  if (call.effort.yields && call.effort.lane == net::Lane::kBulk && was_heard_within(call.patience())) return false;
   const bool is_cut = call.in_flight <= kMaxInFlight &&
                       peers_.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
   // A node may still be at work on a large call, so that gets one detour only.
@@ -204,7 +212,8 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   --call->in_flight;
   const Instant now = scope_.now();
   peer.health.note(health_after(reply), now);
-  if (reply && reply->status == 429 && call->destination.role == cluster::pb::INGEST) peer.health.note_no_room(now);
+  const bool was_turned_away = reply && (reply->status == 429 || reply->status == 503);
+  if (was_turned_away && call->destination.role == cluster::pb::INGEST) peer.health.note_no_room(now);
   const bool was_slow = call->effort.lane == net::Lane::kQuick && now - sent - kSlowAfter > least_latency_;
   if (reply && (reply->status != 200 ? is_transient(net::error_in(*reply).code) : was_slow))
     peer.health.note_behind(now);

@@ -18,6 +18,8 @@ struct Effort {
   // Short calls are hedged after a few times their usual latency; others after a share of their deadline.
   static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
   static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
+  // Batches wait here while the ingest nodes are behind. In a connection they would be sent even after their deadline.
+  static Effort push(Instant deadline) { return {deadline, net::Lane::kBulk, true, true, true}; }
   // For a change. A hedge could land after the caller has had its answer, and undo the caller's next change.
   static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false}; }
 
@@ -29,7 +31,7 @@ struct Effort {
   // Whether to go round again once every candidate has failed.
   bool persist;
   bool hedge = true;
-  // Whether it may wait, and fail unsent, while the query nodes are overloaded.
+  // Whether it may wait, and fail unsent, while its nodes are overloaded.
   bool yields = false;
 };
 

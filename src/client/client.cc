@@ -154,7 +154,8 @@ struct Client::State {
 
   template <typename Out>
   void to_ingest(net::Request request, bool json, Done<Out> done) {
-    const Effort effort = Effort::bulk(BootClock::now() + options.push_deadline);
+    const Instant deadline = BootClock::now() + options.push_deadline;
+    const Effort effort = request.path() == kPushProbes.path ? Effort::push(deadline) : Effort::bulk(deadline);
     on_worker([=, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
       worker.balancer->send(Destination::ingest(), std::move(request), effort,
                             [json, reply = std::move(reply)](const Result<net::Response>& response) mutable {

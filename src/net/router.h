@@ -25,6 +25,7 @@ class Router {
     Handler handler;
     // Its place in paths().
     size_t number;
+    bool is_paced = false;
   };
 
   // A path that ends in '*' takes every path that starts so. An exact path wins, then the longest such prefix.
@@ -47,6 +48,11 @@ class Router {
 
   // Gives `other` those calls of a method, which has a handler already, for which `when` holds.
   void divert(std::string_view path, std::function<bool(const Exchange&)> when, Handler other);
+
+  // A server stops reading from a connection while one of this method's calls on it is overdue. So callers who send
+  // more than the handler gets through leave the link free for what the handler needs. A refusal would come too late
+  // for that.
+  void pace(std::string_view path) { exact_.at(std::string{path}).front().is_paced = true; }
 
   bool handles(std::string_view verb, std::string_view path) const;
   std::optional<Access> access_of(std::string_view verb, std::string_view path) const;

@@ -147,11 +147,33 @@ TEST_F(TroubledNodes, OneIngestNodeThatRefusesCostsNoBatch) {
   Tally pushes;
   for (int batch = 0; batch < 10'000; ++batch, world.run_for(1ms)) {
     client->program<Balancer>()->call(
-        Destination::ingest(), kMatrix, {}, Effort::bulk(client->now() + 10s),
+        Destination::ingest(), kMatrix, {}, Effort::push(client->now() + 10s),
         [&](const auto& reply) { pushes.answered += static_cast<int>(reply.has_value()); });
   }
   world.run_for(1s);
   EXPECT_EQ(pushes.answered, 10'000);
+}
+
+// The nodes take one and a half times the load, but not for the first 15 s. They do every call that reaches them.
+TEST_F(TroubledNodes, BatchesThatTimeOutDoNotKeepTheIngestNodesOverloaded) {
+  Tally pushes;
+  const auto push_for = [&](Duration time) {
+    for (const Instant end = world.now() + time; world.now() < end; world.run_for(1ms)) {
+      client->program<Balancer>()->call(
+          Destination::ingest(), kMatrix, {}, Effort::push(client->now() + 10s),
+          [&](const auto& reply) { reply ? ++pushes.answered : ++pushes.failed[reply.error().code]; });
+    }
+  };
+  for (Node& node : nodes) node.cost = 8ms;
+  push_for(15s);
+  for (Node& node : nodes) node.cost = 2ms;
+  push_for(10s);
+  pushes = {};
+  const int attempts_before = attempts();
+  push_for(10s);
+  EXPECT_THAT(pushes.failed, testing::IsEmpty());
+  EXPECT_NEAR(pushes.answered, 10'000, 500);
+  EXPECT_LT(attempts() - attempts_before, 10'500);
 }
 
 TEST_F(TroubledNodes, NodesThatAreStartingGetLittleMoreThanTheLoadAndServeAtOnce) {

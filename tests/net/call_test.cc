@@ -60,6 +60,25 @@ TEST_F(CallTest, ACallThatWaitsHoldsUpNoOther) {
   EXPECT_EQ(slow.get().value().receipt(), "from another thread");
 }
 
+TEST_F(CallTest, AnOverdueCallOfAPacedMethodHoldsUpItsConnectionAlone) {
+  constexpr Method<Text, Text> kPaced{"/test/Paced", Access::kIngest};
+  std::atomic<int> taken = 0;
+  echo.router.handle(
+      kPaced, [&](const TextCall& call) { ++taken == 1 ? echo.held.set_value(call) : call.reply(call.request()); });
+  echo.router.pace(kPaced.path);
+  const std::string url = echo.start();
+  auto first = start_call(url, kPaced);
+  const TextCall held = echo.held.get_future().get();
+  std::this_thread::sleep_for(500ms);
+  auto second = start_call(url, kPaced);
+  EXPECT_EQ(second.wait_for(300ms), std::future_status::timeout);
+  EXPECT_TRUE(LoopThread{"other"}.call(url, kPaced, text("on its own connection"), kPatience));
+  EXPECT_EQ(taken, 2);
+  held.reply(text("at last"));
+  EXPECT_TRUE(first.get());
+  EXPECT_TRUE(second.get());
+}
+
 TEST_F(CallTest, AnAnswerAfterTheDeadlineGoesToNoOtherCall) {
   const std::string url = echo.start();
   ASSERT_TRUE(client.call(url, kEcho, text("connect"), kPatience));

@@ -18,6 +18,7 @@ Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, s
       scope_(loop) {
   router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
                      [this](const auto& exchange) { push(exchange); });
+  router.pace(client::kPushProbes.path);
   router.handle(client::kCheckReceipt, [this](const auto& call) { call.reply(check(call.request())); });
   scope_.every(250ms, [this] { refresh(); });
 }

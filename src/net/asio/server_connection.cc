@@ -12,6 +12,9 @@ namespace {
 // A caller that is this far behind with reading is not read from until it is less so.
 constexpr size_t kMostUnsentBytes = size_t{4} << 20;
 
+// A call of a paced method is overdue after this.
+constexpr Duration kOverdue = 250ms;
+
 // A response of this size takes no more than the refusal that would replace it.
 constexpr size_t kRefusalBytes = 256;
 // Closing with input unread would reset the connection, and the caller might never see the last response.
@@ -77,6 +80,7 @@ size_t ServerConnection::on_bytes(std::string_view bytes) {
 
 bool ServerConnection::wants_bytes() const {
   if (closing_ || !protocol_) return true;
+  if (!paced_since_.empty() && !has_queries_ && last_read() - *paced_since_.begin() > kOverdue) return false;
   return unanswered_ < kMostUnanswered && unsent_bytes() < kMostUnsentBytes && protocol_->wants_bytes();
 }
 
@@ -136,6 +140,9 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
   ++unanswered_;
   last_progress_ = ticket.arrived = last_read();
+  ticket.is_paced = ticket.route->is_paced;
+  if (ticket.is_paced) paced_since_.insert(ticket.arrived);
+  has_queries_ |= ticket.access() == Access::kQuery;
   // Weak, since an exchange may outlive the server.
   auto deliver = [ticket, weak = weak_from_this(), mailbox = loop().mailbox()](Response response) mutable {
     auto send = [ticket, weak = std::move(weak), response = std::move(response)]() mutable {
@@ -155,6 +162,7 @@ void ServerConnection::answer(Ticket ticket, Response response) {
 
 void ServerConnection::respond(const Ticket& ticket, Response response) {
   --unanswered_;
+  if (ticket.is_paced) paced_since_.erase(paced_since_.find(ticket.arrived));
   const bool may_refuse = Allowances::may_refuse_response(ticket.access()) && response.body.size() > kRefusalBytes;
   if (may_refuse && !output_share_.try_set(all_output_bytes() + response.body.size())) {
     response = error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s});

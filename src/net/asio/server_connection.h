@@ -48,6 +48,7 @@ struct Ticket {
   uint64_t call = 0;
   bool keep_alive = true;
   bool head_only = false;
+  bool is_paced = false;
   // The web site that may read the response.
   const std::string* origin = nullptr;
   const Router::Route* route = nullptr;
@@ -150,6 +151,9 @@ class ServerConnection final : public Wire {
   ByteBudget::Share output_share_{service_.allowances.to_clients};
   bool watches_pace_ = false;
   size_t unanswered_ = 0;
+  // When each unanswered call of a paced method came. A connection that carries queries is never held up for them.
+  std::multiset<Instant> paced_since_;
+  bool has_queries_ = false;
   bool closing_ = false;
   bool input_ended_ = false;
   Instant last_progress_;
