@@ -11,6 +11,8 @@ namespace {
 
 // An owner that advances but is this far behind gets help too.
 constexpr Duration kFarBehind = 30s;
+// It is gaining if it takes this much off its lag in a second.
+constexpr double kLeastGain = 0.5;
 // An owner that has yet to catch up is helped like any other, but keeps its region for this long: the next would have
 // to start its replay from nothing.
 constexpr Duration kStartPatience = 60s;
@@ -84,9 +86,11 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
 
 bool Crews::is_owner_slow(const Crew& crew) const {
   if (!crew.adopter.url.empty() && !crew.owner.has_advanced) return true;
-  return idle_for(crew.owner) > timers::kOwnerPatience ||
+  // An adopter has to start too, and on a busier machine, so it would not overtake an owner that is starting or
+  // gaining.
+  return (crew.owner.has_advanced && idle_for(crew.owner) > timers::kOwnerPatience) ||
          round_began_ - crew.advanced > period_ + timers::kRegionPatience ||
-         round_began_ - crew.owner.caught_up > period_ + kFarBehind;
+         (!crew.owner.is_gaining && round_began_ - crew.owner.caught_up > period_ + kFarBehind);
 }
 
 // Each adopter that has caught up lets another start, so their number doubles for as long as they do.
@@ -118,6 +122,9 @@ bool Crews::note_seal(RegionId region, Worker& worker, bool covers_more, std::op
                       Instant ordered, Instant now) {
   const bool is_current = complete_as_of > ordered - kIdleButComplete;
   worker.has_been_current |= is_current;
+  const Duration lag = complete_as_of ? now - *complete_as_of : Duration::max();
+  worker.is_gaining = complete_as_of && lag + (now - worker.advanced) * kLeastGain < worker.lag;
+  worker.lag = lag;
   worker.caught_up = std::max(worker.caught_up, complete_as_of.value_or(worker.caught_up));
   if (!covers_more && !is_current) return false;
   worker.has_advanced = true;

@@ -26,6 +26,9 @@ struct Worker {
   bool has_advanced = false;
   // It has once sealed all that there was.
   bool has_been_current = false;
+  // How old its last seal was, and whether that was clearly less than the one before.
+  Duration lag{};
+  bool is_gaining = false;
   // Both start at its hiring.
   Instant advanced;
   Instant caught_up;

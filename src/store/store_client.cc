@@ -13,6 +13,8 @@ constexpr Duration kRefreshPeriod = 2s;
 constexpr Duration kReadTimeout = 5s;
 // A node whose reads are older than this has lost its majority or fallen behind, and another may do better.
 constexpr Duration kStaleRead = 1s;
+// Less than this may be fetched again to get a fresher reply.
+constexpr size_t kCheapReadBytes = 64 << 10;
 // How many nodes must fit into a call's timeout, if each stays silent.
 constexpr int kAttemptsInTime = 3;
 
@@ -44,6 +46,16 @@ Result<RegionRead> unpack(const pb::RegionRead& read, RegionId region, const Byt
   return result;
 }
 
+// What becomes of a node's reply.
+enum class Verdict { kTake, kTakeButAskAnotherNextTime, kAskAnother };
+
+// All nodes are stale when the store is overloaded, and fetching the same probes from each would keep it so.
+Verdict judge_read(const pb::ReadReply& reply) {
+  if (std::ranges::any_of(reply.regions(), &pb::RegionRead::skipped)) return Verdict::kAskAnother;
+  if (age_of(reply).value_or(Duration::max()) < kStaleRead) return Verdict::kTake;
+  return reply.data().size() < kCheapReadBytes ? Verdict::kAskAnother : Verdict::kTakeButAskAnotherNextTime;
+}
+
 ManifestPtr share(const pb::Manifest& manifest) { return std::make_shared<const Manifest>(Manifest::from(manifest)); }
 
 }  // namespace
@@ -51,9 +63,6 @@ ManifestPtr share(const pb::Manifest& manifest) { return std::make_shared<const 
 // The ingest nodes, the one to try first in front.
 class StoreClient::Nodes {
  public:
-  template <typename Out>
-  using Preference = std::function<bool(const Out&)>;
-
   explicit Nodes(net::Loop& loop) : scope_(loop) {}
 
   Instant now() const { return scope_.now(); }
@@ -64,10 +73,10 @@ class StoreClient::Nodes {
     }
   }
 
-  // Tries each node once, until one gives a reply that is preferred. Failing that, gives the first reply.
+  // Tries each node once, until one gives a reply that is taken. Failing that, gives the first reply.
   template <typename In, typename Out>
   net::Task<Result<Out>> call(const net::Method<In, Out>& method, const In& request, Duration timeout,
-                              const Preference<Out>& preferred = {}, size_t turn = 0) {
+                              Verdict (*judge)(const Out&) = nullptr, size_t turn = 0) {
     refresh_if_due();
     const Instant deadline = now() + timeout;
     const std::vector<std::string> urls = in_order(turn);
@@ -78,7 +87,9 @@ class StoreClient::Nodes {
       const Duration allowed = urls.size() == 1 ? timeout : std::min(deadline - now(), timeout / kAttemptsInTime);
       Result<Out> reply = co_await scope_.call(url, method, request, allowed);
 
-      if (reply ? !preferred || preferred(*reply) : is_final(reply.error().code)) co_return reply;
+      const Verdict verdict = reply && judge != nullptr ? judge(*reply) : Verdict::kTake;
+      if (verdict == Verdict::kTakeButAskAnotherNextTime) demote(url);
+      if (reply ? verdict != Verdict::kAskAnother : is_final(reply.error().code)) co_return reply;
       if (reply && !fallback) fallback = std::move(*reply);
       if (!reply) failures.push_back(reply.error());
       if (reply || reply.error().code != Code::kNotFound) demote(url);
@@ -159,13 +170,9 @@ net::Task<Result<std::vector<RegionRead>>> StoreClient::read(std::vector<Cursor>
     cursor.from.save(*sent.mutable_from());
     *sent.mutable_selection() = cursor.selection;
   }
-  const Nodes::Preference<pb::ReadReply> is_fresh_and_whole = [](const pb::ReadReply& reply) {
-    return age_of(reply).value_or(Duration::max()) < kStaleRead &&
-           std::ranges::none_of(reply.regions(), &pb::RegionRead::skipped);
-  };
   // Ages count from before the request, so a reply that was held up on its way can only look older than it is.
   const Instant asked = nodes_->now();
-  Result<pb::ReadReply> reply = co_await nodes_->call(wire::kRead, request, kReadTimeout, is_fresh_and_whole, turn);
+  Result<pb::ReadReply> reply = co_await nodes_->call(wire::kRead, request, kReadTimeout, judge_read, turn);
   if (!reply) co_return error_of(reply);
   if (reply->regions_size() != request.cursors_size())
     co_return error(Code::kInternal, "an ingest node left regions out of a read");

@@ -4,6 +4,7 @@
 #include <tbb/task_arena.h>
 
 #include <algorithm>
+#include <future>
 #include <utility>
 
 #include "traffic/estimate/flow.h"
@@ -27,19 +28,25 @@ constexpr int64_t kLongestRoundMs = 600'000;
 constexpr float kQueuePace = 3;
 static_assert(kJamEvidence > Flow::kMostEvidence);
 
+template <typename Part>
+std::future<Part> make_aside(const map::Map& map, RegionId region) {
+  return std::async(std::launch::async, [&map, region] { return Part{map, region}; });
+}
+
 }  // namespace
 
 class RegionTraffic::Parts {
  public:
-  Parts(const map::Map& map, RegionId region, Options options)
+  // A new owner waits for this, so the three large parts are made side by side.
+  Parts(const map::Map& map, RegionId region, Options options, std::future<PieceGraph> graph, std::future<Flow> flow)
       : map_(map),
         segments_(map.region(region).segments),
         options_(std::move(options)),
         arena_(std::max(options_.threads, 1)),
-        graph_(map_, region),
-        places_(map_),
-        flow_(map_, region),
         jams_(map_, region),
+        graph_(graph.get()),
+        places_(map_),
+        flow_(flow.get()),
         held_jams_(map_, region) {
     const size_t shards = std::min(segments_.size() / kSegmentsPerShard + 2, kMaxShards);
     shards_.reserve(shards);
@@ -166,11 +173,11 @@ class RegionTraffic::Parts {
   IdRange<SegmentId> segments_;
   Options options_;
   tbb::task_arena arena_;
+  Jams jams_;
   PieceGraph graph_;
   std::vector<Shard> shards_;
   Places places_;
   Flow flow_;
-  Jams jams_;
   HeldJams held_jams_;
   std::vector<uint32_t> copies_;
   Counts counts_;
@@ -181,7 +188,8 @@ class RegionTraffic::Parts {
 };
 
 RegionTraffic::RegionTraffic(const map::Map& map, RegionId region, Options options)
-    : parts_(std::make_unique<Parts>(map, region, std::move(options))) {}
+    : parts_(std::make_unique<Parts>(map, region, std::move(options), make_aside<PieceGraph>(map, region),
+                                     make_aside<Flow>(map, region))) {}
 RegionTraffic::RegionTraffic(RegionTraffic&&) noexcept = default;
 RegionTraffic& RegionTraffic::operator=(RegionTraffic&&) noexcept = default;
 RegionTraffic::~RegionTraffic() = default;

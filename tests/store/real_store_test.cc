@@ -135,8 +135,8 @@ TEST_F(RealStore, AStartKeepsOnlyTheProbesThatMayBeNeeded) {
 
   append(0, {{kNorth, "new"}});
   const std::vector<std::string> kept = read_all(kNorth);
-  EXPECT_THAT(kept, testing::IsSupersetOf({"7", "8", "9", "in no snapshot", "new"}));
-  EXPECT_THAT(kept, testing::Not(testing::Contains("1")));
+  EXPECT_THAT(kept, testing::IsSupersetOf({"in no snapshot", "new"}));
+  EXPECT_THAT(kept, testing::Not(testing::Contains("7")));
 }
 
 TEST_F(RealStore, RefusesWithoutAMajority) {

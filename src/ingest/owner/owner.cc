@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "base/scope_exit.h"
 #include "base/timers.h"
 #include "ingest/owner/stored_estimate.h"
@@ -105,14 +107,18 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
   const Result<> reading = co_await reader_.read(true);
   if (!reading) co_return reading;
 
-  auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(),
+  // The largest region is the last to be ready, so it takes more than its share of the threads.
+  auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(), sealer = sealer_,
               start = start_at(first.previous(), first.unix_ms()), undated = first.undated(),
               stored = std::move(stored)] {
-    auto tracker = std::make_shared<Tracker>(map, region, threads, start, undated);
-    if (stored && stored->empty()) return tracker;
-    const Result<> restored =
-        stored.and_then([&](const auto& all) { return estimate_from(from, all, map, region); })
-            .and_then([&](const traffic::Estimate& estimate) { return tracker->restore(estimate); });
+    const auto make_tracker = [&] { return std::make_shared<Tracker>(map, region, threads, start, undated); };
+    if (stored && stored->empty()) return make_tracker();
+    const auto preparing = std::async(std::launch::async, [&] { sealer->prepare_after(start); });
+    auto decoding = std::async(std::launch::async, [&] {
+      return stored.and_then([&](const auto& all) { return estimate_from(from, all, map, region); });
+    });
+    auto tracker = make_tracker();
+    const Result<> restored = decoding.get().and_then([&](const auto& estimate) { return tracker->restore(estimate); });
     // New probes rebuild the speeds within a minute or two, which beats never sealing again.
     if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
     return tracker;

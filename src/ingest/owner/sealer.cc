@@ -6,6 +6,11 @@
 
 namespace kestrel::ingest {
 
+void Sealer::prepare_after(const snapshot::pb::Seal& previous) {
+  if (previous.barriers() != 0 || !has_border()) return;
+  layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, nullptr);
+}
+
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   steady_.apply(draft.estimate, draft.seal.made_unix_ms());
   std::vector<map::Speed>& speeds = draft.estimate.speeds;
@@ -35,7 +40,7 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
 
 std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits) {
   // With no way in or no way out, nothing passes through.
-  if (map_.entries(region_).empty() || map_.exits(region_).empty()) return overlay::BorderCosts{}.to_bytes();
+  if (!has_border()) return overlay::BorderCosts{}.to_bytes();
   if (!layout_ || layout_->barriers() != keeper_.barriers()) {
     layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, keeper_.barriers());
   }

@@ -24,9 +24,12 @@ class Sealer {
   Sealer(map::Map map, RegionId region)
       : map_(std::move(map)), region_(region), steady_(map_, region), keeper_(map_, region) {}
 
+  // Does ahead what it can for the seal that will follow this one.
+  void prepare_after(const snapshot::pb::Seal& previous);
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
 
  private:
+  bool has_border() const { return !map_.entries(region_).empty() && !map_.exits(region_).empty(); }
   std::string border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits);
 
   const map::Map map_;

@@ -71,14 +71,6 @@ ManifestPtr Catalog::committed(SnapshotId id) const {
   return nullptr;
 }
 
-Coverage Catalog::covered_before(size_t manifests) const {
-  for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held) {
-    if (held->second.stage == pb::STAGE_PUBLISHED && manifests-- == 0)
-      return held->second.manifest->covered_everywhere();
-  }
-  return {};
-}
-
 std::vector<SnapshotId> Catalog::committed_ids() const {
   std::vector<SnapshotId> ids;
   for (const auto& [key, held] : manifests_) {

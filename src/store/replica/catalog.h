@@ -44,8 +44,6 @@ class Catalog {
   ManifestPtr newest(pb::Stage at_least) const;
   ManifestPtr committed(SnapshotId id) const;
   std::vector<SnapshotId> committed_ids() const;
-  // What every region covered this many published manifests before the newest; nothing if there are not so many.
-  Coverage covered_before(size_t manifests) const;
   SnapshotId oldest_id() const { return manifests_.empty() ? 0 : manifests_.begin()->first.id; }
 
   pb::Summary summary() const;

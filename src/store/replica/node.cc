@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kTickPeriod = 50ms;
 constexpr Duration kStatusPeriod = 250ms;
 constexpr Duration kTrimPeriod = 2s;
-// A start keeps the probes of this many snapshots for new owners to replay. Checking all would take a cold disk 20 s.
-constexpr size_t kSnapshotsReplayable = 3;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
 
@@ -122,7 +120,11 @@ net::Task<> Node::open(const Start& start) {
   }
   blobs_.load(opened.files);
   co_await catalog_.load();
-  co_await logs_.load(catalog_.covered_before(kSnapshotsReplayable));
+  // Every probe that is kept must be checked, and a cold disk gives only a few seconds' worth a second. So those that a
+  // snapshot covers are dropped. New owners replay them from the other nodes, or do without.
+  const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
+  const Coverage covered = newest ? newest->covered_everywhere() : Coverage{};
+  co_await logs_.load(covered);
   co_await storage_.synced();
   phase_ = Phase::kSurveying;
 }

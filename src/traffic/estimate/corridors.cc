@@ -1,5 +1,7 @@
 #include "traffic/estimate/corridors.h"
 
+#include <tbb/parallel_for.h>
+
 #include <utility>
 
 #include "map/geometry.h"
@@ -36,25 +38,33 @@ float fit(const map::Map& map, SegmentId from, SegmentId to, float metres_per_x)
   return cosine - kFitPerClass * static_cast<float>(classes) + (same_name ? kSameNameFit : 0);
 }
 
+// How well its best continuation fits, and which that is.
+std::pair<float, uint32_t> best_ahead(const map::Map& map, IdRange<SegmentId> segments, SegmentId id) {
+  std::pair<float, uint32_t> best{kLeastFit, Corridors::kEnd};
+  if (map.segment(id).has(map::Segment::kCopy)) return best;
+  const float metres_per_x = Frame::metres_per_x_at(map.junction(map.segment(id).head));
+  for (const map::Turn& turn : map.turns(id)) {
+    const SegmentId to = map.original_of(turn.to);
+    if (segments.contains(to)) best = std::max(best, {fit(map, id, to, metres_per_x), segments.index_of(to)});
+  }
+  return best;
+}
+
 }  // namespace
 
 // Each segment picks its best continuation, and where several pick the same one, the best of them keeps it.
 Corridors::Corridors(const map::Map& map, RegionId region) {
   const IdRange<SegmentId> segments = map.region(region).segments;
+  std::vector<std::pair<float, uint32_t>> picks(segments.size());
+  tbb::parallel_for(size_t{0}, picks.size(),
+                    [&](size_t index) { picks[index] = best_ahead(map, segments, segments[index]); });
   links_.resize(segments.size());
   std::vector<float> fit_behind(segments.size(), kLeastFit);
   for (const SegmentId id : segments) {
     links_[segments.index_of(id)].length_m = static_cast<float>(map.segment(id).length_cm) / 100;
     if (map.segment(id).road_class <= map::RoadClass::kTrunk && !map.segment(id).has(map::Segment::kLink))
       links_[segments.index_of(id)].halts = kNever;
-    if (map.segment(id).has(map::Segment::kCopy)) continue;
-    const float metres_per_x = Frame::metres_per_x_at(map.junction(map.segment(id).head));
-    std::pair<float, uint32_t> best{kLeastFit, kEnd};
-    for (const map::Turn& turn : map.turns(id)) {
-      const SegmentId to = map.original_of(turn.to);
-      if (segments.contains(to)) best = std::max(best, {fit(map, id, to, metres_per_x), segments.index_of(to)});
-    }
-    const auto [best_fit, ahead] = best;
+    const auto [best_fit, ahead] = picks[segments.index_of(id)];
     if (ahead == kEnd || best_fit <= fit_behind[ahead]) continue;
     if (const uint32_t rival = links_[ahead].next[kBehind]; rival != kEnd) links_[rival].next[kAhead] = kEnd;
     fit_behind[ahead] = best_fit;

@@ -1,5 +1,8 @@
 #include "traffic/match/piece_graph.h"
 
+#include <tbb/parallel_for.h>
+#include <tbb/parallel_invoke.h>
+
 #include <algorithm>
 #include <set>
 
@@ -88,42 +91,64 @@ uint32_t turn_code(uint32_t cost_ms) {
   return code;
 }
 
+// The pieces of some junctions, numbered from 0.
+struct Run {
+  // First the opening piece of each segment that leaves the junction, then the rest of each.
+  void add(const map::Map& map, JunctionId junction) {
+    size_t opening = pieces.size();
+    firsts.push_back(opening);
+    for (const SegmentId id : map.leaving(junction)) {
+      if (is_original(map, id)) pieces.emplace_back();
+    }
+    for (const SegmentId id : map.leaving(junction)) {
+      if (!is_original(map, id)) continue;
+      size_t point = 0;
+      pieces[opening] = cut_piece(map, id, point);
+      for (size_t last = opening++; !pieces[last].ends_segment; last = pieces.size() - 1) {
+        pieces[last].first_next = PieceId{pieces.size()};
+        pieces[last].next_count = 1;
+        pieces.push_back(cut_piece(map, id, point));
+      }
+    }
+  }
+
+  std::vector<Piece> pieces;
+  // For each junction.
+  std::vector<uint32_t> firsts;
+};
+
 }  // namespace
 
+// A new owner waits for this, so runs of junctions are cut on all threads. The rim is the last run.
 PieceGraph::PieceGraph(const map::Map& map, RegionId region) : map_(map), junctions_(map.region(region).junctions) {
-  own_first_.reserve(junctions_.size());
-  for (const JunctionId junction : junctions_) {
-    own_first_.emplace_back(pieces_.size());
-    add_pieces(junction);
-  }
-  for (const JunctionId junction : rim_of(map, region)) {
-    rim_first_.emplace(junction, pieces_.size());
-    add_pieces(junction);
-  }
-  pieces_.shrink_to_fit();
-  for (Piece& piece : pieces_) {
-    if (piece.ends_segment) link_turns(piece);
-  }
-}
+  constexpr size_t kJunctionsPerRun = 4096;
+  std::vector<Run> runs(junctions_.size() / kJunctionsPerRun + 2);
+  std::set<JunctionId> rim;
+  const auto cut_rim = [&] {
+    rim = rim_of(map, region);
+    for (const JunctionId junction : rim) runs.back().add(map, junction);
+  };
+  const auto cut_run = [&](size_t run) {
+    const size_t end = std::min<size_t>((run + 1) * kJunctionsPerRun, junctions_.size());
+    for (size_t index = run * kJunctionsPerRun; index < end; ++index) runs[run].add(map, junctions_[index]);
+  };
+  tbb::parallel_invoke(cut_rim, [&] { tbb::parallel_for(size_t{0}, runs.size() - 1, cut_run); });
 
-// First the opening piece of each segment that leaves the junction, then the rest of each.
-void PieceGraph::add_pieces(JunctionId junction) {
-  PieceId opening{pieces_.size()};
-  for (const SegmentId id : map_.leaving(junction)) {
-    if (is_original(map_, id)) pieces_.emplace_back();
+  size_t count = 0;
+  for (const Run& run : runs) count += run.pieces.size();
+  pieces_.reserve(count);
+  own_first_.reserve(junctions_.size() + rim.size());
+  for (const Run& run : runs) {
+    const auto start = static_cast<uint32_t>(pieces_.size());
+    for (const uint32_t first : run.firsts) own_first_.emplace_back(start + first);
+    for (const Piece& piece : run.pieces) pieces_.emplace_back(piece).first_next.value += start;
   }
-  for (const SegmentId id : map_.leaving(junction)) {
-    if (!is_original(map_, id)) continue;
-    size_t point = 0;
-    at(opening) = cut_piece(map_, id, point);
-    for (PieceId last = opening; !at(last).ends_segment;) {
-      at(last).first_next = PieceId{pieces_.size()};
-      at(last).next_count = 1;
-      last = at(last).first_next;
-      pieces_.push_back(cut_piece(map_, id, point));
-    }
-    opening = opening.next();
-  }
+  for (size_t index = junctions_.size(); const JunctionId junction : rim) rim_first_[junction] = own_first_[index++];
+  own_first_.resize(junctions_.size());
+
+  tbb::parallel_for(size_t{0}, count, [this](size_t index) {
+    if (pieces_[index].ends_segment) link_turns(pieces_[index]);
+  });
 }
 
 void PieceGraph::link_turns(Piece& last) const {

@@ -52,7 +52,7 @@ struct Spot {
 };
 
 // Holds the region's segments and a rim of other regions' around them, so that a car next door is not pulled onto our
-// roads and one that arrives is already being followed. Immutable. Borrows the map.
+// roads and one that arrives is already being followed. Immutable.
 class PieceGraph {
  public:
   PieceGraph(const map::Map& map, RegionId region);
@@ -72,12 +72,10 @@ class PieceGraph {
   PieceId first_leaving(JunctionId junction) const;
   PieceId first_piece(SegmentId segment) const;
   float length_m(PieceId first) const;
-  Piece& at(PieceId id) { return pieces_[id.value]; }
   const Piece& at(PieceId id) const { return pieces_[id.value]; }
-  void add_pieces(JunctionId junction);
   void link_turns(Piece& last) const;
 
-  const map::Map& map_;
+  map::Map map_;
   IdRange<JunctionId> junctions_;
   HugeVector<Piece> pieces_;
   std::vector<PieceId> own_first_;

@@ -75,6 +75,9 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   for (; index_[slot] != 0; slot = (slot + 1) & (index_.size() - 1)) {
     if ((index_[slot] & ~kTrackMask) == driver << kTrackBits) return (index_[slot] & kTrackMask) - 1;
   }
+  // A new owner meets all its drivers within seconds, and each move touches fresh memory. Room that is not used is
+  // free.
+  if (tracks_.size() == tracks_.capacity()) tracks_.reserve(8 * tracks_.size());
   tracks_.emplace_back().driver = driver;
   was_heard_.push_back(true);
   KESTREL_CHECK(tracks_.size() <= kTrackMask);

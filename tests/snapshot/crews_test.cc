@@ -1,0 +1,68 @@
+// When a region is adopted from an owner that answers.
+#include "snapshot/crews.h"
+
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr Duration kPeriod = 5s;
+constexpr RegionId kRegion{0};
+
+cluster::ClusterView one_owner_and_one_ingest_node() {
+  cluster::pb::Layout layout;
+  for (const cluster::pb::Role role : {cluster::pb::TRAFFIC, cluster::pb::INGEST}) {
+    cluster::pb::Node& node = *layout.add_nodes();
+    node.set_name(cluster::pb::Role_Name(role));
+    node.set_url("http://" + node.name() + ":1");
+    node.set_role(role);
+  }
+  layout.add_regions()->set_owner(0);
+  cluster::pb::View view;
+  view.set_term(1);
+  view.set_layout(layout.SerializeAsString());
+  view.set_layout_hash(hash64(view.layout()));
+  return value_or_fail(cluster::ClusterView::from(view, {}));
+}
+
+struct Adoption : testing::Test {
+  Adoption() { next_round(); }
+
+  // Returns whether the region has an adopter in it.
+  bool next_round() {
+    crews.begin_round({}, 1, Haste::kPromised, now += kPeriod);
+    crews.review(kRegion, view, now);
+    return !crews[kRegion].adopter.url.empty();
+  }
+  void seal_behind_by(Duration lag) { crews.note_seal(kRegion, crews[kRegion].owner, true, now - lag, now, now); }
+
+  const cluster::ClusterView view = one_owner_and_one_ingest_node();
+  Crews crews{kPeriod};
+  Instant now = Instant{} + 1h;
+};
+
+TEST_F(Adoption, ComesInTheThirdRoundAfterAnOwnersLastSeal) {
+  seal_behind_by(0s);
+  for (int round = 1; round <= 3; ++round) EXPECT_EQ(next_round(), round == 3);
+}
+
+TEST_F(Adoption, WaitsTwoRoundsMoreForAnOwnerThatIsStarting) {
+  for (int round = 1; round <= 5; ++round) EXPECT_EQ(next_round(), round == 5);
+}
+
+TEST_F(Adoption, LeavesAnOwnerThatIsFarBehindForAsLongAsItGains) {
+  for (int round = 1; round <= 3; ++round) next_round();
+  seal_behind_by(100s);
+  for (Duration lag = 96s; lag > 60s; lag -= 4s) {
+    EXPECT_FALSE(next_round());
+    seal_behind_by(lag);
+  }
+  EXPECT_FALSE(next_round());
+  seal_behind_by(63s);
+  EXPECT_TRUE(next_round());
+}
+
+}  // namespace
+}  // namespace kestrel::snapshot
