@@ -52,7 +52,7 @@ class Server {
   // Since start(), for the routes that have been called. Any thread may ask.
   CallCountsByRoute calls() const;
 
-  // From now on plain HTTP clients are told to close their connection with each response.
+  // From now on plain HTTP clients are told to close their connection. One that connects again may keep it for 1 s.
   void begin_leaving();
   // Then: closes the port, sends HTTP/2 clients a GOAWAY, and waits until the calls of both kinds have been answered.
   // Not for the server's own threads.

@@ -61,6 +61,29 @@ TEST_F(HttpTest, AcceptsConnectionsWhileItsLoopsAreBusy) {
   for (const RawClient& client : clients) EXPECT_THAT(client.read(kOne), StartsWith(kOk));
 }
 
+TEST_F(HttpTest, ResetsAConnectionThatAPoolClosesSoThatItsPortIsFree) {
+  const auto error_after = [&](int calls) {
+    RawClient client{url};
+    for (int call = 0; call < calls; ++call) client.send(post(kOne)).read(kOne);
+    char byte = 0;
+    return recv(client.finish().descriptor(), &byte, 1, 0) == 0 ? 0 : errno;
+  };
+  EXPECT_EQ(error_after(1), 0);
+  EXPECT_EQ(error_after(2), ECONNRESET);
+}
+
+TEST_F(HttpTest, ALeavingNodeSendsACallerAwayButNotAgainAtOnce) {
+  RawClient early{url};
+  early.send(post(kOne)).read(kOne);
+  echo.server.begin_leaving();
+  EXPECT_THAT(early.send(post(kOne)).read(kOne), HasSubstr("Connection: close"));
+
+  const Instant start = BootClock::now();
+  RawClient late{url};
+  while (late.send(post(kOne)).read(kOne).find("keep-alive") != std::string::npos) std::this_thread::sleep_for(50ms);
+  EXPECT_GE(BootClock::now() - start, 1s);
+}
+
 TEST_F(HttpTest, AnswersPipelinedRequestsInTurn) {
   RawClient client{url};
   client.send(post("{}", "", kHold.path) + post(kTwo)).finish();

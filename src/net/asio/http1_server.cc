@@ -55,6 +55,7 @@ void Http1Server::advance() {
 
 void Http1Server::take_header() {
   stage_ = Stage::kBody;
+  is_kept_by_pool_ = connection_.last_read() > first_answered_;
   ticket_.head_only = parser_->message.verb == "HEAD";
   if (const auto early = connection_.admit(parser_->message, ticket_, parser_->call != 0)) {
     return refuse_unfinished(*early);
@@ -94,14 +95,14 @@ void Http1Server::next_request() {
 
 const Ticket& Http1Server::issue_ticket(bool keep_alive) {
   in_turn_ = parser_->call == 0;
-  const bool is_leaving = connection_.service().leaving.load(std::memory_order_relaxed);
   ticket_.call = parser_->call;
-  ticket_.keep_alive = keep_alive && !connection_.is_beyond_limit() && !(in_turn_ && is_leaving);
+  ticket_.keep_alive = keep_alive && !connection_.is_beyond_limit() && !(in_turn_ && connection_.should_move());
   if (!ticket_.keep_alive) connection_.wind_down();
   return ticket_;
 }
 
 void Http1Server::write(const Ticket& ticket, Response response) {
+  first_answered_ = std::min(first_answered_, connection_.last_read());
   std::string& out = connection_.outbox();
   append_status_line(out, response.status);
   if (ticket.call == 0 || !ticket.keep_alive) {  // HTTP/1.0 callers need to be told either way.

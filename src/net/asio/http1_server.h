@@ -17,6 +17,7 @@ class Http1Server final : public Protocol {
   void write(const Ticket& ticket, Response response) override;
   void refuse_unfinished(const Response& refusal) override;
   bool expects_request() const override { return parser_->is_header_done() || connection_.was_just_active(); }
+  bool may_be_half_closed() const override { return !is_kept_by_pool_; }
 
  private:
   enum class Stage { kHeader, kBody, kSkipping };
@@ -35,6 +36,9 @@ class Http1Server final : public Protocol {
   Ticket ticket_;
   // No more is read until the last request is answered.
   bool in_turn_ = false;
+  // A request has come since the first response.
+  bool is_kept_by_pool_ = false;
+  Instant first_answered_ = Instant::max();
 };
 
 }  // namespace kestrel::net

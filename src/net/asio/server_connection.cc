@@ -1,6 +1,7 @@
 #include "net/asio/server_connection.h"
 
 #include <fmt/format.h>
+#include <sys/ioctl.h>
 
 #include "net/asio/http1_server.h"
 #include "net/asio/http2_server.h"
@@ -21,6 +22,7 @@ constexpr size_t kRefusalBytes = 256;
 constexpr Duration kLinger = 5s;
 // A caller that has just connected, or just been answered, may be about to send.
 constexpr Duration kAboutToSend = 200ms;
+constexpr Duration kStayOfLateCaller = 1s;
 
 }  // namespace
 
@@ -29,7 +31,8 @@ ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& servi
       service_(service),
       census_(census),
       beyond_limit_(beyond_limit),
-      last_progress_(loop.now()) {}
+      last_progress_(loop.now()),
+      stays_until_(service.leaving ? loop.now() + kStayOfLateCaller : Instant::min()) {}
 
 ServerConnection::~ServerConnection() {
   census_.started.erase(this);
@@ -58,6 +61,10 @@ bool ServerConnection::has_plain_call() const {
 }
 
 bool ServerConnection::was_just_active() const { return loop().now() - last_progress_ < kAboutToSend; }
+
+bool ServerConnection::should_move() const {
+  return service_.leaving.load(std::memory_order_relaxed) && (service_.is_port_closed || last_read() >= stays_until_);
+}
 
 void ServerConnection::go_away() {
   if (protocol_ && !closing_) protocol_->go_away();
@@ -182,7 +189,18 @@ void ServerConnection::on_sent() {
   close_if_done();
 }
 
+bool ServerConnection::has_caller_gone() {
+  if (closing_ || unanswered_ > 0 || is_writing() || (protocol_ && protocol_->may_be_half_closed())) return false;
+  int undelivered = 0;
+  return ioctl(socket().native_handle(), TIOCOUTQ, &undelivered) == 0 && undelivered == 0;
+}
+
 void ServerConnection::on_end_of_input() {
+  // A reset frees the caller's port at once, and not after a minute. A balancer that is busy would run out of them.
+  if (has_caller_gone()) {
+    ErrorCode ignored;
+    ignored = socket().set_option(Socket::linger{true, 0}, ignored);
+  }
   closing_ = input_ended_ = true;
   close_if_done();
 }

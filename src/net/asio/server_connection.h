@@ -75,6 +75,8 @@ class Protocol {
 
   // Whether the caller is sending a request, or may be about to.
   virtual bool expects_request() const = 0;
+  // Whether a caller that ends its side of the connection may still be waiting to read, as a shell script does.
+  virtual bool may_be_half_closed() const { return false; }
   // Since when a request or a response has been stuck at the caller, although the connection is not idle.
   virtual Instant stalled_since() { return Instant::max(); }
   // Tells the caller, if there is a way, to take further calls elsewhere.
@@ -111,6 +113,8 @@ class ServerConnection final : public Wire {
   // Whether the caller leaves answers unread while the node is short of room for them.
   bool must_read_first() const { return !output_share_.is_empty() && output_share_.is_crowded(); }
   bool was_just_active() const;
+  // Whether the node is leaving, and the caller should connect anew, in the hope of reaching another.
+  bool should_move() const;
 
   // Checks a request's header and fills in its ticket. Returns the response if the body cannot change it.
   std::optional<Response> admit(const Request& request, Ticket& ticket, bool is_multiplexed);
@@ -130,6 +134,7 @@ class ServerConnection final : public Wire {
   void respond(const Ticket& ticket, Response response);
   size_t all_output_bytes() const { return output_bytes() + protocol_->held_bytes(); }
   void close_if_done();
+  bool has_caller_gone();
   void watch_idleness();
   void watch_pace();
 
@@ -157,6 +162,8 @@ class ServerConnection final : public Wire {
   bool closing_ = false;
   bool input_ended_ = false;
   Instant last_progress_;
+  // A caller that has come back to a leaving node would do so again, for each call.
+  Instant stays_until_;
   TimerId idle_timer_;
 };
 
