@@ -1,5 +1,6 @@
 """Runs HAProxy and nginx with the settings in deploy/, changing only their addresses and folders."""
 
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -33,6 +34,7 @@ def start_nginx(programs, folder, port, addresses):
     (folder / "kestrel-nodes.conf").write_text(with_nodes(nodes, addresses))
     folders = "".join(f"{kind}_temp_path .;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     settings = (DEPLOY / "nginx/nginx.conf").read_text().replace("http {", "http {" + folders)
+    settings = settings.replace("worker_processes auto", f"worker_processes {len(os.sched_getaffinity(0))}")
     settings = settings.replace("listen 8480", f"listen 127.0.0.1:{port}")
     (folder / "nginx.conf").write_text(settings.replace("listen 8481", f"listen 127.0.0.1:{port + 1}"))
     as_a_test = f"daemon off; pid nginx.pid; user {folder.owner()};"
