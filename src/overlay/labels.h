@@ -3,8 +3,8 @@
 //   auto blocks = std::make_shared<LabelLayout>(layout);  // Once for each layout.
 //   costs.labels[region] = make_labels(blocks, costs.regions[region]);
 //
-// Answers are identical with and without. Building them takes about half as long as customizing, and they are about as
-// large as the costs. docs/overlay.md describes them.
+// Answers are identical with and without. Building them takes about half as long as customizing every cell, and they
+// are two thirds as large as the costs. docs/overlay.md describes them.
 #pragma once
 
 #include <memory>
@@ -16,7 +16,7 @@ namespace kestrel::overlay {
 // Safe to share between threads. Keeps its layout.
 class LabelLayout {
  public:
-  // A block is a cell of at most this many segments.
+  // A block is a cell of at most this many segments, or else one of the smallest that are customized alone.
   static constexpr uint32_t kBlockSegments = 2048;
 
   explicit LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments = kBlockSegments);

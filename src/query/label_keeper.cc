@@ -5,12 +5,15 @@
 namespace kestrel::query {
 namespace {
 
-constexpr std::chrono::duration<double> kLabellingASegment = 30ns;
+constexpr std::chrono::duration<double> kLabellingASegment = 25ns;
 // Calls come and go, and a region's first labels must fault their memory in.
 constexpr double kGainToStart = 1.25;
 constexpr double kGainToKeep = 0.6;
 // A snapshot that is staged again for other regions is no new sample.
 constexpr Duration kShortestSample = 1s;
+
+// One snapshot is in service while the next is staged.
+uint64_t room_for(const overlay::LabelLayout& layout, size_t label_bytes) { return layout.bytes() + 2 * label_bytes; }
 
 }  // namespace
 
@@ -24,6 +27,7 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
     const auto previous = last != nullptr && !last->labels.empty() ? last->labels[id] : nullptr;
     const bool is_same = previous && last->regions[id] == costs.regions[id];
     costs.labels[id] = is_same ? previous : make_labels(regions_[id].layout, costs.regions[id], previous.get());
+    regions_[id].bytes = room_for(*regions_[id].layout, bytes_of(*costs.labels[id]));
   });
   return demand_;
 }
@@ -59,8 +63,7 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
         costs.regions[id] && merit(id) >= 1 && !region.is_unfit && region.bytes.value_or(0) < spare_bytes;
     if (is_wanted && (!region.layout || region.layout->layout() != costs.regions[id]->shared_layout())) {
       region.layout = std::make_shared<const overlay::LabelLayout>(costs.regions[id]->shared_layout());
-      // One snapshot is in service while the next is staged.
-      region.bytes = region.layout->bytes() + 2 * region.layout->most_label_bytes();
+      region.bytes = room_for(*region.layout, region.layout->most_label_bytes());
       region.is_unfit = !region.layout->is_worth_labelling();
     }
     if (!is_wanted || region.is_unfit || *region.bytes >= spare_bytes) {

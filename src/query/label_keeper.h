@@ -8,7 +8,7 @@
 
 namespace kestrel::query {
 
-// A held segment takes about 180, and up to 300 during a map switch. The rest is for the pages of the map.
+// A held segment takes about 160, and up to 300 during a map switch. The rest is for the pages of the map.
 constexpr uint64_t kBytesForEachSegment = 360;
 
 // How much time labels would save in each region of one map, added up over its calls. Any thread may add.
@@ -51,7 +51,7 @@ class LabelKeeper {
     double gain = 0;
     // Null unless it is labelled.
     std::shared_ptr<const overlay::LabelLayout> layout;
-    // Of its labels and their layout, once that has been made.
+    // Of its labels and their layout, once that has been made. Before the first labels it is an upper bound.
     std::optional<uint64_t> bytes;
     bool is_unfit = false;
   };

@@ -107,8 +107,8 @@ TEST(Customize, SharesUnchangedCellsAndKeepsAnyNumberOfSnapshotsWhole) {
   std::vector held{customize(layout, std::span{speeds})};
   std::vector<std::vector<uint32_t>> expected{contents(*held.back())};
   Random random{4};
-  for (int step = 0; step < 40; ++step) {
-    ++speeds[random.below(speeds.size())].code;
+  for (int step = 0; step < 20; ++step) {
+    for (int change = 0; change <= step; ++change) ++speeds[random.below(speeds.size())].code;
     held.push_back(customize(layout, speeds, {}, held.back()));
     expected.push_back(contents(*customize(std::make_shared<const RegionLayout>(map, RegionId{0}), std::span{speeds})));
   }

@@ -166,7 +166,7 @@ class TreeBuilder {
   }
 
   Boundaries add_inner(size_t index, const map::Cell& source) {
-    const bool has_units = region_.valid() && drafts_[index].cell.segments.size() > Unit::kMostSegments;
+    const bool has_units = region_.valid() && drafts_[index].cell.segments.size() > Unit::kMostLeaves * leaf_segments_;
     const size_t unit = units_.size() - 1;
     const Boundaries left = has_units ? add_unit(source.left) : add(source.left);
     if (has_units) units_[unit].right_child = units_.size() - unit;

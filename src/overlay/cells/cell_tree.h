@@ -194,10 +194,11 @@ inline size_t matrix_words(const Cell& cell) {
 }
 
 // A cell whose entry-to-exit times a snapshot keeps, so that its parent can be customized without it. The units of a
-// region are its root and the children of every cell with over kMostSegments. A unit with no units below it owns all
-// the cells below it, and any other only its own. A unit is customized as a whole, or shared with an earlier snapshot.
+// region are its root and the children of every cell that is larger than kMostLeaves full leaves. A unit with no units
+// below it owns all the cells below it, and any other only its own. A unit is customized as a whole, or shared with an
+// earlier snapshot.
 struct Unit {
-  static constexpr uint32_t kMostSegments = 2048;
+  static constexpr uint32_t kMostLeaves = 16;
 
   bool has_units() const { return right_child != 0; }
   // Units lie in preorder.

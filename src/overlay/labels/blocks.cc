@@ -21,22 +21,23 @@ SegmentId exit_segment(const Cell& cell, uint32_t place) {
 
 class BlockLister {
  public:
-  BlockLister(const CellTree& tree, BlockPlan& plan) : root_(tree.root()), plan_(plan) {}
+  BlockLister(const CellTree& tree, BlockPlan& plan) : root_(tree.root()), units_(tree.units.data()), plan_(plan) {}
 
   void list() {
     const uint32_t border_hubs = kFirstBorderHub + std::ranges::max(root_.boundary);
     plan_.fits = border_hubs <= UINT16_MAX;
-    plan_.exits = add(root_, {.hubs = {.leaving = static_cast<uint16_t>(border_hubs)}}, 0)[kExits];
+    plan_.exits = add(*units_, {.hubs = {.leaving = static_cast<uint16_t>(border_hubs)}}, 0)[kExits];
   }
 
  private:
   using Boundaries = std::array<std::vector<BlockLink>, 2>;
 
   // Returns which block has each exit and entry of the cell, and where.
-  Boundaries add(const Cell& cell, Block block, int depth) {
+  Boundaries add(const Unit& unit, Block block, int depth) {
+    const Cell& cell = (&root_)[unit.cells.first];
     block.above[depth] = block.hubs;
-    if (cell.kind != Cell::kInner || cell.segments.size() <= plan_.block_segments || depth == Block::kMostDepth) {
-      return add_block(cell, block);
+    if (!unit.has_units() || cell.segments.size() <= plan_.block_segments || depth == Block::kMostDepth) {
+      return add_block(unit, block);
     }
     plan_.fits &= block.hubs.leaving + block.hubs.entering + cell.cut_size() <= UINT16_MAX;
     Boundaries own, on_cut{std::vector<BlockLink>(cell.cut_size()), std::vector<BlockLink>(cell.cut_size())};
@@ -45,7 +46,7 @@ class BlockLister {
       below.path |= uint32_t{side} << (31 - depth);
       below.hubs.leaving += cell.leaving[side];
       below.hubs.entering += cell.leaving[opposite(side)];
-      const Boundaries child = add(cell.child(side), below, depth + 1);
+      const Boundaries child = add(unit.child(side), below, depth + 1);
       for (const Boundary by : {kExits, kEntries}) {
         const Run cut = cell.cut(by, side);
         const uint16_t* const places = cell.child_places(by, side);
@@ -63,7 +64,8 @@ class BlockLister {
     return own;
   }
 
-  Boundaries add_block(const Cell& cell, Block block) {
+  Boundaries add_block(const Unit& unit, Block block) {
+    const Cell& cell = (&root_)[unit.cells.first];
     const uint32_t index = plan_.blocks.size(), first_leaf = plan_.leaves.size();
     block.cell = &cell;
     block.boundary = cell.boundary;
@@ -74,8 +76,9 @@ class BlockLister {
     add_leaves(
         cell,
         {.block = index, .block_cell = static_cast<uint32_t>(&cell - &root_), .block_exits = cell.boundary[kExits]}, 0);
-    plan_.insides.push_back(
-        {{first_leaf, static_cast<uint32_t>(plan_.leaves.size() - first_leaf)}, static_cast<uint32_t>(inside_bytes_)});
+    plan_.insides.push_back({static_cast<uint32_t>(&unit - units_),
+                             {first_leaf, static_cast<uint32_t>(plan_.leaves.size() - first_leaf)},
+                             static_cast<uint32_t>(inside_bytes_)});
     size_t most_bytes = block.columns();
     for (const Boundary by : {kExits, kEntries})
       most_bytes += Block::lines(block.hub_count(by) * block.column_bytes(by));
@@ -105,6 +108,7 @@ class BlockLister {
   }
 
   const Cell& root_;
+  const Unit* units_;
   BlockPlan& plan_;
   // Of the block that is being added.
   size_t inside_bytes_ = 0;

@@ -158,6 +158,7 @@ struct BlockPlan {
   BlockPlan(const CellTree& tree, uint32_t block_segments);
 
   struct Inside {
+    uint32_t unit = 0;
     Run leaves;
     uint32_t bytes = 0;
   };

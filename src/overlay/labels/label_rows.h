@@ -17,10 +17,6 @@ inline kernels::Scratch take_label_rows(uint32_t rows, uint32_t columns, Arena& 
   return {arena.take<uint32_t>(rows * stride), stride};
 }
 
-inline void fill_far(kernels::Scratch rows, uint32_t count, uint32_t first_column, uint32_t columns) {
-  for (uint32_t i = 0; i < count; ++i) std::fill(rows[i] + first_column, rows[i] + whole_lines(columns), kFar);
-}
-
 inline LabelRows list_rows(kernels::Costs times, kernels::Shape shape, Arena& arena) {
   const std::span rows{arena.take<LabelRow>(shape.rows), shape.rows};
   for (uint32_t i = 0; i < shape.rows; ++i) rows[i] = {times[i], shape.columns};

@@ -1,92 +1,118 @@
 #include "overlay/labels/make_inside.h"
 
-#include "overlay/cells/scratch_times.h"
-#include "overlay/labels/label_kernels.h"
 #include "overlay/labels/label_rows.h"
 
-namespace kestrel::overlay {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "overlay/labels/make_inside.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "overlay/labels/making_lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 namespace {
 
-constexpr uint32_t kNoEntry = UINT32_MAX;
-
-// Writes from start to end, since each part spills into the next.
+// Writes the tables in order, since each spills into the next.
 class TableMaker {
  public:
-  TableMaker(const Block& block, const BlockLeaf* first_leaf, uint8_t* bytes, Arena& arena)
-      : block_(block),
-        exits_(block.boundary[kExits]),
-        next_leaf_(first_leaf),
-        bytes_(bytes),
-        arena_(arena),
-        through_(reinterpret_cast<uint32_t*>(bytes)) {}
+  TableMaker(uint32_t exits, const BlockLeaf* first_leaf, uint8_t* bytes, Arena& arena)
+      : exits_(exits), stride_(whole_lines(exits) + kLineWords), next_leaf_(first_leaf), bytes_(bytes), arena_(arena) {}
 
   void make(CellCosts cell) {
-    const uint32_t entries = block_.boundary[kEntries];
-    std::fill_n(through_, block_.crossings(), kFar);
-    const kernels::Scratch identity = take_label_rows(exits_, exits_, arena_);
-    fill_far(identity, exits_, 0, exits_);
-    for (uint32_t exit = 0; exit < exits_; ++exit) identity[exit][exit] = 0;
-    const std::span numbers{arena_.take<uint32_t>(entries), entries};
-    for (uint32_t entry = 0; entry < entries; ++entry) numbers[entry] = entry;
-    descend(cell, list_rows(identity, {exits_, exits_}, arena_), numbers);
-    kernels::copy_transposed({through_ + block_.crossings(), entries}, {through_, exits_}, {exits_, entries});
+    const Scratch identity = take_rows(exits_);
+    const std::span rows{arena_.take<const uint32_t*>(exits_), exits_};
+    for (uint32_t exit = 0; exit < exits_; ++exit) {
+      for (uint32_t j = 0; j < stride_; j += kLanes) {
+        const Mask is_other = hn::Ne(hn::Iota(kTag, 0), hn::Set(kTag, exit - j));
+        hn::Store(hn::IfThenElseZero(is_other, hn::Set(kTag, kFar)), kTag, identity[exit] + j);
+      }
+      rows[exit] = identity[exit];
+    }
+    descend(cell, rows);
   }
 
  private:
-  // `rows` lead from the cell's exits to the block's. `entries` say which of the block's each of the cell's is.
-  void descend(CellCosts cell, LabelRows rows, std::span<const uint32_t> entries) {
-    if (cell->kind != Cell::kInner) return finish_leaf(cell, rows, entries);
+  // From each of a cell's exits, the times to the block's.
+  using Times = std::span<const uint32_t* const>;
+
+  // Cuts here are a few segments wide. Whole tiles waste some sums, and spare more mispredicted branches.
+  static constexpr uint32_t kTileRows = 4;
+
+  Scratch take_rows(uint32_t count) { return {arena_.take<uint32_t>((count + kTileRows) * stride_), stride_}; }
+
+  void descend(CellCosts cell, Times rows) {
+    if (cell->kind != Cell::kInner) {
+      if (cell->segments.empty()) return;
+      uint8_t* table = bytes_ + next_leaf_++->table * sizeof(uint32_t);
+      for (const uint32_t* const row : rows) table = store_column(table, row, exits_);
+      return;
+    }
     for (const Side side : kSides) {
       const Arena::Mark mark = arena_.mark();
-      const uint32_t cut = cell->leaving[side];
-      const kernels::Scratch times = take_label_rows(cut, exits_, arena_);
-      kernels::extend_rows(times, {cut, exits_}, cell.with_boundary(kExits, side), rows);
-      descend({&cell->child(side), cell.words},
-              for_child(
-                  *cell.cell, kExits, side, rows, [&](uint32_t i) { return LabelRow{times[i], exits_}; }, arena_),
-              for_child(*cell.cell, kEntries, side, entries, [](uint32_t) { return kNoEntry; }, arena_));
+      const Scratch times = take_rows(cell->leaving[side]);
+      extend(times, cell->leaving[side], cell.with_boundary(kExits, side), rows);
+      const auto on_cut = [&](uint32_t i) { return times[i]; };
+      descend({&cell->child(side), cell.words}, for_child(*cell.cell, kExits, side, rows, on_cut, arena_));
       arena_.rewind(mark);
     }
   }
 
-  void finish_leaf(CellCosts leaf, LabelRows rows, std::span<const uint32_t> entries) {
-    if (leaf->segments.empty()) return;
-    uint8_t* const table = bytes_ + next_leaf_++->table * sizeof(uint32_t);
-    kernels::store_table(table, rows, exits_);
-    for (uint32_t place = 0; place < entries.size(); ++place) {
-      if (entries[place] == kNoEntry) continue;
-      uint32_t* const times = arena_.take<uint32_t>(exits_);
-      kernels::leave_by_table(times, false, 0, times_from_entry(leaf, place), {table, exits_}, rows.size());
-      std::copy_n(times, exits_, through_ + size_t{entries[place]} * exits_);
+  HWY_INLINE void extend(Scratch out, uint32_t cut, Costs costs, Times rows) const {
+    for (uint32_t i = 0; i < cut; i += kTileRows) {
+      for (uint32_t j = 0; j < exits_; j += 2 * kLanes) {
+        Vector best[2 * kTileRows];
+#pragma GCC unroll 8
+        for (Vector& some : best) some = hn::Set(kTag, kFar);
+        for (size_t k = 0; k < rows.size(); ++k) {
+#pragma GCC unroll 8
+          for (uint32_t t = 0; t < 2 * kTileRows; ++t)
+            best[t] =
+                hn::Min(best[t], hn::Set(kTag, costs[k][i + t / 2]) + hn::Load(kTag, rows[k] + j + t % 2 * kLanes));
+        }
+#pragma GCC unroll 8
+        for (uint32_t t = 0; t < 2 * kTileRows; ++t) hn::Store(best[t], kTag, out[i + t / 2] + j + t % 2 * kLanes);
+      }
     }
   }
 
-  const uint32_t* times_from_entry(CellCosts leaf, uint32_t place) {
-    uint32_t* const times = take_times(leaf->boundary[kExits], arena_);
-    for (const Fork* fork = &leaf->forks[leaf->segments.size() + place];; fork = &leaf->forks[fork->more]) {
-      const uint32_t ways = sooner(Fork::kWays, leaf->segments.size() - fork->first_to);
-      kernels::ForkTimes ms;
-      for (uint32_t way = 0; way < ways; ++way)
-        ms[way] = fork->time_of(way, time_to_enter(leaf.weight(fork->first_to + way)));
-      kernels::relax_rows(times, ms.data(), leaf.to_exits().from(fork->first_to), {ways, leaf->boundary[kExits]});
-      if (fork->more == 0) return times;
-    }
-  }
-
-  const Block& block_;
   const uint32_t exits_;
+  const size_t stride_;
   const BlockLeaf* next_leaf_;
   uint8_t* const bytes_;
   Arena& arena_;
-  uint32_t* const through_;
 };
 
 }  // namespace
 
-const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, CellCosts cell, Arena& arena) {
+void make_tables(uint8_t* bytes, const BlockLeaf* first_leaf, CellCosts block, Arena& arena) {
+  TableMaker{block->boundary[kExits], first_leaf, bytes, arena}.make(block);
+}
+
+}  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace kestrel::overlay {
+namespace kernels {
+
+HWY_EXPORT(make_tables);
+static void make_tables(auto&&... arguments) { HWY_DYNAMIC_DISPATCH(make_tables)(arguments...); }
+
+}  // namespace kernels
+
+const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCosts& costs, Arena& arena) {
   const BlockPlan::Inside inside = plan.insides[block];
+  const Unit& unit = costs.layout().tree().units[inside.unit];
+  const CellCosts cell{costs.cells() + unit.cells.first, costs.words()};
+  const uint32_t entries = cell->boundary[kEntries], exits = cell->boundary[kExits];
   auto* const bytes = arena.take<uint8_t>(inside.bytes + kSpillBytes);
-  TableMaker{plan.blocks[block], plan.leaves.data() + inside.leaves.first, bytes, arena}.make(cell);
+  auto* const through = reinterpret_cast<uint32_t*>(bytes);
+  const uint32_t* const times = costs.parts().units[inside.unit]->words() + unit.first_through;
+  prefetch_exactly(times, size_t{entries} * exits * sizeof(uint32_t));
+  kernels::make_tables(bytes, plan.leaves.data() + inside.leaves.first, cell, arena);
+  std::transform(times, times + size_t{entries} * exits, through, [](uint32_t time) { return sooner(time, kFar); });
+  kernels::copy_transposed({through + size_t{entries} * exits, entries}, {through, exits}, {exits, entries});
   return bytes;
 }
 
@@ -95,10 +121,10 @@ void prefetch_inside(CellCosts block) {
   while (last->kind == Cell::kInner) last = &last->child(kRight);
   for (CellCosts cell = block; cell.cell <= last; ++cell.cell) {
     if (cell->kind != Cell::kInner) continue;
-    prefetch_exactly(cell->places,
-                     (2 * cell->cut_size() + cell->boundary[kExits] + cell->boundary[kEntries]) * sizeof(uint16_t));
+    prefetch_exactly(cell->places, (cell->cut_size() + cell->boundary[kExits]) * sizeof(uint16_t));
     prefetch_exactly(cell.matrices(), cell->cut_size() * cell->boundary[kExits] * sizeof(uint32_t));
   }
 }
 
 }  // namespace kestrel::overlay
+#endif

@@ -5,9 +5,8 @@
 
 namespace kestrel::overlay {
 
-// Makes the times through one of the plan's blocks, and its leaves' tables. `cell` is the block's in some snapshot.
-// The result lies in `arena`.
-const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, CellCosts cell, Arena& arena);
+// Makes the times through one of the plan's blocks, and its leaves' tables. The result lies in `arena`.
+const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCosts& costs, Arena& arena);
 
 // Starts loading what make_inside() reads.
 void prefetch_inside(CellCosts cell);

@@ -36,7 +36,7 @@ using BothLabels = std::array<Labels, 2>;
 
 Labels label_border(const Cell& root, Boundary by, uint32_t hubs, Arena& arena) {
   const kernels::Scratch times = take_label_rows(root.boundary[by], hubs, arena);
-  fill_far(times, root.boundary[by], 0, hubs);
+  kernels::fill_far(times, root.boundary[by], 0, hubs);
   for (uint32_t place = 0; place < root.boundary[by]; ++place)
     times[place][kBorderHub] = times[place][kFirstBorderHub + place] = 0;
   const std::span refs{arena.take<HubRef>(hubs), hubs};
@@ -62,7 +62,7 @@ Labels hand_down(CellCosts cell, Boundary by, Side side, const Labels& above, Ar
   const uint32_t cut = cell->cut(by, side).size, columns = above.columns + leaving.size + entering.size;
   const kernels::Scratch times = take_label_rows(cut, columns, arena);
   kernels::extend_rows(times, {cut, above.columns}, cell.with_boundary(by, side), above.rows);
-  fill_far(times, cut, above.columns, columns);
+  kernels::fill_far(times, cut, above.columns, columns);
   for (uint32_t i = 0; i < cut; ++i) {
     uint32_t* time = times[i] + above.columns;
     if (by == kExits) {
@@ -77,6 +77,16 @@ Labels hand_down(CellCosts cell, Boundary by, Side side, const Labels& above, Ar
   return {for_child(
               *cell.cell, by, side, above.rows, [&](uint32_t i) { return LabelRow{times[i], columns}; }, arena),
           columns, add_hubs(above, leaving.size, entering.size, arena), above.leaving + leaving.size};
+}
+
+// Starts loading what hand_down() reads of a small cell.
+void prefetch_cell(CellCosts cell) {
+  constexpr size_t kMostBytes = 8192;
+  if (cell->kind != Cell::kInner) return;
+  prefetch_exactly(cell.matrices(), std::min(matrix_words(*cell.cell) * sizeof(uint32_t), kMostBytes));
+  prefetch_exactly(cell->places,
+                   (2 * cell->cut_size() + cell->boundary[kExits] + cell->boundary[kEntries]) * sizeof(uint16_t));
+  prefetch(&cell->child(kRight));
 }
 
 Labels merge_columns(const Labels& labels, Arena& arena) {
@@ -149,6 +159,7 @@ class Labeller {
                             return child->segments.size() <= most && most < cell->segments.size();
                           });
       const Arena::Mark mark = own.mark();
+      if (below.size() > 1) prefetch_cell(child);
       BothLabels childs;
       for (const Boundary by : {kExits, kEntries}) {
         childs[by] = hand_down(cell, by, side, labels[by], own);
@@ -174,7 +185,7 @@ class Labeller {
     parts_.hubs[index] = store_hubs(block, labels, arena);
     parts_.insides[index] = is_unchanged ? previous_->parts().insides[index]
                                          : std::make_shared<const Heap::Piece>(keep(
-                                               make_inside(plan_, index, cell, arena), plan_.insides[index].bytes));
+                                               make_inside(plan_, index, costs_, arena), plan_.insides[index].bytes));
     block.first_line = line_of(parts_.hubs[index]);
     block.inside_line = line_of(*parts_.insides[index]);
     for (BlockLeaf& leaf : std::span{leaves_ + leaves.first, leaves.size}) leaf.table += block.inside_line * kLineWords;

@@ -10,28 +10,16 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "overlay/labels/label_lanes.h"
+#include "overlay/labels/making_lanes.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
-
-// Bytes can be shuffled only within 16, so labels move in fours: first byte by byte, and then as three words.
-alignas(kCacheLine) constexpr uint32_t kPackBytes[]{0x04020100, 0x09080605, 0x0e0d0c0a, 0};
-alignas(kCacheLine) constexpr uint32_t kPackWords[]{0, 1, 2, 4, 5, 6, 8, 9, 10, 12, 13, 14, 0, 0, 0, 0};
 
 alignas(kCacheLine) constexpr auto kAllFar = [] {
   std::array<uint32_t, kLanes> far{};
   far.fill(kFar);
   return far;
 }();
-
-// Overwrites a quarter of a vector more.
-HWY_INLINE void store_labels(uint8_t* bytes, Vector times) {
-  const Vector in_fours = hn::TableLookupBytes(times, hn::LoadDup128(kTag, kPackBytes));
-  const Vector packed = hn::TableLookupLanes(
-      in_fours, hn::IndicesFromVec(kTag, hn::And(hn::Load(kTag, kPackWords), hn::Set(kTag, kLanes - 1))));
-  std::memcpy(bytes, &packed, sizeof packed);
-}
 
 // A row, and its costs for every row of the result.
 struct Term {
@@ -42,27 +30,34 @@ struct Term {
 template <size_t kRows, size_t kVectors>
 HWY_INLINE void extend_tile(Scratch out, std::span<const Term> terms, uint32_t i, uint32_t j) {
   Vector best[kRows * kVectors];
-#pragma GCC unroll 16
+#pragma GCC unroll 24
   for (Vector& some : best) some = hn::Set(kTag, kFar);
   for (const Term& term : terms) {
-#pragma GCC unroll 16
+#pragma GCC unroll 24
     for (size_t t = 0; t < kRows * kVectors; ++t) {
       const Vector times = hn::Load(kTag, term.times + j + t % kVectors * kLanes);
       best[t] = hn::Min(best[t], hn::Set(kTag, term.costs[i + t / kVectors]) + times);
     }
   }
-#pragma GCC unroll 16
+#pragma GCC unroll 24
   for (size_t t = 0; t < kRows * kVectors; ++t)
     hn::Store(best[t], kTag, out[i + t / kVectors] + j + t % kVectors * kLanes);
 }
 
 template <size_t kVectors>
 HWY_INLINE void extend_panel(Scratch out, std::span<const Term> terms, uint32_t rows, uint32_t j) {
-  uint32_t i = 0;
-  for (; i + 4 <= rows; i += 4) extend_tile<4, kVectors>(out, terms, i, j);
-  if (rows - i == 3) extend_tile<3, kVectors>(out, terms, i, j);
-  if (rows - i == 2) extend_tile<2, kVectors>(out, terms, i, j);
-  if (rows - i == 1) extend_tile<1, kVectors>(out, terms, i, j);
+  // A tile of few rows waits for its loads, so the rows are shared out evenly.
+  constexpr uint32_t kMostRows = 6;
+  for (uint32_t i = 0, tiles = (rows + kMostRows - 1) / kMostRows; tiles > 0; --tiles) {
+    const uint32_t some = tiles == 1 ? rows - i : sooner((rows - i + 1) / 2, kMostRows);
+    if (some == 6) extend_tile<6, kVectors>(out, terms, i, j);
+    if (some == 5) extend_tile<5, kVectors>(out, terms, i, j);
+    if (some == 4) extend_tile<4, kVectors>(out, terms, i, j);
+    if (some == 3) extend_tile<3, kVectors>(out, terms, i, j);
+    if (some == 2) extend_tile<2, kVectors>(out, terms, i, j);
+    if (some == 1) extend_tile<1, kVectors>(out, terms, i, j);
+    i += some;
+  }
 }
 
 void extend_rows(Scratch out, Shape shape, Costs costs, LabelRows rows) {
@@ -153,61 +148,61 @@ class ColumnReader {
   const uint32_t** times_;
 };
 
-// A hash table of columns, in which a new one takes the place of any other. It has no branch that is hard to predict.
-class ColumnSet {
- public:
-  ColumnSet(uint32_t most, uint32_t height, Arena& arena)
-      : kept_{arena.take<uint32_t>(most * whole_lines(height)), whole_lines(height)},
-        height_(height),
-        shift_(32 - std::bit_width(4 * most | 1)),
-        slots_(arena.take<uint32_t>(size_t{1} << (32 - shift_))) {
-    std::memset(slots_, 0xff, sizeof(uint32_t) << (32 - shift_));
+HWY_INLINE bool are_equal(const uint32_t* a, const uint32_t* b, uint32_t size) {
+  Vector differences = hn::Zero(kTag);
+  for (uint32_t i = 0; i < size; i += kLanes)
+    differences = hn::Or(differences, hn::Xor(hn::Load(kTag, a + i), hn::Load(kTag, b + i)));
+  return hn::AllTrue(kTag, hn::Eq(differences, hn::Zero(kTag)));
+}
+
+// Replaces each hash by the last column before it with that hash, or by its own. In the table a column takes the place
+// of any other, so that no branch is needed.
+HWY_INLINE void find_twins(std::span<uint32_t> hashes, Arena& arena) {
+  const int bits = std::bit_width(4 * hashes.size() | 1);
+  auto* const slots = arena.take<uint32_t>(size_t{1} << bits);
+  std::memset(slots, 0xff, sizeof(uint32_t) << bits);
+  for (uint32_t j = 0; j < hashes.size(); ++j) {
+    // A slot has 15 bits of the hash above a column, so an empty one matches nothing.
+    const uint32_t tag = (hashes[j] >> 4 & 0x7fff) << 16;
+    hashes[j] = sooner(std::exchange(slots[hashes[j] >> (32 - bits)], tag | j) ^ tag, j);
   }
-
-  // Returns the column's number.
-  HWY_INLINE uint32_t add(const uint32_t* column, uint32_t hash) {
-    uint32_t& slot = slots_[hash >> shift_];
-    // A slot has 15 bits of the hash above a number, so an empty one matches nothing.
-    const uint32_t tag = (hash >> 4 & 0x7fff) << 16, known = slot ^ tag;
-    uint32_t number = sooner(known, count_);
-    Vector differences = hn::Zero(kTag);
-    for (uint32_t i = 0; i < height_; i += kLanes) {
-      const Vector times = hn::Load(kTag, column + i);
-      hn::Store(times, kTag, kept_[count_] + i);
-      differences = hn::Or(differences, hn::Xor(times, hn::Load(kTag, kept_[number] + i)));
-    }
-    if (HWY_UNLIKELY(!hn::AllTrue(kTag, hn::Eq(differences, hn::Zero(kTag))))) number = count_;
-    slot = tag | number;
-    count_ += number == count_ ? 1 : 0;
-    return number;
-  }
-
-  Costs kept() const { return kept_; }
-  uint32_t count() const { return count_; }
-
- private:
-  Scratch kept_;
-  uint32_t height_;
-  int shift_;
-  uint32_t* slots_;
-  uint32_t count_ = 0;
-};
+}
 
 DistinctColumns find_distinct(LabelRows rows, uint32_t columns, Arena& arena) {
   const uint32_t height = rows.size();
   auto* const kept_as = arena.take<uint32_t>(columns);
   auto* const least = arena.take<uint32_t>(columns);
   auto* const quarters = arena.take<uint32_t>(kFloorGroups * whole_lines(columns));
-  const Scratch some{arena.take<uint32_t>(kLanes * whole_lines(height)), whole_lines(height)};
+  const Scratch all{arena.take<uint32_t>(whole_lines(columns) * whole_lines(height)), whole_lines(height)};
   ColumnReader reader{rows, arena};
-  ColumnSet set{columns, height, arena};
   for (uint32_t j = 0; j < columns; j += kLanes) {
     const Vector offsets = reader.start(j, quarters + size_t{kFloorGroups} * j);
     hn::Store(offsets, kTag, least + j);
-    hn::Store(reader.read(some, offsets), kTag, kept_as + j);
-    for (uint32_t k = j, end = sooner(j + kLanes, columns); k < end; ++k) kept_as[k] = set.add(some[k - j], kept_as[k]);
+    hn::Store(reader.read(all.from(j), offsets), kTag, kept_as + j);
   }
-  return {set.kept(), set.count(), height, kept_as, least, quarters};
+  find_twins({kept_as, columns}, arena);
+
+  const auto** const kept = arena.take<const uint32_t*>(columns);
+  uint32_t count = 0;
+  for (uint32_t j = 0; j < columns; ++j) {
+    uint32_t twin = kept_as[j];
+    if (HWY_UNLIKELY(!are_equal(all[j], all[twin], height))) twin = j;
+    kept[count] = all[j];
+    kept_as[j] = count;
+    kept_as[j] = kept_as[twin];
+    count += twin == j ? 1 : 0;
+  }
+  return {kept, count, height, kept_as, least, quarters};
+}
+
+void fill_far(Scratch rows, uint32_t count, uint32_t first_column, uint32_t columns) {
+  const uint32_t first = first_column / kLanes * kLanes, end = whole_lines(columns);
+  if (first == end) return;
+  const Mask kept = within(first, first_column);
+  for (uint32_t i = 0; i < count; ++i) {
+    hn::Store(hn::IfThenElse(kept, hn::Load(kTag, rows[i] + first), hn::Set(kTag, kFar)), kTag, rows[i] + first);
+    for (uint32_t j = first + kLanes; j < end; j += kLanes) hn::Store(hn::Set(kTag, kFar), kTag, rows[i] + j);
+  }
 }
 
 void store_rows(Scratch out, const DistinctColumns& columns) {
@@ -226,18 +221,9 @@ void store_rows(Scratch out, const DistinctColumns& columns) {
   }
 }
 
-HWY_INLINE uint8_t* store_column(uint8_t* out, const uint32_t* times, uint32_t height) {
-  for (uint32_t i = 0; i < height; i += kLanes) store_labels(out + kLabelBytes * i, hn::Load(kTag, times + i));
-  return out + kLabelBytes * height;
-}
-
 void store_columns(uint8_t* out, const DistinctColumns& columns) {
   const DistinctColumns own = columns;  // Which the stores cannot alias.
   for (uint32_t j = 0; j < own.count; ++j) out = store_column(out, own.kept[j], own.height);
-}
-
-void store_table(uint8_t* out, LabelRows rows, uint32_t height) {
-  for (const LabelRow row : rows) out = store_column(out, row.times, height);
 }
 
 void store_hubs(HubArrays out, std::span<const HubRef> hubs, const DistinctColumns& columns) {
@@ -283,16 +269,16 @@ DistinctColumns find_distinct(LabelRows rows, uint32_t columns, Arena& arena) {
   return HWY_DYNAMIC_DISPATCH(find_distinct)(rows, columns, arena);
 }
 
+HWY_EXPORT(fill_far);
+void fill_far(Scratch rows, uint32_t count, uint32_t first_column, uint32_t columns) {
+  HWY_DYNAMIC_DISPATCH(fill_far)(rows, count, first_column, columns);
+}
+
 HWY_EXPORT(store_rows);
 void store_rows(Scratch out, const DistinctColumns& columns) { HWY_DYNAMIC_DISPATCH(store_rows)(out, columns); }
 
 HWY_EXPORT(store_columns);
 void store_columns(uint8_t* out, const DistinctColumns& columns) { HWY_DYNAMIC_DISPATCH(store_columns)(out, columns); }
-
-HWY_EXPORT(store_table);
-void store_table(uint8_t* out, LabelRows rows, uint32_t height) {
-  HWY_DYNAMIC_DISPATCH(store_table)(out, rows, height);
-}
 
 HWY_EXPORT(store_hubs);
 void store_hubs(HubArrays out, std::span<const HubRef> hubs, const DistinctColumns& columns) {

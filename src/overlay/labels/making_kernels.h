@@ -23,8 +23,8 @@ struct HubRef {
 
 // Some columns, without those that equal another plus a constant. It misses a few of those.
 struct DistinctColumns {
-  // One after the other, each less its least time. kFar stays kFar.
-  Costs kept;
+  // Each is less its least time, but kFar stays kFar.
+  const uint32_t* const* kept = nullptr;
   uint32_t count = 0;
   uint32_t height = 0;
   // For each of the original columns: which is kept for it, its least time, and the least in each floor_group().
@@ -36,18 +36,18 @@ struct DistinctColumns {
 // out[i][j] = the least of costs[k][i] + rows[k][j], capped at kFar. Writes each row in whole cache lines.
 void extend_rows(Scratch out, Shape shape, Costs costs, LabelRows rows);
 
+// Sets `count` rows to kFar, from `first_column` to the end of the cache line that holds the last of `columns`.
+void fill_far(Scratch rows, uint32_t count, uint32_t first_column, uint32_t columns);
+
 // The result lies in `arena`.
 DistinctColumns find_distinct(LabelRows rows, uint32_t columns, Arena& arena);
 
 // Turns the kept columns back into rows, in whole cache lines.
 void store_rows(Scratch out, const DistinctColumns& columns);
 
-// These three may overwrite a cache line past the end of what they store.
+// These two may overwrite a cache line past the end of what they store.
 
 void store_columns(uint8_t* out, const DistinctColumns& columns);
-
-// Stores each row as one column of `height` labels.
-void store_table(uint8_t* out, LabelRows rows, uint32_t height);
 
 struct HubArrays {
   uint8_t* floors = nullptr;
