@@ -1,6 +1,8 @@
 #include "map/geometry.h"
 
+#include <cstring>
 #include <optional>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "base/square.h"
@@ -35,20 +37,29 @@ Coordinate place_at(const SegmentPoints& points, Along along) {
 }
 
 // A segment's points lie three dependent loads away. Taking each step for the whole path overlaps the misses.
-void prefetch_points(const Map& map, std::span<const SegmentId> path) {
-  for (const SegmentId id : path) prefetch(&map.segment(id).road);
+// Returns how many points the path has.
+size_t prefetch_points(const Map& map, std::span<const SegmentId> path) {
+  for (const SegmentId id : path) {
+    prefetch(&map.segment(id).road);
+    prefetch(&map.segment(id).flags);
+  }
   for (const SegmentId id : path) {
     prefetch(&map.road(map.segment(id).road));
     prefetch(&map.road(map.segment(id).road.next()).first_point);
   }
+  size_t count = 1;
   for (const SegmentId id : path) {
     const std::span<const Coordinate> points = map.points(map.segment(id).road);
+    count += points.size() - 1;
     prefetch(&points.front());
     prefetch(&points.back());
   }
+  return count;
 }
 
 constexpr size_t kMaxPointBytes = 12;
+// What write_number() may overwrite past its number.
+constexpr size_t kSpareBytes = 3;
 constexpr size_t kUsualSquares = 16;
 constexpr int kPolylineBase = 63;
 constexpr int kPolylineMore = 0x20;
@@ -60,14 +71,21 @@ int64_t units_per_step(int precision) {
 
 template <int kUnits>
 int64_t to_steps(int64_t units) {
-  return (units + (units < 0 ? -kUnits : kUnits) / 2) / kUnits;
+  // Rounds halves away from zero, by a division that needs no sign.
+  constexpr int64_t kLift = int64_t{1} << 32;
+  return static_cast<int64_t>(static_cast<uint64_t>(units + (units >> 63) + kUnits / 2 + kLift * kUnits) / kUnits) -
+         kLift;
 }
 
-char* write_number(int64_t number, char* out) {
+// Nearly every number has up to three groups of five bits, and no predictor can guess how many.
+inline char* write_number(int64_t number, char* out) {
   auto bits = static_cast<uint64_t>((number << 1) ^ (number >> 63));
-  for (; bits >= kPolylineMore; bits >>= 5) *out++ = static_cast<char>((kPolylineMore | (bits & 0x1f)) + kPolylineBase);
-  *out++ = static_cast<char>(bits + kPolylineBase);
-  return out;
+  for (; bits >> 15 != 0; bits >>= 5) *out++ = static_cast<char>((kPolylineMore | (bits & 0x1f)) + kPolylineBase);
+  const uint32_t second = bits >> 5 != 0 ? 1 : 0, third = bits >> 10 != 0 ? 1 : 0;
+  const uint32_t groups = (bits & 0x1f) | (bits & 0x3e0) << 3 | (bits & 0x7c00) << 6;
+  const uint32_t bytes = groups + (second + (third << 8)) * kPolylineMore + 0x010101 * kPolylineBase;
+  std::memcpy(out, &bytes, sizeof bytes);
+  return out + 1 + second + third;
 }
 
 std::optional<int64_t> take_number(std::string_view& text) {
@@ -123,7 +141,7 @@ std::string encode_polyline(std::span<const Coordinate> line, int precision) {
   const auto steps = [fine = units_per_step(precision) == 10](int64_t units) {
     return fine ? to_steps<10>(units) : to_steps<100>(units);
   };
-  std::string text(line.size() * kMaxPointBytes, '\0');
+  std::string text(line.size() * kMaxPointBytes + kSpareBytes, '\0');
   char* out = text.data();
   int64_t x = 0;
   int64_t y = 0;
@@ -138,42 +156,66 @@ std::string encode_polyline(std::span<const Coordinate> line, int precision) {
 }
 
 PolylineWriter::PolylineWriter(const Map& map, std::span<const SegmentId> segments, size_t encoded_bytes) : map_(map) {
-  prefetch_points(map, segments);
-  size_t points = 2;
-  for (const SegmentId id : segments) points += SegmentPoints{map, id}.size() - 1;
-  text_.resize(encoded_bytes + points * kMaxPointBytes);
+  const size_t points = prefetch_points(map, segments) + 1;
+  text_.resize(encoded_bytes + points * kMaxPointBytes + kSpareBytes);
   end_ = text_.data();
   passed_.reserve(kUsualSquares);
 }
 
-void PolylineWriter::add(Coordinate point) {
-  const bool is_first = passed_.empty();
-  if (point == last_ && !is_first) return;
-  if (Square::at(point) != Square::at(last_) || is_first) passed_.push_back(point);
-  end_ = write_number(to_steps<10>(point.y) - to_steps<10>(last_.y), end_);
-  end_ = write_number(to_steps<10>(point.x) - to_steps<10>(last_.x), end_);
-  last_ = point;
-}
+// Is kept in a local variable while it writes, or every byte stored might have changed its members.
+class PolylineWriter::Pen {
+ public:
+  explicit Pen(PolylineWriter& writer) : writer_(writer), end_(writer.end_), last_(writer.last_) {}
+  ~Pen() {
+    writer_.end_ = end_;
+    writer_.last_ = last_;
+  }
+
+  void write(Coordinate point) {
+    const int64_t x = to_steps<10>(point.x), y = to_steps<10>(point.y);
+    end_ = write_number(x - x_, write_number(y - y_, end_));
+    x_ = x;
+    y_ = y;
+    last_ = point;
+  }
+  [[gnu::always_inline]] void add(Coordinate point) {
+    if (point == last_) return;
+    if (((point.x ^ last_.x) | (point.y ^ last_.y)) >> Square::kUnitBits != 0)
+      writer_.passed_.push_back({point.x, point.y});
+    write(point);
+  }
+
+ private:
+  PolylineWriter& writer_;
+  char* end_;
+  Coordinate last_;
+  int64_t x_ = to_steps<10>(last_.x);
+  int64_t y_ = to_steps<10>(last_.y);
+};
 
 void PolylineWriter::start_at(Position source) {
   const SegmentPoints points{map_, source.segment};
   const Along start = locate(points, source.offset);
-  add(place_at(points, start));
-  for (size_t index = start.index + 1; index < points.size(); ++index) add(points[index]);
+  Pen pen{*this};
+  pen.write(passed_.emplace_back(place_at(points, start)));
+  for (size_t index = start.index + 1; index < points.size(); ++index) pen.add(points[index]);
 }
 
 LinePart PolylineWriter::add(std::span<const SegmentId> segments) {
   const char* const first = end_;
   const size_t first_passed = passed_.size();
-  for (const SegmentId id : segments) {
-    const SegmentPoints points{map_, id};
-    for (size_t index = 1; index < points.size(); ++index) add(points[index]);
+  {
+    Pen pen{*this};
+    for (const SegmentId id : segments) {
+      const SegmentPoints points{map_, id};
+      for (size_t index = 1; index < points.size(); ++index) pen.add(points[index]);
+    }
   }
   return {{first, end_}, std::span{passed_}.subspan(first_passed), last_};
 }
 
 void PolylineWriter::add(const LinePart& part) {
-  end_ = std::ranges::copy(part.polyline, end_).out;
+  end_ += part.polyline.copy(end_, part.polyline.size());
   passed_.insert(passed_.end(), part.passed.begin(), part.passed.end());
   last_ = part.last;
 }
@@ -181,8 +223,11 @@ void PolylineWriter::add(const LinePart& part) {
 Line PolylineWriter::end_at(Position target) && {
   const SegmentPoints points{map_, target.segment};
   const Along end = locate(points, target.offset);
-  for (size_t index = 1; index <= end.index; ++index) add(points[index]);
-  add(place_at(points, end));
+  {
+    Pen pen{*this};
+    for (size_t index = 1; index <= end.index; ++index) pen.add(points[index]);
+    pen.add(place_at(points, end));
+  }
   text_.resize(end_ - text_.data());
   return {std::move(text_), std::move(passed_)};
 }

@@ -15,14 +15,19 @@ namespace kestrel::map {
 class SegmentPoints {
  public:
   SegmentPoints(const Map& map, SegmentId id)
-      : points_(map.points(map.segment(id).road)), reversed_(map.segment(id).has(Segment::kReversed)) {}
+      : SegmentPoints(map.points(map.segment(id).road), map.segment(id).has(Segment::kReversed) ? 1 : 0) {}
 
-  size_t size() const { return points_.size(); }
-  Coordinate operator[](size_t index) const { return points_[reversed_ ? size() - 1 - index : index]; }
+  size_t size() const { return size_; }
+  Coordinate operator[](size_t index) const { return first_[static_cast<ptrdiff_t>(index) * step_]; }
 
  private:
-  std::span<const Coordinate> points_;
-  bool reversed_;
+  // Has no branch, since no predictor can guess the direction.
+  SegmentPoints(std::span<const Coordinate> points, ptrdiff_t reversed)
+      : first_(points.data() + reversed * (std::ssize(points) - 1)), step_(1 - 2 * reversed), size_(points.size()) {}
+
+  const Coordinate* first_;
+  ptrdiff_t step_;
+  size_t size_;
 };
 
 struct Pose {
@@ -77,7 +82,7 @@ class PolylineWriter {
   Line end_at(Position target) &&;
 
  private:
-  void add(Coordinate point);
+  class Pen;
 
   const Map& map_;
   std::string text_;

@@ -96,19 +96,9 @@ void close_rows(Scratch rows, Shape shape, uint32_t first_pivot) {
 }
 
 void time_forks(ForkTimes* out, const Cell& leaf, const uint32_t* weights) {
-  constexpr hn::CappedTag<uint32_t, Fork::kWays> kWays;
-  constexpr hn::Rebind<uint16_t, decltype(kWays)> kExtras;
-  const auto no_path = hn::Set(kWays, kNoPath);
-  const auto wait_bit = hn::Set(kWays, map::Weight::kWaitBit);
-  const auto below_wait = hn::Set(kWays, map::Weight::kMaxMsWithWait | map::Weight::kClosedBit);
   for (const Fork& fork : std::span{leaf.forks, leaf.fork_count}) {
-    for (size_t way = 0; way < Fork::kWays; way += hn::Lanes(kWays)) {
-      const auto extra = hn::PromoteTo(kWays, hn::LoadU(kExtras, &fork.extra_ms[way]));
-      const auto bits = hn::LoadU(kWays, weights + fork.first_to + way);
-      const auto onto = hn::IfThenElse(hn::TestBit(bits, wait_bit), hn::And(bits, below_wait), bits);
-      const auto time = extra + hn::Set(kWays, fork.base * Fork::kBaseMs) + onto;
-      const auto banned = hn::Eq(extra, hn::Set(kWays, Fork::kBanned));
-      hn::StoreU(hn::IfThenElse(banned, no_path, hn::Min(time, no_path)), kWays, &(*out)[way]);
+    for (size_t way = 0; way < Fork::kWays; way += hn::Lanes(kWaysTag)) {
+      hn::StoreU(times_of_ways(fork, weights, way), kWaysTag, &(*out)[way]);
     }
     ++out;
   }

@@ -22,6 +22,21 @@ using Tag = hn::CappedTag<uint32_t, kLineWords>;
 using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
 
+constexpr hn::CappedTag<uint32_t, Fork::kWays> kWaysTag;
+
+// Fork::time_of() for the ways from `first` on. Reads up to Fork::kWays weights past the leaf's.
+HWY_INLINE auto times_of_ways(const Fork& fork, const uint32_t* weights, size_t first) {
+  const auto no_path = hn::Set(kWaysTag, kNoPath);
+  const auto below_wait = hn::Set(kWaysTag, map::Weight::kMaxMsWithWait | map::Weight::kClosedBit);
+  const auto extra =
+      hn::PromoteTo(kWaysTag, hn::LoadU(hn::Rebind<uint16_t, decltype(kWaysTag)>{}, &fork.extra_ms[first]));
+  const auto bits = hn::LoadU(kWaysTag, weights + fork.first_to + first);
+  const auto has_wait = hn::TestBit(bits, hn::Set(kWaysTag, map::Weight::kWaitBit));
+  const auto time =
+      extra + hn::Set(kWaysTag, fork.base * Fork::kBaseMs) + hn::IfThenElse(has_wait, hn::And(bits, below_wait), bits);
+  return hn::IfThenElse(hn::Eq(extra, hn::Set(kWaysTag, Fork::kBanned)), no_path, hn::Min(time, no_path));
+}
+
 // For each byte, the places of its set bits.
 inline constexpr auto kSetBits = [] {
   std::array<std::array<uint8_t, 8>, 256> table{};

@@ -132,7 +132,36 @@ HWY_INLINE Vector least_sums(const uint32_t* times, uint32_t size, const Indices
   return fold_rows<kLanes>(best);
 }
 
+constexpr uint32_t kFewRows = 64;
+
+// For the small cells near the leaves, where picking vectors would take longer than reading them all.
+template <uint32_t kVectors>
+HWY_INLINE void relax_few_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape) {
+  constexpr uint32_t kLast = (kVectors - 1) * kLanes;
+  const Vector past_end = beyond(shape.columns - kLast);
+  const uint32_t* const last_row = costs[shape.rows - 1];
+  const uint32_t* row = costs.first;
+  for (uint32_t i = 0; i < shape.rows; i += kLanes) {
+    Vector best[kLanes];
+#pragma GCC unroll 16
+    for (Vector& least : best) {
+      least = hn::Or(hn::LoadU(kTag, row + kLast) + hn::LoadU(kTag, times + kLast), past_end);
+#pragma GCC unroll 4
+      for (uint32_t j = 0; j < kLast; j += kLanes)
+        least = hn::Min(least, hn::LoadU(kTag, row + j) + hn::LoadU(kTag, times + j));
+      row = row == last_row ? row : row + costs.stride;
+    }
+    hn::StoreU(hn::Min(fold_rows<kLanes>(best), hn::LoadU(kTag, out + i)), kTag, out + i);
+  }
+}
+
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
+  if (shape.columns == 0) return;
+  if (shape.rows <= kFewRows) {
+    if (shape.columns <= kLanes) return relax_few_columns<1>(out, times, costs, shape);
+    if (shape.columns <= 2 * kLanes) return relax_few_columns<2>(out, times, costs, shape);
+    if (shape.columns <= 3 * kLanes) return relax_few_columns<3>(out, times, costs, shape);
+  }
   const Indices<64> vectors = pick_vectors(times, shape.columns, limit);
   if (vectors.empty()) return;
   for (uint32_t first = 0; first < shape.rows; first += kLanes) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "overlay/search/unpack.h"
+
 namespace kestrel::overlay {
 namespace {
 

@@ -8,6 +8,7 @@ namespace {
 void walk_on(HubWalker& walker, std::vector<Hop>& hops) {
   while (!walker.is_done()) {
     walker.enter_next_block();
+    walker.load_column();
     walker.cross_block(hops);
   }
 }
@@ -16,7 +17,6 @@ void walk_on(HubWalker& walker, std::vector<Hop>& hops) {
 
 bool HubPath::trace(const HubMeeting& meeting) {
   if (!meeting.is_only) return false;
-  prefetch(meeting.labels->blocks().links_of(*meeting.target->block, kEntries));
   HubWalker forwards{*meeting.labels, kExits, *meeting.source, meeting.out_hub, meeting.to_hub};
   HubWalker backwards{*meeting.labels, kEntries, *meeting.target, meeting.in_hub, meeting.from_hub};
   source_ = {meeting.source->step, forwards.place()};
@@ -26,6 +26,8 @@ bool HubPath::trace(const HubMeeting& meeting) {
   while (!forwards.is_done() || !backwards.is_done()) {
     forwards.enter_next_block();
     backwards.enter_next_block();
+    forwards.load_column();
+    backwards.load_column();
     forwards.cross_block(hops_);
     backwards.cross_block(backwards_);
   }

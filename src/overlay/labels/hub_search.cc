@@ -92,6 +92,41 @@ class BlockPair {
   uint32_t likely_ = 0;
 };
 
+// A prefetch that misses the TLB holds up all that follows it, so such misses overlap only if they come one right after
+// another. These functions ask for one line of each array that the next steps read.
+void touch_blocks(const RegionLabels& labels, const BlockLeaf& source, const BlockLeaf& target, bool for_path) {
+  const Blocks& blocks = labels.blocks();
+  for (const BlockLeaf* leaf : {&source, &target}) {
+    prefetch(&blocks.blocks[leaf->block]);
+    prefetch(labels.words() + blocks.segments.index_of(leaf->first_segment));
+  }
+  prefetch(labels.words() + source.first_word);
+  prefetch(blocks.cells + target.block_cell);
+  prefetch(for_path ? static_cast<const void*>(blocks.cells + source.block_cell) : labels.table(source).first);
+}
+
+void touch_climb(const RegionLabels& labels, const BlockLeaf& leaf) {
+  CellCosts cell{labels.blocks().cells + leaf.block_cell, labels.words()};
+  for (const uint8_t step : leaf.steps) {
+    prefetch(cell->places);
+    prefetch(cell.matrices());
+    cell.cell += step;
+  }
+  if (cell->kind == Cell::kLeaf) prefetch(cell->forks);
+}
+
+void touch_insides(const RegionLabels& labels, const BlockLeaf& source, const BlockLeaf& target, bool for_path) {
+  const Blocks& blocks = labels.blocks();
+  const Block &from = blocks.blocks[source.block], &to = blocks.blocks[target.block];
+  prefetch(labels.floors(from, kExits));
+  prefetch(labels.floors(to, kEntries));
+  touch_climb(labels, target);
+  if (!for_path) return;
+  touch_climb(labels, source);
+  prefetch_exactly(blocks.links_of(from, kExits), from.boundary[kExits] * sizeof(BlockLink));
+  prefetch_exactly(blocks.links_of(to, kEntries), to.boundary[kEntries] * sizeof(BlockLink));
+}
+
 }  // namespace
 
 std::optional<HubMeeting> meet_at_hub(const Costs& costs, const End& source, const End& target, bool for_path,
@@ -102,12 +137,15 @@ std::optional<HubMeeting> meet_at_hub(const Costs& costs, const End& source, con
   if (!blocks.segments.contains(target.positions.front().segment)) return std::nullopt;
 
   for (const End* end : {&target, &source}) blocks.prefetch_leaf_of(end->positions.front().segment);
-  for (const End* end : {&target, &source}) prefetch_leaves(blocks, end->positions);
+  const BlockLeaf& source_leaf = blocks.leaf_of(source.positions.front().segment);
+  const BlockLeaf& target_leaf = blocks.leaf_of(target.positions.front().segment);
+  touch_blocks(*labels, source_leaf, target_leaf, for_path);
   const std::span<BlockEnd> targets = split_by_block(blocks, target.positions, true, arena);
   const std::span<BlockEnd> sources = split_by_block(blocks, source.positions, for_path, arena);
   for (const map::Position position : for_path ? std::span<const map::Position>{} : source.positions) {
     prefetch_leaving(*labels, blocks.leaf_of(position.segment), position.segment);
   }
+  touch_insides(*labels, source_leaf, target_leaf, for_path);
 
   const std::span pairs{arena.take<BlockPair>(sources.size() * targets.size()), sources.size() * targets.size()};
   for (size_t i = 0; i < pairs.size(); ++i) {

@@ -41,13 +41,18 @@ class HubWalker {
     place_ = link.place;
     if (by_ == kEntries) renumber_hub();
     const kernels::HubColumns columns = labels_.columns(*block_, by_);
-    prefetch_exactly(labels_.through(*block_, by_, place_), columns.height * sizeof(uint32_t));
-    columns.prefetch_refs({hub_, 1});
-    prefetch_exactly(labels_.blocks().links_of(*block_, by_), columns.height * sizeof(BlockLink));
+    prefetch(columns.refs + hub_ * kRefBytes);
+    prefetch(labels_.through(*block_, by_, place_));
+    prefetch(labels_.blocks().links_of(*block_, by_));
   }
 
+  // Optional, between the other two.
   void load_column() const {
-    if (!is_done()) labels_.columns(*block_, by_).prefetch(hub_);
+    if (is_done()) return;
+    const kernels::HubColumns columns = labels_.columns(*block_, by_);
+    prefetch(labels_.through(*block_, by_, place_), columns.height * sizeof(uint32_t));
+    prefetch_exactly(labels_.blocks().links_of(*block_, by_), columns.height * sizeof(BlockLink));
+    columns.prefetch(hub_);
   }
 
   void cross_block(std::vector<Hop>& hops) {

@@ -47,9 +47,6 @@ std::optional<Route> LabelTrips::route(const Costs& costs, const End& source, co
 std::optional<RouteLine> LabelTrips::line(const Costs& costs, const End& source, const End& target) {
   const std::optional<uint32_t> time = trace(costs, source, target);
   if (!time) return std::nullopt;
-  for (const End* end : {&source, &target}) {
-    for (const map::Position position : end->positions) prefetch(&costs.map().segment(position.segment));
-  }
   kept_.clear();
   for (const Hop& hop : path_.hops()) {
     if (const HopLine* const line = kept_.emplace_back(hop.labels->find_line(hop))) {
@@ -58,6 +55,7 @@ std::optional<RouteLine> LabelTrips::line(const Costs& costs, const End& source,
       prefetch(hop.block->cell);
     }
   }
+  for (const End* end : {&source, &target}) prefetch(&costs.map().segment(end->positions.front().segment));
   for (size_t i = 0; i < kept_.size(); ++i) {
     if (kept_[i] == nullptr) crossings_.push_back(crossing_of(path_.hops()[i]));
   }

@@ -29,7 +29,7 @@ void RegionLabels::keep_line(const Hop& hop, uint32_t length_cm, const map::Line
   auto* const line = new (lines_ + at) HopLine{length_cm, static_cast<uint16_t>(part.passed.size()),
                                                static_cast<uint16_t>(part.polyline.size()), part.last};
   std::uninitialized_copy(part.passed.begin(), part.passed.end(), reinterpret_cast<Coordinate*>(line + 1));
-  std::ranges::copy(part.polyline, lines_ + at + head);
+  std::memcpy(lines_ + at + head, part.polyline.data(), part.polyline.size());
   std::atomic_ref{slot_of(hop)}.store(at, std::memory_order_release);
 }
 

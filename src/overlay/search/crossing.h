@@ -50,16 +50,6 @@ struct Crossing {
   uint32_t time = 0;
 };
 
-// Appends the crossings of an inner cell's children that make up a crossing of it, in driving order.
-void split(const Crossing& crossing, std::vector<Crossing>& out);
-
-// Takes the first segment off a crossing of a leaf. The crossing is used up when its time is 0.
-SegmentId advance(Crossing& crossing);
-
-// Start loading what those two will read.
-void prefetch_split(const Crossing& crossing);
-void prefetch_advance(const Crossing& crossing);
-
 // The path between a climb's end and one place on the boundary of one of its steps.
 struct Reach {
   uint32_t time() const { return step->boundary[place]; }
@@ -80,9 +70,6 @@ ReachParts split(Reach reach);
 
 // For a reach of a source's leaf: the position that it starts at, and its crossing of the leaf.
 std::pair<map::Position, Crossing> leave_source(Reach reach);
-
-// Appends the segments from a vertex of a target's leaf to the target, and returns the position that they lead to.
-map::Position arrive(const Step& target, uint32_t vertex, std::vector<SegmentId>& out);
 
 // A trip's path, in the highest cell whose cut it crosses.
 struct Summit {

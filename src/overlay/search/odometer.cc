@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "overlay/search/region_set.h"
+#include "overlay/search/unpack.h"
 
 namespace kestrel::overlay {
 namespace {

@@ -13,7 +13,7 @@ Route RouteBuilder::build(const Costs& costs, const Meeting& meeting) {
   } else {
     const Summit summit = meeting.summit();
     add_source(summit.source);
-    crossings_.push_back(summit.crossing);
+    add_crossing(summit.crossing);
     add_target(summit.target);
   }
   return finish();
@@ -22,15 +22,14 @@ Route RouteBuilder::build(const Costs& costs, const Meeting& meeting) {
 Route RouteBuilder::build(const Costs& costs, Reach source, std::span<const Crossing> between, Reach target) {
   start(costs);
   add_source(source);
-  // Each crossing that takes any time becomes a piece, in order, from 1 on.
-  const size_t first = 1 + std::ranges::count_if(crossings_, [](const Crossing& one) { return one.time != 0; });
-  crossings_.insert(crossings_.end(), between.begin(), between.end());
+  const size_t first = pieces_.all.size();
+  for (const Crossing& crossing : between) add_crossing(crossing);
   add_target(target);
-  const size_t end = 1 + std::ranges::count_if(crossings_, [](const Crossing& one) { return one.time != 0; });
+  const size_t end = pieces_.all.size();
   Route route = finish();
   starts_.clear();
   for (size_t piece = first; piece <= first + between.size(); ++piece) {
-    starts_.push_back(piece < end ? pieces_[piece].at - pieces_[piece].segments : 1 + walked_.size());
+    starts_.push_back(piece < end ? ends_[piece] - pieces_.all[piece].segments : 1 + pieces_.walked.size());
   }
   return route;
 }
@@ -47,7 +46,7 @@ Route RouteBuilder::build(const Costs& costs, Reach reach) {
 
 Route RouteBuilder::build(const Costs& costs, const Crossing& crossing) {
   start(costs);
-  crossings_.push_back(crossing);
+  add_crossing(crossing);
   return finish();
 }
 
@@ -57,7 +56,9 @@ void RouteBuilder::start(const Costs& costs) {
   map_ = &costs.map();
   route_ = {};
   route_.segments.reserve(kUsualSegments);
-  crossings_.clear();
+  pieces_.all.assign(1, {});
+  pieces_.walked.clear();
+  last_piece_ = 0;
   arrival_ = {};
 }
 
@@ -66,7 +67,7 @@ void RouteBuilder::add_source(Reach reach) {
   if (cell.kind == Cell::kInner) {
     const ReachParts parts = split(reach);
     add_source(parts.below);
-    if (parts.crossing) crossings_.push_back(*parts.crossing);
+    if (parts.crossing) add_crossing(*parts.crossing);
   } else if (cell.kind == Cell::kRegion) {
     add_gap(cell.region, map_->exits(cell.region)[reach.place], 0, label_length(reach));
   } else {
@@ -74,14 +75,14 @@ void RouteBuilder::add_source(Reach reach) {
     add_region(route_.regions, cell.region);
     route_.source = source;
     route_.segments.push_back(source.segment);
-    crossings_.push_back(crossing);
+    add_crossing(crossing);
   }
 }
 
 void RouteBuilder::add_target(Reach reach) {
   while (reach.step->cell->kind == Cell::kInner) {
     const ReachParts parts = split(reach);
-    if (parts.crossing) crossings_.push_back(*parts.crossing);
+    if (parts.crossing) add_crossing(*parts.crossing);
     reach = parts.below;
   }
   arrival_ = reach;
@@ -98,73 +99,38 @@ void RouteBuilder::add_leaf_path(const Meeting& meeting) {
                       : arrive(*meeting.target, leaf.segments.index_of(path.source.segment), route_.segments);
 }
 
-// Splits all parts of the path in turn, one level of each, so that their cache misses overlap.
-void RouteBuilder::split_crossings() {
-  pieces_.assign(1, {});
-  walking_.clear();
-  link_after(0);
-  for (uint32_t i = 1; i < pieces_.size(); ++i) {
-    const Crossing& crossing = pieces_[i].crossing;
-    const Cell& cell = *crossing.cell.cell;
-    if (cell.kind == Cell::kLeaf) {
-      prefetch_advance(crossing);
-      walking_.push_back(i);
-    } else if (cell.kind == Cell::kInner) {
-      split(crossing, crossings_);
-    } else if (const auto& region = costs_->regions[cell.region]) {
-      add_region(route_.regions, cell.region);
-      crossings_.push_back(Crossing::through(root_of(*region), crossing.from, crossing.to, crossing.time));
-    } else {
-      pieces_[i].is_gap = true;
-    }
-    link_after(i);
-  }
+void RouteBuilder::add_crossing(const Crossing& crossing) {
+  if (crossing.time != 0) last_piece_ = pieces_.add_after(last_piece_, crossing);
 }
 
-// Makes pieces of crossings_, and starts loading what they need.
-void RouteBuilder::link_after(uint32_t index) {
-  for (const Crossing& crossing : crossings_) {
-    if (crossing.time == 0) continue;
-    if (crossing.cell->kind == Cell::kInner) prefetch_split(crossing);
-    if (crossing.cell->kind == Cell::kLeaf) prefetch(&crossing.cell->forks[crossing.from]);
-    const uint32_t added = pieces_.size();
-    pieces_.emplace_back().crossing = crossing;
-    pieces_[added].next = std::exchange(pieces_[index].next, added);
-    index = added;
-  }
-  crossings_.clear();
-}
-
-// Likewise walks all leaves in turn, one segment of each.
-void RouteBuilder::walk_leaves() {
-  walked_.clear();
-  while (!walking_.empty()) {
-    size_t unfinished = 0;
-    for (const uint32_t index : walking_) {
-      Piece& piece = pieces_[index];
-      const SegmentId segment = advance(piece.crossing);
-      prefetch_advance(piece.crossing);
-      prefetch(&map_->segment(segment).length_cm);
-      walked_.emplace_back(index, segment);
-      ++piece.segments;
-      walking_[unfinished] = index;
-      unfinished += piece.crossing.time != 0 ? 1 : 0;
+// A piece in a region that is not held stays as it is.
+void RouteBuilder::split_into_leaves() {
+  while (!pieces_.unsplit.empty()) {
+    split_pieces(pieces_);
+    for (const uint32_t index : pieces_.in_regions) {
+      Crossing& crossing = pieces_.all[index].crossing;
+      const auto& region = costs_->regions[crossing.cell->region];
+      if (!region) continue;
+      add_region(route_.regions, crossing.cell->region);
+      crossing = Crossing::through(root_of(*region), crossing.from, crossing.to, crossing.time);
+      pieces_.unsplit.push_back(index);
     }
-    walking_.resize(unfinished);
+    pieces_.in_regions.clear();
   }
 }
 
 void RouteBuilder::collect_pieces() {
   uint32_t at = route_.segments.size();
-  route_.segments.resize(at + walked_.size());
-  for (uint32_t i = pieces_.front().next; i != 0; i = pieces_[i].next) {
-    Piece& piece = pieces_[i];
-    piece.at = std::exchange(at, at + piece.segments);
-    if (!piece.is_gap) continue;
+  route_.segments.resize(at + pieces_.walked.size());
+  ends_.resize(std::max(ends_.size(), pieces_.all.size()));
+  for (uint32_t i = pieces_.all.front().next; i != 0; i = pieces_.all[i].next) {
+    const Pieces::Piece& piece = pieces_.all[i];
+    ends_[i] = std::exchange(at, at + piece.segments);
+    if (piece.segments != 0) continue;
     const Cell& cell = *piece.crossing.cell.cell;
     add_gap(cell.region, map_->exits(cell.region)[piece.crossing.to], at, border_length(*costs_, piece.crossing));
   }
-  for (const auto& [index, segment] : walked_) route_.segments[pieces_[index].at++] = segment;
+  for (const auto& [index, segment] : pieces_.walked) route_.segments[ends_[index]++] = segment;
 }
 
 void RouteBuilder::add_gap(RegionId region, SegmentId exit, uint32_t at, uint64_t length_cm) {
@@ -187,8 +153,8 @@ void RouteBuilder::name_gap_entries() {
 
 Route RouteBuilder::finish() {
   const map::Map& map = *map_;
-  split_crossings();
-  walk_leaves();
+  split_into_leaves();
+  walk_pieces(map, pieces_);
   collect_pieces();
   if (const Step* target = arrival_.step; target != nullptr && target->label != nullptr) {
     add_gap(target->cell->region, {}, route_.segments.size(), label_length(arrival_));
