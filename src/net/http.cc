@@ -72,16 +72,21 @@ uint64_t bit_for(std::string_view name) {
 
 bool equal_ignoring_case(std::string_view a, std::string_view b) {
   const auto lower = [](char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; };
-  return std::ranges::equal(a, b, {}, lower, lower);
+  return a == b || std::ranges::equal(a, b, {}, lower, lower);
 }
 
 void Headers::add(std::string_view name, std::string_view value) {
   constexpr size_t kUsualBytes = 160;
   if (text_.empty()) text_.reserve(kUsualBytes);
   names_ |= bit_for(name);
-  text_.append(name).append(": ").append(value);
-  std::replace_if(text_.end() - std::ssize(value), text_.end(), [](char c) { return c == '\r' || c == '\n'; }, ' ');
-  text_.append("\r\n");
+  const size_t start = text_.size();
+  text_.append(name.size() + value.size() + 4, ' ');
+  char* out = text_.data() + start;
+  out += name.copy(out, name.size());
+  *out = ':';
+  out = std::replace_copy_if(value.begin(), value.end(), out + 2, [](char c) { return c == '\r' || c == '\n'; }, ' ');
+  out[0] = '\r';
+  out[1] = '\n';
 }
 
 std::optional<std::string_view> Headers::find(std::string_view name) const {

@@ -63,6 +63,21 @@ void AsioLoop::flush() {
   writing_.clear();
 }
 
+std::string AsioLoop::take_buffer() {
+  if (buffers_.empty()) return {};
+  std::string buffer = std::move(buffers_.back());
+  buffers_.pop_back();
+  return buffer;
+}
+
+void AsioLoop::give_back(std::string buffer) {
+  constexpr size_t kMostBuffers = 64;
+  constexpr size_t kMostBytes = size_t{256} << 10;
+  if (buffers_.size() == kMostBuffers || buffer.capacity() > kMostBytes) return;
+  buffer.clear();
+  buffers_.push_back(std::move(buffer));
+}
+
 void AsioLoop::run() {
   mailbox_->claim_this_thread();
   const auto keep_running = asio::make_work_guard(*io_);

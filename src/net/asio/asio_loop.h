@@ -58,6 +58,10 @@ class AsioLoop final : public Loop {
   // Has the wire write at the end of this turn, or at a flush() before that.
   void write_soon(std::shared_ptr<Wire> wire);
 
+  // Wires share their output buffers, so that the next to be written to is still in the cache. A taken one is empty.
+  std::string take_buffer();
+  void give_back(std::string buffer);
+
   Napper& napper() { return napper_; }
   asio::io_context& io() { return *io_; }
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
@@ -85,6 +89,7 @@ class AsioLoop final : public Loop {
   std::vector<std::shared_ptr<Wire>> writers_;
   std::vector<std::shared_ptr<Wire>> writing_;
   bool are_writes_held_ = false;
+  std::vector<std::string> buffers_;
   Napper napper_;
   size_t reads_ = 0;
   std::unique_ptr<ConnectionPool> pool_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 
+#include "base/prefetch.h"
 #include "net/asio/http1_server.h"
 #include "net/asio/http2_server.h"
 #include "net/cors.h"
@@ -71,6 +72,8 @@ void ServerConnection::go_away() {
 }
 
 size_t ServerConnection::on_bytes(std::string_view bytes) {
+  if (bytes.empty()) return 0;
+  prefetch(session_.get());
   if (!protocol_) {
     constexpr std::string_view kPreface = NGHTTP2_CLIENT_MAGIC;
     if (bytes.starts_with(kPreface)) {

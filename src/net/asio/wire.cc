@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kFirstInputBytes = size_t{4} << 10;
 constexpr size_t kMostInputBytes = size_t{256} << 10;
 constexpr size_t kShortWriteBytes = size_t{64} << 10;
-constexpr size_t kMostKeptOutputBytes = size_t{1} << 20;
 
 void append_field(std::string& out, std::string_view name, uint64_t number) {
   const fmt::format_int digits{number};
@@ -120,7 +119,9 @@ void Wire::finish_message(uint64_t call, const Headers& headers, std::string_vie
 }
 
 void Wire::write_soon() {
-  if (open_ && !std::exchange(is_write_due_, true)) loop_.write_soon(shared_from_this());
+  if (!open_ || std::exchange(is_write_due_, true)) return;
+  if (queued_.empty()) queued_ = loop_.take_buffer();
+  loop_.write_soon(shared_from_this());
 }
 
 // The usual write is short and the kernel takes all of it. Asio would poll once more before it told us so.
@@ -129,24 +130,27 @@ bool Wire::send_at_once() {
   const ssize_t count = ::send(socket_.native_handle(), sending_.data(), sending_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   sent_ = std::max<ssize_t>(count, 0);
   moved_ += sent_;
-  if (sent_ < sending_.size()) return false;
+  return sent_ == sending_.size();
+}
+
+void Wire::release_sent() {
+  if (sending_.capacity() > std::string{}.capacity()) loop_.give_back(std::exchange(sending_, {}));
   sending_.clear();
   sent_ = 0;
-  return true;
 }
 
 void Wire::write_now() {
   is_write_due_ = false;
   if (!open_ || closed_ || is_sending_) return;
   if (sent_ == sending_.size()) {
-    if (sending_.capacity() > kMostKeptOutputBytes) std::string{}.swap(sending_);
+    release_sent();
     fill_outbox(queued_);
-    sending_.clear();
     sending_.swap(queued_);
-    sent_ = 0;
   }
-  if (sending_.empty()) return on_sent();
-  if (!tls_ && sent_ == 0 && send_at_once()) return on_sent();
+  if (sending_.empty() || (!tls_ && sent_ == 0 && send_at_once())) {
+    release_sent();
+    return on_sent();
+  }
   is_sending_ = true;
   auto on_written = [this, self = shared_from_this()](ErrorCode problem, size_t count) {
     if (problem) return close(problem.message());

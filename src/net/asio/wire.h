@@ -82,6 +82,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   void read();
   void make_room();
   bool send_at_once();
+  void release_sent();
 
   AsioLoop& loop_;
   Socket socket_;
