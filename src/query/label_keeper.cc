@@ -17,11 +17,24 @@ uint64_t room_for(const overlay::LabelLayout& layout, size_t label_bytes) { retu
 
 }  // namespace
 
+uint64_t LabelKeeper::spare_bytes(uint64_t held_segments) const {
+  const uint64_t bytes = max_segments_ * kBytesForEachSegment;
+  return bytes - std::min(held_segments * kBytesInUse, bytes);
+}
+
+bool LabelKeeper::make_way_for(uint64_t held_segments) {
+  uint64_t bytes = 0;
+  for (const Region& region : regions_) bytes += region.layout ? region.bytes.value_or(0) : 0;
+  if (std::exchange(held_segments_, held_segments) >= held_segments || bytes <= spare_bytes(held_segments))
+    return false;
+  for (Region& region : regions_) region.layout = nullptr;
+  return true;
+}
+
 std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last,
                                                 uint64_t held_segments, Instant now) {
   weigh_calls(costs.map(), now);
-  const std::vector<RegionId> chosen =
-      choose(costs, (max_segments_ - std::min(held_segments, max_segments_)) * kBytesForEachSegment);
+  const std::vector<RegionId> chosen = choose(costs, spare_bytes(held_segments));
   costs.labels.assign(chosen.empty() ? 0 : regions_.size(), nullptr);
   tbb::parallel_for_each(chosen, [&](RegionId id) {
     const auto previous = last != nullptr && !last->labels.empty() ? last->labels[id] : nullptr;
@@ -47,7 +60,7 @@ void LabelKeeper::weigh_calls(const map::Map& map, Instant now) {
   }
 }
 
-std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t spare_bytes) {
+std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t left_bytes) {
   // Those that have labels go first, so that memory does not change hands with every snapshot.
   const auto merit = [&](RegionId id) {
     return regions_[id].gain / (regions_[id].layout ? kGainToKeep : kGainToStart);
@@ -60,17 +73,17 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
   for (const RegionId id : order) {
     Region& region = regions_[id];
     const bool is_wanted =
-        costs.regions[id] && merit(id) >= 1 && !region.is_unfit && region.bytes.value_or(0) < spare_bytes;
+        costs.regions[id] && merit(id) >= 1 && !region.is_unfit && region.bytes.value_or(0) < left_bytes;
     if (is_wanted && (!region.layout || region.layout->layout() != costs.regions[id]->shared_layout())) {
       region.layout = std::make_shared<const overlay::LabelLayout>(costs.regions[id]->shared_layout());
       region.bytes = room_for(*region.layout, region.layout->most_label_bytes());
       region.is_unfit = !region.layout->is_worth_labelling();
     }
-    if (!is_wanted || region.is_unfit || *region.bytes >= spare_bytes) {
+    if (!is_wanted || region.is_unfit || *region.bytes >= left_bytes) {
       region.layout = nullptr;
       continue;
     }
-    spare_bytes -= *region.bytes;
+    left_bytes -= *region.bytes;
     chosen.push_back(id);
   }
   return chosen;

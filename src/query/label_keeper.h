@@ -37,8 +37,15 @@ class LabelDemand {
 // as far as the node's memory goes. Use it from one thread at a time.
 class LabelKeeper {
  public:
-  // `max_segments` is what the node's memory would hold with no labels.
+  // What a held segment takes with the pages of its map. Labels may have all the rest until a map switch begins.
+  static constexpr uint64_t kBytesInUse = 280;
+
+  // `max_segments` is what the node's memory would hold with no labels, through a map switch too.
   explicit LabelKeeper(uint64_t max_segments) : max_segments_(max_segments) {}
+
+  // Returns true, and starts again with none, if the labels no longer fit beside so many held segments. The caller then
+  // drops those that it has.
+  bool make_way_for(uint64_t held_segments);
 
   // Fills in `costs.labels`, in the caller's TBB arena. `last` may be null, or else is of the same map. `held_segments`
   // counts those of every map. Calls under these costs are to be counted in what it returns.
@@ -56,10 +63,12 @@ class LabelKeeper {
     bool is_unfit = false;
   };
 
+  uint64_t spare_bytes(uint64_t held_segments) const;
   void weigh_calls(const map::Map& map, Instant now);
-  std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t spare_bytes);
+  std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes);
 
   const uint64_t max_segments_;
+  uint64_t held_segments_ = 0;
   std::string map_id_;
   IdVector<RegionId, Region> regions_;
   std::shared_ptr<LabelDemand> demand_;

@@ -28,6 +28,17 @@ void Shelf::keep_only(std::span<const SnapshotId> ids) {
                 [&](const StagedPtr& one) { return one != answering && std::ranges::count(ids, one->id()) == 0; });
 }
 
+void Shelf::drop_labels() {
+  std::vector<StagedPtr> before;
+  const std::scoped_lock lock{mutex_};
+  before = staged_;
+  for (StagedPtr& staged : staged_) {
+    Staged bare = *staged;
+    bare.costs.labels.clear();
+    staged = std::make_shared<const Staged>(std::move(bare));
+  }
+}
+
 StagedPtr Shelf::choose(SnapshotId floor, SnapshotId in_service) const {
   const SnapshotId ceiling = std::max(in_service, in_service_.load());
   const std::scoped_lock lock{mutex_};

@@ -57,6 +57,8 @@ class Shelf {
   void put(StagedPtr staged);
   // Drops the others, but not the one that it answers from.
   void keep_only(std::span<const SnapshotId> ids);
+  // Of every snapshot. Their memory is freed once no call uses them.
+  void drop_labels();
   void set_in_service(SnapshotId id) { in_service_ = id; }
 
   // The newest that has come into service, or null if that is below the floor. The arguments are as in Terms.

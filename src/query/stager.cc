@@ -119,6 +119,7 @@ Result<> Stager::stage_wanted(Holdings holdings) {
   const std::array wanted = wanted_;
   lock.unlock();
   if (!shelf_.find(wanted[0])) shelf_.keep_only(wanted);
+  if (labels_.make_way_for(segments_in(maps_, holdings))) shelf_.drop_labels();
   Result<> outcome;
   for (const SnapshotId id : wanted) {
     if (id == 0 || (id < wanted[1] && !shelf_.find(id))) continue;

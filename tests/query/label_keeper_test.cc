@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "overlay/all_costs.h"
+#include "query/shelf.h"
 #include "support/maps.h"
 
 namespace kestrel::query {
@@ -48,14 +49,31 @@ TEST_F(Labelling, FollowsTheCallsAndOutlastsALull) {
 }
 
 TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
-  LabelKeeper full{map.segments().size()};
+  const uint64_t in_use = map.segments().size() * LabelKeeper::kBytesInUse;
+  LabelKeeper full{in_use / kBytesForEachSegment};
   stage(full, {});
   EXPECT_THAT(stage(full, {{1, 1000}}), IsEmpty());
 
   const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
-  LabelKeeper tight{map.segments().size() + 3 * one.most_label_bytes() / kBytesForEachSegment};
+  LabelKeeper tight{(in_use + 3 * one.most_label_bytes()) / kBytesForEachSegment};
   stage(tight, {});
   EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
+}
+
+TEST_F(Labelling, MakesWayForTheNextMap) {
+  const uint64_t held = map.segments().size();
+  LabelKeeper keeper{held * 3 / 2};
+  stage(keeper, {});
+  ASSERT_THAT(stage(keeper, {{1, 1000}}), ElementsAre(1));
+  EXPECT_FALSE(keeper.make_way_for(held));
+  const std::weak_ptr labels = costs.labels[RegionId{1}];
+  Shelf shelf;
+  shelf.put(std::make_shared<const Staged>(std::make_shared<const snapshot::Snapshot>(), std::move(costs)));
+
+  ASSERT_TRUE(keeper.make_way_for(2 * held));
+  shelf.drop_labels();
+  EXPECT_TRUE(labels.expired());
+  EXPECT_TRUE(shelf.newest()->holds(RegionId{1}));
 }
 
 }  // namespace
