@@ -9,28 +9,52 @@ namespace {
 
 // A change is large if it doubles or halves a segment's time, and by more than this.
 constexpr uint32_t kLargeMs = 10'000;
+// The refresh makes up only so much of the time that a region had no owner.
+constexpr int64_t kResumedStepMs = 5000;
 
-// Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a fifth or the
+// Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a half or the
 // wait by over 4 s.
 bool may_be_large(map::Speed old_speed, map::Speed speed, map::Wait old_wait, map::Wait wait) {
-  const int slower = std::min(old_speed.code, speed.code), faster = std::max(old_speed.code, speed.code);
-  return (faster - slower) * 10 > slower || std::abs(old_wait.seconds - wait.seconds) > 4;
+  const auto [slower, faster] = std::minmax({old_speed.half_kmh(), speed.half_kmh()});
+  return (faster - slower) * 2 > slower || std::abs(old_wait.seconds - wait.seconds) > 4;
 }
+
+int64_t phase_of(int64_t ms) { return std::max<int64_t>(ms, 0) % SteadySpeeds::kRefreshMs; }
 
 }  // namespace
 
+void SteadySpeeds::resume(const Estimate& sealed, int64_t made_unix_ms) {
+  if (sealed.speeds.size() < kLeastSegments || sealed.waits.empty()) return;
+  speeds_ = sealed.speeds;
+  waits_ = sealed.waits;
+  last_unix_ms_ = made_unix_ms;
+  sweep_ms_ = phase_of(made_unix_ms);
+  has_resumed_ = true;
+  note_jams(sealed);
+  for (uint32_t index = 0; index < speeds_.size(); ++index) {
+    if (speeds_[index].is_closed()) jammed_.push_back(index);
+  }
+}
+
 void SteadySpeeds::apply(Estimate& estimate, int64_t unix_ms) {
   if (estimate.speeds.size() < kLeastSegments) return;
-  const std::optional<int64_t> last_unix_ms = std::exchange(last_unix_ms_, unix_ms);
-  if (!last_unix_ms || *last_unix_ms < 0 || unix_ms < *last_unix_ms || unix_ms - *last_unix_ms >= kRefreshMs) {
+  const int64_t step_ms = last_unix_ms_ ? unix_ms - *last_unix_ms_ : kRefreshMs;
+  if (step_ms < 0 || step_ms >= kRefreshMs) {
+    sweep_ms_ = phase_of(unix_ms);
     speeds_ = estimate.speeds;
     waits_ = estimate.waits;
   } else {
-    refresh(estimate, *last_unix_ms, unix_ms);
+    refresh(estimate, has_resumed_ ? std::min(step_ms, kResumedStepMs) : step_ms);
     pass_urgent(estimate);
     estimate.speeds = speeds_;
     estimate.waits = waits_;
   }
+  last_unix_ms_ = unix_ms;
+  has_resumed_ = false;
+  note_jams(estimate);
+}
+
+void SteadySpeeds::note_jams(const Estimate& estimate) {
   jammed_.clear();
   const std::span<const uint8_t> evidence = estimate.evidence;
   for (auto at = evidence.begin(); (at = std::find(at, evidence.end(), kJamEvidence)) != evidence.end(); ++at) {
@@ -38,13 +62,15 @@ void SteadySpeeds::apply(Estimate& estimate, int64_t unix_ms) {
   }
 }
 
-void SteadySpeeds::refresh(const Estimate& estimate, int64_t from_unix_ms, int64_t to_unix_ms) {
-  const auto index_at = [&](int64_t unix_ms) { return unix_ms % kRefreshMs * std::ssize(speeds_) / kRefreshMs; };
+void SteadySpeeds::refresh(const Estimate& estimate, int64_t step_ms) {
+  const auto index_at = [&](int64_t sweep_ms) { return sweep_ms * std::ssize(speeds_) / kRefreshMs; };
   const auto pass = [&](int64_t first, int64_t end) {
     std::copy(estimate.speeds.begin() + first, estimate.speeds.begin() + end, speeds_.begin() + first);
     std::copy(estimate.waits.begin() + first, estimate.waits.begin() + end, waits_.begin() + first);
   };
-  const int64_t first = index_at(from_unix_ms), end = index_at(to_unix_ms);
+  const int64_t first = index_at(sweep_ms_);
+  sweep_ms_ = phase_of(sweep_ms_ + step_ms);
+  const int64_t end = index_at(sweep_ms_);
   if (first <= end) return pass(first, end);
   pass(first, std::ssize(speeds_));
   pass(0, end);

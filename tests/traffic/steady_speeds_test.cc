@@ -53,6 +53,19 @@ TEST_F(SteadySpeedsTest, ALongPauseRefreshesEverything) {
   EXPECT_TRUE(sealed_at(SteadySpeeds::kRefreshMs + 1).speeds == now_.speeds);
 }
 
+TEST_F(SteadySpeedsTest, ANewOwnerChangesLittleButLiftsJamsAndClosures) {
+  Estimate stored = now_;
+  stored.speeds[kLate] = map::Speed::closed();
+  stored.evidence[kLate + 1] = kJamEvidence;
+  steady_ = SteadySpeeds{large_map(), RegionId{0}};
+  steady_.resume(stored, 0);
+  now_.speeds.assign(now_.speeds.size(), map::Speed::from_kmh(25));
+  const Estimate first = sealed_at(20'000);
+  EXPECT_EQ(std::ranges::count(first.speeds, now_.speeds[0]), now_.speeds.size() / 6 + 2);
+  EXPECT_TRUE(first.speeds[kLate] == now_.speeds[0] && first.speeds[kLate + 1] == now_.speeds[0]);
+  EXPECT_TRUE(sealed_at(45'000).speeds == now_.speeds);
+}
+
 TEST_F(SteadySpeedsTest, LargeChangesPassAtOnce) {
   now_.speeds[kLate] = map::Speed::from_kmh(2);
   now_.waits[kLate + 6].seconds = 100;

@@ -118,7 +118,10 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
       return stored.and_then([&](const auto& all) { return estimate_from(from, all, map, region); });
     });
     auto tracker = make_tracker();
-    const Result<> restored = decoding.get().and_then([&](const auto& estimate) { return tracker->restore(estimate); });
+    const Result<> restored = decoding.get().and_then([&](const auto& estimate) {
+      sealer->resume(start, estimate);
+      return tracker->restore(estimate);
+    });
     // New probes rebuild the speeds within a minute or two, which beats never sealing again.
     if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
     return tracker;

@@ -11,6 +11,10 @@ void Sealer::prepare_after(const snapshot::pb::Seal& previous) {
   layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, nullptr);
 }
 
+void Sealer::resume(const snapshot::pb::Seal& previous, const traffic::Estimate& estimate) {
+  if (!snapshot::is_blank(previous) && previous.overrides().empty()) steady_.resume(estimate, previous.made_unix_ms());
+}
+
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   steady_.apply(draft.estimate, draft.seal.made_unix_ms());
   std::vector<map::Speed>& speeds = draft.estimate.speeds;

@@ -26,6 +26,8 @@ class Sealer {
 
   // Does ahead what it can for the seal that will follow this one.
   void prepare_after(const snapshot::pb::Seal& previous);
+  // `estimate` is what that seal stores. It may be called at the same time as prepare_after().
+  void resume(const snapshot::pb::Seal& previous, const traffic::Estimate& estimate);
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
 
  private:
