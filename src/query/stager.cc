@@ -5,6 +5,7 @@
 #include <tbb/task_arena.h>
 #include <tbb/task_scheduler_observer.h>
 
+#include "base/memory.h"
 #include "base/priority.h"
 
 namespace kestrel::query {
@@ -178,6 +179,8 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   shelf_.put(std::make_shared<const Staged>(std::move(next)));
   on_progress_();
   if (last == nullptr) wake();
+  // Building layouts leaves about 10 bytes a segment of scratch memory behind.
+  if (last == nullptr || last->regions() != regions) release_free_memory();
   return {};
 }
 
