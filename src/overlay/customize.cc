@@ -4,6 +4,7 @@
 #include <tbb/parallel_invoke.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/hash.h"
 #include "overlay/cells/scratch_times.h"
@@ -169,6 +170,13 @@ class Customizer {
   Customizer(uint32_t* words, const Borders* borders, Source source, uint32_t kept_bits)
       : words_(words), borders_(borders), source_(source), kept_bits_(kept_bits) {}
 
+  // For a unit whose earlier weights are in the words, and whose earlier matrices lie so many words from the new.
+  Customizer after(std::optional<ptrdiff_t> words_to_earlier) const {
+    Customizer copy = *this;
+    copy.words_to_earlier_ = words_to_earlier;
+    return copy;
+  }
+
   // Each returns the cell's entry-to-exit times, which lie in `arena`.
   kernels::Costs fill(const Cell& cell, Arena& arena) const {
     if (cell.kind == Cell::kInner) return fill_inner(cell, arena);
@@ -203,13 +211,16 @@ class Customizer {
     for (uint32_t i = 0, end = cell.segments.size(); i < end; ++i) {
       weights[i] = source_.weight(cell.segments[i], cell.first_weight + i).bits & kept_bits_;
     }
+    const bool is_unchanged = words_to_earlier_ && std::equal(weights, weights + cell.segments.size(), leaf.weights());
+    const kernels::Costs earlier{leaf.matrices() + words_to_earlier_.value_or(0), cell.boundary[kExits]};
+    if (is_unchanged) prefetch(earlier.first, matrix_words(cell) * sizeof(uint32_t));
     std::copy_n(weights, cell.segments.size(), leaf.weights());
     auto* const fork_ms = arena.take<kernels::ForkTimes>(cell.fork_count);
     kernels::time_forks(fork_ms, cell, weights);
 
     const size_t stride = whole_lines(cell.boundary[kExits]);
     const Scratch times{arena.take<uint32_t>(stride * (cell.vertices() + Fork::kWays)), stride};
-    kernels::settle_leaf(times, cell, fork_ms);
+    is_unchanged ? kernels::finish_leaf(times, cell, fork_ms, earlier) : kernels::settle_leaf(times, cell, fork_ms);
     kernels::copy(leaf.to_exits(), times, {cell.segments.size(), cell.boundary[kExits]});
     return times.from(cell.segments.size());
   }
@@ -226,6 +237,7 @@ class Customizer {
   const Borders* borders_;
   Source source_;
   uint32_t kept_bits_;
+  std::optional<ptrdiff_t> words_to_earlier_;
 };
 
 uint32_t* words_of(const RegionCosts::Parts& parts) { return reinterpret_cast<uint32_t*>(parts.own.get()); }
@@ -251,8 +263,7 @@ class Updater {
     const uint64_t source = unit.has_units() ? update_children(unit) : source_.hash(weights_of(unit));
     std::shared_ptr<const UnitCosts>& costs = costs_of(unit);
     if (costs && costs->source == source) return place_cells(unit, *costs);
-    costs = nullptr;
-    costs = make(unit, source);
+    costs = make(unit, source, costs.get());
   }
 
  private:
@@ -284,13 +295,15 @@ class Updater {
     }
   }
 
-  std::shared_ptr<const UnitCosts> make(const Unit& unit, uint64_t source) const {
+  std::shared_ptr<const UnitCosts> make(const Unit& unit, uint64_t source, const UnitCosts* earlier) const {
     UnitCosts costs{parts_.heap->take(unit.words * sizeof(uint32_t)), source};
     place_cells(unit, costs);
     const Cell& cell = cells_[unit.cells.first];
     Arena& arena = thread_arena();
     const Arena::Mark mark = arena.mark();
-    kernels::copy(through(unit, costs), unit.has_units() ? join_children(unit, arena) : customizer_.fill(cell, arena),
+    const auto customizer =
+        customizer_.after(earlier == nullptr ? std::nullopt : std::optional{earlier->words() - costs.words()});
+    kernels::copy(through(unit, costs), unit.has_units() ? join_children(unit, arena) : customizer.fill(cell, arena),
                   {cell.boundary[kEntries], cell.boundary[kExits]});
     arena.rewind(mark);
     costs.through = hash_of<uint32_t>({costs.words() + unit.first_through, costs.words() + unit.words});

@@ -141,6 +141,17 @@ void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
   }
 }
 
+void finish_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms, Costs to_exits) {
+  const uint32_t segments = leaf.segments.size();
+  for (uint32_t j = 0; j < leaf.boundary[kExits]; j += hn::Lanes(kTag)) {
+    for (uint32_t v = 0; v < segments; ++v) hn::Store(hn::LoadU(kTag, to_exits[v] + j), kTag, out[v] + j);
+    for (uint32_t v = segments, end = leaf.vertices() + Fork::kWays; v < end; ++v)
+      hn::Store(hn::Set(kTag, kNoPath), kTag, out[v] + j);
+    // Further forks of segments are among these, and change nothing.
+    for (uint32_t i = segments; i < leaf.fork_count; ++i) relax_fork(out.from(0, j), leaf.forks[i], fork_ms[i]);
+  }
+}
+
 // Packs the `kept` lanes of one vector of each of a child's rows at `column`, and returns the column after them. What
 // follows them in the row must be kNoPath so far: a masked store takes AMD's AVX2 twenty times as long as a whole one.
 HWY_INLINE uint32_t place_lanes(Scratch rows, uint32_t column, Costs child, std::span<const uint16_t> places,
@@ -203,6 +214,34 @@ void copy(Scratch out, Costs in, Shape shape) {
   }
 }
 
+// Squares of four. The last in each direction may overlap the one before it.
+void copy_transposed(Scratch out, Costs in, Shape shape) {
+#if HWY_TARGET != HWY_SCALAR
+  constexpr hn::Full128<uint32_t> kFour;
+  constexpr hn::Full128<uint64_t> kTwo;
+  if (shape.rows >= 4 && shape.columns >= 4) {
+    for (uint32_t row = 0; row < shape.rows; row += 4) {
+      for (uint32_t column = 0; column < shape.columns; column += 4) {
+        const uint32_t i = sooner(row, shape.rows - 4), j = sooner(column, shape.columns - 4);
+        const auto a = hn::LoadU(kFour, in[j] + i), b = hn::LoadU(kFour, in[j + 1] + i);
+        const auto c = hn::LoadU(kFour, in[j + 2] + i), d = hn::LoadU(kFour, in[j + 3] + i);
+        const auto store_two = [&](uint32_t first, auto left, auto right) HWY_ATTR {
+          const auto x = hn::BitCast(kTwo, left), y = hn::BitCast(kTwo, right);
+          hn::StoreU(hn::BitCast(kFour, hn::InterleaveLower(kTwo, x, y)), kFour, out[first] + j);
+          hn::StoreU(hn::BitCast(kFour, hn::InterleaveUpper(kTwo, x, y)), kFour, out[first + 1] + j);
+        };
+        store_two(i, hn::InterleaveLower(kFour, a, b), hn::InterleaveLower(kFour, c, d));
+        store_two(i + 2, hn::InterleaveUpper(kFour, a, b), hn::InterleaveUpper(kFour, c, d));
+      }
+    }
+    return;
+  }
+#endif
+  for (uint32_t j = 0; j < shape.columns; ++j) {
+    for (uint32_t i = 0; i < shape.rows; ++i) out[i][j] = in[j][i];
+  }
+}
+
 }  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -234,6 +273,11 @@ void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
   HWY_DYNAMIC_DISPATCH(settle_leaf)(out, leaf, fork_ms);
 }
 
+HWY_EXPORT(finish_leaf);
+void finish_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms, Costs to_exits) {
+  HWY_DYNAMIC_DISPATCH(finish_leaf)(out, leaf, fork_ms, to_exits);
+}
+
 HWY_EXPORT(place_child);
 void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_passed) {
   HWY_DYNAMIC_DISPATCH(place_child)(out, parent, side, child, is_passed);
@@ -242,15 +286,8 @@ void place_child(Scratch out, const Cell& parent, Side side, Costs child, const 
 HWY_EXPORT(copy);
 void copy(Scratch out, Costs in, Shape shape) { HWY_DYNAMIC_DISPATCH(copy)(out, in, shape); }
 
-void copy_transposed(Scratch out, Costs in, Shape shape) {
-  constexpr uint32_t kBlock = 64;
-  for (uint32_t first = 0; first < shape.columns; first += kBlock) {
-    const uint32_t end = std::min(first + kBlock, shape.columns);
-    for (uint32_t i = 0; i < shape.rows; ++i) {
-      for (uint32_t j = first; j < end; ++j) out[i][j] = in[j][i];
-    }
-  }
-}
+HWY_EXPORT(copy_transposed);
+void copy_transposed(Scratch out, Costs in, Shape shape) { HWY_DYNAMIC_DISPATCH(copy_transposed)(out, in, shape); }
 
 }  // namespace kestrel::overlay::kernels
 #endif

@@ -86,6 +86,8 @@ void close_rows(Scratch rows, Shape shape, uint32_t first_pivot);
 
 // Finds the times from every vertex of a leaf to its exits. `out` needs Fork::kWays spare rows.
 void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms);
+// The same, given the segments' times.
+void finish_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms, Costs to_exits);
 
 // Copies a child's entry-to-exit times into its parent's rows and columns, which are the cut and then the boundary.
 // `is_passed` has a word for each of the child's exits, and is 0 only for those in the parent's cut.

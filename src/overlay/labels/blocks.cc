@@ -76,7 +76,9 @@ class BlockLister {
     add_leaves(
         cell,
         {.block = index, .block_cell = static_cast<uint32_t>(&cell - &root_), .block_exits = cell.boundary[kExits]}, 0);
-    plan_.insides.push_back({static_cast<uint32_t>(&unit - units_),
+    const Unit* last = &unit;
+    while (last->has_units()) last = &last->child(kRight);
+    plan_.insides.push_back({{static_cast<uint32_t>(&unit - units_), static_cast<uint32_t>(last - &unit + 1)},
                              {first_leaf, static_cast<uint32_t>(plan_.leaves.size() - first_leaf)},
                              static_cast<uint32_t>(inside_bytes_)});
     size_t most_bytes = block.columns();

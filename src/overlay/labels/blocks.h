@@ -158,7 +158,8 @@ struct BlockPlan {
   BlockPlan(const CellTree& tree, uint32_t block_segments);
 
   struct Inside {
-    uint32_t unit = 0;
+    // Its own comes first.
+    Run units;
     Run leaves;
     uint32_t bytes = 0;
   };

@@ -103,12 +103,12 @@ static void make_tables(auto&&... arguments) { HWY_DYNAMIC_DISPATCH(make_tables)
 
 const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCosts& costs, Arena& arena) {
   const BlockPlan::Inside inside = plan.insides[block];
-  const Unit& unit = costs.layout().tree().units[inside.unit];
+  const Unit& unit = costs.layout().tree().units[inside.units.first];
   const CellCosts cell{costs.cells() + unit.cells.first, costs.words()};
   const uint32_t entries = cell->boundary[kEntries], exits = cell->boundary[kExits];
   auto* const bytes = arena.take<uint8_t>(inside.bytes + kSpillBytes);
   auto* const through = reinterpret_cast<uint32_t*>(bytes);
-  const uint32_t* const times = costs.parts().units[inside.unit]->words() + unit.first_through;
+  const uint32_t* const times = costs.parts().units[inside.units.first]->words() + unit.first_through;
   prefetch_exactly(times, size_t{entries} * exits * sizeof(uint32_t));
   kernels::make_tables(bytes, plan.leaves.data() + inside.leaves.first, cell, arena);
   std::transform(times, times + size_t{entries} * exits, through, [](uint32_t time) { return sooner(time, kFar); });

@@ -63,15 +63,15 @@ Labels hand_down(CellCosts cell, Boundary by, Side side, const Labels& above, Ar
   const kernels::Scratch times = take_label_rows(cut, columns, arena);
   kernels::extend_rows(times, {cut, above.columns}, cell.with_boundary(by, side), above.rows);
   kernels::fill_far(times, cut, above.columns, columns);
-  for (uint32_t i = 0; i < cut; ++i) {
-    uint32_t* time = times[i] + above.columns;
-    if (by == kExits) {
-      time[i] = 0;
-      continue;
-    }
+  if (by == kExits) {
+    for (uint32_t i = 0; i < cut; ++i) times[i][above.columns + i] = 0;
+  } else {
+    uint32_t column = above.columns;
     for (const Run hubs : {leaving, entering}) {
-      const kernels::Costs to_cut = cell.cut_to_cut().from(hubs.first, entering.first + i);
-      for (uint32_t hub = 0; hub < hubs.size; ++hub) *time++ = sooner(*to_cut[hub], kFar);
+      const kernels::Costs to_cut = cell.cut_to_cut().from(hubs.first, entering.first);
+      for (uint32_t hub = 0; hub < hubs.size; ++hub, ++column) {
+        for (uint32_t i = 0; i < cut; ++i) times[i][column] = sooner(to_cut[hub][i], kFar);
+      }
     }
   }
   return {for_child(
@@ -178,30 +178,41 @@ class Labeller {
 
   void store(Block& block, const BothLabels& labels, Arena& arena) {
     const uint32_t index = &block - blocks_;
-    const CellCosts cell{block.cell, costs_.words()};
-    const Run leaves = plan_.insides[index].leaves;
-    const bool is_unchanged = place_leaves(cell, leaves);
-    if (!is_unchanged) prefetch_inside(cell);
+    const bool is_shared = has_previous_costs(plan_.insides[index].units);
+    if (!is_shared) prefetch_inside({block.cell, costs_.words()});
     parts_.hubs[index] = store_hubs(block, labels, arena);
-    parts_.insides[index] = is_unchanged ? previous_->parts().insides[index]
-                                         : std::make_shared<const Heap::Piece>(keep(
-                                               make_inside(plan_, index, costs_, arena), plan_.insides[index].bytes));
     block.first_line = line_of(parts_.hubs[index]);
+    is_shared ? share_inside(index) : store_inside(index, arena);
     block.inside_line = line_of(*parts_.insides[index]);
-    for (BlockLeaf& leaf : std::span{leaves_ + leaves.first, leaves.size}) leaf.table += block.inside_line * kLineWords;
   }
 
-  // Returns whether the block's costs are the very ones that the previous labels were made from.
-  bool place_leaves(CellCosts block, Run leaves) {
-    bool is_unchanged = previous_ != nullptr;
-    const Cell* cell = block.cell;
-    for (uint32_t i = leaves.first; i < leaves.end(); ++i, ++cell) {
-      while (cell->kind != Cell::kLeaf || cell->segments.empty()) ++cell;
-      leaves_[i].first_word = cell->first_word;
-      is_unchanged = is_unchanged &&
-                     block.words + cell->first_word == previous_->words() + previous_->blocks().leaves[i].first_word;
+  bool has_previous_costs(Run units) const {
+    const auto of = [&](const RegionCosts& costs) {
+      return std::span{costs.parts().units}.subspan(units.first, units.size);
+    };
+    return previous_ != nullptr && std::ranges::equal(of(costs_), of(previous_->costs()));
+  }
+
+  void share_inside(uint32_t block) {
+    parts_.insides[block] = previous_->parts().insides[block];
+    const Run leaves = plan_.insides[block].leaves;
+    for (uint32_t i = leaves.first; i < leaves.end(); ++i) {
+      const BlockLeaf& before = previous_->blocks().leaves[i];
+      leaves_[i].first_word = static_cast<int32_t>(previous_->words() + before.first_word - costs_.words());
+      leaves_[i].table = before.table;
     }
-    return is_unchanged;
+  }
+
+  void store_inside(uint32_t block, Arena& arena) {
+    const BlockPlan::Inside inside = plan_.insides[block];
+    Heap::Piece piece = keep(make_inside(plan_, block, costs_, arena), inside.bytes);
+    const Cell* cell = blocks_[block].cell;
+    for (BlockLeaf& leaf : std::span{leaves_ + inside.leaves.first, inside.leaves.size}) {
+      while (cell->kind != Cell::kLeaf || cell->segments.empty()) ++cell;
+      leaf.first_word = cell++->first_word;
+      leaf.table += line_of(piece) * kLineWords;
+    }
+    parts_.insides[block] = std::make_shared<const Heap::Piece>(std::move(piece));
   }
 
   // The parts are put together in the cache, and those that spill into the next are written before it.

@@ -52,6 +52,7 @@ class RegionLabels {
 
   const Blocks& blocks() const { return parts_.blocks; }
   const LabelParts& parts() const { return parts_; }
+  const RegionCosts& costs() const { return *costs_; }
   // Those of the region's costs.
   const uint32_t* words() const { return words_; }
   CellCosts cell_of(const Block& block) const { return {block.cell, words_}; }
