@@ -318,8 +318,12 @@ In both runs, 14 routes of the load failed just as the query nodes were cut from
 
 A roll-back, and a closure that was set during a switch, could reopen a road. Having the publisher hold the switch would see every
 closure, but it would match every probe twice for as long as the closure lasts, and would still miss one that reached a node
-which had not heard of the switch. So whichever order comes second is refused, after a read from a majority. Two orders that
-are checked at the same moment can still both pass, and `override list` then shows the road as missing.
+which had not heard of the switch. So whichever order comes second is refused, after a read from a majority.
+
+Two orders that were checked at the same moment could still both pass, as they did for two of four seeds in simulation. Now each side writes first
+and reads second, so one must see the other. A change of maps writes a *proposal*, which moves no map. Writing the order itself and taking it back
+would leave it standing if its node died in between. A check by the leader would be as safe, but its refusal would have to travel through the manifest
+to the command. In a true race both orders may fail, and the closure's error then says that it is set.
 
 ## The mission load at 68bfb7f
 
@@ -360,3 +364,11 @@ compacts every 2 s, and the small size of each read. The run at c3d700b had inge
 
 The failures at 25 s were 1% of one load machine's trips and routes for 6 s, which its own throttle refused. The other load machine had none, and the
 cause was not found. The 12 failures after a switch with a kill in it did not recur, so they too were not traced.
+
+### Three of those findings, traced
+
+| Finding | Cause | Now |
+|---|---|---|
+| Ages under a silent feed | The product was wrong. A place took the time of the latest fix in a round, so a pusher's probe just after the freeze dated it, up to a round late | The last tenth of a round's fixes does not date a place |
+| Overrides took over 10 s | An owner seals without catching up. But a seal that took over 3 s waited for the next round, and a busy owner was not told of the change until the round after. In simulation that gave up to 11.9 s | The owner is asked again at once, and an extra snapshot follows. A seal still needs one read of the store to succeed |
+| `map rollback` ended with exit 3 | By reading: it gave up after 15 s of failed calls, whatever `--timeout` said | It tries until the timeout, and then says whether the order is stored |

@@ -64,8 +64,30 @@ their nearest way out ended on a copy, which has no way on, in a zone for destin
 Under every planner, the export, `Route`, OSRM's route, `explain` and `verify` agreed in all samples. A plan takes 0.33 to
 0.49 s of CPU for a region of 600,000 segments, on a busy machine, and a closure that changes has about five regions plan.
 
+## Far closures
+
+A way out that crossed more than two regions was planned differently on each side, and drivers in the middle had no route. Now every
+owner is told of every closure and timed rule. The far ones go in the request for a seal but not in the seal, so manifests do not grow, and
+an override does not wait for far regions in order to be in effect.
+
+A plan records which runs of 4,096 segments it looked at, and is made again only if something changes there. A region with nothing barred in it
+only checks its border. On 20 M segments and 33 regions, the first closure costs 4.1 s of CPU in all, against 7.4 s for full plans, and a change
+of it has one region plan. The two kinds of plan agreed in 392 of 392 cases on Porto.
+
+## Through traffic on a town's way out
+
+Letting a shut-in town out over a closed bridge also let through anyone who could enter the town elsewhere. A turn cannot know where a trip began.
+
+| Option | Why not, or why |
+|---|---|
+| Ban the ways in | Pickups in the town lose a lawful route |
+| Charge for the closed bridge | It adds a made-up time to the town's own trips, and a long detour still loses to it |
+| No way out | It is lawful, but strands a town whose one bridge is closed in one direction |
+| **A way out only beside every way in** | Open roads must lead from each way in to its far end within three minutes, and no slower than through the town |
+
 ## Left
 
 - Another 2,117 drivers and 1,111 pickups had no route because 1,000 segments or more were cut off, such as Gozo. One
-  direction of one road can do that.
-- A closure two regions away is not known, so a very long way out over several overrides may still be missed.
+  direction of one road can do that. This was counted before such towns were let out.
+- A town with two ways in that lie far apart, and no open way out, is not let out.
+- The way round is compared at free flow. A jam on those three minutes can still make turning in the town quicker.

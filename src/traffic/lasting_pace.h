@@ -8,6 +8,7 @@ namespace kestrel::traffic {
 struct LastingPace {
   int32_t row = 0;
   int32_t column = 0;
+  // 0 to 2 are the groups. With 3 to 5, `pace` is their time lost in lone queues for each minute of `weight`.
   uint32_t group = 0;
   float pace = 1;
   float weight = 0;

@@ -157,6 +157,40 @@ TEST(Speeds, ARedLightCostsItsMeanWaitAndIsNoJam) {
   EXPECT_NEAR(scene.kmh("CD"), 200 / 23.3 * 3.6, 5);
 }
 
+TEST(Speeds, ATripThatEndsBeforeALightDoesNotPayForSlowingAtIt) {
+  test::TownOptions options = with_lights_on_cd();
+  options.u_turn_ms = 6'000;
+  Scene scene{"B---C-D", options};
+  scene.add_stream({.route = "BCDCB", .phases = {{15, 34}, {7, 11}, {15}}, .every_s = 2}, 60, 10);
+  scene.add_stream({.route = "BCDCB", .phases = {{15, 38}, {0, 40}, {15}}}, 30, 20);
+  scene.run_until(600);
+  EXPECT_NEAR(scene.moving_kmh("CD"), kFreeKmh, 4);
+}
+
+// Each car queues at another junction of the northern street, which no other car drives through.
+TEST(Speeds, QueuesThatOnlyOneCarSeesAddAWaitToTheRoadsAroundAndOutlastTakeovers) {
+  constexpr std::string_view kThere = "ABCDEFGHIJKLM", kBack = "MLKJIHGFEDCBA";
+  Scene scene{R"(
+    A-B-C-D-E-F-G-H-I-J-K-L-M
+    |                       |
+    N-O-P-Q-R-S-T-U-V-W-X-Y-Z)",
+              main_roads()};
+  for (int car = 0; car < 6; ++car) {
+    const std::string route{(car % 2 == 0 ? kThere : kBack).substr(car / 2 * 4, 5)};
+    scene.add({route, 60.0 * car, {{15, 26}, {0, 50}, {15}}});
+  }
+  scene.run_until(450);
+  const double before_kmh = scene.kmh("ST");
+  EXPECT_LT(before_kmh, 0.87 * kFreeKmh);
+  EXPECT_GT(before_kmh, 0.7 * kFreeKmh);
+  EXPECT_GT(scene.moving_kmh("ST"), 0.93 * kFreeKmh);
+  for (int second = 455; second < 500; second += 5) {
+    scene.take_over();
+    scene.run_until(second);
+  }
+  EXPECT_NEAR(scene.kmh("ST"), before_kmh, 1.5);
+}
+
 TEST(Speeds, ParkedCarsAndKerbStopsAreNoJam) {
   for (const bool has_sensors : {true, false}) {
     Scene scene{kAvenue, main_roads()};

@@ -31,6 +31,11 @@ constexpr float kClaimsPerPace = 16;
 constexpr float kLongestRedS = 100;
 constexpr float kLongestGiveWayS = 15;
 constexpr float kShortestRedS = 2;
+// A stored wait may exceed the true one by this much.
+constexpr float kRoundingS = 0.6F;
+// A stop or a crawl is a lone queue if under this many cars have lately driven through. It counts for at most so long.
+constexpr float kFewCars = 1;
+constexpr float kLongestQueueS = 180;
 // When a feed comes back, the time that it was away is made up for by halves, up to this much.
 constexpr float kLongestPauseS = 240;
 
@@ -39,6 +44,10 @@ float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / kEvide
 }  // namespace
 
 float Flow::Road::wait_prior_weight() const { return signal ? kSignalPriorWeight : kWaitPriorWeight; }
+
+float Flow::Road::mean_wait_s(const Zones::Zone& zone) const {
+  return wait_s.mean_with(zone.wait_share[group] * free_flow_s(), wait_prior_weight());
+}
 
 Flow::Flow(const map::Map& map, RegionId region) : segments_(map.region(region).segments), zones_(map, region) {
   roads_.reserve(segments_.size());
@@ -52,7 +61,7 @@ Flow::Flow(const map::Map& map, RegionId region) : segments_(map.region(region).
 }
 
 KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
-  for_each_in(segments_, passages, roads_, [](const Passage& passage, Road& road) { add(passage, road); });
+  for_each_in(segments_, passages, roads_, [this](const Passage& passage, Road& road) { add(passage, road); });
 }
 
 void Flow::add(const Passage& passage, Road& road) {
@@ -61,6 +70,7 @@ void Flow::add(const Passage& passage, Road& road) {
   const float free_flow_s = driven_m / metres_per_second(road.free_flow);
   const bool is_back = road.drivers[0] == passage.driver && share > 0.9F;
   bring_to_front(road, passage.driver);
+  if (road.wait_s.weight < kFewCars && !is_back) add_lone_queue(passage, free_flow_s, road);
 
   // At lights, only those who drove straight through show the road's pace. All that the others lost is their wait.
   const bool met_red = road.signal && passage.stood_s > kShortestRedS;
@@ -74,7 +84,9 @@ void Flow::add(const Passage& passage, Road& road) {
   // Two slow drivers in a row bear each other out.
   const float borne_out = claim > 0 ? static_cast<float>(road.claims[1]) / kClaimsPerPace : 0;
   const bool stops_count = claim > kLeastStopAndGoPace && claim < borne_out * kSurpriseRatio;
-  const float own_pace = stops_count ? claim : passage.moving_s / free_flow_s;
+  // Slowing at lights belongs to the turn, which a trip that ends before them does not make.
+  const float slowed_s = std::max(std::min(passage.turn_s - passage.stood_s, passage.moving_s - free_flow_s), 0.F);
+  const float own_pace = stops_count ? claim : (passage.moving_s - (road.signal ? slowed_s : 0)) / free_flow_s;
   const float expected = std::max(road.expected_pace(), borne_out);
   // At lights, a crawl may be a wait that fell between two fixes.
   if (own_pace > kCrawlRatio * expected && !(road.signal && passage.left)) return;
@@ -88,6 +100,14 @@ void Flow::add(const Passage& passage, Road& road) {
   if (!met_red) road.pace.add(pace, trust * share * recency);
   // Waits are remembered for so long that a driver who keeps coming back would pile them up.
   if (!is_back) add_wait(passage, whole_s - pace * free_flow_s, trust, road);
+}
+
+// With other cars about, a real queue is borne out by them, and a stop that is not is the driver's own business.
+void Flow::add_lone_queue(const Passage& passage, float free_flow_s, const Road& road) {
+  const float lost_s = passage.moving_s + passage.stood_s - passage.turn_s - road.expected_pace() * free_flow_s;
+  if (lost_s <= (passage.was_held_up ? 0 : kLongestGiveWayS) || road.driver_weights[1] != 0 || road.jammed != 0) return;
+  zones_.of(segments_.index_of(passage.segment)).queued_s[road.group] +=
+      std::min(lost_s, kLongestQueueS) * passage.trust * faded(passage.age_s / kWaitMemoryS);
 }
 
 void Flow::add_wait(const Passage& passage, float wait_s, float trust, Road& road) {
@@ -133,9 +153,11 @@ void Flow::restore(const Estimate& estimate) {
     float wait_s = has_waits ? static_cast<float>(estimate.waits[index].seconds) : 0;
     if (!has_waits && road.signal && weight > 0) wait_s = time_s - road.expected_pace() * road.free_flow_s();
     if (wait_s <= 0) return;
+    const float expected_s = road.mean_wait_s(zones_.of(index));
+    if (wait_s < expected_s + kRoundingS) return;
     // So that the tally, with its prior, gives just that wait.
     const float prior = road.wait_prior_weight();
-    road.wait_s = {std::min(wait_s, kLongestRedS) * (weight + 2 * prior), weight + prior};
+    road.wait_s = {std::min(wait_s, kLongestRedS) * (weight + 2 * prior) - expected_s * prior, weight + prior};
   });
 }
 
@@ -172,6 +194,8 @@ KESTREL_HOT_PATH void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
   const std::span<map::Wait> waits = out.waits;
   for (uint32_t index = zone.first_segment, end = zone.end_segment; index < end; ++index) {
     Road& road = roads[index];
+    zone.lone[road.group].add(road.pace.weight <= kFewCars ? 1 : 0, road.pace.weight * road.free_flow_s());
+    road.jammed -= static_cast<uint8_t>(road.jammed != 0);
     road.pace.fade(pace_kept);
     road.wait_s.fade(wait_kept);
     for (uint8_t& weight : road.driver_weights) weight = weight * weight_kept >> 8;
@@ -185,9 +209,9 @@ KESTREL_HOT_PATH void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
     road.expected_1024ths = static_cast<uint16_t>(pace * 1024);
 
     const float moving_s = pace * road.free_flow_s();
-    const float wait_s = road.wait_s.mean_with(0, road.wait_prior_weight());
+    const float wait_s = road.mean_wait_s(zone);
     // A wait has whole seconds and no sign, so the rest of it is spread over the road.
-    waits[index].seconds = static_cast<uint8_t>(std::clamp<float>(wait_s, 0, map::Wait::kMaxSeconds));
+    waits[index].seconds = static_cast<uint8_t>(std::clamp<float>(wait_s + 0.5F, 0, map::Wait::kMaxSeconds));
     const float rest_s = wait_s - static_cast<float>(waits[index].seconds);
     speeds[index] = map::Speed::from_kmh(3.6F * road.length_m / std::max(moving_s + rest_s, moving_s / 2));
     evidence[index] = static_cast<uint8_t>(std::min<float>(road.pace.weight * kEvidencePerWeight, kMostEvidence));

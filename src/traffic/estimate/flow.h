@@ -15,7 +15,8 @@ namespace kestrel::traffic {
 //
 // A segment's time is its moving time, which changes by the minute, plus the wait at its end, which varies so much from
 // car to car that it is averaged for far longer. The wait is net of what the router charges for the turn, and is the
-// segment's own: lights differ too much to stand in for each other.
+// segment's own, as lights differ too much to stand in for each other. Only queues that one driver alone saw are
+// shared.
 class Flow {
  public:
   static constexpr uint8_t kMostEvidence = 254;
@@ -29,8 +30,11 @@ class Flow {
   // Takes what an estimate knows of the zones, and of the segments whose evidence is at most kMostEvidence. Call it
   // first.
   void restore(const Estimate& estimate);
-  // Drops the recent evidence on a segment. It is counted from the region's first.
-  void forget(uint32_t index) { roads_[index].pace = {}; }
+  // Drops the recent evidence on a jammed segment. It is counted from the region's first.
+  void forget(uint32_t index) {
+    roads_[index].pace = {};
+    roads_[index].jammed = 2;
+  }
 
   // Evidence does not fade where the feed is away, so the last speeds stand there.
   Estimate estimate(const Places& places);
@@ -40,6 +44,7 @@ class Flow {
     float free_flow_s() const { return length_m / metres_per_second(free_flow); }
     float expected_pace() const { return static_cast<float>(expected_1024ths) / 1024; }
     float wait_prior_weight() const;
+    float mean_wait_s(const Zones::Zone& zone) const;
 
     Tally pace;
     Tally wait_s;
@@ -54,10 +59,13 @@ class Flow {
     map::Speed free_flow;
     uint8_t group : 2 = 0;
     bool signal : 1 = false;
+    // Counts down with each estimate.
+    uint8_t jammed : 2 = 0;
   };
   static_assert(sizeof(Road) == 32);
 
-  static void add(const Passage& passage, Road& road);
+  void add(const Passage& passage, Road& road);
+  void add_lone_queue(const Passage& passage, float free_flow_s, const Road& road);
   static void add_wait(const Passage& passage, float wait_s, float trust, Road& road);
   static void bring_to_front(Road& road, DriverTag driver);
   static float admit(Road& road, float weight);

@@ -21,6 +21,17 @@ constexpr float kMostPatchWeight = 20;
 constexpr float kFreeFlowWeight = 2;
 constexpr float kLastingWeight = 4;
 constexpr float kNearbyWeight = 12;
+// In minutes of driving: what the region's share of waiting counts for in a patch, and no waiting in the region. So one
+// stop moves neither far. A patch with kDrivenWeight of driving nearby takes half of the region's.
+constexpr float kRegionWeight = 15;
+constexpr float kNoQueuesWeight = 30;
+constexpr float kDrivenWeight = 0.25F;
+// Of a region's driving, the share on roads with one car. Lone queues count in full above the one, and not below the
+// other.
+constexpr float kThinShare = 0.8F;
+constexpr float kDenseShare = 0.6F;
+// More than this is gridlock on a few roads, and says nothing of the rest.
+constexpr float kMostWaitShare = 0.3F;
 // How much the other groups of roads in a zone say about one group.
 constexpr float kOtherGroups = 0.3F;
 
@@ -73,6 +84,11 @@ void add_scaled(const Zones::Evidence& more, float scale, Zones::Evidence& total
   }
 }
 
+// See LastingPace::group.
+auto& stored_tally(auto& patch, uint32_t group) {
+  return group < kRoadGroups ? patch.lasting[group] : patch.queueing[group - kRoadGroups];
+}
+
 }  // namespace
 
 Zones::Zones(const map::Map& map, RegionId region) {
@@ -94,6 +110,8 @@ Zones::Zones(const map::Map& map, RegionId region) {
   }
   link_patches();
 }
+
+Zones::Zone& Zones::of(uint32_t segment) { return *std::ranges::upper_bound(zones_, segment, {}, &Zone::end_segment); }
 
 void Zones::link_patches() {
   const int rows = static_cast<int>(kFurthestM / kMetresPerUnit / (1 << kPatchBits)) + 1;
@@ -126,13 +144,24 @@ std::vector<Zones::Evidence> Zones::pool(Evidence Patch::* kind) const {
 }
 
 void Zones::settle(float memory_s) {
-  for (const Zone& zone : zones_) {
+  Tally lone;
+  for (Zone& zone : zones_) {
     Patch& patch = patches_[zone.patch];
+    // Every passage's weight fades away in the end, so this adds up to all that was driven.
+    const float faded = 1 - std::exp(-zone.faded_s / memory_s);
+    for (size_t group = 0; group < kRoadGroups; ++group) {
+      const Tally driven = std::exchange(zone.lone[group], {});
+      lone = {lone.sum + driven.sum, lone.weight + driven.weight};
+      patch.queueing[group].sum += std::exchange(zone.queued_s[group], 0) / 60;
+      patch.queueing[group].weight += driven.weight * faded / 60;
+    }
     add_scaled(zone.evidence, 1, patch.recent);
     patch.faded_s = std::max(patch.faded_s, zone.faded_s);
   }
   for (Patch& patch : patches_) {
-    for (Tally& group : patch.lasting) group.fade(std::exp(-patch.faded_s / kLastingMemoryS));
+    const float kept = std::exp(-patch.faded_s / kLastingMemoryS);
+    for (Tally& group : patch.lasting) group.fade(kept);
+    for (Tally& group : patch.queueing) group.fade(kept);
     add_scaled(patch.recent, 1 - std::exp(-patch.faded_s / memory_s), patch.lasting);
   }
   const std::vector<Evidence> recent = pool(&Patch::recent);
@@ -143,14 +172,36 @@ void Zones::settle(float memory_s) {
     patches_[index].recent = {};
     patches_[index].faded_s = 0;
   }
-  for (Zone& zone : zones_) zone.pace = shrink(std::exchange(zone.evidence, {}), nearby[zone.patch], kNearbyWeight);
+  const std::vector<Paces> shares = wait_shares(lone.mean_with(1, 1));
+  for (Zone& zone : zones_) {
+    zone.pace = shrink(std::exchange(zone.evidence, {}), nearby[zone.patch], kNearbyWeight);
+    zone.wait_share = shares[zone.patch];
+  }
+}
+
+std::vector<Zones::Paces> Zones::wait_shares(float lone_share) const {
+  const float thinness = std::clamp((lone_share - kDenseShare) / (kThinShare - kDenseShare), 0.F, 1.F);
+  if (thinness == 0) return std::vector<Paces>(patches_.size());
+  Evidence region{};
+  for (const Patch& patch : patches_) add_scaled(patch.queueing, 1, region);
+  std::vector<Paces> shares;
+  for (const Evidence& nearby : pool(&Patch::queueing)) {
+    float driven = 0;
+    for (const Tally& group : nearby) driven += group.weight;
+    Paces& share = shares.emplace_back();
+    for (size_t group = 0; group < kRoadGroups; ++group) {
+      const float usual = region[group].mean_with(0, kNoQueuesWeight) * driven / (driven + kDrivenWeight);
+      share[group] = thinness * std::min(nearby[group].mean_with(usual, kRegionWeight), kMostWaitShare);
+    }
+  }
+  return shares;
 }
 
 std::vector<LastingPace> Zones::lasting() const {
   std::vector<LastingPace> all;
   for (const auto& [at, index] : patch_at_) {
-    for (uint32_t group = 0; group < kRoadGroups; ++group) {
-      const Tally& tally = patches_[index].lasting[group];
+    for (uint32_t group = 0; group < 2 * kRoadGroups; ++group) {
+      const Tally& tally = stored_tally(patches_[index], group);
       if (tally.weight > 0) all.push_back({at.first, at.second, group, tally.sum / tally.weight, tally.weight});
     }
   }
@@ -160,8 +211,8 @@ std::vector<LastingPace> Zones::lasting() const {
 void Zones::restore(std::span<const LastingPace> lasting) {
   for (const LastingPace& one : lasting) {
     const auto found = patch_at_.find({one.row, one.column});
-    if (found != patch_at_.end() && one.group < kRoadGroups)
-      patches_[found->second].lasting[one.group].add(one.pace, one.weight);
+    if (found == patch_at_.end() || one.group >= 2 * kRoadGroups) continue;
+    stored_tally(patches_[found->second], one.group).add(one.pace, one.weight);
   }
 }
 

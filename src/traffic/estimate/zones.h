@@ -46,6 +46,10 @@ struct Tally {
 // shrunk towards that of the patches nearby; that towards theirs over the last half hour; and that towards free flow.
 // So a busy district speaks for itself, a thinly driven one remembers, and one that is far from any probe is left
 // alone.
+//
+// Where probes are so thin that only one of them ever sees a queue, nothing can be said of its road. The time lost in
+// such queues is pooled over the nearby patches and the region, and gives the wait to expect of a seldom driven road.
+// In a region with more probes, a stop that nobody bears out is the driver's own business, and counts for nothing.
 class Zones {
  public:
   using Paces = std::array<float, kRoadGroups>;
@@ -60,6 +64,12 @@ class Zones {
     std::vector<Square> squares;
     Evidence evidence{};
     Paces pace{1, 1, 1};
+    // The seconds that were lately driven, at free flow, and as their sum those on roads with only one car.
+    Evidence lone{};
+    // Since the last `settle`: the seconds lost in queues that no second driver saw.
+    Paces queued_s{};
+    // The wait to expect, for each second at free flow.
+    Paces wait_share{};
     // By how much its evidence has faded since the last `settle`, and has yet to fade.
     float faded_s = 0;
     float unfaded_s = 0;
@@ -69,8 +79,10 @@ class Zones {
 
   // They cover the region.
   std::span<Zone> all() { return zones_; }
+  // The segment is counted from the region's first.
+  Zone& of(uint32_t segment);
 
-  // Sets every zone's pace from the evidence, and clears the evidence. That has a memory of `memory_s`.
+  // Sets every zone's pace and wait from the evidence, and clears the evidence. That has a memory of `memory_s`.
   void settle(float memory_s);
 
   std::vector<LastingPace> lasting() const;
@@ -89,11 +101,15 @@ class Zones {
     std::vector<Neighbour> neighbours;
     Evidence recent{};
     Evidence lasting{};
+    // In minutes.
+    Evidence queueing{};
     float faded_s = 0;
   };
 
   void link_patches();
   std::vector<Evidence> pool(Evidence Patch::* kind) const;
+  // For each patch.
+  std::vector<Paces> wait_shares(float lone_share) const;
 
   std::vector<Zone> zones_;
   std::vector<Patch> patches_;
