@@ -7,18 +7,7 @@ import subprocess
 import time
 import unittest
 
-from harness import (
-    LOCAL_SECRET,
-    PATIENCE_S,
-    ClusterTest,
-    as_admin,
-    command,
-    get,
-    post,
-    stop,
-    succeed,
-    wait_for,
-)
+from harness import LOCAL_SECRET, PATIENCE_S, ClusterTest, as_admin, command, get, post, stop, succeed, wait_for
 
 GUARDED = [
     ("kestrel.v1.Kestrel", "SetOverride"),
@@ -47,10 +36,7 @@ class LocalSecret(ClusterTest):
 
     def check_guarded(self, url):
         self.assertEqual(post(url, "ListOverrides", {})[0], 401)
-        wait_for(
-            "the secret to open it",
-            lambda: post(url, "ListOverrides", {}, headers=as_admin())[0] == 200,
-        )
+        wait_for("the secret to open it", lambda: post(url, "ListOverrides", {}, headers=as_admin())[0] == 200)
 
     def test_only_queries_and_pushes_are_open(self):
         for service, method in GUARDED:
@@ -64,57 +50,24 @@ class LocalSecret(ClusterTest):
     def test_only_the_same_users_commands_find_it(self):
         succeed("override", "list", "--url", self.url)
         snapshot = self.call("Route", {"points": self.middles[:2]})["snapshot"]["id"]
-        succeed(
-            "snapshot",
-            "export",
-            snapshot,
-            "--url",
-            self.url,
-            "--map",
-            self.map,
-            "--out",
-            self.folder / "export",
-        )
+        succeed("snapshot", "export", snapshot, "--url", self.url, "--map", self.map, "--out", self.folder / "export")
         stranger = {**os.environ, "XDG_STATE_HOME": str(self.folder / "stranger")}
         words = command("override", "list", "--url", self.url)
-        done = subprocess.run(
-            words, env=stranger, capture_output=True, text=True, timeout=PATIENCE_S
-        )
+        done = subprocess.run(words, env=stranger, capture_output=True, text=True, timeout=PATIENCE_S)
         self.assertIn("kestrel/secret", done.stderr)
 
     def test_a_node_started_again_from_another_environment_has_the_same(self):
         node = self.node("query-3")
         os.kill(node["pid"], 9)
         wait_for("it to die", lambda: get(node["url"] + "/live")[0] == 0)
-        self.addCleanup(
-            stop,
-            subprocess.Popen(
-                node["argv"], env={"XDG_STATE_HOME": str(self.folder / "other")}
-            ),
-        )
+        self.addCleanup(stop, subprocess.Popen(node["argv"], env={"XDG_STATE_HOME": str(self.folder / "other")}))
         wait_for("it to be ready", lambda: get(node["url"] + "/ready")[0] == 200)
         self.check_guarded(node["url"])
 
     def test_a_node_started_by_hand_has_the_same(self):
         address = f"127.0.0.1:{self.port + 150}"
-        words = [
-            "node",
-            "--role",
-            "traffic",
-            "--name",
-            "new",
-            "--map",
-            self.map,
-            "--data",
-            self.folder / "new",
-        ]
-        words += [
-            "--listen",
-            address,
-            "--ingest",
-            self.node("ingest-0")["url"],
-            *self.node_flags,
-        ]
+        words = ["node", "--role", "traffic", "--name", "new", "--map", self.map, "--data", self.folder / "new"]
+        words += ["--listen", address, "--ingest", self.node("ingest-0")["url"], *self.node_flags]
         self.addCleanup(stop, subprocess.Popen(command(*words)))
         wait_for("it to be ready", lambda: get(f"http://{address}/ready")[0] == 200)
         self.check_guarded(f"http://{address}")
@@ -131,9 +84,7 @@ class AnotherUsersPort(unittest.TestCase):
         with acting_as(user):
             listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         listener.settimeout(PATIENCE_S)
-        words = command(
-            "override", "list", "--url", f"http://{host}:{listener.getsockname()[1]}"
-        )
+        words = command("override", "list", "--url", f"http://{host}:{listener.getsockname()[1]}")
         self.addCleanup(stop, subprocess.Popen(words, stderr=subprocess.DEVNULL))
         time.sleep(accept_after_s)
         with acting_as(user):

@@ -15,17 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from harness import (
-    PATIENCE_S,
-    ClusterTest,
-    command,
-    get,
-    post,
-    run,
-    stop,
-    succeed,
-    wait_for,
-)
+from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
 
 
 class TwoMaps(ClusterTest):
@@ -35,51 +25,24 @@ class TwoMaps(ClusterTest):
     def setUpClass(cls):
         super().setUpClass()
         cls.next_map = cls.folder / "next.map"
-        succeed(
-            "map",
-            "revise",
-            cls.osm,
-            "--share",
-            0.05,
-            "--out",
-            cls.folder / "next.osm.pbf",
-        )
-        succeed(
-            "map",
-            "build",
-            cls.folder / "next.osm.pbf",
-            "--out",
-            cls.next_map,
-            "--region-segments",
-            5000,
-        )
+        succeed("map", "revise", cls.osm, "--share", 0.05, "--out", cls.folder / "next.osm.pbf")
+        succeed("map", "build", cls.folder / "next.osm.pbf", "--out", cls.next_map, "--region-segments", 5000)
         cls.old, cls.new = (
-            json.loads(succeed("map", "info", file, "--json"))["id"]
-            for file in (cls.map, cls.next_map)
+            json.loads(succeed("map", "info", file, "--json"))["id"] for file in (cls.map, cls.next_map)
         )
 
     def tool(self, *words):
         return succeed(*words, "--url", self.url)
 
     def matrix(self, url=None):
-        return self.call(
-            "Matrix", {"sources": self.middles, "targets": self.middles[:2]}, url
-        )
+        return self.call("Matrix", {"sources": self.middles, "targets": self.middles[:2]}, url)
 
     def push(self, url=None):
-        probes = [
-            {"driver": str(at), "unixMs": int(time.time() * 1000), **at}
-            for at in self.middles[:2]
-        ]
+        probes = [{"driver": str(at), "unixMs": int(time.time() * 1000), **at} for at in self.middles[:2]]
         return self.call("PushProbes", {"probes": probes}, url)["receipt"]
 
     def wait_until_covered(self, receipt):
-        wait_for(
-            "the batch",
-            lambda: post(self.url, "CheckReceipt", {"receipt": receipt})[1].get(
-                "snapshotId"
-            ),
-        )
+        wait_for("the batch", lambda: post(self.url, "CheckReceipt", {"receipt": receipt})[1].get("snapshotId"))
 
     def node(self, name):
         return next(node for node in self.nodes if node["name"] == name)
@@ -98,11 +61,7 @@ class TwoMaps(ClusterTest):
         for url in self.urls:
             wait_for(f"{url} to be ready", lambda: get(url + "/ready")[0] == 200)
             body = {"points": self.middles[:2]}
-            wait_for(
-                f"{url} to answer",
-                lambda: post(url, "Route", body)[1].get("snapshot", {}).get("map")
-                == map_id,
-            )
+            wait_for(f"{url} to answer", lambda: post(url, "Route", body)[1].get("snapshot", {}).get("map") == map_id)
         self.wait_until_covered(self.push())
 
 
@@ -125,43 +84,23 @@ class UnderLoad(TwoMaps):
         floor, maps = 0, []
         while not done.wait(0.02):
             for url in self.urls:
-                body = {
-                    "sources": self.middles,
-                    "targets": self.middles[:1],
-                    "minSnapshot": floor,
-                }
-                snapshot = self.call("Matrix", {**body, "refuseDegraded": True}, url)[
-                    "snapshot"
-                ]
+                body = {"sources": self.middles, "targets": self.middles[:1], "minSnapshot": floor}
+                snapshot = self.call("Matrix", {**body, "refuseDegraded": True}, url)["snapshot"]
                 self.assertGreaterEqual(int(snapshot["id"]), floor)
                 floor = int(snapshot["id"])
                 maps += [snapshot["map"]] if maps[-1:] != [snapshot["map"]] else []
-                status, text = get(
-                    url
-                    + "/route/v1/driving/{lon},{lat};{lon},{lat}".format(
-                        **self.middles[0]
-                    )
-                )
+                status, text = get(url + "/route/v1/driving/{lon},{lat};{lon},{lat}".format(**self.middles[0]))
                 self.assertEqual(status, 200, text)
         return maps
 
     def test_no_call_fails_and_every_answer_is_exact(self):
         simulate = self.start_tool("simulate", "--drivers", 4000)
-        wait_for(
-            "traffic",
-            lambda: not any(
-                self.matrix(url)["snapshot"].get("degraded") for url in self.urls
-            ),
-        )
+        wait_for("traffic", lambda: not any(self.matrix(url)["snapshot"].get("degraded") for url in self.urls))
         record = self.folder / "calls.jsonl"
-        load = self.start_tool(
-            "load", "--scale", 0.002, "--deadline-ms", 60000, "--record", record
-        )
+        load = self.start_tool("load", "--scale", 0.002, "--deadline-ms", 60000, "--record", record)
         verify = self.start_tool("verify", "--record", record, "--follow")
         ends = {"position": self.middles[0], "destination": self.middles[1]}
-        route = self.call(
-            "Route", {"points": list(ends.values()), "withPositions": True}
-        )
+        route = self.call("Route", {"points": list(ends.values()), "withPositions": True})
 
         done = threading.Event()
         with ThreadPoolExecutor(1) as pool:
@@ -172,9 +111,7 @@ class UnderLoad(TwoMaps):
                 receipt = self.push()
                 self.tool("map", "switch")
                 self.wait_until_covered(receipt)
-                advice = self.call(
-                    "Navigate", {**ends, "segments": route["segments"], "map": self.old}
-                )
+                advice = self.call("Navigate", {**ends, "segments": route["segments"], "map": self.old})
                 receipt = self.push()
                 self.tool("map", "rollback")
                 self.wait_until_covered(receipt)
@@ -182,15 +119,11 @@ class UnderLoad(TwoMaps):
             finally:
                 done.set()
         self.assertEqual(client.result(), [self.old, self.new, self.old])
-        self.assertEqual(
-            (advice["current"]["problem"], advice["changeRoute"]), ("other_map", True)
-        )
+        self.assertEqual((advice["current"]["problem"], advice["changeRoute"]), ("other_map", True))
 
         for tool in (load, simulate):
             tool[0].send_signal(signal.SIGINT)
-            self.assertEqual(
-                sum(timing["failed"] for timing in self.summary_of(tool)["timings"]), 0
-            )
+            self.assertEqual(sum(timing["failed"] for timing in self.summary_of(tool)["timings"]), 0)
         verdict = self.summary_of(verify)
         self.assertEqual((verdict["different"], verdict["unchecked"]), (0, 0), verdict)
         self.assertIn(self.new, record.read_text())
@@ -198,9 +131,7 @@ class UnderLoad(TwoMaps):
 
 class ThroughLosses(TwoMaps):
     def test_nodes_that_miss_a_switch_catch_up_and_the_first_file_is_not_needed(self):
-        dead, frozen = [self.node("ingest-2"), self.node("query-2")], self.node(
-            "query-3"
-        )
+        dead, frozen = [self.node("ingest-2"), self.node("query-2")], self.node("query-3")
         for node in dead:
             self.kill(node)
         os.kill(frozen["pid"], signal.SIGSTOP)
@@ -214,10 +145,7 @@ class ThroughLosses(TwoMaps):
             self.start(node)
         self.wait_until_all_serve(self.new)
         everyone = self.nodes
-        copies = {
-            node["name"]: Path(node["data"], "maps", f"{self.new}.map")
-            for node in everyone
-        }
+        copies = {node["name"]: Path(node["data"], "maps", f"{self.new}.map") for node in everyone}
         wait_for("the copies", lambda: all(copy.exists() for copy in copies.values()))
 
         for node in everyone:
@@ -231,10 +159,7 @@ class ThroughLosses(TwoMaps):
         wait_for("the others", lambda: get(self.url + "/ready")[0] == 200)
         self.start(frozen)
         self.wait_until_all_serve(self.new)
-        self.assertIn(
-            f"no live node has map {self.old}",
-            run("map", "rollback", "--url", self.url).stderr,
-        )
+        self.assertIn(f"no live node has map {self.old}", run("map", "rollback", "--url", self.url).stderr)
         self.tool("map", "stage", put_away)
         self.tool("map", "switch")
         self.wait_until_all_serve(self.old)
@@ -248,11 +173,7 @@ class WithTheOldMapLost(TwoMaps):
         shutil.copy(self.next_map, self.map)
         for node in everyone:
             self.start(node)
-        wait_for(
-            "the complaint",
-            lambda: f"no node has map {self.old}"
-            in run("status", "--url", self.url).stdout,
-        )
+        wait_for("the complaint", lambda: f"no node has map {self.old}" in run("status", "--url", self.url).stdout)
         self.tool("map", "stage", self.next_map)
         self.tool("map", "switch", "--force")
         self.wait_until_all_serve(self.new)
@@ -265,14 +186,9 @@ class WithOneNodeUnfit(TwoMaps):
         folder.write_text("not a folder")
         done = run("map", "stage", self.next_map, "--url", self.url, "--timeout", 0)
         self.assertIn("the cluster goes on", done.stderr)
-        wait_for(
-            "the complaint",
-            lambda: "ingest-2: it cannot get a map" in self.tool("status"),
-        )
+        wait_for("the complaint", lambda: "ingest-2: it cannot get a map" in self.tool("status"))
         self.tool("map", "switch")
-        wait_for(
-            "it to hear of the switch", lambda: get(unfit["url"] + "/ready")[0] == 503
-        )
+        wait_for("it to hear of the switch", lambda: get(unfit["url"] + "/ready")[0] == 503)
         self.wait_until_covered(self.push(unfit["url"]))
 
         folder.unlink()
@@ -306,12 +222,7 @@ class ThroughABusyNode(TwoMaps):
         relay = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Relay))
         threading.Thread(target=relay.serve_forever).start()
         self.addCleanup(relay.shutdown)
-        self.assertIn(
-            self.old,
-            succeed(
-                "map", "rollback", "--url", f"http://127.0.0.1:{relay.server_port}"
-            ),
-        )
+        self.assertIn(self.old, succeed("map", "rollback", "--url", f"http://127.0.0.1:{relay.server_port}"))
 
 
 class Mistakes(TwoMaps):
@@ -326,16 +237,7 @@ class Mistakes(TwoMaps):
         self.assertIn("not a Kestrel map", self.refusal("stage", self.osm))
 
         elsewhere = self.folder / "elsewhere.map"
-        succeed(
-            "map",
-            "generate",
-            "--segments",
-            3000,
-            "--metros",
-            1,
-            "--out",
-            self.folder / "elsewhere.osm.pbf",
-        )
+        succeed("map", "generate", "--segments", 3000, "--metros", 1, "--out", self.folder / "elsewhere.osm.pbf")
         succeed("map", "build", self.folder / "elsewhere.osm.pbf", "--out", elsewhere)
         self.tool("map", "stage", elsewhere)
         self.assertIn("add --force", self.refusal("switch"))

@@ -41,51 +41,27 @@ class OneSnapshotTest(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls):
-        cls.folder = Path(
-            cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-"))
-        )
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         osm, map_file = cls.folder / "small.osm.pbf", cls.folder / "small.map"
-        succeed(
-            "map",
-            "generate",
-            "--segments",
-            40000,
-            "--metros",
-            3,
-            "--seed",
-            5,
-            "--out",
-            osm,
-        )
+        succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 5, "--out", osm)
         succeed("map", "build", osm, "--out", map_file, "--region-segments", 8000)
         regions = json.loads(succeed("map", "info", map_file, "--json"))["regions"]
-        cls.middles = [
-            {"lon": region["lon"], "lat": region["lat"]} for region in regions
-        ]
-        cls.questions = [
-            {"sources": [middle] * 3, "targets": [middle]} for middle in cls.middles
-        ]
+        cls.middles = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
+        cls.questions = [{"sources": [middle] * 3, "targets": [middle]} for middle in cls.middles]
 
         cls.nginx_port = free_ports()
         ports = itertools.count(cls.nginx_port + 1, PORTS_OF_NODE)
         # So that no node is ever given every region.
         segments = sum(int(region["segments"]) for region in regions)
         flags = ["--snapshot-period", "1", "--max-segments", str(segments - 1)]
-        cls.cluster = LocalCluster(
-            Path(KESTREL).parent, map_file, cls.folder / "cluster", ports, flags
-        )
+        cls.cluster = LocalCluster(Path(KESTREL).parent, map_file, cls.folder / "cluster", ports, flags)
         cls.addClassCleanup(lambda: cls.cluster.stop(list(cls.cluster.nodes)))
         cls.cluster.bring_up({"ingest": 3, "traffic": 1, "query": 4})
-        cls.queries, cls.ingest = cls.cluster.named("query"), cls.cluster.named(
-            "ingest"
-        )
+        cls.queries, cls.ingest = cls.cluster.named("query"), cls.cluster.named("ingest")
         cls.headers = {"Authorization": f"Bearer {cls.cluster.secret_file.read_text()}"}
 
     def setUp(self):
-        wait_for(
-            "every node to be ready",
-            lambda: all(map(self.cluster.is_ready, self.queries + self.ingest)),
-        )
+        wait_for("every node to be ready", lambda: all(map(self.cluster.is_ready, self.queries + self.ingest)))
         self.wait_for_switches(self.queries[0])
 
     def call(self, name, method, body):
@@ -93,25 +69,16 @@ class OneSnapshotTest(unittest.TestCase):
 
     def snapshot_on(self, name, question=None, **fields):
         """0 if the call fails."""
-        status, reply = self.call(
-            name, "Matrix", (question or self.questions[0]) | fields
-        )
+        status, reply = self.call(name, "Matrix", (question or self.questions[0]) | fields)
         return int(reply["snapshot"]["id"]) if status == 200 else 0
 
     def wait_for_switches(self, name, count=2):
         seen = {0}
-        wait_for(
-            "newer snapshots",
-            lambda: seen.add(self.snapshot_on(name)) or len(seen) > count + 1,
-        )
+        wait_for("newer snapshots", lambda: seen.add(self.snapshot_on(name)) or len(seen) > count + 1)
 
     def push(self):
         probe = self.middles[0] | {"driver": "one", "unixMs": int(1000 * time.time())}
-        return {
-            "receipt": self.call(self.ingest[0], "PushProbes", {"probes": [probe]})[1][
-                "receipt"
-            ]
-        }
+        return {"receipt": self.call(self.ingest[0], "PushProbes", {"probes": [probe]})[1]["receipt"]}
 
     def covering(self, receipt):
         reply = self.call(self.ingest[0], "CheckReceipt", receipt)[1]
@@ -145,38 +112,18 @@ class OneSnapshotTest(unittest.TestCase):
             self.cluster.links.mend(links)
 
     def test_node_fetch_behind_nginx_sees_no_snapshot_go_back(self):
-        servers = " ".join(
-            f"server 127.0.0.1:{self.cluster.nodes[name].port} max_fails=0;"
-            for name in self.queries
-        )
-        authorized = (
-            'proxy_set_header Authorization "%s"; proxy_pass'
-            % self.headers["Authorization"]
-        )
-        conf = (NGINX_CONF % (servers, self.nginx_port)).replace(
-            "proxy_pass", authorized
-        )
+        servers = " ".join(f"server 127.0.0.1:{self.cluster.nodes[name].port} max_fails=0;" for name in self.queries)
+        authorized = 'proxy_set_header Authorization "%s"; proxy_pass' % self.headers["Authorization"]
+        conf = (NGINX_CONF % (servers, self.nginx_port)).replace("proxy_pass", authorized)
         (self.folder / "nginx.conf").write_text(conf)
-        nginx = [
-            Path(KESTREL).with_name("nginx"),
-            "-p",
-            self.folder,
-            "-c",
-            "nginx.conf",
-            "-e",
-            "error.log",
-        ]
+        nginx = [Path(KESTREL).with_name("nginx"), "-p", self.folder, "-c", "nginx.conf", "-e", "error.log"]
         self.addCleanup(stop, subprocess.Popen(nginx))
         url = f"http://127.0.0.1:{self.nginx_port}"
         wait_for("nginx", lambda: get(f"{url}/ready")[0] == 200)
 
         argv = ["node", HERE / "fetch_pool.js", url, json.dumps(self.questions)]
-        with subprocess.Popen(
-            argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        ) as pool:
-            for fault, query, ingest in zip(
-                (self.killed, self.frozen, self.cut), self.queries[1:], self.ingest
-            ):
+        with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as pool:
+            for fault, query, ingest in zip((self.killed, self.frozen, self.cut), self.queries[1:], self.ingest):
                 with fault([query, ingest]):
                     self.wait_for_switches(self.queries[0])
                 self.setUp()
@@ -192,16 +139,8 @@ class OneSnapshotTest(unittest.TestCase):
         with self.cut([lone]), ThreadPoolExecutor(len(self.questions)) as threads:
             self.wait_for_switches(self.queries[0])
             self.assertFalse(self.cluster.is_ready(lone))
-            self.assertEqual(
-                set(
-                    threads.map(lambda one: self.snapshot_on(lone, one), self.questions)
-                ),
-                {0},
-            )
-            floored = threads.map(
-                lambda one: self.snapshot_on(lone, one, minSnapshot=floor),
-                self.questions,
-            )
+            self.assertEqual(set(threads.map(lambda one: self.snapshot_on(lone, one), self.questions)), {0})
+            floored = threads.map(lambda one: self.snapshot_on(lone, one, minSnapshot=floor), self.questions)
             self.assertGreaterEqual(max(floored), floor)
 
     def test_a_receipt_names_a_snapshot_that_every_node_answers_from(self):
@@ -211,18 +150,12 @@ class OneSnapshotTest(unittest.TestCase):
                 time.sleep(0.005)
             self.assertNotIn("notInService", reply)
             for name in self.queries:
-                self.assertGreaterEqual(
-                    self.snapshot_on(name), int(reply["snapshotId"])
-                )
+                self.assertGreaterEqual(self.snapshot_on(name), int(reply["snapshotId"]))
 
     def test_with_no_query_node_a_receipt_names_a_snapshot_that_is_not_in_service(self):
         with self.killed(self.queries):
             receipt = self.push()
-            self.assertTrue(
-                wait_for("the receipt", lambda: self.covering(receipt)).get(
-                    "notInService"
-                )
-            )
+            self.assertTrue(wait_for("the receipt", lambda: self.covering(receipt)).get("notInService"))
 
     def test_a_covered_batch_is_not_denied_by_a_node_that_is_cut_off_or_starting(self):
         def is_named_by(name):
@@ -237,10 +170,7 @@ class OneSnapshotTest(unittest.TestCase):
             self.assertFalse(is_named_by(self.ingest[2]))
         with self.killed(self.ingest + self.queries):
             pass
-        wait_for(
-            "every node to name it",
-            lambda: all([is_named_by(name) for name in self.ingest]),
-        )
+        wait_for("every node to name it", lambda: all([is_named_by(name) for name in self.ingest]))
 
     def test_a_floor_is_met_on_every_node_though_some_are_slower_to_stage(self):
         """Under load one node can be two snapshots ahead of another, and it does not hold every region."""
@@ -249,9 +179,7 @@ class OneSnapshotTest(unittest.TestCase):
         def ask(name):
             for question in itertools.cycle(self.questions):
                 floor = max(set(floors))
-                status, reply = self.call(
-                    name, "Matrix", question | {"minSnapshot": floor}
-                )
+                status, reply = self.call(name, "Matrix", question | {"minSnapshot": floor})
                 if status != 200:
                     refusals.append((status, reply))
                 if refusals or (len(floors) > 4 and time.monotonic() > until):
@@ -259,21 +187,8 @@ class OneSnapshotTest(unittest.TestCase):
                 self.assertGreaterEqual(int(reply["snapshot"]["id"]), floor)
                 floors.add(int(reply["snapshot"]["id"]))
 
-        words = [
-            "simulate",
-            "--map",
-            self.cluster.map_file,
-            "--drivers",
-            1000,
-            "--url",
-            self.cluster.urls(self.ingest),
-        ]
-        self.addCleanup(
-            stop,
-            subprocess.Popen(
-                self.cluster.command_line(*words), stdout=subprocess.DEVNULL
-            ),
-        )
+        words = ["simulate", "--map", self.cluster.map_file, "--drivers", 1000, "--url", self.cluster.urls(self.ingest)]
+        self.addCleanup(stop, subprocess.Popen(self.cluster.command_line(*words), stdout=subprocess.DEVNULL))
         self.addCleanup(self.cluster.links.fetch_delays_s.clear)
         self.cluster.links.fetch_delays_s.update(dict.fromkeys(self.queries[1:], 3))
         with ThreadPoolExecutor(16) as threads:
@@ -290,51 +205,30 @@ class OneSnapshotTest(unittest.TestCase):
         with self.killed(self.queries[1:]):
             time.sleep(2)  # For a switch that is under way.
             receipt = self.push()
-            wait_for(
-                "a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"]
-            )
+            wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
 
     def test_snapshots_go_on_once_most_query_nodes_are_silent_and_drained(self):
         def command(*words):
-            return self.cluster.command(
-                *words, "--url", self.cluster.urls(self.ingest[:1])
-            )
+            return self.cluster.command(*words, "--url", self.cluster.urls(self.ingest[:1]))
 
         with self.frozen(self.queries[1:]):
-            wait_for(
-                "the problem",
-                lambda: "most query nodes are silent" in command("status").stdout,
-            )
+            wait_for("the problem", lambda: "most query nodes are silent" in command("status").stdout)
             receipt = self.push()
-            self.assertTrue(
-                wait_for("the receipt", lambda: self.covering(receipt)).get(
-                    "notInService"
-                )
-            )
+            self.assertTrue(wait_for("the receipt", lambda: self.covering(receipt)).get("notInService"))
             for name in self.queries[1:]:
                 self.addCleanup(command, "drain", name, "--undo")
                 command("drain", name).check_returncode()
-            wait_for(
-                "a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"]
-            )
+            wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
 
     def test_query_nodes_that_are_cut_from_each_other_answer_every_call(self):
-        across = [
-            {"sources": [one], "targets": [other]}
-            for one, other in itertools.pairwise(self.middles)
-        ]
+        across = [{"sources": [one], "targets": [other]} for one, other in itertools.pairwise(self.middles)]
         across.append({"sources": self.middles, "targets": self.middles[:1]})
-        large = [
-            {"sources": [middle] * 20, "targets": [middle] * 20}
-            for middle in self.middles
-        ]
+        large = [{"sources": [middle] * 20, "targets": [middle] * 20} for middle in self.middles]
         large.append({"sources": self.middles * 30, "targets": self.middles * 30})
         calls = list(itertools.product(self.queries, self.questions + across + large))
         with self.cut(self.queries, self.queries), ThreadPoolExecutor(8) as threads:
             self.wait_for_switches(self.queries[0])
-            replies = threads.map(
-                lambda call: self.call(call[0], "Matrix", call[1]), calls
-            )
+            replies = threads.map(lambda call: self.call(call[0], "Matrix", call[1]), calls)
             self.assertEqual([reply for status, reply in replies if status != 200], [])
 
 

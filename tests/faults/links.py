@@ -23,11 +23,7 @@ Ports = tuple[int, int]
 
 def socket_inodes() -> dict[Ports, str]:
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-    return {
-        (int(row[1][-4:], 16), int(row[2][-4:], 16)): row[9]
-        for row in rows
-        if row[9] != "0"
-    }
+    return {(int(row[1][-4:], 16), int(row[2][-4:], 16)): row[9] for row in rows if row[9] != "0"}
 
 
 def open_files(pid: int) -> set[str]:
@@ -57,9 +53,7 @@ class Links:
 
     def forward(self, name: str, public_port: int, port: int) -> None:
         serve = functools.partial(self._serve, name, public_port, port)
-        asyncio.run_coroutine_threadsafe(
-            asyncio.start_server(serve, HOST, public_port), self._loop
-        ).result()
+        asyncio.run_coroutine_threadsafe(asyncio.start_server(serve, HOST, public_port), self._loop).result()
 
     def cut(self, pairs: frozenset[tuple[str, str]]) -> None:
         self._cuts[pairs] = 0
@@ -72,13 +66,8 @@ class Links:
 
     def _find_callers(self) -> dict[Ports, str]:
         inodes = socket_inodes()
-        owners = {
-            file: name for name, pid in self._pids().items() for file in open_files(pid)
-        }
-        return {
-            ports: owners.get(f"socket:[{inode}]", OUTSIDE)
-            for ports, inode in inodes.items()
-        }
+        owners = {file: name for name, pid in self._pids().items() for file in open_files(pid)}
+        return {ports: owners.get(f"socket:[{inode}]", OUTSIDE) for ports, inode in inodes.items()}
 
     async def _caller(self, ports: Ports, accepted: float) -> str:
         """The search is slow, so it runs beside the loop, and serves every connection that waited for it."""
@@ -91,20 +80,13 @@ class Links:
         return self._callers.get(ports, OUTSIDE)
 
     async def _serve(
-        self,
-        name: str,
-        public_port: int,
-        port: int,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
+        self, name: str, public_port: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         ports = (writer.get_extra_info("peername")[1], public_port)
         accepted = time.monotonic()
         caller = ""
 
-        async def pump(
-            source: asyncio.StreamReader, sink: asyncio.StreamWriter, is_reply: bool
-        ) -> None:
+        async def pump(source: asyncio.StreamReader, sink: asyncio.StreamWriter, is_reply: bool) -> None:
             nonlocal caller
             with contextlib.suppress(OSError), contextlib.closing(sink):
                 while data := await source.read(1 << 16):
@@ -113,17 +95,13 @@ class Links:
                         await asyncio.sleep(self.fetch_delays_s.get(caller, 0))
                     if self._cuts:
                         caller = caller or await self._caller(ports, accepted)
-                        await self._cross(
-                            (name, caller) if is_reply else (caller, name), len(data)
-                        )
+                        await self._cross((name, caller) if is_reply else (caller, name), len(data))
                     sink.write(data)
                     await sink.drain()
 
         with contextlib.suppress(OSError), contextlib.closing(writer):
             node_reader, node_writer = await asyncio.open_connection(HOST, port)
-            await asyncio.gather(
-                pump(reader, node_writer, False), pump(node_reader, writer, True)
-            )
+            await asyncio.gather(pump(reader, node_writer, False), pump(node_reader, writer, True))
 
     async def _cross(self, pair: tuple[str, str], size: int) -> None:
         for cut in [cut for cut in list(self._cuts) if pair in cut]:
