@@ -1,8 +1,11 @@
 #include "map/piece_distances.h"
 
+#include <bit>
 #include <limits>
 
 #include "base/geo.h"
+#include "base/prefetch.h"
+#include "map/tiles.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "map/piece_distances.cc"
@@ -18,10 +21,9 @@ constexpr hn::CappedTag<float, 16> kFloats;
 constexpr hn::RebindToSigned<decltype(kFloats)> kInts;
 using Floats = hn::Vec<decltype(kFloats)>;
 
-// Measures one vector of pieces from `first` on, and calls use(square, step_east, step_north).
+// Measures one vector of pieces from `first` on, and calls use(square, share, step_east, step_north).
 template <typename Use>
-HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size_t first, const Viewpoint from,
-                              PieceDistances& distances, Use use) {
+HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size_t first, const Viewpoint& from, Use use) {
   const auto metres_per_x = hn::Set(kFloats, from.metres_per_x);
   const auto metres_per_y = hn::Set(kFloats, static_cast<float>(kMetresPerUnit));
   const auto from_x = hn::Set(kInts, from.x);
@@ -41,9 +43,7 @@ HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size
   const auto east = (x + share * step_x) * metres_per_x;
   const auto north = (y + share * step_y) * metres_per_y;
   const auto square = east * east + north * north;
-  hn::Store(square, kFloats, &distances.square_m2[first]);
-  hn::Store(share, kFloats, &distances.share[first]);
-  use(square, step_east, step_north);
+  use(square, share, step_east, step_north);
 }
 
 HWY_INLINE uint64_t bits_of(hn::Mask<decltype(kFloats)> mask) {
@@ -56,7 +56,9 @@ uint64_t measure(const uint32_t* starts, const uint32_t* ends, size_t count, con
                  PieceDistances& distances) {
   uint64_t within = 0;
   for (size_t first = 0; first < count; first += hn::Lanes(kFloats)) {
-    measure_lanes(starts, ends, first, from, distances, [&](Floats square, Floats, Floats) HWY_ATTR {
+    measure_lanes(starts, ends, first, from, [&](Floats square, Floats share, Floats, Floats) HWY_ATTR {
+      hn::Store(square, kFloats, &distances.square_m2[first]);
+      hn::Store(share, kFloats, &distances.share[first]);
       within |= bits_of(square <= hn::Set(kFloats, limit_m2)) << first;
     });
   }
@@ -64,28 +66,58 @@ uint64_t measure(const uint32_t* starts, const uint32_t* ends, size_t count, con
 }
 
 // The steps are those of PinScores, in its order, so that they round alike.
-Likeliest likeliest(const uint32_t* starts, const uint32_t* ends, size_t count, const Viewpoint& from, const Aim& aim,
-                    PieceDistances& distances) {
-  alignas(64) std::array<float, PieceDistances::kMaxPieces> scores;
-  const auto one = hn::Set(kFloats, 1.0F);
-  const auto none = hn::Set(kFloats, std::numeric_limits<float>::max());
-  auto least = none;
-  for (size_t first = 0; first < count; first += hn::Lanes(kFloats)) {
-    measure_lanes(starts, ends, first, from, distances, [&](Floats square, Floats east, Floats north) HWY_ATTR {
+HWY_INLINE void search_tile(Likeliest& search) {
+  const auto one = hn::Set(kFloats, 1.0F), none = hn::Set(kFloats, std::numeric_limits<float>::max());
+  const Aim& aim = *search.aim;
+  // Each lane keeps its best piece, and its second best score.
+  auto least = none, second = none, squares = none, shares = none;
+  auto firsts = hn::Zero(kInts);
+  for (uint32_t first = 0; first < search.size; first += hn::Lanes(kFloats)) {
+    const auto keep = [&](Floats square, Floats share, Floats east, Floats north) HWY_ATTR {
       const auto per_metre = one / hn::Max(hn::Sqrt(east * east + north * north), hn::Set(kFloats, 1e-6F));
       const auto along = (east * hn::Set(kFloats, aim.east) + north * hn::Set(kFloats, aim.north)) * per_metre;
       const auto score = hn::Sqrt(square) + hn::Set(kFloats, aim.crosswise_m) * (one - hn::Min(hn::Abs(along), one));
-      const auto of_piece = hn::IfThenElse(hn::FirstN(kFloats, count - first), score, none);
-      hn::Store(of_piece, kFloats, &scores[first]);
+      const auto is_piece = hn::Iota(kInts, 0) < hn::Set(kInts, static_cast<int32_t>(search.size - first));
+      const auto of_piece = hn::IfThenElse(hn::RebindMask(kFloats, is_piece), score, none);
+      const auto is_better = of_piece < least;
+      second = hn::Min(second, hn::Max(least, of_piece));
       least = hn::Min(least, of_piece);
-    });
+      squares = hn::IfThenElse(is_better, square, squares);
+      shares = hn::IfThenElse(is_better, share, shares);
+      firsts = hn::IfThenElse(hn::RebindMask(kInts, is_better), hn::Set(kInts, static_cast<int32_t>(first)), firsts);
+    };
+    measure_lanes(search.words, search.words + search.size, first, search.from, keep);
   }
-  least = hn::MinOfLanes(kFloats, least);
-  uint64_t pieces = 0;
-  for (size_t first = 0; first < count; first += hn::Lanes(kFloats)) {
-    pieces |= bits_of(hn::Load(kFloats, &scores[first]) == least) << first;
+  const auto best = hn::MinOfLanes(kFloats, least);
+  const uint64_t lanes = bits_of(least == best);
+  const int lane = std::countr_zero(lanes);
+  const auto in_lane = [lane](auto tag, auto values) HWY_ATTR {
+    alignas(64) std::array<hn::TFromD<decltype(tag)>, 16> all;
+    hn::Store(values, tag, all.data());
+    return all[lane];
+  };
+  search.score_m = hn::GetLane(best);
+  search.piece = in_lane(kInts, firsts) + lane;
+  search.square_m2 = in_lane(kFloats, squares);
+  search.share = in_lane(kFloats, shares);
+  search.is_tied = ((lanes & (lanes - 1)) | bits_of(second == best)) != 0;
+  for (const PieceRow row : {kForwardRow, kBackwardRow, kOffsetsRow}) prefetch(search.words + size_t{row} * search.size + search.piece);
+}
+
+void search_tiles(std::span<Likeliest> searches) {
+  // Enough for memory to answer while earlier tiles are measured.
+  constexpr size_t kAhead = 8;
+  constexpr size_t kLineWords = 16;
+  for (size_t i = 0; i < searches.size() + kAhead; ++i) {
+    if (i < searches.size()) {
+      // Many searches are bound by the lines that they load, and a few by the wait for each. Loads are whole vectors.
+      const size_t rows = searches.size() > kAhead ? kForwardRow : kPieceRows;
+      const size_t last = rows * searches[i].size + (-searches[i].size % hn::Lanes(kFloats)) - 1;
+      for (size_t word = 0; word < last + 1; word += kLineWords) prefetch(searches[i].words + word);
+      prefetch(searches[i].words + last);
+    }
+    if (i >= kAhead) search_tile(searches[i - kAhead]);
   }
-  return {hn::GetLane(least), pieces};
 }
 
 }  // namespace kestrel::map::HWY_NAMESPACE
@@ -95,12 +127,9 @@ HWY_AFTER_NAMESPACE();
 namespace kestrel::map {
 
 HWY_EXPORT(measure);
-HWY_EXPORT(likeliest);
+HWY_EXPORT(search_tiles);
 
-Likeliest likeliest_pieces(const uint32_t* starts, const uint32_t* ends, size_t count, const Viewpoint& from,
-                           const Aim& aim, PieceDistances& distances) {
-  return HWY_DYNAMIC_DISPATCH(likeliest)(starts, ends, count, from, aim, distances);
-}
+void find_likeliest(std::span<Likeliest> searches) { HWY_DYNAMIC_DISPATCH(search_tiles)(searches); }
 
 uint64_t measure_pieces(const uint32_t* starts, const uint32_t* ends, size_t count, const Viewpoint& from,
                         float limit_m2, PieceDistances& distances) {

@@ -4,15 +4,16 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace kestrel::map {
 
 // A place as seen from one tile.
 struct Viewpoint {
   // Coordinate units from the tile's centre.
-  int32_t x = 0;
-  int32_t y = 0;
-  float metres_per_x = 0;
+  int32_t x;
+  int32_t y;
+  float metres_per_x;
 };
 
 // For each of a batch of pieces, its place nearest to a viewpoint.
@@ -35,15 +36,25 @@ struct Aim {
   float crosswise_m = 0;
 };
 
+// The search of one tile for the piece that suits a pin best.
 struct Likeliest {
-  // Distance plus the penalty of the better direction's angle: to the bit, the score of a plain two-way street.
-  float score_m = 0;
-  // A bit for each piece that has it.
-  uint64_t pieces = 0;
+  // The tile's rows, as in tiles.h.
+  const uint32_t* words;
+  uint32_t size;
+  Viewpoint from;
+  const Aim* aim;
+
+  // The least of distance plus the penalty of the better direction's angle: to the bit, the score of a plain two-way
+  // street. The largest float if the tile is empty.
+  float score_m;
+  // A piece that has that score, and whether another has it too.
+  uint32_t piece;
+  float square_m2;
+  float share;
+  bool is_tied;
 };
 
-// Measures pieces likewise, and finds those with the least score.
-Likeliest likeliest_pieces(const uint32_t* starts, const uint32_t* ends, size_t count, const Viewpoint& from,
-                           const Aim& aim, PieceDistances& distances);
+// Fills in each one's second part, and starts loading the other rows of its piece.
+void find_likeliest(std::span<Likeliest> searches);
 
 }  // namespace kestrel::map

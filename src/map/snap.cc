@@ -20,8 +20,8 @@ constexpr float kWidening = 3;
 // Up to here a search has too few tiles for their order to matter.
 constexpr float kNearM = 150;
 constexpr size_t kBatchPins = 64;
-// Enough for memory to answer while earlier pins are measured.
-constexpr size_t kPinsAhead = 8;
+// A pin near a corner has four, unless tiles are narrow as they are near the poles.
+constexpr size_t kMostFirstTiles = 4;
 
 template <typename T, size_t kCapacity>
 using Few = boost::container::static_vector<T, kCapacity>;
@@ -42,53 +42,46 @@ class Snapper {
     prefetch(&tiles().blocks[Block::home_slot(Block::key_at(pin.place), tiles().blocks.size())]);
   }
 
-  void find_first_tiles() {
+  // Appends a search for each, with the tile's index for its size.
+  void find_first_tiles(Likeliest*& end) {
     const Vicinity& vicinity = scores_.vicinity();
+    Likeliest* const first = end;
     const auto add = [&](const Tile& tile) {
-      prefetch(&tiles().first_piece[tile.index]);
       covered_m_ = std::max(covered_m_, vicinity.covered_m(tile));
-      keep(first_tiles_, {tile.index, vicinity.viewpoint(tile)});
+      lost_some_ = end - first == kMostFirstTiles;
+      if (lost_some_) return;
+      prefetch(&tiles().first_piece[tile.index]);
+      end->size = tile.index;
+      end->from = vicinity.viewpoint(tile);
+      end->aim = &scores_.aim();
+      ++end;
     };
-    if (const std::optional<Tile> own = tile_at(tiles(), pin_.place); own && vicinity.covered_m(*own) >= kFirstRadiusM)
-      return add(*own);
-    for_each_tile(tiles(), vicinity.box(kFirstRadiusM), add);
-  }
-
-  void prefetch_rows(PieceRow end) const {
-    for (const FirstTile& tile : first_tiles_) TilePieces{tiles(), tile.index}.prefetch_rows(kStartRow, end);
-  }
-
-  void find_likeliest() {
-    PieceDistances distances;
-    least_m_ = radius_m_;
-    for (const FirstTile& tile : first_tiles_) {
-      const TilePieces pieces{tiles(), tile.index};
-      for (size_t first = 0; first < pieces.size(); first += PieceDistances::kMaxPieces) {
-        const Likeliest found = likeliest_pieces(pieces.row(kStartRow) + first, pieces.row(kEndRow) + first,
-                                                 std::min(pieces.size() - first, PieceDistances::kMaxPieces), tile.from,
-                                                 scores_.aim(), distances);
-        if (found.score_m > least_m_) continue;
-        if (found.score_m < least_m_) likeliest_.clear();
-        least_m_ = found.score_m;
-        for (uint64_t lanes = found.pieces; lanes != 0; lanes &= lanes - 1) {
-          const int lane = std::countr_zero(lanes);
-          keep(likeliest_, {pieces, tile.from, first + lane, distances.square_m2[lane], distances.share[lane]});
-          for (const PieceRow row : {kForwardRow, kBackwardRow, kOffsetsRow}) prefetch(pieces.row(row) + first + lane);
-        }
-      }
+    if (const std::optional<Tile> own = tile_at(tiles(), pin_.place); own && vicinity.covered_m(*own) >= kFirstRadiusM) {
+      add(*own);
+    } else {
+      for_each_tile(tiles(), vicinity.box(kFirstRadiusM), add);
     }
+    first_tiles_ = {first, end};
   }
 
   // Without a heading, a score needs the segment.
   void prefetch_likeliest_segments() const {
     if (pin_.heading) return;
-    for (const NearPiece& piece : likeliest_) prefetch_segments(map_, piece.pieces, piece.index);
+    for (const Likeliest& tile : first_tiles_) {
+      if (tile.size != 0) prefetch_segments(map_, {tile.words, tile.size}, tile.piece);
+    }
   }
 
   // Returns whether no other piece can win.
-  bool try_likeliest() {
-    for (const NearPiece& piece : likeliest_) consider(piece);
-    if (best_score_ <= std::min(least_m_, covered_m_) && !lost_some_) return true;
+  [[gnu::flatten]] bool try_likeliest() {
+    float least_m = radius_m_;
+    for (const Likeliest& tile : first_tiles_) least_m = std::min(least_m, tile.score_m);
+    for (const Likeliest& tile : first_tiles_) {
+      if (tile.score_m > least_m) continue;
+      lost_some_ |= tile.is_tied;
+      consider({{tile.words, tile.size}, tile.from, tile.piece, tile.square_m2, tile.share});
+    }
+    if (best_score_ <= std::min(least_m, covered_m_) && !lost_some_) return true;
     for_each_tile(tiles(), scores_.vicinity().box(second_reach_m()),
                   [&](const Tile& tile) { prefetch(&tiles().first_piece[tile.index]); });
     return false;
@@ -120,19 +113,8 @@ class Snapper {
   void move_to_its_junction() { move_to_junction(map_, pin_, scores_, snap_); }
 
  private:
-  struct FirstTile {
-    uint32_t index;
-    Viewpoint from;
-  };
-
   const Tiles& tiles() const { return map_.arrays().tiles; }
   float second_reach_m() const { return std::min({kSecondRadiusM, best_score_, radius_m_}); }
-
-  template <typename T, size_t kCapacity>
-  void keep(Few<T, kCapacity>& list, const T& item) {
-    if (list.size() < kCapacity) return list.push_back(item);
-    lost_some_ = true;
-  }
 
   void search(float reach_m) {
     // A square root may round down to the reach.
@@ -203,14 +185,11 @@ class Snapper {
   float radius_m_;
   // The first tiles hold every piece within this distance.
   float covered_m_ = kFirstRadiusM;
-  // No piece of theirs scores less, and only the likeliest can score as little.
-  float least_m_ = 0;
   float best_score_ = std::numeric_limits<float>::max();
   float to_end_at_least_m_ = std::numeric_limits<float>::max();
-  // A list was too short.
+  // A tile or a piece that may have the least score has not been looked at.
   bool lost_some_ = false;
-  Few<FirstTile, 4> first_tiles_;
-  Few<NearPiece, 4> likeliest_;
+  std::span<const Likeliest> first_tiles_;
   std::optional<NearPiece> best_;
 };
 
@@ -218,15 +197,15 @@ class Snapper {
 void snap_batch(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps) {
   Few<Snapper, kBatchPins> snappers;
   for (size_t index = 0; index < pins.size(); ++index) snappers.emplace_back(map, pins[index], snaps[index]);
-  for (Snapper& snapper : snappers) snapper.find_first_tiles();
-
-  // Many pins are bound by the lines that they load, and a few by the wait for each.
-  const PieceRow end_row = pins.size() > kPinsAhead ? kForwardRow : kPieceRows;
-  for (size_t index = 0; index < std::min(kPinsAhead, pins.size()); ++index) snappers[index].prefetch_rows(end_row);
-  for (size_t index = 0; index < pins.size(); ++index) {
-    if (index + kPinsAhead < pins.size()) snappers[index + kPinsAhead].prefetch_rows(end_row);
-    snappers[index].find_likeliest();
+  std::array<Likeliest, kMostFirstTiles * kBatchPins> searches;
+  Likeliest* end = searches.data();
+  for (Snapper& snapper : snappers) snapper.find_first_tiles(end);
+  for (Likeliest& search : std::span{searches.data(), end}) {
+    const TilePieces pieces{map.arrays().tiles, search.size};
+    search.words = pieces.row(kStartRow);
+    search.size = pieces.size();
   }
+  find_likeliest({searches.data(), end});
   for (const Snapper& snapper : snappers) snapper.prefetch_likeliest_segments();
 
   Few<Snapper*, kBatchPins> unsettled;

@@ -87,6 +87,7 @@ class TilePieces {
   TilePieces(const Tiles& tiles, uint32_t tile)
       : words_(tiles.words.data() + size_t{kPieceRows} * tiles.first_piece[tile]),
         size_(tiles.first_piece[tile + 1] - tiles.first_piece[tile]) {}
+  TilePieces(const uint32_t* words, size_t size) : words_(words), size_(size) {}
 
   // Starts loading the rows from `first` up to `end`.
   void prefetch_rows(PieceRow first, PieceRow end) const {
