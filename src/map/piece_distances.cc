@@ -23,7 +23,8 @@ using Floats = hn::Vec<decltype(kFloats)>;
 
 // Measures one vector of pieces from `first` on, and calls use(square, share, step_east, step_north).
 template <typename Use>
-HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size_t first, const Viewpoint& from, Use use) {
+HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size_t first, const Viewpoint& from,
+                              Use use) {
   const auto metres_per_x = hn::Set(kFloats, from.metres_per_x);
   const auto metres_per_y = hn::Set(kFloats, static_cast<float>(kMetresPerUnit));
   const auto from_x = hn::Set(kInts, from.x);
@@ -101,7 +102,8 @@ HWY_INLINE void search_tile(Likeliest& search) {
   search.square_m2 = in_lane(kFloats, squares);
   search.share = in_lane(kFloats, shares);
   search.is_tied = ((lanes & (lanes - 1)) | bits_of(second == best)) != 0;
-  for (const PieceRow row : {kForwardRow, kBackwardRow, kOffsetsRow}) prefetch(search.words + size_t{row} * search.size + search.piece);
+  for (const PieceRow row : {kForwardRow, kBackwardRow, kOffsetsRow})
+    prefetch(search.words + size_t{row} * search.size + search.piece);
 }
 
 void search_tiles(std::span<Likeliest> searches) {

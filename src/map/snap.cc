@@ -56,7 +56,8 @@ class Snapper {
       end->aim = &scores_.aim();
       ++end;
     };
-    if (const std::optional<Tile> own = tile_at(tiles(), pin_.place); own && vicinity.covered_m(*own) >= kFirstRadiusM) {
+    if (const std::optional<Tile> own = tile_at(tiles(), pin_.place);
+        own && vicinity.covered_m(*own) >= kFirstRadiusM) {
       add(*own);
     } else {
       for_each_tile(tiles(), vicinity.box(kFirstRadiusM), add);
@@ -88,8 +89,9 @@ class Snapper {
   }
 
   void prefetch_second_tiles() const {
-    for_each_tile(tiles(), scores_.vicinity().box(second_reach_m()),
-                  [&](const Tile& tile) { TilePieces{tiles(), tile.index}.prefetch_rows(kStartRow, kPieceRows); });
+    for_each_tile(tiles(), scores_.vicinity().box(second_reach_m()), [&](const Tile& tile) {
+      TilePieces{tiles(), tile.index}.prefetch_rows(kStartRow, kPieceRows);
+    });
   }
 
   void search_all() {

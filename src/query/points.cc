@@ -8,11 +8,13 @@ namespace kestrel::query {
 
 Snaps snap_all(const map::Map& map, const Points& points, const Points& more) {
   map.check_not_overwritten();
-  ShortList<map::Pin, 64> pins;
+  // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
+  ShortList<map::Pin, 64> pins(points.size() + more.size(), boost::container::default_init);
+  map::Pin* pin = pins.data();
   for (const Points* list : {&points, &more}) {
-    for (const v1::Point& point : *list) pins.push_back(client::pin_of(point));
+    for (const v1::Point& point : *list) new (pin++) map::Pin{client::pin_of(point)};
   }
-  Snaps snaps(pins.size());
+  Snaps snaps(pins.size(), boost::container::default_init);
   map::snap(map, span_of(pins), {snaps.data(), snaps.size()});
   return snaps;
 }
@@ -57,12 +59,12 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
       map::append_arrivals(map, snaps[point], positions_);
       std::ranges::sort(std::span{positions_.data() + first, positions_.size() - first}, {}, &map::Position::segment);
     } else {
-      for (const map::Position position : snaps[point].positions()) positions_.push_back(position);
+      for (const map::Position& position : snaps[point].positions()) positions_.push_back(position);
     }
     for (auto at = static_cast<uint32_t>(first); at < positions_.size(); ++at) {
       const bool moved = !map.region(region).segments.contains(positions_[at].segment);
       if (moved) region = map.region_of(positions_[at].segment);
-      if (moved || at == first) parts_.push_back({point, region, at, 0, snaps[point].place});
+      if (moved || at == first) parts_.emplace_back() = {point, region, at, 0, snaps[point].place};
       ++parts_.back().position_count;
     }
     one_part_a_point_ &= parts_.size() == point + 1;
@@ -77,9 +79,8 @@ Side::Side(const map::Map& map, std::span<const map::Position> positions, Coordi
       parts_{{0, map.region_of(positions_.front().segment), 0, static_cast<uint32_t>(positions_.size()), place}} {}
 
 Side::Ends Side::ends() const {
-  Ends ends;
-  ends.reserve(parts_.size());
-  for (const Part& part : parts_) ends.push_back(end(part));
+  Ends ends(parts_.size(), boost::container::default_init);
+  for (size_t i = 0; i < ends.size(); ++i) new (&ends[i]) overlay::End{end(parts_[i])};
   return ends;
 }
 
