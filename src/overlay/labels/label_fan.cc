@@ -159,6 +159,7 @@ class GroupSearch {
       for (uint64_t lanes = bits_of(kTag, near); lanes != 0; lanes &= lanes - 1) {
         const uint32_t first = chunks_[chunk_count_++].first = (i + std::countr_zero(lanes)) * kLanes;
         prefetch(quarters_ + first);
+        columns_.prefetch_refs({first, kLanes});
       }
     }
   }
@@ -317,7 +318,7 @@ class Fan {
   }
 
   // Gives the feet up to `end` their times.
-  void leave_blocks(size_t end) {
+  [[gnu::flatten, gnu::noinline]] void leave_blocks(size_t end) {
     for (; left_ < end; ++left_) {
       for (; loaded_ < std::min(left_ + kFeetAhead, feet_.size()); ++loaded_)
         prefetch_leaving(labels_, *feet_[loaded_].leaf, feet_[loaded_].position.segment);
@@ -338,7 +339,6 @@ class Fan {
     Step* const climb = start_climb(labels_, target, kEntries, arena_);
     plan_climbs(costs_, {&climb, 1}, UINT32_MAX, arena_);
     leave_blocks(feet_.size() / 2);
-    for (const Foot& foot : inside) prefetch_descent(*climb, foot.position.segment);
     prefetch_exactly(labels_.quarters(*target.block, kEntries), target.block->hub_count(kEntries) * sizeof(Quarters));
     searches_ = {arena_.take<GroupSearch>(fan_.groups.size()), fan_.groups.size()};
     uint32_t most_exits = 0;
@@ -361,21 +361,6 @@ class Fan {
     for (GroupSearch& group : searches_) group.try_listed(onwards, times_, arena_);
     try_rest(onwards, sooner(target.least, kFar));
     note_border(onwards);
-  }
-
-  // What the search inside the target's block reads for one foot.
-  static void prefetch_descent(const Step& target, SegmentId id) {
-    const Step* step = &target;
-    for (CellCosts cell = target.cell; cell->kind == Cell::kInner;) {
-      const Side side = cell->side_of(id);
-      if (!cell->is_large) prefetch_step(cell, kExits, side);
-      if (step != nullptr) {
-        prefetch(cell.cut_to_cut()[cell->cut(kExits, side).first],
-                 size_t{cell->leaving[side]} * cell->cut_size() * sizeof(uint32_t));
-        step = step->children[side];
-      }
-      cell = child_of(cell, side);
-    }
   }
 
   // The paths that stay in the target's block.
