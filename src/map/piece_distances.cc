@@ -110,6 +110,8 @@ void search_tiles(std::span<Likeliest> searches) {
   // Enough for memory to answer while earlier tiles are measured.
   constexpr size_t kAhead = 8;
   constexpr size_t kLineWords = 16;
+  // Their pages are looked up side by side.
+  for (const Likeliest& search : searches) prefetch(search.words);
   for (size_t i = 0; i < searches.size() + kAhead; ++i) {
     if (i < searches.size()) {
       // Many searches are bound by the lines that they load, and a few by the wait for each. Loads are whole vectors.

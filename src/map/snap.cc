@@ -89,9 +89,8 @@ class Snapper {
   }
 
   void prefetch_second_tiles() const {
-    for_each_tile(tiles(), scores_.vicinity().box(second_reach_m()), [&](const Tile& tile) {
-      TilePieces{tiles(), tile.index}.prefetch_rows(kStartRow, kPieceRows);
-    });
+    for_each_tile(tiles(), scores_.vicinity().box(second_reach_m()),
+                  [&](const Tile& tile) { TilePieces{tiles(), tile.index}.prefetch_rows(kStartRow, kPieceRows); });
   }
 
   void search_all() {

@@ -31,22 +31,25 @@ std::span<BlockEnd> split_by_block(const Blocks& blocks, std::span<const map::Po
 Step* start_climb(const RegionLabels& labels, BlockEnd& end, Boundary by, Arena& arena);
 void finish_climb(BlockEnd& end, Arena& arena);
 
+// From the head of a leaf's segment to the leaf's exits.
+inline const uint32_t* row_of(const RegionLabels& labels, const BlockLeaf& leaf, SegmentId id) {
+  return labels.words() + leaf.first_word + size_t{id.value - leaf.first_segment.value} * leaf.exits;
+}
+
 // A source that needs no path reads its leaf's table instead. These are for one position; see kernels::leave_by_table.
 inline void prefetch_leaving(const RegionLabels& labels, const BlockLeaf& leaf, SegmentId id) {
   prefetch(labels.words() + labels.blocks().segments.index_of(id));
-  prefetch_exactly(labels.words() + leaf.first_word + size_t{id.value - leaf.first_segment.value} * leaf.exits,
-                   leaf.exits * sizeof(uint32_t));
+  prefetch_exactly(row_of(labels, leaf, id), leaf.exits * sizeof(uint32_t));
   labels.table(leaf).prefetch(0, std::max<size_t>(leaf.exits, 1));
 }
 struct Departure {
   Departure(const RegionLabels& labels, const BlockLeaf& leaf, map::Position source)
-      : row(labels.words() + leaf.first_word + size_t{source.segment.value - leaf.first_segment.value} * leaf.exits) {
+      : row(row_of(labels, leaf, source.segment)) {
     const map::Weight weight{labels.words()[labels.blocks().segments.index_of(source.segment)]};
     to_head = weight.ms() - weight.part_ms(source.offset);
   }
 
   uint32_t to_head = 0;
-  // From the head of its segment to its leaf's exits.
   const uint32_t* row;
 };
 // For all the positions of an end.

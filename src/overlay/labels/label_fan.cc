@@ -190,16 +190,12 @@ class GroupSearch {
   void try_listed(const Onwards& onwards, std::span<uint32_t> times, Arena& arena) {
     if (listed_.empty()) return;
     auto* const from_hubs = arena.take<uint32_t>(listed_.size());
-    auto* const with_offsets = arena.take<uint32_t>(listed_.size());
-    for (size_t k = 0; k < listed_.size(); ++k) {
-      from_hubs[k] = onwards[hubs_.in_label(listed_[k])];
-      with_offsets[k] = from_hubs[k] + columns_[listed_[k]].offset;
-    }
+    for (size_t k = 0; k < listed_.size(); ++k) from_hubs[k] = onwards[hubs_.in_label(listed_[k])];
     group_.tried = arena.make<LabelFan::Tried>(listed_, from_hubs, group_.tried);
     uint32_t* const from_exits = group_.times;
     for_each_panel(columns_.height, [&](const auto& panel) HWY_ATTR {
       panel.relax(
-          with_offsets, listed_.size(), [this](uint32_t k) { return columns_[listed_[k]].labels; },
+          listed_.size(), [&](uint32_t k) { return columns_[listed_[k]] + from_hubs[k]; },
           [from_exits](uint32_t i, Vector best)
               HWY_ATTR { hn::Store(hn::Min(best, hn::Load(kTag, from_exits + i)), kTag, from_exits + i); });
     });
@@ -265,6 +261,7 @@ class Fan {
     for (Foot& foot : feet_) prefetch(foot.leaf = &blocks_.leaf_of(foot.position.segment));
     fan_.targets = split_by_block(blocks_, target.positions, true, arena_);
     group_feet();
+    touch_pages();
     for (BlockEnd& end : fan_.targets) search(end);
     doubt_near_border();
   }
@@ -315,6 +312,16 @@ class Fan {
     }
     for (size_t i = 0; i < feet_.size(); ++i) groups[numbers[i]].feet[--sizes[numbers[i]]] = feet_[i];
     feet_ = {sorted, feet_.size()};
+  }
+
+  // The processor looks pages up side by side only if they are asked for within a few hundred instructions.
+  void touch_pages() const {
+    for (const Foot& foot : feet_) {
+      prefetch(labels_.words() + blocks_.segments.index_of(foot.position.segment));
+      prefetch(row_of(labels_, *foot.leaf, foot.position.segment));
+      prefetch(labels_.table(*foot.leaf)[0]);
+      prefetch(labels_.table(*foot.leaf)[foot.leaf->exits]);
+    }
   }
 
   // Gives the feet up to `end` their times.

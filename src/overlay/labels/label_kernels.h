@@ -34,6 +34,7 @@ inline uint32_t label_at(const uint8_t* column, uint32_t place) {
 
 // A hub's times are its labels plus the offset. A sum of kFar or more stands for any such time.
 struct Column {
+  Column operator+(uint32_t time) const { return {labels, offset + time}; }
   uint32_t operator[](uint32_t place) const { return label_at(labels, place) + offset; }
 
   const uint8_t* labels = nullptr;

@@ -78,15 +78,16 @@ struct Panel {
     for (uint32_t v = 0; v < kVectors; ++v) loaders[v] = {first + v * kLanes, height};
   }
 
-  // Calls use(i, the least of start and of times[k] + column(k)[i] over k < count) for each vector, padded.
-  HWY_INLINE void relax(const uint32_t* times, uint32_t count, const auto& column, const auto& use) const {
+  // Calls use(i, the least of kFar and of column(k)[i] over k < count) for each vector, padded.
+  HWY_INLINE void relax(uint32_t count, const auto& column, const auto& use) const {
     Vector best[kVectors];
 #pragma GCC unroll 4
     for (Vector& some : best) some = hn::Set(kTag, kFar);
     for (uint32_t k = 0; k < count; ++k) {
-      const Vector time = hn::Set(kTag, times[k]);
+      const Column each = column(k);
+      const Vector time = hn::Set(kTag, each.offset);
 #pragma GCC unroll 4
-      for (uint32_t v = 0; v < kVectors; ++v) best[v] = hn::Min(best[v], time + loaders[v](column(k)));
+      for (uint32_t v = 0; v < kVectors; ++v) best[v] = hn::Min(best[v], time + loaders[v](each.labels));
     }
     best[kVectors - 1] = padded(best[kVectors - 1], first + (kVectors - 1) * kLanes, height);
 #pragma GCC unroll 4
@@ -130,7 +131,7 @@ inline uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const
   Vector least = hn::Set(kTag, kNoPath);
   for_each_panel(table.height, [&](const auto& panel) HWY_ATTR {
     panel.relax(
-        row, count, [table](uint32_t k) { return table[k]; },
+        count, [=](uint32_t k) { return Column{table[k], row[k]}; },
         [&](uint32_t i, Vector best) HWY_ATTR {
           Vector some = hn::Min(best + hn::Set(kTag, sooner(start, kFar)), hn::Set(kTag, kNoPath));
           if (lowers) some = hn::Min(some, hn::Load(kTag, out + i));
