@@ -113,7 +113,7 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
               stored = std::move(stored)] {
     const auto make_tracker = [&] { return std::make_shared<Tracker>(map, region, threads, start, undated); };
     if (stored && stored->empty()) return make_tracker();
-    const auto preparing = std::async(std::launch::async, [&] { sealer->prepare_after(start); });
+    auto preparing = std::async(std::launch::async, [&] { sealer->prepare_after(start); });
     auto decoding = std::async(std::launch::async, [&] {
       return stored.and_then([&](const auto& all) { return estimate_from(from, all, map, region); });
     });
@@ -124,6 +124,7 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
     });
     // New probes rebuild the speeds within a minute or two, which beats never sealing again.
     if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
+    preparing.get();
     return tracker;
   };
   tracker_ = co_await work(std::move(job));
