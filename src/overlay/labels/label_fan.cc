@@ -19,7 +19,7 @@ using Foot = LabelFan::Foot;
 using Group = LabelFan::Group;
 
 // The first round tries the hubs whose bounds are within so much of their group's least.
-constexpr uint32_t kLikelyMs = 50'000;
+constexpr uint32_t kLikelyMs = 30'000;
 constexpr uint32_t kLeastGuessMs = 300'000;
 // How far the loads of tables run ahead of the sums. A core can wait for only so many cache lines at once.
 constexpr size_t kFeetAhead = 5;
@@ -133,15 +133,14 @@ class GroupSearch {
     chunk_count_ = parting_chunks_;
   }
 
-  // The first round takes the hubs of the parting cut that seem best.
-  void pick_likely(Onwards& onwards, uint32_t* scratch) {
-    find_lateness(scratch, [](const Foot& foot) { return sooner(foot.least, kFar); });
+  // The first round takes the hubs of the parting cut that seem best for the block as a whole.
+  void pick_likely(Onwards& onwards) {
     Vector least = hn::Set(kTag, kNoPath);
     for (Chunk& chunk : chunks()) {
       chunk.bounds = padded(bounds_of(quarters_ + chunk.first, lateness_), chunk.first, hubs_.common + hubs_.parting);
       least = hn::Min(least, chunk.bounds + onwards.from(hubs_.in_label(chunk.first)));
     }
-    limit_ = sooner(least_lane(least), 2 * kFar) + kLikelyMs;
+    limit_ = sooner(least_lane(least), kFar) + kLikelyMs;
     want(onwards);
   }
 
@@ -359,7 +358,7 @@ class Fan {
 
     Onwards onwards{labels_, target, arena_};
     for (GroupSearch& group : searches_) {
-      group.pick_likely(onwards, scratch_);
+      group.pick_likely(onwards);
       group.list_picked(onwards, arena_);
     }
     onwards.prefetch_wanted();
