@@ -72,6 +72,7 @@ class Trial {
     check_routes_with_gaps(some);
 
     const Costs labelled = with_labels(all_);
+    check_matching_calls(labelled);
     check_matrices(labelled);
     check_matrices(with_labels(some));
     // The second time, lines come from those that were kept.
@@ -138,14 +139,7 @@ class Trial {
       layouts[id.value] = std::make_shared<LabelLayout>(layout, block_segments);
       earlier.labels[id] = make_labels(layouts[id.value], earlier.regions[id] = customize(layout, own));
     }
-    // The top overlay is not that snapshot's, so only trips within a region can be asked for.
-    for (const Positions& source : sources_) {
-      for (const Positions& target : targets_) {
-        if (source.empty() || target.empty()) continue;
-        if (map_.region_of(source[0].segment) == map_.region_of(target[0].segment))
-          search_.line(earlier, {source}, {target});
-      }
-    }
+    fill_slots(earlier);
     for (const RegionId id : map_.regions()) {
       const RegionLabels* const previous = earlier.labels[id].get();
       if (previous != nullptr) {
@@ -157,6 +151,28 @@ class Trial {
                                                  : make_labels(layouts[id.value], costs.regions[id], previous));
     }
     return costs;
+  }
+
+  // Makes calls that keep their hops' lengths, or lines. `costs` needs no top overlay of its own.
+  void fill_slots(Costs costs) {
+    Borders borders;
+    for (const RegionId id : map_.regions()) {
+      if (costs.regions[id] == nullptr) costs.regions[id] = all_.regions[id];
+      borders.add(std::make_shared<BorderCosts>(border_costs(*costs.regions[id])));
+    }
+    costs.top = customize(std::make_shared<const TopLayout>(map_), std::move(borders));
+    std::vector<End> sources;
+    for (const Positions& source : sources_) sources.push_back({source});
+    for (size_t i = 0; i < targets_.size(); ++i) {
+      const End target{targets_[i]};
+      search_.matrix(costs, sources, {&target, 1}, true);
+      for (const End& source : i % 2 == 0 ? std::span{sources} : std::span<End>{}) search_.line(costs, source, target);
+    }
+  }
+
+  // Every target has the drivers of a matching call. The second time, hops have the lengths that were kept.
+  void check_matching_calls(const Costs& costs) {
+    for (size_t i = 0; i < 2 * targets_.size(); ++i) check_matrix(costs, 0, sources_.size(), i / 2, 1, true);
   }
 
   void check_routes_by_labels(const Costs& costs) {
