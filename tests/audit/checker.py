@@ -11,6 +11,7 @@ import override_rules
 import probe_rules
 import service_rules
 import snap_rules
+from record import NO_ROUTE
 from rule import RULES
 from timeline import RECOVERY_S, Timeline
 
@@ -50,6 +51,32 @@ def print_faults(record):
         )
 
 
+def recoveries(record):
+    """Each fault, the seconds from its end to the next fault, and to the last trouble of each kind before that."""
+    expected = ("ok", "unauthenticated", *NO_ROUTE)
+    failed = [call for call in record.calls if call.code not in expected]
+    lossy = [window for window in record.windows if window.failed]
+    troubles = (
+        [window.end for window in lossy if window.stream in service_rules.LOAD_STREAMS],
+        [window.end for window in lossy if window.stream == "probes ack"],
+        [call.sent for call in failed if call.method != "PushProbes"],
+        [call.sent for call in failed if call.method == "PushProbes"],
+        [call.sent for call in record.calls if call.degraded],
+    )
+    for fault in sorted(record.faults, key=lambda fault: fault.begin):
+        until = min((other.begin for other in record.faults if other.begin > fault.end), default=record.calls[-1].sent)
+        lasts = [max((at - fault.end for at in kind if fault.begin < at <= until), default=None) for kind in troubles]
+        yield fault, until - fault.end, lasts
+
+
+def print_recoveries(record):
+    print("\nSeconds from a fault's end to the next fault, and to the last trouble before that:")
+    print(*(f"{title:>8}" for title in ("NEXT", "LOAD", "SIMULATE", "CALL", "PUSH", "DEGRADED")), " FAULT")
+    for fault, free_s, lasts in recoveries(record):
+        figures = (f"{'-' if seconds is None else round(seconds, 1):>8}" for seconds in (free_s, *lasts))
+        print(*figures, "", fault.kind, *fault.nodes[:4])
+
+
 def print_totals(record):
     answers, load = record.answers(), Counter()
     for window in record.windows:
@@ -68,6 +95,7 @@ def print_verdict(record, examples):
     """Returns whether every promise was put to the test, and kept."""
     outcomes, timeline = judge(record), Timeline(record)
     print_faults(record)
+    print_recoveries(record)
     print_totals(record)
     print(f"\n{'PROMISE':12} {'JUDGED':>8} {'BROKEN':>7}  RULE")
     for outcome in outcomes:

@@ -2,7 +2,7 @@
 
 import unittest
 
-from checker import judge
+from checker import judge, recoveries
 from record import LIBRARY, Call, Disk, Export, Fault, Record, Scores, Setup, Truth, Window
 from snap_rules import Candidate
 from timeline import Timeline
@@ -486,6 +486,17 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(down):
                 timeline = Timeline(Record(Setup(NODES, 600), [], [change, Fault("kill", down, 0, 200)], [], [], []))
                 self.assertEqual([timeline.has_majority(at, at + 1) for at in (50, 105, 150)], before_during_and_after)
+
+    def test_trouble_is_timed_from_a_faults_end_until_the_next_fault(self):
+        faults = [Fault("kill", [], 10, 20), Fault("cut", [], 50, 60)]
+        story = Story()
+        calls = [story.call("", second, "PushProbes", {}, {}, code="unavailable") for second in (15, 27, 55)]
+        calls.append(story.answer("", 90, 80, [700]))
+        windows = [Window("load", "route", 22, 24, 1000, 1, 20), Window("load", "route", 24, 26, 1000, 0, 20)]
+        self.assertEqual(
+            list(recoveries(Record(Setup(NODES, 600), calls, faults, [], [], windows))),
+            [(faults[0], 30, [4, None, None, 7, None]), (faults[1], 30, [None, None, None, -5, None])],
+        )
 
 
 if __name__ == "__main__":
