@@ -7,7 +7,7 @@
 #define KESTREL_LABEL_LANES_H
 #endif
 
-#include <cstring>
+#include <bit>
 
 #include "overlay/cells/lanes.h"
 #include "overlay/labels/label_kernels.h"
@@ -55,8 +55,8 @@ class LabelLoader {
   }
 
   HWY_INLINE Vector operator()(const uint8_t* column) const {
-    Vector raw;
-    std::memcpy(&raw, column + offset_, sizeof raw);
+    // Not by memcpy, which g++ turns into two halves that pass through the stack on AVX2.
+    const Vector raw = hn::LoadU(kTag, reinterpret_cast<const uint32_t*>(column + offset_));
     const Vector spread = hn::TableLookupLanes(raw, hn::IndicesFromVec(kTag, words_));
     return hn::TableLookupBytesOr0(spread, hn::LoadDup128(kTag, kSpreadBytes));
   }
