@@ -43,7 +43,7 @@ TEST_F(SteadySpeedsTest, SmallChangesPassASixthAtATimeAndAllWithinTheRefresh) {
   for (int sixths = 1; sixths <= 6; ++sixths) {
     const Estimate sealed = sealed_at(unix_ms += SteadySpeeds::kRefreshMs / 6);
     const auto passed = std::ranges::count(sealed.speeds, now_.speeds[0]);
-    EXPECT_NEAR(passed, now_.speeds.size() * sixths / 6, sixths == 6 ? 0 : 1);
+    EXPECT_NEAR(passed, static_cast<double>(now_.speeds.size()) * sixths / 6, sixths == 6 ? 0 : 1);
     EXPECT_EQ(std::ranges::count(sealed.waits, now_.waits[0]), passed);
   }
 }

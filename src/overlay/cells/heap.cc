@@ -78,8 +78,8 @@ void Heap::release_idle_pages() {
     const auto [size, offset] = *hole;
     for (size_t page = round_up(offset, kHugePage) / kHugePage; (page + 1) * kHugePage <= offset + size; ++page) {
       uint8_t& idle = idle_snapshots_[page];
-      if (idle < kIdleSnapshots && ++idle == kIdleSnapshots)
-        madvise(first_ + page * kHugePage, kHugePage, MADV_DONTNEED);
+      if (idle == kIdleSnapshots) continue;
+      if (++idle == kIdleSnapshots) madvise(first_ + page * kHugePage, kHugePage, MADV_DONTNEED);
     }
   }
 }
