@@ -34,15 +34,29 @@ bool LabelKeeper::make_way_for(uint64_t held_segments) {
 std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last,
                                                 uint64_t held_segments, Instant now) {
   weigh_calls(costs.map(), now);
-  const std::vector<RegionId> chosen = choose(costs, spare_bytes(held_segments));
-  costs.labels.assign(chosen.empty() ? 0 : regions_.size(), nullptr);
-  tbb::parallel_for_each(chosen, [&](RegionId id) {
-    const auto previous = last != nullptr && !last->labels.empty() ? last->labels[id] : nullptr;
-    const bool is_same = previous && last->regions[id] == costs.regions[id];
-    costs.labels[id] = is_same ? previous : make_labels(regions_[id].layout, costs.regions[id], previous.get());
-    regions_[id].bytes = room_for(*regions_[id].layout, bytes_of(*costs.labels[id]));
+  chosen_ = choose(costs, spare_bytes(held_segments));
+  costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
+  tbb::parallel_for_each(chosen_, [&](RegionId id) {
+    if (last == nullptr || last->labels.empty() || !last->labels[id]) return;
+    costs.labels[id] = last->labels[id];
+    if (last->regions[id] != costs.regions[id]) label_region(costs, id, last->labels[id].get());
   });
   return demand_;
+}
+
+bool LabelKeeper::label_new(overlay::Costs& costs, const std::function<bool()>& is_interrupted) {
+  bool did_any = false;
+  for (const RegionId id : chosen_) {
+    if (costs.labels[id] || is_interrupted()) continue;
+    label_region(costs, id, nullptr);
+    did_any = true;
+  }
+  return did_any;
+}
+
+void LabelKeeper::label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous) {
+  costs.labels[id] = make_labels(regions_[id].layout, costs.regions[id], previous);
+  regions_[id].bytes = room_for(*regions_[id].layout, bytes_of(*costs.labels[id]));
 }
 
 // Labels are made for each snapshot, so the calls between two snapshots must pay for one labelling.

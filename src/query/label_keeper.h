@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 
 #include "base/clock.h"
@@ -47,10 +48,15 @@ class LabelKeeper {
   // drops those that it has.
   bool make_way_for(uint64_t held_segments);
 
-  // Fills in `costs.labels`, in the caller's TBB arena. `last` may be null, or else is of the same map. `held_segments`
-  // counts those of every map. Calls under these costs are to be counted in what it returns.
+  // Chooses regions, and fills in `costs.labels` for those that have labels in `last`. That may be null, or else is of
+  // the same map. `held_segments` counts those of every map. Calls under these costs are to be counted in what it
+  // returns. It works in the caller's TBB arena.
   std::shared_ptr<LabelDemand> label(overlay::Costs& costs, const overlay::Costs* last, uint64_t held_segments,
                                      Instant now);
+
+  // Labels the other chosen regions, until `is_interrupted`, and returns whether it did any. A region's first labels
+  // must fault their memory in, which can take seconds, so the snapshot should not wait for this.
+  bool label_new(overlay::Costs& costs, const std::function<bool()>& is_interrupted);
 
  private:
   struct Region {
@@ -64,6 +70,7 @@ class LabelKeeper {
   };
 
   uint64_t spare_bytes(uint64_t held_segments) const;
+  void label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous);
   void weigh_calls(const map::Map& map, Instant now);
   std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes);
 
@@ -71,6 +78,8 @@ class LabelKeeper {
   uint64_t held_segments_ = 0;
   std::string map_id_;
   IdVector<RegionId, Region> regions_;
+  // The most rewarding first.
+  std::vector<RegionId> chosen_;
   std::shared_ptr<LabelDemand> demand_;
   Instant weighed_;
 };

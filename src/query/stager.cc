@@ -176,9 +176,14 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   }
   next.demand = labels_.label(next.costs, last == nullptr ? nullptr : &last->costs, segments_in(maps_, holdings),
                               BootClock::now());
-  shelf_.put(std::make_shared<const Staged>(std::move(next)));
+  shelf_.put(std::make_shared<const Staged>(next));
   on_progress_();
   if (last == nullptr) wake();
+  const auto has_newer = [&] {
+    const std::scoped_lock lock{mutex_};
+    return wanted_[0] > id;
+  };
+  if (labels_.label_new(next.costs, has_newer)) shelf_.put(std::make_shared<const Staged>(std::move(next)));
   // Building layouts leaves about 10 bytes a segment of scratch memory behind.
   if (last == nullptr || last->regions() != regions) release_free_memory();
   return {};

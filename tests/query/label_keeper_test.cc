@@ -21,6 +21,7 @@ class Labelling : public testing::Test {
     }
     overlay::Costs next = costs;
     demand_ = keeper.label(next, &costs, map.segments().size(), now_ += 5s);
+    keeper.label_new(next, [&] { return is_interrupted; });
     costs = std::move(next);
     std::vector<uint32_t> labelled;
     for (const RegionId region : costs.labels.ids()) {
@@ -31,6 +32,7 @@ class Labelling : public testing::Test {
 
   const map::Map map = test::make_map(test::grid_network(40, 40), {.region_segments = 2000});
   overlay::Costs costs = test::all_costs(map, test::free_flow_weights(map));
+  bool is_interrupted = false;
 
  private:
   std::shared_ptr<LabelDemand> demand_;
@@ -58,6 +60,16 @@ TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
   LabelKeeper tight{(in_use + 3 * one.most_label_bytes()) / kBytesForEachSegment};
   stage(tight, {});
   EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
+}
+
+TEST_F(Labelling, ANewerSnapshotPutsOffOnlyFirstLabels) {
+  LabelKeeper keeper{1'000'000};
+  stage(keeper, {});
+  stage(keeper, {{1, 100}});
+  is_interrupted = true;
+  EXPECT_THAT(stage(keeper, {{1, 100}, {2, 100}}), ElementsAre(1));
+  is_interrupted = false;
+  EXPECT_THAT(stage(keeper, {}), ElementsAre(1, 2));
 }
 
 TEST_F(Labelling, MakesWayForTheNextMap) {
