@@ -281,7 +281,9 @@ class Updater {
 
   uint64_t update_children(const Unit& unit) const {
     if (shape_of(unit).segments.size() > kUpdateTaskSegments) {
-      tbb::parallel_invoke([&] { update(unit.child(kRight)); }, [&] { update(unit.child(kLeft)); });
+      // Otherwise a throw in another unit would cancel the two, and the call would return as if they were done.
+      tbb::task_group_context own{tbb::task_group_context::isolated};
+      tbb::parallel_invoke([&] { update(unit.child(kRight)); }, [&] { update(unit.child(kLeft)); }, own);
     } else {
       for (const Side side : kSides) update(unit.child(side));
     }

@@ -117,6 +117,22 @@ TEST(Customize, SharesUnchangedCellsAndKeepsAnyNumberOfSnapshotsWhole) {
   for (size_t i = 0; i < held.size(); ++i) EXPECT_TRUE(contents(*held[i]) == expected[i]) << "snapshot " << i;
 }
 
+// The heap fills up in one task while others are half done. The ballast makes it do so at many different places.
+TEST(Customize, StartsAgainWhenTheHeapFillsOnManyThreads) {
+  const map::Map map = test::make_map(test::grid_network(130, 130), {.region_segments = 100'000});
+  const auto layout = std::make_shared<const RegionLayout>(map, RegionId{0});
+  const std::vector<map::Speed> speeds = random_speeds(layout->segments().size(), 1);
+  const std::vector<uint32_t> expected = contents(*customize(layout, std::span{speeds}));
+  const size_t snapshot_bytes = layout->tree().snapshot_bytes;
+  for (size_t tenths = 1; tenths < 10; ++tenths) {
+    const std::shared_ptr<Heap> heap = layout->tree().heaps->with_room(std::identity{});
+    const Heap::Piece ballast = heap->take(3 * snapshot_bytes + snapshot_bytes * tenths / 10);
+    const auto costs = tbb::task_arena{4}.execute([&] { return customize(layout, std::span{speeds}); });
+    EXPECT_NE(costs->parts().heap, heap);
+    EXPECT_TRUE(contents(*costs) == expected) << tenths << " tenths";
+  }
+}
+
 // Each snapshot outlives the one whose blocks and kept lines it shares.
 TEST(Customize, LabelsThatShareBlocksAnswerAsTheCellsDo) {
   const map::Map map = test::make_map(test::grid_network(70, 70), {.region_segments = 30'000});
