@@ -56,9 +56,11 @@ class Cutter {
   double metres(SegmentId id) const { return map_.segment(id).length_cm / 100.0; }
   double crowding(SegmentId id) const { return use_of(id).samples / (metres(id) + 5); }
 
+  // SUMO's cars make no U-turns, not even from one carriageway to the other, so a recording has no true time for one.
   bool leads_to(SegmentId from, SegmentId to) const {
-    return map_.segment(from).road != map_.segment(to).road &&
-           std::ranges::count(map_.turns(from), to, &map::Turn::to) > 0;
+    constexpr uint32_t kLeastUturnMs = 15'000;
+    const auto leads = [&](const map::Turn& turn) { return turn.to == to && turn.cost_ms < kLeastUturnMs; };
+    return map_.segment(from).road != map_.segment(to).road && std::ranges::any_of(map_.turns(from), leads);
   }
 
   // Adds the most crowded neighbour at either end, and one that is already covered only if there is no other.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 namespace kestrel::check {
 namespace {
@@ -96,13 +97,30 @@ class Judge {
     return traffic_.speed_mps(position.segment, along_m, unix_ms);
   }
 
+  double free_mps(SegmentId id) const { return map_.segment(id).free_flow.kmh() / 3.6; }
+  bool is_held_up(const SiteLog::Sighting& one) const {
+    return kJamSlowness * speed_mps(one.position, one.unix_ms) <= free_mps(one.position.segment);
+  }
+
+  // The true delay on those segments alone where a probe car has been held up, from a little before the jam on.
+  int64_t reached_delay_ms(int64_t from_ms, int64_t now_ms) const {
+    std::set<SegmentId> reached;
+    for (const SiteLog::Sighting& one : log_.sightings) {
+      if (one.unix_ms >= from_ms - kLookBackMs && one.unix_ms <= now_ms && is_held_up(one))
+        reached.insert(one.position.segment);
+    }
+    const auto speed_mps = [&](SegmentId id, double along_m, int64_t unix_ms) {
+      return reached.contains(id) ? traffic_.speed_mps(id, along_m, unix_ms) : free_mps(id);
+    };
+    return true_drive(map_, {speed_mps, traffic_.junction_s}, stretch_, now_ms).ms - free_ms_;
+  }
+
   // When each probe car had its first fix at a place and time of under a quarter of free flow.
   std::vector<SiteLog::Sighting> first_fixes_in(Moments jam) const {
     std::vector<SiteLog::Sighting> firsts;
     for (const SiteLog::Sighting& one : log_.sightings) {
       if (one.unix_ms < jam.front().unix_ms || one.unix_ms > jam.back().unix_ms) continue;
-      const double free_mps = map_.segment(one.position.segment).free_flow.kmh() / 3.6;
-      if (kJamSlowness * speed_mps(one.position, one.unix_ms) > free_mps) continue;
+      if (!is_held_up(one)) continue;
       if (std::ranges::count(firsts, one.driver, &SiteLog::Sighting::driver) == 0) firsts.push_back(one);
     }
     return firsts;
@@ -191,6 +209,8 @@ class Judge {
       const int64_t after_ms = moment.unix_ms - verdict.third_probe_ms;
       if (carries_half(moment) && !std::exchange(shown, true)) verdict.shown_after_s = after_ms / 1000.0;
       verdict.was_felt |= after_ms <= JamVerdict::kShowWithinMs && 2 * felt_ms >= true_delay_ms(moment);
+      if (after_ms <= JamVerdict::kShowWithinMs && !verdict.was_reached)
+        verdict.was_reached = 2 * reached_delay_ms(verdict.from_ms, moment.unix_ms) >= true_delay_ms(moment);
       if (shown || after_ms >= JamVerdict::kShowWithinMs) verdict.carried.add(carries_half(moment));
       dropped |= shown && 4 * answered_delay_ms(moment) < true_delay_ms(moment);
       verdict.flickered |= dropped && carries_half(moment);
@@ -213,7 +233,6 @@ class Judge {
       const Moments around = between(moments_, moment.unix_ms - kLookBackMs, moment.unix_ms + kLookAheadMs);
       const int64_t worst_ms = std::ranges::max(around, {}, [](const Moment& near) { return near.truth.ms; }).truth.ms;
       const bool is_false = is_false_jam(moment.answer_ms, worst_ms);
-      verdict.false_at_free_flow.add(is_false && is_false_jam(free_ms_, worst_ms));
       if (is_false && verdict.false_jams.hits == 0) verdict.first_false_ms = moment.unix_ms;
       verdict.false_jams.add(is_false);
       answers_ms += moment.answer_ms;

@@ -57,6 +57,9 @@ struct JamVerdict {
   bool flickered = false;
   // Whether its probe cars' own true pace, in the time allowed for it to show, amounted to half of the delay.
   bool was_felt = false;
+  // Whether in that time half of the delay lay on segments where a probe car had been held up. If not, even an observer
+  // who knew the future of those segments could not have shown it.
+  bool was_reached = false;
   // Nothing if it never showed, or no two probes got through in time.
   std::optional<double> cleared_after_s;
 };
@@ -65,8 +68,6 @@ struct SiteVerdict {
   std::vector<JamVerdict> jams;
   // Of the answers before its first jam.
   Share false_jams;
-  // Those of them that free flow would be too. The router charges for a U-turn, and a recording may not.
-  Share false_at_free_flow;
   int64_t first_false_ms = 0;
   // The mean answer against the mean truth, over the same time.
   std::optional<double> error_percent;

@@ -51,6 +51,7 @@ class JamTally {
     const bool in_time = 1000 * jam.shown_after_s <= JamVerdict::kShowWithinMs;
     shown_.add(group, in_time);
     if (jam.was_felt) felt_.add(in_time);
+    if (jam.was_reached) reached_.add(in_time);
     shown_s_.push_back(jam.shown_after_s);
     jam.moving ? quick_.add(group, jam.shown_after_s <= 30) : standstills_.add(in_time);
     carried_.add(group, jam.carried);
@@ -65,6 +66,7 @@ class JamTally {
     shown_.add_to(score, "Jams shown within 120 s of the third probe", {.at_least = 100});
     add_share(score, "  of standstills", standstills_);
     add_share(score, "  of those that their probes felt", felt_);
+    add_share(score, "  of those that their probes reached", reached_);
     add_quantile(score, "  median time", "s", shown_s_, 0.5);
     for (size_t reason = 1; reason < left_out_.size(); ++reason) {
       add_share(score, fmt::format("  left out: {}", kReasons[reason]), left_out_[reason]);
@@ -79,7 +81,7 @@ class JamTally {
 
  private:
   GroupedShare shown_, quick_, carried_, cleared_;
-  Share standstills_, felt_, flickered_, not_seen_clearing_;
+  Share standstills_, felt_, reached_, flickered_, not_seen_clearing_;
   std::array<Share, JamVerdict::kReasons> left_out_{};
   std::vector<double> shown_s_, carried_percent_;
 };
@@ -93,14 +95,12 @@ class CalmTally {
     }
     of_kind_[kind] += site.false_jams;
     (kind <= Site::kLights ? at_lookalikes_ : on_other_roads_) += site.false_jams;
-    if (kind <= Site::kLights) at_free_flow_ += site.false_at_free_flow;
     if (site.slowdown_percent) slowdowns_.push_back(*site.slowdown_percent);
   }
 
   void add_to(pb::Score& score) const {
     add_quantile(score, "Median share of a milder slowdown's delay", "%", slowdowns_, 0.5);
     add_share(score, "False jams where cars stand or crawl", at_lookalikes_, {.at_most = 0.5});
-    add_share(score, "  false even at free flow", at_free_flow_);
     for (size_t kind = 0; kind <= Site::kOther; ++kind) {
       if (kind == Site::kBesideJam) add_share(score, "False jams on other roads", on_other_roads_, {.at_most = 0.5});
       add_share(score, fmt::format("  {}", kKindNames[kind]), of_kind_[kind]);
@@ -109,7 +109,7 @@ class CalmTally {
   }
 
  private:
-  Share at_lookalikes_, at_free_flow_, on_other_roads_;
+  Share at_lookalikes_, on_other_roads_;
   std::array<Share, Site::kKinds> of_kind_{};
   std::vector<double> slowdowns_, before_light_;
 };
@@ -127,10 +127,10 @@ std::string describe(const JamVerdict& jam, int64_t start_ms) {
   const std::string when =
       fmt::format("from {} to {} s, {} probes", second(jam.from_ms), second(jam.until_ms), jam.probes);
   if (jam.left_out != JamVerdict::kCounted) return fmt::format("left out, {}: {}", kReasons[jam.left_out], when);
-  return fmt::format("{} shown after {:.0f} s: {}, the third at {} s; delay {:.0f} s, answered {:.0f} s; {}{}{}",
+  return fmt::format("{} shown after {:.0f} s: {}, the third at {} s; delay {:.0f} s, answered {:.0f} s; {}{}{}{}",
                      jam.moving ? "queue" : "standstill", jam.shown_after_s, when, second(jam.third_probe_ms),
                      jam.true_delay_s, jam.answered_delay_s, jam.was_felt ? "" : "not felt by its probes; ",
-                     jam.flickered ? "flickered; " : "",
+                     jam.was_reached ? "" : "not reached by them; ", jam.flickered ? "flickered; " : "",
                      jam.cleared_after_s ? fmt::format("gone after {:.0f} s", *jam.cleared_after_s) : "end not judged");
 }
 
@@ -161,12 +161,17 @@ void SiteScore::observe(std::span<const sim::Upload> uploads) {
   }
 }
 
-void SiteScore::add_to(pb::Score& score, const TrueTraffic& traffic) {
+std::vector<SiteVerdict> SiteScore::verdicts(const TrueTraffic& traffic) {
   std::vector<SiteVerdict> verdicts(logs_.size());
   tbb::parallel_for(size_t{0}, logs_.size(), [&](size_t i) {
     std::ranges::stable_sort(logs_[i].sightings, {}, &SiteLog::Sighting::unix_ms);
     verdicts[i] = judge(map_, traffic, stretches_[i], logs_[i]);
   });
+  return verdicts;
+}
+
+void SiteScore::add_to(pb::Score& score, const TrueTraffic& traffic) {
+  const std::vector<SiteVerdict> verdicts = this->verdicts(traffic);
   JamTally jams;
   CalmTally calm;
   for (size_t i = 0; i < verdicts.size(); ++i) {

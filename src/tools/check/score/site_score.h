@@ -22,6 +22,8 @@ class SiteScore {
   void reply(std::span<const int64_t> answers_ms, int64_t now_ms);
   void observe(std::span<const sim::Upload> uploads);
 
+  // One for each stretch.
+  std::vector<SiteVerdict> verdicts(const TrueTraffic& traffic);
   void add_to(pb::Score& score, const TrueTraffic& traffic);
 
  private:
