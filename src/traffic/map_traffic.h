@@ -26,10 +26,11 @@ class MapTraffic {
 
   // As a snapshot made now would have them.
   IdVector<SegmentId, map::Weight> weights();
+  // As a seal made now would hold it.
+  Estimate seal(RegionId region);
 
  private:
   RegionTraffic new_region(RegionId region) const;
-  Estimate seal(RegionId region);
 
   const map::Map& map_;
   OnMatch on_match_;

@@ -24,8 +24,6 @@ constexpr size_t kFixesWorthThreads = 80'000;
 constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
-// A faster queue is ordinary traffic.
-constexpr float kQueuePace = 3;
 static_assert(kJamEvidence > Flow::kMostEvidence);
 
 template <typename Part>
@@ -63,8 +61,8 @@ class RegionTraffic::Parts {
     }
     now_unix_ms_ = made_unix_ms;
     flow_.restore(estimate);
-    jams_.restore(estimate.spells, estimate.evidence);
-    held_jams_.remember(estimate);
+    jams_.restore(estimate);
+    held_jams_.restore(estimate);
     return {};
   }
 
@@ -104,28 +102,16 @@ class RegionTraffic::Parts {
   Estimate estimate() {
     places_.close_round(now_unix_ms_.value_or(0));
     std::vector<Spell> spells;
-    std::vector<Jams::Jammed> jammed = jams_.find(spells);
-    std::erase_if(jammed, [&](const Jams::Jammed& jam) {
-      return jam.speed_m_s * kQueuePace > metres_per_second(map_.segment(segments_[jam.index]).free_flow);
-    });
+    std::vector<SavedGate> gates;
+    const std::vector<Jams::Jammed> jammed = jams_.find(spells, gates);
     // What was learned in a jam would outlast it. But in a starved place, it shows that somebody got through.
     for (const Jams::Jammed& jam : jammed) {
-      if (!held_jams_.is_starved(places_, jam.index)) flow_.forget(jam.index);
+      if (jam.is_deep && !held_jams_.is_starved(places_, jam.index)) flow_.forget(jam.index);
     }
     Estimate estimate = flow_.estimate(places_);
     estimate.spells = std::move(spells);
-    for (const Jams::Jammed& jam : jammed) {
-      const float usual_m_s = metres_per_second(estimate.speeds[jam.index]);
-      if (jam.speed_m_s >= usual_m_s) continue;
-      estimate.speeds[jam.index] =
-          map::Speed::from_kmh(3.6F / (jam.share / jam.speed_m_s + (1 - jam.share) / usual_m_s));
-      estimate.evidence[jam.index] = kJamEvidence;
-      // The jam's time includes the standing at the lights.
-      const float length_m = static_cast<float>(map_.segment(segments_[jam.index]).length_cm) / 100;
-      const float delay_s = length_m / metres_per_second(estimate.speeds[jam.index]) - length_m / usual_m_s;
-      estimate.waits[jam.index] =
-          map::Wait::from_seconds(static_cast<float>(estimate.waits[jam.index].seconds) - delay_s);
-    }
+    estimate.gates = std::move(gates);
+    for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
     held_jams_.apply(places_, estimate);
     held_jams_.remember(estimate);
     for (const uint32_t copy : copies_) {
@@ -145,6 +131,17 @@ class RegionTraffic::Parts {
   }
 
  private:
+  // A jam's delay includes the standing at the lights, which stays a wait.
+  void slow_down(const Jams::Jammed& jam, Estimate& estimate) const {
+    const map::Segment& segment = map_.segment(segments_[jam.index]);
+    const float length_m = static_cast<float>(segment.length_cm) / 100;
+    const float moving_s = length_m / metres_per_second(segment.free_flow) + jam.delay_s -
+                           static_cast<float>(estimate.waits[jam.index].seconds);
+    if (moving_s <= length_m / metres_per_second(estimate.speeds[jam.index])) return;
+    estimate.speeds[jam.index] = map::Speed::from_kmh(3.6F * length_m / moving_s);
+    estimate.evidence[jam.index] = kJamEvidence;
+  }
+
   // The calendar may step, but evidence only ever gets older.
   int64_t pass_time(int64_t now_unix_ms) {
     places_.pass_time(now_unix_ms - now_unix_ms_.value_or(now_unix_ms));
@@ -153,6 +150,7 @@ class RegionTraffic::Parts {
     now_unix_ms_ = now_unix_ms;
     flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
     jams_.pass_time(static_cast<float>(elapsed_ms) / 1000);
+    held_jams_.pass_time(static_cast<float>(elapsed_ms) / 1000);
     return elapsed_ms;
   }
 

@@ -50,6 +50,8 @@ struct Estimate {
   // One for each segment. `restore` takes none too.
   std::vector<map::Wait> waits;
   std::vector<LastingPace> lasting;
+  // Of the segments in and around queues.
+  std::vector<SavedGate> gates;
 };
 
 // Totals since construction.

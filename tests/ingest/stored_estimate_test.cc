@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ingest/owner/evidence.pb.h"
 #include "snapshot/format.h"
 #include "support/town.h"
 
@@ -27,6 +28,7 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
   estimate_.spells = {{.driver = 4'000'000'000,
                        .since = -900,
                        .heard = -3,
+                       .moved = -40,
                        .spent_s = 60,
                        .gained_m = -2,
                        .creeping = 0.25F,
@@ -35,11 +37,41 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .overtaker = 77,
                        .overtaken = -20,
                        .lead = 130,
+                       .error_m = 35,
                        .drove_in = true,
+                       .is_pulling_away = true,
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
                       {.driver = 2},
                       {.driver = 3, .got_away = true, .marks = {{.index = 1}}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().spells, estimate_.spells);
+}
+
+TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
+  estimate_.gates = {{3, {{{{-70, 12345, 14, 200}}}, 0, 0.25F, 2, 11.5F}}, {0, {}}};
+  EXPECT_EQ(open(encode_evidence(estimate_)).value().gates, estimate_.gates);
+  estimate_.gates[0].index = 4;
+  EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
+}
+
+TEST_F(StoredEstimateTest, AStandstillInTheSecondFormatGoesOn) {
+  for (uint16_t car = 0; car < 4; ++car) {
+    const auto offset = static_cast<uint16_t>(30'000 - 1000 * car);
+    estimate_.spells.push_back({.driver = car,
+                                .since = 2 * car - 300,
+                                .moved = 2 * car - 300,
+                                .spent_s = 50,
+                                .drove_in = true,
+                                .marks = {{ab_, offset, offset, -290, 0}}});
+  }
+  pb::Evidence second;
+  ASSERT_TRUE(second.ParseFromString(encode_evidence(estimate_).substr(4)));
+  second.clear_gates();
+  second.mutable_spells()->clear_moved();
+  second.mutable_spells()->clear_error_m();
+  const traffic::Estimate opened = open("KEV2" + second.SerializeAsString()).value();
+  EXPECT_EQ(opened.spells, estimate_.spells);
+  ASSERT_TRUE(traffic_.restore(opened, kMadeMs));
+  EXPECT_LT(traffic_.estimate().speeds[ab_].kmh(), 5);
 }
 
 TEST_F(StoredEstimateTest, AJamInTheFirstFormatIsKeptForAWhile) {

@@ -248,10 +248,13 @@ TEST(Queues, ARankThatOthersHavePassedIsNoJamForTheNextOwner) {
     scene.add(taxi);
   }
   scene.add_stream({std::string{kRoute}, 180, {{15}}}, 14, 10);
-  scene.run_until(400);
-  scene.take_over();
-  scene.run_until(900);
-  for (const char* segment : {"CD", "DE"}) EXPECT_GT(scene.lowest_kmh(segment), 0.7 * kMain.kmh) << segment;
+  // Until the first cars have got past, the taxis look just like a new standstill.
+  for (int second = 270; second <= 900; second += 5) {
+    scene.run_until(second);
+    if (second == 400) scene.take_over();
+    for (const char* segment : {"CD", "DE"})
+      ASSERT_GT(scene.kmh(segment), 0.7 * kMain.kmh) << segment << " at " << second;
+  }
 }
 
 TEST(Queues, ARankIsNoJamThoughNobodyPassesAndItsCarsAreAllNewToTheOwner) {
@@ -286,6 +289,66 @@ TEST(Queues, AStandstillShowsThoughTheNextLaneRanOnAtFirst) {
   scene.add_stream({std::string{kRoute}, 172, {{15}}}, 3, 4);
   scene.run_until(345);
   EXPECT_LT(scene.kmh("DE"), 3);
+}
+
+// Each car stands for one red of at most 70 s, so none looks unusual by itself.
+TEST(Queues, LightsThatCannotCopeShow) {
+  test::TownOptions options = kMain.options();
+  options.edit = [](std::string_view name, map::Segment& segment) {
+    segment.road_class = RoadClass::kPrimary;
+    if (name == "DE") segment.flags |= map::Segment::kSignal;
+  };
+  Scene scene{kAvenue, options};
+  // Cars join 300 m before the light, and gain 100 m in each cycle of 80 s.
+  for (int joins_s = 100; joins_s < 900; joins_s += 16) {
+    Car car{std::string{kRoute}, joins_s - 495.0 / 15, {{15, 495.0 / 15}, {0, 80.0 - joins_s % 80}}};
+    for (int cycle = 0; cycle < 2; ++cycle) car.phases.insert(car.phases.end(), {{5, 20}, {0, 60}});
+    car.phases.insert(car.phases.end(), {{5, 20}, {15}});
+    scene.add(car);
+  }
+  for (int second = 132 + kShowsWithinS; second < 900; second += 5) {
+    scene.run_until(second);
+    ASSERT_GT(delay_s(scene, kMain), 200 / 2) << second;
+  }
+  EXPECT_LT(delay_s(scene, kMain), 200 * 3);
+}
+
+TEST(Queues, AreNeverSaidToBeFarSlowerThanTheirCars) {
+  for (const double m_s : {0.8, 1.5, 3.0}) {
+    Scene scene{kAvenue, kMain.options()};
+    scene.add_stream({std::string{kRoute}, 0, {{15, 400.0 / 15}, {m_s, 600 / m_s}, {15}}}, 60, 5);
+    scene.run_until(600);
+    EXPECT_GT(scene.lowest_kmh("DE"), m_s * 3.6 / 2.5) << m_s;
+    EXPECT_LT(scene.lowest_kmh("DE"), m_s * 3.6 * 1.5) << m_s;
+  }
+}
+
+// Query nodes customize every cell in which a weight has changed.
+TEST(Queues, ASteadyJamSeldomChangesItsSpeed) {
+  Scene scene{kAvenue, kMain.options()};
+  scene.add_stream({std::string{kRoute}, 0, {{15, 400.0 / 15}, {2, 300}, {15}}}, 60, 15);
+  scene.run_until(400);
+  int changes = 0;
+  for (int second = 405; second <= 900; second += 5) {
+    const double before_kmh = scene.kmh("DE");
+    scene.run_until(second);
+    changes += scene.kmh("DE") != before_kmh;
+  }
+  EXPECT_LT(scene.kmh("DE"), 10);
+  EXPECT_LE(changes, 5);
+}
+
+// As the audit plants them: they drive in, creep for 16 s and fall silent, on a road that others have just driven.
+TEST(Queues, ABriefCreepShowsInFullRightAfterOrdinaryTraffic) {
+  for (const Road& road : {kMain, kRoads[2], kRoads[3]}) {
+    for (const double gap_s : {4, 15, 60}) {
+      Scene scene{kAvenue, road.options()};
+      scene.add_stream({"DEFG", 0, {{road.m_s()}}}, static_cast<int>(290 / gap_s), gap_s);
+      for (int car = 0; car < 8; ++car) scene.add({"DEFG", 300, {{9, 8 + 0.2 * car}, {1, 20}}, 2});
+      scene.run_until(335);
+      EXPECT_LT(scene.kmh("DE"), road.kmh / 4) << road.kmh << " km/h, a car every " << gap_s << " s";
+    }
+  }
 }
 
 TEST(Queues, CarsThatParkInNoOrderAreNoStandstill) {

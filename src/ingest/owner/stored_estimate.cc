@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "ingest/owner/evidence.pb.h"
 #include "snapshot/format.h"
-#include "traffic/arithmetic.h"
 #include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
@@ -14,9 +14,11 @@ namespace {
 
 using traffic::Spell;
 
-constexpr std::string_view kMagic = "KEV2";
+constexpr std::string_view kMagic = "KEV3";
+constexpr std::string_view kSecondMagic = "KEV2";
+constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
-enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2 };
+enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4 };
 
 void encode(const Spell& spell, pb::Spells& out) {
   out.add_driver(spell.driver);
@@ -26,7 +28,9 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_gained_m(static_cast<int32_t>(std::lround(spell.gained_m)));
   out.add_creeping(std::lround(spell.creeping * kHundredths));
   out.add_moved_up(std::lround(spell.moved_up * kHundredths));
-  out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway);
+  out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway | spell.is_pulling_away * kIsPullingAway);
+  out.add_moved(-spell.moved);
+  out.add_error_m(spell.error_m);
   out.add_overtakers(spell.overtakers);
   out.add_overtaker(spell.overtaker);
   out.add_overtaken(-spell.overtaken);
@@ -41,10 +45,12 @@ void encode(const Spell& spell, pb::Spells& out) {
   }
 }
 
+bool all_have(int64_t size, const auto&... columns) { return ((columns.size() == size) && ...); }
+
 bool is_whole(const pb::Spells& in, size_t segments) {
-  const auto all_have = [](int64_t size, const auto&... columns) { return ((columns.size() == size) && ...); };
   return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
-                  in.overtakers(), in.overtaker(), in.overtaken(), in.lead(), in.flags(), in.mark_count()) &&
+                  in.overtakers(), in.overtaker(), in.overtaken(), in.lead(), in.flags(), in.mark_count(), in.moved(),
+                  in.error_m()) &&
          all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
                   in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
          std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
@@ -56,6 +62,7 @@ std::vector<Spell> decode(const pb::Spells& in) {
     spells.push_back({.driver = in.driver(i),
                       .since = -in.since(i),
                       .heard = -in.heard(i),
+                      .moved = -in.moved(i),
                       .spent_s = static_cast<float>(in.spent_s(i)),
                       .gained_m = static_cast<float>(in.gained_m(i)),
                       .creeping = static_cast<float>(in.creeping(i)) / kHundredths,
@@ -64,7 +71,9 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .overtaker = static_cast<uint16_t>(in.overtaker(i)),
                       .overtaken = -in.overtaken(i),
                       .lead = static_cast<uint8_t>(in.lead(i)),
+                      .error_m = static_cast<uint8_t>(in.error_m(i)),
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
+                      .is_pulling_away = (in.flags(i) & kIsPullingAway) != 0,
                       .got_away = (in.flags(i) & kGotAway) != 0});
     for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
       spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),
@@ -73,6 +82,51 @@ std::vector<Spell> decode(const pb::Spells& in) {
     }
   }
   return spells;
+}
+
+// A car that has not moved up has been still throughout.
+void upgrade_second_format(pb::Spells& spells) {
+  if (!all_have(spells.since_size(), spells.heard(), spells.moved_up())) return;
+  for (int i = 0; i < spells.since_size(); ++i) {
+    spells.add_moved(spells.moved_up(i) == 0 ? spells.since(i) : spells.heard(i));
+    spells.add_error_m(0);
+  }
+}
+
+void encode(std::span<const traffic::SavedGate> all, pb::Gates& out) {
+  uint32_t last = 0;
+  for (const auto& [index, gate] : all) {
+    const traffic::Gate::Passer& passer = gate.passers[0];
+    out.add_index_steps(static_cast<int32_t>(index - std::exchange(last, index)));
+    out.add_entered(passer.entered == traffic::Gate::kNever ? -1 : std::max(-passer.entered, 0));
+    out.add_driver(passer.driver);
+    out.add_took_s(passer.took_s);
+    out.add_lead(passer.lead);
+    out.add_just_now(std::lround(gate.just_now * kSixteenths));
+    out.add_lately(std::lround(gate.lately * kSixteenths));
+    out.add_earlier(std::lround(gate.earlier * kSixteenths));
+  }
+}
+
+bool is_whole(const pb::Gates& in, size_t segments) {
+  uint32_t index = 0;
+  return all_have(in.index_steps_size(), in.entered(), in.driver(), in.took_s(), in.lead(), in.just_now(), in.lately(),
+                  in.earlier()) &&
+         std::ranges::all_of(in.index_steps(), [&](int32_t step) { return (index += step) < segments; });
+}
+
+std::vector<traffic::SavedGate> decode(const pb::Gates& in) {
+  const auto count = [](uint32_t sixteenths) { return static_cast<float>(sixteenths) / kSixteenths; };
+  std::vector<traffic::SavedGate> all;
+  uint32_t index = 0;
+  for (int i = 0; i < in.index_steps_size(); ++i) {
+    const traffic::Gate::Passer passer{in.entered(i) < 0 ? traffic::Gate::kNever : -in.entered(i),
+                                       static_cast<uint16_t>(in.driver(i)), static_cast<uint8_t>(in.took_s(i)),
+                                       static_cast<uint8_t>(in.lead(i))};
+    all.push_back(
+        {index += in.index_steps(i), {{passer}, 0, count(in.just_now(i)), count(in.lately(i)), count(in.earlier(i))}});
+  }
+  return all;
 }
 
 void encode(std::span<const traffic::LastingPace> all, pb::LastingPaces& out) {
@@ -100,43 +154,28 @@ std::vector<traffic::LastingPace> decode(const pb::LastingPaces& in) {
   return all;
 }
 
-// The first format says where the jams are, but not who is in them. Each is taken for two cars that have just left it.
-std::vector<Spell> spells_for_jams(const traffic::Estimate& estimate) {
-  constexpr int32_t kLastedS = 600;
-  std::vector<Spell> spells;
-  for (uint32_t index = 0; index < estimate.evidence.size(); ++index) {
-    if (estimate.evidence[index] != traffic::kJamEvidence) continue;
-    for (const uint32_t driver : {2 * index, 2 * index + 1}) {
-      spells.push_back({.driver = driver,
-                        .since = -kLastedS,
-                        .spent_s = kLastedS,
-                        .gained_m = kLastedS * traffic::metres_per_second(estimate.speeds[index]),
-                        .creeping = 1,
-                        .drove_in = true,
-                        .got_away = true,
-                        .marks = {{.index = index, .to = map::Position::kEnd}}});
-    }
+Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
+  pb::Evidence held;
+  const bool is_second_format = blob.starts_with(kSecondMagic);
+  if (!is_second_format && !blob.starts_with(kMagic)) {
+    held.set_segments(blob);
+    return held;
   }
-  return spells;
+  const bool is_parsed = held.ParseFromString(blob.substr(kMagic.size()));
+  if (is_second_format) upgrade_second_format(*held.mutable_spells());
+  if (is_parsed && is_whole(held.spells(), segments) && is_whole(held.gates(), segments)) return held;
+  return error(Code::kDataLoss, "a {} blob is damaged", blob.substr(0, kMagic.size()));
 }
 
 Result<traffic::Estimate> decode(const map::Map& map, const StoredEstimate& stored) {
   Result<snapshot::RegionSpeeds> speeds = snapshot::decode_speeds(map, stored.region, stored.speeds);
   if (!speeds) return error_of(speeds);
-  const bool is_first_format = !stored.evidence.starts_with(kMagic);
-  pb::Evidence held;
-  if (is_first_format) {
-    held.set_segments(stored.evidence);
-  } else if (!held.ParseFromString(stored.evidence.substr(kMagic.size())) ||
-             !is_whole(held.spells(), speeds->speeds.size())) {
-    return error(Code::kDataLoss, "a {} blob is damaged", kMagic);
-  }
-  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, held.segments());
+  const Result<pb::Evidence> held = parse(stored.evidence, speeds->speeds.size());
+  if (!held) return error_of(held);
+  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, held->segments());
   if (!evidence) return error_of(evidence);
-  traffic::Estimate estimate{std::move(speeds->speeds), std::move(*evidence), decode(held.spells()),
-                             std::move(speeds->waits), decode(held.lasting())};
-  if (is_first_format) estimate.spells = spells_for_jams(estimate);
-  return estimate;
+  return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence),    decode(held->spells()),
+                           std::move(speeds->waits),  decode(held->lasting()), decode(held->gates())};
 }
 
 }  // namespace
@@ -146,6 +185,7 @@ std::string encode_evidence(const traffic::Estimate& estimate) {
   evidence.set_segments(snapshot::encode_evidence(estimate.evidence));
   for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
   encode(estimate.lasting, *evidence.mutable_lasting());
+  encode(estimate.gates, *evidence.mutable_gates());
   return std::string{kMagic} + evidence.SerializeAsString();
 }
 

@@ -82,9 +82,32 @@ Corridors::Corridors(const map::Map& map, RegionId region) {
   for (const SegmentId id : segments) {
     if (map.segment(id).has(map::Segment::kSignal)) note_lights(segments.index_of(id));
   }
+  list_neighbours(map, segments);
+}
+
+void Corridors::list_neighbours(const map::Map& map, IdRange<SegmentId> segments) {
+  for (const SegmentId id : segments) {
+    const map::Segment& segment = map.segment(id);
+    if (segment.has(map::Segment::kCopy)) continue;
+    Link& link = links_[segments.index_of(id)];
+    link.first_side_road = side_roads_.size();
+    for (const map::Turn& turn : map.turns(id)) {
+      const SegmentId to = map.original_of(turn.to);
+      if (!segments.contains(to) || segments.index_of(to) == link.next[kAhead]) continue;
+      if (map.segment(to).road != segment.road) side_roads_.push_back(segments.index_of(to));
+    }
+    link.side_roads = static_cast<uint8_t>(side_roads_.size() - link.first_side_road);
+  }
+}
+
+uint32_t Corridors::segment_at(uint32_t near, float at_m) const {
+  while (links_[near].start_m > at_m && links_[near].next[kBehind] != kEnd) near = links_[near].next[kBehind];
+  while (links_[near].end_m() < at_m && links_[near].next[kAhead] != kEnd) near = links_[near].next[kAhead];
+  return near;
 }
 
 void Corridors::note_lights(uint32_t at) {
+  links_[at].has_lights = true;
   const float from_m = links_[at].end_m() - kLightsQueueM;
   for (uint32_t index = at; index != kEnd && links_[index].end_m() > from_m; index = links_[index].next[kBehind])
     links_[index].halts = kForLights;

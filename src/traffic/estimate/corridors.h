@@ -2,8 +2,10 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "map/map.h"
 
 namespace kestrel::traffic {
@@ -20,7 +22,7 @@ class Corridors {
   // Why a car would halt on a segment if there were no jam.
   enum Halts : uint8_t { kNever, kAtKerb, kForLights };
 
-  struct Link {
+  struct alignas(32) Link {
     float end_m() const { return start_m + length_m; }
 
     std::array<uint32_t, 2> next{kEnd, kEnd};
@@ -28,15 +30,28 @@ class Corridors {
     uint32_t corridor = kEnd;
     float start_m = 0;
     float length_m = 0;
+    uint32_t first_side_road = 0;
+    uint8_t side_roads = 0;
     Halts halts = kAtKerb;
+    bool has_lights = false;
   };
   const Link& operator[](uint32_t index) const { return links_[index]; }
+
+  // The segments that a car may turn onto from this one, other than by keeping to its corridor or turning back.
+  std::span<const uint32_t> side_roads(uint32_t index) const {
+    return std::span{side_roads_}.subspan(links_[index].first_side_road, links_[index].side_roads);
+  }
+  // The segment at a place on the corridor of `near`, or at its nearer end.
+  uint32_t segment_at(uint32_t near, float at_m) const;
 
  private:
   void measure(uint32_t first);
   void note_lights(uint32_t at);
 
-  std::vector<Link> links_;
+  void list_neighbours(const map::Map& map, IdRange<SegmentId> segments);
+
+  HugeVector<Link> links_;
+  std::vector<uint32_t> side_roads_;
 };
 
 }  // namespace kestrel::traffic

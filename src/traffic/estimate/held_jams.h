@@ -1,13 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
 
-// Keeps a jam in the estimates after its drivers have fallen silent, for as long as their place is starved and nobody
-// is heard to drive the road. Borrows the map.
+// Keeps jams from one estimate to the next. A jam keeps its speed through small changes, which would only make work for
+// the query nodes. After its drivers have fallen silent, it stands for as long as their place is starved and nobody is
+// heard to drive the road. Borrows the map.
 class HeldJams {
  public:
   HeldJams(const map::Map& map, RegionId region) : map_(map), segments_(map.region(region).segments) {}
@@ -20,13 +22,29 @@ class HeldJams {
   void apply(const Places& places, Estimate& estimate) const {
     // A quarter of a passage.
     constexpr uint8_t kDrivenEvidence = 4;
+    constexpr double kSlowerRatio = 0.87;
+    constexpr double kFasterRatio = 1.35;
     for (const Jam& jam : jams_) {
-      if (estimate.evidence[jam.index] >= kDrivenEvidence || !is_starved(places, jam.index)) continue;
+      const bool is_unheard = grace_s_ > 0 || is_starved(places, jam.index);
+      if (estimate.evidence[jam.index] == kJamEvidence) {
+        const double ratio = estimate.speeds[jam.index].kmh() / jam.speed.kmh();
+        if (ratio < kSlowerRatio || (ratio > kFasterRatio && !is_unheard)) continue;
+      } else if (estimate.evidence[jam.index] >= kDrivenEvidence || !is_unheard) {
+        continue;
+      }
       estimate.speeds[jam.index] = jam.speed;
       estimate.waits[jam.index] = jam.wait;
       estimate.evidence[jam.index] = kJamEvidence;
     }
   }
+
+  // A seal of the first format does not say who is in its jams, so they stand until that can be known again.
+  void restore(const Estimate& estimate) {
+    constexpr float kGraceS = 100;
+    remember(estimate);
+    grace_s_ = estimate.spells.empty() ? kGraceS : 0;
+  }
+  void pass_time(float elapsed_s) { grace_s_ = std::max(grace_s_ - elapsed_s, 0.F); }
 
   void remember(const Estimate& estimate) {
     jams_.clear();
@@ -46,6 +64,7 @@ class HeldJams {
   const map::Map& map_;
   IdRange<SegmentId> segments_;
   std::vector<Jam> jams_;
+  float grace_s_ = 0;
 };
 
 }  // namespace kestrel::traffic

@@ -3,23 +3,27 @@
 #include <span>
 #include <vector>
 
-#include "traffic/estimate/corridors.h"
-#include "traffic/estimate/queue.h"
-#include "traffic/estimate/spells.h"
+#include "traffic/estimate/survey.h"
+#include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
 
-// Finds jams as queues: drivers who are held up one behind another along a corridor, and whom nobody gets past. A
-// queue's speed is the distance that its cars gain over the time that they spend in it, standing included.
-// It takes several drivers to make a queue and two to disprove one, so one device can do neither.
+// Estimates the delay wherever several drivers are held up near one another. It surveys those roads, and asks the delay
+// model about each cell. It takes two drivers to make a queue and two to disprove one, so one device can do neither.
 // Segments are counted from the region's first. Borrows the map.
 class Jams {
  public:
-  // The part of a segment that is in a queue.
+  // A segment of which some part is at a crawl.
   struct Jammed {
     uint32_t index = 0;
-    float share = 0;
-    float speed_m_s = 0;
+    // Beyond free flow, with any wait at its end.
+    float delay_s = 0;
+    // That of its slowest cell.
+    float worst_pace = 0;
+    // Whether its cars are slower than ordinary traffic gets.
+    bool is_deep = false;
+    // For how long it has been found, less the time for which it has only been easing off.
+    float lasted_s = 0;
   };
 
   Jams(const map::Map& map, RegionId region);
@@ -28,37 +32,27 @@ class Jams {
   void add(const Observations& observations) { spells_.add(observations); }
   void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }
 
-  // Goes on from the spells and the evidence of an earlier estimate. Call it first.
-  void restore(std::span<const Spell> spells, std::span<const uint8_t> evidence);
+  // Goes on from an earlier estimate. Call it first.
+  void restore(const Estimate& estimate);
 
-  // Returns the jammed segments, ascending and each once. Replaces `saved` with all that `restore` needs.
-  std::vector<Jammed> find(std::vector<Spell>& saved);
+  // Returns the jammed segments, each once. Replaces the two lists with what `restore` needs.
+  std::vector<Jammed> find(std::vector<Spell>& spells, std::vector<SavedGate>& gates);
 
  private:
-  // A way from one queue's head to the next queue, which is on another corridor.
-  struct Way {
-    size_t from = 0;
-    size_t to = 0;
-    // The segments in between.
-    std::vector<uint32_t> path;
-  };
-
-  std::vector<Trace> traces_of(std::span<const Spell> spells) const;
-  bool are_joined(const Trace& behind, const Trace& ahead) const;
-  std::vector<Queue> queues_of(std::span<const Trace> traces) const;
-  void set_owner(const Queue& queue, uint32_t owner);
-  void find_ways(size_t from, const Queue& queue, std::vector<Way>& ways) const;
-  static std::vector<bool> prove(std::span<const Queue> queues, std::span<const Way> ways);
-  bool is_passed(uint32_t index, int32_t since) const { return spells_.passed(index) > spells_.now() + since; }
-  float reach(const Trace& from, Corridors::Way way, float most_m, int32_t since) const;
-  void cover(const Queue& queue, std::vector<Jammed>& jammed) const;
+  void ease_off(std::vector<Jammed>& jammed) const;
+  float free_m_s(uint32_t index) const;
+  float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
+  // Takes the cells of the survey's open queue.
+  void add_delays(std::span<const Survey::Cell> cells, std::vector<Jammed>& jammed) const;
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;
   Corridors corridors_;
   Spells spells_;
-  // The number of the queue on each segment, plus one. All 0 between calls.
-  std::vector<uint32_t> owners_;
+  Survey survey_;
+  // What `find` last returned, and when.
+  std::vector<Jammed> last_;
+  int32_t last_s_ = 0;
 };
 
 }  // namespace kestrel::traffic

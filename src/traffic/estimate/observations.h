@@ -52,6 +52,7 @@ struct Hold {
   // From 0 to 1: how sure it is that the car is creeping now, and that it has moved up since it first slowed.
   float creeping = 0;
   float moved_up = 0;
+  float error_m = 0;
   // False for a car that has been no faster than a taxi rank ever since it was first heard.
   bool drove_in = false;
   // Whether it has gained more than GPS error explains since it last had. If not, it is still where it was then.
@@ -60,10 +61,12 @@ struct Hold {
   bool is_first = false;
 };
 
-// A driver who was going slowly has got away.
+// A driver who was going slowly has speeded up.
 struct Getaway {
   uint32_t driver = 0;
   float age_s = 0;
+  // False while it may only be moving up.
+  bool is_certain = true;
 };
 
 // A driver has gone from one end of a segment to the other.

@@ -18,6 +18,8 @@ constexpr int32_t kStandsS = 300;
 // A speed must span a wave of stop and go, but a steady creep can be followed closely.
 constexpr float kSpeedMemoryS = 50;
 constexpr float kCreepSpeedMemoryS = 20;
+// GPS error alone walks a standing car forward, but no faster than this.
+constexpr float kDriftSpeed = 0.13F;
 constexpr float kSureCreep = 0.4F;
 
 // Under poor GPS a jammed street always seems to have passers. They count once they have built up a lead, which each
@@ -26,6 +28,11 @@ constexpr float kLeadPerPasser = 64;
 constexpr float kLeadNeeded = 128;
 constexpr float kMostLead = 200;
 constexpr float kLeadPerHeldS = 5;
+
+// Counts of passers fade over these times.
+constexpr float kJustNowS = 25;
+constexpr float kLatelyS = 90;
+constexpr float kEarlierS = 400;
 
 // A spell's weight rises to a most between two lengths.
 struct Rise {
@@ -40,12 +47,10 @@ struct Rise {
 constexpr Rise kCreeps{0.84F, 6, 14};
 constexpr std::array<Rise, 3> kMovesUp{{{0.8F, 12, 32}, {0.78F, 24, 64}, {0.78F, 30, 80}}};
 constexpr std::array<Rise, 3> kStands{{{0.8F, 12, 35}, {0.65F, 70, 100}, {0.65F, 70, 100}}};
-// Away from lights, even a short halt says something if many cars make it.
-constexpr Rise kHalts{0.24F, 12, 35};
+// Even a short halt says something if many cars make it.
+constexpr Rise kHalts{0.24F, 8, 35};
 // One passer may be lying, so it only weakens a car that moves.
 constexpr float kOvertakenShare = 0.62F;
-// Cars that have not moved up for this long are parked.
-constexpr float kParkedS = 2 * 3600;
 // A spell that weighs less when it ends was an ordinary stop.
 constexpr float kOrdinaryWeight = 0.55F;
 
@@ -53,6 +58,9 @@ constexpr float kOrdinaryWeight = 0.55F;
 // plus so many of the gaps between those who did.
 constexpr int32_t kLaneFillsS = 60;
 constexpr int32_t kQuietGaps = 6;
+
+// A new track that is slow again this soon, with no word of a getaway, is in the same spell.
+constexpr int32_t kSameSpellS = 30;
 
 // The clock starts here, so that no time is negative.
 constexpr float kClockStartS = 100'000;
@@ -85,11 +93,35 @@ bool has_lane_filled(const Spell& spell) {
 void shift(Spell& spell, int32_t seconds) {
   spell.since += seconds;
   spell.heard += seconds;
+  spell.moved += seconds;
   if (spell.overtakers != 0) spell.overtaken += seconds;
   for (Spell::Mark& mark : spell.marks) {
     mark.since += seconds;
     mark.until += seconds;
   }
+}
+
+void shift(Gate& gate, int32_t seconds) {
+  gate.counted += seconds;
+  for (Gate::Passer& passer : gate.passers) {
+    if (passer.entered != Gate::kNever) passer.entered += seconds;
+  }
+}
+
+void fade(Gate& gate, int32_t until) {
+  const auto elapsed_s = static_cast<float>(until - std::exchange(gate.counted, until));
+  gate.just_now *= faded(elapsed_s * (1 / kJustNowS));
+  gate.lately *= faded(elapsed_s * (1 / kLatelyS));
+  gate.earlier *= faded(elapsed_s * (1 / kEarlierS));
+}
+
+void count(const Gate::Passer& passer, Gate& gate) {
+  const int32_t left = passer.entered + passer.took_s;
+  fade(gate, std::max(left, gate.counted));
+  const auto age_s = static_cast<float>(gate.counted - left);
+  gate.just_now += faded(age_s * (1 / kJustNowS));
+  gate.lately += faded(age_s * (1 / kLatelyS));
+  gate.earlier += 1;
 }
 
 }  // namespace
@@ -104,16 +136,24 @@ Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
 
 float Spells::weight_of(const Spell& spell) const {
   const auto lasted_s = static_cast<float>(spell.heard - spell.since);
-  if (spell.marks.empty() || (lasted_s > kParkedS && spell.moved_up < 1)) return 0;
+  if (spell.marks.empty()) return 0;
   const Corridors::Halts halts = corridors_[spell.marks.back().index].halts;
   const bool is_overtaken = spell.overtakers != 0;
   const float moves = std::max(kCreeps.at(lasted_s) * spell.creeping, kMovesUp[halts].at(lasted_s) * spell.moved_up);
   return std::max({moves * (is_overtaken ? kOvertakenShare : 1), kStands[halts].at(lasted_s),
-                   halts == Corridors::kForLights || is_overtaken ? 0 : kHalts.at(lasted_s)});
+                   is_overtaken && halts != Corridors::kForLights ? 0 : kHalts.at(lasted_s)});
 }
 
 float Spells::lead_of_passers(uint32_t index) const {
   return static_cast<float>(gates_[index].passers[0].lead) / kMostLead;
+}
+
+Gate Spells::gate(uint32_t index) const {
+  Gate gate = gates_[index];
+  fade(gate, std::max(now(), gate.counted));
+  gate.passers[1] = {};
+  shift(gate, -now());
+  return gate;
 }
 
 int32_t Spells::seconds_ago(float age_s) const { return static_cast<int32_t>(now_s_ - std::min(age_s, kClockStartS)); }
@@ -187,11 +227,15 @@ void Spells::add(const Pass& pass) {
 void Spells::add(const Getaway& getaway) {
   const int32_t time = seconds_ago(getaway.age_s);
   uint32_t key = getaway.driver;
-  if (Entry* const entry = find(key, time); entry != nullptr && time >= entry->spell.heard) close(*entry);
+  Entry* const entry = find(key, time);
+  if (entry == nullptr || time < entry->spell.heard) return;
+  entry->spell.is_pulling_away = true;
+  if (getaway.is_certain) close(*entry);
 }
 
 void Spells::let_through(const Crossing& crossing) {
   auto& [later, earlier] = gates_[crossing.index].passers;
+  if (later.driver != crossing.passer.driver) count(crossing.passer, gates_[crossing.index]);
   const auto lead = static_cast<uint8_t>(std::min<float>(later.lead + kLeadPerPasser, kMostLead));
   Passer& slot = later.driver == crossing.passer.driver ? later : earlier;
   if ((crossing.is_certain || lead >= kLeadNeeded) && crossing.passer.entered > slot.entered) slot = crossing.passer;
@@ -204,11 +248,12 @@ void Spells::add(const Hold& hold) {
   const int32_t since = seconds_ago(hold.age_s + hold.lasted_s);
   uint32_t key = hold.driver;
   Entry* entry = find(key, seconds_ago(hold.age_s));
-  if (entry != nullptr && hold.is_first && hold.drove_in && since > entry->spell.heard)
+  if (entry != nullptr && hold.is_first && hold.drove_in && since > entry->spell.heard + kSameSpellS)
     close(*std::exchange(entry, {}));
   // A car that did not drive in is parked until it moves up, unless it is in a spell that an earlier track began.
   if (entry == nullptr && !hold.drove_in && hold.moved_up == 0) return;
-  extend(entry != nullptr ? *entry : open(key, {.driver = hold.driver, .since = since, .heard = since}), hold);
+  extend(entry != nullptr ? *entry : open(key, {.driver = hold.driver, .since = since, .heard = since, .moved = since}),
+         hold);
 }
 
 void Spells::extend(Entry& entry, const Hold& hold) {
@@ -223,6 +268,9 @@ void Spells::extend(Entry& entry, const Hold& hold) {
   spell.since = std::min(spell.since, since);
   if (time >= spell.heard) {
     spell.heard = time;
+    spell.is_pulling_away = false;
+    if (hold.has_moved && spell.gained_m > kDriftSpeed * spell.spent_s) spell.moved = time;
+    spell.error_m = static_cast<uint8_t>(std::min(hold.error_m, 255.F));
     spell.creeping = hold.creeping;
     // A new track has not seen how far the car has come.
     spell.moved_up = spell.drove_in == hold.drove_in ? hold.moved_up : std::max(spell.moved_up, hold.moved_up);
@@ -320,8 +368,18 @@ std::vector<Spell> Spells::review() {
   return spells;
 }
 
-void Spells::restore_lead(uint32_t index, float passages) {
+// One passage is a full lead, as leads do not fade.
+void Spells::presume_passers(uint32_t index, float passages) {
+  gates_[index] = {.counted = now(),
+                   .just_now = passages * kJustNowS / kLatelyS,
+                   .lately = passages,
+                   .earlier = passages * kEarlierS / kLatelyS};
   gates_[index].passers[0].lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
+}
+
+void Spells::restore(const SavedGate& saved) {
+  gates_[saved.index] = saved.gate;
+  shift(gates_[saved.index], now());
 }
 
 void Spells::restore(Spell spell) {

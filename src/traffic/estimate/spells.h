@@ -27,26 +27,18 @@ class Spells {
   float weight_of(const Spell& spell) const;
   // From 0 to 1: how far those who got through a segment have lately outnumbered those held up there.
   float lead_of_passers(uint32_t index) const;
-  // When the latest driver who got through a segment entered it.
-  int32_t passed(uint32_t index) const { return gates_[index].passers[0].entered; }
+  // With times that count from the present. The earlier passer has done its work, and is left out.
+  Gate gate(uint32_t index) const;
 
-  // Takes the fading count of a segment's ordinary passages. One is a full lead, as leads do not fade. Call it first.
-  void restore_lead(uint32_t index, float passages);
-  // Takes a spell whose times count from the present. Call it next.
+  // Takes the fading count of a segment's ordinary passages. Call it first.
+  void presume_passers(uint32_t index, float passages);
+  // Takes a gate whose times count from the present. Call it next.
+  void restore(const SavedGate& saved);
+  // Takes a spell whose times count from the present. Call it last.
   void restore(Spell spell);
 
  private:
-  struct Passer {
-    int32_t entered = INT32_MIN;
-    DriverTag driver = 0;
-    uint8_t took_s = 0;
-    // Kept in the first only: see `lead_of_passers`.
-    uint8_t lead = 0;
-  };
-  // The latest two drivers who got through a segment, the later one first.
-  struct Gate {
-    std::array<Passer, 2> passers;
-  };
+  using Passer = Gate::Passer;
   struct Crossing {
     uint32_t index = 0;
     Passer passer;

@@ -172,6 +172,7 @@ void HoldMeter::add_slow(const Leg& leg) {
 
 void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out) {
   spell_.is_settled = false;
+  if (spell_.is_reported && run_s_ == 0) out.held.emplace_back(Getaway{driver, leg.age_s, false});
   run_s_ += leg.elapsed_s;
   run_m_ += gain_m(leg);
   has_driven_ |= run_m_ > (leg.has_speedometer() ? kDrivenM + leg.error_m : kDrivenErrors * leg.error_m);
@@ -208,6 +209,7 @@ Hold HoldMeter::report(const Leg& leg) {
           .age_s = leg.age_s,
           .creeping = creeping,
           .moved_up = moved_up,
+          .error_m = leg.error_m,
           .drove_in = counts_as_traffic(leg),
           .has_moved = has_moved,
           .is_first = !std::exchange(spell_.is_reported, true)};

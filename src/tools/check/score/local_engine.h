@@ -24,6 +24,7 @@ class LocalEngine final : public Engine {
   void keep_losing_owners() { loses_owners_ = true; }
   // As last published. Borrows this.
   Weights weights() const;
+  traffic::MapTraffic& traffic() { return traffic_; }
 
   int64_t start() override;
   void push(std::span<const std::vector<sim::Upload>> uploads, int64_t now_ms) override;

@@ -1,0 +1,186 @@
+#include "traffic/estimate/queues.h"
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+
+#include "traffic/arithmetic.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// These only spare the survey the places where it would find nothing. A queue takes the first weight with its
+// neighbour's, the second by itself, and the third from its second driver. A lighter trace begins none.
+constexpr float kQueueWeight = 0.6F;
+constexpr float kOwnWeight = 0.25F;
+constexpr float kLeastWeight = 0.1F;
+// What is left of a trace's weight if others get past the car, and if they lead on its segment.
+constexpr float kAsideShare = 0.35F;
+constexpr float kLeadShare = 0.6F;
+// It fades between these times after its car has left.
+constexpr float kFreshS = 90;
+constexpr float kStaleS = 300;
+// A queue may reach this far beyond a probe car, and further beyond one that creeps, as that must have road to gain.
+constexpr float kMarginM = 140;
+constexpr float kCreepMarginM = 240;
+// A queue meets another if it has a car this near to a turn into it.
+constexpr float kCornerM = 60;
+// It is over this long after its last probe car has left.
+constexpr int32_t kOutlastsS = 90;
+
+bool is_fresh(const Trace& trace) {
+  return (trace.is_last() && !trace.spell->got_away) || -trace.mark->until < kOutlastsS;
+}
+
+float margin_m(const Trace& trace) { return kMarginM + kCreepMarginM * trace.spell->creeping; }
+
+}  // namespace
+
+Queues::Queues(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells)
+    : map_(map),
+      segments_(map.region(region).segments),
+      corridors_(corridors),
+      spells_(spells),
+      owners_(segments_.size()) {}
+
+void Queues::list_traces(std::span<const Spell> reviewed) {
+  traces_.clear();
+  for (const Spell& spell : reviewed) {
+    constexpr ptrdiff_t kAhead = 8;
+    for (const Spell::Mark& mark : (&spell)[std::min(kAhead, &reviewed.back() - &spell)].marks)
+      prefetch(&corridors_[mark.index]);
+    if (spell.is_parked()) continue;
+    const float weight = spells_.weight_of(spell) * (spell.is_aside() ? kAsideShare : 1);
+    for (const Spell::Mark& mark : spell.marks) {
+      const Corridors::Link& link = corridors_[mark.index];
+      const auto metres = [&](float offset) { return link.start_m + link.length_m * offset / map::Position::kEnd; };
+      Trace trace{link.corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell};
+      if (spell.got_away || !trace.is_last())
+        trace.weight *= 1 - ramp(static_cast<float>(-mark.until), kFreshS, kStaleS);
+      trace.weight *= 1 - (1 - kLeadShare) * spells_.lead_of_passers(mark.index);
+      traces_.push_back(trace);
+    }
+  }
+  // Floats that are not negative sort as their bits do.
+  std::ranges::sort(traces_, {},
+                    [](const Trace& t) { return uint64_t{t.corridor} << 32 | std::bit_cast<uint32_t>(t.from_m); });
+}
+
+// Takes the traces that lie within the margins, and keeps each driver's heaviest spell.
+Queues::Candidate Queues::candidate_of(std::span<Trace> traces, float from_m, float to_m) const {
+  Candidate candidate{{.first = traces.front().mark->index, .from_m = from_m, .to_m = to_m}, to_m, from_m};
+  std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.weight, t.mark}; });
+  size_t kept = 0;
+  for (const Trace trace : traces) {
+    if (kept == 0 || trace.spell->driver != traces[kept - 1].spell->driver) {
+      candidate.queue.weight += trace.weight;
+      candidate.second_weight = std::max(candidate.second_weight, std::min(trace.weight, candidate.heaviest.weight));
+      if (trace.weight > candidate.heaviest.weight) candidate.heaviest = trace;
+    } else if (trace.spell != traces[kept - 1].spell) {
+      continue;
+    }
+    traces[kept++] = trace;
+    if (trace.weight < kLeastWeight) continue;
+    candidate.tail_m = std::min(candidate.tail_m, trace.from_m);
+    candidate.head_m = std::max(candidate.head_m, trace.to_m);
+  }
+  candidate.queue.traces = traces.first(kept);
+  return candidate;
+}
+
+std::vector<Queues::Candidate> Queues::list_candidates() {
+  struct Extent {
+    uint32_t corridor = 0;
+    float from_m = 0;
+    float to_m = 0;
+    float weight = 0;
+  };
+  std::vector<Extent> extents;
+  for (const Trace& trace : traces_) {
+    if (trace.weight < kLeastWeight) continue;
+    Extent extent{trace.corridor, trace.from_m - margin_m(trace), trace.to_m + margin_m(trace), trace.weight};
+    while (!extents.empty() && extents.back().corridor == extent.corridor && extents.back().to_m >= extent.from_m) {
+      const Extent& last = extents.back();
+      extent = {extent.corridor, std::min(last.from_m, extent.from_m), std::max(last.to_m, extent.to_m),
+                last.weight + extent.weight};
+      extents.pop_back();
+    }
+    extents.push_back(extent);
+  }
+
+  std::vector<Candidate> candidates;
+  candidates.reserve(extents.size());
+  auto end = traces_.begin();
+  for (const Extent& extent : extents) {
+    if (extent.weight < kOwnWeight) continue;
+    const auto skip_to = [&](float at_m) {
+      while (end != traces_.end() && std::pair{end->corridor, end->from_m} < std::pair{extent.corridor, at_m}) ++end;
+      return end;
+    };
+    const auto first = skip_to(extent.from_m);
+    const Candidate candidate = candidate_of({first, skip_to(extent.to_m)}, extent.from_m, extent.to_m);
+    if (candidate.queue.weight >= kOwnWeight) candidates.push_back(candidate);
+  }
+  return candidates;
+}
+
+void Queues::cover(Candidate& candidate, uint32_t owner) {
+  Queue& queue = candidate.queue;
+  queue.first = corridors_.segment_at(queue.first, queue.from_m);
+  candidate.first_covered = covered_.size();
+  for (uint32_t index = queue.first; index != Corridors::kEnd && corridors_[index].start_m < queue.to_m;
+       index = corridors_[index].next[Corridors::kAhead]) {
+    prefetch(corridors_.side_roads(index).data());
+    covered_.push_back(index);
+    owners_[index] = owner;
+  }
+  candidate.end_covered = covered_.size();
+}
+
+void Queues::join_round_corners(std::span<Candidate> candidates) {
+  const auto meet = [](Candidate& one, const Candidate& other) {
+    const bool is_same_driver = one.heaviest.spell->driver == other.heaviest.spell->driver;
+    const float weight = other.queue.weight - (is_same_driver ? other.heaviest.weight : 0);
+    one.queue.weight_beside = std::max(one.queue.weight_beside, weight);
+  };
+  covered_.clear();
+  for (uint32_t number = 0; number < candidates.size(); ++number) {
+    constexpr size_t kAhead = 4;
+    const Corridors::Link& later = corridors_[candidates[std::min(number + kAhead, candidates.size() - 1)].queue.first];
+    for (const uint32_t next : later.next) {
+      if (next != Corridors::kEnd) prefetch(&corridors_[next]);
+    }
+    cover(candidates[number], number + 1);
+  }
+  for (Candidate& behind : candidates) {
+    for (uint32_t at = behind.first_covered; at < behind.end_covered; ++at) {
+      const uint32_t index = covered_[at];
+      const float at_m = corridors_[index].end_m();
+      if (at_m < behind.tail_m - kCornerM || at_m > behind.head_m + kCornerM) continue;
+      for (const uint32_t next : corridors_.side_roads(index)) {
+        if (owners_[next] == 0) continue;
+        Candidate& ahead = candidates[owners_[next] - 1];
+        if (&ahead == &behind || corridors_[next].start_m < ahead.queue.from_m) continue;
+        meet(behind, ahead);
+        meet(ahead, behind);
+      }
+    }
+  }
+  for (const uint32_t index : covered_) owners_[index] = 0;
+}
+
+std::vector<Queue> Queues::find(std::span<const Spell> reviewed) {
+  list_traces(reviewed);
+  std::vector<Candidate> candidates = list_candidates();
+  join_round_corners(candidates);
+  std::vector<Queue> queues;
+  for (const Candidate& candidate : candidates) {
+    const Queue& queue = candidate.queue;
+    if (queue.weight + queue.weight_beside < kQueueWeight) continue;
+    if (std::max(candidate.second_weight, queue.weight_beside) < kLeastWeight) continue;
+    if (std::ranges::any_of(queue.traces, is_fresh)) queues.push_back(queue);
+  }
+  return queues;
+}
+
+}  // namespace kestrel::traffic

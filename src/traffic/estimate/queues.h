@@ -1,0 +1,75 @@
+// Where drivers are held up near one another. Only such places are surveyed for a jam.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "traffic/estimate/corridors.h"
+#include "traffic/estimate/spells.h"
+
+namespace kestrel::traffic {
+
+// A spell's mark, measured along its corridor. Its times count from the present.
+struct Trace {
+  bool is_last() const { return mark == &spell->marks.back(); }
+
+  uint32_t corridor = 0;
+  float from_m = 0;
+  float to_m = 0;
+  // From 0 to 1: how much it calls for a survey.
+  float weight = 0;
+  const Spell::Mark* mark = nullptr;
+  const Spell* spell = nullptr;
+};
+
+// A stretch of one corridor that may be jammed, with a margin. No two overlap.
+struct Queue {
+  // Of one spell for each driver, in no order.
+  std::span<const Trace> traces;
+  // The segment on which it begins.
+  uint32_t first = 0;
+  float from_m = 0;
+  float to_m = 0;
+  // Its drivers' weights, and those of the heaviest queue that it meets round a corner.
+  float weight = 0;
+  float weight_beside = 0;
+};
+
+// Every queue rests on at least two drivers, so one device cannot make one. Borrows its arguments.
+class Queues {
+ public:
+  Queues(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells);
+
+  // The result borrows `reviewed`, and lasts until the next call.
+  std::vector<Queue> find(std::span<const Spell> reviewed);
+
+ private:
+  struct Candidate {
+    Queue queue;
+    // Where its cars are, without the margin.
+    float tail_m = 0;
+    float head_m = 0;
+    Trace heaviest;
+    float second_weight = 0;
+    // Its segments are these of `covered_`.
+    uint32_t first_covered = 0;
+    uint32_t end_covered = 0;
+  };
+
+  void list_traces(std::span<const Spell> reviewed);
+  std::vector<Candidate> list_candidates();
+  Candidate candidate_of(std::span<Trace> traces, float from_m, float to_m) const;
+  void cover(Candidate& candidate, uint32_t owner);
+  void join_round_corners(std::span<Candidate> candidates);
+
+  const map::Map& map_;
+  IdRange<SegmentId> segments_;
+  const Corridors& corridors_;
+  const Spells& spells_;
+  std::vector<Trace> traces_;
+  std::vector<uint32_t> covered_;
+  // The number of the candidate on each segment, plus one. All 0 between calls.
+  std::vector<uint32_t> owners_;
+};
+
+}  // namespace kestrel::traffic
