@@ -249,6 +249,11 @@ struct CellTree {
   std::unique_ptr<HeapSource> heaps;
 };
 
+// A unit's entry-to-exit times, with a row for each entry.
+inline const uint32_t* times_through(const RegionCosts& costs, uint32_t unit) {
+  return costs.parts().units[unit]->words() + costs.layout().tree().units[unit].first_through;
+}
+
 // A region's entries in the overlay's order.
 std::vector<SegmentId> ordered_entries(const map::Map& map, RegionId region);
 

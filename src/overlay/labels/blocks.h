@@ -36,7 +36,7 @@ constexpr uint32_t kBorderHub = 0;
 constexpr uint32_t kFirstBorderHub = 1;
 
 struct alignas(kCacheLine) Block {
-  static constexpr int kMostDepth = 23;
+  static constexpr int kMostDepth = 22;
 
   // Counts of hubs.
   struct Hubs {
@@ -64,9 +64,9 @@ struct alignas(kCacheLine) Block {
   size_t slots() const { return refs(kEntries) + lines(hub_count(kEntries) * kRefBytes); }
   size_t columns() const { return slots() + lines(crossings() * sizeof(uint32_t)); }
   // These depend only on the weights *inside* the block, so snapshots share them. First come the times through it as
-  // words, with a row for each entry and then with a row for each exit.
+  // words, with a row for each exit.
   size_t through() const { return inside_line * kCacheLine; }
-  size_t tables() const { return through() + lines(2 * crossings() * sizeof(uint32_t)); }
+  size_t tables() const { return through() + lines(crossings() * sizeof(uint32_t)); }
 
   static constexpr size_t lines(size_t bytes) { return (bytes + kCacheLine - 1) & ~(kCacheLine - 1); }
 
@@ -75,6 +75,8 @@ struct alignas(kCacheLine) Block {
   uint32_t path = 0;
   uint32_t first_line = 0;
   uint32_t inside_line = 0;
+  // From the words of the costs to the times through it, with a row for each entry.
+  int32_t through_word = 0;
   uint32_t first_link = 0;
   std::array<uint16_t, 2> boundary{};
   Hubs hubs;

@@ -107,12 +107,10 @@ const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCo
   const CellCosts cell{costs.cells() + unit.cells.first, costs.words()};
   const uint32_t entries = cell->boundary[kEntries], exits = cell->boundary[kExits];
   auto* const bytes = arena.take<uint8_t>(inside.bytes + kSpillBytes);
-  auto* const through = reinterpret_cast<uint32_t*>(bytes);
-  const uint32_t* const times = costs.parts().units[inside.units.first]->words() + unit.first_through;
+  const uint32_t* const times = times_through(costs, inside.units.first);
   prefetch_exactly(times, size_t{entries} * exits * sizeof(uint32_t));
   kernels::make_tables(bytes, plan.leaves.data() + inside.leaves.first, cell, arena);
-  std::transform(times, times + size_t{entries} * exits, through, [](uint32_t time) { return sooner(time, kFar); });
-  kernels::copy_transposed({through + size_t{entries} * exits, entries}, {through, exits}, {exits, entries});
+  kernels::copy_transposed({reinterpret_cast<uint32_t*>(bytes), entries}, {times, exits}, {exits, entries});
   return bytes;
 }
 

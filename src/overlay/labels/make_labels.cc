@@ -183,6 +183,7 @@ class Labeller {
     parts_.hubs[index] = store_hubs(block, labels, arena);
     block.first_line = line_of(parts_.hubs[index]);
     is_shared ? share_inside(index) : store_inside(index, arena);
+    block.through_word = static_cast<int32_t>(times_through(costs_, plan_.insides[index].units.first) - costs_.words());
     block.inside_line = line_of(*parts_.insides[index]);
   }
 

@@ -67,9 +67,10 @@ class RegionLabels {
   kernels::Columns table(const BlockLeaf& leaf) const {
     return {bytes_ + leaf.table * sizeof(uint32_t), leaf.block_exits};
   }
-  // The times through a block between one place on the opposite boundary and every exit, or every entry.
+  // The times through a block between one place on the opposite boundary and every exit, or every entry. They may be
+  // kNoPath.
   const uint32_t* through(const Block& block, Boundary by, uint32_t place) const {
-    return reinterpret_cast<const uint32_t*>(bytes_ + block.through()) + (by == kExits ? 0 : block.crossings()) +
+    return (by == kExits ? words_ + block.through_word : reinterpret_cast<const uint32_t*>(bytes_ + block.through())) +
            size_t{place} * block.boundary[by];
   }
 
