@@ -101,6 +101,32 @@ HWY_INLINE void transpose(V* square) {
   }
 }
 
+HWY_INLINE void transpose_square(Vector* square) {
+#if HWY_TARGET == HWY_AVX2
+  // There an unshuffle takes two instructions, and each of these steps one.
+  constexpr hn::Repartition<uint64_t, Tag> kPairs;
+  Vector fours[kLanes];
+#pragma GCC unroll 2
+  for (uint32_t i = 0; i < kLanes; i += 4) {
+    const auto low = [&](uint32_t k)
+                         HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveLower(kTag, square[k], square[k + 1])); };
+    const auto high = [&](uint32_t k)
+                          HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveUpper(kTag, square[k], square[k + 1])); };
+    fours[i] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, low(i), low(i + 2)));
+    fours[i + 1] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, low(i), low(i + 2)));
+    fours[i + 2] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, high(i), high(i + 2)));
+    fours[i + 3] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, high(i), high(i + 2)));
+  }
+#pragma GCC unroll 4
+  for (uint32_t i = 0; i < 4; ++i) {
+    square[i] = hn::ConcatLowerLower(kTag, fours[i + 4], fours[i]);
+    square[i + 4] = hn::ConcatUpperUpper(kTag, fours[i + 4], fours[i]);
+  }
+#else
+  transpose<std::countr_zero(kLanes)>(square);
+#endif
+}
+
 // Takes kLanes columns at a time out of the rows.
 class ColumnReader {
  public:
@@ -136,7 +162,7 @@ class ColumnReader {
         hash = hash + square[k];
         if (k % 2 == 1 || kLanes == 1) hash = hash * odd;
       }
-      transpose<std::countr_zero(kLanes)>(square);
+      transpose_square(square);
 #pragma GCC unroll 16
       for (uint32_t k = 0; k < kLanes; ++k) hn::Store(square[k], kTag, out[k] + first);
     }
@@ -212,7 +238,7 @@ void store_rows(Scratch out, const DistinctColumns& columns) {
 #pragma GCC unroll 16
       for (uint32_t k = 0; k < kLanes; ++k)
         square[k] = hn::Load(kTag, j + k < columns.count ? columns.kept[j + k] + first : kAllFar.data());
-      transpose<std::countr_zero(kLanes)>(square);
+      transpose_square(square);
 #pragma GCC unroll 16
       for (uint32_t k = 0; k < kLanes; ++k) {
         if (first + k < columns.height) hn::Store(square[k], kTag, out[first + k] + j);

@@ -20,7 +20,12 @@ HWY_INLINE uint8_t* store_column(uint8_t* out, const uint32_t* times, uint32_t h
   for (uint32_t i = 0; i < height; i += kLanes) {
     const Vector in_fours = hn::TableLookupBytes(hn::Load(kTag, times + i), hn::LoadDup128(kTag, kPackBytes));
     const Vector packed = hn::TableLookupLanes(in_fours, words);
+#if HWY_TARGET == HWY_SCALAR
     std::memcpy(out + kLabelBytes * i, &packed, sizeof packed);
+#else
+    constexpr hn::Repartition<uint8_t, Tag> kBytes;
+    hn::StoreU(hn::BitCast(kBytes, packed), kBytes, out + kLabelBytes * i);
+#endif
   }
   return out + kLabelBytes * height;
 }
