@@ -13,7 +13,7 @@
 namespace kestrel::snapshot {
 
 // Version 2 only added fields, so a manifest of version 1 is read as one that lacks them.
-constexpr uint32_t kManifestVersion = 2;
+constexpr uint32_t kManifestVersion = 3;
 
 // An id's low bits are its publisher's place among the ingest nodes.
 constexpr int kPublisherBits = 8;
