@@ -19,6 +19,9 @@ MatrixJob job_for(const overlay::Costs& costs, const v1::MatrixRequest& request)
 RouteJob job_for(const overlay::Costs& costs, const v1::RouteRequest& request) { return {costs, request}; }
 NavigateJob job_for(const overlay::Costs& costs, const v1::NavigateRequest& request) { return {costs, request}; }
 
+size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
+size_t distances_in(const auto&) { return 0; }
+
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   const StagedPtr newest = shelf.choose(0);
   if (!newest) return {Code::kUnavailable, "this node has no snapshot yet"};
@@ -81,7 +84,7 @@ Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool re
   job.append_places(places_);
   const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed()};
   if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
-    staged.demand->add_sample(grounds.regions.front(), places_.size());
+    staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(*response));
   }
   cite(*staged.snapshot, grounds, scope_.now(), degraded_after_, citation);
   if (citation.degraded() && refuse_degraded) {

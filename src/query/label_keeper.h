@@ -20,14 +20,17 @@ class LabelDemand {
 
   explicit LabelDemand(size_t regions) : saved_us_(regions) {}
 
-  void add_sample(RegionId region, size_t points) {
-    saved_us_[region.value].fetch_add(kSampling * (kSavedUs + std::min(points, kMostPoints) / 2),
+  // `distances` is how many the call asked for.
+  void add_sample(RegionId region, size_t points, size_t distances = 0) {
+    const size_t for_distances = distances < std::min(points, kMostPoints) ? kSavedUsADistance * distances : 0;
+    saved_us_[region.value].fetch_add(kSampling * (kSavedUs + std::min(points, kMostPoints) * 2 / 3 + for_distances),
                                       std::memory_order_relaxed);
   }
   Duration take(RegionId region) { return std::chrono::microseconds{saved_us_[region.value].exchange(0)}; }
 
  private:
   static constexpr size_t kSavedUs = 12;
+  static constexpr size_t kSavedUsADistance = 2;
   // Larger calls are mostly tables, which use no labels.
   static constexpr size_t kMostPoints = 60;
 

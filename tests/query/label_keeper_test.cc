@@ -39,6 +39,16 @@ class Labelling : public testing::Test {
   Instant now_;
 };
 
+TEST(LabelDemand, CountsTheDistancesOfAMatchingCallAndNotThoseOfATable) {
+  const auto saved = [](size_t points, size_t distances) {
+    LabelDemand demand{1};
+    demand.add_sample(RegionId{0}, points, distances);
+    return demand.take(RegionId{0});
+  };
+  EXPECT_GT(saved(51, 50), 2 * saved(51, 0));
+  EXPECT_EQ(saved(14, 49), saved(14, 0));
+}
+
 TEST_F(Labelling, FollowsTheCallsAndOutlastsALull) {
   LabelKeeper keeper{1'000'000};
   EXPECT_THAT(stage(keeper, {}), IsEmpty());

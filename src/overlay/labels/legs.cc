@@ -269,12 +269,15 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace kestrel::overlay {
+namespace kernels {
 
-using namespace kernels;
 HWY_EXPORT(walk_legs);
+static void walk_legs(auto&&... arguments) { HWY_DYNAMIC_DISPATCH(walk_legs)(arguments...); }
+
+}  // namespace kernels
 
 void measure_legs(const map::Map& map, const RegionLabels& labels, std::span<Leg> legs, Arena& arena) {
-  HWY_DYNAMIC_DISPATCH(walk_legs)(map, labels, legs, arena);
+  kernels::walk_legs(map, labels, legs, arena);
 }
 
 }  // namespace kestrel::overlay
