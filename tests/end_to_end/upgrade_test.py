@@ -1,8 +1,8 @@
-"""A data folder that Kestrel 0.3.0 wrote opens whole, and its cluster can then take a new map.
+"""A data folder that an earlier release wrote opens whole, and its cluster can then take a new map.
 
-The archive holds a generated extract, its map, and the folder of a lone ingest node. That had a closure and simulated
+Each archive holds a generated extract, its map, and the folder of a lone ingest node. That had a closure and simulated
 traffic, and was killed just after it had acknowledged one more batch and one more override. An ingest node is known
-by its URL, so this one has a loopback address to itself.
+by its URL, so each has a loopback address to itself.
 """
 
 import contextlib
@@ -37,7 +37,10 @@ class OldCluster(unittest.TestCase):
         for role, url in (("ingest", self.facts["url"]), ("query", self.url)):
             place = ["--data", self.folder / role, "--listen", url.removeprefix("http://")]
             cluster = ["--map", self.folder / "first.map", "--ingest", self.facts["url"], "--snapshot-period", 2]
-            self.addCleanup(stop, subprocess.Popen(command("node", "--role", role, "--name", role, *place, *cluster)))
+            words = command("node", "--role", role, "--name", role, "--stop-delay", 0.1, *place, *cluster)
+            log = self.enterContext(open(self.folder / f"{role}.log", "w"))
+            self.addCleanup(lambda path=Path(log.name): print(path.read_text()))
+            self.addCleanup(stop, subprocess.Popen(words, stdout=log, stderr=log))
         wait_for("the cluster", lambda: get(self.url + "/ready")[0] == 200)
 
     def tool(self, *words):
@@ -58,7 +61,7 @@ class OldAnswers(OldCluster):
 
 
 class Upgrade(OldCluster):
-    def check_nothing_is_lost(self):
+    def check_nothing_is_lost(self, unpublished_segments):
         receipt = {"receipt": self.facts["uncoveredReceipt"]}
         covering = wait_for("the last batch", lambda: post(self.url, "CheckReceipt", receipt)[1].get("snapshotId"))
         self.assertGreater(int(covering), int(self.facts["snapshot"]))
@@ -70,16 +73,23 @@ class Upgrade(OldCluster):
 
         listed = json.loads(self.tool("override", "list", "--json")).get("overrides", [])
         unexpired = time.time() * 1000 < self.facts["overrideExpiresUnixMs"]
-        expected = [("works", 2, True), ("unpublished", 3, True)] if unexpired else []
+        expected = [("works", 2, True), ("unpublished", unpublished_segments, True)] if unexpired else []
         self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], expected)
+        self.assertNotIn("starts from free flow", (self.folder / "ingest.log").read_text())
 
-    def test_its_snapshots_batches_and_overrides_outlast_the_upgrade_and_a_switch(self):
-        self.start("data_of_0.3.0.tar.xz")
-        self.check_nothing_is_lost()
+    def check_all_outlasts_the_upgrade_and_a_switch(self, archive, unpublished_segments):
+        self.start(archive)
+        self.check_nothing_is_lost(unpublished_segments)
         succeed("map", "build", self.folder / "first.osm.pbf", "--out", self.folder / "next.map")
         self.tool("map", "stage", self.folder / "next.map")
         self.assertIn("since snapshot", self.tool("map", "switch"))
-        self.check_nothing_is_lost()
+        self.check_nothing_is_lost(unpublished_segments)
+
+    def test_from_0_3_0(self):
+        self.check_all_outlasts_the_upgrade_and_a_switch("data_of_0.3.0.tar.xz", unpublished_segments=3)
+
+    def test_from_0_4_0(self):
+        self.check_all_outlasts_the_upgrade_and_a_switch("data_of_0.4.0.tar.xz", unpublished_segments=1)
 
 
 if __name__ == "__main__":
