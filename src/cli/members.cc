@@ -1,6 +1,7 @@
 // `init` and `members`: the set of ingest nodes.
 #include <fmt/ranges.h>
 
+#include "cli/local_secret.h"
 #include "cli/output.h"
 #include "cli/security_options.h"
 #include "net/loop_thread.h"
@@ -61,6 +62,8 @@ std::string to_json(const store::MemberState& member) {
 }
 
 int init(const Options& options) {
+  // The nodes that it waits for may be this user's first, and have yet to make it.
+  if (options.credentials.token_file.empty()) make_secret_if_missing(local_secret_path());
   Caller caller{options};
   const bool made = caller.run(store::init(caller.scope, options.ingest, from_seconds(options.timeout_s)));
   const char* outcome = made ? "Made a new cluster." : "These nodes already have a cluster; nothing was changed.";

@@ -72,6 +72,17 @@ class LocalSecret(ClusterTest):
         wait_for("it to be ready", lambda: get(f"http://{address}/ready")[0] == 200)
         self.check_guarded(f"http://{address}")
 
+    def test_init_may_start_before_a_users_first_node(self):
+        address = f"127.0.0.1:{self.port + 151}"
+        newcomer = {**os.environ, "XDG_STATE_HOME": str(self.folder / "newcomer")}
+        init = subprocess.Popen(command("init", "--ingest", f"http://{address}", "--timeout", PATIENCE_S), env=newcomer)
+        self.addCleanup(stop, init)
+        time.sleep(1)
+        words = ["node", "--role", "ingest", "--name", "first", "--map", self.map, "--data", self.folder / "first"]
+        words += ["--listen", address, "--ingest", f"http://{address}", *self.node_flags]
+        self.addCleanup(stop, subprocess.Popen(command(*words), env=newcomer))
+        self.assertEqual(init.wait(PATIENCE_S), 0)
+
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can listen as another user")
 class AnotherUsersPort(unittest.TestCase):
