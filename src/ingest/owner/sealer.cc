@@ -1,7 +1,7 @@
 #include "ingest/owner/sealer.h"
 
 #include "base/hash.h"
-#include "ingest/owner/stored_estimate.h"
+#include "ingest/owner/evidence_format.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {

@@ -1,193 +1,9 @@
 #include "ingest/owner/stored_estimate.h"
 
-#include <algorithm>
-#include <cmath>
-#include <numeric>
-#include <utility>
-
-#include "ingest/owner/evidence.pb.h"
 #include "snapshot/format.h"
 #include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
-namespace {
-
-using traffic::Spell;
-
-constexpr std::string_view kMagic = "KEV3";
-constexpr std::string_view kSecondMagic = "KEV2";
-constexpr float kSixteenths = 16;
-constexpr float kHundredths = 100;
-enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4 };
-
-void encode(const Spell& spell, pb::Spells& out) {
-  out.add_driver(spell.driver);
-  out.add_since(-spell.since);
-  out.add_heard(-spell.heard);
-  out.add_spent_s(std::lround(spell.spent_s));
-  out.add_gained_m(static_cast<int32_t>(std::lround(spell.gained_m)));
-  out.add_creeping(std::lround(spell.creeping * kHundredths));
-  out.add_moved_up(std::lround(spell.moved_up * kHundredths));
-  out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway | spell.is_pulling_away * kIsPullingAway);
-  out.add_moved(-spell.moved);
-  out.add_error_m(spell.error_m);
-  out.add_overtakers(spell.overtakers);
-  out.add_overtaker(spell.overtaker);
-  out.add_overtaken(-spell.overtaken);
-  out.add_lead(spell.lead);
-  out.add_mark_count(spell.marks.size());
-  for (const Spell::Mark& mark : spell.marks) {
-    out.add_mark_index(mark.index);
-    out.add_mark_from(mark.from);
-    out.add_mark_to(mark.to);
-    out.add_mark_since(-mark.since);
-    out.add_mark_until(-mark.until);
-  }
-}
-
-bool all_have(int64_t size, const auto&... columns) { return ((columns.size() == size) && ...); }
-
-bool is_whole(const pb::Spells& in, size_t segments) {
-  return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
-                  in.overtakers(), in.overtaker(), in.overtaken(), in.lead(), in.flags(), in.mark_count(), in.moved(),
-                  in.error_m()) &&
-         all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
-                  in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
-         std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
-}
-
-std::vector<Spell> decode(const pb::Spells& in) {
-  std::vector<Spell> spells;
-  for (int i = 0, mark = 0; i < in.driver_size(); ++i) {
-    spells.push_back({.driver = in.driver(i),
-                      .since = -in.since(i),
-                      .heard = -in.heard(i),
-                      .moved = -in.moved(i),
-                      .spent_s = static_cast<float>(in.spent_s(i)),
-                      .gained_m = static_cast<float>(in.gained_m(i)),
-                      .creeping = static_cast<float>(in.creeping(i)) / kHundredths,
-                      .moved_up = static_cast<float>(in.moved_up(i)) / kHundredths,
-                      .overtakers = static_cast<uint16_t>(in.overtakers(i)),
-                      .overtaker = static_cast<uint16_t>(in.overtaker(i)),
-                      .overtaken = -in.overtaken(i),
-                      .lead = static_cast<uint8_t>(in.lead(i)),
-                      .error_m = static_cast<uint8_t>(in.error_m(i)),
-                      .drove_in = (in.flags(i) & kDroveIn) != 0,
-                      .is_pulling_away = (in.flags(i) & kIsPullingAway) != 0,
-                      .got_away = (in.flags(i) & kGotAway) != 0});
-    for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
-      spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),
-                                     static_cast<uint16_t>(in.mark_to(mark)), -in.mark_since(mark),
-                                     -in.mark_until(mark)});
-    }
-  }
-  return spells;
-}
-
-// A car that has not moved up has been still throughout.
-void upgrade_second_format(pb::Spells& spells) {
-  if (!all_have(spells.since_size(), spells.heard(), spells.moved_up())) return;
-  for (int i = 0; i < spells.since_size(); ++i) {
-    spells.add_moved(spells.moved_up(i) == 0 ? spells.since(i) : spells.heard(i));
-    spells.add_error_m(0);
-  }
-}
-
-void encode(std::span<const traffic::SavedGate> all, pb::Gates& out) {
-  uint32_t last = 0;
-  for (const auto& [index, gate] : all) {
-    const traffic::Gate::Passer& passer = gate.passers[0];
-    out.add_index_steps(static_cast<int32_t>(index - std::exchange(last, index)));
-    out.add_entered(passer.entered == traffic::Gate::kNever ? -1 : std::max(-passer.entered, 0));
-    out.add_driver(passer.driver);
-    out.add_took_s(passer.took_s);
-    out.add_lead(passer.lead);
-    out.add_just_now(std::lround(gate.just_now * kSixteenths));
-    out.add_lately(std::lround(gate.lately * kSixteenths));
-    out.add_earlier(std::lround(gate.earlier * kSixteenths));
-  }
-}
-
-bool is_whole(const pb::Gates& in, size_t segments) {
-  uint32_t index = 0;
-  return all_have(in.index_steps_size(), in.entered(), in.driver(), in.took_s(), in.lead(), in.just_now(), in.lately(),
-                  in.earlier()) &&
-         std::ranges::all_of(in.index_steps(), [&](int32_t step) { return (index += step) < segments; });
-}
-
-std::vector<traffic::SavedGate> decode(const pb::Gates& in) {
-  const auto count = [](uint32_t sixteenths) { return static_cast<float>(sixteenths) / kSixteenths; };
-  std::vector<traffic::SavedGate> all;
-  uint32_t index = 0;
-  for (int i = 0; i < in.index_steps_size(); ++i) {
-    const traffic::Gate::Passer passer{in.entered(i) < 0 ? traffic::Gate::kNever : -in.entered(i),
-                                       static_cast<uint16_t>(in.driver(i)), static_cast<uint8_t>(in.took_s(i)),
-                                       static_cast<uint8_t>(in.lead(i))};
-    all.push_back(
-        {index += in.index_steps(i), {{passer}, 0, count(in.just_now(i)), count(in.lately(i)), count(in.earlier(i))}});
-  }
-  return all;
-}
-
-void encode(std::span<const traffic::LastingPace> all, pb::LastingPaces& out) {
-  traffic::LastingPace last;
-  for (const traffic::LastingPace& one : all) {
-    out.add_row_steps(one.row - last.row);
-    out.add_column_steps(one.column - last.column);
-    out.add_group(one.group);
-    out.add_pace(std::lround(one.pace * kHundredths));
-    out.add_weight(std::lround(one.weight * kHundredths));
-    last = one;
-  }
-}
-
-std::vector<traffic::LastingPace> decode(const pb::LastingPaces& in) {
-  const int count =
-      std::min({in.row_steps_size(), in.column_steps_size(), in.group_size(), in.pace_size(), in.weight_size()});
-  std::vector<traffic::LastingPace> all;
-  traffic::LastingPace last;
-  for (int i = 0; i < count; ++i) {
-    last = {last.row + in.row_steps(i), last.column + in.column_steps(i), in.group(i),
-            static_cast<float>(in.pace(i)) / kHundredths, static_cast<float>(in.weight(i)) / kHundredths};
-    all.push_back(last);
-  }
-  return all;
-}
-
-Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
-  pb::Evidence held;
-  const bool is_second_format = blob.starts_with(kSecondMagic);
-  if (!is_second_format && !blob.starts_with(kMagic)) {
-    held.set_segments(blob);
-    return held;
-  }
-  const bool is_parsed = held.ParseFromString(blob.substr(kMagic.size()));
-  if (is_second_format) upgrade_second_format(*held.mutable_spells());
-  if (is_parsed && is_whole(held.spells(), segments) && is_whole(held.gates(), segments)) return held;
-  return error(Code::kDataLoss, "a {} blob is damaged", blob.substr(0, kMagic.size()));
-}
-
-Result<traffic::Estimate> decode(const map::Map& map, const StoredEstimate& stored) {
-  Result<snapshot::RegionSpeeds> speeds = snapshot::decode_speeds(map, stored.region, stored.speeds);
-  if (!speeds) return error_of(speeds);
-  const Result<pb::Evidence> held = parse(stored.evidence, speeds->speeds.size());
-  if (!held) return error_of(held);
-  Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, held->segments());
-  if (!evidence) return error_of(evidence);
-  return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence),    decode(held->spells()),
-                           std::move(speeds->waits),  decode(held->lasting()), decode(held->gates())};
-}
-
-}  // namespace
-
-std::string encode_evidence(const traffic::Estimate& estimate) {
-  pb::Evidence evidence;
-  evidence.set_segments(snapshot::encode_evidence(estimate.evidence));
-  for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
-  encode(estimate.lasting, *evidence.mutable_lasting());
-  encode(estimate.gates, *evidence.mutable_gates());
-  return std::string{kMagic} + evidence.SerializeAsString();
-}
 
 std::vector<EstimateSource> sources_for(const snapshot::pb::SealRequest& request) {
   const auto& inherited = request.inheritance().sources();
@@ -214,10 +30,10 @@ net::Task<Result<std::vector<StoredEstimate>>> fetch_estimates(store::StoreClien
 
 Result<traffic::Estimate> estimate_from(const map::Map& from, const std::vector<StoredEstimate>& stored,
                                         const map::Map& to, RegionId region) {
-  if (from.id() == to.id()) return decode(from, stored.front());
+  if (from.id() == to.id()) return decode_estimate(from, stored.front());
   traffic::CarryOver carry{from, to, region};
   for (const StoredEstimate& source : stored) {
-    const Result<traffic::Estimate> estimate = decode(from, source);
+    const Result<traffic::Estimate> estimate = decode_estimate(from, source);
     if (!estimate) return estimate;
     carry.add(source.region, *estimate);
   }

@@ -1,26 +1,15 @@
 // The speeds and evidence that a new owner starts from.
 #pragma once
 
-#include <string>
 #include <vector>
 
+#include "ingest/owner/evidence_format.h"
 #include "snapshot/snapshot.pb.h"
 #include "store/store_client.h"
-#include "traffic/region_traffic.h"
 
 namespace kestrel::ingest {
 
 using EstimateSource = snapshot::pb::Inheritance::Source;
-
-// Two blobs of one region's seal.
-struct StoredEstimate {
-  RegionId region;
-  std::string speeds;
-  std::string evidence;
-};
-
-// The blob for a seal's evidence: all of an estimate but its speeds. evidence.proto gives the format.
-std::string encode_evidence(const traffic::Estimate& estimate);
 
 // The region's own last seal if it has one, and else those that it inherits from, if any.
 std::vector<EstimateSource> sources_for(const snapshot::pb::SealRequest& request);
