@@ -12,7 +12,7 @@
 
 namespace kestrel::snapshot {
 
-// Version 2 only added fields, so a manifest of version 1 is read as one that lacks them.
+// Each version has only added fields, so an older manifest is read as one that lacks them.
 constexpr uint32_t kManifestVersion = 3;
 
 // An id's low bits are its publisher's place among the ingest nodes.
