@@ -34,8 +34,8 @@ cost 9.0 to 9.2 µs with three calls and 8.9 to 10.4 µs with six, and 16 to 31 
 
 ## Napping: tried, and lost
 
-If wake-ups are the cost, a busy loop can sleep between polls so that each serves several calls
-(`experiments/napping_loop.patch`). Four query nodes of one thread, 2 M segments, a quarter of the mission's calls, two
+If wake-ups are the cost, a busy loop can sleep between polls so that each serves several calls. A later
+form of this [was kept](trips-and-routes.md#what-was-kept). Four query nodes of one thread, 2 M segments, a quarter of the mission's calls, two
 runs each on a machine that was busy with other work:
 
 | Nap | Query nodes' cores | Load tool's cores | Matching p50 in the second run |
