@@ -65,5 +65,16 @@ TEST(Polyline, RefusesBadText) {
   }
 }
 
+TEST(Polyline, RoundsHalvesAwayFromZeroForNumbersOfEveryLength) {
+  std::vector<Coordinate> line, rounded;
+  for (int32_t tens = 1; tens < 90'000'000; tens *= 2) {
+    for (const int32_t sign : {1, -1}) {
+      line.insert(line.end(), {{sign * (tens * 10 - 5), sign * (tens * 10 - 6)}, {0, 0}});
+      rounded.insert(rounded.end(), {{sign * tens * 10, sign * (tens - 1) * 10}, {0, 0}});
+    }
+  }
+  EXPECT_EQ(decode_polyline(encode_polyline(line)).value(), rounded);
+}
+
 }  // namespace
 }  // namespace kestrel::map
