@@ -44,16 +44,6 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
   return demand_;
 }
 
-bool LabelKeeper::label_new(overlay::Costs& costs, const std::function<bool()>& is_interrupted) {
-  bool did_any = false;
-  for (const RegionId id : chosen_) {
-    if (costs.labels[id] || is_interrupted()) continue;
-    label_region(costs, id, nullptr);
-    did_any = true;
-  }
-  return did_any;
-}
-
 void LabelKeeper::label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous) {
   costs.labels[id] = make_labels(regions_[id].layout, costs.regions[id], previous);
   regions_[id].bytes = room_for(*regions_[id].layout, bytes_of(*costs.labels[id]));

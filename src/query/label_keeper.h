@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <optional>
 
 #include "base/clock.h"
@@ -57,9 +56,10 @@ class LabelKeeper {
   std::shared_ptr<LabelDemand> label(overlay::Costs& costs, const overlay::Costs* last, uint64_t held_segments,
                                      Instant now);
 
-  // Labels the other chosen regions, until `is_interrupted`, and returns whether it did any. A region's first labels
-  // must fault their memory in, which can take seconds, so the snapshot should not wait for this.
-  bool label_new(overlay::Costs& costs, const std::function<bool()>& is_interrupted);
+  // The most rewarding first. Those that label() left out must fault their memory in, which can take seconds, so the
+  // caller labels them once the snapshot is staged.
+  const std::vector<RegionId>& chosen() const { return chosen_; }
+  void label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous = nullptr);
 
  private:
   struct Region {
@@ -73,7 +73,6 @@ class LabelKeeper {
   };
 
   uint64_t spare_bytes(uint64_t held_segments) const;
-  void label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous);
   void weigh_calls(const map::Map& map, Instant now);
   std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes);
 
@@ -81,7 +80,6 @@ class LabelKeeper {
   uint64_t held_segments_ = 0;
   std::string map_id_;
   IdVector<RegionId, Region> regions_;
-  // The most rewarding first.
   std::vector<RegionId> chosen_;
   std::shared_ptr<LabelDemand> demand_;
   Instant weighed_;

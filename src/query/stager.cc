@@ -179,14 +179,27 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   shelf_.put(std::make_shared<const Staged>(next));
   on_progress_();
   if (last == nullptr) wake();
-  const auto has_newer = [&] {
-    const std::scoped_lock lock{mutex_};
-    return wanted_[0] > id;
-  };
-  if (labels_.label_new(next.costs, has_newer)) shelf_.put(std::make_shared<const Staged>(std::move(next)));
+  add_first_labels(next);
   // Building layouts leaves about 10 bytes a segment of scratch memory behind.
   if (last == nullptr || last->regions() != regions) release_free_memory();
   return {};
+}
+
+// Calls take twice the CPU until they have labels, so these are made on every thread and used at once.
+void Stager::add_first_labels(Staged& staged) {
+  const auto has_newer = [&] {
+    const std::scoped_lock lock{mutex_};
+    return wanted_[0] > staged.id();
+  };
+  std::vector<RegionId> bare = labels_.chosen();
+  std::erase_if(bare, [&](RegionId region) { return staged.costs.labels[region] != nullptr; });
+  if (bare.empty()) return;
+  YieldingArena all{threads_};
+  for (const RegionId region : bare) {
+    all.execute([&] { labels_.label_region(staged.costs, region); });
+    shelf_.put(std::make_shared<const Staged>(staged));
+    if (has_newer()) return;
+  }
 }
 
 Result<std::shared_ptr<const overlay::TopCosts>> Stager::top_costs(const map::Map& map,

@@ -39,6 +39,7 @@ class Stager {
   Result<> prepare_layouts(Holdings holdings);
   Result<> stage_wanted(Holdings holdings);
   Result<> stage(SnapshotId id, const Holdings& holdings);
+  void add_first_labels(Staged& staged);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
   Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map, const Staged& next,

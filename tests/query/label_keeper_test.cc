@@ -21,7 +21,9 @@ class Labelling : public testing::Test {
     }
     overlay::Costs next = costs;
     demand_ = keeper.label(next, &costs, map.segments().size(), now_ += 5s);
-    keeper.label_new(next, [&] { return is_interrupted; });
+    for (const RegionId region : keeper.chosen()) {
+      if (!next.labels[region] && !is_interrupted) keeper.label_region(next, region);
+    }
     costs = std::move(next);
     std::vector<uint32_t> labelled;
     for (const RegionId region : costs.labels.ids()) {
