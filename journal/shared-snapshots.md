@@ -41,6 +41,9 @@ shared, cells can, and hub labels change too widely to be patched.
 | AVX2 | 30.5 | 27.0 | 49.5 | 38.3 |
 | AVX-512, all weights changing in every snapshot | 56.3 | 59.3 | 41.9 | 31.9 |
 
+On two seeds of `kestrel score` on Porto, the sweep left the time to show a jam as it was. The median error of trips was 3.10%
+and 3.18%, against 3.17% and 3.23% with a refresh all at once.
+
 When all weights change, nothing is shared, and a node takes about 46 more bytes a segment. Whole pages that then stay unused
 for twelve snapshots go back to the system.
 
