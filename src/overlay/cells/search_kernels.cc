@@ -14,8 +14,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
-constexpr uint32_t kLanes = hn::MaxLanes(kTag);
-
 // All ones in the lanes from `size` on.
 HWY_INLINE Vector beyond(uint32_t size) {
   return hn::VecFromMask(kTag, hn::Not(hn::FirstN(kTag, sooner(size, kLanes))));
@@ -286,22 +284,6 @@ uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint
   return ways;
 }
 
-// Sorting a square's words into even and odd, once for each bit of a lane's number, turns its rows into columns.
-template <size_t kCount, typename V>
-HWY_INLINE void flip_square(V* square) {
-  if constexpr (kCount > 1) {
-    V sorted[kLanes];
-#pragma GCC unroll 8
-    for (uint32_t r = 0; r < kLanes / 2; ++r) {
-      sorted[r] = ConcatEven(kTag, square[2 * r + 1], square[2 * r]);
-      sorted[kLanes / 2 + r] = ConcatOdd(kTag, square[2 * r + 1], square[2 * r]);
-    }
-#pragma GCC unroll 16
-    for (uint32_t r = 0; r < kLanes; ++r) square[r] = sorted[r];
-    flip_square<kCount / 2>(square);
-  }
-}
-
 void transpose(Scratch out, std::span<const uint32_t* const> rows, uint32_t size) {
   for (size_t j = 0; j < rows.size(); j += kLanes) {
     for (size_t ahead = j + kLanes; ahead < std::min(j + 2 * kLanes, rows.size()); ++ahead)
@@ -310,7 +292,7 @@ void transpose(Scratch out, std::span<const uint32_t* const> rows, uint32_t size
       Vector square[kLanes];
 #pragma GCC unroll 16
       for (uint32_t r = 0; r < kLanes; ++r) square[r] = hn::LoadU(kTag, rows[std::min(j + r, rows.size() - 1)] + k);
-      flip_square<kLanes>(square);
+      transpose_square(square);
 #pragma GCC unroll 16
       for (uint32_t r = 0; r < kLanes; ++r) {
         if (k + r < size) hn::Store(square[r], kTag, out[k + r] + j);

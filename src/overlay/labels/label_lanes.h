@@ -15,7 +15,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
-constexpr uint32_t kLanes = hn::MaxLanes(kTag);
 constexpr hn::RebindToSigned<Tag> kSignedTag;
 using Mask = hn::Mask<Tag>;
 

@@ -85,48 +85,6 @@ void extend_rows(Scratch out, Shape shape, Costs costs, LabelRows rows) {
   }
 }
 
-// Unshuffling a square once for each bit of its side swaps its rows and columns.
-template <uint32_t kRounds, typename V>
-HWY_INLINE void transpose(V* square) {
-  if constexpr (kRounds > 0) {
-    V next[kLanes];
-#pragma GCC unroll 8
-    for (uint32_t i = 0; i < kLanes / 2; ++i) {
-      next[i] = ConcatEven(kTag, square[2 * i + 1], square[2 * i]);
-      next[i + kLanes / 2] = ConcatOdd(kTag, square[2 * i + 1], square[2 * i]);
-    }
-#pragma GCC unroll 16
-    for (uint32_t i = 0; i < kLanes; ++i) square[i] = next[i];
-    transpose<kRounds - 1>(square);
-  }
-}
-
-HWY_INLINE void transpose_square(Vector* square) {
-#if HWY_TARGET == HWY_AVX2
-  // There an unshuffle takes two instructions, and each of these steps one.
-  constexpr hn::Repartition<uint64_t, Tag> kPairs;
-  Vector fours[kLanes];
-#pragma GCC unroll 2
-  for (uint32_t i = 0; i < kLanes; i += 4) {
-    const auto low = [&](uint32_t k)
-                         HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveLower(kTag, square[k], square[k + 1])); };
-    const auto high = [&](uint32_t k)
-                          HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveUpper(kTag, square[k], square[k + 1])); };
-    fours[i] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, low(i), low(i + 2)));
-    fours[i + 1] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, low(i), low(i + 2)));
-    fours[i + 2] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, high(i), high(i + 2)));
-    fours[i + 3] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, high(i), high(i + 2)));
-  }
-#pragma GCC unroll 4
-  for (uint32_t i = 0; i < 4; ++i) {
-    square[i] = hn::ConcatLowerLower(kTag, fours[i + 4], fours[i]);
-    square[i + 4] = hn::ConcatUpperUpper(kTag, fours[i + 4], fours[i]);
-  }
-#else
-  transpose<std::countr_zero(kLanes)>(square);
-#endif
-}
-
 // Takes kLanes columns at a time out of the rows.
 class ColumnReader {
  public:
