@@ -93,8 +93,7 @@ Balancer::Gate& Balancer::gate_to(const Destination& destination, Instant now) {
   return gates_[set];
 }
 
-// Waiting rides out a burst, or a limit that a stall has caused. A call waits for as long as an answer could still
-// come.
+// Waiting rides out a burst, or a limit that a stall has caused. A call waits while an answer could still come in time.
 void Balancer::hold_back(const CallPtr& call) {
   Gate& gate = *call->gate;
   gate.shedder.set_long_wait(call->time_allowed() / 3);

@@ -86,8 +86,7 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
 
 bool Crews::is_owner_slow(const Crew& crew) const {
   if (!crew.adopter.url.empty() && !crew.owner.has_advanced) return true;
-  // An adopter has to start too, and on a busier machine, so it would not overtake an owner that is starting or
-  // gaining.
+  // An adopter must start too, on a busier machine, so it would not overtake an owner that is starting or gaining.
   return (crew.owner.has_advanced && idle_for(crew.owner) > timers::kOwnerPatience) ||
          round_began_ - crew.advanced > period_ + timers::kRegionPatience ||
          (!crew.owner.is_gaining && round_began_ - crew.owner.caught_up > period_ + kFarBehind);

@@ -75,8 +75,8 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   for (; index_[slot] != 0; slot = (slot + 1) & (index_.size() - 1)) {
     if ((index_[slot] & ~kTrackMask) == driver << kTrackBits) return (index_[slot] & kTrackMask) - 1;
   }
-  // A new owner meets all its drivers within seconds, and each move touches fresh memory. Room that is not used is
-  // free.
+  // A new owner meets all its drivers within seconds, so the array grows in large steps. Each move would touch fresh
+  // memory, whereas room that is reserved and not used takes none.
   if (tracks_.size() == tracks_.capacity()) tracks_.reserve(8 * tracks_.size());
   tracks_.emplace_back().driver = driver;
   was_heard_.push_back(true);
