@@ -31,7 +31,7 @@ search of the cells, in the same process:
 
 | | 20 M | With AVX2 | 1% of segments closed | Porto |
 |---|---|---|---|---|
-| Before | 2.0 | | | 1.6 (its journal) |
+| Before | 2.0 | | | |
 | Now | 2.55 | 2.4 | 2.7 | 1.8 |
 
 Stopping it early shows where 31.7 µs go. With warm caches it takes half as long.
@@ -72,11 +72,12 @@ still measured by the tree, which takes 21 µs, and so is the whole call if the 
 ## Snapping
 
 One kernel now searches all of a batch's tiles, and prefetches the lines that its whole vectors span. That saves a tenth of 14 µs,
-with the same results for 2 M points on each map. The rest is flat: scalar scoring is a quarter, and junctions a fifth.
+with the same results for 2 M points on this map and on Porto. The rest is flat: scalar scoring is a quarter, and junctions a fifth.
 
 ## Tables
 
-The target is missed. Of 20.7 ms, climbs take 10.6, meetings 7.3, and planning and the result 2.8.
+The target is missed, and nothing was changed. In three noisy pairs of runs, 0.3.0 took 32 to 46 ms and this code 27 to 34.
+Of 20.7 ms in a quieter minute, climbs take 10.6, meetings 7.3, and planning and the result 2.8.
 
 | Design | Result |
 |---|---|
@@ -87,18 +88,32 @@ The target is missed. Of 20.7 ms, climbs take 10.6, meetings 7.3, and planning a
 
 ## Through HTTP
 
-HTTP_TABLE
+    bench/calls MAP --kestrel PROGRAM --in-flight 16 --seconds 30 --kinds matching_distances matching
+
+0.3.0 and the new code ran at the same time, twice at 20 M. Porto and the grid had one run each, of 5 s with 5,000 drivers and
+32 calls in flight. With so many in flight at 20 M, some of 0.3.0's calls with distances fail.
+
+| µs a call | 0.3.0 | Now | Times less |
+|---|---|---|---|
+| Matching, whole node | 124, 128 | 83, 73 | 1.5, 1.8 |
+| The answering thread alone | 123, 127 | 73, 64 | 1.7, 2.0 |
+| With distances, whole node | 643, 684 | 180, 172 | 3.6, 4.0 |
+| The answering thread alone | 642, 683 | 157, 151 | 4.1, 4.5 |
+| Porto, without and with distances | 60, 387 | 40, 96 | 1.5, 4.0 |
+| The grid, likewise | 146, 950 | 116, 313 | 1.3, 3.0 |
+
+The whole node's figure leaves out what each uses with no calls, which was 0.23 cores in 0.3.0 and is now 0.07.
 
 ## Wrong guesses
 
 - **That the search was bound by the lines that it reads.** Nine more lines beside each table cost 1 ns each, while 150 more
   cycles for each table cost their full time. What counts is instructions, pages and dependent rounds, of which a call has about
   fifteen. So tables stored by exit with one-byte bounds, which would save 500 lines and add a round, were not built.
-- **That code written once is fast on every width.** With AVX2 the new fan first took twice as long as the old, because g++
+- **That code written once is fast on every width.** With AVX2 the new fan first took twice as long as it does now, because g++
   passes a `memcpy` of a vector through the stack in halves. Time every kernel with AVX-512 turned off.
 
 ## Where the limit lies
 
 Of the answering thread's time, the search is now 44%, snapping 20%, the kernel 18%, and decoding and the rest 18%. No function
-has a sixth. All but the search already takes a quarter of 0.3.0's whole call, and building labels another tenth, so 2.5 times
-less would leave the search a tenth of its time in 0.3.0.
+has a sixth. All but the search takes about 38 µs and building labels 10, while 2.5 times less than 0.3.0 is 50.
+So that target needs cheaper snapping and system calls as well as a search that costs next to nothing.

@@ -162,6 +162,7 @@ class Trial {
     }
     costs.top = customize(std::make_shared<const TopLayout>(map_), std::move(borders));
     std::vector<End> sources;
+    sources.reserve(sources_.size());
     for (const Positions& source : sources_) sources.push_back({source});
     for (size_t i = 0; i < targets_.size(); ++i) {
       const End target{targets_[i]};
