@@ -64,6 +64,7 @@ Stopping it early shows where 31.7 µs go. With warm caches it takes half as lon
 | The same with walkers in place, and steps without branches | 178 | 1.9 |
 | And hops' lengths kept in the slots of their lines, 72% of them found | 122 | 2.05 to 2.25 |
 | Loading only the table entries that a walker can reach, which takes a further round | +4 | |
+| Six other orders and reaches of prefetching | 0 to +1 | |
 
 The walkers take 380 turns and enter 116 leaves. They read the map's turns and not the leaves' forks, so they need no new
 index. A banned turn can then only look like a tie. One source in 2,500 has a tie, and is searched as a trip. The last block is
