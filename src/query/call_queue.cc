@@ -7,6 +7,9 @@
 namespace kestrel::query {
 namespace {
 
+// A turn with no more than these is long only if the thread has been stalled.
+constexpr size_t kFewMatchingCalls = 256;
+
 tl::unexpected<Error> expired() {
   return error(Code::kDeadlineExceeded, "the call waited on this node until its deadline");
 }
@@ -21,6 +24,7 @@ Result<Instant> CallQueue::admit(Urgency urgency, Instant deadline) {
   const Instant now = loop_.now();
   if (!is_in_turn_) start_turn(now);
   has_unsent_matching_ |= urgency == Urgency::kMatching;
+  matching_in_turn_ += urgency == Urgency::kMatching ? 1 : 0;
   if (now >= deadline) return expired();
   if (!has_room_for(urgency, now)) return overloaded();
   return now;
@@ -29,6 +33,7 @@ Result<Instant> CallQueue::admit(Urgency urgency, Instant deadline) {
 bool CallQueue::has_room_for(Urgency urgency, Instant now) const {
   if (urgency == Urgency::kBulk) return !shedder_.is_overloaded();
   if (urgency == Urgency::kOrdinary) return shedder_.has_room_behind(waiting_.size());
+  if (matching_in_turn_ <= kFewMatchingCalls) return true;
   // Too many matching calls make each turn longer than the last. After a stall the turns get shorter.
   const Duration long_turn = shedder_.long_wait();
   const Duration turn = now - slice_end_;
@@ -47,6 +52,7 @@ Result<Instant> CallQueue::take_from_queue(const Waiting& call, Instant now) {
 void CallQueue::start_turn(Instant now) {
   is_in_turn_ = true;
   turn_start_ = slice_end_ = now;
+  matching_in_turn_ = 0;
   if (waiting_.empty() && now - turn_end_ >= client::Shedder::kShortWait) {
     last_turn_ = 0s;
     shedder_.note_wait(0s, now);

@@ -73,6 +73,7 @@ class CallQueue {
   Instant turn_start_;
   Instant turn_end_;
   Duration last_turn_{};
+  size_t matching_in_turn_ = 0;
   Instant slice_end_;
   Instant last_sent_;
   bool has_unsent_matching_ = false;

@@ -163,6 +163,16 @@ TEST(CallQueue, ShedsOnlyTripsInAnOverloadAndRecovers) {
   for (const auto& [urgency, outcomes] : node.of) EXPECT_EQ(outcomes.refused, 0);
 }
 
+TEST(CallQueue, AStallInAnOverloadOfTripsCostsNoMatchingCall) {
+  Node node;
+  // The second stall falls among the matching calls that the first has left.
+  node.stall_later(1500ms, 20ms);
+  node.stall_later(1521ms, 60ms);
+  node.serve(2s, 1.8, 0.1);
+  EXPECT_GT(node.of[Urgency::kOrdinary].refused, 0);
+  EXPECT_EQ(node.of[Urgency::kMatching].refused, 0);
+}
+
 TEST(CallQueue, ShedsMatchingCallsOnlyWhenTheyAloneAreTooMany) {
   Node node;
   node.serve(2s, 0.5, 2);
