@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/callback.h"
@@ -48,8 +49,9 @@ class Loop {
   virtual void flush() {}
   // While they are held, only flush() sends them. Call it once more after the hold has ended.
   virtual void hold_writes(bool /*is_held*/) {}
-  // Whether the last turn left connections unread, as one turn reads only so many. Ask once in each turn.
-  virtual bool has_more_to_read() { return false; }
+  // A turn reads only so many connections, so it may take several to read each that has something. That is a round.
+  // If this turn has ended one, returns its number of reads. Ask once in each turn.
+  virtual std::optional<size_t> end_round() { return 0; }
 
   TimerId after(Duration delay, Callback<void()> work) { return at(now() + delay, std::move(work)); }
 };

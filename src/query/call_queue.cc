@@ -24,6 +24,7 @@ Result<Instant> CallQueue::admit(Urgency urgency, Instant deadline) {
   const Instant now = loop_.now();
   if (!is_in_turn_) start_turn(now);
   has_unsent_matching_ |= urgency == Urgency::kMatching;
+  ++round_.calls;
   matching_in_turn_ += urgency == Urgency::kMatching ? 1 : 0;
   if (now >= deadline) return expired();
   if (!has_room_for(urgency, now)) return overloaded();
@@ -77,11 +78,15 @@ void CallQueue::end_turn() {
 
 // Reading comes first, as matching calls may be among the unread.
 Duration CallQueue::slice_length(Instant now) {
-  if (loop_.has_more_to_read()) return kSlice;
-  const Duration reading = now - slice_end_;
-  // Reading that takes very long is mostly matching calls, and they need the time.
-  if (!shedder_.is_overloaded() || reading >= shedder_.long_wait()) return std::clamp(reading, kSlice, kLongestSlice);
-  return std::clamp(kSliceToReadingInOverload * reading, kSlice, kLongestSliceInOverload);
+  round_.reading += now - slice_end_;
+  const std::optional<size_t> reads = loop_.end_round();
+  if (!reads) return kSlice;
+  const auto [reading, calls] = std::exchange(round_, {});
+  const bool is_behind = shedder_.is_overloaded() || oldest_wait(now) > shedder_.long_wait();
+  // Plain HTTP/1.1 calls share no reads. Reading that takes very long is mostly matching calls, which need the time.
+  const bool gathers = is_behind && calls > *reads && reading < shedder_.long_wait();
+  return gathers ? std::clamp(kSliceToReadingWhenBehind * reading, kSlice, kLongestSliceWhenBehind)
+                 : std::clamp(reading, kSlice, kLongestSlice);
 }
 
 void CallQueue::send_if_due(Instant now) {

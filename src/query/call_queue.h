@@ -31,8 +31,8 @@ class CallQueue {
   // A slice lasts as long as the reading before it did, up to this, so that reading cannot starve the queue.
   static constexpr Duration kLongestSlice = 1ms;
   // Reading and refusing would otherwise take all the time. Calls that gather meanwhile share reads and writes.
-  static constexpr int kSliceToReadingInOverload = 3;
-  static constexpr Duration kLongestSliceInOverload = 12ms;
+  static constexpr int kSliceToReadingWhenBehind = 3;
+  static constexpr Duration kLongestSliceWhenBehind = 15ms;
   static constexpr int kHoldsInAWait = 6;
   static constexpr Duration kLongestHold = 3ms;
   // What a stall of 300 ms leaves at 70% load. With its time in the network, a call that waits longer is too late.
@@ -55,6 +55,12 @@ class CallQueue {
     Work work;
   };
 
+  // See Loop::end_round.
+  struct Round {
+    Duration reading{};
+    size_t calls = 0;
+  };
+
   Result<Instant> admit(Urgency urgency, Instant deadline);
   bool has_room_for(Urgency urgency, Instant now) const;
   Result<Instant> take_from_queue(const Waiting& call, Instant now);
@@ -73,6 +79,7 @@ class CallQueue {
   Instant turn_start_;
   Instant turn_end_;
   Duration last_turn_{};
+  Round round_;
   size_t matching_in_turn_ = 0;
   Instant slice_end_;
   Instant last_sent_;

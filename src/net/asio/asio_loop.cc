@@ -78,6 +78,17 @@ void AsioLoop::give_back(std::string buffer) {
   buffers_.push_back(std::move(buffer));
 }
 
+void AsioLoop::count_read(Instant previous_read) {
+  ++reads_in_round_;
+  if (previous_read <= round_start_) ++first_reads_;
+}
+
+std::optional<size_t> AsioLoop::end_round() {
+  if (std::exchange(first_reads_, 0) >= kReadsOfAFullTurn) return std::nullopt;
+  round_start_ = now();
+  return std::exchange(reads_in_round_, 0);
+}
+
 void AsioLoop::run() {
   mailbox_->claim_this_thread();
   const auto keep_running = asio::make_work_guard(*io_);

@@ -52,8 +52,8 @@ class AsioLoop final : public Loop {
 
   void flush() override;
   void hold_writes(bool is_held) override { are_writes_held_ = is_held; }
-  bool has_more_to_read() override { return std::exchange(reads_, 0) >= kReadsOfAFullTurn; }
-  void count_read() { ++reads_; }
+  std::optional<size_t> end_round() override;
+  void count_read(Instant previous_read);
 
   // Has the wire write at the end of this turn, or at a flush() before that.
   void write_soon(std::shared_ptr<Wire> wire);
@@ -91,7 +91,10 @@ class AsioLoop final : public Loop {
   bool are_writes_held_ = false;
   std::vector<std::string> buffers_;
   Napper napper_;
-  size_t reads_ = 0;
+  Instant round_start_;
+  size_t reads_in_round_ = 0;
+  // In this turn, of connections that the round had not read.
+  size_t first_reads_ = 0;
   std::unique_ptr<ConnectionPool> pool_;
 };
 

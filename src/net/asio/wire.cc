@@ -97,8 +97,7 @@ void Wire::read() {
     if (problem) return close(problem.message());
     filled_ += count;
     moved_ += count;
-    last_read_ = loop_.now();
-    loop_.count_read();
+    loop_.count_read(std::exchange(last_read_, loop_.now()));
     reading_ = false;
     resume_reading();
   };
