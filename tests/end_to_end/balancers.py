@@ -19,21 +19,21 @@ def with_nodes(settings, addresses):
     return EXAMPLE_NODE.sub(list_all, settings)
 
 
-def start_haproxy(programs, folder, port, addresses, settings=None):
+def start_haproxy(programs, folder, port, addresses, settings=None, deploy=DEPLOY):
     """The process, and the URL for each way of calling."""
-    settings = with_nodes(settings or (DEPLOY / "haproxy/haproxy.cfg").read_text(), addresses)
+    settings = with_nodes(settings or (deploy / "haproxy/haproxy.cfg").read_text(), addresses)
     file = folder / f"haproxy-{port}.cfg"
     file.write_text(settings.replace(":8480", f"127.0.0.1:{port}").replace("abns@kestrel", f"abns@kestrel-{port}"))
     url = f"http://127.0.0.1:{port}"
     return subprocess.Popen([programs / "haproxy", "-f", file]), {"http": url, "grpc": url}
 
 
-def start_nginx(programs, folder, port, addresses):
+def start_nginx(programs, folder, port, addresses, deploy=DEPLOY):
     """Likewise. It takes the next port too."""
-    nodes = (DEPLOY / "nginx/kestrel-nodes.conf").read_text()
+    nodes = (deploy / "nginx/kestrel-nodes.conf").read_text()
     (folder / "kestrel-nodes.conf").write_text(with_nodes(nodes, addresses))
     folders = "".join(f"{kind}_temp_path .;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-    settings = (DEPLOY / "nginx/nginx.conf").read_text().replace("http {", "http {" + folders)
+    settings = (deploy / "nginx/nginx.conf").read_text().replace("http {", "http {" + folders)
     settings = settings.replace("worker_processes auto", f"worker_processes {len(os.sched_getaffinity(0))}")
     settings = settings.replace("listen 8480", f"listen 127.0.0.1:{port}")
     (folder / "nginx.conf").write_text(settings.replace("listen 8481", f"listen 127.0.0.1:{port + 1}"))
