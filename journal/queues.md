@@ -1,5 +1,7 @@
 # Finding jams as queues
 
+The spells described here are still in use. The rules that judged each queue gave way to [a fitted model](delay-model.md).
+
 ## The problem
 
 The [witness rules](speeds-and-jams.md) asked whether one car creeps, and took standing as evidence against a jam. Real

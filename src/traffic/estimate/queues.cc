@@ -47,8 +47,10 @@ void Queues::list_traces(std::span<const Spell> reviewed) {
   traces_.clear();
   for (const Spell& spell : reviewed) {
     constexpr ptrdiff_t kAhead = 8;
-    for (const Spell::Mark& mark : (&spell)[std::min(kAhead, &reviewed.back() - &spell)].marks)
+    for (const Spell::Mark& mark : (&spell)[std::min(kAhead, &reviewed.back() - &spell)].marks) {
       prefetch(&corridors_[mark.index]);
+      spells_.load_ahead(mark.index);
+    }
     if (spell.is_parked()) continue;
     const float weight = spells_.weight_of(spell) * (spell.is_aside() ? kAsideShare : 1);
     for (const Spell::Mark& mark : spell.marks) {
@@ -131,6 +133,7 @@ void Queues::cover(Candidate& candidate, uint32_t owner) {
   for (uint32_t index = queue.first; index != Corridors::kEnd && corridors_[index].start_m < queue.to_m;
        index = corridors_[index].next[Corridors::kAhead]) {
     prefetch(corridors_.side_roads(index).data());
+    spells_.load_ahead(index);
     covered_.push_back(index);
     owners_[index] = owner;
   }

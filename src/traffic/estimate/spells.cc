@@ -277,7 +277,8 @@ void Spells::extend(Entry& entry, const Hold& hold) {
   }
 
   place(entry, hold, time);
-  if (const float weight = weight_of(spell); weight > 0 && spell.drove_in && !spell.is_aside()) {
+  if (!spell.drove_in || spell.is_aside()) return;
+  if (const float weight = weight_of(spell); weight > 0) {
     uint8_t& lead = gates_[spell.marks.back().index].passers[0].lead;
     lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * hold.seconds));
   }
@@ -356,6 +357,9 @@ std::vector<Spell> Spells::review() {
   std::vector<Spell> spells;
   spells.reserve(entries_.size());
   for (size_t number = 0; number < entries_.size(); ++number) {
+    const Entry& later = entries_[std::min(number + 2 * kAhead, entries_.size() - 1)];
+    prefetch(&later);
+    prefetch(&later.key);
     for (const Spell::Mark& mark : entries_[std::min(number + kAhead, entries_.size() - 1)].spell.marks) {
       prefetch(&gates_[mark.index]);
     }

@@ -27,6 +27,7 @@ class Spells {
   float weight_of(const Spell& spell) const;
   // From 0 to 1: how far those who got through a segment have lately outnumbered those held up there.
   float lead_of_passers(uint32_t index) const;
+  void load_ahead(uint32_t index) const { prefetch(&gates_[index]); }
   // With times that count from the present. The earlier passer has done its work, and is left out.
   Gate gate(uint32_t index) const;
 

@@ -98,6 +98,7 @@ void Survey::add_cells(const Queue& queue) {
   for (uint32_t index = queue.first; index != Corridors::kEnd && corridors_[index].start_m < queue.to_m;
        index = corridors_[index].next[Corridors::kAhead]) {
     const Corridors::Link& link = corridors_[index];
+    prefetch(&map_.segment(segments_[index]));
     const int parts = 1 + static_cast<int>(link.length_m / kCellM);
     const float length_m = link.length_m / static_cast<float>(parts);
     Pool road = Pool::of_road(spells_.gate(index), length_m);
