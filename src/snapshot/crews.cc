@@ -76,12 +76,19 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
     return;
   }
   const std::vector<std::string> urls = view.urls_of(cluster::pb::INGEST);
-  const bool hires = adopted ? std::ranges::count(urls, crew.adopter.url) == 0 || has_adopter_failed(crew)
-                             : !has_owner || (haste_ == Haste::kPromised && can_start_adopter());
+  const bool hires = adopted     ? std::ranges::count(urls, crew.adopter.url) == 0 || has_adopter_failed(crew)
+                     : has_owner ? haste_ == Haste::kPromised && can_start_adopter()
+                                 : !may_soon_have_owner(crew, view);
   if (!hires || urls.empty()) return;
   crew.failed_adoptions = adopted && !crew.adopter.has_been_current ? crew.failed_adoptions + 1 : 0;
   crew.adopter = hire(urls[(region.value + crew.adoptions++) % urls.size()], now);
   spdlog::info("region {} is adopted by {}", region, crew.adopter.url);
+}
+
+// After a power cut, traffic nodes may still be reading the map. Adopters would take their cores and be dismissed.
+bool Crews::may_soon_have_owner(const Crew& crew, const cluster::ClusterView& view) const {
+  const auto can_own = [](const auto& node) { return node.role() == cluster::pb::TRAFFIC && !node.draining(); };
+  return round_began_ - crew.advanced <= timers::kOwnerPatience && std::ranges::any_of(view.nodes(), can_own);
 }
 
 bool Crews::is_owner_slow(const Crew& crew) const {

@@ -78,6 +78,7 @@ class Crews {
   void forgive(Duration time);
   Worker hire(std::string url, Instant now);
   void review_adopter(RegionId region, const cluster::ClusterView& view, Instant now);
+  bool may_soon_have_owner(const Crew& crew, const cluster::ClusterView& view) const;
   bool is_owner_slow(const Crew& crew) const;
   bool can_start_adopter() const;
   bool has_adopter_failed(const Crew& crew) const;

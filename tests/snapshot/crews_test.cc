@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kPeriod = 5s;
 constexpr RegionId kRegion{0};
 
-cluster::ClusterView one_owner_and_one_ingest_node() {
+cluster::ClusterView one_traffic_and_one_ingest_node(bool has_owner = true) {
   cluster::pb::Layout layout;
   for (const cluster::pb::Role role : {cluster::pb::TRAFFIC, cluster::pb::INGEST}) {
     cluster::pb::Node& node = *layout.add_nodes();
@@ -19,7 +19,8 @@ cluster::ClusterView one_owner_and_one_ingest_node() {
     node.set_url("http://" + node.name() + ":1");
     node.set_role(role);
   }
-  layout.add_regions()->set_owner(0);
+  cluster::pb::RegionPlacement& region = *layout.add_regions();
+  if (has_owner) region.set_owner(0);
   cluster::pb::View view;
   view.set_term(1);
   view.set_layout(layout.SerializeAsString());
@@ -38,7 +39,7 @@ struct Adoption : testing::Test {
   }
   void seal_behind_by(Duration lag) { crews.note_seal(kRegion, crews[kRegion].owner, true, now - lag, now, now); }
 
-  const cluster::ClusterView view = one_owner_and_one_ingest_node();
+  cluster::ClusterView view = one_traffic_and_one_ingest_node();
   Crews crews{kPeriod};
   Instant now = Instant{} + 1h;
 };
@@ -50,6 +51,12 @@ TEST_F(Adoption, ComesInTheThirdRoundAfterAnOwnersLastSeal) {
 
 TEST_F(Adoption, WaitsTwoRoundsMoreForAnOwnerThatIsStarting) {
   for (int round = 1; round <= 5; ++round) EXPECT_EQ(next_round(), round == 5);
+}
+
+TEST_F(Adoption, WaitsOneRoundForATrafficNodeThatLacksTheMap) {
+  view = one_traffic_and_one_ingest_node(false);
+  EXPECT_FALSE(next_round());
+  EXPECT_TRUE(next_round());
 }
 
 TEST_F(Adoption, LeavesAnOwnerThatIsFarBehindForAsLongAsItGains) {
