@@ -81,11 +81,20 @@ Reading and refusing a call that has a packet to itself costs half to two thirds
 let calls gather: the thread reads each connection once, and then answers for three times as long, up to 15 ms. Fixed slices
 of 20 ms served as much, but would starve the reading of many connections. The matching p99 in such an overload is 55 to 80 ms.
 
-**Plain HTTP/1.1 has no such cure, and is worse than it was.** Once a node cannot even refuse calls as fast as they come, each
+**Plain HTTP/1.1 has only half a cure, and is worse than it was.** Once a node cannot even refuse calls as fast as they come, each
 pool's queue fills, and every call is sent just before its deadline. The slow accepting of 0.4.0 shed calls for nothing, in
 the accept queue, though it took matching calls and health checks with the rest. It was also the cause of the collapse above.
 Accepting slowly only in an overload was not built, since a balancer's checks would then take every node out. Calls succeed
 again within 1 to 2 s of the end. HAProxy avoids the problem, as it joins its callers' calls on HTTP/2.
+
+So in an overload of plain calls, a thread now takes the newest first. They are answered in the few milliseconds that they
+have left, and the old ones hold their connections until they are refused, which slows their callers at no cost. The table
+above is from before that. Both designs ran side by side twice, on a quieter machine, and changed cores in between.
+
+| Offered by 200 pools | Oldest first: served in each second, after the first | Newest first | Matching calls failed |
+|---|---|---|---|
+| 1.3 times the capacity, four runs | 0 to 13% in two runs, and 21% to 86% in two | 38% to 82% | 0 to 67%; 1% to 14% |
+| Twice, two runs | 0 to 1% | 21% to 53% | 83% to 85%; 50% |
 
 ## Balancers
 

@@ -9,6 +9,7 @@ namespace {
 
 // A turn with no more than these is long only if the thread has been stalled.
 constexpr size_t kFewMatchingCalls = 256;
+constexpr double kRoundsRemembered = 8;
 
 tl::unexpected<Error> expired() {
   return error(Code::kDeadlineExceeded, "the call waited on this node until its deadline");
@@ -33,7 +34,7 @@ Result<Instant> CallQueue::admit(Urgency urgency, Instant deadline) {
 
 bool CallQueue::has_room_for(Urgency urgency, Instant now) const {
   if (urgency == Urgency::kBulk) return !shedder_.is_overloaded();
-  if (urgency == Urgency::kOrdinary) return shedder_.has_room_behind(waiting_.size());
+  if (urgency == Urgency::kOrdinary) return takes_newest() || shedder_.has_room_behind(waiting_.size());
   if (matching_in_turn_ <= kFewMatchingCalls) return true;
   // Too many matching calls make each turn longer than the last. After a stall the turns get shorter.
   const Duration long_turn = shedder_.long_wait();
@@ -83,6 +84,7 @@ Duration CallQueue::slice_length(Instant now) {
   if (!reads) return kSlice;
   const auto [reading, calls] = std::exchange(round_, {});
   const bool is_behind = shedder_.is_overloaded() || oldest_wait(now) > shedder_.long_wait();
+  if (calls > 0) plain_share_ += ((calls <= *reads ? 1 : 0) - plain_share_) / kRoundsRemembered;
   // Plain HTTP/1.1 calls share no reads. Reading that takes very long is mostly matching calls, which need the time.
   const bool gathers = is_behind && calls > *reads && reading < shedder_.long_wait();
   return gathers ? std::clamp(kSliceToReadingWhenBehind * reading, kSlice, kLongestSliceWhenBehind)
@@ -90,7 +92,7 @@ Duration CallQueue::slice_length(Instant now) {
 }
 
 void CallQueue::send_if_due(Instant now) {
-  const Duration wait = oldest_wait(now);
+  const Duration wait = takes_newest() ? 0s : oldest_wait(now);
   loop_.hold_writes(!waiting_.empty());
   if (!std::exchange(has_unsent_matching_, false) && now - last_sent_ < std::min(wait / kHoldsInAWait, kLongestHold)) {
     return;
@@ -101,8 +103,9 @@ void CallQueue::send_if_due(Instant now) {
 
 void CallQueue::run_slice(Instant now, Duration length) {
   for (const Instant end = now + length; now < end && !waiting_.empty(); now = loop_.now()) {
-    const Waiting call = std::move(waiting_.front());
-    waiting_.pop_front();
+    const bool is_newest = takes_newest() && oldest_wait(now) <= kLongestWait;
+    const Waiting call = std::move(is_newest ? waiting_.back() : waiting_.front());
+    is_newest ? waiting_.pop_back() : waiting_.pop_front();
     try {
       call.work(take_from_queue(call, now));
     } catch (const std::exception& problem) {

@@ -20,6 +20,10 @@ using client::Urgency;
 // In an overload it refuses large calls, and the trips and routes for which the queue has no room. Matching calls are
 // refused only if they alone are too many.
 //
+// Plain HTTP/1.1 calls cost nearly as much to refuse as to answer, and by then have spent most of their time in their
+// caller's pool. So in an overload of those the newest go first. The others hold their connections until they are
+// refused, which slows their callers down at no cost.
+//
 // A node that is behind cannot spare a packet for each slice. So answers leave with the next matching call's, or when
 // they have been held for a small share of the queue's wait.
 class CallQueue {
@@ -65,6 +69,7 @@ class CallQueue {
   bool has_room_for(Urgency urgency, Instant now) const;
   Result<Instant> take_from_queue(const Waiting& call, Instant now);
   Duration oldest_wait(Instant now) const { return waiting_.empty() ? 0s : now - waiting_.front().since; }
+  bool takes_newest() const { return shedder_.is_overloaded() && plain_share_ > 0.5; }
   void start_turn(Instant now);
   void end_turn();
   Duration slice_length(Instant now);
@@ -80,6 +85,8 @@ class CallQueue {
   Instant turn_end_;
   Duration last_turn_{};
   Round round_;
+  // Of the last few rounds, those in which no two calls shared a read.
+  double plain_share_ = 0;
   size_t matching_in_turn_ = 0;
   Instant slice_end_;
   Instant last_sent_;

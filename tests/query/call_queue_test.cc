@@ -17,6 +17,7 @@ class Node final : public net::Loop {
     size_t answered = 0;
     size_t refused = 0;
     size_t expired = 0;
+    size_t answered_within_5_ms = 0;
     // Until the answer was sent.
     Duration longest = 0s;
   };
@@ -55,7 +56,11 @@ class Node final : public net::Loop {
     packets += unsent_.empty() ? 0 : 1;
     for (const auto& [urgency, came] : std::exchange(unsent_, {})) {
       of[urgency].longest = std::max(of[urgency].longest, now_ - came);
+      of[urgency].answered_within_5_ms += now_ - came < 5ms ? 1 : 0;
     }
+  }
+  std::optional<size_t> end_round() override {
+    return has_plain_calls ? std::optional{std::exchange(reads_, 0)} : std::nullopt;
   }
   net::TimerId at(Instant /*due*/, Callback<void()> /*work*/) override { return {}; }
   void cancel(net::TimerId /*timer*/) override {}
@@ -64,6 +69,8 @@ class Node final : public net::Loop {
 
   std::map<Urgency, Outcomes> of;
   Duration patience = 300ms;
+  // Each takes a read of its own.
+  bool has_plain_calls = false;
   // When the last call came that was refused or expired.
   Instant last_failed;
   size_t packets = 0;
@@ -71,6 +78,7 @@ class Node final : public net::Loop {
 
  private:
   void read(Urgency urgency, Instant came) {
+    ++reads_;
     queue_.add(urgency, came + patience, [this, urgency, came](const Result<Instant>& start) {
       Outcomes& outcomes = of[urgency];
       ++(start                                           ? outcomes.answered
@@ -87,6 +95,7 @@ class Node final : public net::Loop {
   }
 
   Instant now_{1h};
+  size_t reads_ = 0;
   std::multimap<Instant, Urgency> coming_;
   std::map<Instant, Duration> stalls_;
   std::vector<Callback<void()>> posted_;
@@ -102,6 +111,19 @@ TEST(CallQueue, AMatchingCallPassesABurstOfTripsAndNoneIsRefused) {
   EXPECT_EQ(node.of[Urgency::kMatching].answered, 3);
   EXPECT_LT(node.of[Urgency::kMatching].longest, 2 * CallQueue::kSlice);
   EXPECT_EQ(node.of[Urgency::kOrdinary].answered, 7'000);
+}
+
+// Such a call has spent nearly all of its time in its caller's pool.
+TEST(CallQueue, InAnOverloadOfPlainCallsMostAnswersArePromptAndNoCallIsForgotten) {
+  Node node;
+  node.has_plain_calls = true;
+  node.serve(5s, 1.5, 0.05);
+  const Node::Outcomes& trips = node.of[Urgency::kOrdinary];
+  EXPECT_GT(trips.answered_within_5_ms, 0.7 * (5s / kTripCost));
+  EXPECT_EQ(trips.expired, 0);
+  EXPECT_NEAR(trips.answered + trips.refused, 1.5 * (5s / kTripCost), 100);
+  EXPECT_EQ(node.of[Urgency::kMatching].refused, 0);
+  EXPECT_LT(node.of[Urgency::kMatching].longest, 3ms);
 }
 
 TEST(CallQueue, AnswersOfALongQueueSharePacketsAndTheLastLeavesAtOnce) {
