@@ -7,6 +7,7 @@
 
 #include "base/memory.h"
 #include "base/priority.h"
+#include "base/timers.h"
 
 namespace kestrel::query {
 namespace {
@@ -83,13 +84,27 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
     handled = news_;
     Holdings holdings = holdings_;
     lock.unlock();
-    const Result<> done = (shelf_.is_behind() ? all : few).execute([&] { return (this->*step)(std::move(holdings)); });
+    const Result<> done = (is_in_haste() ? all : few).execute([&] { return (this->*step)(std::move(holdings)); });
     const std::string problem = done ? "" : done.error().message;
     if (!done && problem != last_problem) spdlog::warn("the {} cannot go on: {}", thread_name, problem);
     last_problem = problem;
     lock.lock();
     done ? wake_.wait(lock, stop, has_news) : wake_.wait_for(lock, stop, kRetryPause, has_news);
   }
+}
+
+// New barriers mean laying out and customizing a whole region. And while traffic is old, as after an outage, every
+// second of staging prolongs that.
+bool Stager::is_in_haste() const {
+  if (shelf_.is_behind()) return true;
+  const StagedPtr staged = shelf_.newest();
+  const snapshot::SnapshotPtr newest = feed_.newest();
+  if (!staged || !newest || newest->manifest.map() != staged->snapshot->manifest.map()) return false;
+  const Instant long_ago = BootClock::now() - timers::kRecoveredWithin;
+  return std::ranges::any_of(staged->regions(), [&](RegionId region) {
+    return newest->seal(region).barriers() != staged->snapshot->seal(region).barriers() ||
+           staged->snapshot->freshness[region].complete_as_of < long_ago;
+  });
 }
 
 Result<> Stager::prepare_layouts(Holdings holdings) {

@@ -36,6 +36,7 @@ class Stager {
 
   // Does `step` whenever there is news, and again after it has failed.
   void repeat(const std::stop_token& stop, const char* thread_name, Step step);
+  bool is_in_haste() const;
   Result<> prepare_layouts(Holdings holdings);
   Result<> stage_wanted(Holdings holdings);
   Result<> stage(SnapshotId id, const Holdings& holdings);
