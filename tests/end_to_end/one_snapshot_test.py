@@ -78,7 +78,9 @@ class OneSnapshotTest(unittest.TestCase):
 
     def push(self):
         probe = self.middles[0] | {"driver": "one", "unixMs": int(1000 * time.time())}
-        return {"receipt": self.call(self.ingest[0], "PushProbes", {"probes": [probe]})[1]["receipt"]}
+        status, reply = self.call(self.ingest[0], "PushProbes", {"probes": [probe]})
+        self.assertEqual(status, 200, reply)
+        return {"receipt": reply["receipt"]}
 
     def covering(self, receipt):
         reply = self.call(self.ingest[0], "CheckReceipt", receipt)[1]
@@ -163,6 +165,10 @@ class OneSnapshotTest(unittest.TestCase):
             self.assertTrue(status != 200 or "snapshotId" in reply, f"{name} denies it")
             return status == 200 and "notInService" not in reply
 
+        def is_named_once_listening(name):
+            with contextlib.suppress(ConnectionError):
+                return is_named_by(name)
+
         with self.cut(self.ingest[2:]):
             receipt = self.push()
             wait_for("the receipt", lambda: self.covering(receipt))
@@ -170,7 +176,7 @@ class OneSnapshotTest(unittest.TestCase):
             self.assertFalse(is_named_by(self.ingest[2]))
         with self.killed(self.ingest + self.queries):
             pass
-        wait_for("every node to name it", lambda: all([is_named_by(name) for name in self.ingest]))
+        wait_for("every node to name it", lambda: all([is_named_once_listening(name) for name in self.ingest]))
 
     def test_a_floor_is_met_on_every_node_though_some_are_slower_to_stage(self):
         """Under load one node can be two snapshots ahead of another, and it does not hold every region."""

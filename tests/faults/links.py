@@ -56,6 +56,8 @@ class Links:
         asyncio.run_coroutine_threadsafe(asyncio.start_server(serve, HOST, public_port), self._loop).result()
 
     def cut(self, pairs: frozenset[tuple[str, str]]) -> None:
+        """Finds the callers first, or the search would hold up the links that are not cut."""
+        asyncio.run_coroutine_threadsafe(self._caller((0, 0), time.monotonic()), self._loop).result()
         self._cuts[pairs] = 0
 
     def held(self, pairs: frozenset[tuple[str, str]]) -> int:
