@@ -16,19 +16,21 @@ untuned study that came before this code.
 | **Searches** | |
 | [Overlay](overlay.md), [its rivals](overlay-rivals.md) | Dense matrices for every bisection, against a sparse hierarchy and a multilevel Dijkstra |
 | [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |
+| [The matching call](matching-call.md), [trips and routes](trips-and-routes.md), [shared snapshots](shared-snapshots.md) | Hubs in vectors, and distances by labels; naps, fibers and io_uring; sharing cells and label columns |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |
 | [Timings](timings.md), [peers](peers.md), [feature table](feature-table.md) | Releases timed in turn; Kestrel beside OSRM and RoutingKit; every call and tool |
 | **Traffic** | |
 | [Map matching](map-matching.md), [speeds and jams](speeds-and-jams.md) | From fixes to roads; quick jams against false ones |
 | [Queues](queues.md), [ordinary speeds](ordinary-speeds.md), [ages by place](ages-by-place.md) | Jams that stop and go; waits at lights and quiet suburbs; when a town's traffic is old |
+| [A model of delay](delay-model.md) | A fitted model in place of the queue rules, its bounds, and what got worse |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |
 | **Cluster** | |
 | [Majority store](majority-store.md), [publishing](publishing.md) | Durable probes with no leader; who makes a snapshot, and how old it is |
 | [One switch](one-switch.md), [one leader](one-leader.md), [etcd](etcd.md) | Snapshots that never go back for any client; who decides, and why etcd went |
 | [Teams](teams.md), [placement](placement.md) | Whole copies and a home for each caller, against regions spread thin |
 | [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
-| [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md) | What a client does with a call, and what is refused first |
+| [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md), [stalls](stalls.md) | What a client does with a call; what is refused first; telling a stall from an overload |
 | [Mission load](mission-load.md), [tail latency](tail-latency.md), [scale-out](scale-out.md) | What only the whole cluster showed; what sets the matching p99; teams and ordinary clients on separate machines |
 | **Operating** | |
 | [Defaults](defaults.md), [hardening](hardening.md) | Which caveats became safe defaults; vehicles, tokens on loopback, and budgets for clients |

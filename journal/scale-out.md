@@ -269,3 +269,95 @@ the same machines. The targets are 85% of linear, and 4 M travel times a second 
   a fifth of the nodes skipped it, and 165 of about 560,000 matching calls failed. Coordination took 0.3% of a node's core,
   against 0.12% to 0.13% from 4 to 64 nodes at commit 309f0ad.
 - [Placement](teams.md) is simulated up to 1,000 nodes.
+
+## The figures of 0.4.0
+
+Query nodes had 8 cores, and the ingest and traffic nodes shared machines of 4, or 8 at 60 M. Four machines made the calls.
+
+### Its mission load
+
+`steady` ran for 25 minutes on six query nodes, with half of the calls over HTTP/1.1 and half over gRPC. A cell with two
+figures gives the median window of 10 s and the worst.
+
+| | Target | 20 M segments | 60 M segments |
+|---|---|---|---|
+| Failed calls, of 218 M | 0 | **622**, 23 of them matching | **8.1 M**, 291,000 of them matching |
+| Windows with a failed call, of 150 | 0 | 4 | 100 |
+| Matching p99 over gRPC, ms | | 22, 172 | 32, 218 |
+| Matching p99 over HTTP/1.1, ms | | 20, 69 | Over 1% failed |
+| The bare round trip's p99, ms | | 19, 31 | 22, 137 |
+| Windows with a matching p99 over 2 ms above that | 0 | **102** | **143** |
+| Busy cores: query + traffic + ingest | | 13.5 + 2.4 + 2.0 | 20.1 + 3.3 + 2.5 |
+| The longest from acknowledgement to a snapshot, s | | 9.9, 12 | 9.9, 14 |
+| Answers that differ from Dijkstra | 0 | 0 of 8,998 | Not collected |
+
+**Both targets are missed.** At 60 M, one machine's HTTP/1.1 clients began to lose about a quarter of their calls in the
+11th minute, and never recovered. The cause is not known. The other three machines lost 10,318 calls in all.
+
+#### CPU
+
+This table is for three query nodes, in runs of 30 s. Traffic and ingest nodes took 2.2 cores for each role.
+
+| Busy query cores | Library | gRPC | HTTP/1.1 |
+|---|---|---|---|
+| The mission's calls | 7.1 | 10.1 | Half of the calls failed, as the network stalled |
+| Half of them | 4.7 | 6.9 | 6.3 |
+
+HTTP/1.1 costs 1.34 times what the library does, within its target of 1.4. gRPC costs **1.4 to 1.5 times**, against a
+target of 1.15. That target assumes equal numbers of clients, but here the library had only a few threads, whose calls
+share packets.
+
+### Its scale-out
+
+`capacity` ran for 80 s with all probes flowing, on query nodes of 2 cores with `--threads 1`. For every four nodes, one
+machine of 4 cores kept 1,024 calls in flight through the library. Rates are those of the last 60 s.
+
+| Query nodes | Calls/s | Travel times/s | Of linear | Trips and routes refused | From commit until all nodes have a snapshot, s |
+|---|---|---|---|---|---|
+| 4 | 50,600 | 137,000 | 100% | 0.4% | 0.9 to 2.6 |
+| 16 | 173,000 | 471,000 | **85%** | 2% | 1.5 to 2.7 |
+| 64 | 685,000 | 1.9 M | **85%** | 4% | 1.5 to **4.3** |
+
+No matching call failed. The targets of 90% and 3 s are missed in these runs. Machines differ enough to move a ratio by
+about 15%: shorter runs gave 95% and 102%.
+
+**200 nodes have not been run**, as that many machines were not available. At these nodes' rate they would answer about
+half of the target of 12 M travel times a second.
+
+### Failures
+
+Four query nodes served 70% of the mission's calls: 11,000 a second through each of four balancers with the
+[shipped settings](../docs/balancers.md), and 58,000 through the library. One node was killed, one frozen and one cut off, for
+10 s each. Then two were restarted in turn. The target is that no matching call fails or passes 300 ms.
+
+| Through | Failed matching calls | Other failed calls | Slowest answered matching call |
+|---|---|---|---|
+| nginx, HTTP/1.1 | 0 | 0 | 168 ms |
+| nginx, gRPC | 0 | 0 | 101 ms |
+| HAProxy, HTTP/1.1 | **6**, in the freeze and the cut | 67 | Not recorded |
+| HAProxy, gRPC | **7**, in the freeze and the cut | 263 | Not recorded |
+| The library | 0 | 4,571 refused | 62 ms |
+
+- The library's matching p99 was 18 to 33 ms with or without a fault, so its target of 15 ms is **missed**.
+- With the whole mission load through those balancers, 36,000 calls a second each, **28% of calls failed**. HAProxy
+  saturated its 8 cores, which it shared with the callers. Both balancers stalled for seconds after restarts.
+- When the busiest region's owner was killed, its probes took **39 s** to reach a snapshot, against a target of 10 s.
+  The region had a new owner after 2 s, but that node was slow to catch up on its 4 shared cores. No call failed.
+
+## The runs for 0.5.0
+
+These machines were Zen 5. [Scale](../docs/scale.md) has the tables.
+
+| Run | Build | Notes |
+|---|---|---|
+| Scale-out | 8aa92e2 | The nodes of 8 GiB had room for only some labels, as 54599ab came later. Three sets of four gave 61,082, 83,382 and 68,344 calls a second. Against the best set alone, 16 and 52 nodes are at 85%, so one set is no base. That may explain 0.4.0's 85%. 0.3.0 was not run beside them |
+| 30 minutes | 99b5f1b | See below |
+| Balancers | 1ea1de5 | The cut that was planned did not take place |
+
+We asked for 64 query nodes and got 53. A request for 200 was refused, and so were the machines for 60 M segments.
+
+In the 30 minutes, calls failed in 12 windows. In four of them, many callers timed out at one and the same query node,
+and those four hold 5,062 of the failures. A loop that sleeps for 5 ms on that machine was never over 27 ms late, so its
+host had not paused it. Either its tunnel or the node stalled. Twelve other nodes ran the same code without that, but the bare
+round trip was timed to another machine, so we cannot clear the node. In most other windows one calling machine timed out at
+several nodes, and in two of those the bare round trip stalled too, for up to 897 ms. No overload fed itself.
