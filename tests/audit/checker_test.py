@@ -487,6 +487,16 @@ class CheckerTest(unittest.TestCase):
                 timeline = Timeline(Record(Setup(NODES, 600), [], [change, Fault("kill", down, 0, 200)], [], [], []))
                 self.assertEqual([timeline.has_majority(at, at + 1) for at in (50, 105, 150)], before_during_and_after)
 
+    def test_a_closure_is_not_surveyed_while_an_earlier_one_is_in_effect(self):
+        for kept, broken in [(98, set()), (97, {"a_closure_takes_its_road_and_no_other"})]:
+            story = Story()
+            times, pairs = [900, 4000, 5000, 9000], {"sources": [{}] * 2, "targets": [{}] * 2}
+            look = story.answer("not yet closed", 341, 339, times, pairs, override="shut", map="city")
+            story.show_road("not yet closed", is_closed=False)
+            story.record.truths.append(Truth(look.id, times, connected=97, shut_in=[5, 15], cut_off=[5]))
+            edit(story.record.exports[0], connected=kept)
+            self.assertEqual(story.broken_rules(), broken)
+
     def test_trouble_is_timed_from_a_faults_end_until_the_next_fault(self):
         faults = [Fault("kill", [], 10, 20), Fault("cut", [], 50, 60)]
         story = Story()

@@ -23,8 +23,9 @@ class Survey:
         self.closed_looks = [look for look in looks if closure.shows_in(look) and closure.is_on_map(look)]
         open_looks = [look for look in looks if open_road(look)]
         self.road = set(open_road(open_looks[0])) if open_looks else set()
-        # None if no such snapshot was exported.
-        self.truth = next((truths[look.id] for look in open_looks if look.id in truths), None)
+        # None if no such snapshot was exported. One with a smaller network still had an earlier closure.
+        known = [truths[look.id] for look in open_looks if look.id in truths]
+        self.truth = max(known, key=lambda truth: truth.connected, default=None)
 
     def is_near(self, point):
         end = point["lon"], point["lat"]
