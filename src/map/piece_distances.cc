@@ -116,9 +116,9 @@ void search_tiles(std::span<Likeliest> searches) {
     if (i < searches.size()) {
       // Many searches are bound by the lines that they load, and a few by the wait for each. Loads are whole vectors.
       const size_t rows = searches.size() > kAhead ? kForwardRow : kPieceRows;
-      const size_t last = rows * searches[i].size + (-searches[i].size % hn::Lanes(kFloats)) - 1;
-      for (size_t word = 0; word < last + 1; word += kLineWords) prefetch(searches[i].words + word);
-      prefetch(searches[i].words + last);
+      const size_t end = rows * searches[i].size + (-searches[i].size % hn::Lanes(kFloats));
+      for (size_t word = 0; word < end; word += kLineWords) prefetch(searches[i].words + word);
+      if (end > 0) prefetch(searches[i].words + end - 1);
     }
     if (i >= kAhead) search_tile(searches[i - kAhead]);
   }
