@@ -25,7 +25,7 @@ class Survey:
         self.road = set(open_road(open_looks[0])) if open_looks else set()
         # None if no such snapshot was exported. One with a smaller network still had an earlier closure.
         known = [truths[look.id] for look in open_looks if look.id in truths]
-        self.truth = max(known, key=lambda truth: truth.connected, default=None)
+        self.truth = max(known, key=lambda truth: truth.connected or 0, default=None)
 
     def is_near(self, point):
         end = point["lon"], point["lat"]
