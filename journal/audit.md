@@ -24,7 +24,7 @@ or more in over 1,400 areas of the first run, and in three areas at none, and th
 ## What it found
 
 No run gave a wrong time, a snapshot below a floor, or too low an age. All findings here but two were about keeping up.
-The [latest](#a-third-run-for-030) are further down.
+The [latest](#the-mission-load-for-050) are further down.
 
 | At | Finding | Cause | Mended in |
 |---|---|---|---|
@@ -328,7 +328,7 @@ to the command. In a true race both orders may fail, and the closure's error the
 ## The mission load at 68bfb7f
 
 **No time was wrong, no batch was lost and no client went back. But the cluster did not recover within 20 s, and after a power cut
-it stayed behind for the rest of the run.** Nothing was changed afterwards, so every finding here is open.
+it stayed behind for the rest of the run.** [The next runs](#the-mission-load-for-050) say what became of each finding.
 
 One run of 10.7 minutes had the mission load on 20 M segments, with `--degraded-after 40` and `--snapshot-disk 3GB`. It had 3 ingest nodes
 of 4 cores, and 2 traffic and 5 query nodes of 8, each on a shared AMD EPYC virtual machine with 8 GB for its data. The network's
@@ -372,3 +372,66 @@ cause was not found. The 12 failures after a switch with a kill in it did not re
 | Ages under a silent feed | The product was wrong. A place took the time of the latest fix in a round, so a pusher's probe just after the freeze dated it, up to a round late | The last tenth of a round's fixes does not date a place |
 | Overrides took over 10 s | An owner seals without catching up. But a seal that took over 3 s waited for the next round, and a busy owner was not told of the change until the round after. In simulation that gave up to 11.9 s | The owner is asked again at once, and an extra snapshot follows. A seal still needs one read of the store to succeed |
 | `map rollback` ended with exit 3 | By reading: it gave up after 15 s of failed calls, whatever `--timeout` said | It tries until the timeout, and then says whether the order is stored |
+
+## The mission load for 0.5.0
+
+**The last of three runs broke no rule. But it recovered from the power cut with only 1.2 s to spare, and closures in large regions can
+still take over 10 s.** In no run was a time wrong or a batch lost, and no client went back.
+
+Each run had the machine sizes, faults, timetable, load and seeds of [the one above](#the-mission-load-at-68bfb7f), and the code changed between
+them. One shorter trial at 1ea1de5 had only the switch and the power cut. The figures are seconds from the end of the fault.
+
+| Fault | Last of | 4897c12 | 1ea1de5 | 8255b7c |
+|---|---|---|---|---|
+| Query nodes apart, a split, and a one-way cut | Failed call of `load` | None | None | 0.9 |
+| | Failed push | Before it | Before it | 2.7 |
+| | Degraded answer | None | None | None |
+| No majority for 41 s, with a query node killed | Failed call of `load` | None | None | None |
+| | Failed push | 7.7 | 6.8 | 7.8 |
+| | Degraded answer | 14.5 | 16.4 | 14.8 |
+| Every node without power for 28 s | Failed call of `load` | 10.0 | 9.2 | 8.2 |
+| | Failed push | 4.0 | 3.1 | 2.1 |
+| | Degraded answer | **24.7** | **21.5** | 18.8 |
+
+No other fault failed a call of `load` or degraded an answer, and no recorded call or push failed more than 1 s after one.
+
+| Promise | Cases kept at 8255b7c | Broken before |
+|---|---|---|
+| Exact | 38,255 times and 1,104 routes, under 120 of 124 snapshots; 41 exports | |
+| Monotonic, one meaning | 90,758 answers, 6,072 receipts and 70,382 repeated trips | |
+| Durable, whole, fresh | 455 acknowledged jams, but only 4 refused ones; 3,598 batches | |
+| Honest | 96,164 answers, but only 139 under a silent feed. The first run had 1,324 of those | |
+| Live | 2,367 pushes | |
+| Seamless | 561 reports of 2 s | One report, in the trial |
+| Recovers | 39,136 recorded calls and 659 reports; the roll-back ended with exit 0 | 123 calls at 4897c12, 64 at 1ea1de5, and 37 calls and 3 reports in the trial |
+| Overrides | 352 looks that were due | 5 looks at 1ea1de5, and 10 in the trial |
+| Closures, OSRM, library, snapping, tokens | All | |
+
+So the timed-out pushes, the failed roll-back, the low ages, the failed exports and the weak jam of 68bfb7f did not recur.
+
+| Finding | Cause | State |
+|---|---|---|
+| Degraded for 24.7 s after the power cut | The first round began 0.6 s before the traffic nodes had reopened the switched map. So the ingest nodes adopted all 33 regions, and each was restored twice | dafe5dc waits a round: 21.1 s in the trial, and 21.5 s |
+| Still degraded for 21 s | The first snapshot with every age known existed at 13.9 s, and took 7 s to replace the last. Query nodes staged it on a quarter of their threads | 5f8bfa5 uses all: 18.8 s, in one run |
+| A closure took 12 to 16 s in the region of 4.9 M segments, 9 to 13 s in that of 4 M, and 5 to 11 s elsewhere | New barriers have the whole region laid out again, first by its owner and then by the query nodes | **Open.** After 5f8bfa5 two took 12.2 and 12.8 s in the second region. Both were near faults, so the rule did not judge them. None fell in the largest |
+| In the trial, one speed override took 10.7 s while a map was being fetched | Its snapshot took 7.7 s to come into service. Not traced further | Not seen again |
+| In the trial, one load machine lost 283 matching calls and 15,000 other calls within 2 s, in calm | **Not found.** It timed out to several nodes while its own tool ran up to 39 ms late. The other load machine saw nothing over 16 ms | Not seen again |
+| At 8255b7c, 15,169 pushes of `simulate` failed, nearly all in 10 s around the split, though it could reach the two ingest nodes that had a majority. As the last cut healed, 58,563 calls failed, 770 of them matching calls | **Not traced.** The errors name the cut-off ingest node, and one query node that did not answer. The two earlier runs had neither | **Open.** No rule judges it: `live` looks only at pushes sent straight to a node, and all query nodes count as struck |
+
+The audit itself was wrong once. At 1ea1de5 it expected a closure to leave one segment too few, in 21 looks. A partition had kept the
+previous closure in effect under the snapshot that it took for the open map. It now takes the open look with the largest network, which
+is as strict, and that record then keeps the rule.
+
+### Tests that changed since 0.4.0
+
+| Test | Verdict |
+|---|---|
+| The floor test in `one_snapshot_test.py` | Stricter: it asks all four query nodes at once while three are slow to stage, and allows no refusal |
+| `OneIngestNodeThatRefusesCostsNoBatch` | As strict: it pushes as the library now does, and all 10,000 must still pass |
+| `AStartKeepsOnlyTheProbesThatMayBeNeeded` | Looser, as is the store: three snapshots' probes are no longer kept for replay. A batch that is in no snapshot must still survive, which is the promise. Neither version tries a batch that only some regions cover |
+| `RefusesNothingAfterAStallWhenThereIsRoom` | Stricter about refusals, with stalls of up to 290 ms. Looser about delay, as its calls may wait 3 s and not 300 ms |
+| `many_callers_test.cc`, `barriers_test.cc`, `steady_speeds_test.cc`, `label_keeper_test.cc`, `timed_rules_test.cc`, `property_test.cc`, `upgrade_test.py` | As strict, or stricter |
+| `links.py`, and the wait for restarted nodes in `one_snapshot_test.py` | As strict: a cut is in force when `cut` returns, and only a connection's failure is tried again |
+| `ARankThatOthersHavePassedIsNoJamForTheNextOwner`, `ParkedCarsAndKerbStopsAreNoJam` | **Looser**, and the old ones fail. They skip the seconds in which the [delay model](delay-model.md) gives 1 to 2 km/h on a road of 54, for 10 to 15 s. The manual now says so |
+| `ShowSoonAfterTheThirdDriverAndSpareTheOtherDirection` | **Looser**, and the old one fails: a jam of 7.2 km/h is given 5. The road ahead must be under 27 km/h, and not 12 |
+| The judge leaves U-turns out of recorded sites | Sound, as the recording has no true time for one. But it lowers Porto's false jams from 0.69% to 0.20%, so compare models by one judge |
