@@ -40,6 +40,9 @@ void NodeChooser::follow_layout(const cluster::ClusterView& view) {
     if (node.role() == cluster::pb::QUERY && node.name() == views_.self_name()) self_ = peer;
     if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(peer);
     if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(peer);
+    // In a split, the view may come from the side that has no majority, and name only that side's ingest nodes.
+    if (node.role() == cluster::pb::INGEST && std::ranges::count(ingest_seeds_, peer) == 0)
+      ingest_seeds_.push_back(peer);
   }
   maps_.clear();
   replicas_.clear();

@@ -16,6 +16,36 @@ std::vector<std::string> urls_of(size_t nodes) {
   return urls;
 }
 
+cluster::ClusterView view_of_ingest_nodes(size_t count) {
+  cluster::pb::Layout layout;
+  for (const std::string& url : urls_of(count)) {
+    cluster::pb::Node& node = *layout.add_nodes();
+    node.set_name(url);
+    node.set_url(url);
+    node.set_role(cluster::pb::INGEST);
+  }
+  cluster::pb::View view;
+  view.set_term(1);
+  view.set_layout(layout.SerializeAsString());
+  view.set_layout_hash(hash64(view.layout()));
+  return value_or_fail(cluster::ClusterView::from(view, {}));
+}
+
+TEST(IngestNodes, ThoseThatAMinoritysViewLeavesOutAreTriedNext) {
+  const Instant now = Instant{} + 1h;
+  cluster::ViewSource views;
+  NodeChooser peers{views, {}, 1};
+  views.publish(view_of_ingest_nodes(3));
+  ASSERT_NE(peers.choose(Destination::ingest(), {}, now), nullptr);
+
+  views.publish(view_of_ingest_nodes(1));
+  const std::array tried{peers.choose(Destination::ingest(), {}, now)};
+  EXPECT_EQ(tried[0]->url, urls_of(1)[0]);
+  const Peer* next = peers.choose(Destination::ingest(), {.tried = tried, .was_sent = true}, now);
+  ASSERT_NE(next, nullptr);
+  EXPECT_NE(next, tried[0]);
+}
+
 // Four teams of two nodes, of which one holds region 0 and the other region 1.
 class Teams : public testing::Test {
  protected:
