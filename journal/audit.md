@@ -418,6 +418,11 @@ So the timed-out pushes, the failed roll-back, the low ages, the failed exports 
 | In the trial, one load machine lost 283 matching calls and 15,000 other calls within 2 s, in calm | **Not found.** It timed out to several nodes while its own tool ran up to 39 ms late. The other load machine saw nothing over 16 ms | Not seen again |
 | At 8255b7c, 15,169 pushes of `simulate` failed, nearly all in 10 s around the split, though it could reach the two ingest nodes that had a majority. As the last cut healed, 58,563 calls failed, 770 of them matching calls | **Not traced.** The errors name the cut-off ingest node, and one query node that did not answer. The two earlier runs had neither | **Open.** No rule judges it: `live` looks only at pushes sent straight to a node, and all query nodes count as struck |
 
+The failed pushes of the split were traced afterwards. For 11 s the minority had a leader of its own, whose view named one
+ingest node, and the client followed it. Clients now fall back on every ingest node that they have heard of (aee7669). A unit
+test covers that, but **the audit was not repeated after it**, as no machines were to be had. The calls that failed as the cut
+healed all timed out at one query node, and are still not traced.
+
 The audit itself was wrong once. At 1ea1de5 it expected a closure to leave one segment too few, in 21 looks. A partition had kept the
 previous closure in effect under the snapshot that it took for the open map. It now takes the open look with the largest network, which
 is as strict, and that record then keeps the rule.
