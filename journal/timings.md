@@ -3,33 +3,102 @@
 ## The question
 
 Labels and cheaper snapshots were meant to halve the CPU of a call and of the whole cluster. Did they? **No.** Against 0.3.0,
-calls take 1.25 to 1.45 times less CPU (2.2 with distances), and the cluster takes 0.73 of the cores.
+calls take 1.3 to 1.8 times less CPU (2.9 with distances), and the cluster takes 0.75 of the cores.
 
-Old and new ran alternately, three times each, on an idle VM with 32 threads of a Zen 3 EPYC (AVX2), with the commands in
+Old and new ran alternately, three times each, on a VM with 32 threads of a Zen 3 EPYC (AVX2), with the commands in
 [Performance](../docs/performance.md). Every run is listed, in order. The newer scripts and load tool drove both sides. Each
-side built its own maps and verified its own answers: the newer `verify` disagrees with 0.3.0 on most calls, and 0.3.0's
-own on none, since the versions place points differently.
+side built its own maps and verified its own answers in `bench/calls`. In `bench/one_machine` the newer `verify` checks both, and
+disagrees with half of 0.3.0's answers, since the versions place points differently.
 
-## The verdict on each target
+## The verdict on each target, for `02d21eb`
 
-| Against 0.3.0 | Target | Measured | Met |
+| Against 0.3.0, medians | Target | Measured | Met |
 |---|---|---|---|
-| CPU of a matching call | 2.5 times less; 2 at the least | 1.3; the answering thread alone 1.6 | No |
-| With distances | 4 times less | 2.2; 2.4 | No |
-| A trip | 2.5; 2 at the least | 1.45; 1.9 | No |
-| A route | 2.5; 2 at the least | 1.25; 1.6 | No |
-| Staging under the mission's probes | No more | The three stager threads took 0.7 cores against 0.5, and so did the unnamed threads | No |
-| The whole cluster | Half; 0.6 at the most | 0.73 | No |
-| A query node's memory | 260 bytes a segment | 363, against 189. A node short of memory was not measured | No |
-| 1,000 x 1,000 | 2 times less | 1.08 | No |
-| Nothing slower on Porto and the grid | | For the search alone, no median is above 0.3.0's range. Not timed through HTTP | For the search |
+| CPU of a matching call | 2.5 times less; 2 at the least | 1.7; the answering thread alone 2.0 | No |
+| With distances | 4 times less | 2.9; 3.4 | No |
+| A trip | 2.5; 2 at the least | 1.3; 1.6 | No |
+| A route | 2.5; 2 at the least | 1.8; 2.1 | No |
+| Staging under the mission's probes | No more | 1.18 cores for three copies, against 1.03 | No |
+| The whole cluster | Half; 0.6 at the most | 0.75 | No |
+| A query node's memory | 260 bytes a segment | 265, against 190 | No |
+| On a node that cannot spare it | No more | 241 in one run, with the least memory that holds a copy | No |
+| 1,000 x 1,000 | 2 times less | 1.2 | No |
+| Nothing slower on Porto and the grid | | Porto is faster through HTTP. The grid's matching call is 12% slower and its route 2%, within 0.3.0's range. The search for 1,000 x 1,000 on Porto and for a route on the grid is slower, by 27% and 18% | No |
 | Error, and time to show a jam | No worse | Not measured here; see [the judge](traffic-judge.md) | |
-| No sampled answer differs | | None did. These runs had no closures | Yes |
-| Matching p99 on one machine, worst window | 3 ms | 110 to 310 ms, with failed calls | No |
+| No sampled answer differs | | None did, nor any of 344 calls with over 300 segments closed at their points | Yes |
+| Matching p99 on one machine, worst window | 3 ms | 453 ms at best, with failed calls | No |
 
-The search for a matching call did halve, from 85 to 43 µs. But the rest of the answering thread's time, about 43 µs, fell
-only from 53, and building labels adds about 19 µs when one thread's calls must pay for a whole copy. The designs tried are in
-[block labels](block-labels.md), [cheap snapshots](cheap-snapshots.md) and [the rest of a call](rest-of-a-call.md).
+**The host was busy, so read these ratios with care.** One side's runs differ by up to 60%. 0.3.0 read up to 38% dearer than
+it did beside `547f81f` (below), while the new side's matching calls, trips and routes read about the same as `547f81f` or dearer.
+The two commits were not timed in turn, so only the gains in distances and memory are clear.
+
+The limits and the designs tried are in [block labels](block-labels.md), [the matching call](matching-call.md),
+[trips and routes](trips-and-routes.md), [cheap snapshots](cheap-snapshots.md) and [shared snapshots](shared-snapshots.md).
+
+## 0.3.0 (`129229f`) against `02d21eb`
+
+Four clusters ran at once on 8 threads each: two at 20 M, Porto with 50,000 drivers, and the grid with 16 calls in flight.
+The small maps had 10 s for each kind. The searches ran as each cluster ended.
+
+| µs a call through HTTP | 0.3.0, whole node | New, whole node | 0.3.0, answering | New, answering |
+|---|---|---|---|---|
+| 20 M, matching | 143, 176, 191 | 105, 133, 101 | 142, 172, 190 | 88, 107, 84 |
+| With distances | 874, 739, 1,078 | 271, 301, 322 | 848, 759, 1,053 | 220, 249, 257 |
+| Trip | 46.8, 42.0, 59.3 | 33.0, 35.0, 38.1 | 45.6, 43.2, 58.5 | 26.5, 28.9, 30.8 |
+| Route | 83.3, 99.6, 111 | 51.3, 79.8, 55.4 | 82.6, 99.7, 110 | 42.8, 70.8, 46.4 |
+| Porto, matching | 63.9, 84.0, 97.5 | 52.5, 74.9, 69.2 | | |
+| With distances | 444, 540, 589 | 102, 146, 113 | | |
+| Trip | 21.2, 24.9, 30.7 | 21.4, 22.8, 25.4 | | |
+| Route | 46.5, 38.2, 49.0 | 36.9, 35.3, 40.5 | | |
+| Grid, matching | 164, 195, 265 | 174, 246, 217 | | |
+| With distances | 911, 1,198, 1,303 | 340, 452, 338 | | |
+| Trip | 60.1, 82.3, 96.0 | 77.9, 78.7, 91.4 | | |
+| Route | 115, 89.4, 120 | 117, 103, 125 | | |
+
+| The search alone | Porto, 0.3.0 | New | Grid, 0.3.0 | New | 20 M, 0.3.0 | New |
+|---|---|---|---|---|---|---|
+| 50 x 1, µs | 27.3, 24.6, 24.3 | 20.9, 17.6, 17.2 | 151, 130, 136 | 155, 134, 146 | 94.0, 89.3, 88.3 | 41.9, 45.9, 48.9 |
+| With distances | 344, 338, 348 | 66, 76, 67 | 1,184, 779, 1,011 | 354, 288, 321 | 681, 689, 959 | 181, 164, 208 |
+| Trip | 5.0, 5.0, 5.0 | 4.4, 3.6, 3.8 | 55.8, 39.7, 46.0 | 51.1, 40.6, 42.8 | 25.3, 21.1, 28.3 | 6.3, 6.4, 7.5 |
+| Route | 11.5, 11.2, 11.1 | 12.2, 9.8, 10.4 | 59.4, 67.0, 62.1 | 73.1, 62.0, 75.1 | 42.7, 49.1, 55.9 | 25.1, 25.2, 29.3 |
+| 1,000 x 1,000, ms | 10.2, 10.0, 9.8 | 14.7, 12.7, 10.3 | 115, 119, 108 | 122, 113, 134 | 38.0, 40.5, 54.3 | 32.7, 34.0, 38.4 |
+
+In the mission load, a p99 is "failed" when over 1% of a window's calls failed. The last column is one run of 50 s with
+`--max-segments 20500000`, on another VM of the same kind.
+
+| | 0.3.0 | New | New, short of memory |
+|---|---|---|---|
+| Cores that the host took | 1.5, 3.8, 1.1 | 8.7, 0.8, 2.8 | 0.6 |
+| Cluster, cores | 19.7, 19.0, 19.9 | 13.9, 14.8, 15.0 | 15.6 |
+| Query | 15.2, 14.6, 15.5 | 9.4, 10.4, 10.6 | 11.1 |
+| Of which staging | 1.03, 1.06, 1.01 | 1.20, 1.11, 1.18 | 1.00 |
+| Traffic | 2.26, 2.38, 2.26 | 2.27, 2.10, 2.13 | 2.09 |
+| Ingest | 2.08, 1.99, 2.06, and 0.1 for etcd | 2.15, 2.28, 2.29 | 2.39 |
+| Largest query node, MiB | 3,678, 3,652, 3,658 | 5,108, 5,124, 5,098 | 4,656 |
+| Matching p50, ms | 35, 149, 33 | 864, 2.9, 7.7 | 3.5 |
+| Matching p99 in the worst window, ms | 415, failed, 998 | failed, 453, 1,015 | 103 |
+| The load tool's own lateness, likewise | 399, 1,007, 973 | 1,040, 449, 1,007 | 99 |
+| The bare round trip, likewise | 5.3, 12.8, 9.0 | 21.7, 5.2, 7.9 | 4.2 |
+| Failed calls | 301,849, 1,634,983, 698,954 | 1,447,014, 3,402, 12,687 | 0 |
+| Failed matching calls | 3, 2,365, 94 | 51,007, 0, 474 | 0 |
+
+The tail is nearly all the load tool's lateness, so these runs cannot show what the cluster's own is.
+
+A rehearsal of one pair against `5c17c69`, with 10 s for each kind, was worse. At 20 M the whole node went from 149 to 134 µs for
+matching, 830 to 300 with distances, 41 to 34 for a trip and 70 to 88 for a route. Staging took 0.55 cores during each first kind.
+
+## The baseline (`0e171fd`) against `02d21eb`
+
+Three clusters at 20 M ran at once, with one kind each, for 10 s and with 32 calls in flight. This VM's host was quiet. The new side
+answered 10,278 to 10,696 matching calls, 39,767 to 41,803 trips and 19,260 to 22,762 routes a second.
+
+| µs a call | Baseline, whole node | New | Times less | Baseline, answering | New | Times less |
+|---|---|---|---|---|---|---|
+| Matching | 203, 279, 279 | 113, 118, 111 | 2.5 | 194, 251, 250 | 94, 97, 93 | 2.7 |
+| Trip | 55.2, 68.9, 80.7 | 30.3, 31.2, 28.9 | 2.3 | 54.9, 64.6, 70.9 | 25.1, 24.7, 23.9 | 2.6 |
+| Route | 121, 145, 159 | 52.4, 64.0, 55.3 | 2.6 | 118, 139, 146 | 43.7, 51.6, 44.9 | 3.1 |
+
+The baseline's first run was its best, and against it the whole node's gains are 1.8, 1.8 and 2.3.
 
 ## 0.3.0 (`129229f`) against `547f81f`
 
