@@ -24,11 +24,7 @@ cluster::ClusterView view_of_ingest_nodes(size_t count) {
     node.set_url(url);
     node.set_role(cluster::pb::INGEST);
   }
-  cluster::pb::View view;
-  view.set_term(1);
-  view.set_layout(layout.SerializeAsString());
-  view.set_layout_hash(hash64(view.layout()));
-  return value_or_fail(cluster::ClusterView::from(view, {}));
+  return test::view_of(layout);
 }
 
 TEST(IngestNodes, ThoseThatAMinoritysViewLeavesOutAreTriedNext) {

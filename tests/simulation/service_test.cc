@@ -181,11 +181,7 @@ class Cluster {
     }
     cluster::pb::Layout layout = test::query_view(urls, {replicas}).layout();
     layout.mutable_drained()->Add(drained.begin(), drained.end());
-    cluster::pb::View view;
-    view.set_term(1);
-    view.set_layout(layout.SerializeAsString());
-    view.set_layout_hash(hash64(view.layout()));
-    views_.publish(value_or_fail(cluster::ClusterView::from(view, {})));
+    views_.publish(test::view_of(layout));
     world.after(1s, [this] { place(); });
   }
 

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/hash.h"
+#include "support/views.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -21,11 +21,7 @@ cluster::ClusterView one_traffic_and_one_ingest_node(bool has_owner = true) {
   }
   cluster::pb::RegionPlacement& region = *layout.add_regions();
   if (has_owner) region.set_owner(0);
-  cluster::pb::View view;
-  view.set_term(1);
-  view.set_layout(layout.SerializeAsString());
-  view.set_layout_hash(hash64(view.layout()));
-  return value_or_fail(cluster::ClusterView::from(view, {}));
+  return test::view_of(layout);
 }
 
 struct Adoption : testing::Test {

@@ -8,6 +8,15 @@
 
 namespace kestrel::test {
 
+inline cluster::ClusterView view_of(const cluster::pb::Layout& layout, const std::string& loads = {}) {
+  cluster::pb::View view;
+  view.set_term(1);
+  view.set_loads(loads);
+  view.set_layout(layout.SerializeAsString());
+  view.set_layout_hash(hash64(view.layout()));
+  return value_or_fail(cluster::ClusterView::from(view, {}));
+}
+
 // A view of query nodes at `urls`, in which replicas[r] are the nodes that serve region r. Each run of
 // `team_size` nodes is a team, and by default all are one. `loads` has a percentage for each node.
 inline cluster::ClusterView query_view(const std::vector<std::string>& urls,
@@ -26,12 +35,7 @@ inline cluster::ClusterView query_view(const std::vector<std::string>& urls,
     region.mutable_replicas()->Add(nodes.begin(), nodes.end());
     *region.mutable_holders() = region.replicas();
   }
-  cluster::pb::View view;
-  view.set_term(1);
-  view.set_loads(loads);
-  view.set_layout(layout.SerializeAsString());
-  view.set_layout_hash(hash64(view.layout()));
-  return value_or_fail(cluster::ClusterView::from(view, {}));
+  return view_of(layout, loads);
 }
 
 }  // namespace kestrel::test

@@ -62,8 +62,7 @@ void ClientConnection::give_up(uint64_t call) {
   if (loop().now() - std::max(last_read(), busy_since_) >= kLongestSilence) {
     retired_ = true;
     // Or the kernel would go on trying to deliver these calls long after the connection is closed.
-    ErrorCode ignored;
-    ignored = socket().set_option(Socket::linger{true, 0}, ignored);
+    reset_when_closed();
   }
   finish(calls_.at(call), error(Code::kDeadlineExceeded, "{} did not answer in time", address_.url()));
 }

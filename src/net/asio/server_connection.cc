@@ -200,10 +200,7 @@ bool ServerConnection::has_caller_gone() {
 
 void ServerConnection::on_end_of_input() {
   // A reset frees the caller's port at once, and not after a minute. A balancer that is busy would run out of them.
-  if (has_caller_gone()) {
-    ErrorCode ignored;
-    ignored = socket().set_option(Socket::linger{true, 0}, ignored);
-  }
+  if (has_caller_gone()) reset_when_closed();
   closing_ = input_ended_ = true;
   close_if_done();
 }

@@ -81,6 +81,11 @@ void Wire::open(asio::ssl::stream_base::handshake_type side) {
   tls_ ? tls_->async_handshake(side, begin) : begin({});
 }
 
+void Wire::reset_when_closed() {
+  ErrorCode ignored;
+  ignored = socket_.set_option(Socket::linger{true, 0}, ignored);
+}
+
 void Wire::resume_reading() {
   if (reading_ || closed_) return;
   reading_ = true;

@@ -68,6 +68,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   AsioLoop& loop() const { return loop_; }
   Socket& socket() { return socket_; }
+  // Closing then sends a reset, which drops unsent bytes and frees the port at once.
+  void reset_when_closed();
   Instant last_read() const { return last_read_; }
 
   template <typename Derived>

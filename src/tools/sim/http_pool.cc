@@ -42,8 +42,7 @@ class HttpPool::Connection final : public net::Wire {
   // Closing is the only way to abandon a call in HTTP/1.1. A reset frees the port at once, and not after a minute.
   // Real clients each have their own machine's ports, but these share one's, and would run out of them.
   void abandon() {
-    net::ErrorCode ignored;
-    ignored = socket().set_option(net::Socket::linger{true, 0}, ignored);
+    reset_when_closed();
     close("abandoned");
   }
 
