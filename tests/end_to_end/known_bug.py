@@ -1,0 +1,11 @@
+"""Marks one expectation as expected to fail. Unlike unittest.expectedFailure, no other error passes for the bug."""
+
+
+def expect_known_bug(name, right, always_shows=True):
+    """`right` says whether the product did the right thing, despite the open bug in journal/bugs/NAME.md.
+
+    The test fails once it does, unless the bug only shows now and then.
+    """
+    gone = f"The known bug {name} is gone. Expect the right behaviour, and update the README."
+    assert not (right and always_shows), gone
+    print(f"{'Did not show' if right else 'Expected failure'}: {name}")
