@@ -38,7 +38,7 @@ struct IngestRole::Parts {
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period, options.credentials.token,
                   snapshot::this_voter(directory.self().name(), directory.self().url())}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
-    directory.learn_members_from([this] { return replica.status()->members; });
+    directory.learn_members_from([this] { return replica.status()->voters; });
   }
   ~Parts() {
     pipeline_thread.stop();

@@ -10,14 +10,14 @@ std::vector<std::string> own_first(const PipelineOptions& options) {
   return urls;
 }
 
-std::optional<size_t> place_among_members(const store::Replica& replica, const std::string& self_url) {
+std::optional<size_t> place_among_voters(const store::Replica& replica, const std::string& self_url) {
   const auto status = replica.status();
-  const auto found = std::ranges::find(status->members, self_url);
-  return found == status->members.end() ? std::nullopt : std::optional<size_t>{found - status->members.begin()};
+  const auto found = std::ranges::find(status->voters, self_url);
+  return found == status->voters.end() ? std::nullopt : std::optional<size_t>{found - status->voters.begin()};
 }
 
-std::vector<std::string> other_members(const store::Replica& replica, const std::string& self_url) {
-  std::vector<std::string> urls = replica.status()->members;
+std::vector<std::string> other_voters(const store::Replica& replica, const std::string& self_url) {
+  std::vector<std::string> urls = replica.status()->voters;
   std::erase(urls, self_url);
   return urls;
 }
@@ -35,14 +35,14 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                    const PipelineOptions& options)
     : replica_(replica),
       store_(loop, own_first(options)),
-      calendar_(loop, router, std::bind_front(other_members, std::cref(replica), options.self_url)),
-      bulletin_(loop, std::bind_front(other_members, std::cref(replica), options.self_url)),
+      calendar_(loop, router, std::bind_front(other_voters, std::cref(replica), options.self_url)),
+      bulletin_(loop, std::bind_front(other_voters, std::cref(replica), options.self_url)),
       origin_(store_),
       relay_(loop, bulletin_, origin_),
       fitter_(loop, store_, maps, workers),
       switcher_(loop, router, voter_of(options), views, switcher_hooks()),
       publisher_(loop, store_, bulletin_, calendar_, views, leadership, maps,
-                 std::bind_front(place_among_members, std::cref(replica), options.self_url),
+                 std::bind_front(place_among_voters, std::cref(replica), options.self_url),
                  std::bind_front(&Pipeline::complete, this), options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
@@ -53,13 +53,14 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
   bulletin_.serve(router);
   relay_.serve(router);
   scope_.every(100ms, [this, noted = store::ManifestPtr{}]() mutable {
+    store_.add_nodes(replica_.status()->voters);
     const store::ManifestPtr committed = replica_.newest_committed();
     if (committed && std::exchange(noted, committed) != committed) publisher_.note_committed(committed);
   });
 }
 
 snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
-  return {.members = [this] { return replica_.status()->members; },
+  return {.members = [this] { return replica_.status()->voters; },
           .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
           .hurry = [this] { publisher_.hurry(); }};
 }

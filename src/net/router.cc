@@ -33,6 +33,20 @@ void Router::divert(std::string_view path, std::function<bool(const Exchange&)> 
              other = std::move(other)](const ExchangePtr& exchange) { (when(*exchange) ? other : usual)(exchange); };
 }
 
+void Router::keep_to_cluster(const std::shared_ptr<const ClusterId>& own, std::span<const std::string_view> exempt) {
+  for (auto& [path, routes] : exact_) {
+    if (std::ranges::any_of(exempt, [&path = path](std::string_view start) { return path.starts_with(start); }))
+      continue;
+    for (Route& route : routes) {
+      route.handler = [own, usual = std::move(route.handler)](const ExchangePtr& exchange) {
+        const std::optional<std::string_view> named = exchange->request().headers.find(kClusterHeader);
+        if (!named || parse_unsigned(*named) == own->load()) return usual(exchange);
+        exchange->fail({Code::kUnavailable, "the node at that address is not in this node's cluster"});
+      };
+    }
+  }
+}
+
 bool Router::handles(std::string_view verb, std::string_view path) const { return find(verb, path).has_value(); }
 
 std::optional<Access> Router::access_of(std::string_view verb, std::string_view path) const {

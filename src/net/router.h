@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,10 @@ class Router {
 
   // Gives `other` those calls of a method, which has a handler already, for which `when` holds.
   void divert(std::string_view path, std::function<bool(const Exchange&)> when, Handler other);
+
+  // Makes each exact path so far refuse, with `unavailable`, a call that names another cluster than `own`. So no node
+  // acts on another cluster's request, or gets its reply. Paths that start with one of `exempt` are left alone.
+  void keep_to_cluster(const std::shared_ptr<const ClusterId>& own, std::span<const std::string_view> exempt);
 
   // A server stops reading from a connection while one of this method's calls on it is overdue. So callers who send
   // more than the handler gets through leave the link free for what the handler needs. A refusal would come too late

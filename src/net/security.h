@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "net/cluster_id.h"
 #include "net/http.h"
 
 namespace kestrel::net {
@@ -26,6 +28,8 @@ struct Credentials {
   std::filesystem::path ca_file;
   // The token is a local secret, and goes only to a loopback server of this user or of root.
   bool is_local = false;
+  // Only a node has one.
+  std::shared_ptr<const ClusterId> cluster;
 };
 
 // What a server demands. With no secret, which no node runs without, every program that reaches it may call anything.

@@ -38,13 +38,21 @@ std::vector<std::string> normal_urls(std::vector<std::string> urls) {
   return urls;
 }
 
+std::shared_ptr<net::ClusterId> name_cluster_in(net::Credentials& credentials) {
+  auto cluster = std::make_shared<net::ClusterId>(0);
+  credentials.cluster = cluster;
+  return cluster;
+}
+
 std::filesystem::path maps_folder(const NodeOptions& options) { return options.ingest.data / "maps"; }
 
 std::filesystem::path initial_map(const NodeOptions& options) {
   if (std::filesystem::exists(options.map)) return options.map;
   if (const auto kept = MapFolder::any_map_in(maps_folder(options))) return *kept;
   spdlog::info("there is no {}: fetching the cluster's map", options.map.string());
-  fetch_map(options.map, {}, normal_urls(options.ingest_urls), options.server.credentials);
+  net::Credentials as_a_tool = options.server.credentials;  // The node is in no cluster yet.
+  as_a_tool.cluster = nullptr;
+  fetch_map(options.map, {}, normal_urls(options.ingest_urls), as_a_tool);
   return options.map;
 }
 
@@ -71,7 +79,8 @@ cluster::DirectoryOptions directory_options(const NodeOptions& options, const ma
 }  // namespace
 
 Node::Node(NodeOptions options)
-    : stop_delay_(options.stop_delay),
+    : cluster_(name_cluster_in(options.server.credentials)),
+      stop_delay_(options.stop_delay),
       degraded_after_(options.query.degraded_after),
       server_(server_options(options)),
       map_folder_(initial_map(options), maps_folder(options)),
@@ -86,6 +95,9 @@ Node::Node(NodeOptions options)
     directory_thread_.stop();  // The destructor will not run, and the directory must not outlive a running loop.
     throw;
   }
+  cluster_finder_.emplace(
+      directory_thread_.loop(), directory_.ingest_urls(),
+      [this] { return ingest_ ? ingest_->store_status()->cluster : 0; }, cluster_);
   map_keeper_.emplace(map_folder_, directory_, [this] { return newest_heard(); }, options.server.credentials);
   front_.emplace(map_folder_.library(), loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_, [this] { return ingest_->is_unfit(); });
@@ -96,6 +108,7 @@ Node::Node(NodeOptions options)
   serve_monitoring();
   directory_.add_reporter(cluster::CpuReporter{});
   directory_.add_reporter([this](cluster::pb::Report& report) { complete_report(report); });
+  router_.keep_to_cluster(cluster_, store::kCallsOfAnyCluster);
   server_.start(router_);
   spdlog::info("{} has map {}, and serves at {}", options.name, map_folder_.library().initial().id(),
                directory_.self().url());

@@ -14,6 +14,7 @@
 #include "node/map_keeper.h"
 #include "node/map_server.h"
 #include "node/vitals.h"
+#include "store/cluster_finder.h"
 #include "web/live_map.h"
 
 namespace kestrel::node {
@@ -62,6 +63,7 @@ class Node {
   Vitals vitals() const;
   void hand_over_regions() const;
 
+  const std::shared_ptr<net::ClusterId> cluster_;
   const Duration stop_delay_;
   const Duration degraded_after_;
   std::atomic<bool> stopping_{false};
@@ -79,6 +81,7 @@ class Node {
   std::optional<ingest::IngestRole> ingest_;
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
+  std::optional<store::ClusterFinder> cluster_finder_;
   std::optional<MapKeeper> map_keeper_;
   std::optional<api::Front> front_;
   std::optional<web::LiveMap> live_map_;

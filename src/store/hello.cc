@@ -2,11 +2,12 @@
 
 namespace kestrel::store {
 
-net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope, std::vector<std::string> urls) {
+net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope, std::vector<std::string> urls,
+                                                         net::Method<pb::Nothing, pb::HelloReply> method) {
   constexpr Duration kTimeout = 1s;
   std::vector<net::Future<Result<pb::HelloReply>>> calls;
   calls.reserve(urls.size());
-  for (const std::string& url : urls) calls.push_back(scope.call(url, wire::kHello, pb::Nothing{}, kTimeout));
+  for (const std::string& url : urls) calls.push_back(scope.call(url, method, pb::Nothing{}, kTimeout));
   std::vector<Result<pb::HelloReply>> replies(calls.size());
   for (size_t index = 0; index < calls.size(); ++index) {
     replies[index] = co_await calls[index];
@@ -15,6 +16,12 @@ net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope
     }
   }
   co_return replies;
+}
+
+bool has_known(const pb::Roster& roster, const std::string& url) {
+  const MemberId member = member_at(url);
+  return Membership::from(roster.membership()).lists(member) ||
+         std::ranges::count(roster.seen(), member.value, &pb::Progress::member) > 0;
 }
 
 Membership newest_membership_in(const std::vector<Result<pb::HelloReply>>& replies) {

@@ -69,6 +69,8 @@ Members Membership::everyone() const {
   return all;
 }
 
+Members Membership::all_voters() const { return Membership{.voters = voters, .next_voters = next_voters}.everyone(); }
+
 bool Membership::lists(MemberId member) const {
   const auto in = [member](const Members& group) { return std::ranges::count(group, member, &Member::id) > 0; };
   return in(voters) || in(next_voters) || in(learners);

@@ -48,6 +48,8 @@ struct Membership {
 
   // Each once, sorted by URL.
   Members everyone() const;
+  // The same without the learners.
+  Members all_voters() const;
   bool lists(MemberId member) const;
 
   // A majority of the voters, and during a change also of the next voters.

@@ -76,6 +76,7 @@ class Replica::Host final : public Node::Listener {
  private:
   void add_routes(net::Router& router) {
     route(router, wire::kHello, Phase::kSurveying, &Node::on_hello);
+    route(router, wire::kRollCall, Phase::kSurveying, &Node::on_hello);
     route(router, wire::kInit, Phase::kSurveying, &Node::on_init);
     route(router, wire::kSalvage, Phase::kSurveying, &Node::on_salvage);
     route(router, wire::kGetBlob, Phase::kSurveying, &Snapshots::on_get_blob);

@@ -29,6 +29,8 @@ struct ReplicaStatus {
   bool hears_majority = false;
   // The ingest nodes' URLs, sorted. Empty until the node knows its cluster.
   std::vector<std::string> members;
+  // Those of them that have a vote, in the old set or the new one during a change. Learners have none.
+  std::vector<std::string> voters;
   // Regions beyond its end have none.
   IdVector<RegionId, Backlog> backlog;
   uint64_t probe_bytes = 0;

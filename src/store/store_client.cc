@@ -134,7 +134,7 @@ class StoreClient::Nodes {
   // A node that does not count can still point the way, as one that was removed does, but it rules no other out.
   net::Task<> refresh() {
     const std::vector<std::string> asked = urls_;
-    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, asked);
+    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, asked, wire::kRollCall);
     const auto counts = [](const Result<pb::HelloReply>& hello) { return hello && hello->counts(); };
     working_.clear();
     for (size_t node = 0; node < asked.size(); ++node) {

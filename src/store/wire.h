@@ -27,6 +27,8 @@ constexpr Method<pb::Nothing, pb::AcceptedReply> kAccepted{"/kestrel.store.pb.St
 constexpr Method<pb::Manifest, pb::Nothing> kCommit{"/kestrel.store.pb.Store/Commit"};
 constexpr Method<pb::ManifestName, pb::Manifest> kCommitted{"/kestrel.store.pb.Store/Committed", Access::kAdmin};
 constexpr Method<pb::Nothing, pb::ManifestNames> kCommittedIds{"/kestrel.store.pb.Store/CommittedIds", Access::kAdmin};
+// Hello, for which only the nodes of the caller's own cluster will do.
+constexpr Method<pb::Nothing, pb::HelloReply> kRollCall{"/kestrel.store.pb.Store/RollCall", Access::kAdmin};
 
 // From operators.
 constexpr Method<pb::Nothing, pb::HelloReply> kHello{"/kestrel.store.pb.Store/Hello", Access::kAdmin};

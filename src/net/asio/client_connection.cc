@@ -17,6 +17,7 @@ ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::c
     : Wire(loop, Socket{loop.io()}, tls),
       address_(std::move(address)),
       first_lines_(fmt::format(" HTTP/1.1\r\nHost: {}\r\n", address_.authority())),
+      cluster_(credentials.cluster),
       parser_(kMaxHeaderBytes) {
   if (credentials.token.empty() || (credentials.is_local && !address_.is_loopback())) return;
   token_line_ = fmt::format("Authorization: Bearer {}\r\n", credentials.token);
@@ -49,6 +50,8 @@ void ClientConnection::send(const Request& request, Duration timeout, Done done)
     if (unchecked_tokens_) unchecked_tokens_->push_back(out.size());
     out.append(token_line_);
   }
+  if (cluster_ && !request.anonymous)
+    out.append(kClusterHeader).append(": ").append(fmt::format_int{cluster_->load()}.c_str()).append("\r\n");
   const fmt::format_int timeout_ms{std::max<int64_t>(1, to_ms(timeout))};
   out.append("Connect-Timeout-Ms: ").append(timeout_ms.data(), timeout_ms.size()).append("\r\n");
   finish_message(call, request.headers, request.body);

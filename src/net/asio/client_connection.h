@@ -42,6 +42,7 @@ class ClientConnection final : public Wire {
   Address address_;
   std::string first_lines_;  // From the end of the target.
   std::string token_line_;
+  std::shared_ptr<const ClusterId> cluster_;
   // While it is unknown whether the server may see a local secret: where the outbox has it.
   std::optional<std::vector<size_t>> unchecked_tokens_;
   std::optional<Parser<Response>> parser_;

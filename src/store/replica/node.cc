@@ -253,6 +253,7 @@ void Node::report_status() {
       .cluster = roster_.cluster(),
       .hears_majority = phase_ >= Phase::kJoining && peers_.hears_quorum(),
       .members = urls_of(roster_.membership().everyone()),
+      .voters = urls_of(roster_.membership().all_voters()),
       .backlog = logs_.backlog(),
       .probe_bytes = logs_.bytes(),
       .blob_bytes = blobs_.bytes(),
