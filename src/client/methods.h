@@ -20,6 +20,8 @@ constexpr net::Method<v1::SetOverrideRequest, v1::SetOverrideResponse> kSetOverr
                                                                                     net::Access::kAdmin};
 constexpr net::Method<v1::RemoveOverrideRequest, v1::RemoveOverrideResponse> kRemoveOverride{
     "/kestrel.v1.Kestrel/RemoveOverride", net::Access::kAdmin};
+constexpr net::Method<v1::DrawVersionRequest, v1::DrawVersionResponse> kDrawVersion{"/kestrel.v1.Kestrel/DrawVersion",
+                                                                                    net::Access::kAdmin};
 constexpr net::Method<v1::ListOverridesRequest, v1::ListOverridesResponse> kListOverrides{
     "/kestrel.v1.Kestrel/ListOverrides", net::Access::kAdmin};
 constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetRegionGrid{
