@@ -43,6 +43,12 @@ void Exchange::respond(Response response) {
   if (!answered_.exchange(true)) deliver_(std::move(response));
 }
 
+void Exchange::confirm_caller(Confirmed done) {
+  loop_.post([ask = std::exchange(ask_caller_, nullptr), done = std::move(done)]() mutable {
+    ask ? ask(std::move(done)) : done(Result<>{});
+  });
+}
+
 Result<> Exchange::decode(google::protobuf::Message& message) {
   json_ = request_.has_type(kJsonType);
   if (limits_items_) {

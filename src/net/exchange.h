@@ -40,6 +40,13 @@ class Exchange {
   void respond(Response response);
   void fail(const Error& error) { respond(error_response(error)); }
 
+  // Calls `done` on loop(), with success if the caller was still waiting at some moment after this call. So whatever it
+  // sends once it has given up comes later than all that was done before. Otherwise the error is `canceled`.
+  // A server asks only an admin's call, and other callers count as waiting. Any thread may call it, once.
+  using Confirmed = Callback<void(Result<>)>;
+  void confirm_caller(Confirmed done);
+  void confirm_caller_by(Callback<void(Confirmed)> ask) { ask_caller_ = std::move(ask); }
+
   // Makes decode() refuse a request of more than kMostItems.
   void limit_items() { limits_items_ = true; }
   // For Connect handlers: reads the body as its Content-Type says, and answers in the same encoding.
@@ -53,6 +60,7 @@ class Exchange {
   Instant arrived_;
   std::optional<Duration> timeout_;
   Callback<void(Response)> deliver_;
+  Callback<void(Confirmed)> ask_caller_;
   std::atomic<bool> answered_{false};
   bool json_ = false;
   bool limits_items_ = false;

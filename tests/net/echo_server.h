@@ -16,6 +16,7 @@ using TextCall = Call<Text, Text>;
 
 constexpr Method<Text, Text> kEcho{"/test/Echo", Access::kQuery};
 constexpr Method<Text, Text> kHold{"/test/Hold", Access::kQuery};
+constexpr Method<Text, Text> kHoldChange{"/test/HoldChange", Access::kAdmin};
 constexpr Duration kPatience = 60s;
 
 inline Text text(const std::string& words) {
@@ -24,11 +25,13 @@ inline Text text(const std::string& words) {
   return message;
 }
 
-// Answers kEcho at once, and hands the one kHold call to the test. Add other handlers, and then start().
+// Answers kEcho at once, and hands the one kHold or kHoldChange call to the test. Add other handlers, and then start().
 struct EchoServer {
   explicit EchoServer(ServerOptions options = {}) : server(std::move(options)) {
     router.handle(kEcho, [](const TextCall& call) { call.reply(call.request()); });
-    router.handle(kHold, [this](const TextCall& call) { held.set_value(call); });
+    for (const auto& method : {kHold, kHoldChange}) {
+      router.handle(method, [this](const TextCall& call) { held.set_value(call); });
+    }
   }
 
   const std::string& start() {
@@ -40,6 +43,14 @@ struct EchoServer {
   Router router;
   Server server;
 };
+
+inline std::future<Result<>> confirm_caller(const TextCall& call) {
+  std::promise<Result<>> outcome;
+  auto future = outcome.get_future();
+  call.exchange().confirm_caller(
+      [outcome = std::move(outcome)](const Result<>& one) mutable { outcome.set_value(one); });
+  return future;
+}
 
 MATCHER_P2(FailsWith, code, words, "") {
   if (arg) return false;

@@ -111,6 +111,23 @@ TEST(Http2, PingsDoNotKeepAStalledCallAlive) {
   }
 }
 
+TEST(Http2, ACallerCountsAsWaitingOnlyIfItHasNotCancelled) {
+  for (const bool cancels : {false, true}) {
+    EchoServer echo;
+    RawClient client{echo.start()};
+    client.send(preface(65'535) + header(1, "POST", kHoldChange.path, {{"content-type", "application/json"}}) +
+                frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, "{}"));
+    const TextCall held = echo.held.get_future().get();
+    auto confirmed = confirm_caller(held);
+    client.read(frame(NGHTTP2_PING, 0, 0, "12345678").substr(0, 9));
+    std::string payload(8, '\0');
+    ASSERT_EQ(recv(client.descriptor(), payload.data(), payload.size(), MSG_WAITALL), 8);
+    if (cancels) client.send(frame(NGHTTP2_RST_STREAM, 0, 1, big_endian(NGHTTP2_CANCEL, 4)));
+    client.send(frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, payload));
+    EXPECT_EQ(confirmed.get().has_value(), !cancels);
+  }
+}
+
 TEST(Http2, AnIdleConnectionIsToldToGoAway) {
   EchoServer echo{{.idle_timeout = 1s}};
   const std::string farewell = frame(NGHTTP2_GOAWAY, 0, 0, std::string(8, '\0'));

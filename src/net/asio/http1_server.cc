@@ -12,6 +12,9 @@ namespace {
 // A client's body gets memory as it arrives, so that announcing a large one takes nothing from others.
 constexpr size_t kFirstBodyBytes = kFreeBytes;
 
+// Every response begins so, whatever its status.
+constexpr std::string_view kProd = "H";
+
 void append_status_line(std::string& out, int status) {
   if (status == 200) {
     out += "HTTP/1.1 200 OK\r\n";
@@ -101,10 +104,24 @@ const Ticket& Http1Server::issue_ticket(bool keep_alive) {
   return ticket_;
 }
 
+// Kestrel's own transport takes answers in any order, and never half-closes.
+void Http1Server::prod(const Ticket& ticket) {
+  if (ticket.call != 0) return;
+  has_prodded_ = true;
+  connection_.outbox() += kProd;
+}
+
+Presence Http1Server::presence(const Ticket& ticket) {
+  if (ticket.call == 0) return connection_.presence_by_tcp();
+  return connection_.has_input_ended() ? Presence::kGone : Presence::kWaiting;
+}
+
 void Http1Server::write(const Ticket& ticket, Response response) {
   first_answered_ = std::min(first_answered_, connection_.last_read());
   std::string& out = connection_.outbox();
+  const size_t start = out.size();
   append_status_line(out, response.status);
+  if (std::exchange(has_prodded_, false)) out.erase(start, kProd.size());
   if (ticket.call == 0 || !ticket.keep_alive) {  // HTTP/1.0 callers need to be told either way.
     out += ticket.keep_alive ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
   }

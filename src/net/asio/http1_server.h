@@ -16,6 +16,8 @@ class Http1Server final : public Protocol {
   bool wants_bytes() const override;
   void write(const Ticket& ticket, Response response) override;
   void refuse_unfinished(const Response& refusal) override;
+  void prod(const Ticket& ticket) override;
+  Presence presence(const Ticket& ticket) override;
   bool expects_request() const override { return parser_->is_header_done() || connection_.was_just_active(); }
   bool may_be_half_closed() const override { return !is_kept_by_pool_; }
 
@@ -36,6 +38,8 @@ class Http1Server final : public Protocol {
   Ticket ticket_;
   // No more is read until the last request is answered.
   bool in_turn_ = false;
+  // The start of that answer has been sent ahead.
+  bool has_prodded_ = false;
   // A request has come since the first response.
   bool is_kept_by_pool_ = false;
   Instant first_answered_ = Instant::max();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "net/cors.h"
 #include "net/grpc.h"
 #include "net/health.h"
@@ -104,12 +106,30 @@ void Http2Server::take_grpc_field(Stream& stream, std::string_view name, std::st
 
 void Http2Server::on_frame(const nghttp2_frame& frame) {
   const bool is_ping_answer = frame.hd.type == NGHTTP2_PING && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0;
-  if (is_ping_answer && farewell_ == Farewell::kAnnounced) say_farewell();
+  if (is_ping_answer) take_ping_answer(std::bit_cast<uint64_t>(frame.ping.opaque_data));
   Stream* stream = find(frame.hd.stream_id);
   if (stream == nullptr) return;
   stream->has_whole_request |= http2::ends_stream(frame);
   if (stream->stage == Stage::kHeader && frame.hd.type == NGHTTP2_HEADERS) take_header(*stream);
   if (stream->stage == Stage::kBody && stream->has_whole_request) take_request(*stream);
+}
+
+// A ping names the stream that it prods. That of a farewell names none.
+void Http2Server::take_ping_answer(uint64_t id) {
+  if (id == 0 && farewell_ == Farewell::kAnnounced) say_farewell();
+  if (Stream* stream = find(static_cast<int32_t>(id))) stream->has_answered_prod = true;
+}
+
+// Its answer comes after any reset of the stream that was sent before.
+void Http2Server::prod(const Ticket& ticket) {
+  nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, std::bit_cast<std::array<uint8_t, 8>>(ticket.call).data());
+  connection_.write_soon();
+}
+
+Presence Http2Server::presence(const Ticket& ticket) {
+  const Stream* stream = find(id_of(ticket));
+  if (stream == nullptr) return Presence::kGone;
+  return stream->has_answered_prod ? Presence::kWaiting : Presence::kUnknown;
 }
 
 void Http2Server::take_header(Stream& stream) {

@@ -18,6 +18,8 @@ class Http2Server final : public Protocol, private http2::Events {
   void write(const Ticket& ticket, Response response) override;
   size_t held_bytes() const override { return output_bytes_; }
   void refuse_unfinished(const Response& refusal) override;
+  void prod(const Ticket& ticket) override;
+  Presence presence(const Ticket& ticket) override;
   bool expects_request() const override { return farewell_ != Farewell::kSaid || input_bytes_ > 0; }
   Instant stalled_since() override;
   void go_away() override;
@@ -40,6 +42,7 @@ class Http2Server final : public Protocol, private http2::Events {
     bool may_be_compressed = false;
     bool has_whole_request = false;
     bool has_response_header = false;
+    bool has_answered_prod = false;
     http2::Outgoing response;
     // Its parts of input_bytes_ and output_bytes_.
     size_t input_bytes = 0;
@@ -57,6 +60,7 @@ class Http2Server final : public Protocol, private http2::Events {
 
   Stream* find(int32_t id);
   static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);
+  void take_ping_answer(uint64_t id);
   void take_header(Stream& stream);
   void take_request(Stream& stream);
   Result<> hold_input(Stream& stream, size_t bytes);

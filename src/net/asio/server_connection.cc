@@ -1,6 +1,7 @@
 #include "net/asio/server_connection.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include "base/prefetch.h"
@@ -24,6 +25,11 @@ constexpr Duration kLinger = 5s;
 // A caller that has just connected, or just been answered, may be about to send.
 constexpr Duration kAboutToSend = 200ms;
 constexpr Duration kStayOfLateCaller = 1s;
+// A caller that has been prodded is looked at after ever longer pauses, for about 5 s.
+constexpr Duration kFirstLook = 500us;
+constexpr Duration kLastLook = 1s;
+
+tl::unexpected<Error> caller_gone() { return error(Code::kCanceled, "the caller is no longer waiting for this call"); }
 
 }  // namespace
 
@@ -160,8 +166,40 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
     };
     mailbox->is_this_thread() ? send() : mailbox->post(std::move(send));
   };
-  Router::run(*ticket.route,
-              std::make_shared<Exchange>(loop(), std::move(request), session_, last_read(), std::move(deliver)));
+  const auto exchange =
+      std::make_shared<Exchange>(loop(), std::move(request), session_, last_read(), std::move(deliver));
+  if (ticket.access() == Access::kAdmin) {
+    exchange->confirm_caller_by([ticket, weak = weak_from_this()](Exchange::Confirmed done) {
+      const auto self = weak.lock();
+      self ? static_cast<ServerConnection&>(*self).confirm_caller(ticket, std::move(done)) : done(caller_gone());
+    });
+  }
+  Router::run(*ticket.route, exchange);
+}
+
+void ServerConnection::confirm_caller(const Ticket& ticket, Exchange::Confirmed done) {
+  if (!is_closed()) protocol_->prod(ticket);
+  await_presence(ticket, kFirstLook, std::move(done));
+}
+
+void ServerConnection::await_presence(const Ticket& ticket, Duration pause, Exchange::Confirmed done) {
+  const Presence presence = is_closed() ? Presence::kGone : protocol_->presence(ticket);
+  if (presence == Presence::kWaiting) return done(Result<>{});
+  if (presence == Presence::kGone || pause > kLastLook) return done(caller_gone());
+  loop().after(pause, [self = shared_as<ServerConnection>(), ticket, pause, done = std::move(done)]() mutable {
+    self->await_presence(ticket, pause * 5 / 4, std::move(done));
+  });
+}
+
+Presence ServerConnection::presence_by_tcp() {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  int undelivered = 0;
+  const bool is_open = ioctl(socket().native_handle(), TIOCOUTQ, &undelivered) == 0 &&
+                       getsockopt(socket().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+                       info.tcpi_state != TCP_CLOSE;
+  if (!is_open) return Presence::kGone;
+  return is_writing() || undelivered > 0 ? Presence::kUnknown : Presence::kWaiting;
 }
 
 void ServerConnection::answer(Ticket ticket, Response response) {

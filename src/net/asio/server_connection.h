@@ -57,6 +57,9 @@ struct Ticket {
   size_t input_bytes = 0;
 };
 
+// What is known of a caller that has been prodded.
+enum class Presence { kUnknown, kWaiting, kGone };
+
 // How one connection's bytes become requests, and its responses bytes.
 class Protocol {
  public:
@@ -72,6 +75,10 @@ class Protocol {
   virtual size_t held_bytes() const { return 0; }
   // Gives this answer to the requests that are still arriving, and frees their bodies.
   virtual void refuse_unfinished(const Response& refusal) = 0;
+
+  // Sends something that a caller confirms only while it waits for this response, and that its program never notices.
+  virtual void prod(const Ticket& ticket) = 0;
+  virtual Presence presence(const Ticket& ticket) = 0;
 
   // Whether the caller is sending a request, or may be about to.
   virtual bool expects_request() const = 0;
@@ -116,6 +123,10 @@ class ServerConnection final : public Wire {
   // Whether the node is leaving, and the caller should connect anew, in the hope of reaching another.
   bool should_move() const;
 
+  // Whether the caller's TCP has taken all that was written. A socket that was closed answers with a reset instead.
+  Presence presence_by_tcp();
+  bool has_input_ended() const { return input_ended_; }
+
   // Checks a request's header and fills in its ticket. Returns the response if the body cannot change it.
   std::optional<Response> admit(const Request& request, Ticket& ticket, bool is_multiplexed);
   size_t max_body_bytes(Access access) const;
@@ -132,6 +143,8 @@ class ServerConnection final : public Wire {
  private:
   Result<> check_header(const Request& request, Ticket& ticket, bool is_multiplexed);
   void respond(const Ticket& ticket, Response response);
+  void confirm_caller(const Ticket& ticket, Exchange::Confirmed done);
+  void await_presence(const Ticket& ticket, Duration pause, Exchange::Confirmed done);
   size_t all_output_bytes() const { return output_bytes() + protocol_->held_bytes(); }
   void close_if_done();
   bool has_caller_gone();
