@@ -85,10 +85,15 @@ void add_budgets(CLI::App& app, store::Budgets& budgets) {
 }
 
 int run(const Options& options) {
-  options.security.check_private(options.node.server.listen, options.node.ingest_urls);
+  const std::string& advertised = options.node.advertise;
+  std::vector<std::string> node_urls = options.node.ingest_urls;
+  if (!advertised.empty()) node_urls.push_back(advertised);
+  options.security.check_private(options.node.server.listen, node_urls);
   options.security.check_queries_guarded(options.node.server.listen);
   node::NodeOptions settings = options.node;
   settings.server.security = options.security.security();
+  if (!advertised.empty())
+    settings.server.security.allowed_hosts.push_back(value_or_fail(net::Address::parse(advertised)).host);
   settings.server.credentials = options.security.credentials();
   // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.
   cluster::pb::Node::descriptor();

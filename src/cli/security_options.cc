@@ -35,6 +35,11 @@ std::string check_origin(const std::string& origin) {
   return is_site || origin == "*" ? "" : "write it as https://maps.example or http://localhost:3000, with no path";
 }
 
+std::string check_host(const std::string& host) {
+  const Result<net::Address> address = net::Address::parse(host);
+  return address && address->host == host ? "" : "write it as kestrel.example, with no scheme or port";
+}
+
 net::Address address_of(const std::string& text) { return value_or_fail(net::Address::parse(text)); }
 
 [[noreturn]] void refuse(const std::string& danger, std::string_view remedy) {
@@ -82,6 +87,11 @@ void SecurityOptions::add_to(CLI::App& app) {
       ->allow_extra_args(false)
       ->check(check_origin, "ORIGIN")
       ->group(kGroup);
+  app.add_option("--allow-host", allowed_hosts,
+                 "A further name that callers with no token may use, or * for all; may be repeated")
+      ->allow_extra_args(false)
+      ->check(check_host, "NAME")
+      ->group(kGroup);
   app.add_flag("--trusted-network", trusted_network, "Beyond loopback, do without TLS or a query token")
       ->envname("KESTREL_TRUSTED_NETWORK")
       ->group(kGroup);
@@ -113,13 +123,15 @@ net::Security SecurityOptions::security() const {
           .admin_token = token_in(admin_token_file),
           .query_token = token_in(query_token_file),
           .ingest_token = token_in(ingest_token_file),
+          .allowed_hosts = allowed_hosts,
           .allowed_origins = allowed_origins,
           .certificate_file = certificate_file,
           .key_file = key_file};
 }
 
 net::Credentials SecurityOptions::credentials() const {
-  return {.token = secret_of(*this), .ca_file = ca_file, .is_local = secret_file.empty()};
+  return {
+      .token = secret_of(*this), .ca_file = ca_file, .is_local = secret_file.empty(), .needs_tls = !trusted_network};
 }
 
 std::vector<std::string> SecurityOptions::flags() const {
@@ -132,6 +144,7 @@ std::vector<std::string> SecurityOptions::flags() const {
   if (secret_file.empty())
     words.insert(words.end(), {"--local-secret-file", std::filesystem::absolute(local_secret_file)});
   for (const std::string& origin : allowed_origins) words.insert(words.end(), {"--allow-origin", origin});
+  for (const std::string& host : allowed_hosts) words.insert(words.end(), {"--allow-host", host});
   if (trusted_network) words.emplace_back("--trusted-network");
   return words;
 }

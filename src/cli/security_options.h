@@ -46,6 +46,7 @@ struct SecurityOptions {
   std::string key_file;
   std::string ca_file;
   std::vector<std::string> allowed_origins;
+  std::vector<std::string> allowed_hosts;
   bool trusted_network = false;
 };
 

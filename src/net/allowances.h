@@ -6,10 +6,13 @@
 namespace kestrel::net {
 
 // The memory for a server's messages, by who sends them. Nodes have their own, so that clients cannot use up what the
-// cluster needs to work.
+// cluster needs to work. An Access here is one that the caller has been granted, whatever path it asked for.
 struct Allowances {
   Allowances(size_t receiving_bytes, size_t unsent_bytes)
-      : from_clients(receiving_bytes), from_nodes(2 * receiving_bytes), to_clients(unsent_bytes) {}
+      : from_clients(receiving_bytes),
+        from_nodes(2 * receiving_bytes),
+        to_clients(unsent_bytes),
+        read_buffers(receiving_bytes / 4) {}
 
   ByteBudget& for_request(Access access) { return access == Access::kNode ? from_nodes : from_clients; }
   // Responses to operators and nodes are bounded only for each connection.
@@ -21,6 +24,8 @@ struct Allowances {
   ByteBudget from_clients;
   ByteBudget from_nodes;
   ByteBudget to_clients;
+  // A client that finds no room here is read in smaller pieces.
+  ByteBudget read_buffers;
 };
 
 }  // namespace kestrel::net

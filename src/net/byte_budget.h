@@ -3,6 +3,8 @@
 
 #include <atomic>
 #include <cstddef>
+#include <memory>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -15,14 +17,20 @@ constexpr size_t kFreeBytes = size_t{64} << 10;
 constexpr size_t kLeastPaceBytes = size_t{1} << 20;
 constexpr Duration kPacePeriod = 2s;
 
-// Bytes that many connections share. Any thread may use it, and it must outlive its shares.
+// Bytes that many connections share. Any thread may use it, and its shares may outlive it.
 class ByteBudget {
  public:
   // One holder's part, which goes back when it is destroyed. It belongs to one thread.
   class Share {
    public:
-    explicit Share(ByteBudget& budget) : budget_(budget) {}
-    Share(const Share&) = delete;
+    // It takes nothing while it holds no more than `free_bytes`.
+    explicit Share(const ByteBudget& budget, size_t free_bytes = kFreeBytes)
+        : limit_(budget.limit_), taken_(budget.taken_), free_bytes_(free_bytes) {}
+    Share(Share&& other) noexcept
+        : limit_(other.limit_),
+          taken_(std::move(other.taken_)),
+          free_bytes_(other.free_bytes_),
+          bytes_(std::exchange(other.bytes_, 0)) {}
     ~Share() { set(0); }
 
     // Fails, and changes nothing, if the holder would grow beyond what is left. Those of over 1 MiB leave the last
@@ -33,10 +41,12 @@ class ByteBudget {
 
     bool is_empty() const { return bytes_ == 0; }
     // Whether over half of the whole budget is taken.
-    bool is_crowded() const { return budget_.taken_ > budget_.limit_ / 2; }
+    bool is_crowded() const { return *taken_ > limit_ / 2; }
 
    private:
-    ByteBudget& budget_;
+    size_t limit_;
+    std::shared_ptr<std::atomic<size_t>> taken_;
+    size_t free_bytes_;
     size_t bytes_ = 0;
   };
 
@@ -44,7 +54,7 @@ class ByteBudget {
 
  private:
   const size_t limit_;
-  std::atomic<size_t> taken_{0};
+  std::shared_ptr<std::atomic<size_t>> taken_ = std::make_shared<std::atomic<size_t>>(0);
 };
 
 }  // namespace kestrel::net

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "net/excerpt.h"
 #include "net/grpc.pb.h"
 
 namespace kestrel::net {
@@ -44,7 +45,7 @@ void serve_health(Router& router, std::string service, std::function<bool()> is_
   router.handle(kCheck, [health](const auto& call) {
     const State state = health->of(call.request().service(), call.loop().now());
     if (state.status() != State::SERVICE_UNKNOWN) return call.reply(state);
-    call.reply(error(Code::kNotFound, "this node has no service '{}'", call.request().service()));
+    call.reply(error(Code::kNotFound, "this node has no service '{}'", excerpt(call.request().service())));
   });
   router.handle(kWatch,
                 [health](const auto& call) { call.reply(health->of(call.request().service(), call.loop().now())); });

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "net/excerpt.h"
+
 namespace kestrel::net {
 
 void Router::handle(std::string_view verb, std::string_view path, Access access, Handler handler) {
@@ -19,7 +21,7 @@ void Router::handle_call(std::string_view path, Access access, Handler handler) 
   handle("POST", path, access, [handler = std::move(handler)](const ExchangePtr& exchange) {
     const Request& request = exchange->request();
     if (request.has_type(kProtoType) || request.has_type(kJsonType)) return handler(exchange);
-    const std::string_view type = request.headers.find("Content-Type").value_or("");
+    const std::string_view type = excerpt(request.headers.find("Content-Type").value_or(""));
     Response refusal = error_response(
         {Code::kInvalidArgument, fmt::format("Content-Type is '{}'; send {} or {}", type, kJsonType, kProtoType)});
     refusal.status = 415;
@@ -88,11 +90,11 @@ Result<const Router::Route*> Router::find(std::string_view verb, std::string_vie
     routes = routes_by_prefix(fmt::format("/*{}", path.substr(path.find('/', 1))));
   }
   if (routes == nullptr) {
-    return error(verb == "POST" ? Code::kUnimplemented : Code::kNotFound, "this node has no {}", path);
+    return error(verb == "POST" ? Code::kUnimplemented : Code::kNotFound, "this node has no {}", excerpt(path));
   }
   const auto route = std::ranges::find(*routes, verb == "HEAD" ? "GET" : verb, &Route::verb);
   if (route == routes->end())
-    return error(Code::kUnimplemented, "{} takes {}, not {}", path, routes->front().verb, verb);
+    return error(Code::kUnimplemented, "{} takes {}, not {}", excerpt(path), routes->front().verb, excerpt(verb));
   return &*route;
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "net/excerpt.h"
+
 namespace kestrel::net {
 namespace {
 
@@ -17,21 +19,43 @@ std::string_view token_in(const Request& request) {
   return equal_ignoring_case(value.substr(0, kScheme.size()), kScheme) ? value.substr(kScheme.size()) : "";
 }
 
+bool has_any_token(const Request& request, const Security& security) {
+  const std::string_view token = token_in(request);
+  return is_token(token, security.query_token) || is_token(token, security.ingest_token) ||
+         is_token(token, security.admin_token) || is_token(token, security.secret);
+}
+
+// Nobody can register such a name on the internet.
+bool is_private_name(std::string_view name) {
+  return name.find('.') == std::string_view::npos || name.ends_with(".local") || name.ends_with(".internal");
+}
+
+// A site can point a name of its own at the node, which is then that site's origin.
+Result<> check_host(std::string_view host, const Request& request, Access access, const Security& security) {
+  // A page's POST has an Origin, and under TLS the certificate would not fit the site's name.
+  const bool may_be_page =
+      security.certificate_file.empty() && (request.verb != "POST" || request.headers.find("Origin"));
+  if (host == "localhost" || (!security.is_on_loopback && (access == Access::kOpen || !may_be_page))) return {};
+  if (const Result<Address> address = Address::parse(host)) {
+    const auto allows = [&](const std::string& one) { return one == "*" || equal_ignoring_case(one, address->host); };
+    if (address->is_numeric() || address->is_loopback() || std::ranges::any_of(security.allowed_hosts, allows))
+      return {};
+    if (!security.is_on_loopback && is_private_name(address->host)) return {};
+  }
+  return error(Code::kPermissionDenied,
+               "this node {}; call it by number or with a token, or give it --allow-host for '{}'",
+               security.is_on_loopback ? "listens on loopback" : "has another name", excerpt(host));
+}
+
 // A browser lends its place on the network to any page that it shows, but it does say which page is calling.
 Result<> check_not_from_another_site(const Request& request, Access access, const Security& security) {
   const std::string_view host = request.headers.find("Host").value_or("localhost");
-  if (security.check_host && host != "localhost") {
-    const Result<Address> address = Address::parse(host);
-    if (!address || !(address->is_numeric() || address->is_loopback())) {
-      return error(Code::kPermissionDenied,
-                   "this node listens on loopback; call it as localhost or by number, not as '{}'", host);
-    }
-  }
+  if (Result<> named = check_host(host, request, access, security); !named) return named;
   if (security.allowed_origin(request, access) != nullptr) return {};
   const auto origin = request.headers.find("Origin");
   if (origin && *origin != fmt::format("http://{}", host) && *origin != fmt::format("https://{}", host)) {
     return error(Code::kPermissionDenied, "a page from {} may not make this call; --allow-origin lets it query",
-                 *origin);
+                 excerpt(*origin));
   }
   // Images, scripts and links carry no Origin. A link from elsewhere may lead to a static page.
   const std::string_view site = request.headers.find("Sec-Fetch-Site").value_or("none");
@@ -53,11 +77,11 @@ Result<> Security::check(const Request& request, Access access) const {
   if (is_token(token, secret) || (access != Access::kNode && is_token(token, admin_token))) return {};
 
   const auto demand = [&](bool demanded, const std::string& own_token, std::string_view what) -> Result<> {
-    if (!demanded) return check_not_from_another_site(request, access, *this);
     if (is_token(token, own_token)) return {};
-    const bool known = is_token(token, query_token) || is_token(token, ingest_token) || is_token(token, admin_token);
+    const bool known = has_any_token(request, *this);
+    if (!demanded) return known ? Result<>{} : check_not_from_another_site(request, access, *this);
     return error(known ? Code::kPermissionDenied : Code::kUnauthenticated,
-                 "{} needs {}, sent as 'Authorization: Bearer TOKEN'", request.path(), what);
+                 "{} needs {}, sent as 'Authorization: Bearer TOKEN'", excerpt(request.path()), what);
   };
   switch (access) {
     case Access::kOpen:
@@ -76,13 +100,17 @@ Result<> Security::check(const Request& request, Access access) const {
     case Access::kNode:
       return demand(!secret.empty(), secret, is_secret_local ? kLocalSecret : "the cluster's secret");
   }
-  return check_not_from_another_site(request, access, *this);
+  return demand(false, query_token, "");
+}
+
+bool Security::knows_caller(const Request& request) const {
+  return query_token.empty() || has_any_token(request, *this);
 }
 
 bool Security::presents_secret(const Request& request) const { return is_token(token_in(request), secret); }
 
 const std::string* Security::allowed_origin(const Request& request, Access access) const {
-  if (allowed_origins.empty() || access > Access::kQuery) return nullptr;
+  if (allowed_origins.empty() || access != Access::kQuery) return nullptr;
   const auto origin = request.headers.find("Origin");
   const auto found =
       std::ranges::find_if(allowed_origins, [&](const std::string& one) { return one == "*" || one == origin; });

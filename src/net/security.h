@@ -28,6 +28,8 @@ struct Credentials {
   std::filesystem::path ca_file;
   // The token is a local secret, and goes only to a loopback server of this user or of root.
   bool is_local = false;
+  // The token never crosses a network in clear: a call that would carry it there fails.
+  bool needs_tls = false;
   // Only a node has one.
   std::shared_ptr<const ClusterId> cluster;
 };
@@ -37,6 +39,8 @@ struct Security {
   // Fails with `unauthenticated` or `permission_denied`.
   Result<> check(const Request& request, Access access) const;
   bool presents_secret(const Request& request) const;
+  // Whether the caller has any of the tokens, or needs none to query. Other callers are strangers.
+  bool knows_caller(const Request& request) const;
   // The entry of `allowed_origins` that lets the calling page make a call of this class, or null.
   const std::string* allowed_origin(const Request& request, Access access) const;
 
@@ -50,9 +54,11 @@ struct Security {
   std::string query_token;
   // If empty, kIngest needs the admin token or the secret, because probes decide every answer.
   std::string ingest_token;
-  // Callers without a token must address the server by number or as "localhost", so that no web site can point a
-  // name of its own at it. A Server that listens beyond loopback turns this off.
-  bool check_host = true;
+  // A Server sets this. On loopback every caller without a token must use a name that no web site can point at the
+  // server. Beyond it, only those must who may be a page.
+  bool is_on_loopback = true;
+  // Further such names, without a port, or "*" for all.
+  std::vector<std::string> allowed_hosts;
   // Web sites whose pages may make query calls, such as "https://maps.example", or "*" for all.
   std::vector<std::string> allowed_origins;
   // PEM files. If set, the server speaks only TLS.

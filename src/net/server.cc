@@ -1,9 +1,11 @@
 #include "net/server.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <deque>
 
+#include "net/asio/lobby.h"
 #include "net/asio/server_connection.h"
 #include "net/asio/tls.h"
 #include "net/loop_thread.h"
@@ -11,8 +13,33 @@
 namespace kestrel::net {
 namespace {
 
+// Paces a loop's new connections by its rounds. A timer's event queues behind those of all sockets that are ready.
+class Newcomers {
+ public:
+  // These two are for the accepting thread.
+  bool has_room() const { return count_ < (is_behind_ ? kMostWhenBehind : kMostInARound); }
+  void expect() { ++count_; }
+
+  void start(Loop& loop) {
+    if (started_++ > 0) return;
+    loop.after(1ms, [this, &loop, since = loop.now()] {
+      is_behind_ = loop.now() - since > kLongRound;
+      count_ -= std::exchange(started_, 0);
+    });
+  }
+
+ private:
+  static constexpr size_t kMostInARound = 128;
+  static constexpr size_t kMostWhenBehind = 8;
+  static constexpr Duration kLongRound = 25ms;
+
+  std::atomic<size_t> count_{0};
+  std::atomic<bool> is_behind_{false};
+  size_t started_ = 0;
+};
+
 struct Worker {
-  Worker(const std::string& name, const Credentials& credentials) : thread(name, credentials) {}
+  Worker(const std::string& name, const ServerOptions& options) : census(options), thread(name, options.credentials) {}
 
   bool has_plain_call() const {
     return thread.run([this] { return std::ranges::any_of(census.started, &ServerConnection::has_plain_call); });
@@ -23,18 +50,42 @@ struct Worker {
   }
 
   Census census;
+  Newcomers newcomers;
   LoopThread thread;
 };
 
-// Beyond the limit, for other nodes and for connections that are being refused. Further ones are closed unread.
-constexpr size_t kSpareConnections = 16'384;
-
 // The usual soft limit of 1,024 files exists for the sake of select(), which nothing here uses.
-void allow_many_files() {
+size_t allow_many_files() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_max;
+}
+
+// Lowers the limit on connections to what the process's files allow. Returns how many sockets may be accepted in all.
+// Those beyond the limit are for other nodes, for the lobby, and for connections that are being refused.
+size_t share_out_files(size_t files, Service& service) {
+  constexpr size_t kMostSpare = 16'384;
+  constexpr size_t kMostBeyondLimit = 128;
+  constexpr size_t kAmple = 1'024;
+  // The rest are for the store and for calls to other nodes.
+  const size_t sockets = files - std::max(std::min(files / 2, kAmple), files / 8);
+  size_t& limit = service.options.max_connections;
+  if (const size_t most = sockets - std::min(sockets / 4, kAmple); limit > most) {
+    spdlog::warn("the limit of {} open files allows {} connections, not {}; raise it with `ulimit -n`", files, most,
+                 limit);
+    limit = most;
+  }
+  const size_t spare = std::min(sockets - limit, kMostSpare);
+  service.most_beyond_limit = std::clamp<size_t>(spare / 2 / service.options.threads, 1, kMostBeyondLimit);
+  return limit + spare;
+}
+
+std::vector<std::string> urgent_paths(const ServerOptions& options) {
+  std::vector<std::string> paths = options.monitoring_paths;
+  paths.emplace_back("/ready");
+  return paths;
 }
 
 void check_safe(const Address& address, const Security& security) {
@@ -53,7 +104,11 @@ void check_safe(const Address& address, const Security& security) {
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
   Listener(AsioLoop& loop, const Address& address, Service& service, std::deque<Worker>& workers)
-      : loop_(loop), service_(service), workers_(workers), acceptor_(loop.io()) {
+      : loop_(loop),
+        service_(service),
+        workers_(workers),
+        most_sockets_(share_out_files(allow_many_files(), service)),
+        acceptor_(loop.io()) {
     try {
       Tcp::resolver resolver{acceptor_.get_executor()};
       const auto found = resolver.resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service);
@@ -79,6 +134,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   // Connections that the kernel has taken would be reset, so they are accepted first.
   void close() {
     take_waiting();
+    lobby_.let_all_in();
     ErrorCode ignored;
     ignored = acceptor_.close(ignored);
   }
@@ -87,33 +143,62 @@ class Listener : public std::enable_shared_from_this<Listener> {
   // Returns whether it took them all. Asio's own accept would add each to this loop, only for it to be taken off again.
   bool take_waiting() {
     for (int accepted = 0; (accepted = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
-      if (!hand_over(accepted)) ::close(accepted);
+      lobby_.add(accepted, loop_.now());
+      if (connections() + lobby_.size() > most_sockets_) lobby_.close_oldest();
+      review_lobby();
     }
     return errno == EAGAIN;
   }
 
-  bool hand_over(int accepted) {
+  void review_lobby() {
+    lobby_.review(loop_.now());
+    if (lobby_.size() == 0 || std::exchange(is_review_due_, true)) return;
+    loop_.after(1ms, [self = shared_from_this()] {
+      self->is_review_due_ = false;
+      self->review_lobby();
+    });
+  }
+
+  size_t connections() const {
     size_t total = 0;
     for (const Worker& worker : workers_) total += worker.census.connections;
-    const size_t limit = service_.options.max_connections;
-    if (total >= limit + kSpareConnections) return false;
-    Worker& worker =
-        *std::ranges::min_element(workers_, {}, [](const Worker& one) { return one.census.connections.load(); });
+    return total;
+  }
+
+  Worker& freest_worker() const {
+    return *std::ranges::min_element(workers_, {}, [](const Worker& one) {
+      return std::pair{!one.newcomers.has_room(), one.census.connections.load()};
+    });
+  }
+
+  void hand_over(int accepted) {
+    const bool is_beyond_limit = connections() >= service_.options.max_connections;
+    Worker& worker = freest_worker();
     AsioLoop& loop = worker.thread.asio();
     Socket socket{loop.io()};
-    ErrorCode problem;
-    if (socket.assign(endpoint_.protocol(), accepted, problem)) return false;
+    if (ErrorCode problem; socket.assign(endpoint_.protocol(), accepted, problem)) {
+      ::close(accepted);
+      return;
+    }
     ++worker.census.connections;
-    loop.post([connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census,
-                                                               total >= limit)] { connection->start(); });
-    return true;
+    worker.newcomers.expect();
+    auto connection =
+        std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census, is_beyond_limit);
+    loop.post([&worker, &loop, connection = std::move(connection)] {
+      worker.newcomers.start(loop);
+      connection->start();
+    });
   }
 
   AsioLoop& loop_;
   Service& service_;
   std::deque<Worker>& workers_;
+  size_t most_sockets_;
   Tcp::acceptor acceptor_;
   Tcp::endpoint endpoint_;
+  Lobby lobby_{urgent_paths(service_.options), [this] { return freest_worker().newcomers.has_room(); },
+               [this](int accepted) { hand_over(accepted); }};
+  bool is_review_due_ = false;
 };
 
 }  // namespace
@@ -133,13 +218,15 @@ Server::Server(ServerOptions settings) : parts_(std::make_unique<Parts>(std::mov
   ServerOptions& options = parts_->service.options;
   Address address = value_or_fail(Address::parse(options.listen));
   check_safe(address, options.security);
-  options.security.check_host = address.is_loopback();
+  options.threads = std::max<size_t>(1, options.threads);
+  options.security.is_on_loopback = address.is_loopback();
+  options.security.allowed_hosts.push_back(address.host);
   address.tls = !options.security.certificate_file.empty();
   if (address.tls) parts_->service.tls = make_server_tls(options.security);
   allow_many_files();
 
-  for (size_t i = 0; i < std::max<size_t>(1, options.threads); ++i) {
-    parts_->workers.emplace_back(fmt::format("io-{}", i), options.credentials);
+  for (size_t i = 0; i < options.threads; ++i) {
+    parts_->workers.emplace_back(fmt::format("io-{}", i), options);
   }
   parts_->listener = std::make_shared<Listener>(parts_->accepting.asio(), address, parts_->service, parts_->workers);
   address.port = parts_->listener->port();

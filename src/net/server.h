@@ -22,11 +22,16 @@ struct ServerOptions {
   size_t max_body_bytes = size_t{16} << 20;
   // For requests to kNode methods, which carry whole regions.
   size_t max_node_body_bytes = size_t{256} << 20;
-  // For all the large bodies that clients are sending at one time. Nodes have twice as much of their own.
+  // For all of clients' large requests, from their first byte until their handlers let go. Nodes have twice as much of
+  // their own for those that are arriving.
   size_t max_receiving_bytes = size_t{256} << 20;
+  // For clients' other calls that each thread's handlers hold.
+  size_t max_small_calls_bytes = size_t{64} << 20;
+  // For all that each thread holds for strangers. See Security::knows_caller.
+  size_t max_strangers_bytes = size_t{16} << 20;
   // For all the responses that clients have not yet taken.
   size_t max_unsent_bytes = size_t{256} << 20;
-  // Beyond this only nodes are let in, and calls to these paths are answered once.
+  // Beyond this only nodes are let in, and calls to these paths are answered once. A low limit on open files lowers it.
   size_t max_connections = 16'384;
   std::vector<std::string> monitoring_paths{"/live", "/metrics", std::string{kHealthCheckPath}};
   // How long a connection may go without sending a whole request or taking a response.

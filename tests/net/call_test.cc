@@ -116,6 +116,17 @@ TEST_F(CallTest, AnOversizedCallFailsAlone) {
   EXPECT_TRUE(client.call(url, kEcho, text(std::string(1 << 20, 'x')), kPatience));
 }
 
+TEST_F(CallTest, ACallWithALongHeaderFailsAlone) {
+  const std::string url = echo.start();
+  auto slow = start_call(url, kHold);
+  const TextCall held = echo.held.get_future().get();
+  const std::string path = fmt::format("{}?{}", kEcho.path, std::string(70'000, 'a'));
+  EXPECT_THAT(client.call(url, Method<Text, Text>{path}, text(""), 10s),
+              FailsWith(Code::kInvalidArgument, "longer than"));
+  held.reply(text("its own"));
+  EXPECT_TRUE(slow.get());
+}
+
 TEST_F(CallTest, StoppingAServerFailsItsCallsAndFreesItsPort) {
   const std::string url = echo.start();
   auto slow = start_call(url, kHold);

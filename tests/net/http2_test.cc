@@ -1,52 +1,14 @@
 // HTTP/2 clients that stall, frame by frame.
-#include <nghttp2/nghttp2.h>
-
 #include <thread>
 
 #include "net/deflated.h"
 #include "net/echo_server.h"
-#include "net/raw_client.h"
+#include "net/frames.h"
 
 namespace kestrel::net {
 namespace {
 
 using testing::HasSubstr;
-
-std::string big_endian(uint32_t number, size_t bytes) {
-  std::string out;
-  while (bytes-- > 0) out += static_cast<char>(number >> (8 * bytes));
-  return out;
-}
-
-std::string frame(char type, char flags, uint32_t stream, const std::string& payload = "") {
-  return big_endian(payload.size(), 3) + type + flags + big_endian(stream, 4) + payload;
-}
-
-std::string preface(uint32_t window) {
-  const std::string setting = big_endian(NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, 2) + big_endian(window, 4);
-  return NGHTTP2_CLIENT_MAGIC + frame(NGHTTP2_SETTINGS, 0, 0, setting);
-}
-
-using Field = std::pair<std::string_view, std::string_view>;
-
-// A GET is whole, and a POST lacks its body.
-std::string header(uint32_t stream, std::string_view verb, std::string_view path, std::vector<Field> fields = {}) {
-  fields.insert(fields.begin(), {{":method", verb}, {":scheme", "http"}, {":authority", "localhost"}, {":path", path}});
-  std::string block;
-  for (const auto& [name, value] : fields) {
-    block.append(big_endian(name.size(), 2)).append(name).append(big_endian(value.size(), 1)).append(value);
-  }
-  const int end = verb == "GET" ? NGHTTP2_FLAG_END_STREAM : 0;
-  return frame(NGHTTP2_HEADERS, static_cast<char>(NGHTTP2_FLAG_END_HEADERS | end), stream, block);
-}
-
-std::string ping(char flags = 0) { return frame(NGHTTP2_PING, flags, 0, "pingpong"); }
-
-// Whether the connection is open, and the server has read all that was sent.
-bool answers_ping(const RawClient& client) {
-  ::send(client.descriptor(), ping().data(), ping().size(), MSG_NOSIGNAL);
-  return client.read(ping(NGHTTP2_FLAG_ACK)).ends_with(ping(NGHTTP2_FLAG_ACK));
-}
 
 bool is_closed_despite_pings(const RawClient& client) {
   for (const Instant end = BootClock::now() + kPatience; BootClock::now() < end; std::this_thread::sleep_for(20ms)) {
@@ -85,19 +47,20 @@ TEST(Http2, UnfinishedRequestsShareOneAllowance) {
   EXPECT_THAT(client.read("large requests"), HasSubstr("resource_exhausted"));
 }
 
-TEST(Http2, AnInflatedRequestIsChargedUntilItIsAnswered) {
+TEST(Http2, AnInflatedRequestIsChargedUntilItIsLetGo) {
   EchoServer echo{{.max_receiving_bytes = 700'000}};
   RawClient client{echo.start()};
   const std::string body = deflated(text(std::string(400'000, 'x')).SerializeAsString());
   client.send(preface(1 << 20));
   client.send(header(1, "POST", kHold.path, {{"content-type", "application/grpc"}, {"grpc-encoding", "deflate"}}) +
               frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, body));
-  const TextCall held = echo.held.get_future().get();
-  const auto from_another = [&] {
-    return LoopThread{"other"}.call(echo.server.url(), kEcho, held.request(), kPatience);
+  std::optional held{echo.held.get_future().get()};
+  const auto from_another = [&, request = held->request()] {
+    return LoopThread{"other"}.call(echo.server.url(), kEcho, request, kPatience);
   };
   EXPECT_THAT(from_another(), FailsWith(Code::kResourceExhausted, "receiving"));
-  held.reply(text("released"));
+  held->reply(text("released"));
+  held.reset();
   client.read("released");
   EXPECT_TRUE(from_another());
 }
@@ -126,6 +89,46 @@ TEST(Http2, ACallerCountsAsWaitingOnlyIfItHasNotCancelled) {
     client.send(frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, payload));
     EXPECT_EQ(confirmed.get().has_value(), !cancels);
   }
+}
+
+TEST(Http2, ABodyThatIsAnnouncedAsTooLargeIsRefusedUnread) {
+  EchoServer echo{{.idle_timeout = 5s}};
+  RawClient client{echo.start()};
+  client.send(preface(65'535) + header(1, "POST", kEcho.path, {{"content-length", "999999999"}}));
+  EXPECT_THAT(client.read("split the request"), HasSubstr("invalid_argument"));
+}
+
+TEST(Http2, ManyCancelledCallsCostTheOthersNothing) {
+  EchoServer echo;
+  RawClient client{echo.start()};
+  std::string calls = preface(65'535);
+  uint32_t stream = 1;
+  for (; stream < 10'000; stream += 2) {
+    calls += header(stream, "POST", kEcho.path) + frame(NGHTTP2_RST_STREAM, 0, stream, big_endian(NGHTTP2_CANCEL, 4));
+  }
+  client.send(calls + header(stream, "POST", kEcho.path, {{"content-type", "application/json"}}) +
+              frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, R"({"receipt":"patient"})"));
+  EXPECT_THAT(client.read("patient"), testing::EndsWith("patient"));
+}
+
+TEST(Http2, AStopWaitsUntilTheCallerHasTakenTheEndOfItsAnswer) {
+  EchoServer echo;
+  RawClient client{echo.start()};
+  client.send(preface(1 << 20) + frame(NGHTTP2_WINDOW_UPDATE, 0, 0, big_endian(1 << 20, 4)) +
+              header(1, "POST", kHold.path, {{"content-type", "application/json"}}) +
+              frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, "{}"));
+  const TextCall held = echo.held.get_future().get();
+  auto stopped = std::async([&] {
+    echo.server.finish_plain_calls(kPatience);
+    echo.server.stop();
+  });
+  client.read(frame(NGHTTP2_GOAWAY, 0, 0, big_endian(1, 4) + big_endian(NGHTTP2_NO_ERROR, 4)));
+  // More than the caller's kernel takes, and less than the server's does.
+  held.reply(text(std::string(500'000, 'x') + "the end"));
+  EXPECT_EQ(stopped.wait_for(500ms), std::future_status::timeout);
+  client.send(ping());
+  EXPECT_TRUE(client.read("the end").ends_with("the end"));
+  client.finish();
 }
 
 TEST(Http2, AnIdleConnectionIsToldToGoAway) {

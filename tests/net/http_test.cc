@@ -103,6 +103,20 @@ TEST_F(HttpTest, ReadsAChunkedBody) {
               EndsWith(kOne));
 }
 
+TEST_F(HttpTest, AnswersARefusedRequestOnceEvenIfItsBodyIsMalformed) {
+  const std::string answer =
+      answer_to("POST /test/Absent HTTP/1.1\r\nKestrel-Call: 1\r\nTransfer-Encoding: chunked\r\n\r\nnonsense\r\n");
+  EXPECT_EQ(answer.rfind("HTTP/1.1"), 0) << answer;
+}
+
+// The caller would give it to the oldest call that is waiting.
+TEST_F(HttpTest, SendsNoResponseWithoutANumberAmongNumberedCalls) {
+  for (const std::string& flawed : {post("{}", "Kestrel-Call: 2\r\n", "/test/Echo?" + std::string(2'000, 'a')),
+                                    post("{}", "Kestrel-Call: 2\r\n", "/test/Echo?\x7f")}) {
+    EXPECT_THAT(answer_to(post(kOne, "Kestrel-Call: 1\r\n") + flawed), AllOf(StartsWith(kOk), EndsWith(kOne)));
+  }
+}
+
 TEST_F(HttpTest, TakesNoFieldFromATrailer) {
   EXPECT_THAT(answer_to("POST /test/Echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
                         "2\r\n{}\r\n0\r\nContent-Type: application/json\r\n\r\n"),
@@ -243,6 +257,16 @@ TEST_F(CrowdedServer, AtTheConnectionLimitNodesAndMonitoringGetIn) {
 TEST(HttpLimits, ClosesAConnectionThatNeverFinishesItsRequest) {
   EchoServer echo{{.idle_timeout = 200ms}};
   EXPECT_EQ(RawClient{echo.start()}.send("POST /test/Ec").read(), "");
+}
+
+TEST(HttpLimits, TheTimeForARequestRunsFromItsFirstByte) {
+  constexpr Duration kTimeout = 4s;
+  EchoServer echo{{.idle_timeout = kTimeout}};
+  RawClient client{echo.start()};
+  std::this_thread::sleep_for(kTimeout / 8);
+  const Instant begun = BootClock::now();
+  EXPECT_EQ(client.send("POST /test/Ec").read(), "");
+  EXPECT_GE(BootClock::now() - begun, kTimeout);
 }
 
 TEST(HttpLimits, SpreadsConnectionsOverThreads) {

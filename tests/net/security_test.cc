@@ -53,6 +53,41 @@ TEST(Security, AnotherWebSiteCannotDriveALocalNode) {
               FailsWith(Code::kPermissionDenied, "listens on loopback"));
 }
 
+TEST(Security, AnotherWebSiteCannotPointItsNameAtANodeOnATrustedNetwork) {
+  const Security security{
+      .secret = "secret", .ingest_token = "ingest", .is_on_loopback = false, .allowed_hosts = {"eta.example"}};
+  const auto check = [&](const std::string& verb, const std::vector<std::pair<std::string, std::string>>& fields,
+                         Access access = Access::kQuery) {
+    Request request = request_with(fields);
+    request.verb = verb;
+    return security.check(request, access);
+  };
+  const std::pair<std::string, std::string> rebound{"Host", "other.example:8470"};
+  EXPECT_THAT(check("GET", {rebound}), FailsWith(Code::kPermissionDenied, "--allow-host"));
+  EXPECT_FALSE(check("POST", {rebound, {"Origin", "http://other.example:8470"}}, Access::kView));
+  EXPECT_TRUE(check("POST", {rebound}));
+  EXPECT_TRUE(check("GET", {rebound}, Access::kOpen));
+  EXPECT_TRUE(check("GET", {rebound, {"Authorization", "Bearer ingest"}}));
+  for (const char* host : {"10.0.0.7:8470", "ETA.example", "eta.example:80", "node-a:8470", "eta.svc.cluster.local"}) {
+    EXPECT_TRUE(check("GET", {{"Host", host}})) << host;
+  }
+}
+
+TEST(Security, AnAllowedSiteMayNotReadTheStatus) {
+  const Security security{.allowed_origins = {"*"}};
+  const Request request = request_with({{"Origin", "https://maps.example"}});
+  EXPECT_TRUE(security.check(request, Access::kQuery));
+  EXPECT_THAT(security.check(request, Access::kView), FailsWith(Code::kPermissionDenied, "maps.example"));
+}
+
+TEST(Security, ATokenThatNeedsTlsGoesInClearOnlyToLoopback) {
+  EchoServer echo{{.listen = "0.0.0.0:0", .security = {.secret = "secret"}}};
+  const std::string url = echo.start();
+  const LoopThread node{"node", {.token = "secret", .needs_tls = true}};
+  EXPECT_THAT(node.call(url, kEcho, text(""), kPatience), FailsWith(Code::kUnavailable, "in clear"));
+  EXPECT_TRUE(node.call(fmt::format("127.0.0.1:{}", Address::parse(url)->port), kEcho, text(""), kPatience));
+}
+
 TEST(Security, AnAllowedSiteMayQueryAndNoMore) {
   EchoServer echo{{.security = {.allowed_origins = {"https://maps.example"}}}};
   constexpr Method<Text, Text> kPush{"/test/Push", Access::kIngest};

@@ -23,6 +23,9 @@ constexpr size_t kLargeRequestBytes = size_t{128} << 10;
 // Well within a server's idle time-out, so that no call goes out on a connection just as the server closes it.
 constexpr Duration kSweepPeriod = 20s;
 
+// What a node takes, less room for the fields that a connection adds.
+constexpr size_t kLongestHeaderBytes = size_t{63} << 10;
+
 size_t lane_for(const Request& request, Lane asked) {
   return static_cast<size_t>(request.body.size() > kLargeRequestBytes ? Lane::kBulk : asked);
 }
@@ -37,18 +40,27 @@ ConnectionPool::ConnectionPool(AsioLoop& loop, Credentials credentials)
 
 void ConnectionPool::send(std::string_view url, const Request& request, Duration timeout, Lane lane,
                           ClientConnection::Done done) {
-  const auto connection = connection_to(url, lane_for(request, lane));
+  const auto connection = connection_for(url, request, lane);
   if (connection) return (*connection)->send(request, timeout, std::move(done));
   loop_.post([done = std::move(done), refusal = error_of(connection)] { done(refusal); });
 }
 
-Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, size_t lane) {
+Result<ClientConnection*> ConnectionPool::connection_for(std::string_view url, const Request& request, Lane asked) {
+  // The server would close the connection, under the other calls that share it.
+  if (asked != Lane::kAlone && request.target.size() + request.headers.text().size() > kLongestHeaderBytes) {
+    return error(Code::kInvalidArgument, "the HTTP header is longer than {} bytes", kLongestHeaderBytes);
+  }
   auto peer = peers_.find(url);
   if (peer == peers_.end()) {
     const Result<Address> address = Address::parse(url);
     if (!address) return error_of(address);
     peer = peers_.emplace(url, Peer{*address}).first;
   }
+  const Address& address = peer->second.address;
+  if (credentials_.needs_tls && !request.anonymous && !address.tls && !address.is_loopback()) {
+    return error(Code::kUnavailable, "{} is not called, since that would send the secret in clear; use https", url);
+  }
+  const size_t lane = lane_for(request, asked);
   Connections& connections = peer->second.lanes[lane];
   std::erase_if(connections, [](const auto& connection) { return connection->is_closed(); });
 
@@ -72,7 +84,7 @@ Result<ClientConnection*> ConnectionPool::connection_to(std::string_view url, si
                  unsent_bytes);
   }
   if (has_room(best) || usable == limits.connections) return best;
-  return open(peer->second.address, connections);
+  return open(address, connections);
 }
 
 ClientConnection* ConnectionPool::open(const Address& address, Connections& connections) {

@@ -23,7 +23,7 @@ class ConnectionPool {
     std::array<Connections, 3> lanes;
   };
 
-  Result<ClientConnection*> connection_to(std::string_view url, size_t lane);
+  Result<ClientConnection*> connection_for(std::string_view url, const Request& request, Lane asked);
   ClientConnection* open(const Address& address, Connections& connections);
   void sweep();
 

@@ -29,12 +29,28 @@ void append_status_line(std::string& out, int status) {
 size_t Http1Server::on_bytes(std::string_view bytes) {
   std::string_view rest = bytes;
   while (!connection_.is_closing() && connection_.wants_bytes()) {
+    if (!rest.empty() && !std::exchange(has_request_begun_, true)) last_request_began_ = connection_.last_read();
     const Result<bool> progressed = parser_->feed(rest);
-    if (!progressed) connection_.answer(issue_ticket(false), error_response(progressed.error()));
+    if (!progressed) refuse_malformed(progressed.error());
     if (!progressed.value_or(false)) break;
     advance();
   }
   return bytes.size() - rest.size();
+}
+
+// Among calls that are answered in any order, a response with no number would be taken for another call's.
+void Http1Server::refuse_malformed(const Error& flaw) {
+  const bool is_answered = stage_ == Stage::kSkipping;
+  if (!is_answered && (parser_->call != 0 || !connection_.is_multiplexed())) {
+    return connection_.answer(issue_ticket(false), error_response(flaw));
+  }
+  connection_.wind_down();
+  connection_.write_soon();
+}
+
+size_t Http1Server::receiving_bytes() const {
+  const Request& request = parser_->message;
+  return request.verb.size() + request.target.size() + request.headers.text().capacity() + request.body.capacity();
 }
 
 bool Http1Server::wants_bytes() const {
@@ -52,6 +68,7 @@ void Http1Server::advance() {
   }
   if (stage_ == Stage::kSkipping) body.clear();
   if (!parser_->is_done()) return;
+  connection_.hold_input(0, ticket_.granted);
   if (stage_ == Stage::kBody) connection_.dispatch(issue_ticket(parser_->keep_alive()), std::move(parser_->message));
   next_request();
 }
@@ -70,13 +87,13 @@ void Http1Server::take_header() {
 Result<> Http1Server::make_room_for_body() {
   if (parser_->is_encoded) return error(Code::kUnimplemented, "compressed requests are not supported; send identity");
   const uint64_t size = parser_->content_length().value_or(0);
-  const uint64_t reserved = ticket_.access() == Access::kNode ? size : std::min(size, kFirstBodyBytes);
+  const uint64_t reserved = ticket_.granted == Access::kNode ? size : std::min(size, kFirstBodyBytes);
   return hold_body(size, reserved).map([&] { parser_->message.body.reserve(reserved); });
 }
 
 Result<> Http1Server::hold_body(size_t size, size_t capacity) {
-  if (Result<> fits = connection_.check_body_size(size, ticket_.access()); !fits) return fits;
-  return connection_.hold_input(capacity, ticket_.access());
+  if (Result<> fits = ServerConnection::check_body_size(size, ticket_); !fits) return fits;
+  return connection_.hold_input(capacity, ticket_.granted);
 }
 
 void Http1Server::refuse_unfinished(const Response& refusal) {
@@ -84,14 +101,14 @@ void Http1Server::refuse_unfinished(const Response& refusal) {
   const bool is_small = !parser_->chunked() && parser_->content_length().value_or(0) <= kFreeBytes;
   const bool stays_open = (is_small || parser_->call != 0) && !parser_->expects_continue;
   stage_ = Stage::kSkipping;
-  connection_.hold_input(0, ticket_.access());
+  connection_.hold_input(0, ticket_.granted);
   std::string{}.swap(parser_->message.body);
   connection_.answer(issue_ticket(stays_open && parser_->keep_alive()), refusal);
 }
 
 void Http1Server::next_request() {
   parser_.emplace(connection_.service().options.max_header_bytes);
-  connection_.hold_input(0, ticket_.access());
+  has_request_begun_ = false;
   stage_ = Stage::kHeader;
   ticket_ = {};
 }

@@ -15,15 +15,18 @@ class Http1Server final : public Protocol {
   size_t on_bytes(std::string_view bytes) override;
   bool wants_bytes() const override;
   void write(const Ticket& ticket, Response response) override;
+  size_t receiving_bytes() const override;
   void refuse_unfinished(const Response& refusal) override;
   void prod(const Ticket& ticket) override;
   Presence presence(const Ticket& ticket) override;
   bool expects_request() const override { return parser_->is_header_done() || connection_.was_just_active(); }
   bool may_be_half_closed() const override { return !is_kept_by_pool_; }
+  Instant last_request_began() const override { return last_request_began_; }
 
  private:
   enum class Stage { kHeader, kBody, kSkipping };
 
+  void refuse_malformed(const Error& flaw);
   void advance();
   void take_header();
   Result<> make_room_for_body();
@@ -36,6 +39,8 @@ class Http1Server final : public Protocol {
   std::optional<Parser<Request>> parser_;
   Stage stage_ = Stage::kHeader;
   Ticket ticket_;
+  bool has_request_begun_ = false;
+  Instant last_request_began_;
   // No more is read until the last request is answered.
   bool in_turn_ = false;
   // The start of that answer has been sent ahead.

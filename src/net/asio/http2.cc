@@ -23,7 +23,7 @@ int report_frame(nghttp2_session*, const nghttp2_frame* frame, void* events) {
 int report_field(nghttp2_session*, const nghttp2_frame* frame, const uint8_t* name, size_t name_size,
                  const uint8_t* value, size_t value_size, uint8_t, void* events) {
   events_of(events).on_field(frame->hd.stream_id, text(name, name_size), text(value, value_size));
-  return 0;
+  return events_of(events).has_given_up() ? NGHTTP2_ERR_CALLBACK_FAILURE : 0;
 }
 
 int report_data(nghttp2_session*, uint8_t, int32_t stream, const uint8_t* bytes, size_t size, void* events) {
@@ -70,8 +70,14 @@ Session::Session(Side side, Events& events, uint32_t max_streams, uint32_t max_h
   nghttp2_session_callbacks_set_on_frame_recv_callback(callbacks, report_frame<&Events::on_frame>);
   nghttp2_session_callbacks_set_on_frame_send_callback(callbacks, report_frame<&Events::on_frame_sent>);
   nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, report_closed);
-  const auto make = side == Side::kServer ? nghttp2_session_server_new : nghttp2_session_client_new;
-  KESTREL_CHECK(make(&session_, callbacks, &events) == 0);
+  nghttp2_option* options = nullptr;
+  KESTREL_CHECK(nghttp2_option_new(&options) == 0);
+  // Callers reset each call that times out, and by default 1,000 resets end the connection. A flood of them gains
+  // nothing here, since a call counts against its connection until its handler has answered.
+  nghttp2_option_set_stream_reset_rate_limit(options, UINT32_MAX, UINT32_MAX);
+  const auto make = side == Side::kServer ? nghttp2_session_server_new2 : nghttp2_session_client_new2;
+  KESTREL_CHECK(make(&session_, callbacks, &events, options) == 0);
+  nghttp2_option_del(options);
   nghttp2_session_callbacks_del(callbacks);
 
   const std::array<nghttp2_settings_entry, 4> settings{{{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, max_streams},

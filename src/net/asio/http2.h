@@ -43,6 +43,8 @@ class Events {
  public:
   virtual ~Events() = default;
 
+  // Ends receive() at the next header field, with an error.
+  virtual bool has_given_up() const { return false; }
   virtual void on_header_start(const nghttp2_frame& /*frame*/) {}
   virtual void on_field(int32_t stream, std::string_view name, std::string_view value) = 0;
   virtual void on_data(int32_t stream, std::string_view bytes) = 0;

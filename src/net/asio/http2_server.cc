@@ -18,8 +18,9 @@ constexpr size_t kLargeResponseBytes = size_t{64} << 10;
 // How long a caller may take to confirm that it has seen a GOAWAY announced.
 constexpr Duration kFarewellPatience = 1s;
 constexpr Duration kWatchPeriod = 250ms;
-// A watch's request is read again in each period.
-constexpr size_t kLargestWatchBytes = size_t{8} << 10;
+// One byte can repeat a field of 4 KiB. A stranger's headers may take this many times its bytes, after a start.
+constexpr size_t kMostHeaderGrowth = 32;
+constexpr size_t kFirstHeaderBytes = size_t{256} << 10;
 
 int32_t id_of(const Ticket& ticket) { return static_cast<int32_t>(ticket.call); }
 
@@ -40,7 +41,13 @@ size_t Http2Server::on_bytes(std::string_view bytes) {
 
 // Frames for a caller that does not read pile up in nghttp2, and not in the outbox.
 bool Http2Server::wants_bytes() const {
-  return nghttp2_session_get_outbound_queue_size(session_.get()) < 2 * kMostUnanswered;
+  const size_t most_frames = connection_.must_read_first() ? kFreeBytes / kStreamBytes : 2 * kMostUnanswered;
+  return nghttp2_session_get_outbound_queue_size(session_.get()) < most_frames;
+}
+
+// A stream that nghttp2 resets by itself lasts until that frame has been sent.
+size_t Http2Server::held_bytes() const {
+  return output_bytes_ + kStreamBytes * nghttp2_session_get_outbound_queue_size(session_.get());
 }
 
 void Http2Server::fill_outbox(std::string& out) {
@@ -54,14 +61,21 @@ Http2Server::Stream* Http2Server::find(int32_t id) {
 }
 
 void Http2Server::on_header_start(const nghttp2_frame& frame) {
+  // Headers come one at a time, and nghttp2 reports no end of one that is malformed.
+  if (opening_ != nullptr) streams_.erase(id_of(opening_->ticket));
+  authority_.clear();
   opening_ = nullptr;  // A request's trailers are ignored.
   if (frame.headers.cat != NGHTTP2_HCAT_REQUEST) return;
   opening_ = &streams_[frame.hd.stream_id];
   opening_->ticket.call = frame.hd.stream_id;
-  opening_->last_moved = connection_.last_read();
+  opening_->last_moved = last_request_began_ = connection_.last_read();
 }
 
 void Http2Server::on_field(int32_t /*id*/, std::string_view name, std::string_view value) {
+  header_bytes_ += name.size() + value.size();
+  if (connection_.is_stranger() && header_bytes_ > kFirstHeaderBytes + kMostHeaderGrowth * connection_.moved_bytes()) {
+    return connection_.close("its headers are out of proportion");
+  }
   if (opening_ == nullptr) return;
   Stream& stream = *opening_;
   Request& request = stream.request;
@@ -82,7 +96,9 @@ void Http2Server::on_field(int32_t /*id*/, std::string_view name, std::string_vi
     take_grpc_field(stream, name, value);
   } else if (name == "content-encoding" && value != "identity") {
     stream.flaw = Error{Code::kUnimplemented, "compressed requests are not supported; send identity"};
-  } else if (!name.starts_with(':') && name != "te" && name != "user-agent" && name != "content-length") {
+  } else if (name == "content-length") {
+    stream.content_length = parse_unsigned(value).value_or(0);
+  } else if (!name.starts_with(':') && name != "te" && name != "user-agent") {
     request.headers.add(name, value);
   }
 }
@@ -139,16 +155,23 @@ void Http2Server::take_header(Stream& stream) {
   // The check of Host guards against browsers, which make no gRPC calls. A channel may name many nodes as its
   // authority.
   if (!stream.grpc_type && !authority_.empty()) stream.request.headers.add("Host", authority_);
-  authority_.clear();
+  std::exchange(authority_, {});
+  std::optional<Response> early =
+      stream.flaw ? error_response(*stream.flaw) : connection_.admit(stream.request, stream.ticket, false);
   if (connection_.is_beyond_limit()) say_farewell();
-  if (stream.flaw) return refuse(stream, error_response(*stream.flaw));
-  if (auto early = connection_.admit(stream.request, stream.ticket, false)) return refuse(stream, std::move(*early));
+  if (early) return refuse(stream, std::move(*early));
   // Reading cannot pause as it does in HTTP/1.1, because the caller's window updates come the same way.
   if (connection_.must_read_first()) {
     return refuse(stream, error_response({Code::kResourceExhausted, "too many answers are waiting to be read", 1s}));
   }
-  const Result<> held = hold_input(stream, kStreamBytes + stream.header_bytes);
-  if (!held) refuse(stream, error_response(held.error()));
+  Result<> fits = check_body_size(stream, stream.content_length);
+  if (fits) fits = hold_input(stream, kStreamBytes + stream.header_bytes);
+  if (!fits) refuse(stream, error_response(fits.error()));
+}
+
+Result<> Http2Server::check_body_size(const Stream& stream, size_t size) {
+  const size_t prefix = stream.grpc_type ? std::min(size, grpc::kPrefixBytes) : 0;
+  return ServerConnection::check_body_size(size - prefix, stream.ticket);
 }
 
 void Http2Server::on_data(int32_t id, std::string_view bytes) {
@@ -156,21 +179,17 @@ void Http2Server::on_data(int32_t id, std::string_view bytes) {
   if (stream == nullptr || stream->stage != Stage::kBody) return;
   std::string& body = stream->request.body;
   body.append(bytes);
-  const size_t prefix = stream->grpc_type ? std::min(body.size(), grpc::kPrefixBytes) : 0;
-  Result<> fits = connection_.check_body_size(body.size() - prefix, stream->ticket.access());
+  Result<> fits = check_body_size(*stream, body.size());
   if (fits) fits = hold_input(*stream, kStreamBytes + stream->header_bytes + body.capacity());
   if (!fits) refuse(*stream, error_response(fits.error()));
 }
 
 void Http2Server::take_request(Stream& stream) {
   if (stream.grpc_type) {
-    std::string& body = stream.request.body;
-    Result<> whole = grpc::unwrap(body, stream.may_be_compressed, connection_.max_body_bytes(stream.ticket.access()));
-    if (whole && stream.may_be_compressed) whole = hold_input(stream, body.capacity());
+    const size_t limit = stream.ticket.granted == Access::kOpen ? kLargestOpenBodyBytes : stream.ticket.max_body_bytes;
+    const Result<> whole = grpc::unwrap(stream.request.body, stream.may_be_compressed, limit);
     if (!whole) return refuse(stream, error_response(whole.error()));
     if (stream.request.target == kHealthWatchPath) return start_watching(stream);
-    // What costs the caller little to send must not be free to hold.
-    if (stream.may_be_compressed) stream.ticket.input_bytes = std::exchange(stream.input_bytes, 0);
   }
   hold_input(stream, 0);
   stream.stage = Stage::kHandler;
@@ -197,7 +216,6 @@ void Http2Server::refuse_unfinished(const Response& refusal) {
 
 void Http2Server::write(const Ticket& ticket, Response response) {
   connection_.write_soon();
-  if (ticket.input_bytes > 0) connection_.hold_input(input_bytes_ -= ticket.input_bytes, Access::kOpen);
   Stream* stream = find(id_of(ticket));
   if (stream == nullptr) return;  // The caller has cancelled it.
   stream->stage = Stage::kResponse;
@@ -210,7 +228,7 @@ void Http2Server::write(const Ticket& ticket, Response response) {
   } else {
     write_grpc_error(*stream, error_in(response));
   }
-  stream->last_moved = Instant::max();
+  stream->last_moved = connection_.loop().now();
   stream->output_bytes = kStreamBytes + stream->response.bytes.size();
   output_bytes_ += stream->output_bytes;
   if (stream->output_bytes < kLargeResponseBytes) return;
@@ -260,7 +278,7 @@ ssize_t Http2Server::fill_body(int32_t id, std::span<uint8_t> room, uint32_t& fl
   Stream& stream = streams_.at(id);
   if (stream.stage == Stage::kWatching && stream.response.is_taken()) return NGHTTP2_ERR_DEFERRED;
   const auto count = static_cast<ssize_t>(stream.response.take(room));
-  if (!stream.response.is_taken()) stream.last_moved = Instant::max();
+  if (!stream.response.is_taken()) stream.last_moved = connection_.loop().now();
   if (stream.stage == Stage::kWatching || !stream.response.is_taken()) return count;
   flags |= NGHTTP2_DATA_FLAG_EOF;
   if (!stream.grpc_type) return count;
@@ -292,9 +310,12 @@ void Http2Server::on_stream_closed(int32_t id, uint32_t /*error_code*/) {
 }
 
 void Http2Server::start_watching(Stream& stream) {
-  if (stream.header_bytes + stream.request.body.size() > kLargestWatchBytes) {
+  // The request is read again in each period.
+  if (stream.header_bytes + stream.request.body.size() > kLargestOpenBodyBytes) {
     return refuse(stream, error_response({Code::kInvalidArgument, "the request is too large for a health check"}));
   }
+  const Result<> held = hold_input(stream, kStreamBytes + stream.header_bytes + stream.request.body.capacity());
+  if (!held) return refuse(stream, error_response(held.error()));
   stream.stage = Stage::kWatching;
   watch_health(id_of(stream.ticket));
 }
@@ -320,12 +341,10 @@ void Http2Server::watch_health(int32_t id) {
              });
 }
 
-// A response's stall is counted from when it is first seen here, which saves reading the clock as it moves.
-Instant Http2Server::stalled_since() {
+Instant Http2Server::stalled_since() const {
   Instant earliest = Instant::max();
-  for (auto& [id, stream] : streams_) {
+  for (const auto& [id, stream] : streams_) {
     if (stream.stage == Stage::kHandler || stream.stage == Stage::kWatching) continue;
-    stream.last_moved = std::min(stream.last_moved, connection_.loop().now());
     earliest = std::min(earliest, stream.last_moved);
   }
   return earliest;

@@ -16,12 +16,15 @@ class Http2Server final : public Protocol, private http2::Events {
   bool wants_bytes() const override;
   void fill_outbox(std::string& out) override;
   void write(const Ticket& ticket, Response response) override;
-  size_t held_bytes() const override { return output_bytes_; }
+  size_t held_bytes() const override;
+  size_t receiving_bytes() const override { return input_bytes_ + (opening_ != nullptr ? opening_->header_bytes : 0); }
   void refuse_unfinished(const Response& refusal) override;
   void prod(const Ticket& ticket) override;
   Presence presence(const Ticket& ticket) override;
   bool expects_request() const override { return farewell_ != Farewell::kSaid || input_bytes_ > 0; }
-  Instant stalled_since() override;
+  bool acknowledges() const override { return true; }
+  Instant last_request_began() const override { return last_request_began_; }
+  Instant stalled_since() const override;
   void go_away() override;
   void say_farewell() override;
 
@@ -37,6 +40,7 @@ class Http2Server final : public Protocol, private http2::Events {
     // Something wrong with the header.
     std::optional<Error> flaw;
     size_t header_bytes = 0;
+    size_t content_length = 0;
     // Connect's content type, if this is a gRPC call.
     std::optional<std::string_view> grpc_type;
     bool may_be_compressed = false;
@@ -50,6 +54,7 @@ class Http2Server final : public Protocol, private http2::Events {
     Instant last_moved;
   };
 
+  bool has_given_up() const override { return connection_.is_closed(); }
   void on_header_start(const nghttp2_frame& frame) override;
   void on_field(int32_t id, std::string_view name, std::string_view value) override;
   void on_data(int32_t id, std::string_view bytes) override;
@@ -62,6 +67,7 @@ class Http2Server final : public Protocol, private http2::Events {
   static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);
   void take_ping_answer(uint64_t id);
   void take_header(Stream& stream);
+  static Result<> check_body_size(const Stream& stream, size_t size);
   void take_request(Stream& stream);
   Result<> hold_input(Stream& stream, size_t bytes);
   void refuse(Stream& stream, Response refusal);
@@ -78,6 +84,9 @@ class Http2Server final : public Protocol, private http2::Events {
   // The stream whose header is arriving, and that header's :authority.
   Stream* opening_ = nullptr;
   std::string authority_;
+  Instant last_request_began_;
+  // Of all headers so far, once they are decompressed.
+  size_t header_bytes_ = 0;
   // The memory of unfinished requests, and of responses that nghttp2 has not taken.
   size_t input_bytes_ = 0;
   size_t output_bytes_ = 0;

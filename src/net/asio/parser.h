@@ -20,7 +20,10 @@ class Parser final : public boost::beast::http::basic_parser<std::is_same_v<Mess
 
   // Removes what it has used from `bytes`. Returns false if it needs more to go on.
   Result<bool> feed(std::string_view& bytes) {
-    if (bytes.empty()) return false;
+    // Beast 1.74 asserts if it is given part of an empty chunked body twice. No chunked body is shorter than this.
+    constexpr std::string_view kEmptyBody = "0\r\n\r\n";
+    const bool awaits_first_chunk = past_header_ && this->chunked() && !has_chunk_;
+    if (bytes.size() < (awaits_first_chunk ? kEmptyBody.size() : 1)) return false;
     ErrorCode problem;
     bytes.remove_prefix(this->put(asio::buffer(bytes.data(), bytes.size()), problem));
     if (problem == boost::beast::http::error::header_limit || message.headers.text().size() > max_header_bytes_) {
@@ -83,11 +86,12 @@ class Parser final : public boost::beast::http::basic_parser<std::is_same_v<Mess
 
   void on_header_impl(ErrorCode&) override { past_header_ = true; }
   void on_body_init_impl(const boost::optional<uint64_t>&, ErrorCode&) override {}
-  void on_chunk_header_impl(uint64_t, Text, ErrorCode&) override {}
+  void on_chunk_header_impl(uint64_t, Text, ErrorCode&) override { has_chunk_ = true; }
   void on_finish_impl(ErrorCode&) override {}
 
   size_t max_header_bytes_;
   bool past_header_ = false;
+  bool has_chunk_ = false;
 };
 
 }  // namespace kestrel::net

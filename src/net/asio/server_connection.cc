@@ -25,6 +25,18 @@ constexpr Duration kLinger = 5s;
 // A caller that has just connected, or just been answered, may be about to send.
 constexpr Duration kAboutToSend = 200ms;
 constexpr Duration kStayOfLateCaller = 1s;
+// More than the frames that send an idle caller away, which a caller that has vanished never takes.
+constexpr size_t kFarewellBytes = 256;
+// What a call takes apart from its request's bytes.
+constexpr size_t kCallBytes = 1024;
+
+tl::unexpected<Error> no_room(std::string_view why) {
+  return tl::unexpected{Error{Code::kResourceExhausted, std::string{why}, 1s}};
+}
+
+tl::unexpected<Error> no_room_for_large_request() {
+  return no_room("the node is receiving or working on too many large requests at once");
+}
 // A caller that has been prodded is looked at after ever longer pauses, for about 5 s.
 constexpr Duration kFirstLook = 500us;
 constexpr Duration kLastLook = 1s;
@@ -42,18 +54,20 @@ ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& servi
       stays_until_(service.leaving ? loop.now() + kStayOfLateCaller : Instant::min()) {}
 
 ServerConnection::~ServerConnection() {
+  leave_strangers();
   census_.started.erase(this);
   --census_.connections;
 }
 
 void ServerConnection::start() {
   census_.started.insert(this);
+  stranger_ = census_.strangers.add(*this, loop().now(), !beyond_limit_);
   watch_idleness();
   if (beyond_limit_) {
     auto& waiting = census_.beyond_limit;
     std::erase_if(waiting, [](const auto& one) { return one.expired() || !one.lock()->beyond_limit_; });
     waiting.push_back(shared_as<ServerConnection>());
-    if (waiting.size() > kMostBeyondLimit) {
+    if (waiting.size() > service_.most_beyond_limit) {
       waiting.front().lock()->close("beyond the limit");
       waiting.pop_front();
     }
@@ -61,10 +75,21 @@ void ServerConnection::start() {
   open_as_server();
 }
 
-bool ServerConnection::has_plain_call() const {
+void ServerConnection::leave_strangers() {
+  if (is_stranger()) census_.strangers.remove(std::exchange(stranger_, 0));
+}
+
+size_t ServerConnection::undelivered_bytes() {
+  int bytes = 0;
+  return ioctl(socket().native_handle(), TIOCOUTQ, &bytes) == 0 ? bytes : 0;
+}
+
+bool ServerConnection::has_plain_call() {
   if (is_closed() || session_->multiplexed) return false;
   if (!protocol_) return was_just_active();
-  return unanswered_ > 0 || all_output_bytes() > 0 || (!closing_ && protocol_->expects_request());
+  if (unanswered_ > 0 || all_output_bytes() > 0 || (!closing_ && protocol_->expects_request())) return true;
+  // What the caller sends after the process has ended draws a reset, which drops what it has not read.
+  return (has_last_answers_ && closing_ && protocol_->acknowledges()) || undelivered_bytes() > kFarewellBytes;
 }
 
 bool ServerConnection::was_just_active() const { return loop().now() - last_progress_ < kAboutToSend; }
@@ -74,7 +99,9 @@ bool ServerConnection::should_move() const {
 }
 
 void ServerConnection::go_away() {
-  if (protocol_ && !closing_) protocol_->go_away();
+  if (!protocol_ || is_closed()) return;
+  has_last_answers_ |= all_output_bytes() > 0 || undelivered_bytes() > 0 || was_just_active();
+  if (!closing_) protocol_->go_away();
 }
 
 size_t ServerConnection::on_bytes(std::string_view bytes) {
@@ -91,7 +118,28 @@ size_t ServerConnection::on_bytes(std::string_view bytes) {
     }
   }
   const size_t taken = closing_ || !wants_bytes() ? 0 : protocol_->on_bytes(bytes);
+  if (is_stranger()) {
+    charge_stranger(read_buffer_bytes());
+  } else if (!is_trusted_) {
+    charge_output();  // HTTP/2 replies to some frames by itself.
+  }
   return closing_ ? bytes.size() : taken;
+}
+
+bool ServerConnection::may_grow_read_buffer(size_t bytes, bool is_needed) {
+  if (!is_stranger()) return is_trusted_ || read_buffer_share_.try_set(bytes);
+  if (!is_needed || bytes > std::max(kFreeBytes, service_.options.max_header_bytes)) return false;
+  charge_stranger(bytes);
+  return true;
+}
+
+void ServerConnection::charge_stranger(size_t read_buffer_bytes) {
+  census_.strangers.hold(stranger_, read_buffer_bytes + protocol_->receiving_bytes() + all_output_bytes());
+}
+
+void ServerConnection::charge_output() {
+  output_share_.set(all_output_bytes());
+  if (!output_share_.is_empty()) watch_pace();
 }
 
 bool ServerConnection::wants_bytes() const {
@@ -114,6 +162,10 @@ std::optional<Response> ServerConnection::admit(const Request& request, Ticket& 
 
 Result<> ServerConnection::check_header(const Request& request, Ticket& ticket, bool is_multiplexed) {
   const ServerOptions& options = service_.options;
+  if (is_stranger() && options.security.knows_caller(request)) {
+    leave_strangers();
+    if (beyond_limit_ && census_.strangers.give_up_a_place(loop().now())) beyond_limit_ = false;
+  }
   // A client that holds the secret is told from a node by its plain requests.
   if (beyond_limit_ && is_multiplexed && options.security.presents_secret(request)) beyond_limit_ = false;
   if (beyond_limit_ && std::ranges::count(options.monitoring_paths, request.path()) == 0) {
@@ -123,21 +175,24 @@ Result<> ServerConnection::check_header(const Request& request, Ticket& ticket, 
   const Result<const Router::Route*> route = service_.router->find(request.verb, request.path());
   if (!route) return error_of(route);
   ticket.route = *route;
-  return options.security.check(request, ticket.access());
+  if (Result<> allowed = options.security.check(request, ticket.route->access); !allowed) return allowed;
+  ticket.granted = ticket.route->access;
+  is_trusted_ |= ticket.granted >= Access::kAdmin;
+  ticket.max_body_bytes = ticket.granted == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
+  if (ticket.granted == Access::kOpen && !options.security.knows_caller(request)) {
+    ticket.max_body_bytes = kLargestOpenBodyBytes;
+  }
+  return {};
 }
 
-size_t ServerConnection::max_body_bytes(Access access) const {
-  return access == Access::kNode ? service_.options.max_node_body_bytes : service_.options.max_body_bytes;
-}
-
-Result<> ServerConnection::check_body_size(size_t size, Access access) const {
-  const size_t limit = max_body_bytes(access);
+Result<> ServerConnection::check_body_size(size_t size, const Ticket& ticket) {
+  const size_t limit = ticket.max_body_bytes;
   if (size <= limit) return {};
   return error(Code::kInvalidArgument, "a body of {} bytes is over the limit of {}; split the request", size, limit);
 }
 
 Result<> ServerConnection::hold_input(size_t bytes, Access access) {
-  if (bytes <= kFreeBytes) {
+  if (bytes <= kFreeBytes || is_stranger()) {
     input_share_.reset();
     return {};
   }
@@ -145,22 +200,37 @@ Result<> ServerConnection::hold_input(size_t bytes, Access access) {
     input_access_ = access;
     input_share_.emplace(service_.allowances.for_request(access));
   }
-  if (!input_share_->try_set(bytes)) {
-    return tl::unexpected{Error{Code::kResourceExhausted, "the node is receiving too many large requests at once", 1s}};
-  }
+  if (!input_share_->try_set(bytes)) return no_room_for_large_request();
   watch_pace();
   return {};
 }
 
+// Nodes' calls go free, or clients could use up the nodes' allowance through the work that they cause.
+Result<ByteBudget::Share> ServerConnection::charge_call(const Ticket& ticket, const Request& request) const {
+  const size_t bytes = kCallBytes + request.target.size() + request.headers.text().size() + request.body.capacity();
+  const bool is_large = bytes > kFreeBytes;
+  ByteBudget::Share share{is_large ? service_.allowances.from_clients : census_.small_calls, 0};
+  if (ticket.granted == Access::kNode || is_stranger() || share.try_set(bytes)) return share;
+  if (is_large) return no_room_for_large_request();
+  // Health checks, operators, and the calls with which nodes follow the view.
+  const bool is_vital = ticket.granted == Access::kOpen || ticket.granted == Access::kAdmin ||
+                        (ticket.granted == Access::kView && service_.options.security.presents_secret(request));
+  if (is_vital) return share;
+  return no_room("too many calls are waiting on this node");
+}
+
 void ServerConnection::dispatch(Ticket ticket, Request request) {
+  Result<ByteBudget::Share> charge = charge_call(ticket, request);
+  if (!charge) return answer(ticket, error_response(charge.error()));
   if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
   ++unanswered_;
   last_progress_ = ticket.arrived = last_read();
   ticket.is_paced = ticket.route->is_paced;
   if (ticket.is_paced) paced_since_.insert(ticket.arrived);
-  has_queries_ |= ticket.access() == Access::kQuery;
-  // Weak, since an exchange may outlive the server.
-  auto deliver = [ticket, weak = weak_from_this(), mailbox = loop().mailbox()](Response response) mutable {
+  has_queries_ |= ticket.granted == Access::kQuery;
+  // Weak, since an exchange may outlive the server. It keeps this callback, and so the charge, as long as the request.
+  auto deliver = [ticket, weak = weak_from_this(), mailbox = loop().mailbox(),
+                  charge = std::move(*charge)](Response response) mutable {
     auto send = [ticket, weak = std::move(weak), response = std::move(response)]() mutable {
       if (const auto self = weak.lock()) static_cast<ServerConnection&>(*self).respond(ticket, std::move(response));
     };
@@ -168,7 +238,7 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   };
   const auto exchange =
       std::make_shared<Exchange>(loop(), std::move(request), session_, last_read(), std::move(deliver));
-  if (ticket.access() == Access::kAdmin) {
+  if (ticket.granted == Access::kAdmin) {
     exchange->confirm_caller_by([ticket, weak = weak_from_this()](Exchange::Confirmed done) {
       const auto self = weak.lock();
       self ? static_cast<ServerConnection&>(*self).confirm_caller(ticket, std::move(done)) : done(caller_gone());
@@ -211,29 +281,39 @@ void ServerConnection::answer(Ticket ticket, Response response) {
 void ServerConnection::respond(const Ticket& ticket, Response response) {
   --unanswered_;
   if (ticket.is_paced) paced_since_.erase(paced_since_.find(ticket.arrived));
-  const bool may_refuse = Allowances::may_refuse_response(ticket.access()) && response.body.size() > kRefusalBytes;
-  if (may_refuse && !output_share_.try_set(all_output_bytes() + response.body.size())) {
+  const bool may_refuse = Allowances::may_refuse_response(ticket.granted) && response.body.size() > kRefusalBytes;
+  if (may_refuse && !make_room_for_response(response.body.size())) {
     response = error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s});
   }
   census_.calls.count(ticket.route != nullptr ? ticket.route->number : 0, response.status,
                       loop().now() - ticket.arrived);
-  if (!is_closed()) protocol_->write(ticket, std::move(response));
-  if (Allowances::counts_response(ticket.access())) output_share_.set(all_output_bytes());
-  if (!output_share_.is_empty()) watch_pace();
+  if (is_closed()) return;
+  has_last_answers_ |= service_.is_port_closed.load(std::memory_order_relaxed);
+  protocol_->write(ticket, std::move(response));
+  if (is_stranger()) {
+    charge_stranger(read_buffer_bytes());
+  } else if (Allowances::counts_response(ticket.granted)) {
+    charge_output();
+  }
+}
+
+bool ServerConnection::make_room_for_response(size_t bytes) {
+  if (is_closed()) return true;
+  return is_stranger() ? all_output_bytes() < kMostUnsentBytes : output_share_.try_set(all_output_bytes() + bytes);
 }
 
 void ServerConnection::on_sent() {
   if (!protocol_) return;
   last_progress_ = loop().now();
   if (!output_share_.is_empty()) output_share_.set(all_output_bytes());
+  if (is_stranger()) charge_stranger(read_buffer_bytes());
   resume_reading();
   close_if_done();
 }
 
 bool ServerConnection::has_caller_gone() {
   if (closing_ || unanswered_ > 0 || is_writing() || (protocol_ && protocol_->may_be_half_closed())) return false;
-  int undelivered = 0;
-  return ioctl(socket().native_handle(), TIOCOUTQ, &undelivered) == 0 && undelivered == 0;
+  return undelivered_bytes() == 0;
 }
 
 void ServerConnection::on_end_of_input() {
@@ -248,15 +328,24 @@ void ServerConnection::close_if_done() {
   if (input_ended_) return close("done");
   ErrorCode ignored;
   ignored = socket().shutdown(Socket::shutdown_send, ignored);
+  linger(undelivered_bytes());
+}
+
+// For as long as a slow link makes progress with the last response.
+void ServerConnection::linger(size_t undelivered) {
   loop().cancel(idle_timer_);
-  idle_timer_ = loop().after(kLinger, [self = shared_from_this()] { self->close("done"); });
+  idle_timer_ = loop().after(kLinger, [self = shared_as<ServerConnection>(), undelivered] {
+    const size_t left = self->undelivered_bytes();
+    left<undelivered && undelivered> kFarewellBytes ? self->linger(left) : self->close("done");
+  });
 }
 
 // The timer also keeps the connection alive while it neither reads nor writes.
 void ServerConnection::watch_idleness() {
   const Duration timeout = beyond_limit_ ? kLinger : service_.options.idle_timeout;
   if (unanswered_ > 0 && unsent_bytes() == 0) last_progress_ = loop().now();  // The wait is ours.
-  const Instant due = std::min(last_progress_, protocol_ ? protocol_->stalled_since() : Instant::max()) + timeout;
+  const Instant active = protocol_ ? std::max(last_progress_, protocol_->last_request_began()) : last_progress_;
+  const Instant due = std::min(active, protocol_ ? protocol_->stalled_since() : Instant::max()) + timeout;
   if (loop().now() >= due) {
     if (protocol_) protocol_->say_farewell();
     write_now();
@@ -284,6 +373,7 @@ void ServerConnection::watch_pace() {
 
 void ServerConnection::on_closed(std::string_view /*reason*/) {
   closing_ = true;
+  leave_strangers();
   loop().cancel(idle_timer_);
 }
 

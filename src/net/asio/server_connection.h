@@ -6,6 +6,7 @@
 #include <set>
 
 #include "net/allowances.h"
+#include "net/asio/strangers.h"
 #include "net/asio/wire.h"
 #include "net/server.h"
 
@@ -19,12 +20,14 @@ struct Service {
   const Router* router = nullptr;
   std::unique_ptr<asio::ssl::context> tls;
   Allowances allowances{options.max_receiving_bytes, options.max_unsent_bytes};
+  // How many connections beyond the limit each loop keeps until they show who they are. The oldest makes way.
+  size_t most_beyond_limit = 0;
   std::atomic<bool> leaving{false};
   std::atomic<bool> is_port_closed{false};
 };
 
-// How many connections beyond the limit each loop keeps until they show who they are. The oldest makes way.
-constexpr size_t kMostBeyondLimit = 128;
+// The largest body of a stranger's request, and the largest that a health check may inflate to.
+constexpr size_t kLargestOpenBodyBytes = size_t{8} << 10;
 // A caller that has this many calls unanswered is not read from until it has fewer.
 constexpr size_t kMostUnanswered = 8'192;
 
@@ -32,9 +35,14 @@ class ServerConnection;
 
 // What one loop's connections share. It outlives them.
 struct Census {
+  explicit Census(const ServerOptions& options)
+      : small_calls(options.max_small_calls_bytes), strangers(options.max_strangers_bytes) {}
+
   // Counts a connection from when it is accepted.
   std::atomic<size_t> connections{0};
+  ByteBudget small_calls;
   // Only for the loop's own thread.
+  Strangers strangers;
   std::set<ServerConnection*> started;
   std::deque<std::weak_ptr<ServerConnection>> beyond_limit;
   CallCounter calls;
@@ -42,8 +50,6 @@ struct Census {
 
 // What is needed of a request to answer it.
 struct Ticket {
-  Access access() const { return route != nullptr ? route->access : Access::kOpen; }
-
   // The request's kCallHeader, or its HTTP/2 stream.
   uint64_t call = 0;
   bool keep_alive = true;
@@ -52,9 +58,10 @@ struct Ticket {
   // The web site that may read the response.
   const std::string* origin = nullptr;
   const Router::Route* route = nullptr;
+  // The route's class, once the caller has been found to have a right to it.
+  Access granted = Access::kOpen;
+  size_t max_body_bytes = 0;
   Instant arrived;
-  // Memory that stays charged until the request is answered.
-  size_t input_bytes = 0;
 };
 
 // What is known of a caller that has been prodded.
@@ -73,6 +80,8 @@ class Protocol {
   virtual void write(const Ticket& ticket, Response response) = 0;
   // The memory of responses that are not yet in the outbox.
   virtual size_t held_bytes() const { return 0; }
+  // The memory of requests that are still arriving.
+  virtual size_t receiving_bytes() const = 0;
   // Gives this answer to the requests that are still arriving, and frees their bodies.
   virtual void refuse_unfinished(const Response& refusal) = 0;
 
@@ -84,8 +93,12 @@ class Protocol {
   virtual bool expects_request() const = 0;
   // Whether a caller that ends its side of the connection may still be waiting to read, as a shell script does.
   virtual bool may_be_half_closed() const { return false; }
+  // Whether a caller sends as it reads, so that it may lose the end of an answer if the connection is closed first.
+  virtual bool acknowledges() const { return false; }
+  // When the first byte of the newest request came.
+  virtual Instant last_request_began() const = 0;
   // Since when a request or a response has been stuck at the caller, although the connection is not idle.
-  virtual Instant stalled_since() { return Instant::max(); }
+  virtual Instant stalled_since() const { return Instant::max(); }
   // Tells the caller, if there is a way, to take further calls elsewhere.
   virtual void go_away() {}
   // Likewise, just before the connection is closed, so that the caller knows which calls were not taken.
@@ -96,13 +109,14 @@ class Protocol {
 class ServerConnection final : public Wire {
  public:
   // `census` counts the loop's connections, this one included, and is lowered when it ends. One that is
-  // `beyond_limit` gets a single response, which is a refusal except for monitoring, unless it turns out a node's.
+  // `beyond_limit` gets a single response, which is a refusal except for monitoring, unless it turns out a node's
+  // or takes a stranger's place.
   ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, bool beyond_limit);
   ~ServerConnection() override;
 
   void start();
   // Whether closing it now might fail a call of an ordinary client, which cannot be counted on to retry.
-  bool has_plain_call() const;
+  bool has_plain_call();
   void go_away();
 
   // The rest is for its Protocol.
@@ -115,6 +129,8 @@ class ServerConnection final : public Wire {
   const Service& service() const { return service_; }
   size_t unanswered() const { return unanswered_; }
   bool is_beyond_limit() const { return beyond_limit_; }
+  bool is_stranger() const { return stranger_ != 0; }
+  bool is_multiplexed() const { return session_->multiplexed; }
   bool is_closing() const { return closing_; }
   bool wants_bytes() const override;
   // Whether the caller leaves answers unread while the node is short of room for them.
@@ -129,12 +145,11 @@ class ServerConnection final : public Wire {
 
   // Checks a request's header and fills in its ticket. Returns the response if the body cannot change it.
   std::optional<Response> admit(const Request& request, Ticket& ticket, bool is_multiplexed);
-  size_t max_body_bytes(Access access) const;
-  Result<> check_body_size(size_t size, Access access) const;
+  static Result<> check_body_size(size_t size, const Ticket& ticket);
   // Sets the memory that unfinished requests hold. All are charged to one allowance, until that is 0 again.
   Result<> hold_input(size_t bytes, Access access);
 
-  // Each request ends in one of these.
+  // Each request ends in one of these. A dispatched one is charged anew, so hold_input() must no longer count it.
   void dispatch(Ticket ticket, Request request);
   void answer(Ticket ticket, Response response);
   // No more requests are taken, and it closes after the last response.
@@ -142,7 +157,14 @@ class ServerConnection final : public Wire {
 
  private:
   Result<> check_header(const Request& request, Ticket& ticket, bool is_multiplexed);
+  Result<ByteBudget::Share> charge_call(const Ticket& ticket, const Request& request) const;
   void respond(const Ticket& ticket, Response response);
+  bool make_room_for_response(size_t bytes);
+  void charge_output();
+  void charge_stranger(size_t read_buffer_bytes);
+  void leave_strangers();
+  size_t undelivered_bytes();
+  void linger(size_t undelivered);
   void confirm_caller(const Ticket& ticket, Exchange::Confirmed done);
   void await_presence(const Ticket& ticket, Duration pause, Exchange::Confirmed done);
   size_t all_output_bytes() const { return output_bytes() + protocol_->held_bytes(); }
@@ -152,6 +174,7 @@ class ServerConnection final : public Wire {
   void watch_pace();
 
   size_t on_bytes(std::string_view bytes) override;
+  bool may_grow_read_buffer(size_t bytes, bool is_needed) override;
   void fill_outbox(std::string& out) override;
   void on_end_of_input() override;
   void on_sent() override;
@@ -164,6 +187,11 @@ class ServerConnection final : public Wire {
   // Null until the first bytes have come.
   std::unique_ptr<Protocol> protocol_;
 
+  // Its number among the census's strangers, who draw on no other budget, or else 0.
+  uint64_t stranger_ = 0;
+  // An operator or a node has called.
+  bool is_trusted_ = false;
+  ByteBudget::Share read_buffer_share_{service_.allowances.read_buffers};
   std::optional<ByteBudget::Share> input_share_;
   Access input_access_ = Access::kOpen;
   ByteBudget::Share output_share_{service_.allowances.to_clients};
@@ -174,6 +202,8 @@ class ServerConnection final : public Wire {
   bool has_queries_ = false;
   bool closing_ = false;
   bool input_ended_ = false;
+  // It has had answers under way while the node was stopping.
+  bool has_last_answers_ = false;
   Instant last_progress_;
   // A caller that has come back to a leaving node would do so again, for each call.
   Instant stays_until_;

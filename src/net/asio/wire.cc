@@ -96,6 +96,7 @@ void Wire::resume_reading() {
 
 void Wire::read() {
   make_room();
+  if (closed_) return;
   if (filled_ == input_.size()) return close("a line is too long");
   auto on_read = [this, self = shared_from_this()](ErrorCode problem, size_t count) {
     if (problem == asio::error::eof || problem == asio::ssl::error::stream_truncated) return on_end_of_input();
@@ -111,7 +112,8 @@ void Wire::read() {
 }
 
 void Wire::make_room() {
-  if (filled_ == input_.size()) input_.resize(std::min(kMostInputBytes, input_.size() * 2));
+  const bool is_short = filled_ == input_.size() && input_.size() < kMostInputBytes;
+  if (is_short && may_grow_read_buffer(input_.size() * 2, taken_ == 0)) input_.resize(input_.size() * 2);
   std::memmove(input_.data(), &input_[taken_], filled_ - taken_);
   filled_ -= std::exchange(taken_, 0);
 }

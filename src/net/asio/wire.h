@@ -24,6 +24,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   size_t unsent_bytes() const { return queued_.size() + sending_.size() - sent_; }
   // What those take in memory, which for a message is all of it until its last byte has left.
   size_t output_bytes() const { return queued_.size() + sending_.size(); }
+  size_t read_buffer_bytes() const { return input_.size(); }
   // Read and written so far.
   size_t moved_bytes() const { return moved_; }
   // Starts to send what is in the outbox, without waiting for the end of the turn.
@@ -41,6 +42,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   virtual size_t on_bytes(std::string_view bytes) = 0;
   // While this is false nothing is read. Call resume_reading() when it may have become true.
   virtual bool wants_bytes() const { return true; }
+  // Whether the read buffer may grow to this size. If it `is_needed` for one long line, a refusal ends the connection.
+  virtual bool may_grow_read_buffer(size_t /*bytes*/, bool /*is_needed*/) { return true; }
   // The peer will send no more.
   virtual void on_end_of_input() = 0;
   // Before each write, for a protocol that queues its messages itself. It is asked again after a long write.

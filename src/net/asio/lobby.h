@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace kestrel::net {
+
+// Accepted sockets that wait for a loop to have time for them.
+//
+// An HTTP/1.1 caller that times out connects again. In an overload a loop would do nothing but start and close such
+// connections, and every call on it would time out. Here a caller that gives up costs the loops nothing.
+class Lobby {
+ public:
+  // By then a caller has sent its first bytes. Health checks, HTTP/2 and Kestrel's own transport wait no longer.
+  static constexpr Duration kFirstLook = 20ms;
+  // Longer than a query's usual deadline, and shorter than a health check's, which cannot be told apart under TLS.
+  static constexpr Duration kLongestWait = 500ms;
+  // Among fewer, a caller that has ended its side may still be waiting to read, as a shell script does.
+  static constexpr size_t kCrowd = 128;
+
+  // `let_in` takes the socket over.
+  Lobby(std::vector<std::string> urgent_paths, std::function<bool()> has_room, std::function<void(int)> let_in);
+  Lobby(const Lobby&) = delete;
+  ~Lobby();
+
+  size_t size() const { return unseen_.size() + seen_.size(); }
+  void add(int socket, Instant now) { unseen_.push_back({socket, now}); }
+  // Lets in those that may wait no longer, and then the newest while there is room.
+  void review(Instant now);
+  void let_all_in();
+  // Fails if none waits.
+  bool close_oldest();
+
+ private:
+  struct Waiting {
+    int socket;
+    Instant since;
+  };
+
+  bool is_urgent(int socket) const;
+  void let_in_unless_gone(int socket);
+
+  std::vector<std::string> urgent_paths_;
+  std::function<bool()> has_room_;
+  std::function<void(int)> let_in_;
+  // Before and after the first look, each with the oldest first.
+  std::deque<Waiting> unseen_;
+  std::deque<Waiting> seen_;
+};
+
+}  // namespace kestrel::net

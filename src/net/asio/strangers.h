@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "net/asio/wire.h"
+
+namespace kestrel::net {
+
+// One loop's connections on which no caller has shown a token yet. They share a little memory. When that runs out the
+// oldest holder is closed, since a refusal would fall on the newest, whose token may be in the bytes that come next.
+class Strangers {
+ public:
+  // What each may hold without drawing on the limit: its first read buffer, and a usual request.
+  static constexpr size_t kFreeBytes = size_t{8} << 10;
+
+  explicit Strangers(size_t max_bytes) : max_bytes_(max_bytes) {}
+
+  // Returns the connection's number, which is never 0. It must be removed as it is closed.
+  uint64_t add(Wire& wire, Instant now, bool has_place);
+  void remove(uint64_t number);
+  // Sets what the connection holds. This may close any of them, itself included.
+  void hold(uint64_t number, size_t bytes);
+  // Closes the oldest that has a place within the limit on connections, if it has had time to show a token.
+  bool give_up_a_place(Instant now);
+
+ private:
+  struct Stranger {
+    Wire* wire;
+    Instant since;
+    bool has_place;
+    size_t bytes = 0;
+  };
+
+  void charge(uint64_t number, size_t bytes);
+
+  size_t max_bytes_;
+  size_t bytes_ = 0;
+  uint64_t added_ = 0;
+  std::map<uint64_t, Stranger> all_;
+  std::set<uint64_t> holders_;
+};
+
+}  // namespace kestrel::net

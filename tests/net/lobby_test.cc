@@ -1,0 +1,97 @@
+#include "net/asio/lobby.h"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <filesystem>
+#include <thread>
+
+#include "net/echo_server.h"
+#include "net/raw_client.h"
+
+namespace kestrel::net {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view kTrip =
+    "POST /test/Echo HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}";
+
+struct LobbyTest : testing::Test {
+  ~LobbyTest() override {
+    for (const int socket : open) close(socket);
+  }
+
+  // Returns the lobby's end.
+  int arrive(std::string_view bytes, bool hangs_up = false) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+    EXPECT_EQ(write(ends[1], bytes.data(), bytes.size()), std::ssize(bytes));
+    if (hangs_up) shutdown(ends[1], SHUT_WR);
+    open.push_back(ends[1]);
+    lobby.add(ends[0], kStart);
+    return ends[0];
+  }
+
+  static constexpr Instant kStart{1h};
+  size_t room = 0;
+  std::vector<int> open;
+  std::vector<int> let_in;
+  Lobby lobby{{"/live"},
+              [this] { return let_in.size() < room; },
+              [this](int socket) {
+                let_in.push_back(socket);
+                open.push_back(socket);
+              }};
+};
+
+TEST_F(LobbyTest, LetsTheNewestInWhileThereIsRoom) {
+  arrive(kTrip);
+  const int newest = arrive(kTrip);
+  lobby.review(kStart);
+  EXPECT_THAT(let_in, IsEmpty());
+  room = 1;
+  lobby.review(kStart);
+  EXPECT_THAT(let_in, ElementsAre(newest));
+}
+
+TEST_F(LobbyTest, OnlyPlainCallsWaitLongAndNoneForEver) {
+  const int trip = arrive(kTrip, true);
+  const int live = arrive("GET /live?probe HTTP/1.1\r\n\r\n");
+  const int http2 = arrive("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+  const int library = arrive("POST /test/Echo HTTP/1.1\r\nKestrel-Call: 1\r\n\r\n");
+  const int silent = arrive("");
+  lobby.review(kStart + Lobby::kFirstLook);
+  EXPECT_THAT(let_in, ElementsAre(live, http2, library));
+  lobby.review(kStart + Lobby::kLongestWait);
+  EXPECT_THAT(let_in, ElementsAre(live, http2, library, trip, silent));
+}
+
+// The loop is held for longer than any caller waits, as it is in an overload.
+TEST(Overload, CallersThatHaveGivenUpCostTheLoopNothing) {
+  EchoServer echo;
+  const std::string url = echo.start();
+  std::promise<void> release;
+  echo.server.loop(0).post([busy = release.get_future()] { busy.wait(); });
+  constexpr int kCallers = 900;
+  for (int i = 0; i < kCallers; ++i) {
+    RawClient caller{url};
+    const linger reset{1, 0};
+    setsockopt(caller.send(kTrip).descriptor(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+  }
+  RawClient patient{url};
+  patient.send(kTrip);
+  const auto open_files = [] { return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {}); };
+  std::this_thread::sleep_for(2 * Lobby::kLongestWait);
+  for (const Instant end = BootClock::now() + kPatience / 4; open_files() > kCallers / 4 && BootClock::now() < end;) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_LE(open_files(), kCallers / 4);
+  release.set_value();
+  EXPECT_THAT(patient.read("\r\n"), testing::HasSubstr("200"));
+}
+
+}  // namespace
+}  // namespace kestrel::net
