@@ -10,10 +10,8 @@ namespace {
 constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
     {client::kPushProbes.path, client::kPushProbes.access},
     {client::kCheckReceipt.path, client::kCheckReceipt.access},
-    {client::kSetOverride.path, client::kSetOverride.access},
-    {client::kRemoveOverride.path, client::kRemoveOverride.access},
+    {client::kDrawVersion.path, client::kDrawVersion.access},
     {client::kListOverrides.path, client::kListOverrides.access},
-    {snapshot::kOrderMap.path, snapshot::kOrderMap.access},
 };
 
 template <typename In, typename Out>
@@ -44,9 +42,17 @@ void serve_connect_api(net::Router& router, Front& front, const std::function<bo
   const auto needs_help = [is_unfit](const net::Exchange& exchange) {
     return !exchange.session().multiplexed && is_unfit();
   };
-  for (const auto& [path, access] : kIngestNodeMethods) {
-    router.handles("POST", path) ? router.divert(path, needs_help, forward) : router.handle_call(path, access, forward);
-  }
+  const auto pass_on = [&](std::string_view path, net::Access access, const net::Router::Handler& handler) {
+    router.handles("POST", path) ? router.divert(path, needs_help, handler) : router.handle_call(path, access, handler);
+  };
+  const auto pass_on_change = [&](const auto& method) {
+    pass_on(method.path, method.access,
+            [&front, &method](const net::ExchangePtr& exchange) { front.forward_change(method, exchange); });
+  };
+  for (const auto& [path, access] : kIngestNodeMethods) pass_on(path, access, forward);
+  pass_on_change(client::kSetOverride);
+  pass_on_change(client::kRemoveOverride);
+  pass_on_change(snapshot::kOrderMap);
   for (const std::string_view path :
        {query::kLabel.path, query::kBlock.path, query::kLeg.path, query::kFill.path, query::kWeigh.path}) {
     if (router.handles("POST", path)) continue;

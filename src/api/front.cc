@@ -1,6 +1,7 @@
 #include "api/front.h"
 
 #include "api/floor.h"
+#include "client/changes.h"
 #include "client/methods.h"
 #include "query/limits.h"
 #include "snapshot/methods.h"
@@ -21,6 +22,10 @@ constexpr Duration kFloorPause = 20ms;
 
 tl::unexpected<Error> unsure() {
   return error(Code::kUnavailable, "this node cannot be sure which snapshot is in service, for lack of a lease");
+}
+
+Instant ingest_deadline(const net::Exchange& exchange) {
+  return std::min(exchange.deadline(), exchange.arrived() + kIngestPatience);
 }
 
 }  // namespace
@@ -116,14 +121,42 @@ template void Front::answer(decltype(client::kNavigate)&, const net::Exchange&, 
                             query::Done<v1::NavigateResponse>);
 
 void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
-  const std::string_view path = exchange->request().path();
-  const Instant deadline = std::min(exchange->deadline(), exchange->arrived() + kIngestPatience);
-  const bool is_change =
-      path == client::kSetOverride.path || path == client::kRemoveOverride.path || path == snapshot::kOrderMap.path;
-  using client::Effort;
-  const auto effort = is_change ? Effort::unhedged : path == client::kPushProbes.path ? Effort::push : Effort::bulk;
-  forward(exchange, client::Destination::ingest(), effort(deadline));
+  const auto effort =
+      exchange->request().path() == client::kPushProbes.path ? client::Effort::push : client::Effort::bulk;
+  forward(exchange, client::Destination::ingest(), effort(ingest_deadline(*exchange)));
 }
+
+template <typename In, typename Out>
+void Front::forward_change(const net::Method<In, Out>& method, const net::ExchangePtr& exchange) {
+  const net::Call<In, Out> call{exchange};
+  if (const Result<> decoded = exchange->decode(call.request()); !decoded) return call.reply(error_of(decoded));
+  if (call.request().version() != 0) return send_change(method, call);
+  PerLoop& own = per_loop_.at(&call.loop());
+  const auto send = [this, &method, call](const Result<>& waits) {
+    waits ? send_change(method, call) : call.reply(error_of(waits));
+  };
+  own.balancer.call(client::Destination::ingest(), client::kDrawVersion, v1::DrawVersionRequest{},
+                    client::Effort::bulk(ingest_deadline(*exchange)),
+                    [call, send = own.scope.guard(send)](const Result<v1::DrawVersionResponse>& drawn) {
+                      if (!drawn) return call.reply(error_of(drawn));
+                      call.request().set_version(drawn->version());
+                      call.exchange().confirm_caller(send);
+                    });
+}
+
+template <typename In, typename Out>
+void Front::send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call) {
+  per_loop_.at(&call.loop())
+      .balancer.call(client::Destination::ingest(), method, call.request(),
+                     client::Effort::unhedged(ingest_deadline(call.exchange())), [call](Result<Out> reply) {
+                       if (!reply) client::note_open_outcome(reply.error());
+                       call.reply(reply);
+                     });
+}
+
+template void Front::forward_change(decltype(client::kSetOverride)&, const net::ExchangePtr&);
+template void Front::forward_change(decltype(client::kRemoveOverride)&, const net::ExchangePtr&);
+template void Front::forward_change(decltype(snapshot::kOrderMap)&, const net::ExchangePtr&);
 
 void Front::forward_piece(const net::ExchangePtr& exchange) {
   const Result<client::Destination> holders = query::holders_of_piece(exchange->request());
@@ -134,7 +167,7 @@ void Front::forward_piece(const net::ExchangePtr& exchange) {
 
 void Front::forward(const net::ExchangePtr& exchange, const client::Destination& to, const client::Effort& effort) {
   const net::Request& original = exchange->request();
-  net::Request request{.target = original.target, .body = original.body};
+  net::Request request{.target = std::string{original.path()}, .body = original.body};
   for (const std::string_view name : {"Content-Type", "Content-Encoding"}) {
     if (const auto value = original.headers.find(name)) request.headers.add(name, *value);
   }

@@ -30,7 +30,10 @@ class Front {
 
   // Passes a request on to an ingest node as it is, and its response back.
   void forward_to_ingest(const net::ExchangePtr& exchange);
-  // Likewise a piece of a call across regions, from a query node that is cut from the replicas.
+  // Passes on a change to overrides or maps. One that has no version gets it here, so that every try carries the same.
+  template <typename In, typename Out>
+  void forward_change(const net::Method<In, Out>& method, const net::ExchangePtr& exchange);
+  // Like forward_to_ingest(), for a piece of a call across regions, from a query node that is cut from the replicas.
   void forward_piece(const net::ExchangePtr& exchange);
 
  private:
@@ -62,6 +65,8 @@ class Front {
   template <typename In, typename Out>
   void pass_on(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
                const query::Terms& terms, query::Done<Out> done);
+  template <typename In, typename Out>
+  void send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call);
   void forward(const net::ExchangePtr& exchange, const client::Destination& to, const client::Effort& effort);
   std::string served_id(const cluster::ClusterView& view) const;
   // Takes no lock unless the view has changed since this loop last asked.

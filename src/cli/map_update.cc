@@ -4,6 +4,7 @@
 #include "cli/cluster_options.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "client/methods.h"
 #include "cluster/methods.h"
 #include "node/map_copies.h"
 #include "snapshot/methods.h"
@@ -71,10 +72,14 @@ class Session {
     bar.finish();
   }
 
-  void order(const OrderMapRequest& request) const {
-    const auto stored = call(snapshot::kOrderMap, request, BootClock::now() + from_seconds(options_.timeout_s));
+  // Every try carries the one version, so none can undo a later order.
+  void order(OrderMapRequest request) const {
+    const Instant until = BootClock::now() + from_seconds(options_.timeout_s);
+    request.set_version(value_or_fail(call(client::kDrawVersion, {}, until)).version());
+    has_tried_again_ = false;
+    const auto stored = call(snapshot::kOrderMap, request, until);
     if (stored) return;
-    const bool is_unsure = is_transient(stored.error().code);
+    const bool is_unsure = is_transient(stored.error().code) || has_tried_again_;
     fail(stored.error().code, "{}{}", stored.error().message,
          is_unsure ? "; the order may still have been stored, so see `kestrel status`" : "");
   }
@@ -116,6 +121,7 @@ class Session {
       Result<Out> reply = net::decode_response<Out>(response);
       const bool try_again = !reply && has_answered_ && is_transient(reply.error().code) && BootClock::now() < deadline;
       if (!try_again) return reply;
+      has_tried_again_ = true;
     }
   }
 
@@ -123,6 +129,7 @@ class Session {
   net::LoopThread caller_;
   // A wrong URL should fail at once.
   mutable bool has_answered_ = false;
+  mutable bool has_tried_again_ = false;
 };
 
 int stage(const Options& options) {

@@ -6,11 +6,14 @@
 #include "cli/arguments.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
+#include "client/changes.h"
 #include "client/methods.h"
 #include "net/loop_thread.h"
 
 namespace kestrel::cli {
 namespace {
+
+constexpr Duration kPatience = 30s;
 
 // Of all the override commands. Each takes those that it needs.
 struct Options {
@@ -28,9 +31,15 @@ struct Options {
 };
 
 template <typename In, typename Out, typename Print>
-int call(const Options& options, const net::Method<In, Out>& method, const In& request, Print print) {
+int call(const Options& options, const net::Method<In, Out>& method, In request, Print print) {
+  constexpr bool kIsChange = requires { request.version(); };
   const net::LoopThread thread{"override", options.any.credentials.read()};
-  const Out reply = value_or_fail(thread.call(options.any.url, method, request, 30s));
+  if constexpr (kIsChange) {
+    request.set_version(value_or_fail(thread.call(options.any.url, client::kDrawVersion, {}, kPatience)).version());
+  }
+  Result<Out> outcome = thread.call(options.any.url, method, request, kPatience);
+  if (kIsChange && !outcome) client::note_open_outcome(outcome.error());
+  const Out reply = value_or_fail(std::move(outcome));
   if (options.json) {
     print_json(reply);
   } else {
@@ -89,7 +98,7 @@ int set(const Options& options, v1::SetOverrideRequest request) {
   request.set_duration_s(static_cast<uint32_t>(options.duration_s));
   request.set_note(options.note);
   *request.mutable_roads() = roads_of(options);
-  return call(options, client::kSetOverride, request, [](const v1::SetOverrideResponse& reply) {
+  return call(options, client::kSetOverride, std::move(request), [](const v1::SetOverrideResponse& reply) {
     fmt::print("{}\n", describe(reply.override()));
     if (reply.rows_used() > 0) fmt::print("{} rows used\n", reply.rows_used());
     for (const v1::SkippedRows& rows : reply.skipped()) {

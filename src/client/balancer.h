@@ -20,7 +20,7 @@ struct Effort {
   static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
   // Batches wait here while the ingest nodes are behind. In a connection they would be sent even after their deadline.
   static Effort push(Instant deadline) { return {deadline, net::Lane::kBulk, true, true, true}; }
-  // For a change. A hedge could land after the caller has had its answer, and undo the caller's next change.
+  // For a change, which may be large, and of which each copy is stored.
   static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false}; }
 
   // As a matching call is.

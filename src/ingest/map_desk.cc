@@ -25,39 +25,65 @@ double share_lost(const map::Map& served, const map::Map& next) {
   return 1 - kept / served.segments().size();
 }
 
+pb::MapOrder plan(const pb::OrderMapRequest& request, uint64_t version, const pb::Manifest& orders) {
+  pb::MapOrder order;
+  if (request.has_stage()) {
+    order.mutable_staged()->set_map(request.stage());
+    order.mutable_staged()->set_version(version);
+    return order;
+  }
+  pb::MapOrder::Switch& change = *order.mutable_last_switch();
+  if (request.roll_back()) {
+    change = orders.maps().order().last_switch();
+    change.set_undone(true);
+  } else {
+    change.set_to(request.switch_to());
+    change.set_from(request.switch_to() == orders.map() ? orders.maps().previous() : orders.map());
+    change.set_forced(request.force());
+  }
+  change.set_version(version);
+  return order;
+}
+
 }  // namespace
 
-MapDesk::MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-                 ClosureGuard& closures, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin)
-    : maps_(maps), replica_(replica), closures_(closures), calendar_(calendar), bulletin_(bulletin), scope_(loop) {
+MapDesk::MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, OrderBook& book,
+                 ClosureGuard& closures)
+    : maps_(maps), book_(book), closures_(closures), scope_(loop) {
   scope_.serve(router, snapshot::kOrderMap, [this](const Call& call) { scope_.spawn(answer(call)); });
 }
 
 net::Task<> MapDesk::answer(Call call) {
-  const snapshot::SnapshotPtr known = bulletin_.newest();
-  if (!known) co_return call.reply(error(Code::kUnavailable, "this node has no snapshot yet"));
-  Result<pb::MapOrder> order = plan(call.request(), known->manifest);
-  if (!order) co_return call.reply(error_of(order));
-  if (!order->has_staged() && !call.request().force()) {
-    const Result<> held = co_await propose(*order);
-    if (!held) co_return call.reply(error_of(held));
-  }
-  const Result<store::Receipt> stored = co_await append(*order);
+  const Result<> stored = co_await give(call);
   if (stored) spdlog::info("an order about maps is stored: {}", call.request().ShortDebugString());
-  call.reply(stored.map([](const store::Receipt&) { return pb::Empty{}; }));
+  call.reply(stored.map([] { return pb::Empty{}; }));
+}
+
+net::Task<Result<>> MapDesk::give(const Call& call) {
+  const pb::OrderMapRequest& request = call.request();
+  const Result<> sound =
+      book_.newest_snapshot().and_then([&](const auto& known) { return check(request, known->manifest); });
+  if (!sound) co_return sound;
+  const Result<uint64_t> version = co_await book_.version_for(request.version(), call.exchange());
+  if (!version) co_return error_of(version);
+  pb::MapOrder order = plan(request, *version, *book_.last_read());
+  if (!order.has_staged() && !request.force()) {
+    const Result<> held = co_await propose(order);
+    if (!held) co_return held;
+  }
+  co_return co_await append(order);
 }
 
 net::Task<Result<>> MapDesk::propose(pb::MapOrder& order) {
-  const Result<std::string> outcome = co_await closures_.outcome_of(order);
-  if (!outcome) co_return error_of(outcome);
-  if (outcome->empty()) co_return Result<>{};
+  const std::string outcome = ClosureGuard::outcome_of(order, *book_.last_read());
+  if (outcome.empty()) co_return Result<>{};
   pb::MapOrder notice;
   pb::MapOrder::Proposal& proposal = *notice.add_proposals();
-  proposal.set_map(*outcome);
-  proposal.set_version(std::max(order.last_switch().version(), order.rollback_version()));
-  const Result<store::Receipt> stored = co_await append(notice);
-  if (!stored) co_return error_of(stored);
-  const Result<> held = co_await closures_.check_proposal(*outcome);
+  proposal.set_map(outcome);
+  proposal.set_version(order.last_switch().version());
+  const Result<> stored = co_await append(notice);
+  if (!stored) co_return stored;
+  const Result<> held = co_await closures_.check_proposal(outcome);
   proposal.set_withdrawn(true);
   *order.mutable_proposals() = notice.proposals();
   if (held) co_return held;
@@ -65,33 +91,18 @@ net::Task<Result<>> MapDesk::propose(pb::MapOrder& order) {
   co_return held;
 }
 
-net::Future<Result<store::Receipt>> MapDesk::append(const pb::MapOrder& order) {
+net::Task<Result<>> MapDesk::append(const pb::MapOrder& order) {
   pb::Order change;
   *change.mutable_map_order() = order;
-  return append_order(scope_.loop(), replica_, bulletin_.newest()->manifest, change);
+  return book_.append(std::move(change));
 }
 
-Result<pb::MapOrder> MapDesk::plan(const pb::OrderMapRequest& request, const pb::Manifest& known) {
-  const pb::MapOrder& held = known.maps().order();
-  const uint64_t highest = std::max({held.staged().version(), held.last_switch().version(), held.rollback_version()});
-  const uint64_t version = versions_.next(highest, calendar_.unix_ms());
-  pb::MapOrder order;
-  if (request.roll_back()) {
-    order.set_rollback_version(version);
-  } else if (!map::is_map_id(request.has_stage() ? request.stage() : request.switch_to())) {
+Result<> MapDesk::check(const pb::OrderMapRequest& request, const pb::Manifest& known) const {
+  if (request.roll_back()) return {};
+  if (!map::is_map_id(request.has_stage() ? request.stage() : request.switch_to())) {
     return error(Code::kInvalidArgument, "a map's id is 16 hexadecimal digits");
-  } else if (request.has_stage()) {
-    order.mutable_staged()->set_map(request.stage());
-    order.mutable_staged()->set_version(version);
-  } else {
-    if (const Result<> sound = check_switch(request, known); !sound) return error_of(sound);
-    pb::MapOrder::Switch& change = *order.mutable_last_switch();
-    change.set_to(request.switch_to());
-    change.set_from(request.switch_to() == known.map() ? known.maps().previous() : known.map());
-    change.set_forced(request.force());
-    change.set_version(version);
   }
-  return order;
+  return request.has_stage() ? Result<>{} : check_switch(request, known);
 }
 
 Result<> MapDesk::check_switch(const pb::OrderMapRequest& request, const pb::Manifest& known) const {

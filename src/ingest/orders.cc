@@ -1,19 +1,164 @@
 #include "ingest/orders.h"
 
+#include "client/methods.h"
+#include "snapshot/format.h"
 #include "snapshot/map_history.h"
+#include "snapshot/override_log.h"
+#include "snapshot/overrides.h"
 
 namespace kestrel::ingest {
+namespace {
 
-net::Future<Result<store::Receipt>> append_order(net::Loop& loop, store::Replica& replica,
-                                                 const snapshot::pb::Manifest& known,
-                                                 const snapshot::pb::Order& order) {
-  const std::string bytes = order.SerializeAsString();
-  const store::Part part{snapshot::orders_region(known), bytes};
-  const net::Future<Result<store::Receipt>> stored;
-  replica.append(store::Entry{{&part, 1}}, [&loop, stored](Result<store::Receipt> receipt) {
-    loop.post([stored, receipt = std::move(receipt)] { stored.set(receipt); });
+namespace pb = snapshot::pb;
+
+constexpr Duration kReadPatience = 5s;
+constexpr Duration kReadPause = 10ms;
+// Only a snapshot ends overrides and forgets names, so a read builds on earlier ones for no longer than this.
+constexpr Duration kKeepReadsFor = 30s;
+constexpr Duration kRefusalPeriod = 20s;
+
+// Releases up to 0.5.0 stored no draws, so their versions stand only in the orders.
+uint64_t highest_version(const pb::Manifest& orders) {
+  const pb::OverrideTable& table = orders.overrides();
+  const pb::MapOrder& maps = orders.maps().order();
+  return std::max({table.drawn(), table.refused_through(),
+                   table.overrides().empty() ? 0 : table.overrides().rbegin()->version(), maps.staged().version(),
+                   maps.last_switch().version(), maps.rollback_version()});
+}
+
+store::Coverage coverage_of(const pb::Manifest& orders) { return store::Coverage{orders.overrides().coverage()}; }
+
+}  // namespace
+
+OrderBook::OrderBook(net::Loop& loop, net::Router& router, store::Replica& replica, store::StoreClient& store,
+                     const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, OwnPlace own_place)
+    : replica_(replica),
+      store_(store),
+      calendar_(calendar),
+      bulletin_(bulletin),
+      own_place_(std::move(own_place)),
+      scope_(loop) {
+  scope_.serve(router, client::kDrawVersion, [this](const auto& call) { scope_.spawn(answer(call)); });
+  scope_.spawn(refuse_old_versions());
+}
+
+Result<snapshot::SnapshotPtr> OrderBook::newest_snapshot() const {
+  snapshot::SnapshotPtr known = bulletin_.newest();
+  if (!known) return error(Code::kUnavailable, "this node has no snapshot yet");
+  if (!own_place_()) return error(Code::kUnavailable, "this node is not a member of the store yet");
+  return known;
+}
+
+net::Task<> OrderBook::answer(net::Call<v1::DrawVersionRequest, v1::DrawVersionResponse> call) {
+  if (const auto known = newest_snapshot(); !known) co_return call.reply(error_of(known));
+  const Result<uint64_t> version = co_await draw();
+  if (!version) co_return call.reply(error_of(version));
+  v1::DrawVersionResponse reply;
+  reply.set_version(*version);
+  call.reply(reply);
+}
+
+// No order between draws rests on the calendar. It only lifts a version above those that a salvage has lost.
+net::Task<Result<uint64_t>> OrderBook::draw() {
+  const Result<Orders> orders = co_await read();
+  if (!orders) co_return error(orders.error().code, "nothing is changed: {}", orders.error().message);
+  const std::optional<size_t> place = own_place_();
+  if (!place) co_return error(Code::kUnavailable, "nothing is changed: this node has left the store");
+  const uint64_t version = last_drawn_ =
+      snapshot::next_id(std::max(last_drawn_, highest_version(**orders)), calendar_.unix_ms(), *place);
+  pb::Order notice;
+  notice.set_drawn(version);
+  Result<> stored = co_await append(notice);
+  if (stored) co_return version;
+  if (stored.error().code == Code::kDeadlineExceeded) {
+    stored = error(Code::kUnavailable, "a majority of ingest nodes does not answer");
+  }
+  stored.error().message.insert(0, "nothing is changed: ");
+  co_return error_of(stored);
+}
+
+net::Task<Result<uint64_t>> OrderBook::version_for(uint64_t named, net::Exchange& exchange) {
+  if (named != 0) {
+    const Result<Orders> orders = co_await read();
+    if (!orders) co_return error_of(orders);
+    if (named <= highest_version(**orders)) co_return named;
+    co_return error(Code::kInvalidArgument, "version {} was never drawn; get one from DrawVersion, or give none",
+                    named);
+  }
+  const Result<uint64_t> version = co_await draw();
+  if (!version) co_return version;
+  const net::Future<Result<>> confirming;
+  exchange.confirm_caller([&loop = scope_.loop(), confirming](const Result<>& outcome) {
+    loop.post([confirming, outcome] { confirming.set(outcome); });
   });
-  return stored;
+  const Result<> waits = co_await confirming;
+  if (!waits) co_return error(waits.error().code, "nothing is changed: {}", waits.error().message);
+  co_return version;
+}
+
+net::Task<Result<>> OrderBook::append(pb::Order order) {
+  const std::string bytes = order.SerializeAsString();
+  const store::Part part{snapshot::orders_region(bulletin_.newest()->manifest), bytes};
+  const net::Future<Result<store::Receipt>> storing;
+  replica_.append(store::Entry{{&part, 1}}, [&loop = scope_.loop(), storing](Result<store::Receipt> receipt) {
+    loop.post([storing, receipt = std::move(receipt)] { storing.set(receipt); });
+  });
+  const Result<store::Receipt> stored = co_await storing;
+  if (stored) co_return Result<>{};
+  if (stored.error().code != Code::kDeadlineExceeded) co_return error_of(stored);
+  co_return error(Code::kDeadlineExceeded,
+                  "a majority of ingest nodes did not confirm the change in time, so it may or may not be made; "
+                  "sending it again is safe");
+}
+
+net::Future<Result<OrderBook::Orders>> OrderBook::read() {
+  const net::Future<Result<Orders>> orders;
+  waiters_.push_back({scope_.now(), orders});
+  if (!std::exchange(is_reading_, true)) scope_.spawn(read_while_awaited());
+  return orders;
+}
+
+net::Task<> OrderBook::read_while_awaited() {
+  pb::Manifest orders = bulletin_.newest()->manifest;
+  for (Instant begun = scope_.now(); !waiters_.empty();) {
+    const Result<snapshot::OrdersRead> got = co_await snapshot::skim_orders(store_, orders);
+    if (got && got->complete_as_of >= waiters_.front().asked) {
+      last_read_ = std::make_shared<const pb::Manifest>(orders);
+      settle(last_read_, *got->complete_as_of);
+    }
+    settle(error(Code::kUnavailable, "this node cannot read the newest orders from a majority of ingest nodes"),
+           scope_.now() - kReadPatience);
+    if (got && got->more) continue;
+    co_await scope_.sleep(kReadPause);
+    const snapshot::SnapshotPtr newest = bulletin_.newest();
+    const bool is_overtaken = newest->id() > orders.id() && coverage_of(newest->manifest).covers(coverage_of(orders));
+    if (!got || is_overtaken || scope_.now() > begun + kKeepReadsFor) {
+      orders = newest->manifest;
+      begun = scope_.now();
+    }
+  }
+  is_reading_ = false;
+}
+
+void OrderBook::settle(const Result<Orders>& outcome, Instant asked_by) {
+  const auto end = std::ranges::upper_bound(waiters_, asked_by, {}, &Waiter::asked);
+  const std::vector<Waiter> settled{waiters_.begin(), end};
+  waiters_.erase(waiters_.begin(), end);
+  for (const Waiter& waiter : settled) waiter.orders.set(outcome);
+}
+
+// The first step towards forgetting the names of overrides that have ended. The publisher takes the second.
+net::Task<> OrderBook::refuse_old_versions() {
+  while (true) {
+    co_await scope_.sleep(kRefusalPeriod);
+    const Result<snapshot::SnapshotPtr> known = newest_snapshot();
+    const std::optional<snapshot::Calendar::Bounds> now = calendar_.bounds();
+    if (!known || !now) continue;
+    const pb::OverrideTable& table = (*known)->manifest.overrides();
+    pb::Order notice;
+    notice.set_refused_through(snapshot::newest_stale_version(table, now->earliest_ms));
+    if (notice.refused_through() > table.refused_through()) co_await append(notice);
+  }
 }
 
 }  // namespace kestrel::ingest

@@ -1,26 +1,70 @@
-// How an operator's orders, about overrides or maps, get into the store.
+// How an operator's orders, about overrides or maps, get into the store, and what puts them in order.
 #pragma once
 
-#include "net/task.h"
-#include "snapshot/snapshot.h"
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/scope.h"
+#include "snapshot/bulletin.h"
+#include "snapshot/calendar.h"
 #include "store/replica.h"
+#include "store/store_client.h"
 
 namespace kestrel::ingest {
 
-// `known` is any of the cluster's manifests. The result is set on `loop`.
-net::Future<Result<store::Receipt>> append_order(net::Loop& loop, store::Replica& replica,
-                                                 const snapshot::pb::Manifest& known, const snapshot::pb::Order& order);
-
-// Numbers one node's orders. The calendar orders those that are given through different nodes.
-class OrderVersions {
+// Of two orders, the one with the higher version wins, whichever arrives first. A version is drawn once, before its
+// order is sent anywhere, and a draw is itself stored on a majority. So it is above that of every order given before,
+// even of one that is still on its way. Serves DrawVersion.
+//
+// Belongs to its loop, apart from the constructor. Borrows its arguments.
+class OrderBook {
  public:
-  // Above `held`, the version of what the order replaces, even if the calendar has stepped back.
-  uint64_t next(uint64_t held, int64_t unix_ms) {
-    return last_ = std::max({last_ + 1, held + 1, static_cast<uint64_t>(std::max<int64_t>(0, unix_ms))});
-  }
+  // A recent manifest with later orders entered, but without their blobs stored.
+  using Orders = std::shared_ptr<const snapshot::pb::Manifest>;
+  // This node's place among the store's voters, which keeps its versions apart from theirs. Empty if it has none.
+  using OwnPlace = std::function<std::optional<size_t>()>;
+
+  OrderBook(net::Loop& loop, net::Router& router, store::Replica& replica, store::StoreClient& store,
+            const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, OwnPlace own_place);
+
+  // Fails while this node cannot take orders. The other calls need it to have succeeded.
+  Result<snapshot::SnapshotPtr> newest_snapshot() const;
+
+  // The version for a request: the one that it names, or else a new one, if its caller is then still waiting.
+  net::Task<Result<uint64_t>> version_for(uint64_t named, net::Exchange& exchange);
+  // After `deadline_exceeded` the order may or may not be stored, and the message says so.
+  net::Task<Result<>> append(snapshot::pb::Order order);
+
+  // With every order that was acknowledged before the call. Calls at the same time share their reads.
+  net::Future<Result<Orders>> read();
+  // What the last successful read gave.
+  const Orders& last_read() const { return last_read_; }
 
  private:
-  uint64_t last_ = 0;
+  struct Waiter {
+    Instant asked;
+    net::Future<Result<Orders>> orders;
+  };
+
+  net::Task<Result<uint64_t>> draw();
+  net::Task<> answer(net::Call<v1::DrawVersionRequest, v1::DrawVersionResponse> call);
+  net::Task<> read_while_awaited();
+  void settle(const Result<Orders>& outcome, Instant asked_by);
+  net::Task<> refuse_old_versions();
+
+  store::Replica& replica_;
+  store::StoreClient& store_;
+  const snapshot::Calendar& calendar_;
+  const snapshot::Bulletin& bulletin_;
+  const OwnPlace own_place_;
+  uint64_t last_drawn_ = 0;
+  Orders last_read_;
+  // The oldest first.
+  std::vector<Waiter> waiters_;
+  bool is_reading_ = false;
+  net::Scope scope_;
 };
 
 }  // namespace kestrel::ingest

@@ -46,9 +46,11 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                  std::bind_front(&Pipeline::complete, this), options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, options.self_url),
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
+      orders_(loop, router, replica, store_, calendar_, bulletin_,
+              std::bind_front(place_among_voters, std::cref(replica), options.self_url)),
       closures_(loop, maps, store_, workers, bulletin_),
-      overrides_(loop, router, maps, replica, workers, closures_, calendar_, bulletin_, switcher_),
-      map_orders_(loop, router, maps, replica, closures_, calendar_, bulletin_),
+      overrides_(loop, router, maps, orders_, workers, closures_, calendar_, bulletin_, switcher_),
+      map_orders_(loop, router, maps, orders_, closures_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);

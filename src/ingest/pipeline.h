@@ -57,6 +57,7 @@ class Pipeline {
   snapshot::Publisher publisher_;
   Owners adopted_;
   Intake intake_;
+  OrderBook orders_;
   ClosureGuard closures_;
   OverrideDesk overrides_;
   MapDesk map_orders_;

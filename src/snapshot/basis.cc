@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "snapshot/format.h"
+#include "snapshot/override_log.h"
 #include "snapshot/service/electorate.h"
 
 namespace kestrel::snapshot {
@@ -61,6 +62,12 @@ const pb::Manifest* Basis::far_enough(std::string_view map_id, RegionId region) 
     return known.manifest.map() == map_id && known.stored->coverage[region].covers(needed);
   });
   return found == known_.end() ? nullptr : &found->manifest;
+}
+
+void Basis::hand_orders_to(pb::Manifest& manifest) const {
+  for (const Known& known : known_) {
+    if (known.manifest.id() != committed_.id()) adopt_orders(manifest, known.manifest);
+  }
 }
 
 }  // namespace kestrel::snapshot

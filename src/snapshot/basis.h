@@ -25,6 +25,8 @@ class Basis {
   store::Coverage at_least(std::string_view map_id, RegionId region) const;
   // An accepted manifest whose seal of that region covers as much, or null. If the committed one does, it is that.
   const pb::Manifest* far_enough(std::string_view map_id, RegionId region) const;
+  // Enters the orders of every accepted manifest.
+  void hand_orders_to(pb::Manifest& manifest) const;
 
  private:
   struct Known {

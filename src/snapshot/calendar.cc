@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kAskEvery = 500ms;
 constexpr Duration kTimeout = 2s;
+constexpr Duration kAwayAfter = 5s;
+constexpr int64_t kAgreeWithinMs = to_ms(10s);
 
 }  // namespace
 
@@ -25,26 +27,54 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::function<std::vect
 
 void Calendar::ask_all() {
   const std::vector<std::string> urls = peers_();
-  std::erase_if(offsets_ms_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
+  std::erase_if(readings_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
+  forget_outvoted();
   take_median();
   for (const std::string& url : urls) {
     const auto note = [this, url, sent = scope_.now()](const Result<pb::GetTimeReply>& reply) {
       // A reply that waited, as in a paused node's socket, does not say when the clock was read.
       const Duration round_trip = scope_.now() - sent;
       if (!reply || round_trip >= kTimeout) return;
-      offsets_ms_[url] = reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2);
+      readings_[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent};
       take_median();
     };
     scope_.call(url, kGetTime, pb::Empty{}, kTimeout, note);
   }
 }
 
-void Calendar::take_median() {
-  const int64_t own = own_offset_ms();
-  std::vector<int64_t> offsets{own};
-  for (const auto& [url, offset_ms] : offsets_ms_) offsets.push_back(offset_ms);
+std::vector<int64_t> Calendar::offsets_of(const std::vector<std::string>& peers) const {
+  std::vector<int64_t> offsets{own_offset_ms()};
+  for (const std::string& url : peers) {
+    if (const auto found = readings_.find(url); found != readings_.end()) offsets.push_back(found->second.offset_ms);
+  }
   std::ranges::sort(offsets);
-  offset_ms_ = std::clamp(own, offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+  return offsets;
+}
+
+void Calendar::take_median() {
+  const std::vector<int64_t> offsets = offsets_of(peers_());
+  offset_ms_ = std::clamp(own_offset_ms(), offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+}
+
+// The wrong clock of a node that has gone must not later make a majority with another that goes wrong.
+void Calendar::forget_outvoted() {
+  const std::optional<Bounds> now = bounds();
+  if (!now) return;
+  std::erase_if(readings_, [&](const auto& peer) {
+    const int64_t unix_ms = to_ms(scope_.now().time_since_epoch()) + peer.second.offset_ms;
+    const bool agrees = unix_ms > now->earliest_ms - kAgreeWithinMs && unix_ms < now->latest_ms + kAgreeWithinMs;
+    return !agrees && scope_.now() > peer.second.taken + kAwayAfter;
+  });
+}
+
+// A majority has passed the first, and a majority has not passed the second.
+std::optional<Calendar::Bounds> Calendar::bounds() const {
+  const std::vector<std::string> peers = peers_();
+  const std::vector<int64_t> offsets = offsets_of(peers);
+  const size_t majority = (peers.size() + 1) / 2 + 1;
+  if (offsets.size() < majority) return std::nullopt;
+  const int64_t boot_ms = to_ms(scope_.now().time_since_epoch());
+  return Bounds{boot_ms + offsets[offsets.size() - majority], boot_ms + offsets[majority - 1]};
 }
 
 }  // namespace kestrel::snapshot

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,16 +19,33 @@ class Calendar {
   // `peers` gives the other ingest nodes' URLs.
   Calendar(net::Loop& loop, net::Router& router, std::function<std::vector<std::string>()> peers);
 
+  // While at most a minority of all the nodes' clocks is wrong, the time lies between these.
+  struct Bounds {
+    int64_t earliest_ms = 0;
+    int64_t latest_ms = 0;
+  };
+
+  // For what cannot be undone. Empty until a majority of the clocks has been read.
+  std::optional<Bounds> bounds() const;
+  // The best guess. Between two clocks that disagree, it is this node's own.
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + offset_ms_; }
 
  private:
+  struct Reading {
+    // The peer's calendar less our BootClock, which stays true while it is away.
+    int64_t offset_ms = 0;
+    Instant taken;
+  };
+
   int64_t own_offset_ms() const { return scope_.loop().unix_ms() - to_ms(scope_.now().time_since_epoch()); }
   void ask_all();
   void take_median();
+  void forget_outvoted();
+  // This node's and those of `peers` that are known, ascending.
+  std::vector<int64_t> offsets_of(const std::vector<std::string>& peers) const;
 
   const std::function<std::vector<std::string>()> peers_;
-  // Each peer's calendar less our BootClock, which stays true while it is away.
-  std::map<std::string, int64_t> offsets_ms_;
+  std::map<std::string, Reading> readings_;
   std::atomic<int64_t> offset_ms_{0};
   net::Scope scope_;
 };

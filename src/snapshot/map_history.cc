@@ -39,7 +39,7 @@ RegionId orders_region(const pb::Manifest& manifest) {
 
 bool is_rolled_back(const pb::Manifest& manifest) {
   const pb::MapOrder& order = manifest.maps().order();
-  return order.rollback_version() > order.last_switch().version();
+  return order.last_switch().undone() || order.rollback_version() > order.last_switch().version();
 }
 
 std::string_view next_map(const pb::Manifest& manifest) {

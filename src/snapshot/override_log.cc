@@ -2,14 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "snapshot/map_history.h"
 #include "snapshot/overrides.h"
 
 namespace kestrel::snapshot {
 namespace {
 
-// Whatever is left waits for the next snapshot.
-constexpr int kMaxReads = 16;
+using Item = store::RegionRead::Item;
+
+// The changes whose blobs are stored side by side.
+constexpr size_t kStepChanges = 32;
+constexpr size_t kStepBytes = size_t{4} << 20;
 
 // Well within what one call to the store can carry.
 constexpr size_t kMaxBlobBytes = size_t{16} << 20;
@@ -19,49 +24,141 @@ net::Task<bool> is_lost(store::StoreClient& store, store::BlobHash hash) {
   co_return !blob && blob.error().code == Code::kNotFound;
 }
 
-net::Task<Result<>> enter_change(store::StoreClient& store, std::string_view bytes, pb::Manifest& manifest,
-                                 Orders wanted) {
-  pb::Order change;
-  const bool parsed = change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-  if (parsed && change.has_map_order()) {
-    enter_map_order(manifest, change.map_order());
-    co_return Result<>{};
+// A damaged one comes out empty, and changes nothing.
+pb::Order parse_order(std::string_view bytes) {
+  pb::Order order;
+  if (order.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+      !(is_active(order.override()) && order.override().fits().empty())) {
+    return order;
   }
-  if (wanted == Orders::kOfMapsOnly) co_return Result<>{};
-  if (!parsed || (is_active(change.override()) && change.override().fits().empty())) {
-    spdlog::error("passing over a change of overrides that is damaged");
-    co_return Result<>{};
+  spdlog::error("passing over a change of overrides that is damaged");
+  return {};
+}
+
+void enter_order(pb::Manifest& manifest, const pb::Order& order) {
+  pb::OverrideTable& table = *manifest.mutable_overrides();
+  if (order.has_map_order()) enter_map_order(manifest, order.map_order());
+  if (order.has_override()) enter_override(table, order.override());
+  if (order.has_claim()) enter_claim(table, order.claim());
+  table.set_drawn(std::max(table.drawn(), order.drawn()));
+  table.set_refused_through(std::max(table.refused_through(), order.refused_through()));
+}
+
+void set_coverage(pb::Manifest& manifest, const store::Coverage& coverage) {
+  manifest.mutable_overrides()->clear_coverage();
+  coverage.save(*manifest.mutable_overrides()->mutable_coverage());
+}
+
+net::Task<Result<store::RegionRead>> read_page(store::StoreClient& store, const pb::Manifest& manifest) {
+  std::vector<store::Cursor> cursors{{orders_region(manifest), store::Coverage{manifest.overrides().coverage()}}};
+  Result<std::vector<store::RegionRead>> results = co_await store.read(std::move(cursors));
+  if (!results) co_return error_of(results);
+  if (results->front().skipped) co_return error(Code::kAborted, "another node has published meanwhile");
+  co_return std::move(results->front());
+}
+
+// Gives the order back without its blobs, and with its roads named.
+net::Task<> put_blobs(store::StoreClient& store, pb::Order order, net::Future<Result<pb::Order>> done) {
+  const Result<store::BlobHash> stored = co_await store.put_blob(std::move(*order.mutable_speeds()));
+  if (!stored) co_return done.set(error_of(stored));
+  const Result<> named = co_await put_override_roads(store, order.roads(), *order.mutable_override());
+  if (!named) co_return done.set(error_of(named));
+  order.clear_roads();
+  done.set(std::move(order));
+}
+
+net::Task<Result<>> enter_step(net::Scope& scope, store::StoreClient& store, std::span<const Item> items,
+                               pb::Manifest& manifest) {
+  std::vector<net::Future<Result<pb::Order>>> storing(items.size());
+  for (size_t i = 0; i < items.size(); ++i) {
+    pb::Order order = parse_order(items[i].bytes);
+    if (is_active(order.override()) && !is_outvoted(manifest.overrides(), order.override())) {
+      scope.spawn(put_blobs(store, std::move(order), storing[i]));
+    } else {
+      storing[i].set(std::move(order));
+    }
   }
-  if (is_active(change.override())) {
-    const Result<store::BlobHash> stored = co_await store.put_blob(change.speeds());
-    if (!stored) co_return error_of(stored);
-    const Result<> named = co_await put_override_roads(store, change.roads(), *change.mutable_override());
-    if (!named) co_return named;
+  store::Coverage coverage{manifest.overrides().coverage()};
+  for (size_t i = 0; i < items.size(); ++i) {
+    const Result<pb::Order> order = co_await storing[i];
+    if (!order) co_return error_of(order);
+    enter_order(manifest, *order);
+    coverage.extend(items[i].receipt);
+    set_coverage(manifest, coverage);
   }
-  enter_override(*manifest.mutable_overrides(), change.override());
   co_return Result<>{};
+}
+
+// Those within `first` come first. The logs then take turns, so that none waits for another's backlog.
+std::vector<Item> in_turns(const std::vector<Item>& items, const store::Coverage& first) {
+  std::multimap<size_t, Item> by_turn;
+  std::map<store::MemberId, size_t> turns;
+  for (const Item& item : items) by_turn.emplace(first.covers(item.receipt) ? 0 : ++turns[item.receipt.writer], item);
+  std::vector<Item> ordered;
+  for (const auto& [turn, item] : by_turn) ordered.push_back(item);
+  return ordered;
+}
+
+size_t step_length(std::span<const Item> items) {
+  size_t length = 0;
+  for (size_t bytes = 0; length < std::min(items.size(), kStepChanges) && bytes < kStepBytes; ++length) {
+    bytes += items[length].bytes.size();
+  }
+  return length;
+}
+
+// How far the read has got if these items of it are left for later.
+store::Coverage coverage_without(const store::RegionRead& read, std::span<const Item> left) {
+  store::Coverage coverage;
+  for (store::Receipt end : read.coverage.ends()) {
+    const auto next = std::ranges::find(left, end.writer, [](const Item& item) { return item.receipt.writer; });
+    if (next != left.end()) end.position = {next->receipt.position.epoch, next->receipt.position.index - 1};
+    coverage.extend(end);
+  }
+  return coverage;
 }
 
 }  // namespace
 
-net::Task<Result<std::optional<Instant>>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest,
-                                                                Orders wanted) {
-  store::pb::Coverage& coverage = *manifest.mutable_overrides()->mutable_coverage();
-  for (int reads = 0; reads < kMaxReads; ++reads) {
-    std::vector<store::Cursor> cursors{{orders_region(manifest), store::Coverage{coverage}}};
-    const Result<std::vector<store::RegionRead>> results = co_await store.read(std::move(cursors));
-    if (!results) co_return error_of(results);
-    const store::RegionRead& read = results->front();
-    if (read.skipped) co_return error(Code::kAborted, "another node has published meanwhile");
-    for (const store::RegionRead::Item& item : read.items) {
-      const Result<> entered = co_await enter_change(store, item.bytes, manifest, wanted);
+net::Task<Result<OrdersRead>> skim_orders(store::StoreClient& store, pb::Manifest& manifest) {
+  const Result<store::RegionRead> read = co_await read_page(store, manifest);
+  if (!read) co_return error_of(read);
+  for (const Item& item : read->items) enter_order(manifest, parse_order(item.bytes));
+  set_coverage(manifest, read->coverage);
+  co_return OrdersRead{read->complete_as_of, read->more};
+}
+
+net::Task<Result<OrdersRead>> read_override_changes(net::Scope& scope, store::StoreClient& store,
+                                                    pb::Manifest& manifest, Instant until, store::Coverage at_least) {
+  while (true) {
+    const Result<store::RegionRead> read = co_await read_page(store, manifest);
+    if (!read) co_return error_of(read);
+    const std::vector<Item> items = in_turns(read->items, at_least);
+    std::span<const Item> left = items;
+    // One step is always taken, however long the read took.
+    while (!left.empty() && (left.size() == items.size() || scope.now() < until || at_least.covers(left[0].receipt))) {
+      const size_t length = step_length(left);
+      const Result<> entered = co_await enter_step(scope, store, left.first(length), manifest);
       if (!entered) co_return error_of(entered);
+      left = left.subspan(length);
     }
-    coverage.Clear();
-    read.coverage.save(coverage);
-    if (!read.more) co_return read.complete_as_of;
+    const store::Coverage coverage = coverage_without(*read, left);
+    set_coverage(manifest, coverage);
+    if (left.empty() && !read->more) co_return OrdersRead{read->complete_as_of, false};
+    if (scope.now() >= until && (coverage.covers(at_least) || !read->more)) co_return OrdersRead{std::nullopt, true};
   }
-  co_return std::optional<Instant>{};
+}
+
+void adopt_orders(pb::Manifest& manifest, const pb::Manifest& other) {
+  pb::OverrideTable& table = *manifest.mutable_overrides();
+  const pb::OverrideTable& theirs = other.overrides();
+  enter_map_order(manifest, other.maps().order());
+  for (const pb::Override& entry : theirs.overrides()) enter_override(table, entry);
+  table.set_drawn(std::max(table.drawn(), theirs.drawn()));
+  table.set_refused_through(std::max(table.refused_through(), theirs.refused_through()));
+  store::Coverage coverage{table.coverage()};
+  coverage.extend(store::Coverage{theirs.coverage()});
+  set_coverage(manifest, coverage);
 }
 
 net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry) {

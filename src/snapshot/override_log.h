@@ -7,13 +7,26 @@
 
 namespace kestrel::snapshot {
 
-enum class Orders { kAll, kOfMapsOnly };
+struct OrdersRead {
+  // The instant before which every acknowledged order has been read, if that is known.
+  std::optional<Instant> complete_as_of;
+  // Some are left, so read again at once.
+  bool more = false;
+};
 
-// Enters every change after the coverage of the manifest's table, and stores their blobs. One that was made on another
-// map still has that map's blob and regions: see ingest::OverrideFitter.
-// Returns the instant before which every acknowledged change has been read, if that is known.
-net::Task<Result<std::optional<Instant>>> read_override_changes(store::StoreClient& store, pb::Manifest& manifest,
-                                                                Orders wanted = Orders::kAll);
+// Enters the next stretch of orders after the coverage of the manifest's table. No blob is stored, so the manifest is
+// only for looking at.
+net::Task<Result<OrdersRead>> skim_orders(store::StoreClient& store, pb::Manifest& manifest);
+
+// Enters those orders, and stores their blobs. It stops soon after `until`, but not short of `at_least` if the store
+// has that much. After an error, too, the table's coverage tells what has been entered. A change that was made on
+// another map still has that map's blob and regions: see ingest::OverrideFitter.
+net::Task<Result<OrdersRead>> read_override_changes(net::Scope& scope, store::StoreClient& store,
+                                                    pb::Manifest& manifest, Instant until = Instant::max(),
+                                                    store::Coverage at_least = {});
+
+// Enters the orders that another manifest counts, for when the logs have lost them.
+void adopt_orders(pb::Manifest& manifest, const pb::Manifest& other);
 
 // Stores an override's roads, and names them in the entry.
 net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry);

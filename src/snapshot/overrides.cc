@@ -1,8 +1,8 @@
 #include "snapshot/overrides.h"
 
 #include <algorithm>
-
 #include <map>
+#include <unordered_set>
 
 namespace kestrel::snapshot {
 namespace {
@@ -17,6 +17,15 @@ void erase_if(google::protobuf::RepeatedPtrField<T>& items, Predicate unwanted) 
 
 bool concerns(const pb::Override& entry, RegionId region) {
   return std::binary_search(entry.regions().begin(), entry.regions().end(), region.value);
+}
+
+bool is_void(const pb::OverrideTable& table, uint64_t version) {
+  return table.void_through() != 0 && version <= table.void_through();
+}
+
+bool is_outvoted(const pb::OverrideTable& table, std::string_view name, uint64_t version) {
+  const pb::Override* held = find_override(table, name);
+  return is_void(table, version) || (held != nullptr && held->version() >= version);
 }
 
 void list_missing_roads(const pb::Override& entry, const std::string& served_map, v1::Override& listed) {
@@ -97,20 +106,58 @@ void use_fit(pb::Override& entry, std::string_view map_id, std::string_view next
   entry.mutable_about()->set_segments(fit->segments());
 }
 
+bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change) {
+  return is_outvoted(table, change.about().name(), change.version());
+}
+
 void enter_override(pb::OverrideTable& table, const pb::Override& change) {
-  const pb::Override* held = find_override(table, change.about().name());
-  if (held != nullptr && held->version() > change.version()) return;
+  if (is_outvoted(table, change)) return;
+  const std::string& name = change.about().name();
+  auto& entries = *table.mutable_overrides();
+  erase_if(entries, [&](const pb::Override& entry) { return entry.about().name() == name; });
+  erase_if(*table.mutable_claims(),
+           [&](const pb::OverrideClaim& claim) { return claim.name() == name && claim.version() <= change.version(); });
+  const auto place = std::ranges::upper_bound(entries, change.version(), {}, &pb::Override::version) - entries.begin();
+  *entries.Add() = change;
+  std::rotate(entries.pointer_begin() + place, entries.pointer_end() - 1, entries.pointer_end());
+}
+
+void enter_claim(pb::OverrideTable& table, const pb::OverrideClaim& claim) {
+  erase_if(*table.mutable_claims(), [&](const pb::OverrideClaim& held) {
+    return held.version() == claim.version() && held.name() == claim.name();
+  });
+  if (!claim.withdrawn() && !is_outvoted(table, claim.name(), claim.version())) *table.add_claims() = claim;
+}
+
+size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_name) {
+  std::unordered_set<std::string_view> names;
+  for (const pb::Override& entry : table.overrides()) {
+    if (is_active(entry)) names.insert(entry.about().name());
+  }
+  for (const pb::OverrideClaim& claim : table.claims()) names.insert(claim.name());
+  return names.size() - names.count(but_for_name);
+}
+
+uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms) {
+  const int64_t stale_before = unix_ms - kKeepNamesMs;
+  uint64_t newest = 0;
+  for (const pb::Override& entry : table.overrides()) {
+    if (!is_active(entry) && entry.about().expires_unix_ms() < stale_before) newest = std::max(newest, entry.version());
+  }
+  for (const pb::OverrideClaim& claim : table.claims()) {
+    if (claim.unix_ms() < stale_before) newest = std::max(newest, claim.version());
+  }
+  return newest;
+}
+
+void void_versions(pb::OverrideTable& table, uint64_t through) {
+  table.set_void_through(std::max(table.void_through(), through));
   erase_if(*table.mutable_overrides(),
-           [&](const pb::Override& entry) { return entry.about().name() == change.about().name(); });
-  *table.add_overrides() = change;
-  std::stable_sort(table.mutable_overrides()->pointer_begin(), table.mutable_overrides()->pointer_end(),
-                   [](const pb::Override* a, const pb::Override* b) { return a->version() < b->version(); });
+           [&](const pb::Override& entry) { return !is_active(entry) && is_void(table, entry.version()); });
+  erase_if(*table.mutable_claims(), [&](const pb::OverrideClaim& claim) { return is_void(table, claim.version()); });
 }
 
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms) {
-  erase_if(*table.mutable_overrides(), [=](const pb::Override& entry) {
-    return !is_active(entry) && entry.about().expires_unix_ms() + kKeepNamesMs < unix_ms;
-  });
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (entry.about().expires_unix_ms() > unix_ms) continue;
     entry.clear_blob();

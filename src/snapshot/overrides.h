@@ -48,10 +48,21 @@ bool are_all_fitted(const pb::OverrideTable& table, std::string_view map_id);
 // fits only the one for `next_map_id` stays.
 void use_fit(pb::Override& entry, std::string_view map_id, std::string_view next_map_id = {});
 
-// Enters a change, unless the table has a later one of that name. Changes may come in any order.
+// Whether the table has that change or a later one of its name, or may have forgotten one.
+bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change);
+// Enters a change, unless it is outvoted. Changes may come in any order.
 void enter_override(pb::OverrideTable& table, const pb::Override& change);
-// Ends the overrides whose time is up. Their names are kept a while longer, to outvote earlier changes that come late.
+void enter_claim(pb::OverrideTable& table, const pb::OverrideClaim& claim);
+// How many other names are active or claimed.
+size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_name);
+
+// Ends the overrides whose time is up. Their names are kept, to outvote earlier changes that come late.
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms);
+// The highest version among the names and claims that have been kept for long enough. 0 if there are none.
+uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms);
+// Forgets the names and claims up to a version, and passes over such changes from now on. Call it only once every one
+// that can ever be acknowledged has been entered.
+void void_versions(pb::OverrideTable& table, uint64_t through);
 
 // The blobs to apply to a region, in order.
 std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region);

@@ -7,7 +7,6 @@
 #include "base/timers.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
-#include "snapshot/override_log.h"
 #include "snapshot/overrides.h"
 
 namespace kestrel::snapshot {
@@ -20,6 +19,11 @@ constexpr Duration kLeastGap = 1s;
 constexpr Duration kFirstPatience = 300ms;
 // In one period.
 constexpr int kMostExtras = 2;
+// How long a round goes on entering orders. The rest wait for the next.
+constexpr Duration kOrdersTime = 1s;
+// How long it waits for the store to give it orders that an accepted manifest counts.
+constexpr Duration kOrdersPatience = 3s;
+constexpr Duration kReadPause = 20ms;
 
 void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   const auto names = cluster::with_drains({manifest.drained().begin(), manifest.drained().end()}, mandate.drains);
@@ -91,7 +95,7 @@ void Publisher::stand_down() {
 net::Task<> Publisher::publish_on_schedule(const cluster::Mandate& mandate) {
   const Instant started = scope_.now();
   const Result<> published = co_await publish(mandate, Kind::kRegular);
-  next_round_ = published ? started + period_ - timers::kLeaderTick : scope_.now() + kRetryPause;
+  next_round_ = published && !is_behind_ ? started + period_ - timers::kLeaderTick : scope_.now() + kRetryPause;
   extras_left_ = published ? kMostExtras : 0;
   const std::string complaint = published ? "" : published.error().message;
   if (std::exchange(last_complaint_, complaint) != complaint && !published) spdlog::info("no snapshot: {}", complaint);
@@ -110,7 +114,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
 
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, *own_place);
-  const Result<> entered = co_await enter_orders(manifest);
+  const Result<> entered = co_await enter_orders(round.basis, manifest);
   if (!entered) co_return entered;
   if (kind == Kind::kRegular) co_return co_await seal_and_commit(round, manifest);
   if (!orders_->are_for(manifest.map()) || !switcher_.may_put_off(round.basis, manifest)) {
@@ -129,13 +133,41 @@ pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandat
   return manifest;
 }
 
-net::Task<Result<>> Publisher::enter_orders(pb::Manifest& manifest) {
+net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& manifest) {
   pb::OverrideTable& overrides = *manifest.mutable_overrides();
-  if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
-  const auto read = co_await read_override_changes(store_, manifest);
+  const Result<OrdersRead> read = co_await read_orders(basis, manifest);
   if (!read) co_return error_of(read);
-  expire_overrides(overrides, calendar_.unix_ms());
+  if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
+  is_behind_ = read->more;
+  if (const auto now = calendar_.bounds()) expire_overrides(overrides, now->earliest_ms);
+  forget_names(overrides, *read);
   co_return co_await fit_overrides_(manifest);
+}
+
+// Gets at least as far as every accepted manifest, which the next must follow.
+net::Task<Result<OrdersRead>> Publisher::read_orders(const Basis& basis, pb::Manifest& manifest) {
+  const store::Coverage needed = basis.at_least(manifest.map(), RegionId(manifest.seals_size()));
+  for (const Instant started = scope_.now();;) {
+    const Result<OrdersRead> read =
+        co_await read_override_changes(scope_, store_, manifest, started + kOrdersTime, needed);
+    if (!read || store::Coverage{manifest.overrides().coverage()}.covers(needed)) co_return read;
+    if (read->complete_as_of >= started) {  // No majority holds the rest, as after a salvage.
+      basis.hand_orders_to(manifest);
+      co_return read;
+    }
+    if (scope_.now() > started + kOrdersPatience) co_return error(Code::kUnavailable, "cannot read the newest orders");
+    co_await scope_.sleep(kReadPause);
+  }
+}
+
+// A desk stores a change, and acknowledges it only if it then reads no refusal of its version. So a read that begins
+// after the refusal was stored has every such change.
+void Publisher::forget_names(pb::OverrideTable& table, const OrdersRead& read) {
+  const bool has_read_all = read.complete_as_of >= refused_since_;
+  void_versions(table, has_read_all ? refused_through_ : 0);
+  if (!has_read_all || table.refused_through() == refused_through_) return;
+  refused_through_ = table.refused_through();
+  refused_since_ = scope_.now();
 }
 
 net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Manifest& manifest) {
@@ -145,7 +177,11 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
   const bool takes_over = round.basis.last_term() < manifest.term() && last && last->as_of();
   const auto sealing = orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_, calendar_.unix_ms()),
                                       takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
-  Result<Snapshot> switched = co_await switcher_.try_switch(round, manifest);
+  // The first snapshot of another map must cover every order that the last one's seals have passed.
+  Result<Snapshot> switched = error(Code::kUnavailable, "orders are still being entered");
+  if (!is_behind_ || !switcher_.may_put_off(round.basis, manifest)) {
+    switched = co_await switcher_.try_switch(round, manifest);
+  }
   if (switched) {
     const Result<> committed = co_await commit(round, std::move(*switched));
     if (committed) orders_ = switcher_.release_orders();

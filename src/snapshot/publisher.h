@@ -9,6 +9,7 @@
 #include "cluster/leadership.h"
 #include "snapshot/announcer.h"
 #include "snapshot/map_switcher.h"
+#include "snapshot/override_log.h"
 #include "store/store_client.h"
 
 namespace kestrel::snapshot {
@@ -46,7 +47,9 @@ class Publisher {
   net::Task<> publish_on_schedule(const cluster::Mandate& mandate);
   net::Task<Result<>> publish(const cluster::Mandate& mandate, Kind kind);
   pb::Manifest begin_manifest(const Basis& basis, const cluster::Mandate& mandate, size_t own_place) const;
-  net::Task<Result<>> enter_orders(pb::Manifest& manifest);
+  net::Task<Result<>> enter_orders(const Basis& basis, pb::Manifest& manifest);
+  net::Task<Result<OrdersRead>> read_orders(const Basis& basis, pb::Manifest& manifest);
+  void forget_names(pb::OverrideTable& table, const OrdersRead& read);
   net::Task<Result<>> seal_and_commit(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit_seals(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit(const Round& round, Snapshot snapshot);
@@ -71,6 +74,11 @@ class Publisher {
   bool awaits_dating_ = false;
   std::optional<Instant> blobs_lost_;
   std::string last_complaint_;
+  // The last round left orders for the next.
+  bool is_behind_ = false;
+  // A value of OverrideTable.refused_through, and an instant by which a majority held it.
+  uint64_t refused_through_ = 0;
+  Instant refused_since_;
 
   std::atomic<uint64_t> stored_term_{0};
   mutable std::mutex verdicts_mutex_;

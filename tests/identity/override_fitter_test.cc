@@ -46,7 +46,7 @@ class OverrideFitterTest : public testing::Test {
   }
 
   Result<> publish() {
-    value_or_fail(store_.run(snapshot::read_override_changes(store_.client(), manifest_)));
+    value_or_fail(store_.run(snapshot::read_override_changes(store_.scope(), store_.client(), manifest_)));
     return store_.run(fitter_.fit(manifest_));
   }
   void stage() { manifest_.mutable_maps()->mutable_order()->mutable_staged()->set_map(after_.id()); }

@@ -197,10 +197,12 @@ TEST_P(MapSwitch, OfAClosureAndASwitchThatWouldReopenItAtMostOnePasses) {
     outcomes.emplace(*closed, *switched);
     world_.run_for(6s);
     EXPECT_EQ(snapshot::next_map(cluster_.newest()->manifest), *switched ? staging.stage() : "");
+    ASSERT_EQ(cluster_.newest()->manifest.maps().order().proposals_size(), 0);
     if (*switched) order(rollback_order());
     value_or_fail(cluster_.call(*cluster_.ingest[0], client::kRemoveOverride, removal));
-    ASSERT_EQ(cluster_.newest()->manifest.maps().order().proposals_size(), 0);
   }
+  world_.run_for(6s);
+  EXPECT_EQ(cluster_.newest()->manifest.maps().order().proposals_size(), 0);
   EXPECT_THAT(outcomes, testing::IsSupersetOf({std::pair{true, false}, std::pair{false, true}}));
 }
 

@@ -47,7 +47,10 @@ TEST(OverrideTable, AnExpiredOverrideStaysGoneAndIsThenForgotten) {
   expire_overrides(table, 1'000);
   expire_overrides(table, 0);
   EXPECT_THAT(overrides_for(table, kRegion), IsEmpty());
-  expire_overrides(table, to_ms(1h));
+  EXPECT_EQ(newest_stale_version(table, to_ms(3min)), 0);
+  void_versions(table, newest_stale_version(table, to_ms(1h)));
+  EXPECT_THAT(table.overrides(), IsEmpty());
+  enter_override(table, change("works", 1, 11));
   EXPECT_THAT(table.overrides(), IsEmpty());
 }
 

@@ -35,16 +35,14 @@ std::set<std::string> coming_maps(const pb::Manifest& manifest) {
 
 }  // namespace
 
-net::Task<Result<std::string>> ClosureGuard::outcome_of(pb::MapOrder order) {
-  Result<pb::Manifest> manifest = co_await with_acknowledged(snapshot::Orders::kOfMapsOnly);
-  if (!manifest) co_return error_of(manifest);
-  const std::string ordered_before = final_map(*manifest);
-  snapshot::enter_map_order(*manifest, order);
-  co_return final_map(*manifest) == ordered_before ? "" : final_map(*manifest);
+std::string ClosureGuard::outcome_of(const pb::MapOrder& order, pb::Manifest orders) {
+  const std::string ordered_before = final_map(orders);
+  snapshot::enter_map_order(orders, order);
+  return final_map(orders) == ordered_before ? "" : final_map(orders);
 }
 
 net::Task<Result<>> ClosureGuard::check_proposal(std::string map_id) {
-  const Result<pb::Manifest> manifest = co_await with_acknowledged(snapshot::Orders::kAll);
+  const Result<pb::Manifest> manifest = co_await with_acknowledged();
   if (!manifest) co_return error_of(manifest);
   std::vector<std::string> reopened;
   for (const pb::Override& entry : manifest->overrides().overrides()) {
@@ -68,11 +66,9 @@ net::Task<Result<>> ClosureGuard::check_proposal(std::string map_id) {
       map_id, fmt::join(reopened, " and "));
 }
 
-net::Task<Result<>> ClosureGuard::check_override(const pb::Order& change) {
+net::Task<Result<>> ClosureGuard::check_override(const pb::Order& change, const pb::Manifest& orders) {
   if (!snapshot::may_close(change.override())) co_return Result<>{};
-  const Result<pb::Manifest> manifest = co_await with_acknowledged(snapshot::Orders::kOfMapsOnly);
-  if (!manifest) co_return error_of(manifest);
-  for (const std::string& map_id : coming_maps(*manifest)) {
+  for (const std::string& map_id : coming_maps(orders)) {
     if (map_id == change.map()) continue;
     const Result<std::string> ways = co_await lost_ways(change.map(), map_id, change.roads());
     if (!ways) co_return error_of(ways);
@@ -85,13 +81,13 @@ net::Task<Result<>> ClosureGuard::check_override(const pb::Order& change) {
   co_return Result<>{};
 }
 
-net::Task<Result<pb::Manifest>> ClosureGuard::with_acknowledged(snapshot::Orders wanted) {
+net::Task<Result<pb::Manifest>> ClosureGuard::with_acknowledged() {
   pb::Manifest manifest = bulletin_.newest()->manifest;
   for (const Instant asked = scope_.now(); scope_.now() < asked + kReadPatience;) {
-    const Result<std::optional<Instant>> as_of = co_await snapshot::read_override_changes(store_, manifest, wanted);
-    if (as_of && *as_of >= asked) co_return manifest;
+    const auto read = co_await snapshot::read_override_changes(scope_, store_, manifest, asked + kReadPatience);
+    if (read && read->complete_as_of >= asked) co_return manifest;
     co_await scope_.sleep(kReadPause);
-    if (!as_of) manifest = bulletin_.newest()->manifest;
+    if (!read) manifest = bulletin_.newest()->manifest;
   }
   co_return error(Code::kUnavailable, "this node cannot read the newest orders from a majority of ingest nodes");
 }

@@ -19,17 +19,17 @@ class ClosureGuard {
                const snapshot::Bulletin& bulletin)
       : maps_(maps), store_(store), workers_(workers), bulletin_(bulletin), scope_(loop) {}
 
-  // The map that would be served in the end, were this order given after all that have been acknowledged. Empty if
-  // the order would change nothing.
-  net::Task<Result<std::string>> outcome_of(snapshot::pb::MapOrder order);
+  // The map that would be served in the end, were this order added to `orders`. Empty if it would change nothing.
+  static std::string outcome_of(const snapshot::pb::MapOrder& order, snapshot::pb::Manifest orders);
   // Call it once a proposal of that map is stored, and give the order only if it passes.
   net::Task<Result<>> check_proposal(std::string map_id);
-  // Call it once the override is stored. A call before that spares most refused ones from being stored at all.
-  net::Task<Result<>> check_override(const snapshot::pb::Order& change);
+  // Call it with orders that were read after the override was stored. A call before that spares most refused ones from
+  // being stored at all.
+  net::Task<Result<>> check_override(const snapshot::pb::Order& change, const snapshot::pb::Manifest& orders);
 
  private:
-  // The newest manifest, with every order that was acknowledged before the call.
-  net::Task<Result<snapshot::pb::Manifest>> with_acknowledged(snapshot::Orders wanted);
+  // The newest manifest, with every order that was acknowledged before the call, and its blobs stored.
+  net::Task<Result<snapshot::pb::Manifest>> with_acknowledged();
   // Names the closed ways that the second map lacks. Empty if there are none.
   net::Task<Result<std::string>> lost_ways(std::string from_id, std::string to_id, std::string roads);
 

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
+#include "base/hash.h"
 #include "client/methods.h"
 #include "ingest/overrides/override_change.h"
 #include "snapshot/overrides.h"
@@ -11,27 +10,54 @@
 namespace kestrel::ingest {
 namespace {
 
+namespace pb = snapshot::pb;
+
 constexpr int kMaxPlanning = 64;
+// So far from the limit, all nodes together cannot reach it with what they are storing.
+constexpr size_t kClaimFrom = kMaxOverrides / 2;
+constexpr size_t kMostUnclaimed = 64;
+// An end is dated by the later of clocks that disagree, so it may come this much too late.
+constexpr int64_t kMostDoubtMs = to_ms(1min);
+// A node that has just started has read its peers' clocks by then.
+constexpr Duration kClocksPatience = 1s;
+constexpr Duration kClocksPause = 50ms;
+
+Result<> check_room(const pb::OverrideTable& table, std::string_view name) {
+  const pb::Override* held = snapshot::find_override(table, name);
+  if ((held != nullptr && snapshot::is_active(*held)) || snapshot::places_taken(table, name) < kMaxOverrides) return {};
+  return error(Code::kFailedPrecondition, "there are {} overrides, with those being set; remove some, or merge them",
+               kMaxOverrides);
+}
+
+Result<> check_version(const pb::OverrideTable& table, const pb::Override& change) {
+  if (change.version() <= table.refused_through()) {
+    return error(Code::kFailedPrecondition,
+                 "version {} was drawn too long ago, so the change may or may not be made; see the list of overrides, "
+                 "and give the change anew if it is still wanted",
+                 change.version());
+  }
+  const pb::Override* held = snapshot::find_override(table, change.about().name());
+  if (held != nullptr && held->version() == change.version() && held->request_hash() != change.request_hash()) {
+    return error(Code::kInvalidArgument, "version {} belongs to another change; draw one for each", change.version());
+  }
+  return {};
+}
 
 }  // namespace
 
-OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
+OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, OrderBook& book,
                            Workers& workers, ClosureGuard& closures, const snapshot::Calendar& calendar,
                            const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher)
-    : maps_(maps),
-      replica_(replica),
-      workers_(workers),
-      closures_(closures),
-      calendar_(calendar),
-      bulletin_(bulletin),
-      scope_(loop) {
+    : maps_(maps), book_(book), workers_(workers), closures_(closures), calendar_(calendar), scope_(loop) {
   scope_.serve(router, client::kSetOverride,
-               [this](const auto& call) { scope_.spawn(answer(call, set(call.request()))); });
+               [this](const auto& call) { scope_.spawn(answer(call, set(call.request(), call.exchange()))); });
   scope_.serve(router, client::kRemoveOverride,
-               [this](const auto& call) { scope_.spawn(answer(call, remove(call.request()))); });
-  scope_.serve(router, client::kListOverrides, [this, &switcher](const auto& call) {
+               [this](const auto& call) { scope_.spawn(answer(call, remove(call.request(), call.exchange()))); });
+  scope_.serve(router, client::kListOverrides, [&bulletin, &switcher](const auto& call) {
     const snapshot::SnapshotPtr in_service = switcher.status().in_service;
-    call.reply(newest().map([&](const auto& known) { return snapshot::list_overrides(*known, in_service.get()); }));
+    const snapshot::SnapshotPtr known = bulletin.newest();
+    if (!known) return call.reply(error(Code::kUnavailable, "this node has no snapshot yet"));
+    call.reply(snapshot::list_overrides(*known, in_service.get()));
   });
 }
 
@@ -41,71 +67,129 @@ net::Task<> OverrideDesk::answer(net::Call<In, Out> call, net::Task<Result<Out>>
   call.reply(result);
 }
 
-net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverrideRequest& request) {
-  if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
+net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverrideRequest& request,
+                                                             net::Exchange& exchange) {
   const Result<map::Map> map = served_map();
   if (!map) co_return error_of(map);
-  auto plan = [map = *map, request, now = calendar_.unix_ms()] { return plan_override(map, request, now); };
+  const Result<int64_t> now = co_await sure_time();
+  if (!now) co_return error_of(now);
+  if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
+  auto plan = [map = *map, request, now = *now] { return plan_override(map, request, now); };
   const auto planning = workers_.run(scope_.loop(), std::move(plan));
   ++planning_;
   Result<PlannedOverride> planned = co_await planning;
   --planning_;
   if (!planned) co_return error_of(planned);
 
-  const Result<snapshot::SnapshotPtr> known = newest();
-  if (!known) co_return error_of(known);
-  const auto& entries = (*known)->manifest.overrides().overrides();
-  const auto stays = [&](const snapshot::pb::Override& entry) {
-    return snapshot::is_active(entry) && entry.about().name() != request.name();
-  };
-  if (std::count_if(entries.begin(), entries.end(), stays) >= kMaxOverrides) {
-    co_return error(Code::kFailedPrecondition, "there are {} overrides; remove some, or merge them", kMaxOverrides);
-  }
-  if (!(*known)->manifest.maps().order().staged().map().empty()) {
-    const Result<> would_hold = co_await closures_.check_override(planned->change);
-    if (!would_hold) co_return error(would_hold.error().code, "nothing is set: {}", would_hold.error().message);
-  }
+  pb::Order& change = planned->change;
+  const Result<> numbered = co_await number(*change.mutable_override(), request, exchange);
+  if (!numbered) co_return error_of(numbered);
+  const OrderBook::Orders before = book_.last_read();
+  const Result<> would_hold = co_await closures_.check_override(change, *before);
+  if (!would_hold) co_return error(would_hold.error().code, "nothing is set: {}", would_hold.error().message);
 
-  const Result<store::Receipt> stored = co_await append(planned->change, **known);
-  if (!stored) co_return error_of(stored);
-  const Result<> holds = co_await closures_.check_override(planned->change);
+  const Result<OrderBook::Orders> after = co_await store_within_limit(change);
+  if (!after) co_return error_of(after);
+  const Result<> holds = co_await closures_.check_override(change, **after);
   if (!holds) co_return error(holds.error().code, "the override is set, but may not last: {}", holds.error().message);
+  // A repeat is answered with the times of the copy that counts.
+  const pb::Override* held = snapshot::find_override((*after)->overrides(), request.name());
+  if (held != nullptr && held->version() == change.override().version()) {
+    *planned->reply.mutable_override() = held->about();
+  }
   const v1::Override& about = planned->reply.override();
   spdlog::info("override '{}' set: {} on {} segments for {} s", about.name(), about.action(), about.segments(),
                request.duration_s());
   co_return planned->reply;
 }
 
-net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::RemoveOverrideRequest& request) {
-  Result<snapshot::pb::Order> change = served_map().and_then(
-      [&](const map::Map& map) { return plan_removal(map, request.name(), calendar_.unix_ms()); });
-  if (!change) co_return error_of(change);
-  const Result<snapshot::SnapshotPtr> known = newest();
+net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::RemoveOverrideRequest& request,
+                                                                   net::Exchange& exchange) {
+  const Result<snapshot::SnapshotPtr> known = book_.newest_snapshot();
   if (!known) co_return error_of(known);
+  const auto now = calendar_.bounds();
+  Result<pb::Order> change = served_map().and_then([&](const map::Map& map) {
+    return plan_removal(map, request.name(), now ? now->latest_ms : calendar_.unix_ms());
+  });
+  if (!change) co_return error_of(change);
+  const Result<> numbered = co_await number(*change->mutable_override(), request, exchange);
+  if (!numbered) co_return error_of(numbered);
 
-  const Result<store::Receipt> stored = co_await append(std::move(*change), **known);
-  if (!stored) co_return error_of(stored);
+  const Result<OrderBook::Orders> after = co_await store(*change);
+  if (!after) co_return error_of(after);
   spdlog::info("override '{}' removed", request.name());
-  const snapshot::pb::Override* listed = snapshot::find_override((*known)->manifest.overrides(), request.name());
+  const pb::Override* listed = snapshot::find_override((*known)->manifest.overrides(), request.name());
   v1::RemoveOverrideResponse reply;
   reply.set_was_listed(listed != nullptr && snapshot::is_active(*listed));
   co_return reply;
 }
 
-Result<snapshot::SnapshotPtr> OverrideDesk::newest() const {
-  if (snapshot::SnapshotPtr known = bulletin_.newest()) return known;
-  return error(Code::kUnavailable, "this node has no snapshot yet");
-}
-
 Result<map::Map> OverrideDesk::served_map() const {
-  return newest().and_then([this](const snapshot::SnapshotPtr& known) { return maps_.find(known->manifest.map()); });
+  return book_.newest_snapshot().and_then([this](const auto& known) { return maps_.find(known->manifest.map()); });
 }
 
-net::Future<Result<store::Receipt>> OverrideDesk::append(snapshot::pb::Order change, const snapshot::Snapshot& known) {
-  const snapshot::pb::Override* held =
-      snapshot::find_override(known.manifest.overrides(), change.override().about().name());
-  change.mutable_override()->set_version(versions_.next(held != nullptr ? held->version() : 0, calendar_.unix_ms()));
-  return append_order(scope_.loop(), replica_, known.manifest, change);
+// Never before the true time, so that no override ends early.
+net::Task<Result<int64_t>> OverrideDesk::sure_time() {
+  for (const Instant until = scope_.now() + kClocksPatience; !calendar_.bounds() && scope_.now() < until;) {
+    co_await scope_.sleep(kClocksPause);
+  }
+  const std::optional<snapshot::Calendar::Bounds> now = calendar_.bounds();
+  if (!now) co_return error(Code::kUnavailable, "nothing is set: this node cannot reach a majority of ingest nodes");
+  const int64_t doubt_ms = now->latest_ms - now->earliest_ms;
+  if (doubt_ms <= kMostDoubtMs) co_return now->latest_ms;
+  co_return error(Code::kUnavailable,
+                  "nothing is set: the ingest nodes' clocks differ by {} s, and no majority tells which is right; "
+                  "correct the clock, or start the nodes that are down",
+                  doubt_ms / 1000);
+}
+
+template <typename Request>
+net::Task<Result<>> OverrideDesk::number(pb::Override& change, const Request& request, net::Exchange& exchange) {
+  const Result<uint64_t> version = co_await book_.version_for(request.version(), exchange);
+  if (!version) co_return error_of(version);
+  change.set_version(*version);
+  change.set_request_hash(hash64(request.SerializeAsString()));
+  co_return check_version(book_.last_read()->overrides(), change);
+}
+
+net::Task<Result<OrderBook::Orders>> OverrideDesk::store_within_limit(const pb::Order& change) {
+  const pb::OverrideTable& table = book_.last_read()->overrides();
+  const std::string& name = change.override().about().name();
+  if (unclaimed_ < kMostUnclaimed && snapshot::places_taken(table, name) < kClaimFrom) {
+    ++unclaimed_;
+    Result<OrderBook::Orders> after = co_await store(change);
+    --unclaimed_;
+    co_return after;
+  }
+  if (const Result<> room = check_room(table, name); !room) co_return error_of(room);
+  const Result<> claimed = co_await claim_place(change.override());
+  if (!claimed) co_return error_of(claimed);
+  co_return co_await store(change);
+}
+
+// Each stores its claim and then reads the others', so of two that want the last place, at least one sees the other.
+net::Task<Result<>> OverrideDesk::claim_place(const pb::Override& change) {
+  pb::Order notice;
+  pb::OverrideClaim& claim = *notice.mutable_claim();
+  claim.set_name(change.about().name());
+  claim.set_version(change.version());
+  claim.set_unix_ms(change.about().set_unix_ms());
+  const Result<> stored = co_await book_.append(notice);
+  if (!stored) co_return stored;
+  const Result<OrderBook::Orders> orders = co_await book_.read();
+  const Result<> room = orders.and_then([&](const auto& read) { return check_room(read->overrides(), claim.name()); });
+  claim.set_withdrawn(true);
+  if (!room) co_await book_.append(notice);  // If this fails, the claim ends with its version.
+  co_return room;
+}
+
+net::Task<Result<OrderBook::Orders>> OverrideDesk::store(const pb::Order& change) {
+  const Result<> stored = co_await book_.append(change);
+  if (!stored) co_return error_of(stored);
+  // Snapshots pass over the change if its version was refused before it was stored.
+  const Result<OrderBook::Orders> after = co_await book_.read();
+  if (!after) co_return error(after.error().code, "the change may or may not be made: {}", after.error().message);
+  co_return check_version((*after)->overrides(), change.override()).map([&] { return *after; });
 }
 
 }  // namespace kestrel::ingest

@@ -7,40 +7,46 @@
 #include "snapshot/bulletin.h"
 #include "snapshot/calendar.h"
 #include "snapshot/service/switcher.h"
-#include "store/replica.h"
 
 namespace kestrel::ingest {
 
 // Each is listed in every manifest.
-constexpr int kMaxOverrides = 2'000;
+constexpr size_t kMaxOverrides = 2'000;
 
 // Serves SetOverride, RemoveOverride and ListOverrides.
 //
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class OverrideDesk {
  public:
-  OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               Workers& workers, ClosureGuard& closures, const snapshot::Calendar& calendar,
-               const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher);
+  OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, OrderBook& book, Workers& workers,
+               ClosureGuard& closures, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin,
+               const snapshot::Switcher& switcher);
 
  private:
-  net::Task<Result<v1::SetOverrideResponse>> set(const v1::SetOverrideRequest& request);
-  net::Task<Result<v1::RemoveOverrideResponse>> remove(const v1::RemoveOverrideRequest& request);
+  net::Task<Result<v1::SetOverrideResponse>> set(const v1::SetOverrideRequest& request, net::Exchange& exchange);
+  net::Task<Result<v1::RemoveOverrideResponse>> remove(const v1::RemoveOverrideRequest& request,
+                                                       net::Exchange& exchange);
   template <typename In, typename Out>
   net::Task<> answer(net::Call<In, Out> call, net::Task<Result<Out>> work);
 
-  Result<snapshot::SnapshotPtr> newest() const;
   Result<map::Map> served_map() const;
-  net::Future<Result<store::Receipt>> append(snapshot::pb::Order change, const snapshot::Snapshot& known);
+  net::Task<Result<int64_t>> sure_time();
+  // Gives the change its version.
+  template <typename Request>
+  net::Task<Result<>> number(snapshot::pb::Override& change, const Request& request, net::Exchange& exchange);
+  // Stores a new override, unless that would make too many. Both return the orders as they are afterwards.
+  net::Task<Result<OrderBook::Orders>> store_within_limit(const snapshot::pb::Order& change);
+  net::Task<Result<OrderBook::Orders>> store(const snapshot::pb::Order& change);
+  net::Task<Result<>> claim_place(const snapshot::pb::Override& change);
 
   const map::Library& maps_;
-  store::Replica& replica_;
+  OrderBook& book_;
   Workers& workers_;
   ClosureGuard& closures_;
   const snapshot::Calendar& calendar_;
-  const snapshot::Bulletin& bulletin_;
-  OrderVersions versions_;
   int planning_ = 0;
+  // The overrides that are being stored without a claim.
+  size_t unclaimed_ = 0;
   net::Scope scope_;
 };
 
