@@ -41,6 +41,11 @@ Pose pose_at(const Map& map, Position position);
 // The original segment that runs the other way along the same road. Not valid on a one-way road.
 SegmentId opposite_of(const Map& map, SegmentId id);
 
+// The same place in that direction.
+inline Position turned_round(const Map& map, Position at) {
+  return {opposite_of(map, at.segment), static_cast<uint16_t>(Position::kEnd - at.offset)};
+}
+
 // Appends the line from `start_offset` on the first segment of a path to `end_offset` on its last. Never repeats the
 // point before, so that legs join up. The path must not be empty.
 void append_path_points(const Map& map, std::span<const SegmentId> path, uint16_t start_offset, uint16_t end_offset,

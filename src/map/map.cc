@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "map/inbound.h"
 #include "map/map_file.h"
 
 namespace kestrel::map {
@@ -65,6 +66,7 @@ Map Map::open(const std::filesystem::path& file) {
   map.region_grid_ = std::make_shared<RegionGrid>(value_or_fail(RegionGrid::from_bytes(grid_bytes)));
   map.drives_on_left_ = read.drives_on_left;
   map.version_ = read.version;
+  map.inbound_ = std::make_shared<const std::vector<SegmentId>>(inbound_segments(map));
   return map;
 }
 

@@ -102,6 +102,8 @@ class Map {
     while (segment(id).has(Segment::kCopy)) id = SegmentId{id.value - 1};
     return id;
   }
+  // Whether an original with Segment::kIsland leads off its island, as a road that comes in over the map's edge does.
+  bool is_inbound(SegmentId id) const { return std::ranges::binary_search(*inbound_, id); }
   Weight weight(SegmentId id, Speed now) const { return weight_of(segment(id).length_cm, segment(id).free_flow, now); }
 
   IdRange<RoadId> roads() const { return {RoadId{0}, RoadId{arrays_.roads.size() - 1}}; }
@@ -156,6 +158,7 @@ class Map {
   std::string id_;
   Arrays arrays_;
   std::shared_ptr<const RegionGrid> region_grid_;
+  std::shared_ptr<const std::vector<SegmentId>> inbound_;
   bool drives_on_left_ = false;
   uint32_t version_ = 0;
 };

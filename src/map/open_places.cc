@@ -1,7 +1,11 @@
 #include "map/open_places.h"
 
+#include <set>
+
 #include "map/geometry.h"
-#include "map/tile_search.h"
+#include "map/nearest_open.h"
+#include "map/open_turns.h"
+#include "map/snap_junction.h"
 
 namespace kestrel::map {
 namespace {
@@ -11,53 +15,84 @@ constexpr uint32_t kMouthCm = 2500;
 
 // Leaves the snap alone, and returns false, if that would leave no position.
 bool drop_positions(Snap& snap, const auto& is_dropped) {
-  if (std::ranges::all_of(snap.positions(), is_dropped, &Position::segment)) return false;
-  const auto dropped = std::ranges::remove_if(std::span{snap.slots}.first(snap.count), is_dropped, &Position::segment);
-  snap.count -= dropped.size();
+  if (std::ranges::all_of(snap.positions(), is_dropped)) return false;
+  snap.count -= std::ranges::remove_if(std::span{snap.slots}.first(snap.count), is_dropped).size();
   return true;
 }
 
-// Snaps to a place that lies on a road, such as a junction with all its arms.
-Snap snap_on_road(const Map& map, const Pin& pin, Coordinate place) {
-  Snap there = snap(map, {.place = place});
-  const Metres away = Plane{pin.place}.to_metres(there.place);
-  there.distance_m = static_cast<float>(std::hypot(away.east, away.north));
+// How the versions before 3 find the positions at a place on a road. A street nearby may win.
+Snap snap_again(const Map& map, Coordinate place) { return snap(map, {.place = place, .rule = &kSecondSnapRule}); }
+
+Snap both_ways_at(const Map& map, Position position) {
+  Snap there{.place = pose_at(map, position).place};
+  there.add(position);
+  if (const Position turned = turned_round(map, position); turned.segment.valid()) there.add(turned);
   return there;
 }
 
-bool takes_pickups(const Segment& segment) {
-  return segment.road_class != RoadClass::kMotorway && segment.road_class != RoadClass::kFerry &&
-         !segment.has(Segment::kNoStopping) && !segment.has(Segment::kTunnel) && !segment.has(Segment::kIsland);
+Snap at_junction_if_near(const Map& map, Snap on_road) {
+  const Pin pin{.place = on_road.place};
+  move_to_junction(map, pin, {map, pin}, on_road);
+  return on_road;
 }
 
-// Of equally near positions the lowest segment wins.
-Position nearest_open(const Map& map, const MapBarriers& barriers, Coordinate place) {
-  const Tiles& tiles = map.arrays().tiles;
-  const Vicinity vicinity{place};
-  float limit_m = Pin::kMaxRadiusM, limit_m2 = limit_m * limit_m;
-  Position best;
-  const auto offer = [&](Position at, float square_m2) {
-    if (!at.segment.valid() || std::pair{square_m2, at.segment} >= std::pair{limit_m2, best.segment}) return;
-    if (!takes_pickups(map.segment(at.segment)) || barriers.is_cut_off(map, at.segment)) return;
-    best = at;
-    limit_m2 = square_m2;
-    limit_m = std::sqrt(square_m2);
-  };
-  vicinity.for_each_tile_outwards(tiles, limit_m, [&](const Tile& tile) {
-    vicinity.for_each_piece(tiles, tile, limit_m2, [&](const NearPiece& piece) {
-      offer({WayWord::segment(piece.word(kForwardRow)), piece.offset()}, piece.square_m2);
-      offer({WayWord::segment(piece.word(kBackwardRow)), static_cast<uint16_t>(Position::kEnd - piece.offset())},
-            piece.square_m2);
-    });
+void measure_from(const Pin& pin, Snap& snap) {
+  const Metres away = Plane{pin.place}.to_metres(snap.place);
+  snap.distance_m = static_cast<float>(std::hypot(away.east, away.north));
+}
+
+// The ways by which a car may have come onto an original. A private road counts only if no other does.
+std::vector<SegmentId> ways_onto(const Map& map, SegmentId id) {
+  std::vector<SegmentId> ways = ways_into(map, map.segment(id).tail);
+  std::erase_if(ways, [&](SegmentId from) {
+    return std::ranges::none_of(map.turns(from), [&](const Turn& turn) { return map.original_of(turn.to) == id; });
   });
-  return best;
+  const auto is_private = [&](SegmentId from) { return map.segment(from).has(Segment::kDestinationOnly); };
+  if (!std::ranges::all_of(ways, is_private)) std::erase_if(ways, is_private);
+  return ways;
+}
+
+// Puts a car at the end of a way, with the open roads that it may turn onto there.
+void add_end_of(const Map& map, const MapBarriers& barriers, SegmentId way, Snap& snap) {
+  if (!is_stuck(map, barriers, way)) snap.add({way, Position::kEnd});
+  for (const Turn& turn : map.turns(way)) {
+    const Segment& onto = map.segment(turn.to);
+    if (onto.has(Segment::kCopy) || onto.has(Segment::kDestinationOnly) || onto.has(Segment::kIsland)) continue;
+    if (is_allowed(map, barriers, {turn.to, way}) && !is_stuck(map, barriers, turn.to)) snap.add({turn.to, 0});
+  }
+}
+
+// The nearest junction that a stuck car has come by, up to `most_cm` back, at which it could have taken an open road.
+Snap junction_behind(const Map& map, const MapBarriers& barriers, Position car, uint64_t most_cm) {
+  std::set<std::pair<uint64_t, SegmentId>> behind{{part_cm(map.segment(car.segment), car.offset), car.segment}};
+  std::set<SegmentId> seen;
+  while (!behind.empty() && behind.begin()->first <= most_cm) {
+    const auto [back_cm, id] = behind.extract(behind.begin()).value();
+    if (!seen.insert(id).second) continue;
+    Snap mouth{.place = map.junction(map.segment(id).tail)};
+    for (const SegmentId way : ways_onto(map, id)) {
+      add_end_of(map, barriers, way, mouth);
+      behind.emplace(back_cm + map.segment(way).length_cm, way);
+    }
+    if (mouth.placed()) return mouth;
+  }
+  return {};
 }
 
 }  // namespace
 
 bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap) {
-  const auto is_stuck = [&](SegmentId id) { return barriers.way_out_cm(map, id).has_value(); };
-  if (!snap.placed() || drop_positions(snap, is_stuck)) return false;
+  const auto is_out = [&](Position at) {
+    return at.offset == Position::kEnd && std::ranges::any_of(map.turns(at.segment), [&](const Turn& turn) {
+             return is_allowed(map, barriers, {turn.to, at.segment}) && !is_stuck(map, barriers, turn.to);
+           });
+  };
+  // At the very end of a closed road, a heading may leave a car no other position with all its turns.
+  const bool keeps_ends = pin.heading && pin.rule->version >= 3;
+  const auto is_inside = [&](Position at) {
+    return is_stuck(map, barriers, at.segment) && !(keeps_ends && is_out(at));
+  };
+  if (!snap.placed() || drop_positions(snap, is_inside)) return false;
 
   const auto way_out_cm = [&](Position at) -> uint64_t {
     const Segment& segment = map.segment(at.segment);
@@ -66,15 +101,18 @@ bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin,
   };
   Position best = snap.slots.front();
   for (const Position at : snap.positions()) {
-    const Position turned{opposite_of(map, at.segment), static_cast<uint16_t>(Position::kEnd - at.offset)};
-    for (const Position way : {at, turned}) {
+    for (const Position way : {at, turned_round(map, at)}) {
       if (way.segment.valid() && way_out_cm(way) < way_out_cm(best)) best = way;
     }
   }
   const Segment& segment = map.segment(best.segment);
   const uint32_t inside_cm = part_cm(segment, best.offset);
   if (inside_cm <= kMouthCm && inside_cm < way_out_cm(best)) {
-    if (Snap mouth = snap_on_road(map, pin, map.junction(segment.tail)); drop_positions(mouth, is_stuck)) {
+    Snap mouth = pin.rule->version < 3
+                     ? snap_again(map, map.junction(segment.tail))
+                     : junction_behind(map, barriers, best, std::min<uint64_t>(kMouthCm, way_out_cm(best) - 1));
+    if (drop_positions(mouth, is_inside)) {
+      measure_from(pin, mouth);
       return std::exchange(snap, mouth).place != mouth.place;
     }
   }
@@ -84,14 +122,18 @@ bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin,
 }
 
 bool end_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap) {
-  const auto is_cut_off = [&](SegmentId id) { return barriers.is_cut_off(map, id); };
+  const auto is_cut_off = [&](Position at) { return barriers.is_cut_off(map, at.segment); };
   if (!snap.placed() || drop_positions(snap, is_cut_off)) return false;
 
   const Position open = nearest_open(map, barriers, pin.place);
   if (!open.segment.valid()) return false;
-  const Coordinate place = pose_at(map, open).place;
-  Snap there = snap_on_road(map, pin, place);
-  if (!drop_positions(there, is_cut_off)) there = {place, there.distance_m, 1, {open}};
+  Snap on_road = both_ways_at(map, open);
+  Snap there = pin.rule->version < 3 ? snap_again(map, on_road.place) : at_junction_if_near(map, on_road);
+  if (!drop_positions(there, is_cut_off)) {
+    drop_positions(on_road, [&](Position at) { return pin.rule->version < 3 ? at != open : is_cut_off(at); });
+    there = on_road;
+  }
+  measure_from(pin, there);
   const Metres moved = Plane{snap.place}.to_metres(there.place);
   snap = there;
   return std::hypot(moved.east, moved.north) >= 1;

@@ -60,7 +60,7 @@ class PinScores {
   float penalty_m(uint32_t way, float agreement) const {
     if ((way & WayWord::kAbsent) != 0) return std::numeric_limits<float>::infinity();
     const float fixed_m =
-        ((way & WayWord::kIsland) != 0 ? kIslandM : 0) + ((way & WayWord::kTunnel) != 0 ? penalties_.tunnel_m : 0);
+        (is_stranded_on(way) ? kIslandM : 0) + ((way & WayWord::kTunnel) != 0 ? penalties_.tunnel_m : 0);
     // Most pins have a heading and are on a street, and those are spared the load of a segment.
     if (pin_.heading && (way & WayWord::kNoStopping) == 0) return fixed_m + kCrosswiseM * (1 - agreement);
     return fixed_m + kind_penalty_m(map_.segment(WayWord::segment(way))) +
@@ -71,6 +71,12 @@ class PinScores {
   bool is_at_kerb(float right_m) const { return (map_.drives_on_left() ? -right_m : right_m) > -kCentreLineM; }
 
  private:
+  // A car that is under way needs only a way out.
+  bool is_stranded_on(uint32_t way) const {
+    if ((way & WayWord::kIsland) == 0) return false;
+    return !(pin_.heading && pin_.is_car() && map_.is_inbound(WayWord::segment(way)));
+  }
+
   float kind_penalty_m(const Segment& segment) const {
     if (segment.road_class == RoadClass::kFerry) return penalties_.ferry_m;
     if (segment.road_class == RoadClass::kMotorway) return penalties_.motorway_m;

@@ -1,5 +1,5 @@
-// From coordinates to roads. Everything here depends on the map alone, never on traffic, so every node places a point
-// in the same way. All calls are safe from any thread, and snapping allocates nothing.
+// From coordinates to roads. Everything here depends on the map and the pin alone, never on speeds, so every node
+// places a point in the same way. All calls are safe from any thread.
 #pragma once
 
 #include <array>
@@ -13,10 +13,14 @@
 
 namespace kestrel::map {
 
+class MapBarriers;
+
 // A point to be placed on a road. Its numbers must be finite.
 struct Pin {
   static constexpr float kDefaultRadiusM = 1000;
   static constexpr float kMaxRadiusM = 10000;
+
+  bool is_car() const { return starts_under != nullptr && rule->version >= 3; }
 
   Coordinate place;
   // Degrees clockwise from north. Evidence for a road and a direction, not a filter.
@@ -26,6 +30,8 @@ struct Pin {
   // On a two-way road, take only the direction that has the pin on its kerb side.
   bool curb = false;
   const SnapRule* rule = &kSnapRule;
+  // Set if a trip starts here. The pin is then a car, which cannot walk past a bollard or a ban as a rider can.
+  const MapBarriers* starts_under = nullptr;
 };
 
 // Where a pin was placed: one direction of a road, both, or the ways into and out of a junction.

@@ -2,15 +2,25 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "map/open_turns.h"
+
 namespace kestrel::map {
 namespace {
 
 // Finds the pieces that end at a place, which measure exactly 0.
 constexpr float kTouchingM2 = 1e-6F;
 
+template <typename T>
+using Few = boost::container::small_vector<T, 32>;
+
+bool has(const auto& list, const auto& item) { return std::ranges::find(list, item) != list.end(); }
+
 // One way into or out of a junction.
 struct Arm {
+  bool leaves() const { return position.offset == 0; }
+
   Position position;
+  JunctionId junction;
   // The same road's other direction, if it has one.
   SegmentId opposite;
   float penalty_m = 0;
@@ -28,64 +38,183 @@ struct Way {
   float right_m = 0;
 };
 
+void for_each_piece_at(const Map& map, Coordinate place, const auto& visit) {
+  const Tiles& tiles = map.arrays().tiles;
+  const Vicinity vicinity{place};
+  for_each_tile(tiles, {place.x, place.x, place.y, place.y},
+                [&](const Tile& tile) { vicinity.for_each_piece(tiles, tile, kTouchingM2, visit); });
+}
+
+float distance_m(const Pin& pin, const PinScores& scores, Coordinate place) {
+  const float east = wrap_x(int64_t{place.x} - pin.place.x) * scores.vicinity().metres_per_x();
+  const float north = (place.y - pin.place.y) * Vicinity::kMetresPerY;
+  return std::sqrt(east * east + north * north);
+}
+
 // The arms of a junction, and of those that count as one with it. The index finds them, as the map lists no ways in.
 class Arms {
  public:
   Arms(const Map& map, const Pin& pin, const PinScores& scores, JunctionId junction)
-      : map_(map), pin_(pin), scores_(scores) {
-    junctions_.push_back(junction);
-    // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
-    for (size_t next = 0; next < junctions_.size(); ++next) add_arms_of(junctions_[next]);
+      : map_(map), pin_(pin), scores_(scores), junctions_{{0, junction}} {
+    // Nearest first, so that each has its least distance by the time it is opened.
+    for (size_t next = 0; next < junctions_.size(); ++next) {
+      std::iter_swap(junctions_.begin() + next, std::min_element(junctions_.begin() + next, junctions_.end()));
+      add_arms_of(junctions_[next]);
+    }
   }
 
+  // The snap has the pin's positions on its road.
   void put_likely_ones_in(Snap& snap) const {
-    if (arms_.empty()) return;
-    const float most_m = least_penalty_m_ + kLikelyArmM;
-    const auto is_likely = [&](SegmentId id) {
-      return std::ranges::any_of(arms_,
-                                 [&](const Arm& arm) { return arm.position.segment == id && arm.penalty_m <= most_m; });
+    Few<Arm> kept;
+    const auto is_likely_way = [&](SegmentId id) {
+      return std::ranges::any_of(arms_, [&](const Arm& arm) { return arm.position.segment == id && is_likely(arm); });
     };
-    snap.count = 0;
     for (const Arm& arm : arms_) {
-      if (arm.penalty_m > most_m || (pin_.curb && !scores_.is_at_kerb(arm.right_m) && is_likely(arm.opposite)))
-        continue;
-      snap.add(arm.position);
+      if (is_likely(arm) && !(pin_.curb && !scores_.is_at_kerb(arm.right_m) && is_likely_way(arm.opposite)))
+        kept.push_back(arm);
+    }
+    if (pin_.is_car()) keep_those_in_reach(snap, kept);
+    if (kept.empty()) return;
+    if (kept.size() > Snap::kMaxPositions && is_bounded()) put_most_needed_first(snap, kept);
+    snap.count = 0;
+    for (const Arm& arm : kept) {
+      const bool is_new = std::ranges::count(snap.positions(), arm.position.segment, &Position::segment) == 0;
+      if (!is_new || snap.count < Snap::kMaxPositions || !is_bounded()) snap.add(arm.position);
     }
   }
 
  private:
-  void add_arms_of(JunctionId junction) {
-    const Tiles& tiles = map_.arrays().tiles;
-    const Coordinate place = map_.junction(junction);
-    const Coordinate from_pin{wrap_x(int64_t{place.x} - pin_.place.x), place.y - pin_.place.y};
-    const Vicinity vicinity{place};
-    for_each_tile(tiles, {place.x, place.x, place.y, place.y}, [&](const Tile& tile) {
-      vicinity.for_each_piece(tiles, tile, kTouchingM2, [&](const NearPiece& piece) {
-        const Step step = scores_.step_of(piece);
-        const bool starts_road = (piece.word(kOffsetsRow) & 0xffff) == 0;
-        const bool ends_road = piece.word(kOffsetsRow) >> 16 == Position::kEnd;
-        const Way forward{piece.word(kForwardRow), piece.word(kBackwardRow),       starts_road, ends_road,
-                          scores_.agreement(step), scores_.right_m(step, from_pin)};
-        add_arm(junction, forward);
-        add_arm(junction,
-                {forward.opposite, forward.word, ends_road, starts_road, -forward.agreement, -forward.right_m});
+  struct Member {
+    auto operator<=>(const Member&) const = default;
+
+    // Along short roads from the first.
+    uint32_t away_cm = 0;
+    JunctionId junction;
+  };
+
+  bool is_bounded() const { return pin_.rule->version >= 3; }
+  bool is_likely(const Arm& arm) const { return arm.penalty_m <= least_penalty_m_ + kLikelyArmM; }
+  bool is_short(const Segment& segment) const { return segment.length_cm < 100 * pin_.rule->junction_m; }
+  auto member(JunctionId junction) const { return std::ranges::find(junctions_, junction, &Member::junction); }
+  // Whether a segment lies within what counts as one junction.
+  bool is_link(SegmentId id) const {
+    const Segment& segment = map_.segment(id);
+    return is_short(segment) && member(segment.tail) != junctions_.end() && member(segment.head) != junctions_.end();
+  }
+
+  // Whether an arm is where one of the snap's positions comes to the first junction.
+  bool is_own(const Snap& snap, const Arm& arm) const {
+    return arm.junction == junctions_.front().junction && std::ranges::any_of(snap.positions(), [&](Position at) {
+             return at.segment == arm.position.segment && (at.offset <= Position::kEnd / 2) == arm.leaves();
+           });
+  }
+
+  // The ways in whose turns a car may take. One that has just left the junction may still be on any way that led it
+  // there, and even a closed road does not hold it.
+  Few<SegmentId> ways_in_of(const Few<Arm>& own) const {
+    Few<SegmentId> ways_in, ways_out;
+    for (const Arm& arm : own) (arm.leaves() ? ways_out : ways_in).push_back(arm.position.segment);
+    if (!ways_in.empty()) return ways_in;
+    for (size_t at = 0; at < ways_out.size(); ++at) {
+      const SegmentId out = ways_out[at];
+      for (const Arm& arm : arms_) {
+        const SegmentId in = arm.position.segment;
+        const auto leads_there = [&](const Turn& turn) {
+          return map_.original_of(turn.to) == out &&
+                 (is_allowed(map_, *pin_.starts_under, {turn.to, in}) || is_stuck(map_, *pin_.starts_under, out));
+        };
+        if (arm.leaves() || !is_likely(arm) || has(ways_in, in) || std::ranges::none_of(map_.turns(in), leads_there))
+          continue;
+        ways_in.push_back(in);
+        if (is_link(in) && !is_stuck(map_, *pin_.starts_under, in)) ways_out.push_back(in);
+      }
+    }
+    return ways_in;
+  }
+
+  // The segments that a car can get onto within the junction. A copy does not stand for its original, which is freer.
+  Few<SegmentId> ways_out_of(const Few<Arm>& own, const Few<SegmentId>& ways_in) const {
+    Few<SegmentId> ways_out;
+    const auto add_turns_of = [&](SegmentId from) {
+      for (const Turn& turn : map_.turns(from)) {
+        if (!has(ways_out, turn.to) && is_allowed(map_, *pin_.starts_under, {turn.to, from}))
+          ways_out.push_back(turn.to);
+      }
+    };
+    for (const Arm& arm : own) {
+      if (arm.leaves()) ways_out.push_back(arm.position.segment);
+    }
+    std::ranges::for_each(ways_in, add_turns_of);
+    // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
+    for (size_t at = 0; at < ways_out.size(); ++at) {
+      if (is_link(ways_out[at])) add_turns_of(ways_out[at]);
+    }
+    return ways_out;
+  }
+
+  // Drops the arms that would take a car past a barrier or a ban. It then keeps its own road, however unlikely.
+  void keep_those_in_reach(const Snap& snap, Few<Arm>& kept) const {
+    Few<Arm> own;
+    std::ranges::copy_if(arms_, std::back_inserter(own), [&](const Arm& arm) { return is_own(snap, arm); });
+    const Few<SegmentId> ways_out = ways_out_of(own, ways_in_of(own));
+    const auto is_out_of_reach = [&](const Arm& arm) {
+      const SegmentId id = arm.position.segment;
+      if (arm.leaves()) return !has(ways_out, id);
+      return std::ranges::any_of(map_.turns(id), [&](const Turn& turn) {
+        return !has(ways_out, turn.to) && is_allowed(map_, *pin_.starts_under, {turn.to, id});
       });
+    };
+    const auto dropped = std::ranges::remove_if(kept, is_out_of_reach);
+    if (dropped.empty()) return;
+    kept.erase(dropped.begin(), dropped.end());
+    kept.insert(kept.end(), own.begin(), own.end());
+  }
+
+  // The pin's own road, then the nearest ways into and out of the whole junction, and last the links within it.
+  void put_most_needed_first(const Snap& snap, Few<Arm>& kept) const {
+    std::ranges::sort(kept, {}, [&](const Arm& arm) {
+      const SegmentId id = arm.position.segment;
+      return std::tuple{!is_own(snap, arm), is_link(id), member(arm.junction)->away_cm, id};
     });
   }
 
-  void add_arm(JunctionId junction, const Way& way) {
+  void add_arms_of(Member at) {
+    const Coordinate place = map_.junction(at.junction);
+    const Coordinate from_pin{wrap_x(int64_t{place.x} - pin_.place.x), place.y - pin_.place.y};
+    for_each_piece_at(map_, place, [&](const NearPiece& piece) {
+      const Step step = scores_.step_of(piece);
+      const bool starts_road = (piece.word(kOffsetsRow) & 0xffff) == 0;
+      const bool ends_road = piece.word(kOffsetsRow) >> 16 == Position::kEnd;
+      const Way forward{piece.word(kForwardRow), piece.word(kBackwardRow),       starts_road, ends_road,
+                        scores_.agreement(step), scores_.right_m(step, from_pin)};
+      add_arm(at, forward);
+      add_arm(at, {forward.opposite, forward.word, ends_road, starts_road, -forward.agreement, -forward.right_m});
+    });
+  }
+
+  void add_arm(Member at, const Way& way) {
     const SegmentId id = WayWord::segment(way.word);
     if (!id.valid()) return;
     const Segment& segment = map_.segment(id);
-    const bool leaves = way.is_first && segment.tail == junction;
-    if (!leaves && !(way.is_last && segment.head == junction)) return;
+    const bool leaves = way.is_first && segment.tail == at.junction;
+    if (!leaves && !(way.is_last && segment.head == at.junction)) return;
     const float penalty_m =
         scores_.penalty_m(way.word, way.agreement) + (segment.has(Segment::kDestinationOnly) ? kPrivateArmM : 0);
-    arms_.push_back(
-        {{id, leaves ? uint16_t{0} : Position::kEnd}, WayWord::segment(way.opposite), penalty_m, way.right_m});
+    arms_.push_back({{id, leaves ? uint16_t{0} : Position::kEnd},
+                     at.junction,
+                     WayWord::segment(way.opposite),
+                     penalty_m,
+                     way.right_m});
     least_penalty_m_ = std::min(least_penalty_m_, penalty_m);
-    const JunctionId other = leaves ? segment.head : segment.tail;
-    if (segment.length_cm < 100 * pin_.rule->junction_m && std::ranges::find(junctions_, other) == junctions_.end()) {
+    if (is_short(segment)) join({at.away_cm + segment.length_cm, leaves ? segment.head : segment.tail});
+  }
+
+  void join(Member other) {
+    if (const auto known = std::ranges::find(junctions_, other.junction, &Member::junction);
+        known != junctions_.end()) {
+      *known = std::min(*known, other);
+    } else if (!is_bounded() || (other.away_cm < kOneJunctionCm &&
+                                 distance_m(pin_, scores_, map_.junction(other.junction)) <= pin_.radius_m)) {
       junctions_.push_back(other);
     }
   }
@@ -94,8 +223,8 @@ class Arms {
   const Pin& pin_;
   const PinScores& scores_;
   float least_penalty_m_ = std::numeric_limits<float>::max();
-  boost::container::small_vector<JunctionId, 8> junctions_;
-  boost::container::small_vector<Arm, 32> arms_;
+  boost::container::small_vector<Member, 8> junctions_;
+  Few<Arm> arms_;
 };
 
 }  // namespace
@@ -118,13 +247,22 @@ void move_to_junction(const Map& map, const Pin& pin, const PinScores& scores, S
   if (part_cm(map.segment(first.segment), to_end) >= 100 * pin.rule->junction_m) return;
   const JunctionId junction = nearer_end(map, first);
   const Coordinate place = map.junction(junction);
-  const float east = wrap_x(int64_t{place.x} - pin.place.x) * scores.vicinity().metres_per_x();
-  const float north = (place.y - pin.place.y) * Vicinity::kMetresPerY;
-  const float distance_m = std::sqrt(east * east + north * north);
-  if (distance_m > pin.radius_m) return;
+  const float away_m = distance_m(pin, scores, place);
+  if (away_m > pin.radius_m) return;
   Arms{map, pin, scores, junction}.put_likely_ones_in(snap);
   snap.place = place;
-  snap.distance_m = distance_m;
+  snap.distance_m = away_m;
+}
+
+std::vector<SegmentId> ways_into(const Map& map, JunctionId junction) {
+  std::vector<SegmentId> ways;
+  for_each_piece_at(map, map.junction(junction), [&](const NearPiece& piece) {
+    for (const PieceRow row : {kForwardRow, kBackwardRow}) {
+      const SegmentId id = WayWord::segment(piece.word(row));
+      if (id.valid() && map.segment(id).head == junction && !has(ways, id)) ways.push_back(id);
+    }
+  });
+  return ways;
 }
 
 }  // namespace kestrel::map

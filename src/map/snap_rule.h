@@ -1,6 +1,8 @@
 // The numbers of the snapping rule, in metres. docs/snapping.md gives the reasons.
 #pragma once
 
+#include <cstdint>
+
 namespace kestrel::map {
 
 // What is added to the distance of a road that is an unlikely place for a pin. Of those that apply, the greatest
@@ -23,6 +25,8 @@ struct SnapRule {
   // A place closer than this to an end of its road counts as that junction, and junctions that are joined by a road
   // shorter than this count as one.
   float junction_m = 0;
+  // Of placing as a whole. A snapshot's answers keep to the version that it was published under.
+  uint32_t version = 3;
 };
 
 inline constexpr SnapRule kSnapRule{
@@ -30,9 +34,20 @@ inline constexpr SnapRule kSnapRule{
     .standing = {.ferry_m = 500, .motorway_m = 100, .expressway_m = 100, .bridge_m = 20, .tunnel_m = 100},
     .junction_m = 6};
 
-// Stays close to the nearest road, and knows no junctions. Load records and archives of version 1 follow it.
-inline constexpr SnapRule kFirstSnapRule{.moving = {.tunnel_m = 5},
-                                         .standing = {.ferry_m = 15, .motorway_m = 15, .tunnel_m = 40}};
+// Places a start as it does an end, and joins junctions along any number of short roads.
+inline constexpr SnapRule kSecondSnapRule{
+    .moving = kSnapRule.moving, .standing = kSnapRule.standing, .junction_m = kSnapRule.junction_m, .version = 2};
+
+// Stays close to the nearest road, and knows no junctions.
+inline constexpr SnapRule kFirstSnapRule{
+    .moving = {.tunnel_m = 5}, .standing = {.ferry_m = 15, .motorway_m = 15, .tunnel_m = 40}, .version = 1};
+
+constexpr const SnapRule& snap_rule_of(uint32_t version) {
+  return version == 1 ? kFirstSnapRule : version == 2 ? kSecondSnapRule : kSnapRule;
+}
+
+// Junctions count as one with a pin's only if short roads lead to them from it in less than this.
+constexpr uint32_t kOneJunctionCm = 1200;
 
 // For a segment with Segment::kIsland. A pin further than this from connected roads stays on its island.
 constexpr float kIslandM = 500;

@@ -194,6 +194,11 @@ class Vicinity {
   // first, so that a wide search opens only the edge of the town that it comes upon.
   template <typename Visit>
   void for_each_tile_outwards(const Tiles& tiles, const float& limit_m, Visit visit) const {
+    for_each_tile_outwards(tiles, limit_m, [](const Block&) { return true; }, visit);
+  }
+  // Only in the blocks that are wanted.
+  template <typename Wants, typename Visit>
+  void for_each_tile_outwards(const Tiles& tiles, const float& limit_m, Wants wants, Visit visit) const {
     struct NearBlock {
       float distance_m;
       const Block* block;
@@ -209,6 +214,7 @@ class Vicinity {
     std::ranges::sort(blocks, {}, &NearBlock::distance_m);
     for (const NearBlock& near : blocks) {
       if (near.distance_m > limit_m) return;
+      if (!wants(*near.block)) continue;
       const int32_t half = 1 << (near.block->tile_bits - 1);
       for_each_tile_of(*near.block, near.side, near.shift, [&](const Tile& tile) {
         if (distance_to_square_m(tile.centre_x, tile.centre_y, half) <= limit_m) visit(tile);

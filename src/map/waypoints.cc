@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "map/geometry.h"
+#include "map/open_turns.h"
+
 namespace kestrel::map {
 namespace {
 
@@ -42,6 +45,35 @@ SegmentId model_by_turns(const Map& map, SegmentId arrived) {
   return arrived;
 }
 
+// The snap's positions that a car can get to from one of them without leaving the place.
+Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& snap, Position arrival) {
+  std::vector<Position> reached{arrival};
+  const auto reach = [&](Position at) {
+    if (at.segment.valid() && std::ranges::find(reached, at) == reached.end()) reached.push_back(at);
+  };
+  Snap departures{.place = snap.place, .distance_m = snap.distance_m};
+  const auto is_here = [&](JunctionId junction) {
+    return distance_m(map.junction(junction), snap.place) * 100 <= kOneJunctionCm;
+  };
+  // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
+  for (size_t next = 0; next < reached.size(); ++next) {
+    const Position at = reached[next];
+    const Segment& segment = map.segment(at.segment);
+    const bool is_link = segment.length_cm < 100 * kSnapRule.junction_m && is_here(segment.head);
+    for (const Position own : snap.positions()) {
+      if (own == at || (is_link && own.segment == at.segment)) departures.add(own);
+    }
+    const Position turned = turned_round(map, at);
+    if (turned.segment.valid() && !is_stuck(map, barriers, turned.segment)) reach(turned);
+    if (is_link) reach({at.segment, Position::kEnd});
+    if (at.offset != Position::kEnd) continue;
+    for (const Turn& turn : map.turns(at.segment)) {
+      if (is_allowed(map, barriers, {turn.to, at.segment})) reach({map.original_of(turn.to), 0});
+    }
+  }
+  return departures;
+}
+
 }  // namespace
 
 SegmentId segment_after_stop(const Map& map, SegmentId arrived) {
@@ -61,6 +93,18 @@ std::vector<Pass> passes_at(const Map& map, const Snap& snap) {
     pass->arrivals.push_back(arrival);
   }
   return passes;
+}
+
+std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Snap& snap) {
+  std::vector<Halt> halts;
+  for (const Position arrival : snap.positions()) {
+    const Snap departures = departures_after(map, barriers, snap, arrival);
+    auto halt = std::ranges::find_if(
+        halts, [&](const Halt& one) { return std::ranges::equal(one.departures.positions(), departures.positions()); });
+    if (halt == halts.end()) halt = halts.insert(halt, {{snap.place, snap.distance_m}, departures});
+    halt->arrivals.add(arrival);
+  }
+  return halts;
 }
 
 }  // namespace kestrel::map

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "map/barriers.h"
 #include "map/snap.h"
 
 namespace kestrel::map {
@@ -20,5 +21,15 @@ struct Pass {
 
 // Every position of append_arrivals is among the arrivals of exactly one.
 std::vector<Pass> passes_at(const Map& map, const Snap& snap);
+
+// One way to stop at a place and go on, turning round if need be, but never past a barrier, a ban or a closed road.
+struct Halt {
+  Snap arrivals;
+  Snap departures;
+};
+
+// Takes the snap where a trip to the place ends. Each of its positions is among the arrivals of exactly one, and on a
+// plain street or at a crossing of two-way streets there is only one.
+std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Snap& snap);
 
 }  // namespace kestrel::map

@@ -4,6 +4,7 @@
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
 #include "query/route_job.h"
+#include "snapshot/format.h"
 
 namespace kestrel::query {
 namespace {
@@ -15,9 +16,13 @@ constexpr int kQuickRestarts = 8;
 constexpr Duration kLeastTimeToWait = 500ms;
 constexpr Duration kWaitPause = 100ms;
 
-MatrixJob job_for(const overlay::Costs& costs, const v1::MatrixRequest& request) { return {costs, request}; }
-RouteJob job_for(const overlay::Costs& costs, const v1::RouteRequest& request) { return {costs, request}; }
-NavigateJob job_for(const overlay::Costs& costs, const v1::NavigateRequest& request) { return {costs, request}; }
+const map::SnapRule& rule_of(const Staged& staged) { return snapshot::snap_rule_of(staged.snapshot->manifest); }
+
+MatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call) { return {staged.costs, call, rule_of(staged)}; }
+RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) { return {staged.costs, call, rule_of(staged)}; }
+NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
+  return {staged.costs, call, rule_of(staged)};
+}
 
 size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
 size_t distances_in(const auto&) { return 0; }
@@ -38,7 +43,7 @@ template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  auto job = job_for(staged->costs, request);
+  auto job = job_for(*staged, request);
   if (job.solve_here(staged->costs, search_)) return done(reply(job, *staged, request.refuse_degraded()));
   scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
 }
@@ -66,7 +71,7 @@ template <Job J>
 net::Task<Result<>> Engine::solve_under_newest(const typename J::Request& request, PinnedJob<J>& work,
                                                const Terms& terms) {
   if (const StagedPtr staged = shelf_.choose(work.staged->id(), terms.in_service); staged && staged != work.staged) {
-    work.job.emplace(job_for(staged->costs, request));
+    work.job.emplace(job_for(*staged, request));
     work.staged = staged;
     if (work.job->solve_here(staged->costs, search_)) co_return Result<>{};
   }

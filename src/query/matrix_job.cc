@@ -29,24 +29,23 @@ void list_placements(const Side& side, std::span<const map::Snap> snaps,
   }
 }
 
-Snaps place_all(const overlay::Costs& costs, const v1::MatrixRequest& request, MovedPoints& moved) {
-  Snaps snaps = snap_all(costs.map(), request.sources(), request.targets());
-  if (!costs.barriers.any()) return snaps;
+Snaps place_all(const Placer& placer, const v1::MatrixRequest& request, MovedPoints& moved) {
   const int sources = request.sources_size();
+  Snaps snaps = placer.snap_all(sources, request.sources(), request.targets());
   for (int i = 0; i < sources; ++i) {
-    clear_barriers(costs, request.sources(i), overlay::Direction::kFromSource, snaps[i], "source", i, moved);
+    placer.clear_barriers(request.sources(i), overlay::Direction::kFromSource, snaps[i], "source", i, moved);
   }
   for (int i = 0; i < request.targets_size(); ++i) {
-    clear_barriers(costs, request.targets(i), overlay::Direction::kToTarget, snaps[sources + i], "target", i, moved);
+    placer.clear_barriers(request.targets(i), overlay::Direction::kToTarget, snaps[sources + i], "target", i, moved);
   }
   return snaps;
 }
 
 }  // namespace
 
-MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request)
+MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
     : request_(request),
-      snaps_(place_all(costs, request, moved_)),
+      snaps_(place_all({costs, rule}, request, moved_)),
       sources_(costs.map(), source_snaps(), overlay::Direction::kFromSource),
       targets_(costs.map(), target_snaps(), overlay::Direction::kToTarget) {}
 

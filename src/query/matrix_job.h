@@ -10,7 +10,7 @@ class MatrixJob {
   using Request = v1::MatrixRequest;
   using Response = v1::MatrixResponse;
 
-  MatrixJob(const overlay::Costs& costs, const Request& request);
+  MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);

@@ -4,6 +4,7 @@
 
 #include "map/geometry.h"
 #include "map/open_places.h"
+#include "map/open_turns.h"
 
 namespace kestrel::query {
 namespace {
@@ -16,20 +17,20 @@ constexpr uint32_t kMinSavingShare = 20;
 constexpr map::SnapRule kDriverRule{.moving = map::kSnapRule.moving};
 
 // A point with no heading avoids motorways and tunnels, so a driver who would be put beside the route gets its heading.
-v1::Point start_of_best(const map::Map& map, v1::Point driver, const map::Path& remainder) {
+v1::Point start_of_best(const map::Map& map, const Placer& placer, v1::Point driver, const map::Path& remainder) {
   if (client::has_heading(driver) || remainder.segments.empty()) return driver;
   const map::Position on_route{map.original_of(remainder.segments.front()), remainder.start_offset};
-  const map::Snap snap = map::snap(map, client::pin_of(driver));
+  const map::Snap snap = map::snap(map, placer.pin_of(driver, overlay::Direction::kFromSource));
   if (std::ranges::count(snap.positions(), on_route.segment, &map::Position::segment) == 0) {
     driver.set_heading(map::pose_at(map, on_route).heading);
   }
   return driver;
 }
 
-std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const v1::NavigateRequest& request,
-                                                     const map::Path& remainder) {
+std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const Placer& placer,
+                                                     const v1::NavigateRequest& request, const map::Path& remainder) {
   auto route = std::make_unique<v1::RouteRequest>();
-  *route->add_points() = start_of_best(map, request.position(), remainder);
+  *route->add_points() = start_of_best(map, placer, request.position(), remainder);
   *route->add_points() = request.destination();
   route->set_with_positions(true);
   return route;
@@ -56,14 +57,32 @@ std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, s
 
 }  // namespace
 
-NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request)
+NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
     : map_(costs.map()),
       costs_(costs),
       request_(request),
+      rule_(rule),
       segments_(request.segments().begin(), request.segments().end()),
       problem_(find_remainder()),
-      best_request_(best_route_request(map_, request, remainder_)),
-      best_(costs, *best_request_, remainder_.segments.empty() ? SegmentId{} : remainder_.segments.front()) {}
+      best_request_(best_route_request(map_, {costs, rule}, request, remainder_)) {
+  best_.emplace(costs, *best_request_, rule, [this](map::Snap& start) { bind(start); });
+}
+
+void NavigateJob::bind(map::Snap& start) {
+  if (remainder_.segments.empty()) return;
+  const SegmentId copy = map::segment_after_stop(map_, remainder_.segments.front());
+  const SegmentId original = map_.original_of(copy);
+  if (copy == original || map::is_stuck(map_, costs_.barriers, copy)) return;
+  is_bound_ = std::ranges::count(start.positions(), original, &map::Position::segment) > 0;
+  if (!is_bound_) return;
+  // At a junction, the other ways include the one that is banned.
+  const map::Snap unbound = start;
+  start.count = 0;
+  for (const map::Position at : unbound.positions()) {
+    if (at.segment == original) start.add({copy, at.offset});
+    if (at.segment == map::opposite_of(map_, original)) start.add(at);
+  }
+}
 
 Result<std::string_view> NavigateJob::find_remainder() {
   if (request_.map() != map_.id()) return "other_map";
@@ -72,7 +91,7 @@ Result<std::string_view> NavigateJob::find_remainder() {
       return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at, segments_[at]);
     }
   }
-  const map::Pin destination = client::pin_of(request_.destination());
+  const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), overlay::Direction::kToTarget);
   std::vector<map::NearPosition> ends = candidates(map_, destination);
   if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
     map::end_clear_of(map_, costs_.barriers, destination, moved);
@@ -90,6 +109,7 @@ void NavigateJob::find_driver(const map::Path& route) {
   std::ranges::transform(segments_, originals.begin(), [&](SegmentId id) { return map_.original_of(id); });
   map::Pin driver = client::pin_of(request_.position());
   driver.rule = &kDriverRule;
+  driver.starts_under = &costs_.barriers;
   float nearest_m = std::numeric_limits<float>::max();
   passed_ = segments_.size();
   for (const auto& [position, distance_m] : candidates(map_, driver)) {
@@ -111,25 +131,34 @@ bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& searc
   std::optional<std::vector<map::Weight>> weights = held_weights(costs, remainder_.segments);
   if (!weights) return false;
   weights_ = std::move(*weights);
-  return best_.solve_here(costs, search) && (!needs_confirming() || from_route_->solve_here(costs, search));
+  return best_->solve_here(costs, search) && (!needs_unbinding() || best_->solve_here(costs, search)) &&
+         (!needs_confirming() || from_route_->solve_here(costs, search));
 }
 
 net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
   Result<std::vector<map::Weight>> weights = co_await regions.weights(remainder_.segments);
   if (!weights) co_return error_of(weights);
   weights_ = std::move(*weights);
-  const Result<> solved = co_await best_.solve(regions);
+  Result<> solved = co_await best_->solve(regions);
+  if (solved && needs_unbinding()) solved = co_await best_->solve(regions);
   if (!solved || !needs_confirming()) co_return solved;
   co_return co_await from_route_->solve(regions);
 }
 
+bool NavigateJob::needs_unbinding() {
+  if (!is_bound_ || !costs_.barriers.any() || best_->reply()) return false;
+  is_bound_ = false;
+  best_.emplace(costs_, *best_request_, rule_);
+  return true;
+}
+
 bool NavigateJob::needs_confirming() {
-  best_route_ = best_.reply();
+  best_route_ = best_->reply();
   from_route_.reset();
   if (!best_route_ || remainder_.segments.empty() || !saves_enough(*best_route_)) return false;
   map::Snap start{.place = client::place_of(request_.position())};
   for (const map::Path& tail : {remainder_, least_remainder_}) start.add({tail.segments.front(), tail.start_offset});
-  from_route_.emplace(costs_, *best_request_, start);
+  from_route_.emplace(costs_, *best_request_, rule_, [&](map::Snap& placed) { placed = start; });
   return true;
 }
 
@@ -148,7 +177,15 @@ uint32_t NavigateJob::time_ms(const map::Path& tail) const {
   return std::min<uint64_t>(sum, overlay::kNoPath);
 }
 
+bool NavigateJob::must_go_back() const {
+  const map::Position driver{map_.original_of(remainder_.segments.front()), remainder_.start_offset};
+  map::Snap start{.count = 1, .slots = {driver}};
+  map::start_clear_of(map_, costs_.barriers, {.rule = &rule_}, start);
+  return remainder_.length_cm(map_) > 0 && std::ranges::count(start.positions(), driver) == 0;
+}
+
 void NavigateJob::measure(v1::Remainder& remainder) {
+  if (must_go_back()) return remainder.set_problem("closed");
   for (size_t at = 0; at < weights_.size(); ++at) {
     const RegionId region = map_.region_of(remainder_.segments[at]);
     if (regions_.back() != region) regions_.push_back(region);
@@ -164,7 +201,7 @@ void NavigateJob::measure(v1::Remainder& remainder) {
 Result<v1::NavigateResponse> NavigateJob::reply() {
   if (!problem_) return error_of(problem_);
   if (!best_route_) return error_of(best_route_);
-  regions_.assign(best_.regions_used().begin(), best_.regions_used().end());
+  regions_.assign(best_->regions_used().begin(), best_->regions_used().end());
 
   Response response;
   v1::Remainder& current = *response.mutable_current();

@@ -11,23 +11,29 @@ class NavigateJob {
   using Request = v1::NavigateRequest;
   using Response = v1::NavigateResponse;
 
-  NavigateJob(const overlay::Costs& costs, const Request& request);
+  NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return regions_; }
-  std::span<const Coordinate> places_passed() const { return best_.places_passed(); }
-  void append_places(std::vector<Coordinate>& places) const { best_.append_places(places); }
+  std::span<const Coordinate> places_passed() const { return best_->places_passed(); }
+  void append_places(std::vector<Coordinate>& places) const { best_->append_places(places); }
 
  private:
   // Finds the driver and the destination on the route. Gives a Remainder's problem, or an error if it is no route.
   Result<std::string_view> find_remainder();
   // Whether a route saves enough over the driver's own.
   bool saves_enough(const v1::RouteResponse& route) const;
+  // Keeps a driver who is partway through a restriction via ways to it, unless barriers have shut them in there.
+  void bind(map::Snap& start);
+  // Makes `best_` anew, unbound, if barriers have left no lawful route.
+  bool needs_unbinding();
   // Takes the best route's answer, and makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
   void find_driver(const map::Path& route);
+  // Whether the driver is on a closed road, and is to leave it backwards.
+  bool must_go_back() const;
   void measure(v1::Remainder& remainder);
   // Takes a tail of the remainder.
   uint32_t time_ms(const map::Path& tail) const;
@@ -35,6 +41,7 @@ class NavigateJob {
   const map::Map& map_;
   const overlay::Costs& costs_;
   const Request& request_;
+  const map::SnapRule& rule_;
   std::vector<SegmentId> segments_;
   // A tail of `segments_`, and empty if there is a problem.
   map::Path remainder_;
@@ -44,7 +51,9 @@ class NavigateJob {
   size_t passed_ = 0;
   Result<std::string_view> problem_;
   std::unique_ptr<v1::RouteRequest> best_request_;
-  RouteJob best_;
+  std::optional<RouteJob> best_;
+  // It starts on the copy that the driver is on.
+  bool is_bound_ = false;
   Result<v1::RouteResponse> best_route_;
   // The best route from the driver's place on their own. A GPS error may put `best_` on another road, or the other way
   // round, with a saving that the driver cannot have.

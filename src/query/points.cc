@@ -6,24 +6,34 @@
 
 namespace kestrel::query {
 
-Snaps snap_all(const map::Map& map, const Points& points, const Points& more) {
-  map.check_not_overwritten();
+map::Pin Placer::pin_of(const v1::Point& point, overlay::Direction direction) const {
+  map::Pin pin = client::pin_of(point);
+  pin.rule = &rule_;
+  pin.starts_under = direction == overlay::Direction::kFromSource ? &costs_.barriers : nullptr;
+  return pin;
+}
+
+Snaps Placer::snap_all(int starts, const Points& points, const Points& more) const {
+  costs_.map().check_not_overwritten();
   // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
   ShortList<map::Pin, 64> pins(points.size() + more.size(), boost::container::default_init);
   map::Pin* pin = pins.data();
   for (const Points* list : {&points, &more}) {
-    for (const v1::Point& point : *list) new (pin++) map::Pin{client::pin_of(point)};
+    for (const v1::Point& point : *list) {
+      const auto direction = starts-- > 0 ? overlay::Direction::kFromSource : overlay::Direction::kToTarget;
+      new (pin++) map::Pin{pin_of(point, direction)};
+    }
   }
   Snaps snaps(pins.size(), boost::container::default_init);
-  map::snap(map, span_of(pins), {snaps.data(), snaps.size()});
+  map::snap(costs_.map(), span_of(pins), {snaps.data(), snaps.size()});
   return snaps;
 }
 
-void clear_barriers(const overlay::Costs& costs, const v1::Point& point, overlay::Direction direction, map::Snap& snap,
-                    std::string_view side, int index, MovedPoints& moved) {
-  if (!costs.barriers.any()) return;
+void Placer::clear_barriers(const v1::Point& point, overlay::Direction direction, map::Snap& snap,
+                            std::string_view side, int index, MovedPoints& moved) const {
+  if (!costs_.barriers.any()) return;
   const auto clear = direction == overlay::Direction::kFromSource ? map::start_clear_of : map::end_clear_of;
-  if (!clear(costs.map(), costs.barriers, client::pin_of(point), snap)) return;
+  if (!clear(costs_.map(), costs_.barriers, pin_of(point, direction), snap)) return;
   v1::Moved& entry = *moved.Add();
   entry.set_side(std::string{side});
   entry.set_index(index);

@@ -22,11 +22,24 @@ std::span<const T> span_of(const ShortList<T, kInPlace>& list) {
   return {list.data(), list.size()};
 }
 
-// For points that have passed check_request. Those of `more` follow, and their cache misses overlap with the others'.
-Snaps snap_all(const map::Map& map, const Points& points, const Points& more = {});
-// Moves a point as the snapshot's barriers require, and lists it in `moved` if its place has changed.
-void clear_barriers(const overlay::Costs& costs, const v1::Point& point, overlay::Direction direction, map::Snap& snap,
-                    std::string_view side, int index, MovedPoints& moved);
+// Places a call's points under one snapshot. Borrows its costs.
+class Placer {
+ public:
+  Placer(const overlay::Costs& costs, const map::SnapRule& rule) : costs_(costs), rule_(rule) {}
+
+  // For a point that has passed check_request.
+  map::Pin pin_of(const v1::Point& point, overlay::Direction direction) const;
+  // The first `starts` points are where trips start. Those of `more` follow, and their cache misses overlap.
+  Snaps snap_all(int starts, const Points& points, const Points& more = {}) const;
+  // Moves a point as the barriers require, and lists it in `moved` if its place has changed.
+  void clear_barriers(const v1::Point& point, overlay::Direction direction, map::Snap& snap, std::string_view side,
+                      int index, MovedPoints& moved) const;
+
+ private:
+  const overlay::Costs& costs_;
+  const map::SnapRule& rule_;
+};
+
 // Why a point has no place.
 std::string off_map_reason(const v1::Point& point);
 

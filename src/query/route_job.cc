@@ -32,51 +32,23 @@ Error off_map_error(int index, const v1::Point& point) {
           .details = {{unplaced.GetTypeName(), unplaced.SerializeAsString()}}};
 }
 
-void start_on(const map::Map& map, SegmentId driving, map::Snap& start) {
-  for (map::Position& position : std::span{start.slots}.first(start.count)) {
-    if (position.segment == map.original_of(driving)) position.segment = map::segment_after_stop(map, driving);
-  }
-}
-
 }  // namespace
 
-RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, SegmentId driving)
+RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule,
+                   const EditStart& edit_start)
     : map_(costs.map()), request_(request) {
-  Snaps snaps = snap_all(map_, request.points());
-  Snaps departures = departures_from(costs, snaps);
-  if (driving.valid()) start_on(map_, driving, departures.front());
-  add_legs(costs, snaps, departures);
-}
-
-RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const map::Snap& start)
-    : map_(costs.map()), request_(request) {
-  Snaps snaps = snap_all(map_, request.points());
-  Snaps departures = departures_from(costs, snaps);
-  departures.front() = start;
-  add_legs(costs, snaps, departures);
-}
-
-// A waypoint is listed as moved if its arrival is.
-Snaps RouteJob::departures_from(const overlay::Costs& costs, const Snaps& snaps) {
-  Snaps departures = snaps;
-  MovedPoints unlisted;
-  for (int point = 0; point + 1 < request_.points_size(); ++point) {
-    clear_barriers(costs, request_.points(point), overlay::Direction::kFromSource, departures[point], "point", point,
-                   point == 0 ? moved_ : unlisted);
+  const Placer placer{costs, rule};
+  Snaps snaps = placer.snap_all(1, request.points());
+  for (int point = 0; point < request.points_size(); ++point) {
+    const auto direction = point == 0 ? overlay::Direction::kFromSource : overlay::Direction::kToTarget;
+    placer.clear_barriers(request.points(point), direction, snaps[point], "point", point, moved_);
+    if (point == 0 && edit_start) edit_start(snaps.front());
+    add_stops(costs.barriers, point, snaps[point]);
   }
-  return departures;
+  if (std::ranges::all_of(span_of(snaps), &map::Snap::placed)) add_legs();
 }
 
-void RouteJob::add_legs(const overlay::Costs& costs, Snaps& snaps, const Snaps& departures) {
-  snaps.front() = departures.front();
-  for (int point = 0; point < request_.points_size(); ++point) {
-    if (point > 0) {
-      clear_barriers(costs, request_.points(point), overlay::Direction::kToTarget, snaps[point], "point", point,
-                     moved_);
-    }
-    add_stops(point, snaps[point], departures[point]);
-  }
-  if (!std::ranges::all_of(span_of(snaps), &map::Snap::placed)) return;
+void RouteJob::add_legs() {
   for (size_t from = 0; from < stops_.size(); ++from) {
     for (const Stop& to : std::ranges::equal_range(span_of(stops_), stops_[from].point + 1, {}, &Stop::point)) {
       legs_.push_back({.from = from,
@@ -87,11 +59,15 @@ void RouteJob::add_legs(const overlay::Costs& costs, Snaps& snaps, const Snaps& 
   }
 }
 
-void RouteJob::add_stops(int point, const map::Snap& snap, const map::Snap& departure) {
-  const bool is_waypoint = point > 0 && point + 1 < request_.points_size();
-  if (!request_.continue_straight() || !is_waypoint || !snap.placed())
-    return stops_.push_back({point, snap, departure});
-  for (map::Pass& pass : map::passes_at(map_, snap)) stops_.push_back({point, snap, snap, std::move(pass)});
+void RouteJob::add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap) {
+  if (point == 0 || point + 1 == request_.points_size() || !snap.placed()) {
+    stops_.push_back({point, snap, snap});
+  } else if (request_.continue_straight()) {
+    for (map::Pass& pass : map::passes_at(map_, snap)) stops_.push_back({point, snap, snap, std::move(pass)});
+  } else {
+    for (const map::Halt& halt : map::halts_at(map_, barriers, snap))
+      stops_.push_back({point, halt.arrivals, halt.departures});
+  }
 }
 
 Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
@@ -202,7 +178,7 @@ Result<v1::RouteResponse> RouteJob::reply() {
     }
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
-  response->mutable_moved()->Swap(&moved_);
+  *response->mutable_moved() = moved_;
   response->set_duration_ms(time_ms);
   response->set_distance_m(static_cast<double>(length_cm) / 100);
   std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "map/waypoints.h"
 #include "query/job.h"
 
@@ -11,10 +13,11 @@ class RouteJob {
   using Request = v1::RouteRequest;
   using Response = v1::RouteResponse;
 
-  // A car that is under way gives the segment that it is `driving`, whose copy may bind it to a restriction.
-  RouteJob(const overlay::Costs& costs, const Request& request, SegmentId driving = {});
-  // Starts from exactly the positions of `start`, wherever the first point is.
-  RouteJob(const overlay::Costs& costs, const Request& request, const map::Snap& start);
+  // May change the positions that the first point has got.
+  using EditStart = std::function<void(map::Snap&)>;
+
+  RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
+           const EditStart& edit_start = {});
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -28,10 +31,10 @@ class RouteJob {
   }
 
  private:
-  // One way to pass a point: by any of its positions, or by one pass if the car must leave as it arrived.
+  // One way to pass a point: by one halt, or by one pass if the car must leave as it arrived.
   struct Stop {
     int point = 0;
-    // Where the car arrives, and where it leaves from. They differ only at a barrier.
+    // Where the car arrives, and where it leaves from.
     map::Snap snap;
     map::Snap departure;
     std::optional<map::Pass> pass;
@@ -47,9 +50,8 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
-  Snaps departures_from(const overlay::Costs& costs, const Snaps& snaps);
-  void add_legs(const overlay::Costs& costs, Snaps& snaps, const Snaps& departures);
-  void add_stops(int point, const map::Snap& snap, const map::Snap& departure);
+  void add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap);
+  void add_legs();
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   bool needs_only_a_line() const;
   v1::RouteResponse reply_from_line();

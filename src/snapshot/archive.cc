@@ -19,7 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kVersion = 2;
+// A file has the version of its snapshot's placing.
+constexpr uint32_t kVersion = map::kSnapRule.version;
 constexpr std::string_view kChangesMagic = "KAR1";
 constexpr std::string_view kMapsFolder = "maps";
 // Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
@@ -142,7 +143,7 @@ size_t ArchiveWriter::add(WholeSnapshot whole) {
 
   pb::ArchivedSnapshot stored;
   stored.set_id(snapshot.id());
-  stored.set_version(kVersion);
+  stored.set_version(snap_rule_of(snapshot.manifest).version);
   stored.set_map(whole.map.id());
   stored.set_base(last_id_);
   stored.set_changes(changes_between(bytes_of(last_.speeds), bytes_of(whole.speeds)));
@@ -185,7 +186,7 @@ Archived read_archived(const fs::path& folder, SnapshotId id) {
   }
 
   Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
-  archived.first_rules = chain.front().version() == 0;
+  archived.rule = &map::snap_rule_of(std::max(chain.front().version(), 1U));
   for (; !chain.empty(); chain.pop_back()) {
     if (!apply(chain.back(), archived)) {
       fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());

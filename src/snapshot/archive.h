@@ -8,6 +8,7 @@
 #include <string>
 
 #include "map/map.h"
+#include "map/snap_rule.h"
 #include "snapshot/reader.h"
 
 namespace kestrel::snapshot {
@@ -42,8 +43,8 @@ class ArchiveWriter {
 
 struct Archived : Conditions {
   v1::ListOverridesResponse overrides;
-  // The file is of version 1, so the answers under it placed their points by map::kFirstSnapRule.
-  bool first_rules = false;
+  // How the answers under it placed their points.
+  const map::SnapRule* rule = &map::kSnapRule;
 };
 
 // Throws a Failure that names the file that is missing or damaged.

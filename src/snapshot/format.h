@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "map/snap_rule.h"
 #include "snapshot/conditions.h"
 #include "snapshot/snapshot.h"
 #include "store/manifest.h"
@@ -13,7 +14,13 @@
 namespace kestrel::snapshot {
 
 // Each version has only added fields, so an older manifest is read as one that lacks them.
-constexpr uint32_t kManifestVersion = 3;
+constexpr uint32_t kManifestVersion = 4;
+
+// How the answers under a snapshot place their points, whichever release gives them.
+inline const map::SnapRule& snap_rule_of(const pb::Manifest& manifest) {
+  const uint32_t version = manifest.version();
+  return version == 1 ? map::kFirstSnapRule : version == 2 || version == 3 ? map::kSecondSnapRule : map::kSnapRule;
+}
 
 // An id's low bits are its publisher's place among the ingest nodes.
 constexpr int kPublisherBits = 8;

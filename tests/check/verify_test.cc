@@ -84,7 +84,7 @@ class VerifyTest : public testing::Test {
     const map::Map& map = id == kOfNextMap ? next_town_.map() : town_.map();
     snapshot::AllSpeeds speeds(map.segments().size(), map::Speed::from_kmh(36));
     if (id == kJammed) speeds[town_.segment("BC")] = map::Speed::from_kmh(18);
-    return snapshot::WholeSnapshot{{.map = map, .speeds = speeds}};
+    return snapshot::WholeSnapshot{{.map = map, .speeds = speeds}, std::make_shared<snapshot::Snapshot>()};
   }
 
   pb::Verdict verify_file() const { return verify(std::bind_front(&VerifyTest::read, this), {file_, false, 2}); }
@@ -186,10 +186,10 @@ TEST_F(VerifyTest, RefusesAForeignFile) {
   }
 }
 
-TEST_F(VerifyTest, OnlyARecordOfVersionOneFollowsTheFirstRules) {
-  for (const int version : {1, 2}) {
+TEST_F(VerifyTest, ACallHasTheVersionOfItsRecord) {
+  for (const int version : {1, 2, 3}) {
     std::ofstream{file_} << "{\"version\":" << version << "}\n{\"matrix\":{}}\n";
-    EXPECT_EQ(sim::RecordReader{file_}.next().value().first_rules(), version == 1);
+    EXPECT_EQ(sim::RecordReader{file_}.next().value().record_version(), version);
   }
 }
 

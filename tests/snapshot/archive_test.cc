@@ -81,6 +81,17 @@ TEST_F(Archive, KeepsWaitsAndBarriersAsTheyComeAndGo) {
   }
 }
 
+TEST_F(Archive, KeepsTheRuleThatEachSnapshotsAnswersPlacedPointsBy) {
+  const map::Map map = value_or_fail(writer_.keep_map(served_));
+  for (const auto& [manifest_version, placing] : {std::pair{1U, 1}, {2U, 2}, {3U, 2}, {kManifestVersion, 3}}) {
+    const auto snapshot = std::make_shared<Snapshot>();
+    snapshot->manifest.set_id(next_id(0, kMorningMs + manifest_version, 1));
+    snapshot->manifest.set_version(manifest_version);
+    writer_.add({{map, AllSpeeds(map.segments().size(), {50})}, snapshot});
+    EXPECT_EQ(read_archived(folder_, snapshot->id()).rule->version, placing);
+  }
+}
+
 TEST_F(Archive, IsWholeOnceRemovedFilesAreWrittenAgain) {
   std::vector<SnapshotId> ids(120);
   for (size_t i = 0; i < ids.size(); ++i) ids[i] = add(5s * i);

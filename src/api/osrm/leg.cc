@@ -1,9 +1,49 @@
 #include "api/osrm/leg.h"
 
+#include <set>
+
 #include "map/geometry.h"
 #include "map/path.h"
+#include "map/snap_rule.h"
 
 namespace kestrel::api::osrm {
+namespace {
+
+bool goes_nowhere(const Leg& leg) { return leg.size() == 1 && leg.front().length_m == 0; }
+
+// The short roads between two junctions that count as one. They add no length, as the route's distance has none.
+std::vector<Piece> links_between(const map::Map& map, JunctionId from, JunctionId to) {
+  std::vector<std::pair<JunctionId, std::vector<Piece>>> ways{{from, {}}};
+  std::set<JunctionId> seen{from};
+  for (size_t at = 0; at < ways.size(); ++at) {
+    if (ways[at].first == to) return ways[at].second;
+    for (const SegmentId id : map.leaving(ways[at].first)) {
+      const map::Segment& link = map.segment(id);
+      if (link.length_cm >= 100 * map::kSnapRule.junction_m || !seen.insert(link.head).second) continue;
+      std::vector<Piece> pieces = ways[at].second;
+      for (const Piece& piece : pieces_of(map, id, 0, map::Position::kEnd)) pieces.emplace_back(piece).length_m = 0;
+      ways.emplace_back(link.head, std::move(pieces));
+    }
+  }
+  return {};
+}
+
+// Goes on along the same segment. The piece that is cut in two becomes one again.
+void join(Drive& drive, const Drive& next) {
+  auto rest = next.pieces.begin();
+  if (Piece& last = drive.pieces.back(); last.from_node == rest->from_node && last.to_node == rest->to_node) {
+    last.to = rest->to;
+    last.length_m += rest->length_m;
+    ++rest;
+  }
+  drive.segment = next.segment;
+  drive.pieces.insert(drive.pieces.end(), rest, next.pieces.end());
+  drive.length_m += next.length_m;
+  drive.driving_ms += next.driving_ms;
+  drive.turn_ms += next.turn_ms;
+}
+
+}  // namespace
 
 std::vector<Piece> pieces_of(const map::Map& map, SegmentId segment, uint16_t from, uint16_t to) {
   const map::SegmentPoints points{map, segment};
@@ -38,7 +78,7 @@ std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route) {
     for (size_t at = 0; at < path.segments.size(); ++at) {
       const uint32_t turn_ms = path.turn_ms(map, at).value();
       if (path.from(at) == path.to(at) && (!leg.empty() || at + 1 < path.segments.size())) {
-        first_turn_ms += turn_ms;
+        first_turn_ms += route.segment_times_ms(static_cast<int>(first + at));
         continue;
       }
       leg.push_back({path.segments[at], pieces_of(map, path.segments[at], path.from(at), path.to(at)),
@@ -52,15 +92,23 @@ std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route) {
 }
 
 void extend(const map::Map& map, Leg& leg, const Leg& next) {
+  if (leg.empty() || goes_nowhere(leg)) {
+    const uint32_t stood_ms = leg.empty() ? 0 : leg.front().driving_ms + leg.front().turn_ms;
+    leg = next;
+    leg.front().turn_ms += stood_ms;
+    return;
+  }
+  Drive& last = leg.back();
   auto rest = next.begin();
-  if (!leg.empty() && map.original_of(leg.back().segment) == map.original_of(rest->segment)) {
-    Drive& drive = leg.back();
-    drive.segment = rest->segment;
-    drive.pieces.insert(drive.pieces.end(), rest->pieces.begin(), rest->pieces.end());
-    drive.length_m += rest->length_m;
-    drive.driving_ms += rest->driving_ms;
-    drive.turn_ms += rest->turn_ms;
-    ++rest;
+  if (goes_nowhere(next)) {
+    last.turn_ms += rest->driving_ms + rest->turn_ms;
+    return;
+  }
+  if (map.original_of(last.segment) == map.original_of(rest->segment)) {
+    join(last, *rest++);
+  } else if (last.pieces.back().to_node != rest->pieces.front().from_node) {
+    std::ranges::copy(links_between(map, map.segment(last.segment).head, map.segment(rest->segment).tail),
+                      std::back_inserter(last.pieces));
   }
   leg.insert(leg.end(), rest, next.end());
 }

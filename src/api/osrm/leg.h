@@ -26,7 +26,7 @@ struct Drive {
   std::vector<Piece> pieces;
   double length_m = 0;
   uint32_t driving_ms = 0;
-  // Of the turn onto the next, and of the turn onto this one if the leg starts with that.
+  // Of the turn onto the next, and of the wait and the turn before this one if the leg starts with those.
   uint32_t turn_ms = 0;
 };
 
@@ -35,7 +35,8 @@ using Leg = std::vector<Drive>;
 // Takes a route with its segment times. Parts of no length at either end of a leg are left out, unless it has no other.
 std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route);
 
-// Goes on past a point that is only passed through. A segment that the point lies on stays one drive.
+// Goes on past a point that is only passed through. A segment that the point lies on stays one drive, and each piece
+// starts at the node where the last has ended.
 void extend(const map::Map& map, Leg& leg, const Leg& next);
 
 // The points of consecutive drives: the start of their first piece, and then each piece's end.

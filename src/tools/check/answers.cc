@@ -36,8 +36,9 @@ struct Drive {
 
 class Checker {
  public:
-  Checker(const map::Map& map, const Weights& weights, Dijkstra& dijkstra, const map::SnapRule& rule)
-      : map_(map), weights_(weights), dijkstra_(dijkstra), rule_(rule) {}
+  Checker(const map::Map& map, const Weights& weights, Dijkstra& dijkstra, const map::SnapRule& rule,
+          bool has_lone_legs)
+      : map_(map), weights_(weights), dijkstra_(dijkstra), rule_(rule), has_lone_legs_(has_lone_legs) {}
 
   Coverage coverage() const { return {pairs_, pairs_without_answer_, regions_.size() > 1}; }
 
@@ -67,7 +68,7 @@ class Checker {
   }
 
   Result<> route(const v1::RouteRequest& request, const v1::RouteResponse& answer) {
-    if (answer.legs_size() != request.points_size() - 1) {
+    if (request.points().empty() || answer.legs_size() != request.points_size() - 1) {
       return difference("{} legs for {} points", answer.legs_size(), request.points_size());
     }
     std::vector<SegmentId> segments;
@@ -75,23 +76,20 @@ class Checker {
     std::span<const SegmentId> left = segments;
     Drive total;
     std::vector<Coordinate> line;
+    Positions starts = departures_at(map_, request.points(0), rule_, weights_.barriers());
     for (int i = 0; i < answer.legs_size(); ++i) {
       const v1::Leg& stated = answer.legs(i);
       if (stated.segment_count() == 0 || stated.segment_count() > left.size())
         return difference("leg {} lacks its path", i);
       const std::span<const SegmentId> path = left.first(stated.segment_count());
-      const bool goes_on = request.continue_straight() && i > 0;
-      const Positions starts = goes_on ? going_on_from(client::position_of(answer.legs(i - 1).end()))
-                                       : departures_at(map_, request.points(i), rule_, weights_.barriers());
-      const Positions ends = arrivals_at(map_, request.points(i + 1), rule_, weights_.barriers());
-      if (!is_among(stated.start(), starts) || !is_among(stated.end(), ends)) {
+      const std::vector<Stop> stops = stops_for(request, i + 1);
+      const auto stop =
+          std::ranges::find_if(stops, [&](const Stop& one) { return is_among(stated.end(), one.arrivals); });
+      if (!is_among(stated.start(), starts) || stop == stops.end()) {
         return difference("leg {}: it does not start and end where {}", i,
-                          goes_on ? "the last one ended and the map places its point" : "the map places its points");
+                          i > 0 ? "the last one ended and the map places its point" : "the map places its points");
       }
-      if (!request.continue_straight()) {
-        const Result<> least = is_least(stated.duration_ms(), dijkstra_.time_ms(weights_, starts, ends));
-        if (!least) return difference("leg {}: {}", i, least.error().message);
-      }
+      starts = stop->departures;
       const Result<Drive> drive = leg(stated, path);
       if (!drive) return difference("leg {}: {}", i, drive.error().message);
       total = {total.time_ms + drive->time_ms, total.length_cm + drive->length_cm};
@@ -100,15 +98,13 @@ class Checker {
     }
     if (!left.empty()) return difference("{} segments belong to no leg", left.size());
     if (!draws(answer.polyline(), line)) return difference("the polyline is not the line of the segments");
-    if (request.continue_straight()) {
-      if (Result<> least = is_least(total.time_ms, straight_ms(request)); !least) return least;
-    }
+    if (Result<> least = is_least(total.time_ms, least_ms(request)); !least) return least;
     pairs_ = answer.legs_size();
     return has_totals(total, answer.duration_ms(), answer.distance_m());
   }
 
   Result<> no_route(const v1::RouteRequest& request) {
-    if (request.continue_straight() ? straight_ms(request) != kNoAnswer : has_every_leg(request)) {
+    if (least_ms(request) != kNoAnswer) {
       return difference("answered that there is no route, but Dijkstra finds one");
     }
     pairs_ = pairs_without_answer_ = 1;
@@ -135,34 +131,36 @@ class Checker {
     return placed;
   }
 
-  bool has_every_leg(const v1::RouteRequest& request) {
-    for (int i = 0; i + 1 < request.points_size(); ++i) {
-      const Positions from = departures_at(map_, request.points(i), rule_, weights_.barriers());
-      if (dijkstra_.time_ms(weights_, from, arrivals_at(map_, request.points(i + 1), rule_, weights_.barriers())) ==
-          kNoAnswer)
-        return false;
+  // The ways to pass any point but the first.
+  std::vector<Stop> stops_for(const v1::RouteRequest& request, int index) const {
+    const v1::Point& point = request.points(index);
+    const Positions arrivals = arrivals_at(map_, point, rule_, weights_.barriers());
+    if (index + 1 == request.points_size()) return {{arrivals, {}}};
+    if (request.continue_straight()) {
+      std::vector<Stop> stops;
+      for (const map::Position end : arrivals) {
+        stops.push_back({{end}, {{map::segment_after_stop(map_, end.segment), end.offset}}});
+      }
+      return stops;
     }
-    return true;
+    if (has_lone_legs_) return {{arrivals, departures_at(map_, point, rule_, weights_.barriers())}};
+    return stops_at(map_, point, rule_, weights_.barriers());
   }
 
-  Positions going_on_from(map::Position end) const {
-    return {{map::segment_after_stop(map_, end.segment), end.offset}};
-  }
-
-  // The least time past all points, for a car that leaves each as it arrived.
-  int64_t straight_ms(const v1::RouteRequest& request) {
+  // The least time past all points.
+  int64_t least_ms(const v1::RouteRequest& request) {
     if (request.points().empty()) return kNoAnswer;
     std::vector<std::pair<int64_t, Positions>> cars{
         {0, departures_at(map_, request.points(0), rule_, weights_.barriers())}};
     for (int i = 1; i < request.points_size(); ++i) {
       std::vector<std::pair<int64_t, Positions>> arrived;
-      for (const map::Position end : arrivals_at(map_, request.points(i), rule_, weights_.barriers())) {
+      for (const Stop& stop : stops_for(request, i)) {
         int64_t least_ms = INT64_MAX;
         for (const auto& [before_ms, starts] : cars) {
-          const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, {end});
+          const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, stop.arrivals);
           if (leg_ms != kNoAnswer) least_ms = std::min(least_ms, before_ms + leg_ms);
         }
-        if (least_ms != INT64_MAX) arrived.emplace_back(least_ms, going_on_from(end));
+        if (least_ms != INT64_MAX) arrived.emplace_back(least_ms, stop.departures);
       }
       cars = std::move(arrived);
     }
@@ -222,6 +220,8 @@ class Checker {
   const Weights& weights_;
   Dijkstra& dijkstra_;
   const map::SnapRule& rule_;
+  // Each leg starts where a trip from its first point would, wherever the last has ended.
+  const bool has_lone_legs_;
   size_t pairs_ = 0;
   size_t pairs_without_answer_ = 0;
   std::set<RegionId> regions_;
@@ -230,8 +230,10 @@ class Checker {
 }  // namespace
 
 Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
-                              const sim::pb::RecordLine& call) {
-  Checker checker{map, weights, dijkstra, call.first_rules() ? map::kFirstSnapRule : map::kSnapRule};
+                              const sim::pb::RecordLine& call, const map::SnapRule& rule) {
+  // The releases that wrote the first two versions followed their own rules, under any snapshot of theirs.
+  const bool is_old = rule.version < 3 && (call.record_version() == 1 || call.record_version() == 2);
+  Checker checker{map, weights, dijkstra, is_old ? map::snap_rule_of(call.record_version()) : rule, is_old};
   const Result<> checked = call.has_matrix()           ? checker.matrix(call.matrix().request(), call.matrix().answer())
                            : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
                                                        : checker.no_route(call.route().request());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/error.h"
+#include "map/snap_rule.h"
 #include "tools/check/dijkstra.h"
 #include "tools/sim/record.pb.h"
 
@@ -17,8 +18,9 @@ struct Coverage {
 
 // Each point must be where the map places it, and each time the least possible, or -1 where there is none. A route's
 // path must also be legal, and have its stated time, distance and line. The error describes the first difference.
+// The rule is that of the call's snapshot.
 Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
-                              const sim::pb::RecordLine& call);
+                              const sim::pb::RecordLine& call, const map::SnapRule& rule = map::kSnapRule);
 
 // The snapshot that a call was answered under.
 SnapshotId snapshot_of(const sim::pb::RecordLine& call);

@@ -36,7 +36,7 @@ pb::Step step_of(const snapshot::Archived& archived, const Path& path, size_t in
 }  // namespace
 
 Result<pb::Explanation> explain(const snapshot::Archived& archived, const v1::Point& from, const v1::Point& to) {
-  const map::SnapRule& rule = archived.first_rules ? map::kFirstSnapRule : map::kSnapRule;
+  const map::SnapRule& rule = *archived.rule;
   const Positions source = departures_at(archived.map, from, rule, archived.barriers);
   const Positions target = arrivals_at(archived.map, to, rule, archived.barriers);
   if (source.empty() || target.empty()) {

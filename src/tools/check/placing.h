@@ -13,6 +13,14 @@ Positions departures_at(const map::Map& map, const v1::Point& point, const map::
 Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule,
                       const map::MapBarriers& barriers = {});
 
+// One way to pass a waypoint: a car that has come to one of the arrivals may go on from any of the departures.
+struct Stop {
+  Positions arrivals;
+  Positions departures;
+};
+std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
+                           const map::MapBarriers& barriers);
+
 // A position on an original, and the same place on each of its copies.
 Positions with_copies(const map::Map& map, map::Position position);
 

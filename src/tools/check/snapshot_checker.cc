@@ -1,5 +1,7 @@
 #include "tools/check/snapshot_checker.h"
 
+#include "snapshot/format.h"
+
 namespace kestrel::check {
 
 std::shared_ptr<const Arrivals> SharedArrivals::of(const map::Map& map) {
@@ -30,7 +32,7 @@ Result<Coverage> SnapshotChecker::check(const snapshot::WholeSnapshot& snapshot,
     arrivals_ = shared_.of(map);
     dijkstra_.emplace(*arrivals_);
   }
-  return check_answer(map, snapshot, *dijkstra_, call);
+  return check_answer(map, snapshot, *dijkstra_, call, snapshot::snap_rule_of(snapshot.snapshot->manifest));
 }
 
 }  // namespace kestrel::check

@@ -8,7 +8,7 @@
 namespace kestrel::sim {
 namespace {
 
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 
 }  // namespace
 
@@ -57,7 +57,7 @@ std::optional<pb::RecordLine> RecordReader::next() {
     }
     if (!parsed) fail(Code::kInvalidArgument, "{}, line {}: {}", file_.string(), line_number_, parsed.error().message);
     if (line_number_ == 1) version_ = line.version();
-    line.set_first_rules(version_ == 1);
+    line.set_record_version(version_);
     ended_ = line.end();
     if (line.has_matrix() || line.has_route()) return line;
   }

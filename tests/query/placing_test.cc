@@ -1,0 +1,410 @@
+// Where points go at barriers, bans and closures, from an OSM file to a call's reply.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/random.h"
+#include "import/read_osm.h"
+#include "map/barrier_planner.h"
+#include "map/geometry.h"
+#include "map/nearest_open.h"
+#include "overlay/all_costs.h"
+#include "query/matrix_job.h"
+#include "query/navigate_job.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+#include "tools/check/answers.h"
+
+namespace kestrel::query {
+namespace {
+
+// Metres east and north.
+using Spot = std::pair<int, int>;
+constexpr double kEast = 90;
+constexpr double kWest = 270;
+
+v1::Point point_at(Coordinate place, std::optional<double> heading = {}) {
+  v1::Point point;
+  point.set_lon(place.lon());
+  point.set_lat(place.lat());
+  if (heading) point.set_heading(*heading);
+  return point;
+}
+
+v1::Point at(double east_m, double north_m, std::optional<double> heading = {}) {
+  return point_at(Plane{Coordinate::from_degrees(10, 45)}.to_coordinate({east_m, north_m}), heading);
+}
+
+// A snapshot at free flow. The checker recomputes each route.
+class Traffic {
+ public:
+  explicit Traffic(const map::Map& map, const std::vector<SegmentId>& closed = {},
+                   const std::vector<map::TurnKey>& ruled_out = {})
+      : conditions{map} {
+    test::Weights weights;
+    for (const SegmentId id : map.segments()) {
+      conditions.speeds.add(std::ranges::binary_search(closed, id) ? map::Speed::closed() : map.segment(id).free_flow);
+      weights.add(conditions.weight(id));
+    }
+    for (const RegionId region : map.regions()) {
+      if (closed.empty() && ruled_out.empty()) break;
+      conditions.barriers.set(
+          region, std::make_shared<map::Barriers>(map::plan_barriers(map, region, closed, ruled_out).barriers));
+    }
+    costs_ = test::all_costs(map, weights, overlay::RegionLayout::kLeafSegments, conditions.barriers);
+  }
+
+  template <Job J>
+  Result<typename J::Response> ask(const typename J::Request& request, const map::SnapRule& rule = map::kSnapRule) {
+    J job{costs_, request, rule};
+    EXPECT_TRUE(job.solve_here(costs_, search_));
+    return job.reply();
+  }
+  sim::pb::RecordLine record(const std::vector<v1::Point>& points, const map::SnapRule& rule = map::kSnapRule) {
+    sim::pb::RecordLine call;
+    v1::RouteRequest& request = *call.mutable_route()->mutable_request();
+    request.mutable_points()->Add(points.begin(), points.end());
+    request.set_with_positions(true);
+    if (const auto answer = ask<RouteJob>(request, rule)) *call.mutable_route()->mutable_answer() = *answer;
+    return call;
+  }
+  Result<check::Coverage> verify(const sim::pb::RecordLine& call, const map::SnapRule& rule = map::kSnapRule) const {
+    const check::Arrivals arrivals{conditions.map};
+    check::Dijkstra dijkstra{arrivals};
+    return check::check_answer(conditions.map, conditions, dijkstra, call, rule);
+  }
+  // Empty if there is none.
+  v1::RouteResponse route(const std::vector<v1::Point>& points) {
+    const sim::pb::RecordLine call = record(points);
+    const auto checked = verify(call);
+    EXPECT_TRUE(checked) << checked.error().message;
+    return call.route().answer();
+  }
+  double metres(const std::vector<v1::Point>& points) { return route(points).distance_m(); }
+  v1::NavigateResponse navigate(const v1::RouteResponse& route, const v1::Point& driver, const v1::Point& goal) {
+    v1::NavigateRequest request;
+    *request.mutable_segments() = route.segments();
+    *request.mutable_position() = driver;
+    *request.mutable_destination() = goal;
+    request.set_map(conditions.map.id());
+    return value_or_fail(ask<NavigateJob>(request));
+  }
+
+  snapshot::Conditions conditions;
+
+ private:
+  overlay::Costs costs_;
+  overlay::Search search_;
+};
+
+class Placing : public testing::Test {
+ protected:
+  static std::string tag(std::string_view key, std::string_view value) {
+    return fmt::format(R"(<tag k="{}" v="{}"/>)", key, value);
+  }
+  int node(Spot spot) { return nodes_.try_emplace(spot, nodes_.size() + 1).first->second; }
+  int way(const std::vector<Spot>& spots, const std::string& tags = "", std::string_view highway = "residential") {
+    objects_ += fmt::format(R"(<way id="{}">)", ++ways_);
+    for (const Spot& spot : spots) objects_ += fmt::format(R"(<nd ref="{}"/>)", node(spot));
+    objects_ += tag("highway", highway) + tags + "</way>\n";
+    return ways_;
+  }
+  void grid(Spot corner, int columns, int rows) {
+    for (int x = corner.first; x < corner.first + 100 * columns; x += 100) {
+      for (int y = corner.second; y < corner.second + 100 * rows; y += 100) {
+        if (x > corner.first) way({{x - 100, y}, {x, y}});
+        if (y > corner.second) way({{x, y - 100}, {x, y}});
+      }
+    }
+  }
+  void ban(int from, std::string_view via_type, int via, int to) {
+    objects_ += fmt::format(
+        R"(<relation id="{}"><member type="way" ref="{}" role="from"/>)"
+        R"(<member type="{}" ref="{}" role="via"/><member type="way" ref="{}" role="to"/>{}</relation>)",
+        ++ways_, from, via_type, via, to, tag("type", "restriction") + tag("restriction", "no_straight_on"));
+  }
+  // They end at (0, 0) and (1000, 0). With no bridge there, the way from one to the other is over 5 km.
+  void two_banks() {
+    grid({-400, 0}, 5, 5);
+    grid({1000, 0}, 5, 5);
+    way({{0, 400}, {0, 2400}, {1000, 2400}, {1000, 400}});
+  }
+
+  map::Map build() const {
+    const test::TempDir folder;
+    std::ofstream file{folder / "roads.osm"};
+    file << R"(<osm version="0.6">)";
+    for (const auto& [spot, id] : nodes_) {
+      const v1::Point place = at(spot.first, spot.second);
+      file << fmt::format(R"(<node id="{}" lon="{:.7f}" lat="{:.7f}">{}</node>)", id, place.lon(), place.lat(),
+                          spot == bollard ? tag("barrier", "bollard") : "");
+    }
+    file << objects_ << "</osm>" << std::flush;
+    return test::make_map(import::read_osm(folder / "roads.osm").network);
+  }
+  Traffic closing(std::initializer_list<int> ways) const {
+    const map::Map map = build();
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      if (std::ranges::count(ways, map.road(map.segment(id).road).osm_way) > 0) closed.push_back(id);
+    }
+    return Traffic{map, closed};
+  }
+
+  const std::string one_way = tag("oneway", "yes");
+  const v1::Point west_bank = at(-150, 0, kEast);
+  const v1::Point east_bank = at(1150, 0);
+  static constexpr double kRoundM = 5000;
+  std::optional<Spot> bollard;
+
+ private:
+  std::map<Spot, int> nodes_;
+  int ways_ = 0;
+  std::string objects_;
+};
+
+TEST_F(Placing, AWaypointOnAClosedBridgeLeadsNobodyOverIt) {
+  two_banks();
+  Traffic traffic = closing({way({{0, 0}, {1000, 0}}, one_way)});
+  const v1::RouteResponse route = traffic.route({west_bank, at(300, 0), east_bank});
+  EXPECT_GT(route.distance_m(), kRoundM);
+  EXPECT_EQ(route.moved_size(), 1);
+}
+
+TEST_F(Placing, AClosureOfAFewMetresStopsDriversAndWaypoints) {
+  two_banks();
+  way({{0, 0}, {500, 0}});
+  way({{504, 0}, {1000, 0}});
+  way({{500, 0}, {500, 100}, {0, 100}});
+  way({{504, 0}, {504, -100}, {1000, -100}, {1000, 0}});
+  Traffic traffic = closing({way({{500, 0}, {504, 0}})});
+  for (const std::optional<double> heading : {std::optional{kEast}, {}}) {
+    EXPECT_GT(traffic.metres({at(497, 0, heading), east_bank}), kRoundM);
+    EXPECT_GT(traffic.metres({west_bank, at(497, 0, heading), east_bank}), kRoundM);
+  }
+}
+
+TEST_F(Placing, ABollardStopsDriversAndWaypointsButNoRider) {
+  two_banks();
+  bollard = {500, 0};
+  way({{0, 0}, *bollard, {1000, 0}});
+  Traffic traffic = closing({});
+  for (const std::optional<double> heading : {std::optional{kEast}, {}}) {
+    EXPECT_GT(traffic.metres({at(496, 0, heading), east_bank}), kRoundM);
+    EXPECT_GT(traffic.metres({at(504, 0, heading), west_bank}), kRoundM);
+    EXPECT_GT(traffic.metres({west_bank, at(496, 0, heading), east_bank}), kRoundM);
+  }
+  EXPECT_NEAR(traffic.metres({east_bank, at(496, 0)}), 650, 1);
+}
+
+TEST_F(Placing, ADriverAtTheStopLineObeysABanWhetherItIsFixedOrTimed) {
+  grid({-400, 0}, 5, 5);
+  const int from = way({{0, 0}, {500, 0}}), to = way({{500, 0}, {1000, 0}});
+  way({{500, 0}, {500, 400}, {0, 400}});
+  way({{1000, 0}, {1000, 2400}, {0, 2400}, {0, 400}});
+  const map::Map map = build();
+  Traffic free{map};
+  const auto segments = free.route({at(400, 0, kEast), at(600, 0)}).segments();
+  Traffic timed{map, {}, {{SegmentId{segments[1]}, SegmentId{segments[0]}}}};
+  ban(from, "node", node({500, 0}), to);
+  Traffic fixed = closing({});
+  for (const std::optional<double> heading : {std::optional{kEast}, {}}) {
+    EXPECT_NEAR(free.metres({at(496, 0, heading), at(600, 0)}), 100, 1);
+    for (Traffic* traffic : {&timed, &fixed}) {
+      EXPECT_GT(traffic->metres({at(496, 0, heading), at(600, 0)}), 1000);
+      EXPECT_NEAR(traffic->metres({at(496, 0, heading), at(500, 100)}), 100, 1);
+    }
+  }
+  EXPECT_NEAR(free.metres({at(503, 0, kEast), at(500, 100)}), 100, 1);
+}
+
+TEST_F(Placing, ADriverAtTheEndOfAClosedRoadMayTakeAnyTurn) {
+  two_banks();
+  Traffic traffic = closing({way({{0, 0}, {1000, 0}}, one_way)});
+  EXPECT_NEAR(traffic.metres({at(997, 0, kEast), at(1000, 50)}), 50, 1);
+}
+
+TEST_F(Placing, ADriverJustInsideAClosedRampStartsOnTheMotorway) {
+  grid({-500, 60}, 11, 4);
+  way({{-3000, 0}, {0, 0}, {3000, 0}}, "", "motorway");
+  const int mouth = way({{0, 0}, {10, -2}}, one_way, "motorway_link");
+  const int ramp = way({{10, -2}, {100, -20}, {400, -300}}, one_way, "motorway_link");
+  way({{400, -300}, {3000, -300}, {3000, 0}, {3000, 360}, {500, 360}});
+  way({{-500, 360}, {-3000, 360}, {-3000, 0}});
+  for (const int first : {mouth, ramp}) {
+    Traffic traffic = closing({first, ramp});
+    const v1::RouteResponse route = traffic.route({at(20, -4, 101), at(50, 160)});
+    EXPECT_NEAR(route.distance_m(), traffic.metres({at(-10, 0, kEast), at(50, 160)}) - 10, 1);
+    ASSERT_EQ(route.moved_size(), 1);
+    EXPECT_NEAR(route.moved(0).distance_m(), 20.4, 0.1);
+  }
+}
+
+TEST_F(Placing, APickupThatIsMovedOntoABridgeStaysOnIt) {
+  two_banks();
+  way({{0, 0}, {500, 0}, {1000, 0}}, tag("bridge", "yes"));
+  way({{0, 100}, {400, 10}, {600, 10}});
+  Traffic traffic = closing({way({{500, 0}, {500, -300}})});
+  const v1::RouteResponse route = traffic.route({west_bank, at(500, -200)});
+  EXPECT_NEAR(route.distance_m(), 650, 1);
+}
+
+TEST_F(Placing, ARoadThatOnlyLeadsInTakesDriversButNoPickups) {
+  grid({-400, 0}, 5, 5);
+  way({{3000, 0}, {1500, 0}}, "", "motorway");
+  way({{1500, 0}, {0, 0}}, "", "motorway");
+  way({{0, -60}, {3000, -60}}, "", "motorway");
+  way({{0, 0}, {0, -60}});
+  way({{0, 100}, {3000, 100}});
+  Traffic traffic = closing({});
+  EXPECT_NEAR(traffic.metres({at(2000, 0, kWest), at(-50, 0)}), 2050, 1);
+  EXPECT_NEAR(traffic.metres({at(-50, 100), at(2000, 0, kEast)}), 2050, 1);
+  EXPECT_NEAR(traffic.metres({at(2000, -60, kEast), at(-50, 100)}), 2150, 1) << "its road only leads out";
+}
+
+TEST_F(Placing, ARoadInShortPiecesIsNotOneJunction) {
+  two_banks();
+  for (int x = 0; x < 1000; x += 5) way({{x, 0}, {x + 5, 0}});
+  Traffic traffic = closing({});
+  EXPECT_NEAR(traffic.metres({at(50, 0), at(450, 0)}), 380, 1);
+  v1::Point from = at(50, 0), to = at(450, 0);
+  from.set_radius_m(3);
+  to.set_radius_m(3);
+  EXPECT_NEAR(traffic.metres({from, to}), 400, 1);
+}
+
+TEST_F(Placing, NavigateTurnsBackADriverAtTheMouthOfAClosureButNotOneDeepInIt) {
+  two_banks();
+  const int one = way({{0, 0}, {1000, 0}}, one_way), both = way({{0, 200}, {1000, 200}});
+  Traffic open = closing({}), closed = closing({one, both});
+  for (const double y : {0, 200}) {
+    const v1::RouteResponse route = open.route({at(-150, y, kEast), at(1150, y)});
+    for (const double x : {-10, 3, 10, 24, 600, 997}) {
+      const v1::NavigateResponse reply = closed.navigate(route, at(x, y, kEast), at(1150, y));
+      EXPECT_EQ(reply.current().problem(), x < 500 ? "closed" : "") << x << ", " << y;
+      EXPECT_EQ(reply.change_route(), x < 500) << x << ", " << y;
+    }
+  }
+}
+
+// A car that has come along the first 200 m may not turn south at 400 m.
+class PlacingOnAViaWay : public Placing {
+ protected:
+  PlacingOnAViaWay() {
+    grid({0, -400}, 9, 4);
+    for (const int x : {0, 200, 600, 800}) way({{x, -100}, {x, 0}});
+    const int first = way({{0, 0}, {200, 0}}), via = way({{200, 0}, {400, 0}}, one_way);
+    ahead = way({{400, 0}, {600, 0}});
+    way({{600, 0}, {800, 0}});
+    ban(first, "way", via, way({{400, 0}, {450, -10}, {400, -100}}));
+  }
+
+  int ahead = 0;
+};
+
+TEST_F(PlacingOnAViaWay, NavigateFindsARouteWhenTheOnlyLawfulOneCloses) {
+  const v1::RouteResponse route = closing({}).route({at(100, 0, kEast), at(700, 0)});
+  const v1::NavigateResponse reply = closing({ahead}).navigate(route, at(300, 0, kEast), at(700, 0));
+  EXPECT_EQ(reply.current().problem(), "closed");
+  EXPECT_TRUE(reply.change_route());
+  EXPECT_GT(reply.best().distance_m(), 500);
+}
+
+TEST_F(PlacingOnAViaWay, TheBanHoldsAtTheJunctionsAtBothItsEnds) {
+  Traffic traffic = closing({});
+  const v1::Point goal = at(425, -55);
+  const v1::RouteResponse route = traffic.route({at(190, 0, kEast), goal});
+  EXPECT_NEAR(traffic.metres({at(197, 0, kEast), goal}), route.distance_m() - 10, 1);
+
+  const v1::Point beyond = at(500, 0);
+  const v1::RouteResponse on = traffic.route({at(100, 0, kEast), beyond});
+  const v1::NavigateResponse reply = traffic.navigate(on, at(397, 0, kEast), beyond);
+  EXPECT_EQ(reply.best().segments(0), on.segments(1));
+}
+
+TEST_F(Placing, AnAnswerIsCheckedByTheRuleOfItsSnapshotOrOfAnOldRecord) {
+  two_banks();
+  bollard = {500, 0};
+  way({{0, 0}, *bollard, {1000, 0}});
+  Traffic traffic = closing({});
+  sim::pb::RecordLine old = traffic.record({at(496, 0, kEast), east_bank}, map::kSecondSnapRule);
+  EXPECT_NEAR(old.route().answer().distance_m(), 650, 1);
+  EXPECT_TRUE(traffic.verify(old, map::kSecondSnapRule));
+  EXPECT_FALSE(traffic.verify(old, map::kFirstSnapRule));
+  old.set_record_version(2);
+  EXPECT_TRUE(traffic.verify(old, map::kFirstSnapRule));
+  EXPECT_FALSE(traffic.verify(old));
+
+  // Each leg was placed alone then.
+  const sim::pb::RecordLine first = traffic.record({west_bank, at(496, 0, kEast)}, map::kSecondSnapRule);
+  v1::RouteResponse both = first.route().answer();
+  both.MergeFrom(old.route().answer());
+  both.set_duration_ms(both.legs(0).duration_ms() + both.legs(1).duration_ms());
+  both.set_distance_m(both.legs(0).distance_m() + both.legs(1).distance_m());
+  std::vector<Coordinate> line = *map::decode_polyline(first.route().answer().polyline());
+  std::ranges::copy(*map::decode_polyline(both.polyline()), std::back_inserter(line));
+  both.set_polyline(map::encode_polyline(line));
+  *old.mutable_route()->mutable_answer() = both;
+  *old.mutable_route()->mutable_request() = first.route().request();
+  *old.mutable_route()->mutable_request()->add_points() = east_bank;
+  EXPECT_TRUE(traffic.verify(old, map::kSecondSnapRule));
+  old.set_record_version(3);
+  EXPECT_FALSE(traffic.verify(old, map::kSecondSnapRule));
+}
+
+std::vector<SegmentId> closed_at_random(const map::Map& map, uint64_t seed) {
+  std::vector<SegmentId> closed;
+  for (const SegmentId id : map.segments()) {
+    if (Random{seed, map.original_of(id).value}.chance(0.04 * (seed % 10))) closed.push_back(id);
+  }
+  return closed;
+}
+
+TEST(RandomPlacing, EachLegStartsWhereTheLastHasEnded) {
+  int joins = 0;
+  for (uint64_t seed = 1; seed <= 100 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Traffic traffic{map, closed_at_random(map, seed)};
+    Random random{seed};
+    const auto any_point = [&] {
+      const auto offset = static_cast<uint16_t>(random.below(random.chance(0.5) ? 65536 : 2000));
+      const map::Pose pose = map::pose_at(map, {SegmentId{random.below(map.segments().size())}, offset});
+      return point_at(pose.place, random.chance(0.5) ? std::optional{pose.heading} : std::nullopt);
+    };
+    for (int trip = 0; trip < 20; ++trip) {
+      const v1::RouteResponse route = traffic.route({any_point(), any_point(), any_point()});
+      if (route.legs().empty()) continue;
+      const auto place = [&](const v1::Position& wire) { return map::pose_at(map, client::position_of(wire)).place; };
+      EXPECT_LT(distance_m(place(route.legs(0).end()), place(route.legs(1).start())), 2 * map::kOneJunctionCm / 100);
+      ++joins;
+    }
+  }
+  EXPECT_GT(joins, 500);
+}
+
+// What a thread remembers of one closure must not outlast it.
+TEST(RandomPlacing, APickupIsMovedToTheNearestOpenRoadAsClosuresChange) {
+  const map::Map map = test::make_map(test::grid_network(60, 60), {.region_segments = 5000});
+  const Plane plane{Coordinate::from_degrees(10, 45)};
+  Random random{1};
+  for (const double closed_m : {5050, 1050, 3550}) {
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      const Metres middle = plane.to_metres(map::pose_at(map, {id, map::Position::kEnd / 2}).place);
+      if (std::max(middle.east, middle.north) < closed_m + 10) closed.push_back(id);
+    }
+    const Traffic traffic{map, closed};
+    for (int pickup = 0; pickup < 50; ++pickup) {
+      const Metres spot{random.uniform(0, closed_m - 100), random.uniform(0, closed_m - 100)};
+      const map::Position open = map::nearest_open(map, traffic.conditions.barriers, plane.to_coordinate(spot));
+      ASSERT_TRUE(open.segment.valid());
+      EXPECT_NEAR(distance_m(map::pose_at(map, open).place, plane.to_coordinate(spot)),
+                  closed_m + 50 - std::max(spot.east, spot.north), 5);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::query
