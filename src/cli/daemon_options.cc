@@ -1,6 +1,7 @@
 #include "cli/daemon_options.h"
 
 #include <fmt/chrono.h>
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/formatter.h>
 #include <spdlog/spdlog.h>
 #include <toml++/toml.h>
@@ -67,7 +68,15 @@ void read_config(CLI::App& app, const std::string& file) {
   }
 }
 
+// Protobuf would write straight to stderr. What it calls an error is a caller's bad text, which is refused.
+void log_for_protobuf(google::protobuf::LogLevel level, const char* /*file*/, int /*line*/,
+                      const std::string& message) {
+  spdlog::log(level == google::protobuf::LOGLEVEL_FATAL ? spdlog::level::critical : spdlog::level::debug, "{}",
+              message);
+}
+
 void set_log_format(const std::string& format) {
+  google::protobuf::SetLogHandler(log_for_protobuf);
   if (format == "json") return spdlog::set_formatter(std::make_unique<JsonLines>());
   spdlog::set_pattern("%+");
 }

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <simdjson.h>
 #include <tbb/info.h>
 #include <unistd.h>
 
@@ -33,6 +34,16 @@ void add_seconds(CLI::App& app, const std::string& name, Duration& duration, con
       ->default_str(fmt::format("{}", to_seconds(duration)));
 }
 
+// A name goes into every report, and from there to operators' terminals.
+std::string check_name(const std::string& name) {
+  const auto is_escape = [](unsigned char one, unsigned char next) {
+    return one == 0xC2 && next < 0xA0;
+  };  // U+0080 on.
+  const bool has_control = std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c) != 0; }) ||
+                           std::ranges::adjacent_find(name, is_escape) != name.end();
+  return has_control || !simdjson::validate_utf8(name) ? "a name must be UTF-8 text with no control characters" : "";
+}
+
 void add_identity(CLI::App& app, node::NodeOptions& node) {
   const std::map<std::string, cluster::pb::Role> roles{
       {"ingest", cluster::pb::INGEST}, {"traffic", cluster::pb::TRAFFIC}, {"query", cluster::pb::QUERY}};
@@ -40,14 +51,16 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
          "--role", [&node, roles](const std::string& role) { node.role = roles.at(role); }, "What the node does")
       ->required()
       ->check(CLI::IsMember(roles));
-  app.add_option("--name", node.name, "A name that no other node has")->required();
+  app.add_option("--name", node.name, "A name that no other node has")->required()->check(check_name);
   app.add_option("--map", node.map, "The map to start from; a node fetches what it lacks from the cluster")->required();
   app.add_option("--data", node.ingest.data, "The node's own folder, for staged maps and an ingest node's store")
       ->required();
   app.add_option("--listen", node.server.listen, "HOST:PORT to listen on")->default_val("127.0.0.1:8470");
   app.add_option("--advertise", node.advertise, "The URL that others reach it at, if not the one that it listens on");
   app.add_option("--ingest", node.ingest_urls, "The ingest nodes' URLs")->required()->delimiter(',');
-  app.add_option("--machine", node.machine, "Replicas are kept on different machines")->default_val(host_name());
+  app.add_option("--machine", node.machine, "Replicas are kept on different machines")
+      ->default_val(host_name())
+      ->check(check_name);
   app.add_option("--threads", node.threads, "Threads for the role's work")
       ->default_val(tbb::info::default_concurrency())
       ->check(CLI::Range(1, 1024));

@@ -50,8 +50,12 @@ net::Response tile_response(const std::string& tile) {
 
 void pass_orders_on(net::Router& router, const std::string& simulator_url) {
   router.handle(kOrder, [simulator_url](const net::Call<pb::OrderRequest, pb::OrderResponse>& call) {
-    net::call(call.loop(), simulator_url, kOrder, call.request(), kOrderPatience,
-              [call](const Result<pb::OrderResponse>& response) { call.reply(response); });
+    net::Request request = net::encode_request(kOrder.path, call.request());
+    request.anonymous = true;  // The simulator is no node, and has no right to the secret.
+    call.loop().send(simulator_url, std::move(request), kOrderPatience, kOrder.lane,
+                     [call](const Result<net::Response>& response) {
+                       call.reply(net::decode_response<pb::OrderResponse>(response));
+                     });
   });
 }
 

@@ -1,5 +1,7 @@
 #include "api/osrm/table.h"
 
+#include <cmath>
+
 #include "query/points.h"
 
 namespace kestrel::api::osrm {
@@ -26,6 +28,11 @@ Table::Table(Url url) : url_(std::move(url)) {
   fallback_speed_ = url_.take_positive("fallback_speed");
   fallback_from_roads_ = url_.take_choice("fallback_coordinate", {"input", "snapped"}) == "snapped";
   scale_factor_ = url_.take_positive("scale_factor").value_or(1);
+  // JSON has no infinity. No trip takes this many milliseconds or metres.
+  constexpr double kBeyondAnyTrip = 1e10;
+  if (!std::isfinite(kBeyondAnyTrip / std::min(1.0, fallback_speed_.value_or(1)) * scale_factor_)) {
+    throw Refusal{"InvalidOptions", "scale_factor is too large, or fallback_speed too small"};
+  }
   url_.refuse_the_rest();
   for (const size_t index : sources_) *request.add_sources() = url_.points()[index];
   for (const size_t index : destinations_) *request.add_targets() = url_.points()[index];
