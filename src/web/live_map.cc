@@ -2,39 +2,19 @@
 
 #include <zlib.h>
 
-#include "base/text.h"
 #include "web/methods.h"
 #include "web/page.h"
 #include "web/road_tile.h"
+#include "web/tile_path.h"
 
 namespace kestrel::web {
 namespace {
 
-constexpr std::string_view kTilePath = "/web/tiles/";
 // A browser has six requests open at a time.
 constexpr size_t kMostWaiting = 64;
 // After so long with no viewer, the node stops following speeds for the page.
 constexpr Duration kRestAfter = 60s;
 constexpr Duration kOrderPatience = 20s;
-
-struct TileRequest {
-  bool speeds = false;
-  TileId tile;
-};
-
-Result<TileRequest> parse_tile_path(std::string_view path) {
-  const std::vector<std::string_view> parts = split(path.substr(kTilePath.size()), '/');
-  if (parts.size() == 4 && (parts[0] == "speeds" || parts[0] == "cells")) {
-    const auto number = [&](size_t index) {
-      constexpr uint64_t kTooLarge = 1U << TileId::kMaxZoom;
-      return static_cast<uint32_t>(std::min(net::parse_unsigned(parts[index]).value_or(kTooLarge), kTooLarge));
-    };
-    const TileId tile{static_cast<int>(number(1)), number(2), number(3)};
-    if (tile.exists()) return TileRequest{parts[0] == "speeds", tile};
-  }
-  return error(Code::kInvalidArgument, "a tile is {}speeds/Z/X/Y or cells/Z/X/Y, with Z up to {} and X and Y below 2^Z",
-               kTilePath, TileId::kMaxZoom);
-}
 
 net::Response tile_response(const std::string& tile) {
   uLongf size = compressBound(tile.size());

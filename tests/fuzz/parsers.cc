@@ -2,17 +2,15 @@
 
 #include <fstream>
 
-#include "api/floor.h"
 #include "api/osrm/nearest.h"
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
+#include "fuzz/wire.h"
 #include "ingest/intake/probes.h"
 #include "ingest/intake/receipt.h"
 #include "ingest/overrides/speed_file.h"
 #include "map/geometry.h"
-#include "net/asio/parser.h"
 #include "net/json.h"
-#include "net/loop_thread.h"
 #include "overlay/all_costs.h"
 #include "overlay/search.h"
 #include "probes/probe_reader.h"
@@ -20,6 +18,8 @@
 #include "snapshot/format.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
+#include "web/road_tile.h"
+#include "web/tile_path.h"
 
 namespace kestrel::fuzz {
 namespace {
@@ -54,25 +54,6 @@ bool accepted(Work work) try {
   return true;
 } catch (const Refusal&) {
   return false;
-}
-
-void parse_floor(const net::Request& request) {
-  static net::LoopThread thread{"fuzz"};
-  net::Exchange exchange{thread.loop(), request, std::make_shared<net::Session>(), {}, [](const net::Response&) {}};
-  accepted<Failure>([&] { api::floor_of(exchange); });
-}
-
-template <typename Message>
-bool parse_http(std::string_view bytes) {
-  net::Parser<Message> parser{1024};
-  while (!parser.is_done()) {
-    if (!parser.feed(bytes).value_or(false)) return false;
-  }
-  const net::Headers& headers = parser.message.headers;
-  if (const auto host = headers.find("Host")) std::ignore = net::Address::parse(*host);
-  if constexpr (std::is_same_v<Message, net::Request>) parse_floor(parser.message);
-  if constexpr (std::is_same_v<Message, net::Response>) net::error_in(parser.message);
-  return true;
 }
 
 template <typename Message>
@@ -111,6 +92,15 @@ bool parse_osrm(std::string_view target) {
   if (target.starts_with("/table/")) return parse_osrm_as<api::osrm::Table>(target);
   if (target.starts_with("/route/")) return parse_osrm_as<api::osrm::Route>(target);
   return target.starts_with("/nearest/") && parse_osrm_as<api::osrm::Nearest>(target);
+}
+
+bool parse_tile_path(std::string_view rest) {
+  static const web::Atlas atlas{world().map, {}};
+  const Result<web::TileRequest> request = web::parse_tile_path(fmt::format("{}{}", web::kTilePath, rest));
+  if (!request) return false;
+  web::draw_cells(world().map, atlas, request->tile);
+  web::draw_speeds(world().map, atlas, request->tile, [](SegmentId) { return map::Speed::from_kmh(30); });
+  return true;
 }
 
 bool parse_polyline(std::string_view text) {
@@ -203,14 +193,6 @@ std::string map_bytes() {
 std::vector<Parser> text_parsers() {
   const std::span<const int64_t> nodes = world().map.point_nodes(RoadId{0});
   return {
-      {"http_request",
-       parse_http<net::Request>,
-       {"POST /a?b HTTP/1.1\r\nHost: [::1]:80\r\nKestrel-Snapshot: 7\r\nContent-Length: 2\r\n\r\n{}",
-        "POST / HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\nA: b\r\n\r\n"}},
-      {"http_response",
-       parse_http<net::Response>,
-       {"HTTP/1.1 429 Busy\r\nRetry-After: 2\r\nContent-Length: 32\r\n\r\n"
-        R"({"code":"aborted","message":"a"})"}},
       {"json",
        parse_json,
        {R"({"sources":[{"lon":10.5,"lat":-4e1,"curb":true}],"targets":[{"radiusM":null}],"minSnapshot":"12"})",
@@ -222,6 +204,7 @@ std::vector<Parser> text_parsers() {
        {"/table/v1/car/10,45;10.1,45.1.json?sources=0&annotations=duration,distance&fallback_speed=9&radiuses=;30",
         "/route/v1/car/polyline(_p~iF~ps%7CU_ulLnnqC)?steps=true&bearings=90,20;&waypoints=0;1&approaches=curb;",
         "/nearest/v1/car/10,45?number=3"}},
+      {"tile_path", parse_tile_path, {"speeds/0/0/0", "cells/14/8647/5893"}},
       {"polyline", parse_polyline, {"_p~iF~ps|U_ulLnnqC"}},
       {"probe_file",
        parse_probe_file,
@@ -254,9 +237,10 @@ std::vector<Parser> binary_parsers() {
 
 std::span<const Parser> parsers() {
   static const std::vector<Parser> all = [] {
-    std::vector<Parser> both = text_parsers();
-    std::ranges::move(binary_parsers(), std::back_inserter(both));
-    return both;
+    std::vector<Parser> joined = text_parsers();
+    std::ranges::move(binary_parsers(), std::back_inserter(joined));
+    std::ranges::move(wire_parsers(), std::back_inserter(joined));
+    return joined;
   }();
   return all;
 }
