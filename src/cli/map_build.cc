@@ -9,6 +9,7 @@
 #include "cli/map_summary.h"
 #include "cli/progress_bar.h"
 #include "import/read_osm.h"
+#include "overlay/layout.h"
 #include "prepare/build_map.h"
 
 namespace kestrel::cli {
@@ -43,6 +44,7 @@ int build(const Options& options) {
   ProgressBar bar;
   prepare::BuildOptions settings = options.build;
   settings.progress = [&bar](std::string_view step, double done) { bar.show(step, done); };
+  settings.check = [](const std::filesystem::path& draft) { overlay::check_limits(map::Map::open(draft)); };
   const std::optional<bool> drives_on_left =
       options.driving_side.empty() ? std::nullopt : std::optional{options.driving_side == "left"};
 

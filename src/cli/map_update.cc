@@ -7,6 +7,7 @@
 #include "client/methods.h"
 #include "cluster/methods.h"
 #include "node/map_copies.h"
+#include "overlay/layout.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::cli {
@@ -133,7 +134,9 @@ class Session {
 };
 
 int stage(const Options& options) {
-  const std::string id = map::Map::open(options.file).id();
+  const map::Map map = map::Map::open(options.file);
+  overlay::check_limits(map);
+  const std::string& id = map.id();
   const Session session{options};
   const Status before = session.status();
   if (!is_held(before, id)) session.upload(id);

@@ -4,16 +4,18 @@
 #include <span>
 
 #include "map/barriers.h"
+#include "map/shut_in_towns.h"
 
 namespace kestrel::map {
 
+// All that does not depend on speeds.
 struct BarrierPlan {
-  static constexpr uint32_t kRunSegments = 4096;
-
   // If not, closing the segment or banning a turn onto it would give the same plan.
-  bool depends_on(SegmentId id) const { return runs_read[id.value / kRunSegments]; }
+  bool depends_on(SegmentId id) const { return runs_read[id.value / OpenGround::kRunSegments]; }
 
+  // These let no town out. See town_exits.h.
   Barriers barriers;
+  std::vector<ShutInTown> towns;
   std::vector<bool> runs_read;
 };
 

@@ -23,17 +23,20 @@ struct Barriers {
   // A segment that is closed, or from which a car can only get out by a closed road or a banned turn.
   struct Stuck {
     static constexpr uint32_t kUnitCm = 1000;
+    static constexpr uint32_t kNoWayOut = UINT32_MAX / kUnitCm;
+    static uint32_t units_of(uint64_t length_cm) { return std::min<uint64_t>(length_cm / kUnitCm, kNoWayOut); }
     bool operator==(const Stuck&) const = default;
 
     SegmentId segment;
-    // From its head to the nearest open road, in units of kUnitCm, and capped.
-    uint8_t way_out = 0;
+    // From its head to the nearest open road, in units of kUnitCm. Plans of 0.5.0 and before stop at 255.
+    uint32_t way_out = 0;
   };
 
   bool bans(TurnKey turn) const { return std::ranges::binary_search(banned, turn); }
   bool operator==(const Barriers&) const = default;
 
-  // All the map's turns that may not be made. A stuck segment is entered only on another's nearest way out.
+  // All the map's turns that may not be made. A stuck segment is entered only on another's nearest way out, or
+  // on that of a shut-in town.
   std::vector<TurnKey> banned;
   std::vector<Stuck> stuck;
   // Original segments that no car can now get to, neither by them nor by their copies.

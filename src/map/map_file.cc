@@ -185,7 +185,8 @@ bool is_sound(std::string_view bytes, uint64_t start, const Section& section) {
 
 }  // namespace
 
-void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::filesystem::path& file) {
+void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::filesystem::path& file,
+                    const std::function<void(const std::filesystem::path&)>& check) {
   const Header header = header_of(arrays, drives_on_left);
   const DraftFile draft{file};
   const OpenFile out{draft.path(), O_WRONLY | O_CREAT | O_TRUNC};
@@ -195,6 +196,7 @@ void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::f
   });
   // Empty sections at the end still have their padding.
   if (::ftruncate(out.descriptor, static_cast<off_t>(header.file_size)) != 0) draft.fail_to_write();
+  check(draft.path());
   draft.put_in_place(DraftFile::kSynced);
 }
 

@@ -2,13 +2,16 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "map/map.h"
 
 namespace kestrel::map {
 
 // Writes `file` aside, syncs it and renames it into place. Throws a Failure that names the cause.
-void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::filesystem::path& file);
+// `check` is given the draft, and may throw to keep it from being put in place.
+void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::filesystem::path& file,
+                    const std::function<void(const std::filesystem::path&)>& check);
 
 struct MapFile {
   // Keeps the arrays mapped.

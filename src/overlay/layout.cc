@@ -1,5 +1,7 @@
 #include "overlay/layout.h"
 
+#include <tbb/parallel_for.h>
+
 #include "overlay/cells/cell_tree.h"
 
 namespace kestrel::overlay {
@@ -16,5 +18,12 @@ size_t RegionLayout::bytes() const { return tree_->bytes; }
 TopLayout::TopLayout(map::Map map) : map_(std::move(map)), tree_(CellTree::above_regions(map_)) {}
 
 size_t TopLayout::bytes() const { return tree_->bytes; }
+
+void check_limits(const map::Map& map) {
+  CellTree::above_regions(map);
+  tbb::parallel_for(0U, map.regions().size(), [&](uint32_t region) {
+    CellTree::of_region(map, RegionId{region}, nullptr, RegionLayout::kLeafSegments);
+  });
+}
 
 }  // namespace kestrel::overlay

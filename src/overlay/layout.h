@@ -53,4 +53,8 @@ class TopLayout {
   std::shared_ptr<const CellTree> tree_;
 };
 
+// Lays out the whole map. Throws a Failure if it passes a limit of the overlay, and so cannot be
+// served.
+void check_limits(const map::Map& map);
+
 }  // namespace kestrel::overlay

@@ -86,7 +86,7 @@ void build_map(map::RoadNetwork network, const BuildOptions& options, const std:
                        .schedules = schedules,
                        .clock_changes = network.clock_changes,
                        .time_zones = time_zones},
-                      network.drives_on_left, file);
+                      network.drives_on_left, file, options.check);
   options.progress("writing", 1);
 }
 

@@ -19,6 +19,8 @@ struct BuildOptions {
   // No leaf cell has more junctions.
   uint32_t leaf_junctions = 16;
   Progress progress = [](std::string_view, double) {};
+  // Given the finished file before it is put in place, and may throw to refuse it.
+  std::function<void(const std::filesystem::path&)> check = [](const std::filesystem::path&) {};
 };
 
 // Writes `file` aside and renames it into place. The same network gives the same bytes on any number of threads.

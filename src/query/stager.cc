@@ -84,7 +84,13 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
     handled = news_;
     Holdings holdings = holdings_;
     lock.unlock();
-    const Result<> done = (is_in_haste() ? all : few).execute([&] { return (this->*step)(std::move(holdings)); });
+    const Result<> done = (is_in_haste() ? all : few).execute([&]() -> Result<> {
+      try {
+        return (this->*step)(std::move(holdings));
+      } catch (const Failure& failure) {  // Of a map that passes the overlay's limits. The served one may be sound.
+        return error(failure.code(), "{}", failure.what());
+      }
+    });
     const std::string problem = done ? "" : done.error().message;
     if (!done && problem != last_problem) spdlog::warn("the {} cannot go on: {}", thread_name, problem);
     last_problem = problem;

@@ -11,6 +11,7 @@ namespace {
 using Steps = google::protobuf::RepeatedField<uint32_t>;
 
 constexpr std::string_view kMagic = "KBA1";
+constexpr uint32_t kFullByte = UINT8_MAX;
 
 void write_steps(const auto& ascending, const auto& segment_of, Steps& steps) {
   uint32_t last = 0;
@@ -39,7 +40,10 @@ std::string encode_barriers(const map::Barriers& barriers) {
   write_steps(barriers.banned, &map::TurnKey::to, *stored.mutable_banned_to_steps());
   for (const auto [to, from] : barriers.banned) stored.add_banned_from_offsets(int64_t{from.value} - to.value);
   write_steps(barriers.stuck, &map::Barriers::Stuck::segment, *stored.mutable_stuck_steps());
-  for (const auto& stuck : barriers.stuck) stored.mutable_ways_out()->push_back(static_cast<char>(stuck.way_out));
+  for (const auto& stuck : barriers.stuck) {
+    stored.mutable_ways_out()->push_back(static_cast<char>(std::min(stuck.way_out, kFullByte)));
+    if (stuck.way_out >= kFullByte) stored.add_ways_out_beyond(stuck.way_out - kFullByte);
+  }
   write_steps(barriers.cut_off, std::identity{}, *stored.mutable_cut_off_steps());
   const std::string bytes = stored.SerializeAsString();
   return pack_bytes(kMagic, {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
@@ -53,16 +57,21 @@ Result<std::shared_ptr<const map::Barriers>> decode_barriers(const map::Map& map
   const std::vector<SegmentId> onto = read_steps(map, stored.banned_to_steps());
   const std::vector<SegmentId> stuck = read_steps(map, stored.stuck_steps());
   map::Barriers barriers{.cut_off = read_steps(map, stored.cut_off_steps())};
+  const auto& beyond = stored.ways_out_beyond();
   if (!parsed || std::ssize(onto) != stored.banned_from_offsets_size() || stuck.size() != stored.ways_out().size() ||
-      std::ssize(barriers.cut_off) != stored.cut_off_steps_size()) {
+      std::ssize(barriers.cut_off) != stored.cut_off_steps_size() ||
+      (!beyond.empty() && beyond.size() != std::ranges::count(stored.ways_out(), static_cast<char>(kFullByte)))) {
     return error(Code::kDataLoss, "a {} blob does not fit the map", kMagic);
   }
   for (int i = 0; i < std::ssize(onto); ++i) {
     barriers.banned.push_back(
         {onto[i], SegmentId{onto[i].value + static_cast<uint32_t>(stored.banned_from_offsets(i))}});
   }
-  for (size_t i = 0; i < stuck.size(); ++i)
-    barriers.stuck.push_back({stuck[i], static_cast<uint8_t>(stored.ways_out()[i])});
+  auto more = beyond.begin();
+  for (size_t i = 0; i < stuck.size(); ++i) {
+    const uint32_t byte = static_cast<uint8_t>(stored.ways_out()[i]);
+    barriers.stuck.push_back({stuck[i], byte + (byte == kFullByte && more != beyond.end() ? *more++ : 0)});
+  }
   return std::make_shared<const map::Barriers>(std::move(barriers));
 }
 

@@ -40,6 +40,7 @@ class LongRoad : public testing::Test {
       for (const uint64_t blob : snapshot::far_closures_for(table, region)) told.push_back(blobs.at(blob));
       BarrierKeeper& keeper = keepers.try_emplace(region, map, region).first->second;
       keeper.update(told, 0);
+      keeper.settle([&](SegmentId id) { return map.weight(id, map.segment(id).free_flow); });
       all.set(region, keeper.barriers());
     }
     return all;
@@ -54,11 +55,12 @@ class LongRoad : public testing::Test {
 TEST_F(LongRoad, ADriverGetsOutOfClosuresThatSpanManyRegions) {
   for (int km = 40; km < 240; km += 5) close(km, km + 5);
   const map::MapBarriers barriers = update_all();
-  map::Reach leaving{map, {}, [&](SegmentId from, std::vector<SegmentId>& next) {
-                       for (const map::Turn& turn : map.turns(from)) {
-                         if (barriers.allows(map, {turn.to, from}, {})) next.push_back(turn.to);
-                       }
-                     }};
+  const auto allowed = [&](SegmentId from, std::vector<SegmentId>& next) {
+    for (const map::Turn& turn : map.turns(from)) {
+      if (barriers.allows(map, {turn.to, from}, {})) next.push_back(turn.to);
+    }
+  };
+  map::Reach leaving{map, {.steps = allowed, .enough_size = map::kOwnNetworkSegments}};
   for (const SegmentId id : map.segments()) ASSERT_TRUE(leaving.is_joined(id)) << "segment " << id.value;
 }
 

@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "map/barrier_planner.h"
+#include "closures/reference.h"
 #include "map/geometry.h"
-#include "map/main_network.h"
+#include "map/town_exits.h"
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/route_job.h"
@@ -29,7 +29,9 @@ class Closures {
       weights.add(conditions_.weight(id));
     }
     for (const RegionId region : map.regions()) {
-      const map::Barriers planned = map::plan_barriers(map, region, closed, ruled_out).barriers;
+      const map::BarrierPlan plan = map::plan_barriers(map, region, closed, ruled_out);
+      const auto exits = map::choose_exits(map, region, plan, [&](SegmentId id) { return conditions_.weight(id); });
+      const map::Barriers planned = map::with_exits(map, region, plan.barriers, exits);
       conditions_.barriers.set(region,
                                value_or_fail(snapshot::decode_barriers(map, snapshot::encode_barriers(planned))));
       EXPECT_EQ(*conditions_.barriers.of(region), planned);
@@ -210,22 +212,38 @@ TEST(Barriers, EveryRoadThatLedToTheMainNetworkStillDoes) {
     for (const SegmentId id : map.segments()) {
       if (Random{seed, map.original_of(id).value}.chance(0.03 * (1 + seed % 10))) closed.push_back(id);
     }
-    const auto leading_to = [&](std::span<const SegmentId> core, std::function<bool(map::TurnKey)> allows) {
-      return map::Reach{map, core, [&map, allows](SegmentId from, std::vector<SegmentId>& next) {
-                          for (const map::Turn& turn : map.turns(from)) {
-                            if (allows({turn.to, from})) next.push_back(turn.to);
-                          }
-                        }};
+    const auto graph_of = [&](const std::function<bool(map::TurnKey)>& allows) {
+      test::Graph graph(map.segments().size());
+      for (const SegmentId from : map.segments()) {
+        for (const map::Turn& turn : map.turns(from)) {
+          if (allows({turn.to, from})) graph[from.value].push_back(turn.to.value);
+        }
+      }
+      return graph;
     };
-    const auto any = [](map::TurnKey) { return true; };
-    const auto core = map::core_of(map, [&](map::TurnKey turn) { return std::ranges::count(closed, turn.to) == 0; });
-    const auto usual_core = map::core_of(map, any);
-    if (core.empty() || !std::ranges::includes(usual_core, core)) continue;
+    // The largest strong components, by their originals.
+    const auto core_of = [&](const test::Graph& graph) {
+      const std::vector<uint32_t> component = test::components_of(graph);
+      std::vector<uint32_t> sizes(graph.size());
+      for (const SegmentId id : map.segments()) sizes[component[id.value]] += map.original_of(id) == id ? 1 : 0;
+      const uint32_t largest = std::max(std::ranges::max(sizes), 2U);
+      test::Flags core;
+      for (const uint32_t one : component) core.push_back(sizes[one] == largest);
+      return core;
+    };
+    const test::Graph all = graph_of([](map::TurnKey) { return true; });
+    const test::Flags usual_core = core_of(all);
+    const test::Flags core =
+        core_of(graph_of([&](map::TurnKey turn) { return std::ranges::count(closed, turn.to) == 0; }));
+    if (std::ranges::count(core, true) == 0 ||
+        !std::equal(core.begin(), core.end(), usual_core.begin(), std::less_equal<bool>{}))
+      continue;
     const Closures closures{map, closed};
-    map::Reach usual = leading_to(usual_core, any);
-    map::Reach now = leading_to(core, [&](map::TurnKey turn) { return closures.conditions().allows(turn); });
+    const test::Flags usual = test::flood(test::reversed(all), usual_core);
+    const test::Flags now = test::flood(
+        test::reversed(graph_of([&](map::TurnKey turn) { return closures.conditions().allows(turn); })), core);
     for (const SegmentId id : map.segments()) {
-      ASSERT_TRUE(map.original_of(id) != id || !usual.is_joined(id) || now.is_joined(id)) << "seed " << seed;
+      ASSERT_TRUE(map.original_of(id) != id || !usual[id.value] || now[id.value]) << "seed " << seed;
     }
   }
 }

@@ -49,7 +49,15 @@ void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t
 
   plan_ = map::plan_barriers(map_, region_, barred.closed, barred.turns);
   barred_ = barred.relevant_to(*plan_);
-  map::Barriers planned = std::move(plan_->barriers);
+  is_plan_new_ = true;
+}
+
+void BarrierKeeper::settle(const map::WeightOf& weight_of) {
+  if (!plan_) return;
+  std::vector<map::ShutInTown::Exit> exits = map::choose_exits(map_, region_, *plan_, weight_of);
+  if (!std::exchange(is_plan_new_, false) && exits == exits_) return;
+  exits_ = std::move(exits);
+  map::Barriers planned = map::with_exits(map_, region_, plan_->barriers, exits_);
   // A new object would have the region's layout built again.
   if (barriers_ && planned == *barriers_) return;
   barriers_ = planned == map::Barriers{} ? nullptr : std::make_shared<const map::Barriers>(std::move(planned));

@@ -7,6 +7,7 @@
 
 #include "map/barrier_planner.h"
 #include "map/timed_rules.h"
+#include "map/town_exits.h"
 #include "snapshot/overrides.h"
 
 namespace kestrel::ingest {
@@ -21,6 +22,8 @@ class BarrierKeeper {
 
   // `overrides` include every one that closes a road, anywhere on the map.
   void update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms);
+  // Makes the barriers for a seal with these weights. Call it after each update.
+  void settle(const map::WeightOf& weight_of);
 
   // Null if there are none, and the blob is then empty.
   const std::shared_ptr<const map::Barriers>& barriers() const { return barriers_; }
@@ -44,6 +47,8 @@ class BarrierKeeper {
   std::optional<map::BarrierPlan> plan_;
   // What was barred, of all that the plan depends on.
   Barred barred_;
+  bool is_plan_new_ = false;
+  std::vector<map::ShutInTown::Exit> exits_;
   std::shared_ptr<const map::Barriers> barriers_;
   std::string blob_;
 };

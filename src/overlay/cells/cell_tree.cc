@@ -39,13 +39,6 @@ std::vector<Link> links_of(const map::Map& map, std::span<const SegmentId> ids) 
   return links;
 }
 
-template <typename T>
-T checked(size_t count, std::string_view what) {
-  constexpr size_t kMost = std::numeric_limits<T>::max();
-  if (count > kMost) fail(Code::kOutOfRange, "this map needs {} {}; the limit is {}", count, what, kMost);
-  return static_cast<T>(count);
-}
-
 // Builds a tree bottom-up: each cell's boundaries follow from its children's.
 class TreeBuilder {
  public:
@@ -71,6 +64,21 @@ class TreeBuilder {
     size_t first_fork = 0;
     Run entries;
   };
+
+  // `junctions` are those of the cell that needs so many.
+  template <typename T>
+  T checked(size_t count, std::string_view what, IdRange<JunctionId> junctions) const {
+    constexpr size_t kMost = std::numeric_limits<T>::max();
+    if (count <= kMost) return static_cast<T>(count);
+    const auto roads_at = [&](JunctionId id) { return map_.leaving(id).size(); };
+    JunctionId busiest = junctions.first;
+    for (const JunctionId id : junctions) busiest = roads_at(id) > roads_at(busiest) ? id : busiest;
+    const Coordinate place = map_.junction(busiest);
+    fail(Code::kOutOfRange,
+         "this map cannot be served: it needs {} {} near {:.5f},{:.5f}, and the limit is {}; mend the roads there, or "
+         "build it with a lower --region-segments",
+         count, what, place.lon(), place.lat(), kMost);
+  }
 
   bool is_leaf(const map::Cell& cell) const {
     return region_.valid() && (cell.is_leaf() || map_.leaving(cell.junctions).size() <= leaf_segments_);
@@ -112,8 +120,8 @@ class TreeBuilder {
     Unit& unit = units_[index];
     unit.cells.size = unit.has_units() ? 1 : drafts_.size() - unit.cells.first;
     unit.first_through = words_;
-    unit.words =
-        checked<int32_t>(words_ + boundaries[kEntries].size() * boundaries[kExits].size(), "times in one cell");
+    unit.words = checked<int32_t>(words_ + boundaries[kEntries].size() * boundaries[kExits].size(), "times in one cell",
+                                  map_.cell(id).junctions);
     words_ = parents_words;
     return boundaries;
   }
@@ -130,10 +138,10 @@ class TreeBuilder {
                                                        : add_inner(index, source);
     Cell& cell = drafts_[index].cell;
     for (const Boundary by : {kExits, kEntries})
-      cell.boundary[by] = checked<uint16_t>(boundaries[by].size(), "roads around one cell");
+      cell.boundary[by] = checked<uint16_t>(boundaries[by].size(), "roads around one cell", source.junctions);
     cell.is_large = size_t{cell.cut_size()} * cell.boundary[kExits] >= kLargeWords;
     cell.has_floors = size_t{cell.cut_size()} * cell.boundary[kExits] >= kFloorWords;
-    cell.first_word = checked<int32_t>(words_, "times in one cell");
+    cell.first_word = checked<int32_t>(words_, "times in one cell", source.junctions);
     words_ += matrix_words(cell);
     return boundaries;
   }
@@ -156,7 +164,7 @@ class TreeBuilder {
     cell.kind = Cell::kLeaf;
     cell.first_weight = map_.region(region_).segments.index_of(cell.segments.first);
     const LeafForks::Counts counts = forks_of(draft).count();
-    cell.fork_count = checked<uint16_t>(counts.forks, "groups of turns at a few junctions");
+    cell.fork_count = checked<uint16_t>(counts.forks, "groups of turns at a few junctions", draft.junctions);
     cell.swept_forks = counts.swept;
     draft.first_fork = std::exchange(fork_count_, fork_count_ + counts.forks);
     draft.first_place = places_.size();
@@ -232,7 +240,7 @@ class TreeBuilder {
     if (!region_.valid()) return tree;
     tree->snapshot_bytes = Heap::room_for(tree->own_bytes());
     for (const Unit& unit : units_) tree->snapshot_bytes += Heap::room_for(unit.words * sizeof(uint32_t));
-    checked<int32_t>(tree->snapshot_bytes / sizeof(uint32_t), "times in one region");
+    checked<int32_t>(tree->snapshot_bytes / sizeof(uint32_t), "times in one region", drafts_.front().junctions);
     tree->heaps = std::make_unique<HeapSource>(tree->snapshot_bytes);
     return tree;
   }

@@ -53,18 +53,25 @@ LeafForks::LeafForks(const map::Map& map, const map::Barriers* barriers, IdRange
 void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
   const SegmentId id = vertex < segments_.size() ? segments_[vertex] : entries_[vertex - segments_.size()];
   if (!junctions_.contains(map_.segment(id).head)) return;
+  // Turns are grouped before any is banned, so that no closure takes a map past the limit on forks.
+  const auto use_unbanned = [&](Fork fork) {
+    for (uint32_t way = 0; way < Fork::kWays && !banned_.empty(); ++way) {
+      const map::TurnKey turn{SegmentId{segments_.first.value + fork.first_to + way}, id};
+      if (std::ranges::binary_search(banned_, turn)) fork.extra_ms[way] = Fork::kBanned;
+    }
+    if (fork.extra_ms != Fork{}.extra_ms) use(fork);
+  };
   std::optional<Fork> fork;
   for (const map::Turn& turn : map_.turns(id)) {
-    if (std::ranges::binary_search(banned_, map::TurnKey{turn.to, id})) continue;
     const uint32_t to = segments_.index_of(turn.to);
     if (fork && add_turn(*fork, to, turn.cost_ms)) continue;
-    if (fork) use(*fork);
+    if (fork) use_unbanned(*fork);
     fork = {.base = static_cast<uint16_t>(turn.cost_ms < Fork::kBanned ? 0 : turn.cost_ms / Fork::kBaseMs),
             .from = static_cast<uint16_t>(vertex),
             .first_to = static_cast<uint16_t>(to)};
     add_turn(*fork, to, turn.cost_ms);
   }
-  if (fork) use(*fork);
+  if (fork) use_unbanned(*fork);
 }
 
 LeafForks::Counts LeafForks::count() const {

@@ -1,0 +1,131 @@
+#include "map/open_ground.h"
+
+#include <algorithm>
+
+namespace kestrel::map {
+namespace {
+
+constexpr auto kAnyTurn = [](TurnKey) { return true; };
+
+Reach::Steps both(Reach::Steps first, Reach::Steps second) {
+  return [first = std::move(first), second = std::move(second)](SegmentId id, std::vector<SegmentId>& next) {
+    first(id, next);
+    second(id, next);
+  };
+}
+
+Reach::Rule to_large(Reach::Steps steps) { return {.steps = std::move(steps), .enough_size = kOwnNetworkSegments}; }
+
+Reach::Rule to_goal(Reach::Steps steps, std::function<bool(SegmentId)> is_goal) {
+  return {.steps = std::move(steps), .is_goal = std::move(is_goal)};
+}
+
+}  // namespace
+
+OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::span<const TurnKey> ruled_out)
+    : map_(map),
+      ruled_out_(ruled_out),
+      marks_(map),
+      runs_read_(map.segments().size() / kRunSegments + 1),
+      predecessors_(map),
+      usually_to_large_(map, to_large(forward(kAnyTurn))),
+      usually_from_large_(map, to_large(backward(kAnyTurn))),
+      beside_usual_large_(map, to_goal(with_copies(both(forward(kAnyTurn), backward(kAnyTurn))),
+                                       [this](SegmentId id) { return usually_to_large_.is_joined(id); })),
+      usually_to_small_(map,
+                        to_goal(forward(kAnyTurn), [this](SegmentId id) { return is_in_small_usual_network(id); })),
+      usually_from_small_(map,
+                          to_goal(backward(kAnyTurn), [this](SegmentId id) { return is_in_small_usual_network(id); })),
+      to_large_(map, to_large(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }))),
+      from_large_(map, to_large(backward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }))),
+      anyhow_to_large_(
+          map, to_goal(with_copies(forward(kAnyTurn)), [this](SegmentId id) { return to_large_.is_joined(id); })),
+      anyhow_from_large_(
+          map, to_goal(with_copies(backward(kAnyTurn)), [this](SegmentId id) { return from_large_.is_joined(id); })),
+      to_small_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
+                             [this](SegmentId id) { return is_in_small_network(id); })),
+      reached_(map, to_goal(backward([this](TurnKey turn) { return is_open(turn) && !is_stuck(turn.from); }),
+                            [this](SegmentId id) {
+                              return (leaves(id) && from_large_.is_joined(id)) || is_in_small_network(id);
+                            })) {
+  for (const SegmentId id : closed) marks_[id] |= kClosed;
+  for (const TurnKey turn : ruled_out) marks_[turn.to] |= kEndsRuledTurn;
+}
+
+bool OpenGround::is_ruled_out(TurnKey turn) {
+  return has(turn.to, kEndsRuledTurn) && std::ranges::binary_search(ruled_out_, turn);
+}
+
+bool OpenGround::leaves(SegmentId id) { return to_large_.is_joined(id) || to_small_.is_joined(id); }
+
+bool OpenGround::usually_leaves(SegmentId id) {
+  return usually_to_large_.is_joined(id) || usually_to_small_.is_joined(id);
+}
+
+// Nothing that leads to a segment which leaves is stuck, so most need no search of their own.
+bool OpenGround::is_reached(SegmentId id) {
+  return (to_large_.is_joined(id) && from_large_.is_joined(id)) || reached_.is_joined(id);
+}
+
+bool OpenGround::is_usually_reached(SegmentId id) {
+  return usually_from_large_.is_joined(id) || usually_from_small_.is_joined(id);
+}
+
+// No trip starts on a copy, and a rule may well mean a copy to lead nowhere. So a copy follows its original, unless a
+// way out may need it.
+bool OpenGround::is_stuck(SegmentId id) {
+  if (is_closed(id)) return true;
+  if (!has(id, kStuckKnown)) {
+    const auto trapped = [&](SegmentId other) { return is_trapped(other); };
+    const bool stuck = trapped(id) && (trapped(map_.original_of(id)) || std::ranges::any_of(predecessors(id), trapped));
+    marks_[id] |= kStuckKnown | (stuck ? kStuck : 0);
+  }
+  return has(id, kStuck);
+}
+
+bool OpenGround::is_in_small_usual_network(SegmentId id) {
+  if ((marks_[id] & kUsualPieceKnown) == 0 && !beside_usual_large_.is_joined(id)) {
+    const std::vector<SegmentId> island = beside_usual_large_.members_of(beside_usual_large_.piece_of(id));
+    mark_largest(island, usually_to_large_, kLargestUsualPiece);
+    for (const SegmentId member : island) marks_[member] |= kUsualPieceKnown;
+  }
+  return (marks_[id] & kLargestUsualPiece) != 0;
+}
+
+bool OpenGround::is_in_small_network(SegmentId id) {
+  if (has(id, kPieceKnown)) return has(id, kLargestPiece);
+  const bool has_none_ahead = !anyhow_to_large_.is_joined(id);
+  if (!has_none_ahead && anyhow_from_large_.is_joined(id)) return false;
+  Reach& wholes = has_none_ahead ? anyhow_to_large_ : anyhow_from_large_;
+  const Reach::Piece whole = wholes.piece_of(id);
+  std::vector<SegmentId> members = wholes.members_of(whole);
+  for (const SegmentId member : members) marks_[member] |= kPieceKnown;
+  if (whole.size >= kOwnNetworkSegments ||
+      std::ranges::any_of(members, [&](SegmentId member) { return is_in_small_usual_network(member); })) {
+    std::erase_if(members, [&](SegmentId member) {
+      return is_closed(member) || !usually_leaves(member) || !is_usually_reached(member);
+    });
+    mark_largest(members, has_none_ahead ? to_large_ : from_large_, kLargestPiece);
+  }
+  return has(id, kLargestPiece);
+}
+
+// Of pieces that are equally large, all are marked.
+void OpenGround::mark_largest(std::span<const SegmentId> candidates, Reach& pieces, Mark mark) {
+  uint32_t largest = 1;
+  for (const SegmentId id : candidates) largest = std::max(largest, pieces.piece_of(id).size);
+  for (const SegmentId id : candidates) {
+    if (pieces.piece_of(id).size == largest) marks_[id] |= mark;
+  }
+}
+
+// Adds steps between a segment and its copies. A zone is entered on copies and left on originals, and only so does it
+// hang together with the streets around it.
+Reach::Steps OpenGround::with_copies(Reach::Steps steps) const {
+  return both(std::move(steps), [this](SegmentId id, std::vector<SegmentId>& next) {
+    if (map_.segment(id).has(Segment::kCopy)) next.emplace_back(id.value - 1);
+    if (map_.segments().contains(id.next()) && map_.segment(id.next()).has(Segment::kCopy)) next.push_back(id.next());
+  });
+}
+
+}  // namespace kestrel::map

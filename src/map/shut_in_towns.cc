@@ -1,0 +1,187 @@
+#include "map/shut_in_towns.h"
+
+#include <map>
+#include <queue>
+#include <unordered_map>
+#include <unordered_set>
+
+namespace kestrel::map {
+namespace {
+
+// A larger network is taken for the main one.
+constexpr uint32_t kMostInTown = 200'000;
+// These bound the work. A town that would need more is not let out.
+constexpr size_t kMostExits = 64;
+constexpr size_t kMostStepsForTown = 4'000'000;
+constexpr size_t kMostStepsForRegion = 8'000'000;
+
+using Segments = std::unordered_set<SegmentId>;
+
+class Finder {
+ public:
+  Finder(OpenGround& ground, RegionId region, SegmentTable<WayOut>& ways_out)
+      : ground_(ground),
+        map_(ground.map()),
+        own_(map_.region(region).segments),
+        region_(region),
+        ways_out_(ways_out),
+        open_ahead_(ground.forward([this](TurnKey turn) { return ground_.is_open(turn); })),
+        open_behind_(ground.backward([this](TurnKey turn) { return is_open_from_open(turn); })),
+        networks_(map_, {.steps = open_ahead_, .enough_size = kMostInTown + 1}) {}
+
+  std::vector<ShutInTown> find() && {
+    std::vector<ShutInTown> towns;
+    for (const auto& [first_member, barred] : barred_turns_by_town()) {
+      most_steps_ = std::min(steps_ + kMostStepsForTown, kMostStepsForRegion);
+      const Reach::Piece piece = networks_.piece_of(barred.front().from);
+      ShutInTown town{.exits = exits_from(barred, piece.size)};
+      if (!town.exits.empty() && survey(piece, town)) towns.push_back(std::move(town));
+    }
+    return towns;
+  }
+
+ private:
+  bool is_open_from_open(TurnKey turn) { return !ground_.is_stuck(turn.from) && ground_.is_open(turn); }
+  bool leads_to_larger(SegmentId id, uint32_t size) {
+    return networks_.is_joined(id) || networks_.piece_of(id).largest_ahead > size;
+  }
+  bool may_go_on() { return ++steps_ <= most_steps_; }
+
+  std::map<uint32_t, std::vector<TurnKey>> barred_turns_by_town() {
+    std::map<uint32_t, std::vector<TurnKey>> towns;
+    const auto add_from = [&](SegmentId from) {
+      if (ground_.is_stuck(from)) return;
+      for (const Turn& turn : map_.turns(from)) {
+        if (!own_.contains(turn.to) || ground_.is_open({turn.to, from}) || networks_.is_joined(from)) continue;
+        const Reach::Piece piece = networks_.piece_of(from);
+        if (piece.size >= kOwnNetworkSegments && piece.largest_ahead == piece.size) {
+          towns[piece.first_member].push_back({turn.to, from});
+        }
+      }
+    };
+    for (const SegmentId id : own_) add_from(id);
+    for (const SegmentId id : map_.entries(region_)) add_from(id);
+    return towns;
+  }
+
+  // Dijkstra's search over stuck segments. Each turn off them onto a larger network ends an exit.
+  std::vector<ShutInTown::Exit> exits_from(std::span<const TurnKey> barred, uint32_t town_size) {
+    using Label = std::tuple<uint64_t, uint32_t, TurnKey>;
+    std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
+    const auto offer = [&](TurnKey turn, uint64_t length_cm) {
+      const uint32_t cost_ms = std::ranges::find(map_.turns(turn.from), turn.to, &Turn::to)->cost_ms;
+      queue.emplace(length_cm + (ground_.is_ruled_out(turn) ? kUnlawfulCm : 0), cost_ms, turn);
+    };
+    for (const TurnKey turn : barred) offer(turn, 0);
+    std::unordered_map<SegmentId, SegmentId> came_from;
+    std::vector<ShutInTown::Exit> exits;
+    while (!queue.empty() && exits.size() < kMostExits && may_go_on()) {
+      const auto [length_cm, cost_ms, turn] = queue.top();
+      queue.pop();
+      if (!ground_.is_stuck(turn.to)) {
+        if (!leads_to_larger(turn.to, town_size)) continue;
+        ShutInTown::Exit& exit = exits.emplace_back(ShutInTown::Exit{turn.to, turn.from});
+        while (came_from.contains(exit.back())) exit.push_back(came_from.at(exit.back()));
+        std::ranges::reverse(exit);
+      } else if (own_.contains(turn.to) && came_from.emplace(turn.to, turn.from).second) {
+        const WayOut& way = ways_out_[turn.to];
+        for (const Turn& next : map_.turns(turn.to)) {
+          if (own_.contains(next.to) || (next.to == way.next && way.length_cm == 0)) {
+            offer({next.to, turn.to}, length_cm + length_on_way_out(map_, turn.to));
+          }
+        }
+      }
+    }
+    return exits;
+  }
+
+  // The segments that are one or more steps from `starts`, by way of those that `passes` accepts, ascending.
+  std::vector<SegmentId> spread(std::vector<SegmentId> starts, const Reach::Steps& steps, const auto& passes) {
+    Segments found;
+    std::vector<SegmentId> next;
+    for (size_t at = 0; at < starts.size() && may_go_on(); ++at) {
+      next.clear();
+      steps(starts[at], next);
+      for (const SegmentId id : next) {
+        if (!found.contains(id) && passes(id)) starts.push_back(*found.insert(id).first);
+      }
+    }
+    std::vector<SegmentId> sorted{found.begin(), found.end()};
+    std::ranges::sort(sorted);
+    return sorted;
+  }
+
+  // Those of `ahead` that a car can also come to from elsewhere than `start` and `ahead`.
+  std::vector<SegmentId> entrances_of(std::span<const SegmentId> ahead, SegmentId start) {
+    std::vector<SegmentId> entrances;
+    std::ranges::copy_if(ahead, std::back_inserter(entrances), [&](SegmentId id) {
+      return std::ranges::any_of(ground_.predecessors(id), [&](SegmentId from) {
+        return from != start && !std::ranges::binary_search(ahead, from) && is_open_from_open({id, from}) &&
+               ground_.is_reached(from);
+      });
+    });
+    return entrances;
+  }
+
+  // Whether a car from outside can get to it as a zone, which is on copies.
+  bool is_entered_on_copies(std::span<const SegmentId> members, std::span<const SegmentId> ahead) {
+    return std::ranges::any_of(members, [&](SegmentId member) {
+      for (SegmentId id = member.next(); map_.segments().contains(id) && map_.segment(id).has(Segment::kCopy);
+           id = id.next()) {
+        if (!std::ranges::binary_search(ahead, id) && ground_.is_reached(id)) return true;
+      }
+      return false;
+    });
+  }
+
+  // Fills in all but the exits. Returns whether cars can enter the town, and the survey is complete.
+  bool survey(Reach::Piece piece, ShutInTown& town) {
+    const std::vector<SegmentId> members = networks_.members_of(piece);
+    const std::vector<SegmentId> ahead = spread({members.front()}, open_ahead_, [](SegmentId) { return true; });
+    const auto is_outside = [&](SegmentId id) { return !std::ranges::binary_search(ahead, id); };
+    Segments approaches;
+    const std::vector<SegmentId> behind = spread(members, open_behind_, [&](SegmentId id) {
+      if (!leads_to_larger(id, piece.size)) return is_outside(id);
+      approaches.insert(id);
+      return false;
+    });
+    town.approaches.assign(approaches.begin(), approaches.end());
+    std::ranges::sort(town.approaches);
+    if (std::ranges::none_of(town.approaches, [&](SegmentId id) { return ground_.is_reached(id); }) &&
+        !is_entered_on_copies(members, ahead)) {
+      return false;
+    }
+    for (const SegmentId from : town.approaches) {
+      for (const Turn& turn : map_.turns(from)) {
+        if (!own_.contains(turn.to) && ground_.is_open({turn.to, from})) town.open_beyond.push_back({turn.to, from});
+      }
+    }
+    std::ranges::sort(town.open_beyond);
+    town.entrances = entrances_of(ahead, members.front());
+    for (const SegmentId from : behind) {
+      for (const SegmentId to : entrances_of(spread({from}, open_ahead_, is_outside), from)) {
+        town.on_the_way_in.push_back({from, to});
+      }
+    }
+    return may_go_on();
+  }
+
+  OpenGround& ground_;
+  const Map& map_;
+  const IdRange<SegmentId> own_;
+  const RegionId region_;
+  SegmentTable<WayOut>& ways_out_;
+  const Reach::Steps open_ahead_;
+  const Reach::Steps open_behind_;
+  Reach networks_;
+  size_t steps_ = 0;
+  size_t most_steps_ = 0;
+};
+
+}  // namespace
+
+std::vector<ShutInTown> find_shut_in_towns(OpenGround& ground, RegionId region, SegmentTable<WayOut>& ways_out) {
+  return Finder{ground, region, ways_out}.find();
+}
+
+}  // namespace kestrel::map

@@ -1,0 +1,188 @@
+#include "map/town_exits.h"
+
+#include <map>
+#include <queue>
+#include <ranges>
+#include <unordered_map>
+
+namespace kestrel::map {
+namespace {
+
+// These bound the work of each seal. An exit that is not shown to be safe in so many steps stays shut.
+constexpr size_t kMostStepsForTown = 400'000;
+constexpr size_t kMostStepsForRegion = 1'000'000;
+constexpr int64_t kNever = INT64_MAX / 4;
+constexpr Speed kTopSpeed{UINT8_MAX};
+
+// Dijkstra's search from the head of a segment, which goes only as far as it is asked to.
+class Times {
+ public:
+  struct Rule {
+    std::function<bool(TurnKey)> passes;
+    // Or kNever.
+    std::function<int64_t(SegmentId)> ms_along;
+  };
+
+  Times(const Map& map, const Rule& rule, SegmentId start, size_t& steps_left)
+      : map_(map), rule_(rule), steps_left_(steps_left) {
+    offer_turns(start, 0);
+  }
+
+  // The time to the tail of `id` if that is less than `limit_ms` and found in time, and otherwise a lower bound.
+  int64_t at_least(SegmentId id, int64_t limit_ms = kNever) {
+    while (!times_.contains(id) && !queue_.empty() && queue_.top().first < limit_ms && steps_left_ > 0) {
+      --steps_left_;
+      const auto [ms, next] = queue_.top();
+      queue_.pop();
+      if (times_.emplace(next, ms).second) offer_turns(next, ms + rule_.ms_along(next));
+    }
+    return times_.contains(id) ? times_.at(id) : queue_.empty() ? kNever : queue_.top().first;
+  }
+  // The same, and otherwise kNever.
+  int64_t at_most(SegmentId id, int64_t limit_ms = kNever) {
+    const int64_t ms = at_least(id, limit_ms);
+    return times_.contains(id) ? ms : kNever;
+  }
+
+ private:
+  using Label = std::pair<int64_t, SegmentId>;
+
+  void offer_turns(SegmentId from, int64_t ms) {
+    if (ms >= kNever) return;
+    for (const Turn& turn : map_.turns(from)) {
+      if (!times_.contains(turn.to) && rule_.passes({turn.to, from})) queue_.emplace(ms + turn.cost_ms, turn.to);
+    }
+  }
+
+  const Map& map_;
+  const Rule& rule_;
+  size_t& steps_left_;
+  std::unordered_map<SegmentId, int64_t> times_;
+  std::priority_queue<Label, std::vector<Label>, std::greater<>> queue_;
+};
+
+// Compares the most that a trip by open roads can take with the least that it can take over an exit.
+class Judge {
+ public:
+  Judge(const Map& map, RegionId region, const Barriers& barriers, const WeightOf& weight_of, const ShutInTown& town,
+        size_t& steps_left)
+      : map_(map),
+        own_(map.region(region).segments),
+        weight_of_(weight_of),
+        town_(town),
+        steps_left_(steps_left),
+        surely_{{[this, &barriers](TurnKey turn) {
+                   return own_.contains(turn.to) ? !barriers.bans(turn)
+                                                 : std::ranges::binary_search(town_.open_beyond, turn);
+                 },
+                 [this](SegmentId id) { return own_.contains(id) ? least_ms(id) : kNever; }}},
+        before_exit_{{[&barriers](TurnKey turn) { return !barriers.bans(turn); },
+                      [this](SegmentId id) { return least_ms(id); }}},
+        // Other towns may be let out too.
+        after_exit_{{[](TurnKey) { return true; }, [this](SegmentId id) { return least_ms(id); }}} {}
+
+  bool is_safe(const ShutInTown::Exit& exit) {
+    const auto passes_by = [&](SegmentId approach) {
+      Times& open = times_from(surely_, approach);
+      const int64_t over_exit_ms = least_ms_over(exit, approach);
+      return open.at_most(exit.back(), over_exit_ms) < over_exit_ms;
+    };
+    const auto stays_in = [&](ShutInTown::Trip trip) {
+      const int64_t open_ms = times_from(surely_, trip.from).at_most(trip.to);
+      const int64_t out_ms = least_ms_over(exit, trip.from) + least_ms(exit.back());
+      return open_ms < kNever &&
+             open_ms < out_ms + times_from(after_exit_, exit.back()).at_least(trip.to, open_ms - out_ms + 1);
+    };
+    return std::ranges::all_of(town_.approaches, passes_by) &&
+           std::ranges::all_of(town_.entrances, [&](SegmentId id) { return stays_in({exit.front(), id}); }) &&
+           std::ranges::all_of(town_.on_the_way_in, stays_in);
+  }
+
+ private:
+  struct Searches {
+    Times::Rule rule;
+    std::map<SegmentId, Times> by_start;
+  };
+
+  Times& times_from(Searches& searches, SegmentId start) {
+    return searches.by_start.try_emplace(start, map_, searches.rule, start, steps_left_).first->second;
+  }
+
+  int64_t least_ms(SegmentId id) const {
+    return (own_.contains(id) ? weight_of_(id) : map_.weight(id, kTopSpeed)).ms();
+  }
+
+  // From the head of `start` to the tail of the exit's last segment.
+  int64_t least_ms_over(const ShutInTown::Exit& exit, SegmentId start) {
+    const SegmentId first = exit.front();
+    int64_t ms = start == first ? 0 : times_from(before_exit_, start).at_least(first) + least_ms(first);
+    for (size_t at = 1; at < exit.size(); ++at) {
+      ms += std::ranges::find(map_.turns(exit[at - 1]), exit[at], &Turn::to)->cost_ms;
+      if (at + 1 < exit.size()) ms += least_ms(exit[at]);
+    }
+    return ms;
+  }
+
+  const Map& map_;
+  const IdRange<SegmentId> own_;
+  const WeightOf& weight_of_;
+  const ShutInTown& town_;
+  size_t& steps_left_;
+  Searches surely_;
+  Searches before_exit_;
+  Searches after_exit_;
+};
+
+std::span<const SegmentId> stuck_on(const ShutInTown::Exit& exit) {
+  return std::span{exit}.subspan(1, exit.size() - 2);
+}
+
+}  // namespace
+
+std::vector<ShutInTown::Exit> choose_exits(const Map& map, RegionId region, const BarrierPlan& plan,
+                                           const WeightOf& weight_of) {
+  std::vector<ShutInTown::Exit> chosen;
+  std::unordered_map<SegmentId, SegmentId> next_on_chosen;
+  const auto fits_the_others = [&](const ShutInTown::Exit& exit) {
+    for (size_t at = 1; at + 1 < exit.size(); ++at) {
+      if (next_on_chosen.contains(exit[at]) && next_on_chosen.at(exit[at]) != exit[at + 1]) return false;
+    }
+    return true;
+  };
+  size_t steps_for_region = kMostStepsForRegion;
+  for (const ShutInTown& town : plan.towns) {
+    size_t steps_left = std::min(steps_for_region, kMostStepsForTown);
+    steps_for_region -= steps_left;
+    Judge judge{map, region, plan.barriers, weight_of, town, steps_left};
+    const auto exit = std::ranges::find_if(
+        town.exits, [&](const ShutInTown::Exit& one) { return fits_the_others(one) && judge.is_safe(one); });
+    steps_for_region += steps_left;
+    if (exit == town.exits.end()) continue;
+    for (size_t at = 1; at + 1 < exit->size(); ++at) next_on_chosen[(*exit)[at]] = (*exit)[at + 1];
+    chosen.push_back(*exit);
+  }
+  return chosen;
+}
+
+Barriers with_exits(const Map& map, RegionId region, Barriers barriers, std::span<const ShutInTown::Exit> exits) {
+  std::vector<TurnKey> opened;
+  for (const ShutInTown::Exit& exit : exits) {
+    for (size_t at = 1; at < exit.size(); ++at) opened.push_back({exit[at], exit[at - 1]});
+    uint64_t length_cm = 0;
+    for (const SegmentId id : stuck_on(exit) | std::views::reverse) {
+      for (const Turn& turn : map.turns(id)) {
+        if (map.region(region).segments.contains(turn.to)) barriers.banned.push_back({turn.to, id});
+      }
+      std::ranges::lower_bound(barriers.stuck, id, {}, &Barriers::Stuck::segment)->way_out =
+          Barriers::Stuck::units_of(length_cm);
+      length_cm += length_on_way_out(map, id);
+    }
+  }
+  std::ranges::sort(opened);
+  std::erase_if(barriers.banned, [&](TurnKey turn) { return std::ranges::binary_search(opened, turn); });
+  std::ranges::sort(barriers.banned);
+  barriers.banned.erase(std::ranges::unique(barriers.banned).begin(), barriers.banned.end());
+  return barriers;
+}
+
+}  // namespace kestrel::map

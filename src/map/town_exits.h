@@ -1,0 +1,22 @@
+// Lets shut-in towns out over closed roads, wherever that is of no use to a trip that has a way by open roads.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "map/barrier_planner.h"
+
+namespace kestrel::map {
+
+// The weight of one of the region's own segments, in the snapshot that the barriers are for.
+using WeightOf = std::function<Weight(SegmentId)>;
+
+// For each of the plan's towns, the shortest exit that is safe under these weights, if any is. Other regions are sealed
+// at other times, so it must be safe whatever their speeds.
+std::vector<ShutInTown::Exit> choose_exits(const Map& map, RegionId region, const BarrierPlan& plan,
+                                           const WeightOf& weight_of);
+
+// A car that is on an exit follows it to its end.
+Barriers with_exits(const Map& map, RegionId region, Barriers barriers, std::span<const ShutInTown::Exit> exits);
+
+}  // namespace kestrel::map

@@ -1,0 +1,1 @@
+kestrel_test(closures kestrel_snapshot kestrel_overlay kestrel_import kestrel_test_support)

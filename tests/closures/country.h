@@ -1,0 +1,150 @@
+// Maps of towns, zones and bridges, drawn in metres, and what closures do to them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <queue>
+
+#include "import/no_through.h"
+#include "map/town_exits.h"
+#include "snapshot/barrier_format.h"
+#include "support/maps.h"
+#include "support/network_builder.h"
+
+namespace kestrel::test {
+
+// Metres east and north.
+using Spot = std::pair<int, int>;
+using Flow = NetworkBuilder::Flow;
+
+struct Street {
+  Flow flow = Flow::kBothWays;
+  bool is_zone = false;
+};
+
+class Drawing {
+ public:
+  static Coordinate place_of(Spot spot) {
+    return Plane{Coordinate::from_degrees(10, 45)}.to_coordinate({1.0 * spot.first, 1.0 * spot.second});
+  }
+
+  void road(const std::vector<Spot>& spots, Street street = {}) {
+    for (size_t at = 1; at < spots.size(); ++at) {
+      for (const SegmentId id : builder_.add_road(junction(spots[at - 1]), junction(spots[at]), street.flow)) {
+        if (street.is_zone) builder_.network().segments[id].flags |= map::Segment::kDestinationOnly;
+      }
+    }
+  }
+  // With junctions 100 m apart. `street_at` may leave a street out.
+  void grid(
+      Spot corner, int columns, int rows,
+      const std::function<std::optional<Street>(Spot)>& street_at = [](Spot) { return Street{}; }) {
+    for (int index = 0; index < columns * rows; ++index) {
+      const Spot spot{corner.first + index % columns * 100, corner.second + index / columns * 100};
+      for (const Spot& before : {Spot{spot.first - 100, spot.second}, Spot{spot.first, spot.second - 100}}) {
+        if (before.first < corner.first || before.second < corner.second) continue;
+        if (const std::optional<Street> street = street_at(spot)) road({before, spot}, *street);
+      }
+    }
+  }
+
+  // Zones get their copies as in an import.
+  map::Map finish(uint32_t region_segments = 1'000'000, const NetworkBuilder::TurnRule& rule = {}) && {
+    map::RoadNetwork network = std::move(builder_).finish(rule);
+    import::Copies copies{network};
+    import::keep_out_through_traffic(network, copies, import::destination_limits(network));
+    std::move(copies).move_to_originals();
+    return make_map(std::move(network), {.region_segments = region_segments});
+  }
+
+ private:
+  JunctionId junction(Spot spot) {
+    if (!junctions_.contains(spot)) junctions_[spot] = builder_.add_junction(place_of(spot));
+    return junctions_[spot];
+  }
+
+  NetworkBuilder builder_;
+  std::map<Spot, JunctionId> junctions_;
+};
+
+// The segments that run along these junctions in their order, each followed by its copies.
+inline std::vector<SegmentId> along(const map::Map& map, const std::vector<Spot>& spots) {
+  std::vector<SegmentId> found;
+  for (size_t at = 1; at < spots.size(); ++at) {
+    const Coordinate tail = Drawing::place_of(spots[at - 1]), head = Drawing::place_of(spots[at]);
+    const size_t before = found.size();
+    for (const SegmentId id : map.segments()) {
+      if (map.junction(map.segment(id).tail) == tail && map.junction(map.segment(id).head) == head) found.push_back(id);
+    }
+    KESTREL_CHECK(found.size() > before);
+  }
+  return found;
+}
+
+// The plans of all regions in one snapshot. They go through their bytes, as they do in a cluster.
+struct Planned {
+  using Speeds = std::map<SegmentId, map::Speed>;
+
+  Planned(const map::Map& map, const std::vector<SegmentId>& closed, const Speeds& speeds = {},
+          const std::vector<map::TurnKey>& ruled_out = {})
+      : map(map) {
+    for (const SegmentId id : map.segments()) weights.add(map.weight(id, map.segment(id).free_flow));
+    for (const auto& [id, speed] : speeds) weights[id] = map.weight(id, speed);
+    for (const SegmentId id : closed) weights[id] = map.weight(id, map::Speed::closed());
+    for (const RegionId region : map.regions()) {
+      const map::BarrierPlan plan = map::plan_barriers(map, region, closed, ruled_out);
+      const auto chosen = map::choose_exits(map, region, plan, [&](SegmentId id) {
+        KESTREL_CHECK(map.region_of(id) == region);
+        return weights[id];
+      });
+      const std::string blob = snapshot::encode_barriers(map::with_exits(map, region, plan.barriers, chosen));
+      barriers.set(region, value_or_fail(snapshot::decode_barriers(map, blob)));
+      std::ranges::copy(chosen, std::back_inserter(exits));
+      std::ranges::copy(plan.barriers.banned, std::back_inserter(without_exits.banned));
+      std::ranges::copy(plan.barriers.stuck, std::back_inserter(without_exits.stuck));
+      std::ranges::copy(plan.barriers.cut_off, std::back_inserter(without_exits.cut_off));
+    }
+  }
+
+  bool allows(SegmentId from, SegmentId to) const { return barriers.allows(map, {to, from}, weights[to]); }
+
+  // From the head of `start` to the tail of each segment, or -1. `extra` adds to a turn's time, or bans it.
+  IdVector<SegmentId, int64_t> times_from(
+      SegmentId start,
+      const std::function<std::optional<int>(map::TurnKey)>& extra = [](map::TurnKey) { return 0; }) const {
+    using Label = std::pair<int64_t, SegmentId>;
+    std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
+    const auto leave = [&](SegmentId from, int64_t ms) {
+      for (const map::Turn& turn : map.turns(from)) {
+        const std::optional<int> more = allows(from, turn.to) ? extra({turn.to, from}) : std::nullopt;
+        if (more) queue.emplace(ms + turn.cost_ms + *more, turn.to);
+      }
+    };
+    IdVector<SegmentId, int64_t> times(map.segments().size(), -1);
+    for (leave(start, 0); !queue.empty();) {
+      const auto [ms, id] = queue.top();
+      queue.pop();
+      if (times[id] != -1) continue;
+      times[id] = ms;
+      leave(id, ms + weights[id].ms());
+    }
+    return times;
+  }
+  // Seconds from the head of one stretch to the tail of another, or nothing.
+  std::optional<int64_t> seconds(const std::vector<Spot>& from, const std::vector<Spot>& to) const {
+    const auto times = times_from(along(map, from).front());
+    std::optional<int64_t> least;
+    for (const SegmentId id : along(map, to)) {
+      if (times[id] >= 0) least = std::min(least.value_or(INT64_MAX), (times[id] + 500) / 1000);
+    }
+    return least;
+  }
+
+  const map::Map& map;
+  IdVector<SegmentId, map::Weight> weights;
+  map::MapBarriers barriers;
+  map::Barriers without_exits;
+  std::vector<map::ShutInTown::Exit> exits;
+};
+
+}  // namespace kestrel::test

@@ -1,0 +1,223 @@
+// The rules for closed roads, worked out slowly and plainly over the whole map. It shares no code with the planner.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "map/barriers.h"
+
+namespace kestrel::test {
+
+// For each segment, those that are one step from it.
+using Graph = std::vector<std::vector<uint32_t>>;
+using Flags = std::vector<bool>;
+
+inline Graph reversed(const Graph& graph) {
+  Graph back(graph.size());
+  for (uint32_t from = 0; from < graph.size(); ++from) {
+    for (const uint32_t to : graph[from]) back[to].push_back(from);
+  }
+  return back;
+}
+
+// The seeds, and all that they lead to.
+inline Flags flood(const Graph& graph, Flags seeds) {
+  std::vector<uint32_t> open;
+  for (uint32_t id = 0; id < graph.size(); ++id) {
+    if (seeds[id]) open.push_back(id);
+  }
+  for (size_t at = 0; at < open.size(); ++at) {
+    for (const uint32_t to : graph[open[at]]) {
+      if (!seeds[to]) open.push_back(to);
+      seeds[to] = true;
+    }
+  }
+  return seeds;
+}
+
+// Kosaraju's algorithm. Each segment gets the name of its strong component, which is one of its members.
+inline std::vector<uint32_t> components_of(const Graph& graph) {
+  std::vector<uint32_t> finished;
+  Flags seen(graph.size());
+  const std::function<void(uint32_t)> visit = [&](uint32_t id) {
+    if (seen[id]) return;
+    seen[id] = true;
+    for (const uint32_t to : graph[id]) visit(to);
+    finished.push_back(id);
+  };
+  for (uint32_t id = 0; id < graph.size(); ++id) visit(id);
+  const Graph back = reversed(graph);
+  std::vector<uint32_t> name(graph.size(), UINT32_MAX);
+  const std::function<void(uint32_t, uint32_t)> give = [&](uint32_t id, uint32_t root) {
+    if (name[id] != UINT32_MAX) return;
+    name[id] = root;
+    for (const uint32_t from : back[id]) give(from, root);
+  };
+  for (auto id = finished.rbegin(); id != finished.rend(); ++id) give(*id, *id);
+  return name;
+}
+
+class Reference {
+ public:
+  Reference(const map::Map& map, const std::vector<SegmentId>& closed, const std::vector<map::TurnKey>& ruled_out)
+      : map_(map), count_(map.segments().size()), closed_(count_), ruled_out_(ruled_out.begin(), ruled_out.end()) {
+    for (const SegmentId id : closed) closed_[id.value] = true;
+    const Graph all = graph_of([](uint32_t, uint32_t) { return true; });
+    const Graph lawful = graph_of([&](uint32_t from, uint32_t to) { return !closed_[from] && is_lawful(from, to); });
+    const Flags usual_networks = find_usual_networks(all);
+    usually_leaves_ = flood(reversed(all), usual_networks);
+    usually_reached_ = flood(all, usual_networks);
+    const Flags networks = find_networks(all, lawful, usual_networks);
+    leaves_ = flood(reversed(lawful), networks);
+    find_stuck(reversed(all));
+    reached_ =
+        flood(graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); }), networks);
+    find_ways_out();
+  }
+
+  bool is_stuck(uint32_t id) const { return stuck_[id]; }
+  bool is_open(uint32_t from, uint32_t to) const { return is_lawful(from, to) && !stuck_[to]; }
+  bool leaves(uint32_t id) const { return leaves_[id]; }
+  bool usually_leaves(uint32_t id) const { return usually_leaves_[id]; }
+
+  // Of the whole map, with no town let out.
+  map::Barriers barriers() const {
+    map::Barriers barriers;
+    std::set<SegmentId> reached, usually_reached;
+    for (const SegmentId id : map_.segments()) {
+      if (reached_[id.value]) reached.insert(map_.original_of(id));
+      if (usually_reached_[id.value]) usually_reached.insert(map_.original_of(id));
+    }
+    for (const SegmentId id : map_.segments()) {
+      const auto [length_cm, turn_ms, next] = ways_[id.value];
+      for (const map::Turn& turn : map_.turns(id)) {
+        if (!is_open(id.value, turn.to.value) && turn.to.value != next) barriers.banned.push_back({turn.to, id});
+      }
+      if (stuck_[id.value]) {
+        barriers.stuck.push_back(
+            {id, next == UINT32_MAX ? map::Barriers::Stuck::kNoWayOut : static_cast<uint32_t>(length_cm / 1000)});
+      }
+      if (is_original(id.value) && !reached.contains(id) && (stuck_[id.value] || usually_reached.contains(id))) {
+        barriers.cut_off.push_back(id);
+      }
+    }
+    std::ranges::sort(barriers.banned);
+    return barriers;
+  }
+
+  Graph graph_of(const std::function<bool(uint32_t from, uint32_t to)>& passes) const {
+    Graph graph(count_);
+    for (const SegmentId from : map_.segments()) {
+      for (const map::Turn& turn : map_.turns(from)) {
+        if (passes(from.value, turn.to.value)) graph[from.value].push_back(turn.to.value);
+      }
+    }
+    return graph;
+  }
+
+ private:
+  static constexpr uint32_t kLarge = 1000;
+  using Way = std::tuple<uint64_t, uint32_t, uint32_t>;
+
+  bool is_original(uint32_t id) const { return !map_.segment(SegmentId{id}).has(map::Segment::kCopy); }
+  bool is_ruled_out(uint32_t from, uint32_t to) const { return ruled_out_.contains({SegmentId{to}, SegmentId{from}}); }
+  bool is_lawful(uint32_t from, uint32_t to) const { return !closed_[to] && !is_ruled_out(from, to); }
+
+  Flags where(const std::function<bool(uint32_t)>& holds) const {
+    Flags flags(count_);
+    for (uint32_t id = 0; id < count_; ++id) flags[id] = holds(id);
+    return flags;
+  }
+
+  // For each segment, how many originals its component has.
+  std::vector<uint32_t> sizes_in(const Graph& graph) const {
+    const std::vector<uint32_t> name = components_of(graph);
+    std::vector<uint32_t> of_name(count_), sizes(count_);
+    for (uint32_t id = 0; id < count_; ++id) of_name[name[id]] += is_original(id) ? 1 : 0;
+    for (uint32_t id = 0; id < count_; ++id) sizes[id] = of_name[name[id]];
+    return sizes;
+  }
+
+  Graph with_copies_joined(Graph graph) const {
+    for (const SegmentId id : map_.segments()) {
+      graph[id.value].push_back(map_.original_of(id).value);
+      graph[map_.original_of(id).value].push_back(id.value);
+    }
+    return graph;
+  }
+
+  // The large components, and on an island with none the largest.
+  Flags find_usual_networks(const Graph& all) const {
+    Graph both_ways = with_copies_joined(all);
+    const Graph back = reversed(all);
+    for (uint32_t id = 0; id < count_; ++id)
+      both_ways[id].insert(both_ways[id].end(), back[id].begin(), back[id].end());
+    const std::vector<uint32_t> island = components_of(both_ways), size = sizes_in(all);
+    std::vector<uint32_t> largest(count_, 1);
+    for (uint32_t id = 0; id < count_; ++id) largest[island[id]] = std::max(largest[island[id]], size[id]);
+    return where([&](uint32_t id) { return size[id] >= kLarge || size[id] == largest[island[id]]; });
+  }
+
+  // The large components. And where a network used to hang together, and does not lie between large ones now, its
+  // largest piece.
+  Flags find_networks(const Graph& all, const Graph& lawful, const Flags& usual_networks) const {
+    const std::vector<uint32_t> size = sizes_in(lawful);
+    const Flags large = where([&](uint32_t id) { return size[id] >= kLarge; });
+    const Graph roads = with_copies_joined(all);
+    const Flags after_large = flood(roads, large), before_large = flood(reversed(roads), large);
+    const std::vector<uint32_t> whole = components_of(roads), whole_size = sizes_in(roads);
+    const Flags may_be = where([&](uint32_t id) {
+      return !(after_large[id] && before_large[id]) && !closed_[id] && usually_leaves_[id] && usually_reached_[id];
+    });
+    Flags was_network(count_);
+    std::vector<uint32_t> largest(count_, 1);
+    for (uint32_t id = 0; id < count_; ++id) {
+      if (usual_networks[id] || whole_size[id] >= kLarge) was_network[whole[id]] = true;
+      if (may_be[id]) largest[whole[id]] = std::max(largest[whole[id]], size[id]);
+    }
+    return where([&](uint32_t id) {
+      return large[id] || (may_be[id] && was_network[whole[id]] && size[id] == largest[whole[id]]);
+    });
+  }
+
+  void find_stuck(const Graph& back) {
+    const auto is_trapped = [&](uint32_t id) { return usually_leaves_[id] && !leaves_[id]; };
+    stuck_ = where([&](uint32_t id) {
+      return closed_[id] || (is_trapped(id) && (is_trapped(map_.original_of(SegmentId{id}).value) ||
+                                                std::ranges::any_of(back[id], is_trapped)));
+    });
+  }
+
+  // Bellman and Ford's algorithm.
+  void find_ways_out() {
+    ways_.assign(count_, {UINT64_MAX, 0, UINT32_MAX});
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      for (uint32_t from = 0; from < count_; ++from) {
+        if (!stuck_[from]) continue;
+        for (const map::Turn& turn : map_.turns(SegmentId{from})) {
+          const uint32_t to = turn.to.value;
+          const bool is_dead_end = usually_leaves_[from] && !(stuck_[to] ? usually_leaves_[to] : leaves_[to]);
+          if (is_dead_end || (stuck_[to] && std::get<0>(ways_[to]) == UINT64_MAX)) continue;
+          const uint64_t beyond_cm =
+              stuck_[to] ? std::get<0>(ways_[to]) + std::max(map_.segment(turn.to).length_cm, 1U) : 0;
+          const Way way{beyond_cm + (is_ruled_out(from, to) ? 100'000 : 0), turn.cost_ms, to};
+          has_changed = has_changed || way < ways_[from];
+          ways_[from] = std::min(ways_[from], way);
+        }
+      }
+    }
+  }
+
+  const map::Map& map_;
+  const uint32_t count_;
+  Flags closed_;
+  const std::set<map::TurnKey> ruled_out_;
+  Flags usually_leaves_, usually_reached_, leaves_, reached_, stuck_;
+  std::vector<Way> ways_;
+};
+
+}  // namespace kestrel::test

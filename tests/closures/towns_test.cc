@@ -1,0 +1,215 @@
+// Closures that cut off islands, zones and towns. A block takes 10 s, and turning round 20 s.
+#include <gmock/gmock.h>
+
+#include "closures/country.h"
+#include "snapshot/barriers.pb.h"
+#include "snapshot/packed_bytes.h"
+
+namespace kestrel::test {
+namespace {
+
+using testing::Optional;
+
+constexpr Street kOneWay{.flow = Flow::kForward};
+constexpr Street kZone{.is_zone = true};
+
+std::vector<SegmentId> operator+(std::vector<SegmentId> first, const std::vector<SegmentId>& second) {
+  std::ranges::copy(second, std::back_inserter(first));
+  return first;
+}
+
+std::vector<SegmentId> both_ways(const map::Map& map, const std::vector<Spot>& spots) {
+  return along(map, spots) + along(map, {spots.rbegin(), spots.rend()});
+}
+
+bool is_cut_off(const Planned& planned, const std::vector<Spot>& spots) {
+  return planned.barriers.is_cut_off(planned.map, along(planned.map, spots).front());
+}
+
+TEST(Islands, TheLargestPieceStaysANetwork) {
+  for (const int east_side : {14, 13}) {
+    Drawing drawing;
+    drawing.grid({-9000, 0}, 30, 30);
+    drawing.grid({0, 0}, 14, 14);
+    drawing.grid({2000, 0}, east_side, east_side);
+    drawing.road({{1300, 0}, {2000, 0}});
+    const map::Map map = std::move(drawing).finish(900);
+    const Planned planned{map, both_ways(map, {{1300, 0}, {2000, 0}})};
+    EXPECT_THAT(planned.seconds({{100, 500}, {200, 500}}, {{600, 500}, {700, 500}}), Optional(40));
+    EXPECT_FALSE(is_cut_off(planned, {{600, 500}, {700, 500}}));
+    // A smaller piece is like any few streets that are shut in.
+    EXPECT_EQ(is_cut_off(planned, {{2600, 500}, {2700, 500}}), east_side == 13);
+    EXPECT_EQ(planned.seconds({{2100, 0}, {2000, 0}}, {{100, 0}, {0, 0}}).has_value(), east_side == 13);
+  }
+}
+
+// Each half of the zone has its own entrance. A one-way lane passes a third.
+class LargeZone : public testing::Test {
+ protected:
+  static map::Map draw() {
+    Drawing drawing;
+    drawing.grid({-3000, 0}, 30, 30);
+    for (const int west : {0, 1000}) drawing.grid({west, 0}, 10, 20, [](Spot) { return kZone; });
+    drawing.road({{900, 1000}, {1000, 1000}}, kZone);
+    drawing.road({{-100, 500}, {0, 500}}, kZone);
+    drawing.road({{-100, 0}, {-100, -200}, {1500, -200}});
+    drawing.road({{1500, -200}, {1500, 0}}, kZone);
+    drawing.road({{-100, 1500}, {-60, 1500}, {-60, 1700}, {-100, 1700}}, kOneWay);
+    drawing.road({{-60, 1500}, {0, 1500}}, kZone);
+    return std::move(drawing).finish();
+  }
+
+  const map::Map map = draw();
+};
+
+TEST_F(LargeZone, IsStillEnteredWhenAClosurePartsIt) {
+  const Planned planned{map, both_ways(map, {{900, 1000}, {1000, 1000}})};
+  EXPECT_FALSE(is_cut_off(planned, {{700, 500}, {800, 500}}));
+  EXPECT_THAT(planned.seconds({{-600, 500}, {-500, 500}}, {{700, 500}, {800, 500}}), Optional(120));
+}
+
+TEST_F(LargeZone, IsNoWayOutForADriverBesideIt) {
+  const Planned planned{map, along(map, {{-100, 1500}, {-60, 1500}, {-60, 1700}, {-100, 1700}})};
+  EXPECT_TRUE(planned.seconds({{-100, 1500}, {-60, 1500}}, {{-500, 500}, {-600, 500}}));
+}
+
+TEST(LongClosures, WaysOutKeepTheirLength) {
+  Drawing drawing;
+  std::vector<Spot> road;
+  for (int east = 0; east <= 20'000; east += 1000) road.emplace_back(east, 0);
+  drawing.road(road);
+  drawing.road({{0, 0}, {0, 1000}, {20'000, 1000}, {20'000, 0}});
+  const map::Map map = std::move(drawing).finish(1000, [](const map::Segment& from, const map::Segment& to) {
+    return is_u_turn(from, to) && from.length_cm < 200'000 ? std::nullopt : std::optional{0U};
+  });
+  const Planned planned{map, both_ways(map, road)};
+  const auto way_out_m = [&](Spot from, Spot to) {
+    return planned.barriers.way_out_cm(map, along(map, {from, to}).front()).value_or(0) / 100.0;
+  };
+  EXPECT_NEAR(way_out_m({4000, 0}, {3000, 0}), 3000, 20);
+  EXPECT_NEAR(way_out_m({3000, 0}, {4000, 0}), 16'000, 60);
+}
+
+TEST(LongClosures, APlanOfAnEarlierReleaseKeepsItsCappedLengths) {
+  const map::Map map = make_map(grid_network(3, 3));
+  snapshot::pb::Barriers stored;
+  for (const int step : {1, 1, 1}) stored.add_stuck_steps(step);
+  stored.set_ways_out("\xff\x07\xff");
+  const auto decoded = [&] {
+    const std::string bytes = stored.SerializeAsString();
+    return snapshot::decode_barriers(
+        map, snapshot::pack_bytes("KBA1", {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()}));
+  };
+  using Stuck = map::Barriers::Stuck;
+  EXPECT_EQ(value_or_fail(decoded())->stuck,
+            (std::vector<Stuck>{{SegmentId{1}, 255}, {SegmentId{2}, 7}, {SegmentId{3}, 255}}));
+  stored.add_ways_out_beyond(1);
+  EXPECT_FALSE(decoded());
+}
+
+// A mainland that ends 500 m west of a town of 1,520 segments.
+class ShutInTown : public testing::Test {
+ protected:
+  ShutInTown() {
+    drawing.grid({-4000, 0}, 36, 36);
+    drawing.grid({0, 0}, 20, 20);
+  }
+  static bool is_let_out(const Planned& planned) {
+    return planned.seconds({{1000, 1000}, {900, 1000}}, {{-900, 1000}, {-1000, 1000}}).has_value();
+  }
+  static Planned::Speeds jam(const std::vector<SegmentId>& segments) {
+    Planned::Speeds speeds;
+    for (const SegmentId id : segments) speeds[id] = map::Speed::from_kmh(1);
+    return speeds;
+  }
+
+  Drawing drawing;
+  const std::vector<Spot> bridge_out{{0, 1000}, {-500, 1000}};
+  const std::vector<Spot> bridge_in{{-500, 1100}, {0, 1100}};
+};
+
+TEST_F(ShutInTown, IsLetOutOverItsOnlyBridgeOnEitherSideAndAcrossABorder) {
+  drawing.road(bridge_out);
+  drawing.grid({-6400, 0}, 20, 20);
+  drawing.road({{-4500, 1000}, {-4000, 1000}});
+  for (const uint32_t region_segments : {1'000'000, 5500, 1600, 300}) {
+    const map::Map map = Drawing{drawing}.finish(region_segments);
+    const Planned planned{map, along(map, bridge_out) + along(map, {{-4500, 1000}, {-4000, 1000}})};
+    EXPECT_TRUE(is_let_out(planned)) << region_segments;
+    EXPECT_TRUE(planned.seconds({{-5500, 1000}, {-5400, 1000}}, {{-900, 1000}, {-1000, 1000}})) << region_segments;
+  }
+}
+
+TEST_F(ShutInTown, IsLetOutOverALongRoadWithSideStreets) {
+  const std::vector<Spot> road{{0, 1000}, {-100, 1000}, {-300, 1000}, {-500, 1000}};
+  drawing.road(road);
+  drawing.road({{-100, 1000}, {-100, 1050}});
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, along(map, road)};
+  EXPECT_TRUE(is_let_out(planned));
+  // Nobody turns off it, or round on it.
+  EXPECT_FALSE(planned.allows(along(map, road)[0], along(map, {{-100, 1000}, {-100, 1050}})[0]));
+  EXPECT_FALSE(planned.allows(along(map, road)[0], along(map, {{-100, 1000}, {0, 1000}})[0]));
+}
+
+TEST_F(ShutInTown, KeepsItsWayOutWhenLanesInItAreClosed) {
+  drawing.road(bridge_out, kOneWay);
+  drawing.road(bridge_in, kOneWay);
+  const std::vector<Spot> corners{{100, 100}, {1700, 100}, {100, 1700}, {1700, 1700}};
+  for (const auto& [x, y] : corners) drawing.road({{x, y}, {x + 50, y + 30}, {x + 100, y}}, {Flow::kForward, true});
+  const map::Map map = std::move(drawing).finish();
+  std::vector<SegmentId> closed = along(map, bridge_out);
+  for (const auto& [x, y] : corners) closed = closed + along(map, {{x + 50, y + 30}, {x + 100, y}});
+  EXPECT_TRUE(is_let_out({map, closed}));
+}
+
+TEST_F(ShutInTown, IsNotLetOutWhileAJamWouldSendOthersThroughIt) {
+  drawing.road(bridge_out, kOneWay);
+  drawing.road(bridge_in, kOneWay);
+  const map::Map map = std::move(drawing).finish();
+  std::vector<SegmentId> across;
+  for (int east = -4000; east <= -500; east += 100) across = across + along(map, {{east, 1100}, {east, 1000}});
+  const Planned planned{map, along(map, bridge_out), jam(across)};
+  EXPECT_THAT(planned.seconds({{-600, 1100}, {-500, 1100}}, {{-500, 1000}, {-600, 1000}}), Optional(testing::Ge(359)));
+  EXPECT_FALSE(is_let_out(planned));
+  // A driver who is on the bridge still leaves, and a jam that can be passed by does no harm.
+  EXPECT_TRUE(planned.seconds(bridge_out, {{-900, 1000}, {-1000, 1000}}));
+  EXPECT_TRUE(is_let_out({map, along(map, bridge_out), jam({across.back()})}));
+}
+
+TEST_F(ShutInTown, IsNotLetOutWhileAJamWouldSendItsOwnTripsRoundOutside) {
+  drawing.road(bridge_out, kOneWay);
+  drawing.road(bridge_in, kOneWay);
+  const map::Map map = std::move(drawing).finish();
+  std::vector<SegmentId> across;
+  for (int east = 0; east <= 1900; east += 100) across = across + along(map, {{east, 1000}, {east, 1100}});
+  const Planned planned{map, along(map, bridge_out), jam(across)};
+  EXPECT_THAT(planned.seconds({{100, 1000}, {0, 1000}}, {{0, 1100}, {100, 1100}}), Optional(testing::Ge(359)));
+}
+
+TEST_F(ShutInTown, WithTwoWaysInFarApartIsLetOutUnlessThatIsAShortcut) {
+  const std::vector<Spot> south{{0, 0}, {-500, 0}}, north{{0, 1900}, {-500, 1900}};
+  drawing.road(south);
+  drawing.road(north);
+  const map::Map map = std::move(drawing).finish();
+  const std::vector<SegmentId> outbound = along(map, south) + along(map, north);
+  EXPECT_TRUE(is_let_out({map, outbound}));
+
+  std::vector<SegmentId> works;
+  for (int east = -3000; east <= -500; east += 100) works = works + both_ways(map, {{east, 1500}, {east, 1600}});
+  const Planned planned{map, outbound + works};
+  EXPECT_FALSE(is_let_out(planned));
+  EXPECT_THAT(planned.seconds({{-600, 1900}, {-500, 1900}}, {{-500, 0}, {-600, 0}}), Optional(testing::Ge(700)));
+}
+
+TEST_F(ShutInTown, ThatIsAZoneIsLetOutToo) {
+  drawing.grid({0, 2500}, 20, 20, [](Spot) { return kZone; });
+  drawing.road({{-500, 2500}, {0, 2500}}, kZone);
+  drawing.road({{-500, 3000}, {0, 3000}}, kZone);
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, along(map, {{0, 2500}, {-500, 2500}}) + along(map, {{0, 3000}, {-500, 3000}})};
+  EXPECT_TRUE(planned.seconds({{1000, 3000}, {900, 3000}}, {{-900, 1000}, {-1000, 1000}}));
+}
+
+}  // namespace
+}  // namespace kestrel::test
