@@ -28,6 +28,12 @@ LineReader LineReader::of_text(std::string text, std::string name) {
   return {std::make_unique<std::istringstream>(std::move(text)), std::move(name)};
 }
 
+std::string_view LineReader::damage_in(std::string_view line) {
+  static_assert(kMaxLineBytes == 4 << 20);
+  if (line.size() > kMaxLineBytes) return "longer than 4 MiB";
+  return line.find('\0') == std::string_view::npos ? "" : "not UTF-8 text; save it as UTF-8";
+}
+
 void LineReader::put_back(std::span<const std::string> lines) {
   put_back_.insert(put_back_.end(), lines.rbegin(), lines.rend());
   line_number_ -= lines.size();
@@ -49,16 +55,16 @@ std::optional<std::string_view> LineReader::next() {
   ++line_number_;
   line_.clear();
   for (; byte != kEnd && byte != '\n' && byte != '\r'; byte = bytes.sbumpc()) {
-    if (byte == 0) fail(Code::kInvalidArgument, "{} line {}: not UTF-8 text; save it as UTF-8", name_, line_number_);
-    if (line_.size() == kMaxLineBytes) {
-      fail(Code::kInvalidArgument, "{} line {}: longer than {} bytes", name_, line_number_, kMaxLineBytes);
+    if (line_.size() <= kMaxLineBytes) line_.push_back(static_cast<char>(byte));
+    if (line_number_ == 1 && (byte == 0 || line_.size() > kMaxLineBytes)) {
+      fail(Code::kInvalidArgument, "{} line 1: {}", name_, damage_in(line_));
     }
-    line_.push_back(static_cast<char>(byte));
   }
   ended_in_return_ = byte == '\r';
+  lacks_line_end_ = byte == kEnd;
   // On any line, as files get joined end to end.
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
+  if (line_.starts_with(kByteOrderMark) && line_.size() <= kMaxLineBytes) line_.erase(0, kByteOrderMark.size());
   return line_;
 }
 

@@ -23,8 +23,11 @@ class LineReader {
   static LineReader open(const std::string& path);
   static LineReader of_text(std::string text, std::string name = "input");
 
-  // The next line, valid until the next call, or nothing at the end. Throws a Failure if the input is not text.
+  // The next line, valid until the next call, or nothing at the end. Throws a Failure if the first line is
+  // damaged, as the input is then no text. Callers check later lines with `damage_in`.
   std::optional<std::string_view> next();
+  // Why a line that `next` gave is no text; empty if it is sound.
+  static std::string_view damage_in(std::string_view line);
   // Makes `next` give the same line again.
   void put_back() { put_back({&line_, 1}); }
   // Likewise for the last few lines, in the order that they were given.
@@ -32,6 +35,8 @@ class LineReader {
 
   // Of the line last given and not put back, from 1.
   size_t line_number() const { return line_number_; }
+  // Whether the input ended within that line.
+  bool lacks_line_end() const { return lacks_line_end_ && put_back_.empty(); }
   const std::string& name() const { return name_; }
 
  private:
@@ -45,6 +50,7 @@ class LineReader {
   // The last comes next.
   std::vector<std::string> put_back_;
   bool ended_in_return_ = false;
+  bool lacks_line_end_ = false;
 };
 
 }  // namespace kestrel

@@ -15,19 +15,14 @@ namespace {
 constexpr size_t kMaxLinesInCell = 20;
 constexpr size_t kMaxTitleLines = 10;
 constexpr size_t kMaxBytesQuoted = 40;
+constexpr std::string_view kSeparators = "\t;|,";
 
-// The separator that a line has most of outside quotes. Commas count half, as they may be decimal commas.
-char separator_of(std::string_view line) {
-  constexpr std::string_view kSeparators = "\t;|,";
-  std::array<int, kSeparators.size()> votes{};
+size_t count_outside_quotes(std::string_view line, char wanted) {
   bool quoted = false;
-  for (const char letter : line) {
+  return std::ranges::count_if(line, [&](char letter) {
     quoted ^= letter == '"';
-    if (const size_t index = kSeparators.find(letter); !quoted && index != std::string_view::npos) {
-      votes[index] += letter == ',' ? 1 : 2;
-    }
-  }
-  return votes == decltype(votes){} ? ',' : kSeparators[std::ranges::max_element(votes) - votes.begin()];
+    return !quoted && letter == wanted;
+  });
 }
 
 template <typename T>
@@ -40,6 +35,8 @@ std::optional<double> parse_decimal(std::string digits) {
   std::ranges::replace(digits, ',', '.');
   return parse<double>(digits);
 }
+
+bool is_number(std::string_view cell) { return parse_decimal(std::string{trimmed(cell)}).has_value(); }
 
 // "1,200" beside "8.5", or "1.200" beside "8,5".
 bool may_group_thousands(std::string_view number, const std::vector<std::string>& row) {
@@ -62,10 +59,10 @@ TextTable::TextTable(LineReader lines, std::vector<Column> columns)
 void TextTable::read_start() {
   const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
   const auto is_name = [&](const std::string& cell) { return column_named(cell) != kAbsent; };
-  const auto is_number = [](const std::string& cell) { return parse<double>(cell).has_value(); };
   std::vector<size_t> titles;
   while (titles.size() <= kMaxTitleLines && (separator_ = 0, read_row())) {
     if (is_blank()) continue;
+    if (cells_.empty()) throw Failure{fault(malformed_).value()};
     if (std::ranges::any_of(cells_, is_name) && std::ranges::none_of(cells_, is_number)) return take_header();
     holds_first_row_ = std::ranges::count_if(cells_, is_filled) > 1 && !cells_[0].starts_with('#');
     if (holds_first_row_) break;
@@ -75,6 +72,25 @@ void TextTable::read_start() {
   fail(Code::kInvalidArgument, "{} line {}: one cell only; separate the columns by commas, semicolons or tabs",
        lines_.name(), titles.front());
 }
+
+// The one that parts the first cells into the most numbers and names, since free text may follow them. Else the one
+// that the line has most of. Commas then count half, as they may be decimal commas.
+char TextTable::separator_of(std::string_view line) const {
+  const auto merit = [&](char separator) {
+    const size_t count = count_outside_quotes(line, separator);
+    std::vector<std::string_view> cells = split(line, separator);
+    cells.resize(count == 0 ? 0 : std::min(cells.size(), required_columns()));
+    const auto is_known = [&](std::string_view cell) {
+      if (cell.size() > 1 && cell.front() == '"' && cell.back() == '"') cell = cell.substr(1, cell.size() - 2);
+      return is_number(cell) || column_named(cell) != kAbsent;
+    };
+    return std::pair{std::ranges::count_if(cells, is_known), count * (separator == ',' ? 1 : 2)};
+  };
+  const char best = std::ranges::max(kSeparators, {}, merit);
+  return merit(best).second == 0 ? ',' : best;
+}
+
+size_t TextTable::required_columns() const { return std::ranges::count(columns_, true, &Column::required); }
 
 size_t TextTable::column_named(std::string_view cell) const {
   const std::string wanted = simplified(cell);
@@ -86,11 +102,13 @@ size_t TextTable::column_named(std::string_view cell) const {
 
 void TextTable::take_header() {
   header_ = cells_;
+  cells_in_row_ = fewest_cells_before_ = header_.size();
   places_.assign(columns_.size(), kAbsent);
   for (size_t place = 0; place < header_.size(); ++place) {
     const size_t column = column_named(header_[place]);
     if (column == kAbsent) {
-      if (!header_[place].empty()) ignored_.push_back(header_[place]);
+      if (!header_[place].empty() && std::ranges::count(ignored_, header_[place]) == 0)
+        ignored_.push_back(header_[place]);
     } else if (const size_t earlier = std::exchange(places_[column], place); earlier != kAbsent) {
       throw Failure{fault(fmt::format(R"(both "{}" and "{}" name the column {}; remove one)", header_[earlier],
                                       header_[place], columns_[column].names[0]))
@@ -104,9 +122,21 @@ void TextTable::take_header() {
 }
 
 bool TextTable::next() {
-  if (std::exchange(holds_first_row_, false)) return true;
+  if (std::exchange(holds_first_row_, false)) {
+    cells_in_row_ = cells_.size();
+    return true;
+  }
   while (read_row()) {
-    if (is_blank() || cells_ == header_) continue;
+    if (is_blank()) continue;
+    if (names_required_columns() && std::ranges::none_of(cells_, is_number)) {
+      take_header();
+      continue;
+    }
+    if (!cells_.empty()) {
+      fewest_cells_before_ = fewest_cells_before_ == 0 ? cells_in_row_ : std::min(fewest_cells_before_, cells_in_row_);
+      cells_in_row_ = cells_.size();
+    }
+    refuse_header_within_row();
     // A separator too many would shift the cells after it into other columns.
     while (cells_.size() > header_.size() && cells_.back().empty()) cells_.pop_back();
     if (!header_.empty() && cells_.size() > header_.size()) {
@@ -117,19 +147,53 @@ bool TextTable::next() {
   return false;
 }
 
+// Two names will do, since one alone may be a value.
+bool TextTable::names_required_columns() const {
+  size_t count = 0;
+  for (size_t place = 0; place < cells_.size(); ++place) {
+    const size_t column = is_free_text(place) || is_number(cells_[place]) ? kAbsent : column_named(cells_[place]);
+    count += column != kAbsent && columns_[column].required ? 1 : 0;
+  }
+  return count >= 2;
+}
+
+// Where a file with no last line end is joined to one with another header, the rows after it would be misread.
+void TextTable::refuse_header_within_row() const {
+  if (!names_required_columns()) return;
+  const bool is_same = !header_.empty() && cells_.size() > header_.size() &&
+                       std::equal(header_.rbegin(), header_.rend() - 1, cells_.rbegin());
+  if (!is_same) throw Failure{fault("a header follows a row on the same line; put a line end between them").value()};
+}
+
 bool TextTable::is_blank() const { return malformed_.empty() && std::ranges::all_of(cells_, &std::string::empty); }
 
+bool TextTable::is_free_text(size_t place) const {
+  const auto column = std::ranges::find(columns_, true, &Column::is_free_text);
+  if (column == columns_.end()) return false;
+  const size_t own = places_[column - columns_.begin()];
+  return header_.empty() ? place >= own : place == own;
+}
+
+bool TextTable::could_be_a_row(std::string_view text) const {
+  const std::vector<std::string_view> cells = split(text, separator_);
+  return cells.size() >= required_columns() && std::ranges::count_if(cells, is_number) >= 2;
+}
+
+// A damaged line has no cells.
 bool TextTable::read_row() {
   const std::optional<std::string_view> line = lines_.next();
   if (!line) return false;
-  if (separator_ == 0) separator_ = separator_of(*line);
   line_number_ = lines_.line_number();
   cells_.clear();
-  malformed_.clear();
+  malformed_ = LineReader::damage_in(*line);
+  if (!malformed_.empty()) return true;
+  if (separator_ == 0) separator_ = separator_of(*line);
   for (std::string_view rest = *line;;) {
     std::string& cell = cells_.emplace_back();
     while (rest.starts_with(' ')) rest.remove_prefix(1);
-    if (rest.starts_with('"') && !read_quoted(rest, cell)) malformed_ = "a quote is never closed";
+    if (rest.starts_with('"') && !read_quoted(rest, cell) && !is_free_text(cells_.size() - 1)) {
+      malformed_ = "a quote is never closed";
+    }
     const size_t end = std::min(rest.find(separator_), rest.size());
     cell += rest.substr(0, end);
     if (const std::string_view bare = trimmed(cell); bare.size() < cell.size()) cell = std::string{bare};
@@ -139,17 +203,21 @@ bool TextTable::read_row() {
 }
 
 // Moves `rest` from an opening quote to behind the closing one, which may end a cell on a later line. If there is none,
-// the row ends here, and the lines that were searched are left to be rows of their own.
+// or the cell would swallow a row, the row ends here, and the lines that were searched are left to be rows of their
+// own.
 bool TextTable::read_quoted(std::string_view& rest, std::string& cell) {
   std::vector<std::string> later_lines;
   rest.remove_prefix(1);
   while (true) {
     const size_t quote = rest.find('"');
+    const bool spans_lines = quote == std::string_view::npos || !later_lines.empty();
+    if (spans_lines && could_be_a_row(rest.substr(0, quote))) break;
     cell += rest.substr(0, quote);
     if (quote == std::string_view::npos) {
       const auto line = later_lines.size() < kMaxLinesInCell ? lines_.next() : std::nullopt;
       if (!line) break;
       later_lines.emplace_back(rest = *line);
+      if (!LineReader::damage_in(rest).empty()) break;
       cell += '\n';
       continue;
     }

@@ -22,14 +22,19 @@ class TextTable {
     // What a header may call it, the usual name first. Letter case, spaces and punctuation do not matter.
     std::vector<std::string_view> names;
     bool required = true;
+    // A comment, in which a stray quote is only text. Without a header it runs to the end of the line.
+    bool is_free_text = false;
   };
 
   // Without a header, `columns` are taken to come in this order, so the required ones must be first. Reads up to the
   // first row, and throws a Failure if the header lacks a required column or has one twice.
   TextTable(LineReader lines, std::vector<Column> columns);
 
-  // Moves to the next row that is neither blank nor the header again. False at the end.
+  // Moves to the next row that is neither blank nor a header. False at the end. Files get joined end to end, so a later
+  // header holds for the rows after it. Throws a Failure if that one cannot be used.
   bool next();
+  // Whether the input ends within the row, which has fewer cells than the header and than every row before it.
+  bool seems_cut_short() const { return lines_.lacks_line_end() && cells_in_row_ < fewest_cells_before_; }
 
   // These take an index into `columns`, and fail on any cell of a row that is malformed. An error names the file, the
   // line, the column and the value.
@@ -44,7 +49,7 @@ class TextTable {
 
   // Whether the header names a column. False without a header.
   bool names(size_t column) const { return !header_.empty() && places_[column] != kAbsent; }
-  // The header's cells that name no column.
+  // The headers' cells that name no column.
   const std::vector<std::string>& ignored() const { return ignored_; }
   // Where the row starts.
   size_t line_number() const { return line_number_; }
@@ -58,7 +63,13 @@ class TextTable {
   void read_start();
   bool read_row();
   bool read_quoted(std::string_view& rest, std::string& cell);
+  char separator_of(std::string_view line) const;
+  bool is_free_text(size_t place) const;
+  bool could_be_a_row(std::string_view text) const;
   bool is_blank() const;
+  size_t required_columns() const;
+  bool names_required_columns() const;
+  void refuse_header_within_row() const;
   size_t column_named(std::string_view cell) const;
   void take_header();
 
@@ -71,6 +82,8 @@ class TextTable {
   char separator_ = 0;
 
   std::vector<std::string> cells_;
+  size_t cells_in_row_ = 0;
+  size_t fewest_cells_before_ = 0;
   size_t line_number_ = 0;
   std::string malformed_;
   bool holds_first_row_ = false;

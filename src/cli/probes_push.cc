@@ -1,4 +1,5 @@
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <atomic>
 
@@ -42,8 +43,13 @@ class BadRows {
 template <typename Take>
 void read_probes(LineReader lines, BadRows& bad_rows, Take take) {
   probes::ProbeReader reader{std::move(lines)};
-  if (!reader.ignored_columns().empty()) fmt::print(stderr, "Ignoring the columns {}\n", reader.ignored_columns());
-  while (std::optional<Result<v1::Probe>> probe = reader.next()) {
+  size_t columns_told = 0;
+  while (true) {
+    std::optional<Result<v1::Probe>> probe = reader.next();
+    if (const auto ignored = reader.ignored_columns(); ignored.size() > columns_told) {
+      fmt::print(stderr, "Ignoring the columns {}\n", ignored.subspan(std::exchange(columns_told, ignored.size())));
+    }
+    if (!probe) return;
     if (!*probe) {
       bad_rows.add(probe->error().message);
     } else if (!take(std::move(**probe), reader.line_number())) {
@@ -59,9 +65,29 @@ void print_probes(LineReader lines, BadRows& bad_rows) {
   });
 }
 
+// Ends the process, since the main thread may be waiting for input that never comes.
+[[noreturn]] void give_up(const Error& cause) {
+  fmt::print(stderr, "kestrel: {}\n", cause.message);
+  std::_Exit(is_silence(cause.code) ? kExitUnreachable : kExitFailed);
+}
+
+void connect(client::Client& client, Duration patience) {
+  const Instant deadline = BootClock::now() + patience;
+  while (true) {
+    const Result<> connected = client.connect(1s);
+    if (connected) return;
+    const Error& cause = connected.error();
+    const bool is_set_up_wrongly = !is_transient(cause.code) || cause.message.find(": TLS: ") != std::string::npos;
+    if (is_set_up_wrongly || BootClock::now() >= deadline) {
+      fail(cause.code, "{}; push again from line 1", cause.message);
+    }
+    spdlog::warn("trying again: {}", cause.message);
+  }
+}
+
 void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
   client::Client client{options.cluster.for_client()};
-  value_or_fail(client.connect(5s));
+  connect(client, from_seconds(options.patience_s));
   const std::string name = lines.name();
   // An endless stream never gets to its totals.
   std::atomic_flag has_warned;
@@ -76,8 +102,16 @@ void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
   probes::Pusher pusher{
       send,
       [&](size_t line, std::string_view reason) { bad_rows.add(fmt::format("{} line {}: {}", name, line, reason)); },
-      {options.batch_probes, from_seconds(options.flush_s), from_seconds(options.patience_s)}};
-  read_probes(std::move(lines), bad_rows, std::bind_front(&probes::Pusher::add, &pusher));
+      {options.batch_probes, from_seconds(options.flush_s), from_seconds(options.patience_s), give_up}};
+  size_t last_line = 0;
+  try {
+    read_probes(std::move(lines), bad_rows,
+                [&](v1::Probe probe, size_t line) { return pusher.add(std::move(probe), last_line = line); });
+  } catch (const std::runtime_error& unreadable) {
+    value_or_fail(pusher.finish());
+    if (last_line == 0) throw;
+    fail(Code::kInvalidArgument, "{}; nothing after line {} is stored", unreadable.what(), last_line);
+  }
   const probes::Pusher::Totals totals = value_or_fail(pusher.finish());
 
   if (options.json) {

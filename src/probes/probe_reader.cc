@@ -14,6 +14,7 @@ namespace {
 
 std::optional<std::string_view> next_filled(LineReader& lines) {
   while (const std::optional<std::string_view> line = lines.next()) {
+    if (!LineReader::damage_in(*line).empty()) return line;
     if (!trimmed(*line).empty()) return trimmed(*line);
   }
   return std::nullopt;
@@ -58,7 +59,9 @@ v1::Probe probe_in_row(const TextTable& table) {
 std::optional<Result<v1::Probe>> next_in(TextTable& table) {
   if (!table.next()) return std::nullopt;
   try {
-    return probe_in_row(table);
+    v1::Probe probe = probe_in_row(table);
+    if (table.seems_cut_short()) return table.fault("the input ends within this row; if it is whole, add a line end");
+    return probe;
   } catch (const Failure& failure) {
     return error(failure.code(), "{}", failure.what());
   }
@@ -77,12 +80,12 @@ Result<v1::Probe> if_complete(v1::Probe probe) {
 std::optional<Result<v1::Probe>> next_in(LineReader& lines) {
   const std::optional<std::string_view> line = next_filled(lines);
   if (!line) return std::nullopt;
-  Result<v1::Probe> probe = probe_in_json(*line).and_then(if_complete);
+  const std::string_view damage = LineReader::damage_in(*line);
+  Result<v1::Probe> probe =
+      damage.empty() ? probe_in_json(*line).and_then(if_complete) : error(Code::kInvalidArgument, "{}", damage);
   if (probe) return probe;
   return error(Code::kInvalidArgument, "{} line {}: {}", lines.name(), lines.line_number(), probe.error().message);
 }
-
-std::vector<std::string> ignored_in(const TextTable& table) { return {table.ignored().begin(), table.ignored().end()}; }
 
 // The first object stands for all, as a header does. It is left to be read again.
 std::vector<std::string> ignored_in(LineReader& lines) {
@@ -96,9 +99,14 @@ std::vector<std::string> ignored_in(LineReader& lines) {
 
 }  // namespace
 
-ProbeReader::ProbeReader(LineReader lines)
-    : source_(recognize(std::move(lines))),
-      ignored_(std::visit([](auto& source) { return ignored_in(source); }, source_)) {}
+ProbeReader::ProbeReader(LineReader lines) : source_(recognize(std::move(lines))) {
+  if (auto* const json = std::get_if<LineReader>(&source_)) ignored_keys_ = ignored_in(*json);
+}
+
+std::span<const std::string> ProbeReader::ignored_columns() const {
+  const auto* const table = std::get_if<TextTable>(&source_);
+  return table != nullptr ? table->ignored() : ignored_keys_;
+}
 
 std::optional<Result<v1::Probe>> ProbeReader::next() {
   return std::visit([](auto& source) { return next_in(source); }, source_);

@@ -19,17 +19,18 @@ class ProbeReader {
   // Throws a Failure if the input is neither.
   explicit ProbeReader(LineReader lines);
 
-  // Nothing at the end. A bad row gives an error that names its line, and reading can go on.
+  // Nothing at the end. A bad row gives an error that names its line, and reading can go on. Throws a Failure at a
+  // header that cannot be used.
   std::optional<Result<v1::Probe>> next();
 
   // Of the row last given.
   size_t line_number() const;
-  // The header's cells, or the first object's keys, that give no field.
-  std::span<const std::string> ignored_columns() const { return ignored_; }
+  // The headers' cells, or the first object's keys, that give no field. A later header may add to them.
+  std::span<const std::string> ignored_columns() const;
 
  private:
   std::variant<LineReader, TextTable> source_;
-  std::vector<std::string> ignored_;
+  std::vector<std::string> ignored_keys_;
 };
 
 }  // namespace kestrel::probes

@@ -9,12 +9,14 @@ namespace kestrel::probes {
 namespace {
 
 constexpr int kBatchesInFlight = 4;
+// With one more line, of any length, a batch is still below a request's limit.
+constexpr size_t kFullBatchBytes = 1 << 20;
 constexpr Duration kLeastPause = 200ms;
 
 }  // namespace
 
 Pusher::Pusher(Send send, OnRejected on_rejected, Options options)
-    : send_(std::move(send)), on_rejected_(std::move(on_rejected)), options_(options) {
+    : send_(std::move(send)), on_rejected_(std::move(on_rejected)), options_(std::move(options)) {
   for (int i = 0; i < kBatchesInFlight; ++i) senders_.emplace_back([this] { send_batches(); });
 }
 
@@ -22,14 +24,17 @@ Pusher::~Pusher() { stop(); }
 
 bool Pusher::add(v1::Probe probe, size_t line) {
   std::unique_lock lock{mutex_};
-  changed_.wait(lock, [&] { return failure_ || open_.lines.size() < options_.batch_probes; });
+  changed_.wait(lock, [&] { return failure_ || !is_full(); });
   if (failure_) return false;
+  open_.bytes += probe.ByteSizeLong();
   *open_.request.add_probes() = std::move(probe);
   open_.lines.push_back(line);
   if (open_.lines.size() == 1) open_.due = std::chrono::steady_clock::now() + options_.flush_after;
-  if (open_.lines.size() == 1 || open_.lines.size() == options_.batch_probes) changed_.notify_all();
+  if (open_.lines.size() == 1 || is_full()) changed_.notify_all();
   return true;
 }
+
+bool Pusher::is_full() const { return open_.lines.size() == options_.batch_probes || open_.bytes >= kFullBatchBytes; }
 
 void Pusher::stop() {
   {
@@ -43,8 +48,12 @@ void Pusher::stop() {
 Result<Pusher::Totals> Pusher::finish() {
   stop();
   if (!failure_) return totals_;
-  return error(failure_->code, "{}; push again from line {}, as repeats do no harm", failure_->message,
-               first_failed_line_);
+  return tl::unexpected{failure_with_line()};
+}
+
+Error Pusher::failure_with_line() const {
+  return {failure_->code,
+          fmt::format("{}; push again from line {}, as repeats do no harm", failure_->message, first_failed_line_)};
 }
 
 void Pusher::send_batches() {
@@ -56,9 +65,9 @@ std::optional<Pusher::Batch> Pusher::take_batch() {
   while (!failure_ && !(is_finishing_ && open_.lines.empty())) {
     if (open_.lines.empty()) {
       changed_.wait(lock);
-    } else if (is_finishing_ || open_.lines.size() == options_.batch_probes ||
-               std::chrono::steady_clock::now() >= open_.due) {
+    } else if (is_finishing_ || is_full() || std::chrono::steady_clock::now() >= open_.due) {
       changed_.notify_all();
+      ++batches_under_way_;
       return std::exchange(open_, {});
     } else {
       changed_.wait_until(lock, std::chrono::steady_clock::time_point{open_.due});
@@ -67,7 +76,7 @@ std::optional<Pusher::Batch> Pusher::take_batch() {
   return std::nullopt;
 }
 
-Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) const {
+Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
   const Instant give_up = BootClock::now() + options_.patience;
   while (true) {
     Result<v1::PushProbesResponse> reply = send_(batch.request);
@@ -75,23 +84,30 @@ Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) const 
     const Duration pause = std::max<Duration>(reply.error().retry_after, kLeastPause);
     if (BootClock::now() + pause > give_up) return reply;
     spdlog::warn("trying again from line {}: {}", batch.lines.front(), reply.error().message);
-    std::this_thread::sleep_for(pause);
+    std::unique_lock lock{mutex_};
+    if (changed_.wait_for(lock, pause, [&] { return failure_.has_value(); })) return reply;
   }
 }
 
 void Pusher::record(const Batch& batch, const Result<v1::PushProbesResponse>& reply) {
   const std::lock_guard lock{mutex_};
-  if (!reply) {
-    failure_ = reply.error();
+  --batches_under_way_;
+  if (reply) {
+    count(batch, *reply);
+  } else {
+    if (!failure_) failure_ = reply.error();
     first_failed_line_ = std::min(first_failed_line_, batch.lines.front());
     changed_.notify_all();
-    return;
   }
-  totals_.accepted += reply->accepted();
-  totals_.ignored += reply->ignored();
-  totals_.rejected += reply->rejected_size();
-  if (!reply->receipt().empty()) totals_.receipt = reply->receipt();
-  for (const v1::Rejected& rejected : reply->rejected()) {
+  if (failure_ && batches_under_way_ == 0 && options_.on_failed) options_.on_failed(failure_with_line());
+}
+
+void Pusher::count(const Batch& batch, const v1::PushProbesResponse& reply) {
+  totals_.accepted += reply.accepted();
+  totals_.ignored += reply.ignored();
+  totals_.rejected += reply.rejected_size();
+  if (!reply.receipt().empty()) totals_.receipt = reply.receipt();
+  for (const v1::Rejected& rejected : reply.rejected()) {
     if (rejected.index() < batch.lines.size()) on_rejected_(batch.lines[rejected.index()], rejected.reason());
   }
 }

@@ -28,6 +28,9 @@ class Pusher {
     Duration flush_after = 500ms;
     // How long a batch is tried again while the cluster is away or asks for a pause.
     Duration patience = 60s;
+    // Told what `finish` will return, as soon as a batch has failed for good and no other is under way. The source may
+    // be silent for ever by then. Called from any thread.
+    std::function<void(const Error&)> on_failed;
   };
   struct Totals {
     uint64_t accepted = 0;
@@ -51,13 +54,17 @@ class Pusher {
   struct Batch {
     v1::PushProbesRequest request;
     std::vector<size_t> lines;
+    size_t bytes = 0;
     std::chrono::steady_clock::time_point due;
   };
 
+  bool is_full() const;
+  Error failure_with_line() const;
   void send_batches();
   std::optional<Batch> take_batch();
-  Result<v1::PushProbesResponse> send_patiently(const Batch& batch) const;
+  Result<v1::PushProbesResponse> send_patiently(const Batch& batch);
   void record(const Batch& batch, const Result<v1::PushProbesResponse>& reply);
+  void count(const Batch& batch, const v1::PushProbesResponse& reply);
   void stop();
 
   Send send_;
@@ -67,6 +74,7 @@ class Pusher {
   std::mutex mutex_;
   std::condition_variable changed_;
   Batch open_;
+  int batches_under_way_ = 0;
   bool is_finishing_ = false;
   Totals totals_;
   std::optional<Error> failure_;

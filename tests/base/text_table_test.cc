@@ -54,6 +54,37 @@ TEST(TextTable, AQuoteThatIsNeverClosedCostsOnlyItsOwnRow) {
   EXPECT_EQ(rows_of("\"a,1\nb,2" + std::string(30, '\n') + "c,3"), "2:bad 3:b 33:c ");
 }
 
+// Each row of a speed file as "from>to", or "bad".
+std::string speed_rows(const std::string& text) {
+  TextTable table{LineReader::of_text(text),
+                  {{{"from"}}, {{"to"}}, {{"kmh"}}, {{"rate"}, false}, {{"comment"}, false, /*is_free_text=*/true}}};
+  std::string rows;
+  while (table.next()) rows += table.number(2) ? fmt::format("{}>{} ", *table.text(0), *table.text(1)) : "bad ";
+  return rows;
+}
+
+TEST(TextTable, ACommentCostsNoRow) {
+  const std::vector<std::string> comments{
+      "",         "\"Main St", "pipe of 12\"",   "a; b; c; d",      "1|2|3|4|5|6|7", "\"\"\"",
+      "from, to", "a,\"b",     "\"two\nlines\"", "\"a \"\"b\"\"\"", "a\tb\tc\td",    "\"a\" or b"};
+  for (const char* row : {"{},{},30,1,{}\n", "{};{};30,5;;{}\r\n", "\"{}\",\"{}\",\"30\",,{}\n"}) {
+    for (const std::string& first : comments) {
+      for (const std::string& last : comments) {
+        const auto line = [&](int from, std::string_view comment) {
+          return fmt::format(fmt::runtime(row), from, from + 1, comment);
+        };
+        const std::string text = line(1, first) + line(2, "x") + line(3, last);
+        EXPECT_EQ(speed_rows(text), "1>2 2>3 3>4 ") << text;
+        EXPECT_EQ(speed_rows(line(1, first) + line(2, last)), "1>2 2>3 ") << text;
+      }
+    }
+  }
+}
+
+TEST(TextTable, TwoStrayQuotesSwallowNoRow) {
+  EXPECT_EQ(speed_rows("from,to,kmh,road\n1,2,30,\"Main\n2,3,0,x\n3,4,30,12\"\n"), "bad 2>3 3>4 ");
+}
+
 TEST(TextTable, AnEmptyInputHasNoRows) {
   EXPECT_EQ(read(""), "");
   EXPECT_EQ(read("\n\nname,kmh\n"), "");

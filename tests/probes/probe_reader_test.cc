@@ -41,6 +41,46 @@ TEST(ProbeReader, ABadRowCostsOnlyItself) {
   EXPECT_THROW(read("[{}]"), Failure);
 }
 
+TEST(ProbeReader, ADamagedLineCostsOnlyItself) {
+  for (const std::string row : {"a,1800000000,1,2\n", "{\"driver\":\"a\",\"unixMs\":5,\"lon\":1,\"lat\":2}\n"}) {
+    const auto rows =
+        read(fmt::format("{0}{1}\n{0}{2}{0}{0}{1}", row, std::string(3, '\0'), std::string(5 << 20, ' ')));
+    EXPECT_EQ(rows, (std::vector<std::string>{rows.at(0), "p line 2: not UTF-8 text; save it as UTF-8", rows.at(0),
+                                              "p line 4: longer than 4 MiB", rows.at(0),
+                                              "p line 6: not UTF-8 text; save it as UTF-8"}));
+  }
+  EXPECT_THROW(read({"\xFF\xFE\n\0a\0,\0", 8}), Failure);
+}
+
+TEST(ProbeReader, RefusesARowThatWasCutShort) {
+  const std::string header = "driver,time,lon,lat,heading,speed\n";
+  const std::string whole = "a,1800000000,1.25,2.25,90,10";
+  const std::string cut = "a,1800000000,1.25,2.2";
+  const auto last_is_read = [](const std::string& text) { return read(text).back().starts_with('{'); };
+  EXPECT_FALSE(last_is_read(header + whole + "\n" + cut));
+  EXPECT_FALSE(last_is_read(header + cut));
+  EXPECT_FALSE(last_is_read(whole + "\n" + cut));
+  EXPECT_TRUE(last_is_read(header + whole));
+  EXPECT_TRUE(last_is_read(header + whole + "\n" + cut + "\n"));
+  EXPECT_TRUE(last_is_read(header + cut + "\n" + whole + "\n" + cut));
+  EXPECT_TRUE(last_is_read(cut));
+}
+
+TEST(ProbeReader, FollowsTheHeaderOfEachJoinedFile) {
+  const std::string first = "driver,time,lon,lat,heading,speed\na,1800000000,1,2,90,10";
+  const std::string second = "\xEF\xBB\xBFLat,Lon,Driver,Time,Speed,Heading,Trip\n2,1,a,1800000000,10,90,7\n";
+  const std::vector<std::string> twice(2, read(first).at(0));
+  EXPECT_EQ(read(first + "\n" + second), twice);
+  EXPECT_EQ(read("a,1800000000,1,2,90,10\n" + second), twice);
+  EXPECT_THROW(read(first + second), Failure);
+  EXPECT_THROW(read(first + "\ndriver,time,x,y\na,1800000000,2,1\n"), Failure);
+  EXPECT_EQ(read(first + first).back(), twice[0]);
+
+  ProbeReader reader{LineReader::of_text(first + "\n" + second)};
+  while (reader.next()) continue;
+  EXPECT_EQ(fmt::to_string(fmt::join(reader.ignored_columns(), ",")), "Trip");
+}
+
 TEST(ProbeReader, JsonTakesTheNamesThatCsvTakes) {
   const auto expected = read(
       "Device ID,timestamp,lng,Latitude,bearing,speed_mps,accuracy_m,vehicle_type\n"

@@ -68,5 +68,25 @@ TEST(Pusher, GivesUpAndSaysWhereToResume) {
   EXPECT_EQ(pusher.finish().error().message, "no majority; push again from line 31, as repeats do no harm");
 }
 
+TEST(Pusher, TellsOfAFailureWhileTheSourceIsSilent) {
+  std::promise<std::string> told;
+  Pusher pusher{
+      [](const v1::PushProbesRequest&) { return error(Code::kUnavailable, "no majority"); },
+      expect_none,
+      {.flush_after = 0s, .patience = 0s, .on_failed = [&](const Error& why) { told.set_value(why.message); }}};
+  pusher.add(probe_of("a"), 7);
+  EXPECT_EQ(told.get_future().get(), "no majority; push again from line 7, as repeats do no harm");
+}
+
+TEST(Pusher, KeepsABatchOfLongRowsWithinARequestsLimit) {
+  const auto send = [](const v1::PushProbesRequest& request) {
+    EXPECT_LT(request.ByteSizeLong(), 16 << 20);
+    return store(request);
+  };
+  Pusher pusher{send, expect_none, {.flush_after = 60s}};
+  for (size_t line = 1; line <= 200; ++line) pusher.add(probe_of(std::string(100'000, 'a').c_str()), line);
+  EXPECT_EQ(pusher.finish().value().accepted, 200);
+}
+
 }  // namespace
 }  // namespace kestrel::probes

@@ -25,7 +25,7 @@ Result<std::vector<Row>> read_rows(std::string text) try {
                    {{"to_osm_node", "to_osm_id", "to_node", "to"}},
                    {{"kmh", "speed", "speed_kmh", "edge_speed_in_km_h"}},
                    {{"rate"}, false},
-                   {{"comment"}, false}}};
+                   {.names = {"comment"}, .required = false, .is_free_text = true}}};
   std::vector<Row> rows;
   while (table.next()) {
     rows.push_back({value_or_fail(table.integer(kFrom)), value_or_fail(table.integer(kTo)),

@@ -1,0 +1,15 @@
+# `probes push` stayed up after giving up, and had no patience at its start
+
+Status: fixed.
+
+**Seen.** On a quiet stream the command hung after its patience ran out. With no cluster at its start it gave up after 5
+s.
+
+**Cause.** Only the thread that reads the input looked at the failure, and the first connection had a fixed 5 s.
+
+**Fix.** The sender that sees the last failure ends the process. The first connection is tried for `--patience`, unless
+the error is one of TLS or is not transient.
+
+**Tests.** `Pusher.TellsOfAFailureWhileTheSourceIsSilent`, `end_to_end.push_test`.
+
+**Cost.** A mistyped port now takes `--patience` to fail, with a warning each second.
