@@ -10,13 +10,11 @@ namespace {
 std::optional<Access> access_listed(std::string_view list, Doubts& doubts) {
   std::optional<Access> most;
   if (list.empty()) return most;
-  for (const std::string_view item : items_of(list)) {
-    for (const std::string_view word : items_of(item, ',')) {
-      if (is_one_of(word, {"", "unknown"})) continue;
-      const std::optional<Access> access = access_named(word);
-      doubts.unreadable = doubts.unreadable || !access;
-      most = std::max(most.value_or(Access::kNo), access.value_or(Access::kPrivate));
-    }
+  for (const std::string_view word : words_of(list)) {
+    if (is_one_of(word, {"", "unknown"})) continue;
+    const std::optional<Access> access = access_named(word);
+    doubts.unreadable = doubts.unreadable || !access;
+    most = std::max(most.value_or(Access::kNo), access.value_or(Access::kPrivate));
   }
   return most;
 }
@@ -24,15 +22,23 @@ std::optional<Access> access_listed(std::string_view list, Doubts& doubts) {
 void apply(const Clause& clause, Timeline<Access>& timeline, Doubts& doubts) {
   const std::optional<Access> access = clause.value == "none" ? Access::kYes : access_listed(clause.value, doubts);
   if (!access) return;
-  if (!clause.readable) {
-    if (*access != Access::kYes) timeline.change_all([](Access was) { return std::min(was, Access::kDestination); });
-  } else if (!clause.purpose) {
-    timeline.set(*access, clause.hours);
-  } else if (const Access granted = std::min(*access, *clause.purpose); clause.hours.empty()) {
+  if (!clause.readable && *access != Access::kYes) timeline.cap(Access::kDestination, clause.hours);
+  if (!clause.sure_hours) return;
+  const std::string& hours = *clause.sure_hours;
+  if (!clause.purpose) {
+    timeline.set(*access, hours);
+  } else if (const Access granted = std::min(*access, *clause.purpose); hours.empty()) {
     timeline.change_all([&](Access was) { return std::max(was, granted); });
   } else if (granted > timeline.usual()) {
-    timeline.set(granted, clause.hours);
+    timeline.set(granted, hours);
   }
+}
+
+// `access=designated` does not say for whom. Another key may.
+bool is_designated_for_others(const Tags& tags) {
+  const Words others = {"bus", "psv", "taxi", "emergency", "foot", "bicycle", "horse"};
+  return tags.get("access") == "designated" &&
+         std::ranges::any_of(others, [&](std::string_view key) { return tags.get(key) == "designated"; });
 }
 
 bool all_lanes_are_designated(std::string_view lanes) {
@@ -61,6 +67,7 @@ Timeline<Access> access_by(const Tags& tags, Words keys, std::string_view direct
   Timeline<Access> timeline{unstated};
   const auto read = [&](std::string_view key, std::string_view suffix) {
     if (const std::optional<Access> access = access_listed(tags.get(key, suffix), doubts)) timeline.set(*access);
+    if (key == "access" && suffix.empty() && is_designated_for_others(tags)) timeline.set(Access::kNo);
     for (const Clause& clause : clauses_of(tags.get(key, suffix, ":conditional"), doubts)) {
       apply(clause, timeline, doubts);
     }
@@ -84,8 +91,10 @@ Access lane_access(const Tags& tags, std::string_view direction, bool one_way) {
     return most;
   }
   if (tags.first_of(kMotorKeys, direction).empty() && has_only_bus_lanes(tags, direction, one_way)) return Access::kNo;
-  const bool for_carpools =
-      tags.get("hov") == "designated" || all_lanes_are_designated(tags.first_of({"hov:lanes"}, direction));
+  const std::string_view carpool_lanes = tags.first_of({"hov:lanes"}, direction);
+  const bool for_carpools = !carpool_lanes.empty()
+                                ? all_lanes_are_designated(carpool_lanes)
+                                : tags.get("hov") == "designated" && tags.first_of(kMotorKeys, direction) != "yes";
   return for_carpools ? Access::kDestination : Access::kYes;
 }
 

@@ -1,6 +1,7 @@
 #include "import/conditions.h"
 
 #include "base/text.h"
+#include "import/read_hours.h"
 #include "import/tag_list.h"
 #include "import/values.h"
 #include "map/schedule.h"
@@ -25,6 +26,11 @@ std::vector<std::string_view> split_outside_brackets(std::string_view text, Word
   return parts;
 }
 
+// Not so "(sunset-01:00)-(sunrise+01:00)".
+bool is_in_one_bracket(std::string_view text) {
+  return text.starts_with('(') && text.ends_with(')') && split_outside_brackets(text, {"-"}).size() == 1;
+}
+
 // Whether a car meets a condition such as "weight>3.5"; nothing if it is not of that form.
 std::optional<bool> car_meets(std::string_view condition) {
   const size_t sign = condition.find_first_of("<>=");
@@ -40,6 +46,7 @@ std::optional<bool> car_meets(std::string_view condition) {
                      : property == "height"    ? kCarHeightM
                      : property == "width"     ? kCarWidthM
                      : property == "wheels"    ? 4
+                     : property == "axles"     ? 2
                      : property == "occupants" ? 1
                                                : 0;
   if (!bound || own == 0) return std::nullopt;
@@ -48,11 +55,24 @@ std::optional<bool> car_meets(std::string_view condition) {
 }
 
 void add_hours(Clause& clause, std::string_view text, Doubts& doubts) {
-  const std::optional<map::OpeningHours> hours = map::OpeningHours::parse(text);
-  clause.readable = clause.readable && hours;
-  if (!hours) return;
-  doubts.holidays = doubts.holidays || hours->names_holidays();
-  clause.hours += (clause.hours.empty() ? "" : "&") + std::string{text};
+  const ReadHours read = read_hours(text);
+  clause.readable = clause.readable && read.is_whole;
+  clause.hours = both(clause.hours, read.at_most);
+  clause.sure_hours =
+      clause.sure_hours && read.at_least ? std::optional{both(*clause.sure_hours, *read.at_least)} : std::nullopt;
+  const std::optional<map::OpeningHours> hours = map::OpeningHours::parse(read.at_most);
+  doubts.holidays = doubts.holidays || (hours && hours->names_holidays());
+}
+
+// What the most generous of a list such as "hgv;delivery" stands for. Nothing unless it is all such words.
+std::optional<Access> traffic_listed(std::string_view list) {
+  Access most = Access::kNo;
+  for (const std::string_view word : words_of(list)) {
+    const std::optional<Access> access = access_named(word);
+    if (!access) return std::nullopt;
+    most = std::max(most, *access);
+  }
+  return most;
 }
 
 // Returns false if no car meets the condition.
@@ -61,11 +81,11 @@ bool add_condition(Clause& clause, std::string_view condition, Doubts& doubts) {
   if (const auto parts = split_outside_brackets(condition, {" AND ", " and "}); parts.size() > 1) {
     return std::ranges::all_of(parts, [&](std::string_view part) { return add_condition(clause, part, doubts); });
   }
-  if (condition.starts_with('(') && condition.ends_with(')')) {
+  if (is_in_one_bracket(condition)) {
     return add_condition(clause, condition.substr(1, condition.size() - 2), doubts);
   }
   if (const std::optional<bool> met = car_meets(condition)) return *met;
-  if (const std::optional<Access> purpose = access_named(condition)) {
+  if (const std::optional<Access> purpose = traffic_listed(condition)) {
     if (*purpose != Access::kYes) clause.purpose = purpose;
     return *purpose != Access::kNo;
   }
@@ -88,12 +108,17 @@ std::vector<std::string_view> clause_texts(std::string_view conditional) {
 
 }  // namespace
 
+std::string both(const std::string& hours, const std::string& other_hours) {
+  return hours + (hours.empty() || other_hours.empty() ? "" : "&") + other_hours;
+}
+
 std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts) {
   std::vector<Clause> clauses;
   if (conditional.empty()) return clauses;
   for (const std::string_view text : clause_texts(conditional)) {
     const size_t at = text.find('@');
     Clause clause{.value = trimmed(text.substr(0, at)), .readable = at != std::string_view::npos};
+    if (!clause.readable) clause.sure_hours.reset();
     if (clause.readable && !add_condition(clause, text.substr(at + 1), doubts)) continue;
     doubts.unreadable = doubts.unreadable || !clause.readable;
     clauses.push_back(std::move(clause));

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "import/car.h"
@@ -20,8 +21,10 @@ struct Doubts {
 
 struct Clause {
   std::string_view value;
-  // As a line of a map::Schedule has them; empty for always.
+  // When it may hold, as a line of a map::Schedule has it; empty for always.
   std::string hours;
+  // When it surely does; nothing for never. If the clause is readable, the two are the same.
+  std::optional<std::string> sure_hours = "";
   // Whom it is for, as in "yes @ delivery".
   std::optional<Access> purpose;
   bool readable = true;
@@ -31,6 +34,9 @@ struct Clause {
 std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts);
 // One clause for plain opening hours.
 Clause clause_during(std::string_view value, std::string_view hours, Doubts& doubts);
+
+// The hours in which both hold.
+std::string both(const std::string& hours, const std::string& other_hours);
 
 // A value that may depend on the time.
 template <typename T>
@@ -46,6 +52,25 @@ class Timeline {
   template <typename Change>
   void change_all(Change change) {
     for (Step& step : steps_) step.value = change(step.value);
+  }
+
+  // Lowers the value to that of `most`, whenever that is lower.
+  void cap(const Timeline& most) {
+    // Each cap multiplies the steps. Beyond these, its lowest value holds at all times.
+    constexpr size_t kMostSteps = 64;
+    const T lowest = *most.values().begin();
+    if (highest() <= lowest) return;
+    if (steps_.size() * most.steps_.size() > kMostSteps)
+      return change_all([&](T was) { return std::min(was, lowest); });
+    const std::vector<Step> uncapped = std::exchange(steps_, {});
+    for (const Step& cap : most.steps_) {
+      for (const Step& step : uncapped) set(std::min(step.value, cap.value), both(step.hours, cap.hours));
+    }
+  }
+  void cap(T most, const std::string& hours) {
+    Timeline during{highest()};
+    during.set(most, hours);
+    cap(during);
   }
 
   T usual() const { return steps_.front().value; }

@@ -14,6 +14,7 @@ SegmentId Copies::add(SegmentId of, std::span<const Turn> turns) {
   copy.flags |= Segment::kCopy;
   network_.turns.insert(network_.turns.end(), turns.begin(), turns.end());
   network_.first_turn.push_back(network_.turns.size());
+  originals_.push_back(original_of(of));
   return models_.emplace_back(network_.segments.add(copy));
 }
 

@@ -18,6 +18,7 @@ class Copies {
   SegmentId first() const { return SegmentId{first_}; }
   // What a zone's copy stands for: an original, or a restriction's copy. Any other segment stands for itself.
   SegmentId model_of(SegmentId id) const { return id.value < first_ ? id : models_[id.value - first_]; }
+  SegmentId original_of(SegmentId id) const { return id.value < first_ ? id : originals_[id.value - first_]; }
 
   // Renumbers the segments, so that each original is followed by its copies and each model by its zones' copies.
   void move_to_originals() &&;
@@ -28,6 +29,7 @@ class Copies {
   map::RoadNetwork& network_;
   size_t first_;
   std::vector<SegmentId> models_;
+  std::vector<SegmentId> originals_;
 };
 
 }  // namespace kestrel::import

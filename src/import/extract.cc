@@ -13,13 +13,6 @@
 namespace kestrel::import {
 namespace {
 
-// Files joined end to end hold some objects twice.
-template <typename T>
-void sort_by_unique_id(std::vector<T>& objects) {
-  std::ranges::sort(objects, {}, &T::id);
-  objects.erase(std::ranges::unique(objects, {}, &T::id).begin(), objects.end());
-}
-
 void tell(const Doubts& doubts, std::string_view whose, int64_t id, Report& report) {
   if (doubts.unreadable)
     report.skip(fmt::format("{}' rules that cannot be read, and so bar through traffic", whose), id);
@@ -82,9 +75,9 @@ class WayCollector {
     if (node_ids_.size() >= NodeIndex::kNone / 2) {
       fail(Code::kInvalidArgument, "the roads have {} nodes, too many for one map; cut out a part", node_ids_.size());
     }
-    sort_by_unique_id(extract_.ways);
-    sort_by_unique_id(extract_.restrictions);
-    sort_by_unique_id(extract_.ferries);
+    std::ranges::sort(extract_.ways, {}, &Way::id);
+    std::ranges::sort(extract_.restrictions, {}, &RestrictionRelation::id);
+    std::ranges::sort(extract_.ferries, {}, &FerryRelation::id);
     number_names();
     number_nodes();
     return std::move(extract_);
@@ -159,7 +152,7 @@ void read_nodes(const OsmFile& file, const Progress& progress, Extract& extract,
     if (next == end || *next != id) return;
     const NodeIndex index(next++ - begin);
     const osmium::Location place = static_cast<const osmium::Node&>(object).location();
-    if (!place.valid() || extract.nodes[index].found) return;
+    if (!place.valid()) return;
     Doubts doubts;
     const ReadNode read = node_rules(object.tags(), doubts);
     tell(doubts, "barriers", id, report);
@@ -213,6 +206,7 @@ Extract read_extract(const std::filesystem::path& path, const Progress& progress
   const Progress first_half = [&](double done) { progress(done / 2); };
   const Progress second_half = [&](double done) { progress((1 + done) / 2); };
   const OsmFile file{path};
+  report.skipped.insert(file.unclear_repeats().skipped.begin(), file.unclear_repeats().skipped.end());
   Extract extract = read_ways(file, first_half, report);
   read_nodes(file, second_half, extract, report);
   join_across_antimeridian(extract);

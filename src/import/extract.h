@@ -70,7 +70,7 @@ struct Extract {
   CountryVotes countries;
 };
 
-// Reads the file twice: its ways and relations, and then only the nodes that those ways name.
+// Reads the file's ways and relations, and then only the nodes that those ways name.
 Extract read_extract(const std::filesystem::path& file, const Progress& progress, Report& report);
 
 }  // namespace kestrel::import

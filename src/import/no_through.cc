@@ -7,6 +7,7 @@
 
 #include "import/large_components.h"
 #include "import/turns.h"
+#include "import/ways_round.h"
 
 namespace kestrel::import {
 namespace {
@@ -24,6 +25,8 @@ struct Link {
 
 // A turn that through traffic may not take while `when` holds and `unless` does not.
 struct Entrance {
+  auto operator<=>(const Entrance&) const = default;
+
   Limit when;
   Limit unless = kNever;
 };
@@ -36,6 +39,7 @@ class Survey {
     list_links();
     mark_reached();
     spread(free_, [](const Link& link) { return link.limit == kNever; });
+    if (limits_.any_of) find_ways_round();
     mark_leading_out();
     mark_schedules();
   }
@@ -50,7 +54,7 @@ class Survey {
 
   // A car that may pass through is only ever on a segment whose way out is open to it. So a turn is an entrance for its
   // own limit, and for each further one on the way out from where it leads.
-  std::vector<Entrance> entrances(SegmentId from, SegmentId to) const {
+  std::set<Entrance> entrances(SegmentId from, SegmentId to) const {
     if (!is_present(from, to)) return {};
     const Limit limit = limit_of(from, to);
     std::set<Limit> limits;
@@ -60,17 +64,84 @@ class Survey {
     if (limits.empty()) return {};
     const std::set<Limit> own = way_out(from);
     if (own.empty() && free_[from] == 0) return {};
-    std::vector<Entrance> entrances;
+    std::set<Entrance> entrances;
     for (const Limit when : limits) {
-      if (!own.contains(when)) entrances.push_back({when, own.empty() ? kNever : *own.begin()});
+      if (!own.contains(when)) entrances.insert({when, any_of(own)});
     }
+    if (leads_to_exit(to)) entrances.merge(bans(from, to, ways_out_.to(from), {{}}));
     return entrances;
   }
 
-  bool is_reached(SegmentId id) const { return reached_[copies_.model_of(id)] != 0; }
+  // When the turn is shut, and open roads would take the car to the main network and from there to where it leads. A
+  // car on a copy is known to have such a way out.
+  std::set<Entrance> needless(SegmentId from, SegmentId to, bool on_copy) const {
+    if (!is_limited(from, to) || !limits_.any_of) return {};
+    const std::vector<Needs> nothing{{}};
+    return bans(from, to, on_copy || free_[from] != 0 ? nothing : ways_out_.to(from),
+                is_reached(to) ? nothing : ways_in_.to(copies_.model_of(to)));
+  }
+
+  // A restriction's copy leads nowhere that its original does not.
+  bool is_reached(SegmentId id) const {
+    return (models_reached_[copies_.model_of(id)] | models_reached_[copies_.original_of(id)]) != 0;
+  }
   bool is_limited(SegmentId from, SegmentId to) const { return limit_of(from, to) != kNever; }
 
  private:
+  using Needs = WaysRound::Needs;
+
+  Limit any_of(const Needs& limits) const {
+    return limits.empty() ? kNever : limits.size() == 1 ? *limits.begin() : limits_.any_of(limits);
+  }
+
+  // Adds all that must be open for the turn.
+  Needs with_turn(Needs needs, SegmentId from, SegmentId to) const {
+    needs.insert({limits_.of_segment(from), limits_.of_segment(to)});
+    if (!turns_back(network_.segments[from], network_.segments[to])) needs.insert(limits_.of_gate_ahead(from));
+    needs.erase(kNever);
+    return needs;
+  }
+
+  // For each limit of the turn that one of `ways_out` and one of `ways_in` both do without.
+  std::set<Entrance> bans(SegmentId from, SegmentId to, const std::vector<Needs>& ways_out,
+                          const std::vector<Needs>& ways_in) const {
+    WaysRound round;
+    for (const Needs& out : ways_out) {
+      for (Needs needs : ways_in) {
+        needs.insert(out.begin(), out.end());
+        round.offer(to, needs);
+      }
+    }
+    std::set<Entrance> bans;
+    for (const Needs& needs : round.to(to)) {
+      for (const Limit when : with_turn({}, from, to)) {
+        if (!needs.contains(when)) bans.insert({when, any_of(needs)});
+      }
+    }
+    return bans;
+  }
+
+  void find_ways_round() {
+    WaysRound driven;
+    const auto go_in = [&](SegmentId from, SegmentId to, const Needs& needs) {
+      if (!is_reached(to)) driven.offer(to, with_turn(needs, from, to));
+    };
+    const auto go_out = [&](const Link& link, const Needs& needs) {
+      if (free_[link.from] == 0) ways_out_.offer(link.from, with_turn(needs, link.from, link.to));
+    };
+    for (const Link& link : links_) {
+      if (reached_[link.from] != 0) go_in(link.from, link.to, {});
+      if (free_[link.to] != 0) go_out(link, {});
+    }
+    driven.spread([&](SegmentId from, const Needs& needs) {
+      ways_in_.offer(copies_.model_of(from), needs);
+      for (const Turn& turn : network_.turns_of(from)) go_in(from, turn.to, needs);
+    });
+    ways_out_.spread([&](SegmentId to, const Needs& needs) {
+      for (const Link& link : std::ranges::equal_range(links_, to, {}, &Link::to)) go_out(link, needs);
+    });
+  }
+
   // The limits on one way from the segment to the main network.
   std::set<Limit> way_out(SegmentId id) const {
     if (way_out_[id] != kNever) return {way_out_[id]};
@@ -136,7 +207,8 @@ class Survey {
       open.pop_back();
       for (const Turn& turn : network_.turns_of(from)) take(from, turn.to);
     }
-    for (const SegmentId id : reached_.ids()) reached_[copies_.model_of(id)] |= reached_[id];
+    models_reached_.resize(reached_.size());
+    for (const SegmentId id : reached_.ids()) models_reached_[copies_.model_of(id)] |= reached_[id];
   }
 
   // Offers `take` every link, and again those into the `from` of each link that it took, nearest first.
@@ -163,7 +235,8 @@ class Survey {
     leading_out_.resize(free_.size());
     const auto is_off_main = [&](const Link& link) { return free_[link.from] == 0 || !is_reached(link.from); };
     for (const Link& link : links_) {
-      if (is_off_main(link) && is_exit(link.from, link.to)) leading_out_[link.from] = 1;
+      if (!is_off_main(link)) continue;
+      if (is_exit(link.from, link.to) || !needless(link.from, link.to, true).empty()) leading_out_[link.from] = 1;
     }
     spread(leading_out_, is_off_main);
   }
@@ -200,14 +273,35 @@ class Survey {
   // Leads to the main network, and is reached from it, with no limited turn. A model is reached if a copy of it is.
   Marks free_;
   Marks reached_;
+  Marks models_reached_;
   Marks leading_out_;
   // For segments that are not free: the limit that lies ahead, and one limit that alone stands in the way out.
   IdVector<SegmentId, Limit> ahead_;
   IdVector<SegmentId, Limit> way_out_;
   // For those whose every way out has several limits.
   std::map<SegmentId, std::set<Limit>> mixed_way_out_;
+  // For models that are not reached, and for segments that are not free.
+  WaysRound ways_in_;
+  WaysRound ways_out_;
   // The turns, by where they lead, except those within the main network.
   std::vector<Link> links_;
+};
+
+// A segment's new turns, with the timed rules that ban them.
+struct NewTurns {
+  void add(Turn turn, const std::set<Entrance>& bans) {
+    for (const auto [when, unless] : bans) rules.push_back({{}, static_cast<uint32_t>(turns.size()), when, unless});
+    turns.push_back(turn);
+  }
+  void add_rules_to(RoadNetwork& network, SegmentId segment) const {
+    for (map::TimedRule rule : rules) {
+      rule.segment = segment;
+      network.timed_rules.push_back(rule);
+    }
+  }
+
+  std::vector<Turn> turns;
+  std::vector<map::TimedRule> rules;
 };
 
 // Numbers copies as they are first asked for.
@@ -224,16 +318,16 @@ class Layer {
   }
 
   // What each copy copies, and its turns.
-  std::vector<std::pair<SegmentId, std::vector<Turn>>> finish() && {
-    std::vector<std::pair<SegmentId, std::vector<Turn>>> copies;
+  std::vector<std::pair<SegmentId, NewTurns>> finish() && {
+    std::vector<std::pair<SegmentId, NewTurns>> copies;
     while (copies.size() < copied_.size()) {
       const SegmentId from = copied_[copies.size()];
-      std::vector<Turn> turns;
+      NewTurns turns;
       for (const Turn& turn : network_.turns_of(from)) {
         if (!survey_.is_present(from, turn.to)) {
-          turns.push_back(turn);
+          turns.add(turn, {});
         } else if (!survey_.is_exit(from, turn.to)) {
-          turns.push_back(inward(turn));
+          turns.add(inward(turn), survey_.needless(from, turn.to, /*on_copy=*/true));
         }
       }
       copies.emplace_back(from, std::move(turns));
@@ -282,23 +376,25 @@ void keep_out_through_traffic(RoadNetwork& network, Copies& copies, const Limits
   std::vector<Turn> turns;
   turns.reserve(network.turns.capacity());
   for (const SegmentId from : network.segments.ids()) {
+    NewTurns own;
     for (const Turn& turn : network.turns_of(from)) {
-      const std::vector<Entrance> entrances = survey.entrances(from, turn.to);
-      if (std::ranges::count(entrances, kAlways, &Entrance::when) == 0) {
-        const auto index = static_cast<uint32_t>(turns.size() - first_turn.back());
-        for (const auto [when, unless] : entrances) network.timed_rules.push_back({from, index, when, unless});
-        turns.push_back(turn);
-      }
-      if (!entrances.empty() && !(survey.is_limited(from, turn.to) && survey.is_reached(turn.to))) {
-        turns.push_back(layer.inward(turn));
+      std::set<Entrance> bans = survey.entrances(from, turn.to);
+      const bool is_entrance = !bans.empty();
+      const std::set<Entrance> needless = survey.needless(from, turn.to, /*on_copy=*/false);
+      bans.insert(needless.begin(), needless.end());
+      if (!bans.contains({kAlways})) own.add(turn, bans);
+      if (is_entrance && !(survey.is_limited(from, turn.to) && survey.is_reached(turn.to))) {
+        own.add(layer.inward(turn), needless);
       }
     }
+    own.add_rules_to(network, from);
+    turns.insert(turns.end(), own.turns.begin(), own.turns.end());
     first_turn.push_back(turns.size());
   }
   const auto inside = std::move(layer).finish();
   network.first_turn = std::move(first_turn);
   network.turns = std::move(turns);
-  for (const auto& [of, its_turns] : inside) copies.add_for_zone(of, its_turns);
+  for (const auto& [of, its] : inside) its.add_rules_to(network, copies.add_for_zone(of, its.turns));
 }
 
 }  // namespace kestrel::import

@@ -7,6 +7,8 @@
 #include <osmium/io/gzip_compression.hpp>
 #include <osmium/io/pbf_input.hpp>
 #include <osmium/io/xml_input.hpp>
+#include <osmium/osm/crc.hpp>
+#include <osmium/osm/crc_zlib.hpp>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -77,25 +79,85 @@ Objects deleted_in(const osmium::io::File& xml) {
 
 }  // namespace
 
+OsmFile::Stamp OsmFile::Stamp::of(const osmium::OSMObject& object) {
+  osmium::CRC<osmium::CRC_zlib> content;
+  content.update_bool(object.visible());
+  content.update(object.tags());
+  size_t parts = 0;
+  if (object.type() == osmium::item_type::node) {
+    content.update(static_cast<const osmium::Node&>(object).location());
+  } else if (object.type() == osmium::item_type::way) {
+    const osmium::WayNodeList& nodes = static_cast<const osmium::Way&>(object).nodes();
+    content.update(nodes);
+    parts = nodes.size();
+  } else {
+    const osmium::RelationMemberList& members = static_cast<const osmium::Relation&>(object).members();
+    content.update(members);
+    parts = members.size();
+  }
+  return {object.version(), uint32_t{object.timestamp()}, static_cast<uint32_t>(parts),
+          static_cast<uint32_t>(content().checksum())};
+}
+
 OsmFile::OsmFile(std::filesystem::path file) : file_(std::move(file)) {
   const osmium::io::File source = source_of(file_);
   if (source.format() == osmium::io::file_format::xml) blame_the_file(file_, [&] { deleted_ = deleted_in(source); });
+  if (!has_only_rising_ids()) find_repeats();
+}
+
+// Then nothing is repeated, and no list of all objects is needed.
+bool OsmFile::has_only_rising_ids() const {
+  std::map<osmium::item_type, int64_t> last;
+  bool rising = true;
+  read(osmium::osm_entity_bits::nwr, /*with_versions=*/false, {}, [&](const osmium::OSMObject& object) {
+    const auto [before, is_first] = last.try_emplace(object.type(), object.id());
+    rising = rising && (is_first || std::exchange(before->second, object.id()) < object.id());
+  });
+  return rising;
+}
+
+void OsmFile::find_repeats() {
+  std::vector<std::pair<Key, Stamp>> all;
+  read(osmium::osm_entity_bits::nwr, /*with_versions=*/true, {},
+       [&](const osmium::OSMObject& object) { all.emplace_back(Key{object.type(), object.id()}, Stamp::of(object)); });
+  std::ranges::sort(all, std::greater{});
+  for (size_t i = 1; i < all.size(); ++i) {
+    const auto& [key, stamp] = all[i];
+    if (key != all[i - 1].first) continue;
+    const Stamp& newest = newest_of_repeated_.insert(all[i - 1]).first->second;
+    if (stamp != all[i - 1].second && stamp.version == newest.version && stamp.unix_s == newest.unix_s) {
+      unclear_repeats_.skip(
+          fmt::format("{}s that differ from a copy of the same version", osmium::item_type_to_name(key.first)),
+          key.second);
+    }
+  }
 }
 
 void OsmFile::for_each_object(osmium::osm_entity_bits::type kinds, const Progress& progress,
                               const std::function<void(const osmium::OSMObject&)>& visit) const {
+  std::set<Key> visited;
+  read(kinds, /*with_versions=*/!newest_of_repeated_.empty(), progress, [&](const osmium::OSMObject& object) {
+    const Key key{object.type(), object.id()};
+    if (const auto newest = newest_of_repeated_.find(key); newest != newest_of_repeated_.end()) {
+      if (Stamp::of(object) != newest->second || !visited.insert(key).second) return;
+    }
+    if (object.visible() && !deleted_.contains(key)) visit(object);
+  });
+}
+
+void OsmFile::read(osmium::osm_entity_bits::type kinds, bool with_versions, const Progress& progress,
+                   const std::function<void(const osmium::OSMObject&)>& visit) const {
   blame_the_file(file_, [&] {
-    osmium::io::Reader reader{source_of(file_), kinds, osmium::io::read_meta::no};
+    osmium::io::Reader reader{source_of(file_), kinds,
+                              with_versions ? osmium::io::read_meta::yes : osmium::io::read_meta::no};
     // Roads that were deleted or closed long ago would come back.
     if (reader.header().has_multiple_object_versions()) {
       fail(Code::kInvalidArgument, "{} is a history or a list of changes; give an extract of the map at one time",
            file_.string());
     }
     while (const osmium::memory::Buffer buffer = reader.read()) {
-      for (const osmium::OSMObject& object : buffer.select<osmium::OSMObject>()) {
-        if (object.visible() && !deleted_.contains({object.type(), object.id()})) visit(object);
-      }
-      progress(static_cast<double>(reader.offset()) / static_cast<double>(reader.file_size()));
+      for (const osmium::OSMObject& object : buffer.select<osmium::OSMObject>()) visit(object);
+      if (progress) progress(static_cast<double>(reader.offset()) / static_cast<double>(reader.file_size()));
     }
     reader.close();
   });

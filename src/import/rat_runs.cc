@@ -146,7 +146,7 @@ void block_rat_runs(RoadNetwork& network, Copies& copies) {
     for (const Turn& turn : network.turns_of(id)) {
       if (!is_public(id, turn.to)) {
         turns.push_back(turn);
-      } else if (!zones.is_main(turn.to, id)) {
+      } else if (!zones.is_main(turn.to, id) && !zones.is_main(copies.original_of(turn.to), id)) {
         turns.push_back({copy_of[turn.to].valid() ? copy_of[turn.to] : turn.to, turn.cost_ms});
       }
     }

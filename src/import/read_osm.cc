@@ -13,6 +13,7 @@
 #include "import/time_zones.h"
 #include "import/timings.h"
 #include "import/turns.h"
+#include "map/schedule.h"
 
 namespace kestrel::import {
 
@@ -53,6 +54,10 @@ Imported read_osm(const std::filesystem::path& file, const Progress& progress, c
     network.time_zones =
         locale.time_zone.empty() ? likely_time_zones(network, countries) : std::vector{locale.time_zone};
     network.clock_changes = clock_changes_of(network.time_zones);
+    const map::Holidays holidays = sure_holidays(network, countries, locale.time_zone);
+    for (std::string& text : network.schedules) {
+      if (map::Schedule::parse(text).value().names_holidays()) text += fmt::format("\n={}", holidays.to_ulong());
+    }
   }
   reached(1);
   return {std::move(network), std::move(report)};

@@ -86,11 +86,10 @@ Timeline<Access> oneway_access(const Tags& tags, size_t direction, Doubts& doubt
     for (const Clause& clause : clauses_of(tags.get(key, ":conditional"), doubts)) {
       const bool known = is_oneway_value(clause.value);
       doubts.unreadable = doubts.unreadable || !known;
-      if (known && clause.readable) {
-        if (!clause.purpose) timeline.set(under(clause.value), clause.hours);
-      } else if (!known || under(clause.value) == Access::kNo) {
-        timeline.change_all([](Access was) { return std::min(was, Access::kDestination); });
+      if (!known || (!clause.readable && under(clause.value) == Access::kNo)) {
+        timeline.cap(Access::kDestination, clause.hours);
       }
+      if (known && clause.sure_hours && !clause.purpose) timeline.set(under(clause.value), *clause.sure_hours);
     }
   }
   return timeline;
@@ -117,7 +116,9 @@ Timing timing_of(const Timeline<Access>& access, const Timeline<Access>& oneway,
     if (!closed.empty()) timing.closed.push_back(std::move(closed));
   }
   if (most == Access::kYes) {
-    timing.limited = access.schedule([](Access now) { return now == Access::kPrivate || now == Access::kDestination; });
+    Timeline<Access> either = access;
+    if (oneway.values().contains(Access::kDestination)) either.cap(oneway);
+    timing.limited = either.schedule([](Access now) { return now == Access::kPrivate || now == Access::kDestination; });
   }
   return timing;
 }
@@ -138,6 +139,16 @@ uint16_t flags_of(const Tags& tags) {
          (tags.says_yes("tunnel") && tags.get("tunnel") != "building_passage" ? Segment::kTunnel : 0);
 }
 
+// In any part, as in "asphalt;gravel" or "dirt/sand".
+bool is_unpaved(std::string_view surface) {
+  return std::ranges::any_of(words_of(surface), [](std::string_view kind) {
+    return is_one_of(kind.substr(0, kind.find_first_of(":/")),
+                     {"unpaved",     "compacted", "fine_gravel", "gravel",    "shells", "rock",     "pebblestone",
+                      "ground",      "dirt",      "earth",       "soil",      "clay",   "laterite", "grass",
+                      "grass_paver", "mud",       "sand",        "woodchips", "snow",   "ice",      "salt"});
+  });
+}
+
 double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction) {
   std::optional<double> limit =
       speed_limit_kmh(tags.first_of({"maxspeed:motorcar", "maxspeed"}, kDirectionSuffixes[direction]));
@@ -145,17 +156,20 @@ double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction)
   const bool winding = (flags_of(tags) & (Segment::kLink | Segment::kRoundabout)) != 0;
   const double kmh = limit ? std::min(*limit * kShareOfLimit, highway.highest_kmh)
                            : highway.usual_kmh * (winding ? kLinkShareOfUsual : 1);
-  const bool unpaved =
-      is_one_of(tags.get("surface"), {"unpaved", "gravel", "dirt", "ground", "earth", "grass", "sand"});
-  return unpaved ? std::min(kmh, kUnpavedKmh) : kmh;
+  return is_unpaved(tags.get("surface")) ? std::min(kmh, kUnpavedKmh) : kmh;
 }
 
-// Unless its access tags say otherwise.
-bool lets_cars_pass(const Tags& tags) {
-  const std::string_view barrier = tags.get("barrier");
-  if (barrier == "kerb") return tags.get("kerb") != "raised" || tags.get("highway") == "crossing";
-  return is_one_of(barrier, {"no", "gate", "lift_gate", "swing_gate", "sliding_gate", "bump_gate", "toll_booth",
-                             "border_control", "cattle_grid", "entrance", "sally_port", "height_restrictor", "arch"});
+// A barrier with nothing that can be shut. Its opening hours say at most when it is staffed.
+bool is_always_open(std::string_view barrier, const Tags& tags) {
+  if (barrier == "kerb") {
+    return tags.get("kerb") != "raised" || tags.get("highway") == "crossing" || tags.says_yes("crossing");
+  }
+  return is_one_of(barrier, {"no", "toll_booth", "cattle_grid", "height_restrictor", "arch"});
+}
+
+bool is_gate(std::string_view barrier) {
+  return is_one_of(barrier, {"gate", "lift_gate", "swing_gate", "sliding_gate", "bump_gate", "hampshire_gate",
+                             "sliding_beam", "border_control", "checkpoint", "entrance", "sally_port"});
 }
 
 Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
@@ -164,18 +178,21 @@ Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
     return Timeline{tags.first_of(kCarKeys) == "no" ? Access::kNo : Access::kYes};
   }
   if (!car_fits(tags)) return Timeline{Access::kNo};
-  Timeline<Access> timeline = access_by(tags, kCarKeys, "", lets_cars_pass(tags) ? Access::kYes : Access::kNo, doubts);
+  std::vector<std::string_view> shutters = words_of(tags.get("barrier"));
+  std::erase_if(shutters, [&](std::string_view kind) { return kind.empty() || is_always_open(kind, tags); });
+  Timeline<Access> timeline =
+      access_by(tags, kCarKeys, "", std::ranges::all_of(shutters, is_gate) ? Access::kYes : Access::kNo, doubts);
   const Access usual = timeline.usual();
   const Access locked = std::min(usual, Access::kPrivate);
-  if (const std::string_view hours = tags.get("opening_hours"); !hours.empty() && hours != "24/7") {
+  if (const std::string_view hours = tags.get("opening_hours"); !shutters.empty() && !is_one_of(hours, {"", "24/7"})) {
     const Clause open = clause_during("", hours, doubts);
     timeline.set(locked);
-    if (open.readable) timeline.set(usual, open.hours);
+    if (open.sure_hours) timeline.set(usual, *open.sure_hours);
   }
   if (tags.get("locked") == "yes") timeline.set(locked);
   for (const Clause& clause : clauses_of(tags.get("locked:conditional"), doubts)) {
-    if (clause.value != "no") timeline.set(locked, clause.readable ? clause.hours : "");
-    if (clause.value == "no" && clause.readable) timeline.set(usual, clause.hours);
+    if (clause.value != "no") timeline.set(locked, clause.hours);
+    if (clause.value == "no" && clause.sure_hours) timeline.set(usual, *clause.sure_hours);
   }
   return timeline;
 }
@@ -194,13 +211,13 @@ std::string hours_on_and_off(const Tags& tags) {
   return hours;
 }
 
-// A restriction whose times cannot be read always holds.
+// A restriction holds whenever it may, and is lifted only when that is sure.
 Timeline<std::string_view> restriction_values(const Tags& tags, Doubts& doubts) {
   Timeline<std::string_view> timeline{""};
   const auto add = [&](const Clause& clause) {
     const bool lifts = is_one_of(clause.value, {"none", "no"});
-    if (clause.purpose || (lifts && !clause.readable)) return;
-    timeline.set(lifts ? "" : clause.value, clause.readable ? clause.hours : "");
+    if (clause.purpose || (lifts && !clause.sure_hours)) return;
+    timeline.set(lifts ? "" : clause.value, lifts ? *clause.sure_hours : clause.hours);
   };
   const std::string hours = hours_on_and_off(tags);
   for (const std::string_view key :
@@ -293,21 +310,29 @@ OrSkipped<std::vector<RestrictionRules>> restriction_rules(const osmium::TagList
   const auto names_cars = [](std::string_view word) {
     return is_one_of(word, {"motorcar", "motor_vehicle", "vehicle"});
   };
-  if (!is_one_of(tags.get("type"), {"restriction", "restriction:motorcar", "restriction:motor_vehicle"}) ||
-      std::ranges::any_of(items_of(tags.get("except")), names_cars)) {
+  if (!is_one_of(tags.get("type"),
+                 {"restriction", "restriction:motorcar", "restriction:motor_vehicle", "restriction:vehicle"}) ||
+      std::ranges::any_of(words_of(tags.get("except")), names_cars)) {
     return skipped("restrictions not for cars");
   }
   const Timeline<std::string_view> timeline = restriction_values(tags, doubts);
   std::vector<RestrictionRules> all;
-  for (const std::string_view value : timeline.values()) {
-    if (value.empty()) continue;
-    if (value.ends_with("_on_red")) return skipped("restrictions that hold only at a red light");
-    if (!value.starts_with("no_") && !value.starts_with("only_")) return skipped("restrictions of an unknown kind");
-    all.push_back({.only = value.starts_with("only_"),
-                   .shape = shape_named(value),
-                   .when = timeline.schedule([&](std::string_view now) { return now == value; })});
+  std::string_view reason_to_skip = "restrictions not for cars";
+  for (const std::string_view list : timeline.values()) {
+    for (const std::string_view value : items_of(list)) {
+      if (value.ends_with("_on_red")) {
+        reason_to_skip = "restrictions that hold only at a red light";
+      } else if (value.starts_with("no_") || value.starts_with("only_")) {
+        all.push_back({.only = value.starts_with("only_"),
+                       .shape = shape_named(value),
+                       .when = timeline.schedule([&](std::string_view now) { return now == list; })});
+      } else if (!value.empty()) {
+        reason_to_skip = "restrictions of an unknown kind";
+        doubts.unreadable = true;
+      }
+    }
   }
-  if (all.empty()) return skipped("restrictions not for cars");
+  if (all.empty()) return skipped(reason_to_skip);
   return all;
 }
 

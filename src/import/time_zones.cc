@@ -91,6 +91,24 @@ std::vector<Coordinate> places_of_rules(const map::RoadNetwork& network) {
   return places;
 }
 
+// With their distances.
+std::set<std::pair<double, std::string>> zones_near_rules(const map::RoadNetwork& network,
+                                                          const std::vector<Zone>& zones, const CountryVotes& votes) {
+  const std::vector<std::vector<Zone>> countries = zones_of_countries(zones, votes);
+  std::set<std::pair<double, std::string>> found;
+  for (const Coordinate place : places_of_rules(network)) {
+    const auto is_near = [&](const Zone& zone) { return distance_m(place, zone.city) <= kFurthestCountryM; };
+    bool has_country = false;
+    for (const std::vector<Zone>& country : countries) {
+      if (std::ranges::none_of(country, is_near)) continue;
+      add_near(country, place, found);
+      has_country = true;
+    }
+    if (!has_country) add_near(zones, place, found);
+  }
+  return found;
+}
+
 // Each instant at which the offset changes, with the new one.
 std::vector<std::pair<int64_t, int32_t>> offsets_of(const std::string& name, int64_t from_s) {
   cctz::time_zone zone;
@@ -122,19 +140,7 @@ void vote(const osmium::TagList& tags, CountryVotes& votes) {
 }
 
 std::vector<std::string> likely_time_zones(const map::RoadNetwork& network, const CountryVotes& votes) {
-  const std::vector<Zone> zones = read_zones();
-  const std::vector<std::vector<Zone>> countries = zones_of_countries(zones, votes);
-  std::set<std::pair<double, std::string>> found;
-  for (const Coordinate place : places_of_rules(network)) {
-    const auto is_near = [&](const Zone& zone) { return distance_m(place, zone.city) <= kFurthestCountryM; };
-    bool has_country = false;
-    for (const std::vector<Zone>& country : countries) {
-      if (std::ranges::none_of(country, is_near)) continue;
-      add_near(country, place, found);
-      has_country = true;
-    }
-    if (!has_country) add_near(zones, place, found);
-  }
+  const std::set<std::pair<double, std::string>> found = zones_near_rules(network, read_zones(), votes);
   std::set<std::string> tried;
   std::set<std::vector<std::pair<int64_t, int32_t>>> clocks;
   std::vector<std::string> names;
@@ -142,6 +148,17 @@ std::vector<std::string> likely_time_zones(const map::RoadNetwork& network, cons
     if (tried.insert(name).second && clocks.insert(offsets_of(name, kYear2025)).second) names.push_back(name);
   }
   return names;
+}
+
+map::Holidays sure_holidays(const map::RoadNetwork& network, const CountryVotes& votes, const std::string& given_zone) {
+  const std::vector<Zone> zones = read_zones();
+  const auto given = std::ranges::find(zones, given_zone, &Zone::name);
+  if (votes.empty() && given != zones.end()) return map::holidays_of(given->country);
+  map::Holidays sure = ~map::Holidays{};
+  for (const auto& [distance, name] : zones_near_rules(network, zones, votes)) {
+    sure &= map::holidays_of(std::ranges::find(zones, name, &Zone::name)->country);
+  }
+  return sure;
 }
 
 std::vector<map::ClockChange> clock_changes_of(const std::vector<std::string>& zones) {

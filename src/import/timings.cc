@@ -12,6 +12,12 @@ uint32_t Schedules::index_of(const std::string& text) {
   return entry->second;
 }
 
+uint32_t Schedules::index_of_any(const std::set<uint32_t>& indexes) {
+  std::string text;
+  for (const uint32_t index : indexes) text += (text.empty() ? "" : "\n|\n") + texts_[index];
+  return index_of(text);
+}
+
 void add_timings(map::RoadNetwork& network, const Timings& timings, Copies& copies, Schedules& schedules) {
   const Timing untimed;
   const auto timing_of = [&](SegmentId id) -> const Timing& {
@@ -27,7 +33,10 @@ void add_timings(map::RoadNetwork& network, const Timings& timings, Copies& copi
     const auto gate = timings.gates.find(network.segments[id].head);
     return gate == timings.gates.end() ? kNever : schedules.index_of(gate->second);
   };
-  keep_out_through_traffic(network, copies, {of_segment, of_gate_ahead});
+  keep_out_through_traffic(network, copies,
+                           {.of_segment = of_segment,
+                            .of_gate_ahead = of_gate_ahead,
+                            .any_of = std::bind_front(&Schedules::index_of_any, &schedules)});
 
   for (const SegmentId id : network.segments.ids()) {
     for (const std::string& closed : timing_of(id).closed) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "import/copies.h"
 #include "import/tags.h"
@@ -21,6 +22,8 @@ class Schedules {
   explicit Schedules(map::RoadNetwork& network) : texts_(network.schedules) {}
 
   uint32_t index_of(const std::string& text);
+  // Of the schedule that holds whenever any of these does.
+  uint32_t index_of_any(const std::set<uint32_t>& indexes);
 
  private:
   std::vector<std::string>& texts_;

@@ -19,7 +19,8 @@ struct Named {
 constexpr double kKmPerMile = 1.609344;
 constexpr Named kSpeedUnits[] = {{"", 1}, {"km/h", 1}, {"kmh", 1}, {"kph", 1}, {"mph", kKmPerMile}, {"knots", 1.852}};
 constexpr Named kLengthUnits[] = {{"", 1}, {"m", 1}, {"ft", 0.3048}, {"'", 0.3048}, {"\"", 0.0254}};
-constexpr Named kWeightUnits[] = {{"", 1}, {"t", 1}, {"kg", 0.001}, {"st", 0.907}, {"lbs", 0.000454}};
+constexpr Named kWeightUnits[] = {{"", 1},       {"t", 1},      {"T", 1},      {"ton", 1},       {"tons", 1},
+                                  {"tonnes", 1}, {"kg", 0.001}, {"st", 0.907}, {"lbs", 0.000454}};
 constexpr Named kTimeUnits[] = {{"H", 3600}, {"M", 60}, {"S", 1}};
 // The most common limit for each name. Countries differ by a step or so.
 constexpr Named kImpliedLimitsKmh[] = {{"none", 140},
@@ -84,6 +85,12 @@ std::vector<std::string_view> items_of(std::string_view list, char separator) {
   std::vector<std::string_view> parts = split(list, separator);
   std::ranges::transform(parts, parts.begin(), trimmed);
   return parts;
+}
+
+std::vector<std::string_view> words_of(std::string_view list) {
+  std::vector<std::string_view> words;
+  for (const std::string_view item : items_of(list)) std::ranges::copy(items_of(item, ','), std::back_inserter(words));
+  return words;
 }
 
 std::optional<double> length_m(std::string_view value) { return sum_of(with_decimal_point(value), kLengthUnits); }

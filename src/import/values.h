@@ -9,6 +9,8 @@ namespace kestrel::import {
 
 // The trimmed parts of a list such as "psv; bicycle".
 std::vector<std::string_view> items_of(std::string_view list, char separator = ';');
+// The same, for lists of single words, which mappers also part by commas.
+std::vector<std::string_view> words_of(std::string_view list);
 
 // A `maxheight` or `maxwidth`: "2.1", "2,1 m" or 6'6".
 std::optional<double> length_m(std::string_view value);

@@ -19,6 +19,7 @@ constexpr int kDayMinutes = 24 * 60;
 // A date is the number yyyymmdd.
 constexpr int kYear = 10'000;
 constexpr int kMonth = 100;
+constexpr int kLastYear = 9999;
 constexpr int kNoWeekday = 7;
 
 constexpr std::array<std::string_view, 12> kMonths{"january",   "february", "march",    "april",
@@ -45,22 +46,14 @@ int iso_week(chrono::sys_days day) {
   return static_cast<int>((thursday - new_year).count() / 7 + 1);
 }
 
-// The Western one, by the Gregorian computus.
-chrono::sys_days easter(chrono::year year) {
-  const int golden = int{year} % 19;
-  const int century = int{year} / 100;
-  const int epact = (century - century / 4 - (8 * century + 13) / 25 + 19 * golden + 15) % 30;
-  const int to_full_moon = epact - (epact == 29 || (epact == 28 && golden > 10) ? 1 : 0);
-  const chrono::sys_days after_full_moon = chrono::sys_days{year / 3 / 22} + chrono::days{to_full_moon};
-  return after_full_moon + (chrono::Sunday - chrono::weekday{after_full_moon});
-}
+constexpr std::array<std::pair<std::string_view, int SunTimes::*>, 4> kSunEvents{{{"dawn", &SunTimes::dawn},
+                                                                                  {"sunrise", &SunTimes::sunrise},
+                                                                                  {"sunset", &SunTimes::sunset},
+                                                                                  {"dusk", &SunTimes::dusk}}};
 
-bool is_common_holiday(chrono::sys_days day, int of_year) {
-  constexpr std::array kFixed{101, 106, 501, 815, 1101, 1208, 1225, 1226};
-  // Good Friday, Easter Sunday and Monday, Ascension Day, Whit Monday and Corpus Christi.
-  constexpr std::array kAfterEaster{-2, 0, 1, 39, 50, 60};
-  const auto after_easter = (day - easter(chrono::year_month_day{day}.year())).count();
-  return std::ranges::count(kFixed, of_year) + std::ranges::count(kAfterEaster, after_easter) > 0;
+int SunTimes::* sun_event_named(std::string_view word) {
+  const auto* const found = std::ranges::find(kSunEvents, word, [](const auto& event) { return event.first; });
+  return found == kSunEvents.end() ? nullptr : found->second;
 }
 
 }  // namespace
@@ -91,13 +84,13 @@ class OpeningHours::Parser {
     const size_t start = at_;
     Rule rule;
     if (peek() == "24" && peek(1) == "/" && peek(2) == "7") at_ += 3;
-    list(&Parser::starts_date, [&] { rule.dates.push_back(dates()); });
+    list(&Parser::starts_date, [&] { rule.dates.push_back(dates(rule.dates.empty() ? 0 : rule.dates.back().last)); });
     if (peek() == "week" && starts_number(1) && take("week"))
       list(&Parser::starts_number, [&] { rule.weeks.push_back(weeks()); });
     if (at_ > start) take(":");
     list(&Parser::starts_weekday, [&] { add_weekdays(rule.weekdays); });
     if (at_ > start) take(":");
-    list(&Parser::starts_time, [&] { rule.minutes.push_back(minutes()); });
+    list(&Parser::starts_time, [&] { rule.times.push_back(span()); });
     rule.off = take("off") || take("closed");
     if (!rule.off) take("open");
     require(at_ > start);
@@ -112,14 +105,18 @@ class OpeningHours::Parser {
     } while (sound_ && peek() == "," && (this->*starts)(1) && take(","));
   }
 
-  Range dates() {
-    const Date first = date();
+  // A date with no year comes after the one `before` it in its list, if that has a year.
+  Range dates(int before) {
+    Date first = date();
+    if (first.year == 0 && before >= kYear && before < kLastYear * kYear) {
+      first.year = before / kYear + (first.month < before % kYear / kMonth ? 1 : 0);
+    }
     Date last = first;
     if (take("+")) {
       require(first.year != 0);
-      last = {.year = 9999};
+      last = {.year = kLastYear};
     } else if (take("-")) {
-      last = starts_date(0) ? date() : Date{first.year, first.month, number(1, 31)};
+      last = starts_date(0) ? date() : day_after(first, number(1, 31));
     }
     const int from = first.month * kMonth + first.day;
     const int to = (last.month != 0 ? last.month : 12) * kMonth + (last.day != 0 ? last.day : 31);
@@ -129,9 +126,14 @@ class OpeningHours::Parser {
     return range;
   }
 
+  // "Dec 28-03" ends in January.
+  static Date day_after(Date first, int day) {
+    return {.month = day < first.day ? first.month % 12 + 1 : first.month, .day = day};
+  }
+
   Date date() {
     Date date;
-    if (starts_year(0)) date.year = number(1900, 9999);
+    if (starts_year(0)) date.year = number(1900, kLastYear);
     if (date.year != 0 && peek() == "-" && peek(1).size() == 2 && peek(2) == "-") {
       take("-");
       date.month = number(1, 12);
@@ -180,11 +182,30 @@ class OpeningHours::Parser {
     return day;
   }
 
-  Range minutes() {
-    const int start = time(24);
+  // "sunset-22:00" is empty when the sun sets later, so a span by the sun passes midnight only from evening to morning.
+  Span span() {
+    const Moment start = moment(24);
     require(take("-"));
-    const int end = time(48);
-    return {start, (end <= start ? end + kDayMinutes : end) - 1};
+    Moment end = moment(48);
+    const auto is_morning = [](Moment one) { return one.on({}) < kDayMinutes / 2; };
+    const bool by_sun = start.event != nullptr || end.event != nullptr;
+    if (by_sun ? !is_morning(start) && is_morning(end) : end.minutes <= start.minutes) end.minutes += kDayMinutes;
+    return {start, end};
+  }
+
+  // Such as "07:30", "sunset" or "(sunset-01:00)".
+  Moment moment(int last_hour) {
+    const bool has_offset = take("(");
+    Moment moment{.event = sun_event_named(peek())};
+    if (moment.event == nullptr && !has_offset) return {time(last_hour)};
+    require(moment.event != nullptr);
+    ++at_;
+    if (!has_offset) return moment;
+    const bool is_before = take("-");
+    require(is_before || take("+"));
+    moment.minutes = time(5) * (is_before ? -1 : 1);
+    require(take(")"));
+    return moment;
   }
 
   int time(int last_hour) {
@@ -213,6 +234,7 @@ class OpeningHours::Parser {
   }
   // In "Dec 24: 08:00-12:00", the 24 is a day.
   bool starts_time(size_t ahead) const {
+    if (sun_event_named(peek(ahead + (peek(ahead) == "(" ? 1 : 0))) != nullptr) return true;
     return starts_number(ahead) && (peek(ahead + 1) == ":" || peek(ahead + 1) == ".") && starts_number(ahead + 2) &&
            peek(ahead + 3) != ":";
   }
@@ -235,7 +257,7 @@ class OpeningHours::Parser {
 
 std::optional<OpeningHours> OpeningHours::parse(std::string_view text) { return Parser{text}.run(); }
 
-bool OpeningHours::Rule::has_day(int64_t day, bool holidays) const {
+bool OpeningHours::Rule::has_day(int64_t day, Holidays holidays) const {
   const chrono::sys_days date{chrono::days{day}};
   const chrono::year_month_day civil{date};
   const auto of_month = static_cast<int>(unsigned{civil.day()});
@@ -246,7 +268,7 @@ bool OpeningHours::Rule::has_day(int64_t day, bool holidays) const {
   };
   const auto is_week = [&](Range range) { return range.contains(iso_week(date)); };
   const auto is_weekday = [&](Weekdays some) {
-    if (some.on_holidays && !(holidays && is_common_holiday(date, of_year))) return false;
+    if (some.on_holidays && !is_among(holidays, date)) return false;
     return some.days.contains(static_cast<int>(chrono::weekday{date}.iso_encoding()) - 1) &&
            (some.nth == 0 || some.nth == (of_month + 6) / 7 || -some.nth == days_left / 7 + 1);
   };
@@ -254,60 +276,79 @@ bool OpeningHours::Rule::has_day(int64_t day, bool holidays) const {
   return selects(dates, is_date) && selects(weeks, is_week) && selects(weekdays, is_weekday);
 }
 
-bool OpeningHours::Rule::has_minute(int minute) const {
-  return minutes.empty() ? minute < kDayMinutes
-                         : std::ranges::any_of(minutes, [&](Range range) { return range.contains(minute); });
+bool OpeningHours::Rule::has_minute(int minute, const SunTimes& sun) const {
+  const auto has_it = [&](Span span) { return span.start.on(sun) <= minute && minute < span.end.on(sun); };
+  return times.empty() ? minute < kDayMinutes : std::ranges::any_of(times, has_it);
 }
 
 // Mappers write "07:00-09:00; 16:00-18:00" and mean both, so only a rule that names days replaces earlier ones.
-bool OpeningHours::holds_from(int64_t day, int minute, bool holidays) const {
-  bool holds = rules_.front().off;
-  for (const Rule& rule : rules_) {
-    if (!rule.has_day(day, holidays)) continue;
-    const bool names_days = !rule.dates.empty() || !rule.weeks.empty() || !rule.weekdays.empty();
-    if (rule.off) {
-      holds = holds && !rule.minutes.empty() && !rule.has_minute(minute);
-    } else {
-      holds = rule.has_minute(minute) || (holds && (rule.adds || !names_days));
-    }
-  }
-  return holds;
-}
-
-bool OpeningHours::holds(LocalTime time, bool holidays) const {
+bool OpeningHours::holds(LocalTime time, Holidays holidays) const {
   const auto minutes = chrono::floor<chrono::minutes>(chrono::seconds{time.seconds});
   const int64_t day = chrono::floor<chrono::days>(minutes).count();
   const auto minute = static_cast<int>(minutes.count() - day * kDayMinutes);
-  return holds_from(day, minute, holidays) ||
-         (!rules_.front().off && holds_from(day - 1, minute + kDayMinutes, holidays));
+  // By the hours of today, and by those of yesterday that run past midnight.
+  std::array<bool, 2> holds_by{std::ranges::all_of(rules_, &Rule::off), false};
+  for (const Rule& rule : rules_) {
+    const bool replaces = !rule.adds && !(rule.dates.empty() && rule.weeks.empty() && rule.weekdays.empty());
+    for (const int days_ago : {0, 1}) {
+      if (!rule.has_day(day - days_ago, holidays)) continue;
+      const bool has_now = rule.has_minute(minute + days_ago * kDayMinutes, time.sun);
+      if (!rule.off) {
+        holds_by[days_ago] = has_now || (holds_by[days_ago] && !replaces);
+      } else if (has_now) {
+        holds_by = {false, false};
+      } else if (rule.times.empty()) {
+        holds_by[days_ago] = false;
+      }
+    }
+  }
+  return holds_by[0] || holds_by[1];
 }
 
 std::optional<Schedule> Schedule::parse(std::string_view text) {
   Schedule schedule;
   for (const std::string_view line : split(text, '\n')) {
+    if (const auto days = line.starts_with('=') ? parse_number<uint16_t>(line.substr(1)) : std::nullopt) {
+      schedule.sure_holidays_ = *days;
+      continue;
+    }
+    if (line == "|") {
+      schedule.parts_.emplace_back();
+      continue;
+    }
     if (!line.starts_with('+') && !line.starts_with('-')) return std::nullopt;
-    schedule.lines_.push_back({.holds = line.front() == '+'});
+    Line& parsed = schedule.parts_.back().emplace_back(Line{.holds = line.front() == '+'});
     if (line.size() == 1) continue;
     for (const std::string_view part : split(line.substr(1), '&')) {
       std::optional<OpeningHours> hours = OpeningHours::parse(part);
       if (!hours) return std::nullopt;
-      schedule.lines_.back().hours.push_back(std::move(*hours));
+      parsed.hours.push_back(std::move(*hours));
     }
   }
   return schedule;
 }
 
 bool Schedule::holds(LocalTime time) const {
-  const auto holds_with = [&](bool holidays) {
+  const auto holds_with = [&](const std::vector<Line>& lines, Holidays holidays) {
     bool holds = false;
-    for (const Line& line : lines_) {
+    for (const Line& line : lines) {
       if (std::ranges::all_of(line.hours, [&](const OpeningHours& hours) { return hours.holds(time, holidays); })) {
         holds = line.holds;
       }
     }
     return holds;
   };
-  return holds_with(false) || holds_with(true);
+  return std::ranges::any_of(parts_, [&](const std::vector<Line>& lines) {
+    return holds_with(lines, sure_holidays_) || holds_with(lines, ~Holidays{});
+  });
+}
+
+bool Schedule::names_holidays() const {
+  const auto names_them = [](const Line& line) {
+    return std::ranges::any_of(line.hours, &OpeningHours::names_holidays);
+  };
+  return std::ranges::any_of(parts_,
+                             [&](const std::vector<Line>& lines) { return std::ranges::any_of(lines, names_them); });
 }
 
 }  // namespace kestrel::map

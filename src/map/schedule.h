@@ -6,22 +6,27 @@
 #include <string_view>
 #include <vector>
 
+#include "map/holidays.h"
+#include "map/sun.h"
+
 namespace kestrel::map {
 
 // What a clock on the wall shows, as seconds since 1970-01-01 00:00.
 struct LocalTime {
   int64_t seconds = 0;
+  SunTimes sun;
 };
 
 // Such as "Mo-Fr 07:00-09:30,16:00-19:00; Aug off" or "2027 Mar 01-2027 Jun 30 22:00-06:00". It knows years, dates,
-// week numbers, weekdays (also as "Su[1]" or "Su[-1]") and times. No day is taken for a school holiday (`SH`).
+// week numbers, weekdays (also as "Su[1]" or "Su[-1]") and times, also by the sun. No day is taken for a school holiday
+// (`SH`).
 class OpeningHours {
  public:
-  // Nothing if any of it is not understood, as "sunset" or a comment.
+  // Nothing if any of it is not understood, as "winter" or a comment.
   static std::optional<OpeningHours> parse(std::string_view text);
 
-  // With `holidays`, the days that many countries keep count as public holidays (`PH`), and otherwise none does.
-  bool holds(LocalTime time, bool holidays = false) const;
+  // Only `holidays` count as public holidays (`PH`).
+  bool holds(LocalTime time, Holidays holidays = {}) const;
   bool names_holidays() const { return names_holidays_; }
 
  private:
@@ -38,22 +43,30 @@ class OpeningHours {
     int nth = 0;  // In the month, from its end if negative; 0 for all.
     bool on_holidays = false;
   };
+  // Minutes from the day's start or from an event of the sun, and past 1,440 into the next day.
+  struct Moment {
+    int on(const SunTimes& sun) const { return minutes + (event != nullptr ? sun.*event : 0); }
+    int minutes = 0;
+    int SunTimes::* event = nullptr;
+  };
+  struct Span {
+    Moment start;
+    Moment end;
+  };
   struct Rule {
-    bool has_day(int64_t day, bool holidays) const;
-    bool has_minute(int minute) const;
+    bool has_day(int64_t day, Holidays holidays) const;
+    bool has_minute(int minute, const SunTimes& sun) const;
 
     // An empty list stands for all.
     std::vector<Range> dates;  // As yyyymmdd, or as mmdd for every year.
     std::vector<Range> weeks;
     std::vector<Weekdays> weekdays;
-    std::vector<Range> minutes;  // From the day's start, and past 1,440 into the next day.
+    std::vector<Span> times;
     bool off = false;
     // It follows a comma, and so does not replace earlier rules for its days.
     bool adds = false;
   };
   class Parser;
-
-  bool holds_from(int64_t day, int minute, bool holidays) const;
 
   std::vector<Rule> rules_;
   bool names_holidays_ = false;
@@ -62,11 +75,14 @@ class OpeningHours {
 // Lines that each start with '+' or '-', and go on with any number of opening hours, with '&' between them. The last
 // line whose opening hours all hold says whether the schedule does. If there is no such line, it does not.
 // Schedules are of restrictions, so on a day that may be a public holiday one holds if it does by either reading.
+// A line of '|' parts two schedules, of which either may hold.
+// A line of '=' and a number gives the Holidays that leave no doubt.
 class Schedule {
  public:
   static std::optional<Schedule> parse(std::string_view text);
 
   bool holds(LocalTime time) const;
+  bool names_holidays() const;
 
  private:
   struct Line {
@@ -74,7 +90,9 @@ class Schedule {
     std::vector<OpeningHours> hours;
   };
 
-  std::vector<Line> lines_;
+  // Between the lines of '|'.
+  std::vector<std::vector<Line>> parts_{1};
+  Holidays sure_holidays_;
 };
 
 }  // namespace kestrel::map

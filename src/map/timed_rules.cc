@@ -1,6 +1,7 @@
 #include "map/timed_rules.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/text.h"
 #include "map/schedule.h"
@@ -8,17 +9,34 @@
 namespace kestrel::map {
 namespace {
 
-// One for each of the map's time zones.
+// The corners of the box round the map's timed rules.
+std::array<Coordinate, 4> corners_of_rules(const Map& map) {
+  Coordinate least{INT32_MAX, INT32_MAX};
+  Coordinate most{INT32_MIN, INT32_MIN};
+  for (const TimedRule& rule : map.arrays().timed_rules) {
+    const Coordinate place = map.points(map.segment(rule.segment).road).front();
+    least = {std::min(least.x, place.x), std::min(least.y, place.y)};
+    most = {std::max(most.x, place.x), std::max(most.y, place.y)};
+  }
+  return {least, {least.x, most.y}, most, {most.x, least.y}};
+}
+
+// By each of the map's time zones, under the sun of each corner.
 std::vector<LocalTime> local_times(const Map& map, int64_t unix_s) {
-  std::vector<LocalTime> times;
+  std::vector<int32_t> offsets_s;
   for (const ClockChange& change : map.arrays().clock_changes) {
-    if (change.zone == times.size()) times.push_back({unix_s + change.offset_s});
-    if (change.unix_s <= unix_s) times.back() = {unix_s + change.offset_s};
+    if (change.zone == offsets_s.size()) offsets_s.push_back(change.offset_s);
+    if (change.unix_s <= unix_s) offsets_s.back() = change.offset_s;
+  }
+  std::vector<LocalTime> times;
+  for (const Coordinate corner : corners_of_rules(map)) {
+    for (const int32_t offset_s : offsets_s) times.push_back({unix_s + offset_s, sun_times(corner, unix_s, offset_s)});
   }
   return times;
 }
 
-// Judges each schedule once, when a rule first needs it.
+// Judges each schedule once, when a rule first needs it. It holds if it does at any of the local times. All rules must
+// go by that one verdict, or two entrances could each be barred in favour of the other.
 class Judge {
  public:
   Judge(const Map& map, int64_t unix_s)
@@ -27,25 +45,22 @@ class Judge {
         verdicts_(texts_.size()) {}
 
   bool is_in_force(const TimedRule& rule) {
-    for (size_t zone = 0; zone < times_.size(); ++zone) {
-      if (verdicts(rule.when)[zone] && (rule.unless == TimedRule::kNone || !verdicts(rule.unless)[zone])) return true;
-    }
-    return false;
+    return holds(rule.when) && (rule.unless == TimedRule::kNone || !holds(rule.unless));
   }
 
  private:
-  const std::vector<bool>& verdicts(uint32_t index) {
-    if (verdicts_[index].empty()) {
+  bool holds(uint32_t index) {
+    if (!verdicts_[index]) {
       const std::optional<Schedule> schedule = Schedule::parse(texts_[index]);
       KESTREL_CHECK(schedule.has_value());
-      for (const LocalTime time : times_) verdicts_[index].push_back(schedule->holds(time));
+      verdicts_[index] = std::ranges::any_of(times_, [&](const LocalTime& time) { return schedule->holds(time); });
     }
-    return verdicts_[index];
+    return *verdicts_[index];
   }
 
   std::vector<std::string_view> texts_;
   std::vector<LocalTime> times_;
-  std::vector<std::vector<bool>> verdicts_;
+  std::vector<std::optional<bool>> verdicts_;
 };
 
 }  // namespace

@@ -60,6 +60,35 @@ TEST(Files, TheOrderOfObjectsAndRepeatsMakeNoDifference) {
   EXPECT_EQ(describe(import_bytes(DrawnOsm::xml(mixed)).network), describe(town().import().network));
 }
 
+TEST(Files, OfTwoVersionsOfAnObjectTheNewerCounts) {
+  const auto way = [](const char* attributes, const char* tag) {
+    return fmt::format("<way id='9' {}><nd ref='65'/><nd ref='68'/><tag {}/></way>", attributes, tag);
+  };
+  const auto import_in_both_orders = [](const std::string& one, const std::string& other) {
+    const auto with = [](const std::string& first, const std::string& second) {
+      std::vector<std::string> objects = town().objects();
+      objects.insert(objects.end(), {first, second});
+      return import_bytes(DrawnOsm::xml(objects));
+    };
+    Streets streets = with(one, other);
+    EXPECT_EQ(describe(streets.network), describe(with(other, one).network));
+    return streets;
+  };
+  const char* road = "k='highway' v='primary'";
+  const char* path = "k='highway' v='footway'";
+  EXPECT_TRUE(import_in_both_orders(way("version='1'", path), way("version='2'", road)).has("AD"));
+  EXPECT_FALSE(import_in_both_orders(way("version='1'", road), way("version='2'", path)).has("AD"));
+  EXPECT_FALSE(import_in_both_orders(way("version='1'", road), way("version='2'", "k='a' v='b'")).has("AD"));
+  EXPECT_FALSE(import_in_both_orders(way("version='1'", road), way("version='2' visible='false'", road)).has("AD"));
+
+  const std::string bollard = "<node id='66' version='3' lon='-7.999' lat='41'><tag k='barrier' v='bollard'/></node>";
+  EXPECT_EQ(import_in_both_orders(bollard, "<node id='66' version='2' lon='-7.999' lat='41'/>").route('A', 'D'), "");
+
+  const char* unclear = "ways that differ from a copy of the same version";
+  EXPECT_EQ(import_in_both_orders(way("", road), way("", path)).skipped(unclear), 1);
+  EXPECT_EQ(import_in_both_orders(way("", road), way("", road)).skipped(unclear), 0);
+}
+
 TEST(Files, IdsMayBeNegativeOrHuge) {
   for (const int64_t shift : {int64_t{-1000}, int64_t{-'C'}, int64_t{1} << 62}) {
     const Streets streets = town(shift).import();

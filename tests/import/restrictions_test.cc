@@ -47,6 +47,18 @@ TEST(Restrictions, HoldForCarsUnlessExcepted) {
   EXPECT_FALSE(bans("restriction=no_left_turn_on_red"));
 }
 
+TEST(Restrictions, AreReadPartByPart) {
+  const auto bans = [](std::string_view tags) {
+    return !blocks().restriction(tags, {"EF", "F", "FJ"}).import().at("2027-01-04 12:00").allow("EFJ");
+  };
+  EXPECT_TRUE(bans("restriction=no_right_turn_on_red,restriction:conditional=no_right_turn @ Mo"));
+  EXPECT_FALSE(bans("restriction=no_right_turn_on_red,restriction:conditional=no_right_turn @ Tu"));
+  EXPECT_TRUE(bans("restriction=give_way,restriction:conditional=no_right_turn @ Mo"));
+  EXPECT_TRUE(bans("restriction=no_right_turn;no_right_turn_on_red"));
+  EXPECT_TRUE(bans("type=restriction:vehicle,restriction=no_right_turn"));
+  EXPECT_FALSE(bans("restriction=no_right_turn,except=psv, motorcar"));
+}
+
 TEST(Restrictions, OnWaysThatRunThroughTheViaGoByTheNamedTurn) {
   DrawnOsm osm{{"  N  ", "W X E", "  S  "}};
   osm.way("WXE").way("NX").way("XS").restriction("restriction=no_left_turn", {"WXE", "X", "NX"});
@@ -230,6 +242,24 @@ TEST(Gates, LetTripsInAndOutButNoneThrough) {
     EXPECT_EQ(estate.route('A', 'Z'), "ABXZ") << tags;
     EXPECT_EQ(estate.route('Z', 'D'), "ZYCD") << tags;
   }
+}
+
+TEST(RatRuns, AreNotOpenedByARestrictionViaThePublicStreetBeyond) {
+  const auto town = [](std::string_view tags) {
+    DrawnOsm osm{{"A B X Y C D E", "          F", "", "", "  P     Q  "}};
+    return osm.way("AB").way("BPQC").way("CD").way("DE").way("DF").way("BX", tags).way("XY", tags).way("YC", tags);
+  };
+  for (const char* tags : {"access=private", "access=destination", "highway=service,service=parking_aisle",
+                           "access:conditional=destination @ Mo"}) {
+    const Streets streets =
+        town(tags).restriction("restriction=no_right_turn", {"YC", "CD", "DF"}).import().at("2027-01-04 12:00");
+    EXPECT_FALSE(streets.allow("ABXYCD")) << tags;
+    EXPECT_EQ(streets.route('A', 'Y'), "ABXY") << tags;
+    EXPECT_TRUE(streets.allow("XYCDE")) << tags;
+    EXPECT_FALSE(streets.allow("XYCDF")) << tags;
+  }
+  DrawnOsm gated = town("").node('Y', "barrier=gate,locked=yes");
+  EXPECT_FALSE(gated.restriction("restriction=no_right_turn", {"BX", "XY", "YC", "CD", "DF"}).import().allow("ABXYCD"));
 }
 
 TEST(RatRuns, ADrivewayNeedsNoCopies) {

@@ -132,6 +132,49 @@ TEST(Nodes, StopCarsByTheirAccessTheirSizeOrTheirKerb) {
   }
 }
 
+bool is_passed_at_noon(std::string_view node_tags) {
+  DrawnOsm osm{{"A B C D E", "", "", "  P   Q"}};
+  osm.node('C', node_tags).way("AB").way("BC").way("CD").way("DE").way("BPQD");
+  return osm.import().at("2027-01-04 12:00").allow("ABCDE");
+}
+
+TEST(Nodes, ThatCarsCanPassCutNoRoad) {
+  for (const char* tags : {"barrier=hampshire_gate", "barrier=sliding_beam", "barrier=gate;cattle_grid",
+                           "barrier=toll_booth; lift_gate", "barrier=toll_booth,opening_hours=Tu-Su",
+                           "barrier=kerb,kerb=raised,highway=traffic_signals,crossing=traffic_signals"}) {
+    EXPECT_TRUE(is_passed_at_noon(tags)) << tags;
+  }
+  for (const char* tags :
+       {"barrier=gate;bollard", "barrier=chain", "barrier=portcullis", "barrier=gate;kerb,kerb=raised",
+        "barrier=toll_booth;lift_gate,opening_hours=Tu-Su", "barrier=border_control,opening_hours=Su"}) {
+    EXPECT_FALSE(is_passed_at_noon(tags)) << tags;
+  }
+}
+
+TEST(Ways, ALaneForEverybodyBesideACarpoolLaneCarriesThroughTraffic) {
+  for (const char* tags : {"hov=designated,hov:lanes=designated|yes|yes", "hov=designated,hov:lanes=designated||",
+                           "hov=designated,hov:lanes:forward=designated|", "hov=designated,motor_vehicle=yes"}) {
+    EXPECT_FALSE(with_way(tags).segment("AB").has(Segment::kDestinationOnly)) << tags;
+  }
+}
+
+TEST(Ways, ThoseDesignatedForOthersAreClosed) {
+  EXPECT_EQ(directions("access=designated,bus=designated"), "");
+  EXPECT_EQ(directions("access=designated,bus=designated,motorcar=yes"), "<>");
+  EXPECT_EQ(directions("access=designated"), "<>");
+}
+
+TEST(Ways, EveryUnpavedSurfaceIsSlow) {
+  const auto kmh = [](const std::string& surface) { return with_way("highway=primary,surface=" + surface).kmh("AB"); };
+  for (const char* surface : {"mud", "compacted", "fine_gravel", "pebblestone", "rock", "clay", "woodchips",
+                              "gravel;dirt", "asphalt; gravel", "dirt/sand"}) {
+    EXPECT_EQ(kmh(surface), 25) << surface;
+  }
+  for (const char* surface : {"asphalt", "concrete:plates", "sett", "cobblestone", "new"}) {
+    EXPECT_EQ(kmh(surface), 55) << surface;
+  }
+}
+
 TEST(Ways, PathsAreForCarsOnlyIfSignedSo) {
   EXPECT_EQ(directions("highway=footway"), "");
   EXPECT_EQ(directions("highway=track,access=yes"), "");

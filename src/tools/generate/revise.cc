@@ -32,7 +32,7 @@ Coordinate step_from(Coordinate place, double metres, Random& random) {
 class Reviser {
  public:
   Reviser(std::filesystem::path file, const ReviseOptions& options)
-      : file_(std::move(file)), share_(options.share), random_(options.seed) {}
+      : osm_(std::move(file)), share_(options.share), random_(options.seed) {}
 
   Revisions plan() {
     read(kinds::way, [this](const auto& way) { consider(static_cast<const osmium::Way&>(way)); });
@@ -64,7 +64,7 @@ class Reviser {
 
  private:
   void read(kinds::type kind, const std::function<void(const osmium::OSMObject&)>& visit) const {
-    import::OsmFile{file_}.for_each_object(kind, [](double) {}, visit);
+    osm_.for_each_object(kind, [](double) {}, visit);
   }
 
   template <typename T>
@@ -136,7 +136,7 @@ class Reviser {
 
   OsmId add_node(Coordinate place) { return added_.nodes.emplace_back(Sketch::Node{++last_node_, place}).id; }
 
-  const std::filesystem::path file_;
+  const import::OsmFile osm_;
   const double share_;
   Random random_;
   // One that is removed has no nodes.

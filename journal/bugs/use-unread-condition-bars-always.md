@@ -1,0 +1,18 @@
+# One unread part of a condition barred the road for ever
+
+Status: fixed.
+
+**Seen.** `no @ (2019 Jan 01-2019 Feb 01 AND wet)` and `no @ (sunset-sunrise)` barred a road at noon.
+
+**Cause.** A clause was readable or not as a whole, and the parser knew no sun times, seconds or dates with times.
+
+**Fix.** A clause has the hours when it may hold and those when it surely does (`read_hours`). Restrictions use the
+first, and permissions the second. Sun times come from the map's position. Seconds, dates with times, `tons`, `axles`
+and lists of vehicles are read. Keeping the longest readable start of a rule was dropped on paper: of `Mo bis Fr` it
+keeps only Monday.
+
+**Tests.** `TimedRules.AreLimitedByThePartsThatCanBeRead`, `TimedRules.AreReadInTheirRarerSpellings`,
+`RulesInForce.FollowTheSunOfTheirPlace`. `OpeningHours.AreRefusedUnlessAllIsUnderstood` no longer lists
+`sunset-sunrise`, and lists two broken sun times instead.
+
+**Cost.** Maps must be built again, and 0.5.0 cannot serve a new map that has such rules.

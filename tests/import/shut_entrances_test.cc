@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/random.h"
+#include "import/drawn_osm.h"
+#include "support/known_bug.h"
+
+namespace kestrel::import {
+namespace {
+
+const std::string kMonday = "2027-01-04 12:00";
+
+// C and D can be reached only by the short way over X or the long way over P and Q.
+Streets two_entrances(std::string_view short_tags, std::string_view gate_tags, std::string_view long_tags) {
+  DrawnOsm osm{{"W A B X C D",  //
+                "V U        ", "", "", "    P   Q  "}};
+  osm.way("WA").way("AU").way("UV").way("VW").way("AB").way("CD");
+  return osm.way("BX", short_tags).way("XC", short_tags).node('X', gate_tags).way("BPQC", long_tags).import();
+}
+
+TEST(ShutEntrances, AreUsedOnlyWhileNoOtherIsOpen) {
+  const char* long_tags = "access:conditional=destination @ Tu,We";
+  for (const Streets& streets : {two_entrances("", "barrier=gate,opening_hours=Tu", long_tags),
+                                 two_entrances("access:conditional=destination @ Mo,We", "", long_tags)}) {
+    EXPECT_EQ(streets.at(kMonday).route('A', 'D'), "ABCD");
+    EXPECT_EQ(streets.at(kMonday).route('D', 'A'), "DCBA");
+    for (const char* day : {"2027-01-05 12:00", "2027-01-06 12:00"}) {
+      EXPECT_NE(streets.at(day).route('A', 'D'), "") << day;
+      EXPECT_NE(streets.at(day).route('D', 'A'), "") << day;
+    }
+  }
+}
+
+// For each road that can be reached from an original segment, by its ends: whether the shortest way passes a shut road.
+std::map<std::string, bool> drive(const Streets& streets, const std::string& start, const std::set<std::string>& shut,
+                                  bool may_pass) {
+  std::map<std::string, bool> reached;
+  std::set<std::tuple<uint32_t, bool, SegmentId>> queue{{0, false, streets.find(start)}};
+  for (std::set<SegmentId> settled; !queue.empty();) {
+    const auto [cm, passed, id] = queue.extract(queue.begin()).value();
+    const std::string ends{streets.tail(id), streets.head(id)};
+    if (!settled.insert(id).second || (shut.contains(ends) && !may_pass)) continue;
+    reached.emplace(ends, passed);
+    for (const map::Turn& turn : streets.network.turns_of(id)) {
+      queue.emplace(cm + streets.network.segments[id].length_cm, passed || shut.contains(ends), turn.to);
+    }
+  }
+  return reached;
+}
+
+// Blocks of which some are one-way or private, and some are for destination traffic on Mondays or on another day.
+struct RandomTown {
+  explicit RandomTown(uint64_t seed) {
+    Random random{seed};
+    const std::vector<std::string> rows{"A B C D E", "F G H I J", "K L M N O", "P Q R S T"};
+    DrawnOsm timed{rows};
+    DrawnOsm untimed{rows};
+    const auto add = [&](char from, char to) {
+      constexpr std::array kDays{"Mo", "Mo,Tu", "Mo,We", "Tu", "We", "Th"};
+      constexpr std::array kKinds{"oneway=yes",     "oneway=-1",      "", "", "", "", "", "",
+                                  "access=private", "highway=service"};
+      const std::string way{from, to};
+      const std::string kind = kKinds[random.below(seed % 2 == 1 ? kKinds.size() : 8)];
+      const std::string days = random.below(6) <= seed % 3 ? kDays[random.below(kDays.size())] : "";
+      const bool is_timed = !days.empty() && kind != "access=private";
+      timed.way(way, is_timed ? kind + ",access:conditional=destination @ " + days : kind);
+      untimed.way(way, kind);
+      if (is_timed && days.starts_with("Mo")) shut.insert({way, {to, from}});
+    };
+    for (char node = 'A'; node <= 'T'; ++node) {
+      if ((node - 'A') % 5 != 4) add(node, static_cast<char>(node + 1));
+      if (node < 'P') add(node, static_cast<char>(node + 5));
+    }
+    on_monday = timed.import({.time_zone = "UTC"}).at(kMonday);
+    without_hours = untimed.import();
+  }
+
+  std::set<std::string> shut;
+  Streets on_monday;
+  Streets without_hours;
+};
+
+TEST(ShutEntrances, CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack) {
+  int trips = 0;
+  int through_shut_roads = 0;
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    const RandomTown town{seed};
+    std::map<std::string, std::map<std::string, bool>> by_any_road;
+    std::map<std::string, std::map<std::string, bool>> by_open_roads;
+    for (const SegmentId id : town.without_hours.network.segments.ids()) {
+      const std::string start{town.without_hours.tail(id), town.without_hours.head(id)};
+      by_any_road[start] = drive(town.without_hours, start, town.shut, true);
+      by_open_roads[start] = drive(town.without_hours, start, town.shut, false);
+    }
+    for (const auto& [start, ends] : by_any_road) {
+      const std::map<std::string, bool> driven = drive(town.on_monday, start, town.shut, true);
+      for (const auto& [end, ignored] : ends) {
+        if (!by_any_road[end].contains(start)) continue;
+        ASSERT_TRUE(driven.contains(end)) << start << " to " << end << ", seed " << seed;
+        if (!by_open_roads[start].contains(end) || !by_open_roads[end].contains(start)) continue;
+        ++trips;
+        through_shut_roads += driven.at(end) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_LT(through_shut_roads, trips / 100);
+  test::expect_known_bug("use-shut-gate-beats-open-one", through_shut_roads == 0);
+}
+
+}  // namespace
+}  // namespace kestrel::import
