@@ -30,6 +30,7 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
     if (!segment.has(map::Segment::kCopy) && is_near(segment.road)) carry(segment, speed, evidence, wait);
   }
   lasting_.insert(lasting_.end(), estimate.lasting.begin(), estimate.lasting.end());
+  ended_.insert(ended_.end(), estimate.ended.begin(), estimate.ended.end());
   for (const Spell& spell : estimate.spells) carry(spell, segments);
 }
 
@@ -97,6 +98,7 @@ void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
 Estimate CarryOver::estimate() const {
   Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_,
                     std::vector<map::Wait>(known_.size()), lasting_};
+  estimate.ended = ended_;
   for (const SegmentId id : segments_) {
     const Known& known = known_[segments_.index_of(to_.original_of(id))];
     const map::Speed free_flow = to_.segment(id).free_flow;

@@ -52,6 +52,7 @@ class CarryOver {
   std::vector<Known> known_;
   std::vector<LastingPace> lasting_;
   std::vector<Spell> spells_;
+  std::vector<EndedSpell> ended_;
 };
 
 }  // namespace kestrel::traffic

@@ -188,6 +188,12 @@ bool Places::is_starved(Square square) const {
          found->second.fed_ms < clock_ms_ - kStarvedAfterMs;
 }
 
+const UsualVolume& Places::volume(Square square) const {
+  static const UsualVolume none;
+  const auto found = places_.find(square);
+  return found == places_.end() ? none : found->second.usual;
+}
+
 Places::Memory Places::memory() const {
   Memory memory{newest_unix_ms_};
   for (const auto& [square, place] : places_) {

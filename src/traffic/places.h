@@ -46,6 +46,7 @@ class Places {
   bool is_fed(Square square) const;
   // Whether it usually hears several cars, and has not been fed for minutes.
   bool is_starved(Square square) const;
+  const UsualVolume& volume(Square square) const;
   Memory memory() const;
 
  private:

@@ -76,7 +76,8 @@ class RegionTraffic::Parts {
     queued_ += fixes.size();
     if (use == Use::kEvidence) places_.add(fixes, received_unix_ms);
     if (use == Use::kUndated) use = Use::kEvidence;
-    for (const Fix& fix : fixes) shards_[(mix64(fix.driver) >> 32) * shards_.size() >> 32].add(fix, use);
+    for (const Fix& fix : fixes)
+      shards_[(mix64(fix.driver) >> 32) * shards_.size() >> 32].add(fix, received_unix_ms, use);
   }
 
   void advance(int64_t now_unix_ms) {
@@ -101,16 +102,16 @@ class RegionTraffic::Parts {
 
   Estimate estimate() {
     places_.close_round(now_unix_ms_.value_or(0));
-    std::vector<Spell> spells;
-    std::vector<SavedGate> gates;
-    const std::vector<Jams::Jammed> jammed = jams_.find(spells, gates);
+    Jams::Memory memory;
+    const std::vector<Jams::Jammed> jammed = jams_.find(places_, memory);
     // What was learned in a jam would outlast it. But in a starved place, it shows that somebody got through.
     for (const Jams::Jammed& jam : jammed) {
       if (jam.is_deep && !held_jams_.is_starved(places_, jam.index)) flow_.forget(jam.index);
     }
     Estimate estimate = flow_.estimate(places_);
-    estimate.spells = std::move(spells);
-    estimate.gates = std::move(gates);
+    estimate.spells = std::move(memory.spells);
+    estimate.gates = std::move(memory.gates);
+    estimate.ended = std::move(memory.ended);
     for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
     held_jams_.apply(places_, estimate);
     held_jams_.remember(estimate);

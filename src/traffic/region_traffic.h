@@ -52,6 +52,7 @@ struct Estimate {
   std::vector<LastingPace> lasting;
   // Of the segments in and around queues.
   std::vector<SavedGate> gates;
+  std::vector<EndedSpell> ended;
 };
 
 // Totals since construction.

@@ -25,13 +25,36 @@ struct Spell {
   bool operator==(const Spell&) const = default;
   // Whether others drive past it, so that it is at a kerb or a rank.
   bool is_aside() const { return overtakers >= 2; }
-  bool is_parked() const { return heard - since > 2 * 3600 && moved_up < 1; }
+  bool is_parked() const { return heard - (moved_up < 1 ? since : moved) > 2 * 3600; }
+  // Whether its car has been silent for too long to count. The spell goes on if the car is heard there again.
+  bool has_lapsed() const { return !got_away && silent_s > kStandsS; }
+  // How far behind its fixes are, if they keep coming so: its sender is slow, or its clock is.
+  int32_t lag_s() const { return received - first_received >= 20 && received - heard > 15 ? received - heard : 0; }
+  void shift(int32_t seconds) {
+    for (int32_t* time : {&since, &heard, &moved, &first_received, &received}) *time += seconds;
+    if (overtakers != 0) overtaken += seconds;
+    for (Mark& mark : marks) {
+      mark.since += seconds;
+      mark.until += seconds;
+    }
+  }
+
+  // How long evidence stands if nothing contradicts it.
+  static constexpr int32_t kStandsS = 300;
+  // A longer stop is no wait at a light.
+  static constexpr int32_t kLongestRedS = 100;
 
   uint32_t driver = 0;
   int32_t since = 0;
   int32_t heard = 0;
   // When it last gained more than GPS error explains.
   int32_t moved = 0;
+  // When the cluster got its first report, and its latest.
+  int32_t first_received = 0;
+  int32_t received = 0;
+  // For how long the feed has gone on without it, and the fixes that its place usually got in a minute before that.
+  float silent_s = 0;
+  float volume = 0;
   // The time spent and the distance gained, in sums that fade.
   float spent_s = 0;
   float gained_m = 0;
@@ -42,6 +65,8 @@ struct Spell {
   uint16_t overtakers = 0;
   uint16_t overtaker = 0;
   int32_t overtaken = 0;
+  // The time from the first of them to the latest.
+  int32_t overtaking_s = 0;
   // How far those who got through lately outnumbered those held up, where it was last slow.
   uint8_t lead = 0;
   uint8_t error_m = 0;
@@ -49,8 +74,21 @@ struct Spell {
   // Whether it has been fast since it was last heard, though not yet for long enough to have got away.
   bool is_pulling_away = false;
   bool got_away = false;
+  // Whether it was last heard further from the road than GPS error explains, as in a car park.
+  bool is_off_road = false;
+  // Whether it lags behind cars that had passed there before it was first received.
+  bool is_behind = false;
   // The last is where the driver was last slow.
   boost::container::small_vector<Mark, 3> marks;
+};
+
+// A spell that is over. Its fixes say nothing new if they are sent again.
+struct EndedSpell {
+  bool operator==(const EndedSpell&) const = default;
+
+  uint32_t driver = 0;
+  int32_t since = 0;
+  int32_t until = 0;
 };
 
 // Who has got through one segment, not counting those who were in a queue there.
@@ -60,15 +98,15 @@ struct Gate {
 
     int32_t entered = kNever;
     uint16_t driver = 0;
-    uint8_t took_s = 0;
-    // Kept in the first only: how far passers have lately outnumbered those held up.
-    uint8_t lead = 0;
+    uint16_t took_s = 0;
   };
   static constexpr int32_t kNever = -1'000'000;
   bool operator==(const Gate&) const = default;
 
   // The latest two who surely did, the later one first.
   std::array<Passer, 2> passers;
+  // How far passers have lately outnumbered those held up.
+  uint8_t lead = 0;
   // As of the time `counted`: how many, in three counts that fade ever more slowly.
   int32_t counted = 0;
   float just_now = 0;

@@ -25,6 +25,7 @@ class UsualVolume {
     if (elapsed_s_ < 60) return;
     const float per_minute = fixes_ * 60 / elapsed_s_;
     fixes_ = elapsed_s_ = 0;
+    last_minute_ = per_minute;
     if (per_minute >= kLeastShare * usual_ || past_.empty()) return learn(per_minute);
     starved_.push_back(per_minute);
     if (starved_.size() < kFallMinutes) return;
@@ -39,6 +40,8 @@ class UsualVolume {
   }
 
   float per_minute() const { return usual_; }
+  // The usual volume, or that of the last whole minute if it was less.
+  float lately_per_minute() const { return std::min(usual_, last_minute_); }
   size_t minutes() const { return past_.size(); }
 
  private:
@@ -61,6 +64,7 @@ class UsualVolume {
 
   std::vector<float> past_;
   float usual_ = 0;
+  float last_minute_ = INFINITY;
   float fixes_ = 0;
   float elapsed_s_ = 0;
   // The minutes since the last that was learned from.

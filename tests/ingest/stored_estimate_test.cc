@@ -29,6 +29,10 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .since = -900,
                        .heard = -3,
                        .moved = -40,
+                       .first_received = -700,
+                       .received = -1,
+                       .silent_s = 2,
+                       .volume = 3000,
                        .spent_s = 60,
                        .gained_m = -2,
                        .creeping = 0.25F,
@@ -36,35 +40,51 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .overtakers = 3,
                        .overtaker = 77,
                        .overtaken = -20,
+                       .overtaking_s = 45,
                        .lead = 130,
                        .error_m = 35,
                        .drove_in = true,
                        .is_pulling_away = true,
+                       .is_behind = true,
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
-                      {.driver = 2},
+                      {.driver = 2, .is_off_road = true},
                       {.driver = 3, .got_away = true, .marks = {{.index = 1}}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().spells, estimate_.spells);
 }
 
+TEST_F(StoredEstimateTest, KeepsTheSpellsThatHaveEnded) {
+  estimate_.ended = {{4'000'000'000, -500, -200}, {7, -90, -1}};
+  EXPECT_EQ(open(encode_evidence(estimate_)).value().ended, estimate_.ended);
+}
+
 TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
-  estimate_.gates = {{3, {{{{-70, 12345, 14, 200}}}, 0, 0.25F, 2, 11.5F}}, {0, {}}};
+  estimate_.gates = {{3, {{{{-70, 12345, 314}}}, 200, 0, 0.25F, 2, 11.5F}}, {0, {}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().gates, estimate_.gates);
   estimate_.gates[0].index = 4;
   EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
 }
 
-TEST_F(StoredEstimateTest, AStandstillInTheSecondFormatGoesOn) {
+TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
   for (uint16_t car = 0; car < 4; ++car) {
     const auto offset = static_cast<uint16_t>(30'000 - 1000 * car);
     estimate_.spells.push_back({.driver = car,
                                 .since = 2 * car - 300,
                                 .moved = 2 * car - 300,
+                                .first_received = 2 * car - 300,
                                 .spent_s = 50,
                                 .drove_in = true,
                                 .marks = {{ab_, offset, offset, -290, 0}}});
   }
-  pb::Evidence second;
-  ASSERT_TRUE(second.ParseFromString(encode_evidence(estimate_).substr(4)));
+  pb::Evidence third;
+  ASSERT_TRUE(third.ParseFromString(encode_evidence(estimate_).substr(4)));
+  third.clear_ended();
+  third.mutable_spells()->clear_first_received();
+  third.mutable_spells()->clear_received();
+  third.mutable_spells()->clear_silent_s();
+  third.mutable_spells()->clear_volume();
+  third.mutable_spells()->clear_overtaking_s();
+  EXPECT_EQ(open("KEV3" + third.SerializeAsString()).value().spells, estimate_.spells);
+  pb::Evidence second = third;
   second.clear_gates();
   second.mutable_spells()->clear_moved();
   second.mutable_spells()->clear_error_m();

@@ -57,15 +57,17 @@ void Scene::add(const Car& car) {
     const double fresh_m = car.error_m * std::sqrt(1 - kept * kept);
     error = {error.east * kept + random_.normal() * fresh_m, error.north * kept + random_.normal() * fresh_m};
     const map::Pose pose = map::pose_at(town_.map(), *position);
+    const double north_m = car.north_m ? car.north_m(progress->driven_m) : 0;
     Fix fix{driver, kStartUnixMs + std::llround((car.start_s + seconds + car.clock_ahead_s) * 1000),
-            Plane{pose.place}.to_coordinate(error)};
+            Plane{pose.place}.to_coordinate({error.east, error.north + north_m})};
     if (car.has_sensors) {
       fix.heading = static_cast<float>(pose.heading);
       fix.speed_m_s = static_cast<float>(progress->m_s);
       fix.accuracy_m = static_cast<float>(car.error_m);
     }
     truth_[{driver, fix.unix_ms}] = *position;
-    upload(fix, car.start_s + seconds + car.upload_delay_s);
+    const std::optional<double> sent_s = car.sent ? car.sent(car.start_s + seconds) : car.start_s + seconds;
+    if (sent_s) upload(fix, *sent_s + car.upload_delay_s);
   }
 }
 
@@ -73,15 +75,23 @@ void Scene::add_stream(Car car, int count, double gap_s) {
   for (int i = 0; i < count; ++i, car.start_s += gap_s) add(car);
 }
 
+void Scene::receive_next_second() {
+  ++second_;
+  std::vector<Fix> fixes;
+  for (; !uploads_.empty() && uploads_.begin()->first <= second_; uploads_.erase(uploads_.begin())) {
+    fixes.push_back(uploads_.begin()->second);
+  }
+  traffic_.add(fixes, kStartUnixMs + second_ * 1000);
+}
+
+void Scene::stall_until(int second) {
+  while (second_ < second) receive_next_second();
+}
+
 void Scene::run_until(int second) {
   while (second_ < second) {
-    const int64_t now_unix_ms = kStartUnixMs + ++second_ * 1000;
-    std::vector<Fix> fixes;
-    for (; !uploads_.empty() && uploads_.begin()->first <= second_; uploads_.erase(uploads_.begin())) {
-      fixes.push_back(uploads_.begin()->second);
-    }
-    traffic_.add(fixes, now_unix_ms);
-    traffic_.advance(now_unix_ms);
+    receive_next_second();
+    traffic_.advance(kStartUnixMs + second_ * 1000);
     if (second_ % 5 != 0) continue;
     estimate_ = traffic_.estimate();
     for (size_t i = 0; i < lowest_kmh_.size(); ++i) lowest_kmh_[i] = std::min(lowest_kmh_[i], kmh(SegmentId{i}));

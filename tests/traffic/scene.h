@@ -1,7 +1,9 @@
 // Cars that follow a script through a drawn town, and the traffic that is estimated from their fixes.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +31,10 @@ struct Car {
   double clock_ahead_s = 0;
   // A new driver unless set.
   DriverHash driver = 0;
+  // If set, the second at which the fix of a given second is sent, if ever.
+  std::function<std::optional<double>(double)> sent;
+  // If set, how far north of its road the car is, given how far it has driven.
+  std::function<double(double)> north_m;
 };
 
 class Scene {
@@ -47,6 +53,8 @@ class Scene {
 
   // Advances each second, and estimates every fifth.
   void run_until(int second);
+  // Makes no estimate until then, and takes all that was sent meanwhile in one piece.
+  void stall_until(int second);
   // Replaces the estimator by one restored from the last estimate.
   void take_over();
 
@@ -65,6 +73,7 @@ class Scene {
 
  private:
   RegionTraffic make_traffic();
+  void receive_next_second();
   double kmh(SegmentId id) const;
   void judge(const Match& match);
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "traffic/scene.h"
 
 namespace kestrel::traffic {
@@ -196,11 +197,8 @@ TEST(Speeds, ParkedCarsAndKerbStopsAreNoJam) {
     Scene scene{kAvenue, main_roads()};
     scene.add_stream({.route = "CD", .phases = {{0, 600}}, .has_sensors = has_sensors}, 20, 1);
     scene.add_stream({.route = "ABCDEFG", .phases = {{15, 32}, {0, 70}, {15}}, .has_sensors = has_sensors}, 20, 20);
-    // Until the first have driven on, four cars that stand in line look just like a new standstill.
-    for (int second = 170; second <= 600; second += 5) {
-      scene.run_until(second);
-      ASSERT_GT(scene.kmh("CD"), 0.75 * kFreeKmh) << has_sensors << " at " << second;
-    }
+    scene.run_until(600);
+    EXPECT_GT(scene.lowest_kmh("CD"), 0.75 * kFreeKmh) << has_sensors;
   }
 }
 
@@ -220,8 +218,8 @@ TEST(Jams, ShowSoonAfterTheThirdDriverAndSpareTheOtherDirection) {
   scene.add_stream({.route = "GFEDCBA", .phases = {{15}}}, 10, 10);
   // The third driver enters the jam at 47 s.
   scene.run_until(60);
-  EXPECT_NEAR(scene.kmh("CD"), 7.2, 3);
-  EXPECT_LT(scene.kmh("DE"), kFreeKmh / 2) << "a creep is presumed to reach some way ahead of its cars";
+  EXPECT_NEAR(scene.kmh("CD"), 7.2, 2);
+  EXPECT_LT(scene.kmh("DE"), 12);
   EXPECT_GT(scene.lowest_kmh("EF"), 0.8 * kFreeKmh);
   EXPECT_GT(scene.lowest_kmh("BC"), 0.8 * kFreeKmh);
   EXPECT_GT(scene.lowest_kmh("DC"), 0.8 * kFreeKmh);
@@ -294,6 +292,16 @@ TEST(Takeover, KeepsSpeedsAndJams) {
     EXPECT_LT(scene.kmh("DE"), 10) << second;
     EXPECT_NEAR(scene.kmh("DC"), before_kmh, 3) << second;
   }
+}
+
+TEST(Takeover, ARankIsNoJamThoughItsCarsAreAllNewToTheOwner) {
+  Scene scene{kAvenue, main_roads()};
+  scene.add_stream({.route = "CD", .phases = {{15, 6}, {0, 200}}}, 30, 0.1);
+  scene.add_stream({.route = "CD", .phases = {{15, 5}, {0, 55}, {1, 12}, {0, 100}}}, 3, 0.1);
+  scene.run_until(60);
+  scene.take_over();
+  scene.run_until(120);
+  test::expect_known_bug("traffic-kerb-stops-show-as-standstill", scene.lowest_kmh("CD") > 0.75 * kFreeKmh);
 }
 
 TEST(Takeover, AReplayAddsNoEvidence) {

@@ -13,11 +13,12 @@ namespace {
 
 using traffic::Spell;
 
-constexpr std::string_view kMagic = "KEV3";
+constexpr std::string_view kMagic = "KEV4";
+constexpr std::string_view kThirdMagic = "KEV3";
 constexpr std::string_view kSecondMagic = "KEV2";
 constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
-enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4 };
+enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8, kIsBehind = 16 };
 
 void encode(const Spell& spell, pb::Spells& out) {
   out.add_driver(spell.driver);
@@ -27,8 +28,14 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_gained_m(static_cast<int32_t>(std::lround(spell.gained_m)));
   out.add_creeping(std::lround(spell.creeping * kHundredths));
   out.add_moved_up(std::lround(spell.moved_up * kHundredths));
-  out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway | spell.is_pulling_away * kIsPullingAway);
+  out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway | spell.is_pulling_away * kIsPullingAway |
+                spell.is_off_road * kIsOffRoad | spell.is_behind * kIsBehind);
   out.add_moved(-spell.moved);
+  out.add_first_received(-spell.first_received);
+  out.add_received(-spell.received);
+  out.add_silent_s(std::lround(spell.silent_s));
+  out.add_volume(std::lround(spell.volume));
+  out.add_overtaking_s(spell.overtaking_s);
   out.add_error_m(spell.error_m);
   out.add_overtakers(spell.overtakers);
   out.add_overtaker(spell.overtaker);
@@ -49,7 +56,7 @@ bool all_have(int64_t size, const auto&... columns) { return ((columns.size() ==
 bool is_whole(const pb::Spells& in, size_t segments) {
   return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
                   in.overtakers(), in.overtaker(), in.overtaken(), in.lead(), in.flags(), in.mark_count(), in.moved(),
-                  in.error_m()) &&
+                  in.error_m(), in.first_received(), in.received(), in.silent_s(), in.volume(), in.overtaking_s()) &&
          all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
                   in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
          std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
@@ -62,6 +69,10 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .since = -in.since(i),
                       .heard = -in.heard(i),
                       .moved = -in.moved(i),
+                      .first_received = -in.first_received(i),
+                      .received = -in.received(i),
+                      .silent_s = static_cast<float>(in.silent_s(i)),
+                      .volume = static_cast<float>(in.volume(i)),
                       .spent_s = static_cast<float>(in.spent_s(i)),
                       .gained_m = static_cast<float>(in.gained_m(i)),
                       .creeping = static_cast<float>(in.creeping(i)) / kHundredths,
@@ -69,11 +80,14 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .overtakers = static_cast<uint16_t>(in.overtakers(i)),
                       .overtaker = static_cast<uint16_t>(in.overtaker(i)),
                       .overtaken = -in.overtaken(i),
+                      .overtaking_s = static_cast<int32_t>(in.overtaking_s(i)),
                       .lead = static_cast<uint8_t>(in.lead(i)),
                       .error_m = static_cast<uint8_t>(in.error_m(i)),
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
                       .is_pulling_away = (in.flags(i) & kIsPullingAway) != 0,
-                      .got_away = (in.flags(i) & kGotAway) != 0});
+                      .got_away = (in.flags(i) & kGotAway) != 0,
+                      .is_off_road = (in.flags(i) & kIsOffRoad) != 0,
+                      .is_behind = (in.flags(i) & kIsBehind) != 0});
     for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
       spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),
                                      static_cast<uint16_t>(in.mark_to(mark)), -in.mark_since(mark),
@@ -92,6 +106,35 @@ void upgrade_second_format(pb::Spells& spells) {
   }
 }
 
+// Its fixes were on time, and its overtakers have come throughout.
+void upgrade_third_format(pb::Spells& spells) {
+  if (!all_have(spells.since_size(), spells.heard(), spells.overtakers(), spells.overtaken())) return;
+  for (int i = 0; i < spells.since_size(); ++i) {
+    spells.add_first_received(spells.since(i));
+    spells.add_received(spells.heard(i));
+    spells.add_silent_s(std::max(spells.heard(i), 0));
+    spells.add_volume(0);
+    spells.add_overtaking_s(spells.overtakers(i) < 2 ? 0 : std::max(spells.since(i) - spells.overtaken(i), 0));
+  }
+}
+
+void encode(std::span<const traffic::EndedSpell> all, pb::EndedSpells& out) {
+  for (const traffic::EndedSpell& ended : all) {
+    out.add_driver(ended.driver);
+    out.add_since(-ended.since);
+    out.add_until(-ended.until);
+  }
+}
+
+bool is_whole(const pb::EndedSpells& in) { return all_have(in.driver_size(), in.since(), in.until()); }
+
+std::vector<traffic::EndedSpell> decode(const pb::EndedSpells& in) {
+  std::vector<traffic::EndedSpell> all;
+  all.reserve(in.driver_size());
+  for (int i = 0; i < in.driver_size(); ++i) all.push_back({in.driver(i), -in.since(i), -in.until(i)});
+  return all;
+}
+
 void encode(std::span<const traffic::SavedGate> all, pb::Gates& out) {
   uint32_t last = 0;
   for (const auto& [index, gate] : all) {
@@ -100,7 +143,7 @@ void encode(std::span<const traffic::SavedGate> all, pb::Gates& out) {
     out.add_entered(passer.entered == traffic::Gate::kNever ? -1 : std::max(-passer.entered, 0));
     out.add_driver(passer.driver);
     out.add_took_s(passer.took_s);
-    out.add_lead(passer.lead);
+    out.add_lead(gate.lead);
     out.add_just_now(std::lround(gate.just_now * kSixteenths));
     out.add_lately(std::lround(gate.lately * kSixteenths));
     out.add_earlier(std::lround(gate.earlier * kSixteenths));
@@ -120,10 +163,14 @@ std::vector<traffic::SavedGate> decode(const pb::Gates& in) {
   uint32_t index = 0;
   for (int i = 0; i < in.index_steps_size(); ++i) {
     const traffic::Gate::Passer passer{in.entered(i) < 0 ? traffic::Gate::kNever : -in.entered(i),
-                                       static_cast<uint16_t>(in.driver(i)), static_cast<uint8_t>(in.took_s(i)),
-                                       static_cast<uint8_t>(in.lead(i))};
-    all.push_back(
-        {index += in.index_steps(i), {{passer}, 0, count(in.just_now(i)), count(in.lately(i)), count(in.earlier(i))}});
+                                       static_cast<uint16_t>(in.driver(i)), static_cast<uint16_t>(in.took_s(i))};
+    all.push_back({index += in.index_steps(i),
+                   {{passer},
+                    static_cast<uint8_t>(in.lead(i)),
+                    0,
+                    count(in.just_now(i)),
+                    count(in.lately(i)),
+                    count(in.earlier(i))}});
   }
   return all;
 }
@@ -156,13 +203,16 @@ std::vector<traffic::LastingPace> decode(const pb::LastingPaces& in) {
 Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
   pb::Evidence held;
   const bool is_second_format = blob.starts_with(kSecondMagic);
-  if (!is_second_format && !blob.starts_with(kMagic)) {
+  const bool is_older_format = is_second_format || blob.starts_with(kThirdMagic);
+  if (!is_older_format && !blob.starts_with(kMagic)) {
     held.set_segments(blob);
     return held;
   }
   const bool is_parsed = held.ParseFromString(blob.substr(kMagic.size()));
   if (is_second_format) upgrade_second_format(*held.mutable_spells());
-  if (is_parsed && is_whole(held.spells(), segments) && is_whole(held.gates(), segments)) return held;
+  if (is_older_format) upgrade_third_format(*held.mutable_spells());
+  if (is_parsed && is_whole(held.ended()) && is_whole(held.spells(), segments) && is_whole(held.gates(), segments))
+    return held;
   return error(Code::kDataLoss, "a {} blob is damaged", blob.substr(0, kMagic.size()));
 }
 
@@ -174,6 +224,7 @@ std::string encode_evidence(const traffic::Estimate& estimate) {
   for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
   encode(estimate.lasting, *evidence.mutable_lasting());
   encode(estimate.gates, *evidence.mutable_gates());
+  encode(estimate.ended, *evidence.mutable_ended());
   return std::string{kMagic} + evidence.SerializeAsString();
 }
 
@@ -185,7 +236,8 @@ Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstim
   Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, held->segments());
   if (!evidence) return error_of(evidence);
   return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence),    decode(held->spells()),
-                           std::move(speeds->waits),  decode(held->lasting()), decode(held->gates())};
+                           std::move(speeds->waits),  decode(held->lasting()), decode(held->gates()),
+                           decode(held->ended())};
 }
 
 }  // namespace kestrel::ingest

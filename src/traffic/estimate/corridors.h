@@ -7,6 +7,7 @@
 
 #include "base/huge_pages.h"
 #include "map/map.h"
+#include "traffic/spell.h"
 
 namespace kestrel::traffic {
 
@@ -36,6 +37,13 @@ class Corridors {
     bool has_lights = false;
   };
   const Link& operator[](uint32_t index) const { return links_[index]; }
+  // Along its corridor. The offset is as in a map::Position.
+  float metres_at(uint32_t index, float offset) const {
+    return links_[index].start_m + links_[index].length_m * offset / map::Position::kEnd;
+  }
+  float metres_of(const Spell::Mark& mark) const {
+    return links_[mark.index].length_m * static_cast<float>(mark.to - mark.from) / map::Position::kEnd;
+  }
 
   // The segments that a car may turn onto from this one, other than by keeping to its corridor or turning back.
   std::span<const uint32_t> side_roads(uint32_t index) const {

@@ -43,13 +43,15 @@ void Jams::restore(const Estimate& estimate) {
   last_s_ = spells_.now();
   for (const SavedGate& saved : estimate.gates) spells_.restore(saved);
   for (const Spell& spell : estimate.spells) spells_.restore(spell);
+  for (const EndedSpell& ended : estimate.ended) spells_.restore(ended);
 }
 
-std::vector<Jams::Jammed> Jams::find(std::vector<Spell>& spells, std::vector<SavedGate>& gates) {
-  spells = spells_.review();
-  survey_.take(spells);
+std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
+  memory.spells = spells_.review(places);
+  memory.ended = spells_.ended();
+  survey_.take(memory.spells);
 
-  gates.clear();
+  std::vector<SavedGate>& gates = memory.gates;
   gates.reserve(survey_.cell_count());
   std::vector<Jammed> jammed;
   for (size_t queue = 0; queue < survey_.queue_count(); ++queue) {
@@ -57,11 +59,13 @@ std::vector<Jams::Jammed> Jams::find(std::vector<Spell>& spells, std::vector<Sav
     for (const Survey::Cell& cell : cells) {
       if (gates.empty() || gates.back().index != cell.index) gates.push_back({cell.index, spells_.gate(cell.index)});
     }
+    const Bounds bounds{corridors_, survey_.traces(queue), survey_.weight_beside(queue)};
+    if (bounds.only_waits()) continue;
     // Most queues are no jam, which shows where their cars are.
     const auto is_slow = [&](const Survey::Cell& cell) {
       return cell.has_car && pace_of(cell, survey_.describe(cell)) >= kSuspectPace;
     };
-    if (std::ranges::any_of(cells, is_slow)) add_delays(cells, jammed);
+    if (bounds.is_proven() || std::ranges::any_of(cells, is_slow)) add_delays(cells, bounds, jammed);
   }
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed);
@@ -97,13 +101,20 @@ float Jams::pace_of(const Survey::Cell& cell, const Survey::Description& descrip
   return 1 + lost_seconds_per_metre(description) * free_m_s(cell.index);
 }
 
-void Jams::add_delays(std::span<const Survey::Cell> cells, std::vector<Jammed>& jammed) const {
+void Jams::add_delays(std::span<const Survey::Cell> cells, const Bounds& bounds, std::vector<Jammed>& jammed) const {
+  std::vector<CellDelay> delays;
   for (const Survey::Cell& cell : cells) {
-    if (jammed.empty() || jammed.back().index != cell.index) jammed.push_back({cell.index});
     const Survey::Description description = survey_.describe(cell);
-    const float pace = pace_of(cell, description);
-    jammed.back().is_deep |= pace >= kQueuePace && description.measured_s_per_m * free_m_s(cell.index) >= kDeepPace;
-    jammed.back().delay_s += (pace - 1) * cell.length_m / free_m_s(cell.index);
+    delays.push_back({cell.from_m, cell.length_m, free_m_s(cell.index), description.measured_s_per_m,
+                      lost_seconds_per_metre(description) * cell.length_m});
+  }
+  bounds.apply(delays);
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    if (jammed.empty() || jammed.back().index != cells[cell].index) jammed.push_back({cells[cell].index});
+    const CellDelay& delay = delays[cell];
+    const float pace = 1 + delay.lost_s * delay.free_m_s / std::max(delay.length_m, 0.1F);
+    jammed.back().is_deep |= pace >= kQueuePace && delay.measured_s_per_m * delay.free_m_s >= kDeepPace;
+    jammed.back().delay_s += delay.lost_s;
     jammed.back().worst_pace = std::max(jammed.back().worst_pace, pace);
   }
 }

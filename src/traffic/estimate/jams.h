@@ -3,14 +3,15 @@
 #include <span>
 #include <vector>
 
+#include "traffic/estimate/bounds.h"
 #include "traffic/estimate/survey.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
 
 // Estimates the delay wherever several drivers are held up near one another. It surveys those roads, and asks the delay
-// model about each cell. It takes two drivers to make a queue and two to disprove one, so one device can do neither.
-// Segments are counted from the region's first. Borrows the map.
+// model about each cell, within what their cars have measured. It takes two drivers to make a queue and two to disprove
+// one, so one device can do neither. Segments are counted from the region's first. Borrows the map.
 class Jams {
  public:
   // A segment of which some part is at a crawl.
@@ -26,6 +27,13 @@ class Jams {
     float lasted_s = 0;
   };
 
+  // What `restore` needs, as in an Estimate.
+  struct Memory {
+    std::vector<Spell> spells;
+    std::vector<SavedGate> gates;
+    std::vector<EndedSpell> ended;
+  };
+
   Jams(const map::Map& map, RegionId region);
 
   // Takes observations on any segments, and keeps the region's.
@@ -35,15 +43,15 @@ class Jams {
   // Goes on from an earlier estimate. Call it first.
   void restore(const Estimate& estimate);
 
-  // Returns the jammed segments, each once. Replaces the two lists with what `restore` needs.
-  std::vector<Jammed> find(std::vector<Spell>& spells, std::vector<SavedGate>& gates);
+  // Returns the jammed segments, each once. Fills an empty `memory`.
+  std::vector<Jammed> find(const Places& places, Memory& memory);
 
  private:
   void ease_off(std::vector<Jammed>& jammed) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
   // Takes the cells of the survey's open queue.
-  void add_delays(std::span<const Survey::Cell> cells, std::vector<Jammed>& jammed) const;
+  void add_delays(std::span<const Survey::Cell> cells, const Bounds& bounds, std::vector<Jammed>& jammed) const;
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;

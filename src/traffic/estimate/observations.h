@@ -9,6 +9,7 @@
 #include "base/huge_pages.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
+#include "map/map.h"
 
 namespace kestrel::traffic {
 
@@ -49,6 +50,8 @@ struct Hold {
   // Since it first slowed.
   float lasted_s = 0;
   float age_s = 0;
+  // How old it was when the cluster got it.
+  float late_s = 0;
   // From 0 to 1: how sure it is that the car is creeping now, and that it has moved up since it first slowed.
   float creeping = 0;
   float moved_up = 0;
@@ -59,6 +62,22 @@ struct Hold {
   bool has_moved = false;
   // Whether this is the first report since it slowed.
   bool is_first = false;
+  // Whether it is further from the road than GPS error explains.
+  bool is_off_road = false;
+};
+
+// A driver is heard again after too long a time to follow its way, as after a tunnel.
+struct Gap {
+  map::Position from;
+  map::Position to;
+  uint32_t driver = 0;
+  float seconds = 0;
+  // These are as in a Hold.
+  float age_s = 0;
+  float late_s = 0;
+  float error_m = 0;
+  // As reported at its end. Negative if unknown.
+  float to_m_s = -1;
 };
 
 // A driver who was going slowly has speeded up.
@@ -91,7 +110,7 @@ struct Observations {
   // Of drivers who are under way.
   std::vector<Pass> passes;
   // Of those who have slowed, until they get away. Each driver's are in order.
-  std::vector<std::variant<Hold, Pass, Getaway>> held;
+  std::vector<std::variant<Hold, Pass, Getaway, Gap>> held;
 };
 
 // Calls visit(observation, its segment's record) for the observations on `segments`, loading the records ahead.

@@ -69,7 +69,7 @@ struct alignas(32) Pool {
 
   // With no cars held on it. The gate's times, and those of the spells below, count from the present.
   static Pool of_road(const Gate& gate, float length_m);
-  // `came_m` is how far the car has come in its spell, and `heard` is when any car in its queue last was.
+  // `came_m` is how far the car has come in its spell, and `heard` is when two other cars near it last were.
   void add_held_car(const Spell& spell, float came_m, bool is_out_of_order, int32_t heard);
   void add_getaway(const Spell& spell);
   // `share` of the trace lies on this road.

@@ -45,18 +45,20 @@ Queues::Queues(const map::Map& map, RegionId region, const Corridors& corridors,
 
 void Queues::list_traces(std::span<const Spell> reviewed) {
   traces_.clear();
-  for (const Spell& spell : reviewed) {
+  caught_up_.clear();
+  for (const Spell& given : reviewed) {
     constexpr ptrdiff_t kAhead = 8;
-    for (const Spell::Mark& mark : (&spell)[std::min(kAhead, &reviewed.back() - &spell)].marks) {
+    for (const Spell::Mark& mark : (&given)[std::min(kAhead, &reviewed.back() - &given)].marks) {
       prefetch(&corridors_[mark.index]);
       spells_.load_ahead(mark.index);
     }
-    if (spell.is_parked()) continue;
+    if (given.is_parked() || given.has_lapsed() || given.is_off_road) continue;
+    if (given.lag_s() != 0) caught_up_.emplace_back(given).shift(given.lag_s());
+    const Spell& spell = given.lag_s() != 0 ? caught_up_.back() : given;
     const float weight = spells_.weight_of(spell) * (spell.is_aside() ? kAsideShare : 1);
     for (const Spell::Mark& mark : spell.marks) {
-      const Corridors::Link& link = corridors_[mark.index];
-      const auto metres = [&](float offset) { return link.start_m + link.length_m * offset / map::Position::kEnd; };
-      Trace trace{link.corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell};
+      const auto metres = [&](float offset) { return corridors_.metres_at(mark.index, offset); };
+      Trace trace{corridors_[mark.index].corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell};
       if (spell.got_away || !trace.is_last())
         trace.weight *= 1 - ramp(static_cast<float>(-mark.until), kFreshS, kStaleS);
       trace.weight *= 1 - (1 - kLeadShare) * spells_.lead_of_passers(mark.index);

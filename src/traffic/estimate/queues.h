@@ -1,6 +1,7 @@
 // Where drivers are held up near one another. Only such places are surveyed for a jam.
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace kestrel::traffic {
 
-// A spell's mark, measured along its corridor. Its times count from the present.
+// A spell's mark, measured along its corridor. Its times count from the present, by its own clock if it lags.
 struct Trace {
   bool is_last() const { return mark == &spell->marks.back(); }
 
@@ -67,6 +68,8 @@ class Queues {
   const Corridors& corridors_;
   const Spells& spells_;
   std::vector<Trace> traces_;
+  // Copies of the spells that lag, brought up to the present.
+  std::deque<Spell> caught_up_;
   std::vector<uint32_t> covered_;
   // The number of the candidate on each segment, plus one. All 0 between calls.
   std::vector<uint32_t> owners_;

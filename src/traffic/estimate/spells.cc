@@ -13,8 +13,16 @@
 namespace kestrel::traffic {
 namespace {
 
-// How long evidence stands if nothing contradicts it.
-constexpr int32_t kStandsS = 300;
+// A fix that the cluster got later than this raises no jam. Any other counts for at least the second time.
+constexpr int32_t kOverdueS = 600;
+constexpr float kLateStandsS = 120;
+// A spell that has lapsed is forgotten after this much silence.
+constexpr float kRememberedS = 1800;
+// A longer time between two reviews is an outage, in which nobody could have seen a jam.
+constexpr int32_t kLongestRoundS = 15;
+// Silence counts in full while the feed has this share of its volume. Below that it counts for less, down to a least.
+constexpr float kHealthyShare = 0.5F;
+constexpr float kLeastSilenceShare = 1.F / 12;
 // A speed must span a wave of stop and go, but a steady creep can be followed closely.
 constexpr float kSpeedMemoryS = 50;
 constexpr float kCreepSpeedMemoryS = 20;
@@ -59,6 +67,26 @@ constexpr float kOrdinaryWeight = 0.55F;
 constexpr int32_t kLaneFillsS = 60;
 constexpr int32_t kQuietGaps = 6;
 
+// Nor do a few vehicles that get by together, as on the shoulder, make a rank of a standstill. That takes a motorway,
+// or so many cars within this distance that had stood for longer than at any light.
+constexpr int kFewOvertakers = 4;
+constexpr int32_t kFewQuietGaps = 4;
+constexpr ptrdiff_t kLongLine = 8;
+constexpr float kLineM = 200;
+
+// A car that lags is believed over those who seem to have passed after it, once it has gone on reporting for this long
+// and nobody else has come.
+constexpr int32_t kOutlastsPassersS = 90;
+
+// A gap is part of a spell above this pace, and a passage below the second.
+constexpr float kSlowGapPace = 3;
+constexpr float kFreeGapPace = 1.5F;
+constexpr float kSamePlaceM = 30;
+constexpr float kLongestGapM = 5000;
+constexpr float kStandingSpeed = 0.25F;
+// A track that repeats a spell may report it up to this much later.
+constexpr int32_t kRepeatSlackS = 8;
+
 // A new track that is slow again this soon, with no word of a getaway, is in the same spell.
 constexpr int32_t kSameSpellS = 30;
 
@@ -68,9 +96,10 @@ constexpr size_t kSmallestIndex = 64;
 
 bool follows(const map::Segment& from, const map::Segment& to) { return from.head == to.tail && from.road != to.road; }
 
-bool are_near(const map::Map& map, map::Position a, map::Position b) {
-  constexpr double kNearM = 120;
-  return distance_m(map::pose_at(map, a).place, map::pose_at(map, b).place) < kNearM;
+constexpr float kNearM = 120;
+
+float metres_between(const map::Map& map, map::Position a, map::Position b) {
+  return static_cast<float>(distance_m(map::pose_at(map, a).place, map::pose_at(map, b).place));
 }
 
 // Marks stay in order of time, with one for each segment.
@@ -90,15 +119,16 @@ bool has_lane_filled(const Spell& spell) {
          spell.heard - spell.overtaken > kLaneFillsS + kQuietGaps * ran_s / spell.overtakers;
 }
 
-void shift(Spell& spell, int32_t seconds) {
-  spell.since += seconds;
-  spell.heard += seconds;
-  spell.moved += seconds;
-  if (spell.overtakers != 0) spell.overtaken += seconds;
-  for (Spell::Mark& mark : spell.marks) {
-    mark.since += seconds;
-    mark.until += seconds;
-  }
+// Whether a car has stood still since before its overtakers came, and no more have come for long.
+bool have_overtakers_ceased(const Spell& spell) {
+  return spell.is_aside() && !spell.got_away && spell.moved <= spell.overtaken - spell.overtaking_s &&
+         spell.heard - spell.overtaken > kLaneFillsS + kFewQuietGaps * spell.overtaking_s / (spell.overtakers - 1);
+}
+
+void forget_overtakers(Spell& spell) {
+  spell.overtakers = 0;
+  spell.overtaken = spell.overtaking_s = 0;
+  for (Spell::Mark& mark : spell.marks) mark.since = mark.until;
 }
 
 void shift(Gate& gate, int32_t seconds) {
@@ -132,7 +162,8 @@ Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
       corridors_(corridors),
       gates_(segments_.size()),
       index_(kSmallestIndex),
-      now_s_(kClockStartS) {}
+      now_s_(kClockStartS),
+      reviewed_s_(now()) {}
 
 float Spells::weight_of(const Spell& spell) const {
   const auto lasted_s = static_cast<float>(spell.heard - spell.since);
@@ -144,9 +175,7 @@ float Spells::weight_of(const Spell& spell) const {
                    is_overtaken && halts != Corridors::kForLights ? 0 : kHalts.at(lasted_s)});
 }
 
-float Spells::lead_of_passers(uint32_t index) const {
-  return static_cast<float>(gates_[index].passers[0].lead) / kMostLead;
-}
+float Spells::lead_of_passers(uint32_t index) const { return static_cast<float>(gates_[index].lead) / kMostLead; }
 
 Gate Spells::gate(uint32_t index) const {
   Gate gate = gates_[index];
@@ -212,7 +241,7 @@ void Spells::load_ahead(const Hold& hold) const {
 }
 
 Spells::Crossing Spells::crossing_of(const Pass& pass) const {
-  const auto took_s = static_cast<uint8_t>(std::clamp(pass.seconds, 0.F, 255.F));
+  const auto took_s = static_cast<uint16_t>(std::clamp<float>(pass.seconds, 0, UINT16_MAX));
   return {segments_.index_of(pass.segment),
           {seconds_ago(pass.age_s + took_s), static_cast<DriverTag>(pass.driver), took_s},
           pass.is_certain};
@@ -236,24 +265,150 @@ void Spells::add(const Getaway& getaway) {
 void Spells::let_through(const Crossing& crossing) {
   auto& [later, earlier] = gates_[crossing.index].passers;
   if (later.driver != crossing.passer.driver) count(crossing.passer, gates_[crossing.index]);
-  const auto lead = static_cast<uint8_t>(std::min<float>(later.lead + kLeadPerPasser, kMostLead));
+  uint8_t& lead = gates_[crossing.index].lead;
+  lead = static_cast<uint8_t>(std::min<float>(lead + kLeadPerPasser, kMostLead));
   Passer& slot = later.driver == crossing.passer.driver ? later : earlier;
   if ((crossing.is_certain || lead >= kLeadNeeded) && crossing.passer.entered > slot.entered) slot = crossing.passer;
   if (earlier.entered > later.entered) std::swap(later, earlier);
-  later.lead = lead;
+}
+
+map::Position Spells::position_of(const Hold& hold) const {
+  const float length_m = std::max(corridors_[segments_.index_of(hold.segment)].length_m, 0.1F);
+  return {hold.segment, static_cast<uint16_t>((1 - ramp(hold.to_head_m, 0, length_m)) * map::Position::kEnd)};
+}
+
+bool Spells::is_near(const Spell& spell, map::Position position) const {
+  if (spell.marks.empty()) return false;
+  return metres_between(map_, {segments_[spell.marks.back().index], spell.marks.back().to}, position) < kNearM;
+}
+
+bool Spells::is_motorway(uint32_t index) const {
+  return corridors_[index].halts == Corridors::kNever &&
+         map_.segment(segments_[index]).road_class == map::RoadClass::kMotorway;
+}
+
+bool Spells::is_repeat(uint32_t driver, int32_t time) const {
+  const auto [first, end] = ended_.equal_range(driver);
+  return std::any_of(first, end, [time](const auto& ended) {
+    return time >= ended.second.since && time <= ended.second.until + kRepeatSlackS;
+  });
 }
 
 void Spells::add(const Hold& hold) {
-  if (hold.age_s > kStandsS || !segments_.contains(hold.segment)) return;
+  if (hold.late_s >= kOverdueS || !segments_.contains(hold.segment)) return;
+  const int32_t time = seconds_ago(hold.age_s);
   const int32_t since = seconds_ago(hold.age_s + hold.lasted_s);
   uint32_t key = hold.driver;
-  Entry* entry = find(key, seconds_ago(hold.age_s));
-  if (entry != nullptr && hold.is_first && hold.drove_in && since > entry->spell.heard + kSameSpellS)
+  Entry* entry = find(key, time);
+  if (entry == nullptr ? hold.late_s > kRepeatSlackS && is_repeat(hold.driver, time)
+                       : entry->spell.drove_in && time >= entry->spell.since && time < entry->spell.heard)
+    return;
+  const bool may_be_another = entry != nullptr && since > entry->spell.heard + kSameSpellS &&
+                              ((hold.is_first && hold.drove_in) || entry->spell.has_lapsed());
+  if (may_be_another && (entry->spell.is_pulling_away || !is_near(entry->spell, position_of(hold))))
     close(*std::exchange(entry, {}));
-  // A car that did not drive in is parked until it moves up, unless it is in a spell that an earlier track began.
-  if (entry == nullptr && !hold.drove_in && hold.moved_up == 0) return;
-  extend(entry != nullptr ? *entry : open(key, {.driver = hold.driver, .since = since, .heard = since, .moved = since}),
-         hold);
+  if (entry == nullptr) {
+    // A car that did not drive in is parked until it moves up, unless it is where nobody parks.
+    const bool cannot_park = !hold.drove_in && is_motorway(segments_.index_of(hold.segment));
+    if (!hold.drove_in && hold.moved_up == 0 && !cannot_park) return;
+    entry = &open(key, {.driver = hold.driver,
+                        .since = since,
+                        .heard = since,
+                        .moved = since,
+                        .first_received = seconds_ago(hold.age_s - hold.late_s),
+                        .drove_in = cannot_park});
+  }
+  extend(*entry, hold);
+}
+
+std::vector<Spell::Mark> Spells::way_across(const Gap& gap) const {
+  const uint32_t last = segments_.index_of(gap.to.segment);
+  uint32_t index = segments_.index_of(gap.from.segment);
+  const float ahead_m = corridors_.metres_at(last, gap.to.offset) - corridors_.metres_at(index, gap.from.offset);
+  if (corridors_[index].corridor != corridors_[last].corridor || ahead_m <= 0 || ahead_m > kLongestGapM) return {};
+  std::vector<Spell::Mark> way{{index, gap.from.offset, map::Position::kEnd}};
+  while (index != last) {
+    index = corridors_[index].next[Corridors::kAhead];
+    way.push_back({index, 0, map::Position::kEnd});
+  }
+  way.back().to = gap.to.offset;
+  return way;
+}
+
+float Spells::free_flow_s(const Spell::Mark& mark) const {
+  return corridors_.metres_of(mark) / metres_per_second(map_.segment(segments_[mark.index]).free_flow);
+}
+
+// A car that is heard again further along the same road is taken to have kept to it.
+void Spells::add(const Gap& gap) {
+  if (!segments_.contains(gap.from.segment) || !segments_.contains(gap.to.segment)) return;
+  const uint32_t last = segments_.index_of(gap.to.segment);
+  Hold hold{.segment = gap.to.segment,
+            .to_head_m = corridors_[last].end_m() - corridors_.metres_at(last, gap.to.offset),
+            .driver = gap.driver,
+            .seconds = gap.seconds,
+            .lasted_s = gap.seconds,
+            .age_s = gap.age_s,
+            .late_s = gap.late_s,
+            .error_m = gap.error_m,
+            .drove_in = true};
+  const bool stands = gap.to_m_s >= 0 && gap.to_m_s < kStandingSpeed;
+  const bool is_fast = gap.to_m_s * kSlowGapPace > metres_per_second(map_.segment(gap.to.segment).free_flow);
+  if (metres_between(map_, gap.from, gap.to) < kSamePlaceM + gap.error_m) {
+    if (!is_fast) add(hold);
+    return;
+  }
+
+  const std::vector<Spell::Mark> way = way_across(gap);
+  float free_s = 0;
+  for (const Spell::Mark& mark : way) free_s += free_flow_s(mark);
+  const int32_t since = seconds_ago(gap.age_s + gap.seconds);
+  // If two others have driven through meanwhile, the time was the driver's own business.
+  const bool is_slow = !way.empty() && gap.seconds > kSlowGapPace * free_s &&
+                       gates_[way[(way.size() - 1) / 2].index].passers[1].entered < since;
+  uint32_t key = gap.driver;
+  Entry* const entry = find(key, since);
+  if (is_slow && entry == nullptr && stands) {
+    hold.seconds = hold.lasted_s = gap.seconds - free_s;
+    add(hold);
+  } else if (is_slow) {
+    add_slow(hold, way, free_s);
+    if (is_fast) add(Getaway{gap.driver, gap.age_s});
+  } else if (entry != nullptr && entry->spell.heard <= since + 1) {
+    entry->spell.is_pulling_away |= !way.empty();
+    close(*entry);
+  }
+  if (gap.seconds > kFreeGapPace * free_s) return;
+  float ago_s = gap.age_s + gap.seconds;
+  for (const Spell::Mark& mark : way) {
+    const float took_s = gap.seconds * free_flow_s(mark) / free_s;
+    ago_s -= took_s;
+    if (mark.to - mark.from == map::Position::kEnd)
+      let_through(crossing_of({segments_[mark.index], gap.driver, took_s, ago_s, false}));
+  }
+}
+
+// Nobody knows where on the way the time went, so each part gets its share. All of it is news.
+void Spells::add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s) {
+  for (const Spell::Mark& mark : way) hold.gained_m += corridors_.metres_of(mark);
+  hold.moved_up = 1;
+  hold.has_moved = true;
+  const int32_t time = seconds_ago(hold.age_s);
+  uint32_t key = hold.driver;
+  Entry* entry = find(key, time);
+  auto marks = entry != nullptr ? entry->spell.marks : decltype(Spell::marks){};
+  add(hold);
+  entry = find(key = hold.driver, time);
+  if (entry == nullptr || entry->spell.heard != time) return;
+  entry->spell.marks = std::move(marks);
+  for (const Spell::Mark& mark : way) {
+    const auto took_s = static_cast<int32_t>(hold.seconds * free_flow_s(mark) / free_s);
+    auto& all = entry->spell.marks;
+    const auto known = std::ranges::find(all, mark.index, &Spell::Mark::index);
+    const int32_t spent_s = known == all.end() ? 0 : known->until - known->since;
+    add_mark(entry->spell, {mark.index, mark.from, mark.to, time - took_s - spent_s, time});
+    all.back().since = time - took_s - spent_s;
+  }
 }
 
 void Spells::extend(Entry& entry, const Hold& hold) {
@@ -268,18 +423,24 @@ void Spells::extend(Entry& entry, const Hold& hold) {
   spell.since = std::min(spell.since, since);
   if (time >= spell.heard) {
     spell.heard = time;
+    spell.received = seconds_ago(hold.age_s - hold.late_s);
+    spell.silent_s = std::min(hold.late_s, Spell::kStandsS - kLateStandsS);
+    spell.volume = 0;
+    spell.is_off_road = hold.is_off_road;
     spell.is_pulling_away = false;
     if (hold.has_moved && spell.gained_m > kDriftSpeed * spell.spent_s) spell.moved = time;
     spell.error_m = static_cast<uint8_t>(std::min(hold.error_m, 255.F));
     spell.creeping = hold.creeping;
     // A new track has not seen how far the car has come.
-    spell.moved_up = spell.drove_in == hold.drove_in ? hold.moved_up : std::max(spell.moved_up, hold.moved_up);
+    const bool saw_all =
+        spell.drove_in == hold.drove_in && seconds_ago(hold.age_s + hold.lasted_s) < spell.since + kSameSpellS;
+    spell.moved_up = saw_all ? hold.moved_up : std::max(spell.moved_up, hold.moved_up);
   }
 
   place(entry, hold, time);
   if (!spell.drove_in || spell.is_aside()) return;
   if (const float weight = weight_of(spell); weight > 0) {
-    uint8_t& lead = gates_[spell.marks.back().index].passers[0].lead;
+    uint8_t& lead = gates_[spell.marks.back().index].lead;
     lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * hold.seconds));
   }
 }
@@ -293,15 +454,13 @@ void Spells::place(Entry& entry, const Hold& hold, int32_t time) {
     spell.marks.back().until = time;
     return;
   }
-  const float share = 1 - ramp(hold.to_head_m, 0, std::max(corridors_[index].length_m, 0.1F));
-  const auto offset = static_cast<uint16_t>(share * map::Position::kEnd);
+  const uint16_t offset = position_of(hold).offset;
   bool has_entered = !entry.run.empty();
   if (goes_on && spell.marks.back().index != index) {
     Spell::Mark& last = spell.marks.back();
-    const map::Position was{segments_[last.index], last.to};
-    has_entered = has_entered || follows(map_.segment(was.segment), map_.segment(hold.segment));
+    has_entered = has_entered || follows(map_.segment(segments_[last.index]), map_.segment(hold.segment));
     const bool stays = has_entered ? !hold.has_moved : hold.creeping < kSureCreep;
-    if (stays && are_near(map_, was, {hold.segment, offset})) {
+    if (stays && is_near(spell, {hold.segment, offset})) {
       last.until = time;
       return;
     }
@@ -319,7 +478,10 @@ void Spells::place(Entry& entry, const Hold& hold, int32_t time) {
 // A driver who made an ordinary stop has got through where it stopped, too.
 void Spells::close(Entry& entry) {
   Spell& spell = entry.spell;
-  const bool was_ordinary = spell.is_aside() || weight_of(spell) < kOrdinaryWeight;
+  const bool was_heavy = weight_of(spell) >= kOrdinaryWeight;
+  const bool was_ordinary = spell.is_aside() || !was_heavy;
+  if (was_heavy || spell.heard - spell.since > Spell::kLongestRedS)
+    ended_.emplace(spell.driver, EndedSpell{spell.driver, spell.since, spell.heard});
   for (const Crossing& crossing : entry.run) {
     if (was_ordinary || crossing.passer.entered >= spell.heard) let_through(crossing);
   }
@@ -327,32 +489,91 @@ void Spells::close(Entry& entry) {
   if (was_ordinary) spell.marks.clear();
 }
 
-bool Spells::review(Spell& spell) const {
-  const int32_t oldest = now() - kStandsS;
+// Under a clock that is behind, those who went by before the car stopped seem to have come after.
+void Spells::count_overtakers(Spell& spell) const {
   for (const Spell::Mark& mark : spell.marks) {
     for (const Passer& passer : gates_[mark.index].passers | std::views::reverse) {
-      const bool got_past = passer.entered > mark.since && passer.entered + passer.took_s < mark.until;
+      spell.is_behind |= spell.lag_s() != 0 && passer.entered > spell.heard;
+      const int32_t since = spell.is_behind ? std::max(mark.since, spell.first_received) : mark.since;
+      const bool got_past = passer.entered > since && passer.entered + passer.took_s < mark.until;
       if (!got_past ||
           (spell.overtakers != 0 && (passer.entered <= spell.overtaken || passer.driver == spell.overtaker)))
         continue;
-      ++spell.overtakers;
+      if (spell.overtakers++ != 0) spell.overtaking_s += passer.entered - spell.overtaken;
       spell.overtaker = passer.driver;
       spell.overtaken = passer.entered;
     }
   }
-  if (has_lane_filled(spell)) {
-    spell.overtakers = 0;
-    for (Spell::Mark& mark : spell.marks) mark.since = mark.until;
-  }
-  const auto is_void = [&](const Spell::Mark& mark) {
-    return mark.until < std::max(oldest, gates_[mark.index].passers[1].entered);
-  };
-  if (!spell.marks.empty()) spell.lead = gates_[spell.marks.back().index].passers[0].lead;
-  spell.marks.erase(std::remove_if(spell.marks.begin(), spell.marks.end(), is_void), spell.marks.end());
-  return spell.heard >= oldest && !(spell.got_away && (spell.marks.empty() || spell.is_aside()));
+  if (has_lane_filled(spell)) forget_overtakers(spell);
 }
 
-std::vector<Spell> Spells::review() {
+// A feed that has failed, wholly or mostly, says nothing of the cars that it no longer has.
+void Spells::count_silence(Spell& spell, const Places& places) const {
+  float share = 1;
+  if (spell.silent_s > kLongestRoundS && !spell.marks.empty()) {
+    const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
+    const UsualVolume& volume = places.volume(square);
+    if (spell.volume == 0) spell.volume = volume.per_minute();
+    if (spell.volume >= SquareFeed::kSeveralCars)
+      share = std::clamp(volume.lately_per_minute() / spell.volume / kHealthyShare, kLeastSilenceShare, 1.F);
+    if (places.is_starved(square)) share = 0;
+  }
+  const int32_t elapsed_s = std::clamp(now() - std::max(reviewed_s_, spell.received), 0, kLongestRoundS);
+  spell.silent_s += share * static_cast<float>(elapsed_s);
+}
+
+void Spells::forget_few_overtakers() {
+  using Place = std::pair<uint32_t, float>;
+  std::vector<std::pair<Place, Spell*>> passed;
+  std::vector<Place> stood_long;
+  for (Entry& entry : entries_) {
+    Spell& spell = entry.spell;
+    if (!have_overtakers_ceased(spell) || spell.marks.empty()) continue;
+    const Spell::Mark& mark = spell.marks.back();
+    if (is_motorway(mark.index)) {
+      forget_overtakers(spell);
+    } else if (spell.overtakers <= kFewOvertakers) {
+      const Place place{corridors_[mark.index].corridor, corridors_.metres_at(mark.index, mark.to)};
+      passed.emplace_back(place, &spell);
+      if (spell.overtaken - spell.overtaking_s - spell.since > Spell::kLongestRedS) stood_long.push_back(place);
+    }
+  }
+  std::ranges::sort(stood_long);
+  for (const auto& [place, spell] : passed) {
+    const auto first = std::ranges::lower_bound(stood_long, Place{place.first, place.second - kLineM});
+    const auto end = std::ranges::lower_bound(stood_long, Place{place.first, place.second + kLineM});
+    if (end - first >= kLongLine) forget_overtakers(*spell);
+  }
+}
+
+bool Spells::review(Spell& spell, const Places& places) {
+  count_overtakers(spell);
+  const int32_t oldest = (spell.got_away ? now() - spell.lag_s() : spell.heard) - Spell::kStandsS;
+  const auto is_void = [&](const Spell::Mark& mark) {
+    const auto& [later, earlier] = gates_[mark.index].passers;
+    const bool outlasts_passers = !spell.got_away && spell.lag_s() != 0 && later.entered > spell.heard &&
+                                  later.entered < spell.first_received &&
+                                  spell.received - spell.first_received > kOutlastsPassersS;
+    return mark.until < oldest || (mark.until < earlier.entered && !outlasts_passers);
+  };
+  if (!spell.marks.empty()) spell.lead = gates_[spell.marks.back().index].lead;
+  spell.marks.erase(std::remove_if(spell.marks.begin(), spell.marks.end(), is_void), spell.marks.end());
+  if (spell.got_away) return !spell.marks.empty() && !spell.is_aside();
+
+  count_silence(spell, places);
+  if (!spell.has_lapsed() || (!spell.marks.empty() && spell.drove_in && spell.silent_s < kRememberedS)) return true;
+  if (spell.drove_in) ended_.emplace(spell.driver, EndedSpell{spell.driver, spell.since, spell.heard});
+  return false;
+}
+
+std::vector<EndedSpell> Spells::ended() const {
+  std::vector<EndedSpell> all;
+  for (const auto& [driver, ended] : ended_) all.push_back({driver, ended.since - now(), ended.until - now()});
+  return all;
+}
+
+std::vector<Spell> Spells::review(const Places& places) {
+  forget_few_overtakers();
   constexpr size_t kAhead = 8;
   std::vector<Spell> spells;
   spells.reserve(entries_.size());
@@ -363,12 +584,14 @@ std::vector<Spell> Spells::review() {
     for (const Spell::Mark& mark : entries_[std::min(number + kAhead, entries_.size() - 1)].spell.marks) {
       prefetch(&gates_[mark.index]);
     }
-    if (!review(entries_[number].spell)) continue;
+    if (!review(entries_[number].spell, places)) continue;
     if (spells.size() != number) entries_[spells.size()] = std::move(entries_[number]);
-    shift(spells.emplace_back(entries_[spells.size()].spell), -now());
+    spells.emplace_back(entries_[spells.size()].spell).shift(-now());
   }
   entries_.resize(spells.size());
   rebuild_index();
+  std::erase_if(ended_, [this](const auto& ended) { return ended.second.until < now() - kOverdueS; });
+  reviewed_s_ = now();
   return spells;
 }
 
@@ -378,7 +601,7 @@ void Spells::presume_passers(uint32_t index, float passages) {
                    .just_now = passages * kJustNowS / kLatelyS,
                    .lately = passages,
                    .earlier = passages * kEarlierS / kLatelyS};
-  gates_[index].passers[0].lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
+  gates_[index].lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
 }
 
 void Spells::restore(const SavedGate& saved) {
@@ -387,12 +610,16 @@ void Spells::restore(const SavedGate& saved) {
 }
 
 void Spells::restore(Spell spell) {
-  shift(spell, now());
-  if (!spell.got_away && !spell.marks.empty()) gates_[spell.marks.back().index].passers[0].lead = spell.lead;
+  spell.shift(now());
+  if (!spell.got_away && !spell.marks.empty()) gates_[spell.marks.back().index].lead = spell.lead;
   // Of a driver's two spells, the present one comes first.
   uint32_t key = spell.driver;
   if (find(key, INT32_MAX) != nullptr) key = ~key;
   open(key, std::move(spell));
+}
+
+void Spells::restore(EndedSpell ended) {
+  ended_.emplace(ended.driver, EndedSpell{ended.driver, ended.since + now(), ended.until + now()});
 }
 
 }  // namespace kestrel::traffic

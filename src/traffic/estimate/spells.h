@@ -1,11 +1,14 @@
 #pragma once
 
 #include <array>
+#include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "map/map.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
+#include "traffic/places.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
@@ -22,7 +25,9 @@ class Spells {
   int32_t now() const { return seconds_ago(0); }
 
   // Drops what is disproved or too old, and returns the rest, with times that count from the present.
-  std::vector<Spell> review();
+  std::vector<Spell> review(const Places& places);
+  // Those that a batch could repeat, likewise.
+  std::vector<EndedSpell> ended() const;
   // From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
   float weight_of(const Spell& spell) const;
   // From 0 to 1: how far those who got through a segment have lately outnumbered those held up there.
@@ -37,6 +42,7 @@ class Spells {
   void restore(const SavedGate& saved);
   // Takes a spell whose times count from the present. Call it last.
   void restore(Spell spell);
+  void restore(EndedSpell ended);
 
  private:
   using Passer = Gate::Passer;
@@ -64,13 +70,25 @@ class Spells {
   void add(const Hold& hold);
   void add(const Pass& pass);
   void add(const Getaway& getaway);
+  void add(const Gap& gap);
+  void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s);
+  float free_flow_s(const Spell::Mark& mark) const;
+  // The parts of a corridor from one end of a gap to the other, with no times. Empty if the end does not lie ahead.
+  std::vector<Spell::Mark> way_across(const Gap& gap) const;
+  bool is_repeat(uint32_t driver, int32_t time) const;
+  bool is_near(const Spell& spell, map::Position position) const;
+  bool is_motorway(uint32_t index) const;
+  map::Position position_of(const Hold& hold) const;
   void extend(Entry& entry, const Hold& hold);
   void place(Entry& entry, const Hold& hold, int32_t time);
   void close(Entry& entry);
   Crossing crossing_of(const Pass& pass) const;
   void let_through(const Crossing& crossing);
+  void count_overtakers(Spell& spell) const;
+  void count_silence(Spell& spell, const Places& places) const;
+  void forget_few_overtakers();
   // Whether anything is left of it.
-  bool review(Spell& spell) const;
+  bool review(Spell& spell, const Places& places);
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;
@@ -79,7 +97,10 @@ class Spells {
   std::vector<Entry> entries_;
   // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
   std::vector<uint64_t> index_;
+  // By driver.
+  std::unordered_multimap<uint32_t, EndedSpell> ended_;
   double now_s_;
+  int32_t reviewed_s_;
 };
 
 }  // namespace kestrel::traffic

@@ -24,12 +24,27 @@ constexpr float kStandstillSPerM = 7.2F;
 // A car has overtaken another if it slowed this much later and is this far ahead.
 constexpr int32_t kLaterS = 10;
 constexpr float kFurtherM = 25;
+// A car is taken to have left once others this near to it have been heard for a while without it.
+constexpr float kNeighbourM = 100;
+constexpr int32_t kUnheardS = 20;
 
 // Close to log2(1 + 4 * sum), as a float's bits are close to its logarithm.
 float compressed(float sum) {
   constexpr float kMost = 60'000;
   const int32_t bits = std::bit_cast<int32_t>(std::min(1 + 4 * sum, kMost));
   return static_cast<float>(bits - std::bit_cast<int32_t>(1.F)) * 0x1p-23F;
+}
+
+// When the second latest of the cars near one was heard.
+int32_t others_heard(std::span<const Trace> traces, const Trace& car) {
+  const Spell* latest = car.spell;
+  int32_t second = car.spell->heard;
+  for (const Trace& other : traces) {
+    if (other.spell == latest || other.from_m > car.to_m + kNeighbourM || other.to_m < car.to_m - kNeighbourM) continue;
+    second = std::max(second, std::min(other.spell->heard, latest->heard));
+    if (other.spell->heard > latest->heard) latest = other.spell;
+  }
+  return second;
 }
 
 // The time spent over the distance gained. What is far away, past or beside the traffic counts for less.
@@ -53,7 +68,7 @@ float plainness(const std::array<Pool, Survey::kWindows>& windows) {
   float cars = 0;
   for (const Survey::Window window : {Survey::kHere, Survey::kJustAhead, Survey::kJustBehind}) {
     const auto& sums = windows[window].sums;
-    cars += sums[kWaitedLong] - sums[kMovedUp] - sums[kOutOfOrder] - sums[kOvertaken];
+    cars += sums[kWaitedLong] - std::max(sums[kMovedUp] - sums[kStillLong], 0.F) - sums[kOutOfOrder] - sums[kOvertaken];
   }
   for (const Survey::Window window : {Survey::kHere, Survey::kAhead, Survey::kBehind})
     cars -= windows[window].sums[kAside] + windows[window].sums[kAppeared];
@@ -78,7 +93,7 @@ KESTREL_HOT_PATH void Survey::take(std::span<const Spell> reviewed) {
   for (const Queue& queue : queues_.find(reviewed)) {
     const auto first = static_cast<uint32_t>(cells_.size());
     add_cells(queue);
-    runs_.push_back({first, static_cast<uint32_t>(cells_.size()), queue.weight, queue.weight_beside});
+    runs_.push_back({first, static_cast<uint32_t>(cells_.size()), queue.weight, queue.weight_beside, queue.traces});
     add_traces(queue, runs_.back());
   }
   find_corners();
@@ -120,10 +135,8 @@ uint32_t Survey::cell_at(const Run& run, float at_m) const {
 
 void Survey::add_traces(const Queue& queue, const Run& run) {
   boost::container::small_vector<const Trace*, 64> held;
-  int32_t heard = INT32_MIN;
   for (const Trace& trace : queue.traces) {
     const Spell& spell = *trace.spell;
-    heard = std::max(heard, spell.heard);
     const uint32_t last = cell_at(run, trace.to_m);
     cells_[last].has_car |= trace.is_last();
     if (trace.is_last() && spell.got_away) pools_[last].add_getaway(spell);
@@ -136,10 +149,10 @@ void Survey::add_traces(const Queue& queue, const Run& run) {
       pools_[cell].add_trail(trace, first == last ? 1 : (to_m - from_m) / (trace.to_m - trace.from_m));
     }
   }
-  add_held_cars({held.data(), held.size()}, heard, run);
+  add_held_cars({held.data(), held.size()}, run);
 }
 
-void Survey::add_held_cars(std::span<const Trace*> held, int32_t heard, const Run& run) {
+void Survey::add_held_cars(std::span<const Trace*> held, const Run& run) {
   std::ranges::sort(held, {}, [](const Trace* t) { return std::pair{-t->to_m, t->spell->driver}; });
   int32_t latest_ahead = INT32_MIN;
   auto ahead = held.begin();
@@ -148,8 +161,8 @@ void Survey::add_held_cars(std::span<const Trace*> held, int32_t heard, const Ru
       latest_ahead = std::max(latest_ahead, (*ahead)->spell->since);
     const Spell& spell = *trace->spell;
     float came_m = 0;
-    for (const Spell::Mark& mark : spell.marks)
-      came_m += corridors_[mark.index].length_m * static_cast<float>(mark.to - mark.from) / map::Position::kEnd;
+    for (const Spell::Mark& mark : spell.marks) came_m += corridors_.metres_of(mark);
+    const int32_t heard = spell.heard > -kUnheardS ? spell.heard : others_heard(run.traces, *trace);
     pools_[cell_at(run, trace->to_m)].add_held_car(spell, came_m, latest_ahead > spell.since + kLaterS, heard);
   }
 }

@@ -42,6 +42,8 @@ class Survey {
   void take(std::span<const Spell> reviewed);
   size_t cell_count() const { return cells_.size(); }
   size_t queue_count() const { return runs_.size(); }
+  std::span<const Trace> traces(size_t queue) const { return runs_[queue].traces; }
+  float weight_beside(size_t queue) const { return runs_[queue].weight_beside; }
   // Turns to one queue, and returns its cells in driving order.
   std::span<const Cell> open(size_t queue);
   // Takes one of the open queue's cells.
@@ -62,6 +64,7 @@ class Survey {
     uint32_t end = 0;
     float weight = 0;
     float weight_beside = 0;
+    std::span<const Trace> traces;
     std::span<Corner> exits;
     std::span<Corner*> entries;
   };
@@ -69,7 +72,7 @@ class Survey {
 
   void add_cells(const Queue& queue);
   void add_traces(const Queue& queue, const Run& run);
-  void add_held_cars(std::span<const Trace*> held, int32_t heard, const Run& run);
+  void add_held_cars(std::span<const Trace*> held, const Run& run);
   uint32_t cell_at(const Run& run, float at_m) const;
   void find_corners();
   void pool(const Run& run);

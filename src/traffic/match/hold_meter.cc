@@ -12,8 +12,14 @@ constexpr float kSlowPace = 3;
 // it has got away if it has run a light, or has brought its spell's pace below a queue's. Past the last it surely has.
 constexpr float kRollM = 40;
 constexpr float kRollErrors = 2;
-constexpr float kQueuePace = 7;
+constexpr float kQueuePace = 4;
 constexpr float kGetawayM = 200;
+// Under poor GPS, a run of ordinary stops looks like stop and go, so a queue must be slower.
+constexpr float kSureQueuePace = 7;
+
+// It has queued, and not just stopped, if its spell took this long and gained so many GPS errors.
+constexpr float kQueuedS = 30;
+constexpr float kQueuedErrors = 6;
 
 // A car has driven once it has gone this far without slowing: by its speedometer, in GPS errors along the road, or in
 // GPS errors where no road was followed.
@@ -179,10 +185,14 @@ void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Ob
   // An earlier track, such as another owner's, may have left this driver in a spell.
   if (!has_got_away_ && !spell_.is_reported && run_m_ > kGetawayM / 2) get_away(leg, driver, out);
   if (!spell_.is_on) return;
-  const bool has_made_up = (spell_.gained_m + run_m_) * kQueuePace > (spell_.lasted_s + run_s_) * piece.free_flow_m_s();
+  const float queue_pace = leg.error_m < kCertainErrorM ? kQueuePace : kSureQueuePace;
+  const bool has_made_up = (spell_.gained_m + run_m_) * queue_pace > (spell_.lasted_s + run_s_) * piece.free_flow_m_s();
   const bool is_clear = run_m_ > kRollM + (leg.has_speedometer() ? 0 : kRollErrors * leg.error_m);
   if (run_m_ < kGetawayM && !(is_clear && (has_made_up || spell_.ran_light))) return;
   if (spell_.is_reported) get_away(leg, driver, out);
+  // A car that has queued on this segment is no proof that others get through it.
+  const bool has_queued = spell_.lasted_s > kQueuedS && spell_.gained_m > kQueuedErrors * leg.error_m;
+  if (has_queued && entered_s_ > run_s_) entered_ = {};
   spell_ = {};
 }
 
@@ -207,12 +217,14 @@ Hold HoldMeter::report(const Leg& leg) {
           .gained_m = spell_.gained_m - std::exchange(spell_.reported_m, spell_.gained_m),
           .lasted_s = spell_.lasted_s,
           .age_s = leg.age_s,
+          .late_s = leg.late_s,
           .creeping = creeping,
           .moved_up = moved_up,
           .error_m = leg.error_m,
           .drove_in = counts_as_traffic(leg),
           .has_moved = has_moved,
-          .is_first = !std::exchange(spell_.is_reported, true)};
+          .is_first = !std::exchange(spell_.is_reported, true),
+          .is_off_road = leg.is_off_road};
 }
 
 }  // namespace kestrel::traffic

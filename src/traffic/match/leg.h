@@ -35,7 +35,11 @@ struct Leg {
   float jitter_m = 0;
   // How long ago it ended.
   float age_s = 0;
+  // How old its end was when the cluster got it.
+  float late_s = 0;
   DriverTag driver = 0;
+  // Whether it ends further from the road than GPS error explains.
+  bool is_off_road = false;
 };
 
 }  // namespace kestrel::traffic

@@ -10,6 +10,12 @@ namespace {
 
 // After a longer gap the path is anyone's guess.
 constexpr int64_t kLongestLegMs = 75'000;
+// After a longer one still, nor does the time between its ends say anything.
+constexpr int64_t kLongestGapMs = 600'000;
+constexpr int kOldestParting = 4;
+// A car has driven during a gap if it is this far away after it, plus so many GPS errors.
+constexpr float kDrivenM = 40;
+constexpr float kDrivenErrors = 4;
 // One leg tells too little of a longer gap to make the fixes in it needless, should they come late.
 constexpr int64_t kGapMs = 20'000;
 // A clock this far ahead is wrong, and may be put right at any time.
@@ -23,16 +29,22 @@ constexpr float kWildCost = 12;
 constexpr float kSuspectErrors = 2.5F;
 constexpr float kMovingSpeed = 1.5F;
 
+// A car is off the road if it is this far from it, and so many of the errors that its device claims.
+constexpr float kOffRoadM = 24;
+constexpr float kOffRoadErrors = 4;
+
 constexpr float kRestingSpeed = 0.25F;
 constexpr float kLongestRestS = 6;
 constexpr float kRestErrors = 2;
 constexpr float kBlindRestErrors = 1;
 constexpr uint8_t kMostRests = 6;
 
-// A fix that a later one has overtaken adds nothing, as the path past it is known.
+// A fix that a later one has overtaken adds nothing, as the path past it is known. A clock that is put right gives the
+// present time, which a repeat seldom does.
 bool is_stale(const Track& track, const Fix& fix, int64_t now_unix_ms) {
   const bool clock_was_put_back =
-      track.seen_unix_ms > now_unix_ms + kClockAheadMs && fix.unix_ms < track.seen_unix_ms - kLongestLegMs;
+      track.seen_unix_ms > now_unix_ms + kClockAheadMs &&
+      fix.unix_ms < std::min(track.seen_unix_ms - kLongestLegMs, now_unix_ms + kClockAheadMs);
   return fix.unix_ms <= track.seen_unix_ms && !clock_was_put_back;
 }
 
@@ -58,6 +70,12 @@ bool is_far_off(const Track& track, const Sighting& sighting) {
   return bias.dot(bias) > square(kSuspectErrors * sighting.error_m) && sighting.speed_m_s > kMovingSpeed;
 }
 
+bool lies_beyond(const PieceGraph& graph, Spot spot, const Sighting& sighting, float metres) {
+  const Piece& piece = graph[spot.piece];
+  const Vec line = sighting.frame.to_metres(piece.start) + piece.direction() * spot.along_m;
+  return line.dot(line) > square(metres);
+}
+
 }  // namespace
 
 void Track::note_time(int64_t unix_ms) {
@@ -68,19 +86,40 @@ void Track::note_time(int64_t unix_ms) {
   seen_unix_ms = std::max(seen_unix_ms, unix_ms);
 }
 
-KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms) {
+std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) {
+  if (track.hypotheses.empty()) return std::nullopt;
+  return Parting{track.hypotheses[0].spot, track.motion.unix_ms(), track.holds.has_driven()};
+}
+
+void Matcher::part_from(const Track& track) {
+  if (const std::optional<Parting> parting = parting_of(track)) partings_[track.driver] = *parting;
+}
+
+void Matcher::age_partings() {
+  for (auto& [driver, parting] : partings_) ++parting.age;
+  std::erase_if(partings_, [](const auto& entry) { return entry.second.age == kOldestParting; });
+}
+
+std::optional<Matcher::Parting> Matcher::restart(Track& track, const Fix& fix) {
+  std::optional<Parting> parting = parting_of(track);
+  if (const auto dropped = partings_.extract(track.driver)) parting = dropped.mapped();
+  track = {.driver = track.driver,
+           .seen_unix_ms = fix.unix_ms,
+           .gap_from_unix_ms = track.gap_from_unix_ms,
+           .gap_until_unix_ms = track.gap_until_unix_ms};
+  if (!parting || fix.unix_ms <= parting->unix_ms || fix.unix_ms > parting->unix_ms + kLongestGapMs)
+    return std::nullopt;
+  return parting;
+}
+
+KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms) {
   ++output_.counts.fixes;
   if (is_stale(track, fix, now_unix_ms)) {
     ++output_.counts.stale;
     return;
   }
   track.note_time(fix.unix_ms);
-  if (!continues(track, fix)) {
-    track = {.driver = track.driver,
-             .seen_unix_ms = fix.unix_ms,
-             .gap_from_unix_ms = track.gap_from_unix_ms,
-             .gap_until_unix_ms = track.gap_until_unix_ms};
-  }
+  const std::optional<Parting> parting = continues(track, fix) ? std::nullopt : restart(track, fix);
 
   track.receiver.hear(fix);
   const Sighting sighting = track.motion.sight(fix, track.receiver);
@@ -100,7 +139,11 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, Use use, int
                 .error_m = sighting.error_m,
                 .jitter_m = track.receiver.jitter_m(sighting.elapsed_s),
                 .age_s = static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms)) * 1e-3F,
-                .driver = static_cast<DriverTag>(track.driver)};
+                .late_s = late_s,
+                .driver = static_cast<DriverTag>(track.driver),
+                .is_off_road = lies_beyond(graph_, track.hypotheses[0].spot, sighting,
+                                           std::max(kOffRoadM, kOffRoadErrors * track.receiver.claimed_m()))};
+  if (parting) bridge(track, *parting, sighting, leg, use);
   report(track, leg, use);
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
   list(fix, leg.path.to);
@@ -125,6 +168,17 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
   if (search_.best_cost() > kLooseCost || is_far_off(track, sighting))
     search_.look_around(noise_variance, kRestartCost);
   return search_.has_found();
+}
+
+void Matcher::bridge(Track& track, const Parting& parting, const Sighting& sighting, const Leg& leg, Use use) {
+  if (!parting.has_driven && !lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m))
+    return;
+  track.holds.presume_driven();
+  if (use != Use::kEvidence || leg.is_off_road) return;
+  const float seconds = static_cast<float>(track.seen_unix_ms - parting.unix_ms) * 1e-3F;
+  output_.observations.held.emplace_back(Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to),
+                                             static_cast<uint32_t>(track.driver), seconds, leg.age_s, leg.late_s,
+                                             leg.error_m, leg.to_m_s});
 }
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {

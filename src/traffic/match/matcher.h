@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "traffic/match/beam_search.h"
@@ -48,14 +50,32 @@ class Matcher {
 
   Matcher(const PieceGraph& graph, bool lists_matches) : graph_(graph), search_(graph), lists_matches_(lists_matches) {}
 
-  void follow(Track& track, const Fix& fix, Use use, int64_t now_unix_ms);
+  // `late_s` is how old the fix was when the cluster got it.
+  void follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms);
+
+  // Notes where a track that is to be dropped has ended, until the fourth call of `age_partings` from now.
+  void part_from(const Track& track);
+  void age_partings();
 
   // The caller takes from it what it has used.
   Output& output() { return output_; }
 
  private:
+  // Where a car was last heard.
+  struct Parting {
+    Spot spot;
+    int64_t unix_ms = 0;
+    bool has_driven = false;
+    int age = 0;
+  };
+
+  static std::optional<Parting> parting_of(const Track& track);
+  // Starts the track anew for a fix. Returns where the car was before, if that is known and not long ago.
+  std::optional<Parting> restart(Track& track, const Fix& fix);
   // Whether the fix is to be believed.
   bool search(Track& track, const Fix& fix, const Sighting& sighting);
+  // Takes the first leg of a track that has a parting before it.
+  void bridge(Track& track, const Parting& parting, const Sighting& sighting, const Leg& leg, Use use);
   void report(Track& track, const Leg& leg, Use use);
   void list(const Fix& fix, std::optional<Spot> spot);
 
@@ -64,6 +84,7 @@ class Matcher {
   bool lists_matches_;
   Output output_;
   Observations unused_;
+  std::unordered_map<DriverHash, Parting> partings_;
 };
 
 }  // namespace kestrel::traffic

@@ -18,6 +18,8 @@ class Receiver {
   // Standard deviations, of the place on each axis and of the reported speed.
   float error_m() const { return error_m_; }
   float speed_error_m_s() const;
+  // The first of these by the device's own word.
+  float claimed_m() const { return claimed_m_; }
   // How far the error alone may seem to move a car in so long.
   float jitter_m(float elapsed_s) const;
 

@@ -38,13 +38,13 @@ void Shard::advance(int64_t now_unix_ms) {
   plan_jobs();
   for (size_t i = 0; i < jobs_.size(); ++i) {
     prefetch_for(i);
-    const auto& [fix, use] = queue_[jobs_[i].queued];
+    const auto& [fix, late_s, use] = queue_[jobs_[i].queued];
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
     if (use == Use::kTracksOnly && is_superseded(i)) {
       tracks_[track].note_time(fix.unix_ms);
     } else {
-      matcher_.follow(tracks_[track_for(fix, track)], fix, use, now_unix_ms);
+      matcher_.follow(tracks_[track_for(fix, track)], fix, late_s, use, now_unix_ms);
     }
   }
   queue_.clear();
@@ -140,9 +140,14 @@ void Shard::prefetch_for(size_t job) const {
 }
 
 void Shard::drop_silent_tracks() {
+  matcher_.age_partings();
   size_t kept = 0;
   for (size_t track = 0; track < tracks_.size(); ++track) {
-    if (was_heard_[track]) std::swap(tracks_[kept++], tracks_[track]);
+    if (was_heard_[track]) {
+      std::swap(tracks_[kept++], tracks_[track]);
+    } else {
+      matcher_.part_from(tracks_[track]);
+    }
   }
   tracks_.resize(kept);
   was_heard_.assign(kept, false);

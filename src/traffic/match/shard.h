@@ -13,7 +13,9 @@ class Shard {
  public:
   Shard(const PieceGraph& graph, bool lists_matches);
 
-  void add(const Fix& fix, Use use) { queue_.push_back({fix, use}); }
+  void add(const Fix& fix, int64_t received_unix_ms, Use use) {
+    queue_.push_back({fix, static_cast<float>(std::max<int64_t>(0, received_unix_ms - fix.unix_ms)) * 1e-3F, use});
+  }
   // Matches the queued fixes.
   void advance(int64_t now_unix_ms);
   // Drops the tracks that have had no fix since the last call.
@@ -25,6 +27,7 @@ class Shard {
  private:
   struct Queued {
     Fix fix;
+    float late_s = 0;
     Use use = Use::kEvidence;
   };
   // A queued fix and its track, ordered by track and then by arrival.

@@ -1,0 +1,268 @@
+#include "traffic/estimate/bounds.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "traffic/arithmetic.h"
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr float kSureCreep = 0.3F;
+constexpr float kSureMove = 0.5F;
+// One driver will do for a queue beside one of this weight.
+constexpr float kWeightBeside = 0.6F;
+// A car may be held up for this long before it is reported.
+constexpr int32_t kUnreportedS = 8;
+
+// A queue surely moves between these speeds, and has stalled once two cars have been still for between these times.
+constexpr float kStandingSpeed = 0.15F;
+constexpr float kMovingSpeed = 0.35F;
+constexpr float kStallingS = 70;
+constexpr float kStalledS = 100;
+// A moving queue is at most this much slower than its cars. The road beyond them counts for at most the first time, and
+// for the second once cars have got through.
+constexpr float kMovingSlack = 1.38F;
+constexpr float kPresumedS = 170;
+constexpr float kLaterPresumedS = 30;
+
+// A car has got through if it queued for this long. That tells of the queue for the second time.
+constexpr int32_t kQueuedS = 30;
+constexpr int32_t kOutflowS = 150;
+// Such cars leave within this distance of a queue's head while it lasts, and further back when it dissolves.
+constexpr float kHeadM = 100;
+// A queue may have changed once the latest left between these times ago, or once a held car has taken between these
+// multiples of their time.
+constexpr float kFreshOutflowS = 45;
+constexpr float kStaleOutflowS = 75;
+constexpr float kSameRatio = 1.1F;
+constexpr float kWorseRatio = 1.4F;
+// A cell costs between these multiples of what cars have lost on it, in a mean that fades over this time.
+constexpr float kLeastOfLosses = 0.95F;
+constexpr float kMostOfLosses = 1.4F;
+constexpr float kTrailMemoryS = 90;
+
+// It is a rank if more than this share of its cars were passed, or never drove in.
+constexpr float kMostAsideShare = 0.15F;
+// So is a long and slow single file that leaves no room for any but probe cars.
+constexpr int kRankCars = 15;
+constexpr float kRankSpeed = 0.4F;
+constexpr float kShortestCarM = 5;
+constexpr float kLongestSlotM = 11;
+
+int32_t lasted_s(const Spell& spell) { return spell.heard - spell.since; }
+
+// One who gets past a car soon after it has stopped starts its wait anew.
+bool is_waiting(const Spell& spell) {
+  if (spell.creeping > kSureCreep || spell.moved_up > kSureMove) return false;
+  const bool was_passed_early = spell.overtakers != 0 && spell.overtaken - spell.since < Spell::kLongestRedS;
+  const int32_t until = spell.is_pulling_away ? spell.heard : std::min(spell.heard + kUnreportedS, 0);
+  return spell.is_aside() || until - (was_passed_early ? spell.overtaken : spell.since) <= Spell::kLongestRedS;
+}
+
+bool is_traffic(const Spell& spell) { return spell.drove_in && !spell.is_aside(); }
+
+bool was_seen_to_leave(const Spell& spell) { return spell.got_away && spell.is_pulling_away; }
+
+bool has_got_through(const Spell& spell) {
+  return was_seen_to_leave(spell) && is_traffic(spell) && spell.moved_up > kSureMove && lasted_s(spell) >= kQueuedS &&
+         spell.heard > -kOutflowS;
+}
+
+// What a queue's cars have done, in all.
+struct Cars {
+  // Takes one trace of each spell.
+  void add(const Spell& spell, Corridors::Halts halts);
+  float speed_m_s() const { return gained_m / spent_s; }
+  bool is_rank(float length_m) const;
+
+  int all = 0;
+  int not_waiting = 0;
+  int aside = 0;
+  // Those whom just one has passed, and whether that was ever another driver.
+  int passed_once = 0;
+  std::optional<DriverTag> passer;
+  bool has_two_passers = false;
+  // The rest is of the cars that are not aside.
+  int creeping = 0;
+  int held = 0;
+  int through = 0;
+  int32_t longest_s = 0;
+  int32_t longest_held_s = 0;
+  int32_t longest_through_s = 0;
+  int32_t outflow_age_s = kOutflowS;
+  // The longest two times for which a held car has been still.
+  int32_t stillest_s = 0;
+  int32_t next_stillest_s = 0;
+  float spent_s = 0.01F;
+  float gained_m = 0;
+};
+
+void Cars::add(const Spell& spell, Corridors::Halts halts) {
+  ++all;
+  not_waiting += halts == Corridors::kNever || !is_waiting(spell);
+  if (!is_traffic(spell)) {
+    ++aside;
+    return;
+  }
+  if (spell.overtakers != 0) {
+    ++passed_once;
+    has_two_passers |= std::exchange(passer, spell.overtaker).value_or(spell.overtaker) != spell.overtaker;
+  }
+  creeping += spell.creeping > kSureCreep;
+  longest_s = std::max(longest_s, lasted_s(spell));
+  spent_s += spell.spent_s;
+  gained_m += spell.gained_m;
+  if (has_got_through(spell)) {
+    ++through;
+    longest_through_s = std::max(longest_through_s, lasted_s(spell));
+    outflow_age_s = std::min(outflow_age_s, -spell.heard);
+  }
+  if (spell.got_away) return;
+  held += !spell.is_pulling_away;
+  longest_held_s = std::max(longest_held_s, lasted_s(spell));
+  next_stillest_s = std::max(next_stillest_s, std::min(stillest_s, spell.heard - spell.moved));
+  stillest_s = std::max(stillest_s, spell.heard - spell.moved);
+}
+
+bool Cars::is_rank(float length_m) const {
+  const int passed = aside + (has_two_passers ? passed_once : 0);
+  if (static_cast<float>(passed) > kMostAsideShare * static_cast<float>(all)) return true;
+  if (held < kRankCars || speed_m_s() > kRankSpeed) return false;
+  const float slot_m = length_m / static_cast<float>(held);
+  return slot_m > kShortestCarM && slot_m < kLongestSlotM;
+}
+
+// What cars have lost on one cell.
+struct Losses {
+  void add(const Trace& trace, float lost_s);
+  float mean_s() const { return sum_s / weight; }
+  // A queue that the latest two cars did not meet has gone.
+  float least_s() const { return cars < 2 ? 0 : std::min(mean_s(), std::max(latest[0].second, latest[1].second)); }
+
+  float sum_s = 0;
+  float weight = 0;
+  int cars = 0;
+  // When the latest two left, the later one first, and what they lost.
+  std::array<std::pair<int32_t, float>, 2> latest{{{INT32_MIN, 0}, {INT32_MIN, 0}}};
+};
+
+// A trail ages from when its car left it. While the car is on it, or has fallen silent, it does not.
+void Losses::add(const Trace& trace, float lost_s) {
+  const int32_t age_s = std::max((trace.spell->got_away ? 0 : trace.spell->heard) - trace.mark->until, 0);
+  const float share = faded(static_cast<float>(age_s) / kTrailMemoryS);
+  sum_s += share * lost_s;
+  weight += share;
+  ++cars;
+  latest[1] = std::max(latest[1], {trace.mark->until, lost_s});
+  if (latest[1] > latest[0]) std::swap(latest[0], latest[1]);
+}
+
+// The time on a mark, with that which passed before the car was next reported.
+float seconds_on(const Trace& trace) {
+  const Spell& spell = *trace.spell;
+  const Spell::Mark& mark = *trace.mark;
+  const int32_t until = trace.is_last() ? mark.until : std::max(mark.until, std::next(&mark)->since);
+  const bool is_first = &mark == &spell.marks.front() && mark.since - spell.since <= 2 * kUnreportedS;
+  return static_cast<float>(until - (is_first ? std::min(mark.since, spell.since) : mark.since));
+}
+
+float end_m(const CellDelay& cell) { return cell.from_m + cell.length_m; }
+
+float overlap_m(const CellDelay& cell, float from_m, float to_m) {
+  return std::max(std::min(to_m, end_m(cell)) - std::max(from_m, cell.from_m), 0.F);
+}
+
+// Only the cells that a car has left behind count. If it has got away, it has lost nothing on those ahead.
+void add_trail(const Trace& trace, std::span<const CellDelay> cells, std::span<Losses> losses) {
+  constexpr float kLeastM = 0.5F;
+  const bool has_left = !trace.is_last() || trace.spell->got_away;
+  const float to_m = std::max(trace.to_m, trace.from_m + 2 * kLeastM);
+  const float s_per_m = seconds_on(trace) / (to_m - trace.from_m);
+  for (auto cell = std::ranges::lower_bound(cells, trace.from_m + kLeastM, {}, end_m); cell != cells.end(); ++cell) {
+    if (!has_left && end_m(*cell) > to_m) return;
+    if (cell->from_m >= to_m - kLeastM && !(trace.is_last() && was_seen_to_leave(*trace.spell))) return;
+    losses[cell - cells.begin()].add(
+        trace, overlap_m(*cell, trace.from_m, to_m) * std::max(s_per_m - 1 / cell->free_m_s, 0.F));
+  }
+}
+
+}  // namespace
+
+Bounds::Bounds(const Corridors& corridors, std::span<const Trace> traces, float weight_beside) : traces_(traces) {
+  const Trace& head = *std::ranges::max_element(traces, {}, &Trace::to_m);
+  head_m_ = head.to_m;
+  tail_m_ = std::ranges::min(traces, {}, &Trace::from_m).from_m;
+  Cars cars;
+  int left_from_inside = 0;
+  const Spell* previous = nullptr;
+  for (const Trace& trace : traces) {
+    if (std::exchange(previous, trace.spell) != trace.spell) cars.add(*trace.spell, corridors[trace.mark->index].halts);
+    left_from_inside += trace.is_last() && has_got_through(*trace.spell) && trace.to_m < head_m_ - kHeadM;
+  }
+
+  only_waits_ = cars.not_waiting < (weight_beside < kWeightBeside ? 2 : 1);
+  const bool is_at_lights = corridors[head.mark->index].halts == Corridors::kForLights;
+  if (is_at_lights && cars.longest_s <= Spell::kLongestRedS && cars.creeping < 2)
+    red_s_ = static_cast<float>(cars.longest_s);
+
+  const float flowing = 1 - ramp(static_cast<float>(cars.next_stillest_s), kStallingS, kStalledS);
+  moving_ = flowing * ramp(cars.speed_m_s(), kStandingSpeed, kMovingSpeed);
+  const auto outflow_age_s = static_cast<float>(cars.outflow_age_s);
+  if (cars.through >= 2) {
+    const float ratio =
+        static_cast<float>(cars.longest_held_s) / static_cast<float>(cars.longest_through_s + kUnreportedS);
+    steady_ = flowing * (1 - ramp(outflow_age_s, kFreshOutflowS, kStaleOutflowS)) *
+              (1 - ramp(ratio, kSameRatio, kWorseRatio));
+  }
+  has_outflow_ = cars.through != 0;
+  const bool has_dissolved = cars.held == 0 && (left_from_inside >= 2 || outflow_age_s > kFreshOutflowS);
+  is_proven_ = has_outflow_ && !has_dissolved && !cars.is_rank(head_m_ - tail_m_);
+}
+
+void Bounds::apply(std::span<CellDelay> cells) const {
+  limit_presumed_road(cells);
+  if (has_outflow_) follow_trails(cells);
+  if (red_s_ > 0) limit_red_light(cells);
+}
+
+// Nobody knows how far a moving queue reaches beyond its probe cars, so that road counts for only so much.
+void Bounds::limit_presumed_road(std::span<CellDelay> cells) const {
+  const auto bounded_s = [](const CellDelay& cell) {
+    return std::min(cell.lost_s, kMovingSlack * cell.measured_s_per_m * cell.length_m);
+  };
+  const auto seen_share = [this](const CellDelay& cell) {
+    return overlap_m(cell, tail_m_, head_m_) / std::max(cell.length_m, 0.1F);
+  };
+  float presumed_s = 0.01F;
+  for (const CellDelay& cell : cells) presumed_s += (1 - seen_share(cell)) * bounded_s(cell);
+  const float kept = std::min((has_outflow_ ? kLaterPresumedS : kPresumedS) / presumed_s, 1.F);
+  for (CellDelay& cell : cells)
+    cell.lost_s = std::lerp(cell.lost_s, bounded_s(cell) * std::lerp(kept, 1.F, seen_share(cell)), moving_);
+}
+
+// A cell costs about what the latest cars lost on it.
+void Bounds::follow_trails(std::span<CellDelay> cells) const {
+  std::vector<Losses> losses(cells.size());
+  for (const Trace& trace : traces_) {
+    if (is_traffic(*trace.spell)) add_trail(trace, cells, losses);
+  }
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    if (losses[cell].cars == 0) continue;
+    float& lost_s = cells[cell].lost_s;
+    lost_s = std::lerp(lost_s, std::min(lost_s, kMostOfLosses * losses[cell].mean_s()), steady_);
+    if (is_proven_) lost_s = std::max(lost_s, kLeastOfLosses * losses[cell].least_s());
+  }
+}
+
+void Bounds::limit_red_light(std::span<CellDelay> cells) const {
+  float all_s = 0.01F;
+  for (const CellDelay& cell : cells) all_s += cell.lost_s;
+  for (CellDelay& cell : cells) cell.lost_s *= std::min(red_s_ / all_s, 1.F);
+}
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,209 @@
+// Jams whose fixes come late, twice, seldom, under a wrong clock, or for a while not at all.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "traffic/street.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// Cars on a side street, 900 m from the jams, which keep the place's feed alive.
+void add_other_traffic(Street& street, int from_s, int until_s, double gap_s) {
+  street.add_stream({"LBA", static_cast<double>(from_s), {{15}}}, static_cast<int>((until_s - from_s) / gap_s), gap_s);
+}
+
+// Eight cars drive in, creep for 40 s at the start of a segment, and fall silent.
+void add_brief_creep(Street& street, const std::string& route, double silent_s, double upload_s = 0) {
+  for (int car = 0; car < 8; ++car) {
+    street.add({.route = route,
+                .start_s = silent_s - 49,
+                .phases = {{15, 9 - 0.5 * car}, {0.6, 40 + 0.5 * car}},
+                .sent = [upload_s](double second) { return std::max(second, upload_s); }});
+  }
+}
+
+TEST(BrokenFeed, AStandstillOutlastsAGapInItsFixes) {
+  for (const Road& road : {kMotorway, kMain, kSideStreet}) {
+    for (const int gap_s : {100, 350, 450, 1200}) {
+      for (const bool is_delivered : {false, true}) {
+        for (const bool are_others_heard : {false, true}) {
+          SCOPED_TRACE(testing::Message() << road << ", " << gap_s << " s, delivered " << is_delivered
+                                          << ", others heard " << are_others_heard);
+          Street street{road};
+          const double back_s = 400 + gap_s;
+          const auto sent = [=](double second) -> std::optional<double> {
+            if (second < 400 || second > back_s) return second;
+            return is_delivered ? std::optional{back_s} : std::nullopt;
+          };
+          for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+          if (are_others_heard) add_other_traffic(street, 0, 2000, 1);
+          street.run_until(380 + gap_s);
+          street.take_over();
+          EXPECT_GT(street.delays(430 + gap_s, 2000).least_s, 700);
+        }
+      }
+    }
+  }
+}
+
+TEST(BrokenFeed, CarsThatStopWhileUnheardAreAStandstill) {
+  for (const auto& [road, gap_s] : {std::pair{kMotorway, 80}, {kMain, 80}, {kMain, 300}, {kMotorway, 1000}}) {
+    Street street{road};
+    const auto sent = [gap_s](double second) {
+      return second < 190 || second > 190 + gap_s ? std::optional{second} : std::nullopt;
+    };
+    for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+    EXPECT_GT(street.delays(310 + gap_s, 1500).least_s, 700) << road << ", " << gap_s << " s";
+  }
+}
+
+TEST(BrokenFeed, ALateFeedShowsItsJams) {
+  for (const double late_s : {120, 330, 480, 580}) {
+    for (const auto& [length_m, m_s] : {std::pair{300, 1.0}, {80, 0.5}}) {
+      Street street{kMain};
+      const Speeds speeds = street.queue(900, length_m, m_s);
+      street.drive_every(15, speeds, 0, 1500, {.upload_delay_s = late_s});
+      const Street::Range delays = street.delays(1100, 1500);
+      EXPECT_GT(delays.least_s, street.true_delay_s(speeds, 0) / 1.6) << late_s << " s late, " << length_m << " m";
+      EXPECT_LT(delays.most_s, street.true_delay_s(speeds, 0) * 1.6) << late_s << " s late, " << length_m << " m";
+    }
+  }
+}
+
+TEST(BrokenFeed, ALateSenderRaisesNoJamWhereTimelyCarsDrive) {
+  Street street{kMain};
+  const Speeds speeds = street.queue(900, 300, 1, 0, 600);
+  street.drive_every(15, speeds, 0, 1500, {.upload_delay_s = 400});
+  street.drive_every(45, speeds, 0, 1500);
+  EXPECT_LT(street.delays(780, 1500).most_s, 40);
+}
+
+TEST(BrokenFeed, ABatchCountsHoweverLongItWaited) {
+  for (const int late_s : {0, 230}) {
+    for (const int outage_s : {100, 320, 2000}) {
+      Street street{kMain};
+      add_other_traffic(street, 0, 3000, 2);
+      add_brief_creep(street, "FGH", 300 - late_s, 301);
+      street.run_until(300);
+      street.stall_until(300 + outage_s);
+      EXPECT_GT(street.delays(305 + outage_s, 305 + outage_s).least_s, 100) << late_s << " s, " << outage_s << " s";
+      street.take_over();
+      EXPECT_GT(street.delays(310 + outage_s, 400 + outage_s).least_s, 100) << late_s << " s, " << outage_s << " s";
+      EXPECT_LT(street.delays(620 + outage_s, 640 + outage_s).most_s, 40) << late_s << " s, " << outage_s << " s";
+    }
+  }
+}
+
+TEST(BrokenFeed, ABatchThatWaitedYieldsToCarsThatGotThroughMeanwhile) {
+  Street street{kMain};
+  add_brief_creep(street, "FGH", 300, 301);
+  for (const int second : {400, 450}) street.pass_at(second);
+  street.run_until(300);
+  street.stall_until(800);
+  EXPECT_LT(street.delays(805, 900).most_s, 10);
+}
+
+TEST(BrokenFeed, AFeedThatHasMostlyFailedEndsNoJam) {
+  for (const double share_left : {0.03, 0.05, 0.15}) {
+    Street street{kMain};
+    add_other_traffic(street, 0, 400, 0.2);
+    add_other_traffic(street, 400, 5000, 0.2 / share_left);
+    const auto sent = [](double second) { return second < 400 ? std::optional{second} : std::nullopt; };
+    for (int place = 0; place < 8; ++place) street.halt(place, 200 + 3 * place, {.sent = sent});
+    EXPECT_GT(street.delays(400, 900).least_s, 300) << share_left;
+    street.take_over();
+    EXPECT_GT(street.delays(905, 1200).least_s, 300) << share_left;
+    EXPECT_LT(street.delays(4500, 4500).most_s, 100) << share_left;
+  }
+}
+
+TEST(BrokenFeed, ASilentJamLastsFiveMinutesWhoeverElseIsHeldUp) {
+  for (const std::string route : {"DEF", "HIJ", "FGH"}) {
+    Street street{kMain};
+    add_other_traffic(street, 0, 800, 1);
+    add_brief_creep(street, "FGH", 200);
+    if (route != "FGH") add_brief_creep(street, route, 300);
+    street.add({route, 230, {{15, 6}, {0.6, 60}}});
+    for (int second = 205; second < 495; second += 5) {
+      street.run_until(second);
+      ASSERT_LT(street.kmh("FG"), 8) << route << " at " << second;
+    }
+    EXPECT_LT(street.delays(660, 700).most_s, 40) << route;
+  }
+}
+
+TEST(BrokenFeed, ABatchThatIsSentAgainRevivesNoJam) {
+  for (const int again_s : {420, 560, 800}) {
+    for (const double clock_ahead_s : {0, 200}) {
+      Street street{kMain};
+      street.drive_every(15, street.queue(700, 600, 1.5, 0, 300), 20, 240, {.clock_ahead_s = clock_ahead_s});
+      for (const auto& [at_s, fix] : std::multimap{street.uploads()}) {
+        if (at_s >= 240 && at_s < 295) street.upload(fix, clock_ahead_s == 0 ? again_s : 340);
+      }
+      street.run_until(clock_ahead_s == 0 ? again_s - 30 : 335);
+      if (clock_ahead_s == 0) street.take_over();
+      EXPECT_LT(street.delays(again_s, again_s + 200).most_s, 40) << again_s << " s, clock " << clock_ahead_s;
+    }
+  }
+}
+
+TEST(BrokenFeed, ClocksThatAreBehindHideNoStandstill) {
+  using Clocks = std::vector<double>;
+  for (const Clocks& behind_s : {Clocks{0, 90, 150}, {150, 150, 150}, {180, 180, 180, 180}, {280, 0, 400}}) {
+    for (const Road& road : {kMotorway, kMain}) {
+      Street street{road};
+      for (int second = 100; second < 495; second += 20) street.pass_at(second);
+      for (int place = 0; place < std::ssize(behind_s); ++place)
+        street.halt(place, 500 + 3 * place, {.clock_ahead_s = -behind_s[place]});
+      EXPECT_GT(street.delays(630, 1500).least_s, 200) << road << ", " << testing::PrintToString(behind_s);
+    }
+  }
+}
+
+TEST(BrokenFeed, AQueueShowsUnderFixesThatAreFarApart) {
+  for (const Road& road : {kMotorway, kMain}) {
+    for (const double every_s : {60, 90, 120}) {
+      Street street{road};
+      const Speeds speeds = street.queue(900, 300, 1);
+      street.drive_every(15, speeds, 0, 1200, {.every_s = every_s});
+      const Street::Range delays = street.delays(700, 1200);
+      EXPECT_GT(delays.least_s, street.true_delay_s(speeds, 0) / 2) << road << ", every " << every_s << " s";
+      EXPECT_LT(delays.most_s, street.true_delay_s(speeds, 0) * 2.5) << road << ", every " << every_s << " s";
+    }
+  }
+}
+
+// Drives a car that has no fixes from 850 m to 1,250 m.
+void drive_through_tunnel(Street& street, const Speeds& speeds, double start_s) {
+  const double enters_s = start_s + 850 / kMain.m_s();
+  const double leaves_s = start_s + 1250 / kMain.m_s() + street.true_delay_s(speeds, start_s);
+  street.drive(speeds, start_s, {.sent = [=](double second) {
+                 return second < enters_s || second > leaves_s ? std::optional{second} : std::nullopt;
+               }});
+}
+
+TEST(BrokenFeed, AQueueInATunnelShowsUntilItEnds) {
+  for (const double m_s : {0.7, 1.0, 2.0}) {
+    Street street{kMain};
+    const Speeds speeds = street.queue(900, 300, m_s, 0, 1200);
+    for (int start_s = 0; start_s < 1600; start_s += 15) drive_through_tunnel(street, speeds, start_s);
+    const Street::Range delays = street.delays(650, 1200);
+    EXPECT_GT(delays.least_s, street.true_delay_s(speeds, 0) / 1.6) << m_s;
+    EXPECT_LT(delays.most_s, street.true_delay_s(speeds, 0) * 1.6) << m_s;
+    EXPECT_LT(street.delays(1340, 1600).most_s, 40) << m_s;
+  }
+}
+
+TEST(BrokenFeed, DriversWhoSwitchOffForABreakMakeNoJam) {
+  for (const int drivers : {1, 4}) {
+    Street street{kMain};
+    for (int driver = 0; driver < drivers; ++driver)
+      drive_through_tunnel(street, street.queue(1100, 99, 0.0, 0, 400 + 20 * driver), 20 * driver);
+    if (drivers > 1) street.drive_every(60, street.free_flow(), 0, 900);
+    EXPECT_LT(street.delays(5, 900).most_s, 30) << drivers;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::traffic

@@ -1,0 +1,197 @@
+// Jams and free roads whose true delay is beyond doubt, over several roads, lengths, speeds and gaps between cars.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "traffic/street.h"
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr std::array kThreeRoads{kMotorway, kMain, kSideStreet};
+
+struct Creep {
+  friend std::ostream& operator<<(std::ostream& out, const Creep& creep) {
+    return out << creep.length_m << " m at " << creep.m_s << " m/s";
+  }
+
+  double length_m = 0;
+  double m_s = 0;
+};
+
+void expect_about(const Street::Range& delays, double true_s, double factor) {
+  EXPECT_GT(delays.least_s, true_s / factor) << "of " << true_s;
+  EXPECT_LT(delays.most_s, true_s * factor) << "of " << true_s;
+}
+
+TEST(PlainJams, ALastingQueueCostsWhatItsCarsLose) {
+  for (const Road& road : kThreeRoads) {
+    for (const Creep creep : {Creep{50, 0.3}, {80, 0.5}, {100, 1}, {200, 0.5}, {200, 1.5}, {500, 1}}) {
+      for (const double gap_s : {6, 15, 40}) {
+        SCOPED_TRACE(testing::Message() << road << ", " << creep << ", a car every " << gap_s << " s");
+        Street street{road};
+        const Speeds speeds = street.queue(730 + 3 * gap_s, creep.length_m, creep.m_s);
+        street.drive_every(gap_s, speeds, 0, 1300, {.has_sensors = gap_s != 6 || creep.m_s < 1});
+        const double true_s = street.true_delay_s(speeds, 0);
+        expect_about(street.delays(static_cast<int>(true_s) / 5 * 5 + 220, 1300), true_s, 1.6);
+      }
+    }
+  }
+}
+
+// As at a checkpoint, where each car is let through after 15 s.
+TEST(PlainJams, AQueueThatMovesUpCarByCarCostsWhatItsCarsLose) {
+  for (const Road& road : kThreeRoads) {
+    for (const double length_m : {70, 150}) {
+      SCOPED_TRACE(testing::Message() << road << ", " << length_m << " m");
+      Street street{road};
+      const auto moves_up = [](double, double second) { return std::fmod(second, 15) < 11 ? 0 : 1.8; };
+      const Speeds speeds = street.queue(930, length_m, moves_up);
+      street.drive_every(30, speeds, 0, 1300);
+      expect_about(street.delays(600, 1300), street.true_delay_s(speeds, 0), 1.6);
+    }
+  }
+}
+
+TEST(PlainJams, AQueueInsideALongSegmentLasts) {
+  for (const Road& road : {kMotorway, kMain}) {
+    for (const double block_m : {1000, 2600, 5600}) {
+      SCOPED_TRACE(testing::Message() << road << ", segments of " << block_m << " m");
+      Street street{road, {block_m}};
+      const Speeds speeds = street.queue(1.3 * block_m, 200, 1);
+      for (int start_s = 0; start_s < 1500; start_s += 15) street.drive(speeds, start_s, {}, 1500);
+      expect_about(street.delays(850, 1500), 200 - 200 / road.m_s(), 1.6);
+    }
+  }
+}
+
+TEST(PlainJams, ANewShortQueueIsNotFarOverstated) {
+  for (const Road& road : kThreeRoads) {
+    for (const Creep creep : {Creep{60, 0.5}, {100, 0.5}, {100, 1}, {150, 1.5}}) {
+      for (const double gap_s : {6, 15, 30}) {
+        SCOPED_TRACE(testing::Message() << road << ", " << creep << ", a car every " << gap_s << " s");
+        Street street{road};
+        const Speeds speeds = street.queue(1050, creep.length_m, creep.m_s, 300);
+        street.drive_every(gap_s, speeds, 0, 600);
+        EXPECT_LT(street.delays(300, 600).most_s, 3.5 * street.true_delay_s(speeds, 300));
+      }
+    }
+  }
+}
+
+TEST(PlainJams, ANewLongQueueShowsWithHalfOfItsDelayInTwoMinutes) {
+  for (const Road& road : {kMain, kSideStreet}) {
+    for (const Creep creep : {Creep{300, 0.5}, {600, 1}, {600, 2}}) {
+      SCOPED_TRACE(testing::Message() << road << ", " << creep);
+      Street street{road};
+      const Speeds speeds = street.queue(650, creep.length_m, creep.m_s, 300);
+      street.drive_every(15, speeds, 0, 900);
+      EXPECT_GT(street.delays(420, 900).least_s, street.true_delay_s(speeds, 300) / 2);
+    }
+  }
+}
+
+// The waves run backwards at 5 m/s.
+TEST(PlainJams, StopAndGoHasASteadyDelay) {
+  struct Waves {
+    Road road;
+    double stands_s = 0;
+    double rolls_s = 0;
+    double m_s = 0;
+  };
+  for (const Waves waves : {Waves{kMain, 30, 30, 11},
+                            {kMain, 20, 20, 11},
+                            {kMain, 45, 45, 11},
+                            {kMain, 60, 45, 11},
+                            {kMain, 30, 20, 7},
+                            {kSideStreet, 45, 30, 6},
+                            {kMotorway, 30, 30, 15}}) {
+    for (const double gap_s : {8, 15, 25}) {
+      SCOPED_TRACE(testing::Message() << waves.road << ", stands " << waves.stands_s << " s, rolls " << waves.rolls_s
+                                      << " s, a car every " << gap_s << " s");
+      Street street{waves.road};
+      const Speeds speeds = street.queue(
+          500, 800,
+          [waves](double at_m, double second) {
+            return std::fmod(second + at_m / 5, waves.stands_s + waves.rolls_s) < waves.stands_s ? 0 : waves.m_s;
+          },
+          200);
+      street.drive_every(gap_s, speeds, 0, 1000);
+      expect_about(street.delays(410, 1000), street.true_delay_s(speeds, 400), 2.2);
+    }
+  }
+}
+
+TEST(PlainJams, ARedLightNeverCostsMoreThanItsRed) {
+  for (const Road& road : {kMain, kRoads[2]}) {
+    for (const auto& [red_s, green_s] : {std::pair{45, 45}, {75, 45}, {90, 30}}) {
+      for (const int gap_s : {4, 8, 20}) {
+        SCOPED_TRACE(testing::Message() << road << ", red for " << red_s << " s, a car every " << gap_s << " s");
+        Street street{road, {.has_lights = true}};
+        std::map<int, int> queued;
+        for (int start_s = 0; start_s < 900; start_s += gap_s) {
+          const auto [cycle, phase] = std::div(start_s + static_cast<int>(1190 / road.m_s()), red_s + green_s);
+          const int ahead = queued[cycle]++;
+          const int leaves_s = phase < red_s ? cycle * (red_s + green_s) + red_s + ahead : 0;
+          street.drive(street.queue(1190 - 7 * ahead, 99, 0.0, 0, leaves_s), start_s);
+        }
+        EXPECT_LT(street.delays(5, 900).most_s, red_s);
+      }
+    }
+  }
+}
+
+TEST(PlainJams, AStandstillBeforeLightsShowsInTwoMinutes) {
+  Street street{kMain, {.has_lights = true}};
+  for (int place = 0; place < 4; ++place) street.halt(place, 200 + 2 * place);
+  EXPECT_GT(street.delays(320, 900).least_s, 200);
+}
+
+TEST(PlainJams, CarsAtAKerbThatOthersPassCostNothing) {
+  for (const Road& road : {kMain, kSideStreet}) {
+    for (const int gap_s : {2, 10, 30}) {
+      for (const int passer_gap_s : {30, 60}) {
+        for (const int phase_s : {0, 15, 35, 50}) {
+          SCOPED_TRACE(testing::Message() << road << ", one stops every " << gap_s << " s, one passes every "
+                                          << passer_gap_s << " s from " << phase_s << " s");
+          Street street{road};
+          for (int second = 180 + phase_s; second < 900; second += passer_gap_s) street.pass_at(second);
+          for (int place = 0; place < 10; ++place) street.halt(place, 400 + gap_s * place);
+          EXPECT_LT(street.delays(400, 800).most_s, 30);
+        }
+      }
+    }
+  }
+}
+
+TEST(PlainJams, CarsInACarParkBesideTheRoadCostNothing) {
+  for (const Road& road : {kMain, kSideStreet}) {
+    for (const double off_m : {35, 45}) {
+      Street street{road};
+      const Car car{.north_m = [off_m](double at_m) { return std::clamp(at_m - 1010, 0.0, off_m); }};
+      for (int place = 0; place < 5; ++place) street.halt(place, 200 + 10 * place, car);
+      EXPECT_LT(street.delays(200, 900).most_s, 30) << road << ", " << off_m << " m off";
+    }
+  }
+}
+
+TEST(PlainJams, AStandstillIsBackSoonAfterAFewVehiclesGetBy) {
+  for (const Road& road : kThreeRoads) {
+    for (const int passers : {2, 3}) {
+      Street street{road};
+      for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place);
+      for (int passer = 0; passer < passers; ++passer) street.pass_at(400 - 10 * passer);
+      EXPECT_GT(street.delays(520, 1500).least_s, 500) << road << ", " << passers << " passers";
+    }
+  }
+}
+
+TEST(PlainJams, ALongLineAtAKerbStaysNoJamWhenItsPassersPause) {
+  Street street{kMain};
+  for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place);
+  for (const int second : {250, 300, 370, 560, 580, 900}) street.pass_at(second);
+  EXPECT_LT(street.delays(200, 1200).most_s, 30);
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
