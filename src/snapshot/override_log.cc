@@ -19,11 +19,6 @@ constexpr size_t kStepBytes = size_t{4} << 20;
 // Well within what one call to the store can carry.
 constexpr size_t kMaxBlobBytes = size_t{16} << 20;
 
-net::Task<bool> is_lost(store::StoreClient& store, store::BlobHash hash) {
-  const Result<std::string> blob = co_await store.get_blob(hash);
-  co_return !blob && blob.error().code == Code::kNotFound;
-}
-
 // A damaged one comes out empty, and changes nothing.
 pb::Order parse_order(std::string_view bytes) {
   pb::Order order;
@@ -187,7 +182,7 @@ net::Task<Result<std::string>> get_override_roads(store::StoreClient& store, con
 net::Task<> drop_lost_overrides(store::StoreClient& store, pb::OverrideTable& table) {
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (!is_active(entry)) continue;
-    const bool speeds_lost = co_await is_lost(store, entry.blob());
+    const bool speeds_lost = co_await store.is_blob_lost(entry.blob());
     if (speeds_lost) {
       spdlog::error("override '{}' is lost from every ingest node; set it again", entry.about().name());
       entry.mutable_about()->set_expires_unix_ms(0);
@@ -196,7 +191,7 @@ net::Task<> drop_lost_overrides(store::StoreClient& store, pb::OverrideTable& ta
     const Result<std::string> roads = co_await get_override_roads(store, entry);
     if (!roads && roads.error().code == Code::kNotFound) entry.clear_roads();
     for (int fit = entry.fits_size() - 1; fit >= 0; --fit) {
-      const bool fit_lost = co_await is_lost(store, entry.fits(fit).blob());
+      const bool fit_lost = co_await store.is_blob_lost(entry.fits(fit).blob());
       if (fit_lost) entry.mutable_fits()->DeleteSubrange(fit, 1);
     }
   }

@@ -49,6 +49,21 @@ net::Task<> found_cluster(net::Scope& scope, const std::vector<std::string>& url
   for (const auto& call : calls) co_await call;
 }
 
+void add_new(std::vector<std::string>& urls, const std::vector<std::string>& more) {
+  std::ranges::copy_if(more, std::back_inserter(urls),
+                       [&](const auto& url) { return std::ranges::count(urls, url) == 0; });
+}
+
+// A call carries the operator's token, which a mistyped URL must not send out in clear.
+std::vector<std::string> as_safe_as(const std::string& model, std::vector<std::string> urls) {
+  if (!net::Address::parse(model).value_or(net::Address{}).tls) return urls;
+  std::erase_if(urls, [](const std::string& url) {
+    const net::Address address = value_or_fail(net::Address::parse(url));
+    return !address.tls && !address.is_loopback();
+  });
+  return urls;
+}
+
 std::string role_in(const Membership& membership, const Member& member) {
   const bool votes = std::ranges::count(membership.voters, member) > 0;
   if (membership.next_voters.empty()) return votes ? "voter" : "learner";
@@ -98,13 +113,25 @@ net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> u
   if (urls.empty()) co_return error(Code::kInvalidArgument, "name an ingest node to ask");
   pb::Members request;
   request.mutable_urls()->Add(members.begin(), members.end());
-  // The node that was asked may leave the cluster halfway, and then one that stays finishes the change.
-  urls.insert(urls.end(), members.begin(), members.end());
+  const std::vector<std::string> named = urls;
+  // A wanted node may be another cluster's by mistake, and must then not be asked to change that one.
+  uint64_t cluster = 0;
+  const auto may_lead = [&](const Result<pb::HelloReply>& hello) {
+    if (!hello || !hello->counts()) return false;
+    if (cluster != 0) return hello->roster().cluster() == cluster;
+    return std::ranges::any_of(named, [&](const std::string& url) { return has_known(hello->roster(), url); });
+  };
 
   Error failure{Code::kUnavailable, "no ingest node that counts could be reached"};
   for (const Instant deadline = scope.now() + timeout; scope.now() < deadline;) {
     const Hellos hellos = co_await say_hello(scope, urls);
-    const auto leader = std::ranges::find_if(hellos, [](const auto& hello) { return hello && hello->counts(); });
+    for (size_t node = 0; node < named.size() && cluster == 0; ++node) {
+      if (hellos[node] && hellos[node]->counts()) cluster = hellos[node]->roster().cluster();
+    }
+    const auto leader = std::ranges::find_if(hellos, may_lead);
+    // The node that was asked may leave the cluster halfway, and then one that stays finishes the change.
+    add_new(urls, leader != hellos.end() ? urls_of(Membership::from((*leader)->roster().membership()).all_voters())
+                                         : as_safe_as(named.front(), members));
     if (leader != hellos.end()) {
       const std::string& url = urls[leader - hellos.begin()];
       const Result<pb::Nothing> changed = co_await scope.call(url, wire::kChangeMembers, request, kChangeTimeout);

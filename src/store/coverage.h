@@ -43,6 +43,17 @@ struct Receipt {
   Position position;
 };
 
+// A stretch of one log in which its writer, at a later start, knew of no acknowledged batch.
+struct Gap {
+  bool holds(const Receipt& receipt) const {
+    return receipt.writer == writer && receipt.position > after && receipt.position.epoch < before_epoch;
+  }
+
+  MemberId writer;
+  Position after;
+  uint64_t before_epoch = 0;
+};
+
 // How far into each log someone has got: one position for each node that has ever been an ingest node.
 // The default covers nothing.
 class Coverage {

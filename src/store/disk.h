@@ -42,6 +42,8 @@ class Disk {
   struct Opened {
     // Writes that were once reported as synced are missing.
     bool lost_writes = false;
+    // Changes when the table's files are copied, and else never. A volume's snapshot keeps it.
+    uint64_t place = 0;
     std::vector<File> files;
   };
 

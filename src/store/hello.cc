@@ -19,7 +19,8 @@ net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope
 }
 
 bool has_known(const pb::Roster& roster, const std::string& url) {
-  const MemberId member = member_at(url);
+  const Result<net::Address> address = net::Address::parse(url);
+  const MemberId member = member_at(address ? address->url() : url);
   return Membership::from(roster.membership()).lists(member) ||
          std::ranges::count(roster.seen(), member.value, &pb::Progress::member) > 0;
 }

@@ -68,6 +68,10 @@ class Replica::Host final : public Node::Listener {
     scope_.post([this, listener = std::move(listener)] { listeners_.push_back(listener); });
   }
 
+  void forget_left_behind(SnapshotId id) {
+    scope_.post([this, id] { node_->part<Forks>().forget_left_behind(id); });
+  }
+
   std::shared_ptr<const ReplicaStatus> status() const {
     const std::lock_guard lock{mutex_};
     return status_;
@@ -157,6 +161,7 @@ ManifestPtr Replica::newest_committed() const { return host_->newest_committed()
 void Replica::on_committed(std::function<void(const ManifestPtr&)> listener) {
   host_->on_committed(std::move(listener));
 }
+void Replica::forget_left_behind(SnapshotId id) { host_->forget_left_behind(id); }
 std::shared_ptr<const ReplicaStatus> Replica::status() const { return host_->status(); }
 
 }  // namespace kestrel::store

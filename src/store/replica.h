@@ -39,6 +39,14 @@ struct ReplicaStatus {
   SnapshotId oldest_snapshot = 0;
   // Set while lack of room keeps the snapshots' history shorter than its budgeted time.
   std::optional<Duration> history_cut_to;
+
+  // The rest is for when a node has gone on from an old copy of its disk (replica/forks.h).
+
+  // A receipt in one of these names a batch that its writer has forgotten, whatever a coverage says.
+  std::vector<Gap> gaps;
+  // A manifest that the later ones may not have built on. Its blobs are kept until forget_left_behind().
+  ManifestPtr left_behind;
+  std::string fork_warning;
 };
 
 // One ingest node's share of the majority store. It opens the disk, finds out whether the disk can be trusted, catches
@@ -61,6 +69,8 @@ class Replica {
   ManifestPtr newest_committed() const;
   // Calls `listener` whenever that changes.
   void on_committed(std::function<void(const ManifestPtr&)> listener);
+
+  void forget_left_behind(SnapshotId id);
 
   // At most a quarter of a second old.
   std::shared_ptr<const ReplicaStatus> status() const;

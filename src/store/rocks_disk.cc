@@ -74,7 +74,10 @@ class RocksDisk final : public Disk {
   void write_file(std::string name, Bytes bytes, Done<> done) override {
     run(file_writer_, std::move(done), [this, name = std::move(name), bytes = std::move(bytes)] {
       const fs::path unfinished = folder_ / "unfinished";
-      Status status = rocksdb::WriteStringToFile(&env(), *bytes, unfinished, /*should_sync=*/true);
+      // After a power cut, a file system with no journal may still have this as a second name of the last file.
+      Status status = env().DeleteFile(unfinished);
+      if (status.ok() || status.IsPathNotFound())
+        status = rocksdb::WriteStringToFile(&env(), *bytes, unfinished, /*should_sync=*/true);
       if (status.ok()) status = env().RenameFile(unfinished, files() / name);
       return result_of(status.ok() ? sync_folder(files()) : status);
     });
@@ -132,11 +135,11 @@ class RocksDisk final : public Disk {
     if (const Result<> opened = result_of(table->open(table_folder())); !opened) return error_of(opened);
     std::vector<rocksdb::Env::FileAttributes> listed;
     Status status = env().GetChildrenFileAttributes(files(), &listed);
-    for (const fs::path& folder : {files(), folder_, folder_.parent_path()})
+    for (const fs::path& folder : {table_folder(), files(), folder_, folder_.parent_path()})
       status = status.ok() ? sync_folder(folder) : status;
     if (!status.ok()) return error(Code::kUnavailable, "{}", status.ToString());
 
-    Opened opened{.lost_writes = table->lost_writes()};
+    Opened opened{.lost_writes = table->lost_writes(), .place = table->place()};
     for (const auto& file : listed) opened.files.push_back({file.name, file.size_bytes});
     table_ = std::move(table);
     return opened;

@@ -98,6 +98,18 @@ class StoreClient::Nodes {
     co_return tl::unexpected{summarize(failures)};
   }
 
+  net::Task<bool> do_all_voters_lack(BlobHash hash) {
+    const std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, urls_, wire::kRollCall);
+    const Members voters = newest_membership_in(hellos).all_voters();
+    pb::BlobName name;
+    name.set_hash(hash);
+    for (const Member& voter : voters) {
+      const Result<pb::Blob> blob = co_await scope_.call(voter.url, wire::kGetBlob, name, kReadTimeout);
+      if (blob || blob.error().code != Code::kNotFound) co_return false;
+    }
+    co_return !voters.empty();
+  }
+
  private:
   // A thing is missing only if most nodes say so.
   static Error summarize(const std::vector<Error>& failures) {
@@ -209,6 +221,12 @@ net::Task<Result<std::string>> StoreClient::get_blob(BlobHash hash, Duration tim
   if (hash64(blob->data()) != hash)
     co_return error(Code::kDataLoss, "the blob {:016x} was damaged on its way here", hash);
   co_return std::move(*blob->mutable_data());
+}
+
+net::Task<bool> StoreClient::is_blob_lost(BlobHash hash) {
+  const Result<std::string> blob = co_await get_blob(hash);
+  if (blob || blob.error().code != Code::kNotFound) co_return false;
+  co_return co_await nodes_->do_all_voters_lack(hash);
 }
 
 net::Task<Result<Accepted>> StoreClient::accepted(Duration timeout) {

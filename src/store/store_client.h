@@ -84,6 +84,8 @@ class StoreClient {
   net::Task<Result<BlobHash>> put_blob(std::string bytes, Duration timeout = 15s);
   // Any one node that has the blob will do. The bytes are checked against the hash. `not_found` if no node has it.
   net::Task<Result<std::string>> get_blob(BlobHash hash, Duration timeout = 15s);
+  // True only if every voter says that it lacks the blob. One that is down may have the last copy.
+  net::Task<bool> is_blob_lost(BlobHash hash);
 
   net::Task<Result<Accepted>> accepted(Duration timeout = 5s);
   // Succeeds once a majority holds the manifest and its blobs, and knows that it is committed. `aborted` if it does

@@ -1,13 +1,41 @@
 // RocksDB opens without complaint when writes are missing from the middle of its history. The disk must notice.
 #include "store/rocks_disk.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
+#include <fstream>
 #include <set>
 
 #include "net/loop_thread.h"
 #include "support/temp_dir.h"
+
+namespace {
+
+std::atomic<int64_t> stats_until_failure{-1};
+std::atomic<int> syncs_of_the_mark{0};
+
+}  // namespace
+
+// These two stand in for the C library's, for RocksDB too.
+extern "C" int stat(const char* path,
+                    struct stat* facts) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  if (stats_until_failure.fetch_sub(1) != 0) return fstatat(AT_FDCWD, path, facts, 0);
+  errno = EIO;
+  return -1;
+}
+
+extern "C" int fdatasync(int file) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  std::error_code ignored;
+  if (std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored).filename() == "SYNCED")
+    ++syncs_of_the_mark;
+  return static_cast<int>(syscall(SYS_fdatasync, file));
+}
 
 namespace kestrel::store {
 namespace {
@@ -17,17 +45,34 @@ namespace fs = std::filesystem;
 class RocksDiskTest : public testing::Test {
  protected:
   template <typename T>
-  T wait_for(const std::function<void(Disk::Done<T>)>& start) {
+  Result<T> outcome_of(const std::function<void(Disk::Done<T>)>& start) {
     const auto outcome = std::make_shared<std::promise<Result<T>>>();
     thread_.run([&] { start([outcome](Result<T> result) { outcome->set_value(std::move(result)); }); });
-    return value_or_fail(outcome->get_future().get());
+    return outcome->get_future().get();
+  }
+  template <typename T>
+  T wait_for(const std::function<void(Disk::Done<T>)>& start) {
+    return value_or_fail(outcome_of(start));
   }
 
-  // Whether it admits to a loss.
-  bool open() {
+  Result<Disk::Opened> try_to_open() {
     disk_.reset();
     disk_ = make_rocks_disk(thread_.loop(), folder_.path());
-    return wait_for<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); }).lost_writes;
+    return outcome_of<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); });
+  }
+  // Whether it admits to a loss.
+  bool open() { return value_or_fail(try_to_open()).lost_writes; }
+
+  size_t size_of(const std::string& key) {
+    const auto rows =
+        wait_for<std::vector<Disk::Row>>([&](auto done) { disk_->scan(key, key + "!", 1, std::move(done)); });
+    return rows.empty() ? 0 : rows[0].value.size();
+  }
+
+  fs::path newest_log() const { return *files_named(".log").rbegin(); }
+  static std::string contents_of(const fs::path& file) {
+    std::ifstream stream{file, std::ios::binary};
+    return {std::istreambuf_iterator<char>{stream}, {}};
   }
 
   void put(const std::string& key, size_t bytes = 1) {
@@ -107,6 +152,108 @@ TEST_F(RocksDiskTest, TrustsATableFromBeforeWritesWereChained) {
   EXPECT_FALSE(open());
   put("B");
   EXPECT_FALSE(open());
+}
+
+// As a power cut leaves them on a file system with no journal. No synced write is missing, and all nodes may meet this
+// at once.
+TEST_F(RocksDiskTest, PassesOverRecordsOfAnEarlierLog) {
+  open();
+  put("A", 1);
+  const std::string stale = contents_of(newest_log());
+  put("A", 2);
+  for (const size_t writes_before : {0, 1, 3}) {
+    open();
+    for (size_t write = 0; write < writes_before; ++write) put("B");
+    disk_.reset();
+    std::ofstream{newest_log(), std::ios::binary | std::ios::app} << stale;
+    EXPECT_FALSE(open()) << writes_before;
+    EXPECT_EQ(size_of("A"), 2);
+  }
+}
+
+TEST_F(RocksDiskTest, NoticesThatRecordsOfAnEarlierLogStandInPlaceOfSyncedOnes) {
+  open();
+  put("A");
+  const std::string stale = contents_of(newest_log());
+  open();
+  put("B");
+  const std::string kept = contents_of(newest_log());
+  put("C");
+  disk_.reset();
+  std::ofstream{newest_log(), std::ios::binary} << kept << stale;
+  EXPECT_TRUE(open());
+}
+
+TEST_F(RocksDiskTest, OpensALogWhoseRecordsAppearTwice) {
+  open();
+  put("A");
+  put("B");
+  disk_.reset();
+  const std::string records = contents_of(newest_log());
+  std::ofstream{newest_log(), std::ios::binary | std::ios::app} << records;
+  std::ofstream{folder_ / "table/000099.log", std::ios::binary} << records;
+  EXPECT_FALSE(open());
+  EXPECT_EQ(size_of("B"), 1);
+}
+
+TEST_F(RocksDiskTest, SyncsItsMarkOnlyWhenThatGoesDown) {
+  open();
+  for (int write = 0; write < 9; ++write) put("A");
+  disk_.reset();
+  fs::resize_file(newest_log(), 0);
+  ASSERT_TRUE(open());
+  syncs_of_the_mark = 0;
+  put("B");
+  EXPECT_EQ(syncs_of_the_mark, 1);
+  put("C");
+  EXPECT_EQ(syncs_of_the_mark, 1);
+}
+
+TEST_F(RocksDiskTest, TakesNoFailedStatForDamage) {
+  open();
+  put("A");
+  put("L1");
+  open();
+  disk_.reset();
+  fs::copy(folder_ / "table", folder_ / "sound");
+  size_t failures = 0;
+  for (int call = 0;; ++call) {
+    disk_.reset();
+    fs::remove_all(folder_ / "table");
+    fs::copy(folder_ / "sound", folder_ / "table");
+    stats_until_failure = call;
+    const Result<Disk::Opened> opened = try_to_open();
+    if (stats_until_failure.exchange(-1) >= 0) break;
+    failures += opened ? 0 : 1;
+    EXPECT_TRUE(opened ? !opened->lost_writes : opened.error().code != Code::kDataLoss) << "at call " << call;
+  }
+  EXPECT_GT(failures, 0);
+}
+
+TEST_F(RocksDiskTest, WritesNoFileThroughASecondNameOfAnother) {
+  const auto write_file = [&](const std::string& name) {
+    wait_for<void>([&](auto done) { disk_->write_file(name, std::make_shared<std::string>(name), std::move(done)); });
+  };
+  open();
+  write_file("first");
+  fs::create_hard_link(folder_ / "blobs/first", folder_ / "unfinished");
+  open();
+  write_file("second");
+  EXPECT_EQ(contents_of(folder_ / "blobs/first"), "first");
+}
+
+TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {
+  const uint64_t place = value_or_fail(try_to_open()).place;
+  put("A");
+  disk_.reset();
+  fs::rename(folder_ / "table", folder_ / "moved");
+  fs::rename(folder_ / "moved", folder_ / "table");
+  fs::permissions(folder_ / "table/SYNCED", fs::perms::owner_all);
+  EXPECT_EQ(value_or_fail(try_to_open()).place, place);
+  disk_.reset();
+  fs::rename(folder_ / "table", folder_ / "moved");
+  fs::copy(folder_ / "moved", folder_ / "table");
+  EXPECT_NE(value_or_fail(try_to_open()).place, place);
 }
 
 }  // namespace

@@ -54,17 +54,22 @@ net::Task<Result<BlobHash>> Blobs::put(std::string bytes) {
   const Result<> written = co_await writing;
   unsynced_bytes_ -= size;
   if (!written) co_return error(Code::kUnavailable, "cannot store a blob: {}", written.error().message);
-  if (held_.try_emplace(hash, Held{size, scope_.now()}).second) bytes_ += size;
+  bytes_ += size - size_of(hash);
+  held_[hash] = {size, scope_.now(), true};
   co_return hash;
 }
 
 net::Task<Result<std::string>> Blobs::get(BlobHash hash) {
-  if (has(hash)) {
+  if (held_.contains(hash)) {
+    const bool was_checked = has(hash);
     const net::Future<Result<std::string>> reading;
     disk_.read_file(file_name(hash), deliver_to(scope_, reading));
     Result<std::string> bytes = co_await reading;
-    if (bytes ? hash64(*bytes) == hash : bytes.error().code != Code::kDataLoss) co_return bytes;
-    if (has(hash)) {
+    const bool is_sound = bytes && hash64(*bytes) == hash;
+    if (is_sound && held_.contains(hash)) held_[hash].is_checked = true;
+    if (is_sound || (!bytes && bytes.error().code != Code::kDataLoss)) co_return bytes;
+    // Unless it has been written again meanwhile.
+    if (held_.contains(hash) && has(hash) == was_checked) {
       spdlog::warn("store: the blob {} is damaged; fetching it again", file_name(hash));
       remove(hash);
     }
@@ -93,11 +98,16 @@ void Blobs::trim(const std::vector<BlobHash>& named) {
 }
 
 bool Blobs::renew(BlobHash hash) {
-  if (has(hash)) held_[hash].wanted = scope_.now();
+  if (held_.contains(hash)) held_[hash].wanted = scope_.now();
   return has(hash);
 }
 
 net::Task<Result<>> Blobs::fetch(BlobHash hash, MemberId first) {
+  const Result<std::string> own = co_await get(hash);
+  if (has(hash)) co_return Result<>{};
+  std::optional<Error> doubt;
+  if (!own && own.error().code != Code::kNotFound) doubt = own.error();
+
   Members sources = peers_.others();
   std::erase_if(sources, [&](const Member& member) { return member.id != first && !peers_.is_up(member.id); });
   // A member that can call but cannot be called would hold up every fetch that it asks for.
@@ -105,7 +115,6 @@ net::Task<Result<>> Blobs::fetch(BlobHash hash, MemberId first) {
       sources, {}, [&](const Member& member) { return std::pair{!peers_.is_up(member.id), member.id != first}; });
   pb::BlobName name;
   name.set_hash(hash);
-  std::optional<Error> doubt;
   for (const Member& source : sources) {
     Result<pb::Blob> blob = co_await scope_.call(source.url, wire::kGetBlob, name, kFetchTimeout);
     if (!blob && blob.error().code != Code::kNotFound && peers_.is_up(source.id)) doubt = blob.error();

@@ -17,16 +17,17 @@ class Blobs {
 
   void load(const std::vector<Disk::File>& files);
 
-  // True once it is synced.
-  bool has(BlobHash hash) const { return held_.contains(hash); }
-  uint64_t size_of(BlobHash hash) const { return has(hash) ? held_.at(hash).bytes : 0; }
+  // True once it is synced, and this start has seen that its bytes match its name.
+  bool has(BlobHash hash) const { return held_.contains(hash) && held_.at(hash).is_checked; }
+  // The next three count unchecked files too.
+  uint64_t size_of(BlobHash hash) const { return held_.contains(hash) ? held_.at(hash).bytes : 0; }
   uint64_t bytes() const { return bytes_; }
   std::vector<BlobHash> hashes() const;
 
   net::Task<Result<BlobHash>> put(std::string bytes);
   // A file that turns out damaged is dropped, and so fetched again later.
   net::Task<Result<std::string>> get(BlobHash hash);
-  // Fetches the blob unless it is here, asking `first` first, and keeps it for at least the time of an unnamed one.
+  // Checks the blob, or else fetches it, asking `first` first. Keeps it for at least the time of an unnamed one.
   net::Task<Result<>> hold(BlobHash hash, MemberId first = {});
 
   // Removes the blobs that are not named and have had their time.
@@ -36,6 +37,7 @@ class Blobs {
   struct Held {
     uint64_t bytes = 0;
     Instant wanted;
+    bool is_checked = false;
   };
 
   bool renew(BlobHash hash);

@@ -10,6 +10,8 @@ namespace {
 
 // How many published manifests keep their `recent_blobs`.
 constexpr int kRecentManifests = 3;
+// Each manifest has the whole table of overrides, so a history can take hundreds of MB.
+constexpr size_t kPageBytes = size_t{1} << 20;
 
 }  // namespace
 
@@ -88,15 +90,22 @@ pb::Summary Catalog::summary() const {
 
 pb::Catalog Catalog::missing_from(const pb::Summary& summary) const {
   pb::Catalog missing;
-  for (const auto& [key, held] : manifests_) {
+  size_t bytes = 0;
+  for (auto place = manifests_.rbegin(); place != manifests_.rend(); ++place) {
+    const auto& [key, held] = *place;
     const auto theirs = summary.manifests().find(key.hash);
     if (key.id < summary.oldest_wanted() || (theirs != summary.manifests().end() && theirs->second >= held.stage))
       continue;
     if (held.stage == pb::STAGE_ACCEPTED && is_superseded(*held.manifest)) continue;
+    if (bytes >= kPageBytes) {
+      missing.set_continues_at(key.id);
+      break;
+    }
     pb::StagedManifest& offered = *missing.add_manifests();
     held.manifest->save(*offered.mutable_manifest());
     offered.set_stage(held.stage);
     offered.set_age_ms(to_ms(scope_.now() - held.arrived));
+    bytes += offered.ByteSizeLong();
   }
   return missing;
 }

@@ -47,6 +47,7 @@ class Catalog {
   SnapshotId oldest_id() const { return manifests_.empty() ? 0 : manifests_.begin()->first.id; }
 
   pb::Summary summary() const;
+  // One page, newest first.
   pb::Catalog missing_from(const pb::Summary& summary) const;
   void merge(const pb::Catalog& other);
 

@@ -13,7 +13,7 @@ net::Task<> Logs::load(Coverage unneeded) {
   const Storage::Rows rows = co_await storage_.scan_all(keys::kLogBounds);
   for (const Disk::Row& row : rows) {
     const MemberId writer{keys::number_in(row.key, 0)};
-    co_await of(writer).load(row.value, unneeded.of(writer));
+    co_await of(writer).load(row.value, roster_.forks().contains(writer) ? Position{} : unneeded.of(writer));
   }
 }
 
@@ -23,6 +23,20 @@ Coverage Logs::synced_ends() const {
   Coverage ends;
   for (const auto& [writer, log] : logs_) ends.extend(Receipt{writer, log.synced_end()});
   return ends;
+}
+
+Coverage Logs::floors() const {
+  Coverage floors;
+  for (const auto& [writer, log] : logs_) floors.extend(Receipt{writer, log.floor()});
+  return floors;
+}
+
+std::vector<Gap> Logs::gaps() const {
+  std::vector<Gap> gaps;
+  for (const auto& [writer, log] : logs_) {
+    for (const Cutoff& cutoff : roster_.recent_cutoffs(writer)) gaps.push_back({writer, cutoff.last, cutoff.epoch});
+  }
+  return gaps;
 }
 
 bool Logs::has_held_probes() const {
@@ -52,8 +66,8 @@ net::Task<pb::Page> Logs::page_for_peer(MemberId writer, Position after) {
 }
 
 void Logs::take(pb::Page& page) {
-  if (storage_.is_congested()) return;
   const MemberId writer{page.writer()};
+  if (storage_.is_congested() || is_frozen(writer)) return;
   Log& log = of(writer);
   if (const Position after = wire::position_in(page.after()); log.end() < after) {
     if (!page.covered()) return;
@@ -94,7 +108,9 @@ void Logs::trim(bool short_of_space) {
     floors.extend(Receipt{writer, stretch->last});
     kept_bytes -= stretch->bytes;
   }
-  for (const Receipt& floor : floors.ends()) of(floor.writer).trim(floor.position);
+  for (const Receipt& floor : floors.ends()) {
+    if (!is_frozen(floor.writer)) of(floor.writer).trim(floor.position);
+  }
 }
 
 void Logs::shrink_caches() {
@@ -141,6 +157,12 @@ uint64_t Logs::uncovered_bytes() const {
     for (const Log::Stretch& stretch : log.stretches()) bytes += stretch.last > covered_.of(writer) ? stretch.bytes : 0;
   }
   return bytes;
+}
+
+// Until its cutoff, a start writes nothing that could displace an entry.
+bool Logs::is_frozen(MemberId writer) const {
+  const auto fork = roster_.forks().find(writer);
+  return fork != roster_.forks().end() && roster_.cutoff(writer).epoch >= fork->second;
 }
 
 }  // namespace kestrel::store

@@ -41,6 +41,9 @@ class Logs {
   // An empty one if the writer is new. It stays where it is.
   Log& of(MemberId writer);
   Coverage synced_ends() const;
+  Coverage floors() const;
+  // Those of each writer's last few starts.
+  std::vector<Gap> gaps() const;
   bool has_held_probes() const;
   uint64_t bytes() const;
 
@@ -51,6 +54,11 @@ class Logs {
 
   // Says which batches may be trimmed or skipped.
   void cover(ManifestPtr committed);
+  // What that manifest has in all of its regions.
+  const Coverage& covered() const { return covered_; }
+  // For floors that only a lost manifest covered (forks.h). Nobody can read what lies below them any more.
+  void write_off(const Coverage& floors) { written_off_.extend(floors); }
+  const Coverage& written_off() const { return written_off_; }
   // What that manifest has in any of its regions.
   const Coverage& covered_anywhere() const { return covered_anywhere_; }
   // The map whose regions have a backlog().
@@ -66,6 +74,9 @@ class Logs {
   uint64_t uncovered_bytes() const;
 
  private:
+  // The copy may hold what its writer has forgotten, and must not lose that before it is put by.
+  bool is_frozen(MemberId writer) const;
+
   net::Scope& scope_;
   Storage& storage_;
   const Roster& roster_;
@@ -74,6 +85,7 @@ class Logs {
   ManifestPtr committed_;
   Coverage covered_;
   Coverage covered_anywhere_;
+  Coverage written_off_;
 };
 
 }  // namespace kestrel::store

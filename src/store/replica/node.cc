@@ -33,6 +33,7 @@ Node::Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& r
       options_(options),
       random_(random),
       listener_(listener),
+      confirmed_(start.roster ? start.roster->cluster() : start.confirmed),
       seeds_(options.seeds.begin(), options.seeds.end()),
       storage_(scope_, disk, [this](const Error& failure) { restart(start_after(failure)); }),
       scope_(loop) {
@@ -59,8 +60,11 @@ Result<> Node::check_reached(Phase phase) const {
 }
 
 Result<> Node::admit(const pb::Header& header) {
-  // A node that is being added may have been told of no other.
-  if (phase_ == Phase::kSurveying && seeds_.size() < 4 * kMaxVoters) seeds_.insert(header.roster().url());
+  // A node that is being added may have been told of no other. But a stranger's word must not cost a cluster a disk.
+  const bool is_foreign = roster_.cluster() != 0 && header.roster().cluster() != roster_.cluster();
+  if (phase_ == Phase::kSurveying && !is_foreign && seeds_.size() < 4 * kMaxVoters)
+    seeds_.insert(header.roster().url());
+  if (is_foreign && std::ranges::count(options_.seeds, header.roster().url()) > 0) is_claimed_ = true;
   return check_reached(Phase::kJoining).and_then([&] { return peers_.take_in(header); });
 }
 
@@ -90,12 +94,15 @@ net::Task<Result<pb::Nothing>> Node::on_init(pb::InitRequest& request) {
 
 net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   if (roster_.cluster() == 0) co_return error(Code::kFailedPrecondition, "{} holds no cluster's data", options_.url);
-  if (phase_ == Phase::kCounting && peers_.hears_quorum()) {
+  const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
+  if (const Result<> running = check_reached(Phase::kSurveying); !running) co_return error_of(running);
+  if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies)) {
     co_return error(Code::kFailedPrecondition, "a majority of ingest nodes is up, so there is nothing to salvage");
   }
   const uint64_t ballot = member_change_.draw_ballot();
   roster_.raise_ballot(ballot);
   roster_.forget_cutoffs();
+  for (const std::string& seed : options_.seeds) roster_.note_known(seed);
   roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
   co_await storage_.synced();
   restart({.cause = "an operator made this the only ingest node"});
@@ -112,12 +119,8 @@ net::Task<> Node::open(const Start& start) {
   state_ = start.cause.empty() ? "opening its disk" : "starting again, because " + start.cause;
   co_await scope_.sleep(start.delay);
   const Disk::Opened opened = co_await storage_.open(start.afresh);
-  co_await roster_.load();
+  co_await roster_.load(opened);
   if (start.roster) roster_.create(*start.roster);
-  if (opened.lost_writes) {
-    spdlog::warn("store: the disk has lost writes that were synced");
-    roster_.distrust();
-  }
   blobs_.load(opened.files);
   co_await catalog_.load();
   // Every probe that is kept must be checked, and a cold disk gives only a few seconds' worth a second. So those that a
@@ -125,8 +128,10 @@ net::Task<> Node::open(const Start& start) {
   const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
   const Coverage covered = newest ? newest->covered_everywhere() : Coverage{};
   co_await logs_.load(covered);
+  co_await forks_.load();
   co_await storage_.synced();
   phase_ = Phase::kSurveying;
+  scope_.every(kTrimPeriod, [this] { storage_.after_sync([this] { disk_.purge(); }); });
 }
 
 net::Task<std::optional<uint64_t>> Node::survey() {
@@ -136,12 +141,17 @@ net::Task<std::optional<uint64_t>> Node::survey() {
                 : fmt::format("holding the data of {}, and waiting for its own cluster", roster_.other_owner()));
   Verdict verdict;
   while (true) {
-    for (const Member& member : roster_.membership().everyone()) seeds_.insert(member.url);
-    seeds_.erase(options_.url);
-    const std::vector<std::string> urls{seeds_.begin(), seeds_.end()};
-    const std::vector<Result<pb::HelloReply>> replies = co_await say_hello(scope_, urls);
+    const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
     verdict = judge(roster_, replies);
-    if (verdict.kind != Verdict::Kind::kUndecided) break;
+    if (verdict.kind == Verdict::Kind::kOtherCluster) break;
+    if (verdict.kind == Verdict::Kind::kOwnCluster) {
+      const bool is_alone = verdict.roster.cluster() == 0;
+      if (!is_alone || confirmed_ == roster_.cluster() || are_seeds_accounted_for(roster_, options_.seeds, answers_))
+        break;
+      set_state(
+          "waiting for the other nodes of --ingest, as its disk is from a cluster that never had them; if that is "
+          "the right cluster, take them out of --ingest");
+    }
     for (const Member& member : newest_membership_in(replies).everyone()) seeds_.insert(member.url);
     co_await scope_.sleep(kRetryPause);
   }
@@ -152,7 +162,8 @@ net::Task<std::optional<uint64_t>> Node::survey() {
         {.afresh = true, .roster = std::move(verdict.roster), .cause = "its disk does not hold its cluster's data"});
     co_return std::nullopt;
   }
-  if (verdict.remembered > roster_.seen(roster_.self().id) && roster_.trusted()) {
+  confirmed_ = roster_.cluster();
+  if (verdict.remembered > roster_.seen(roster_.self().id) && (roster_.trusted() || roster_.copied())) {
     spdlog::warn("store: the disk is an old copy: a peer has seen this node get further");
     roster_.distrust();
   }
@@ -162,10 +173,38 @@ net::Task<std::optional<uint64_t>> Node::survey() {
   co_return std::max({roster_.epoch(), verdict.remembered.epoch, calendar}) + 1 + random_.below(1 << 16);
 }
 
+net::Task<std::vector<Result<pb::HelloReply>>> Node::ask_peers() {
+  for (const Member& member : roster_.membership().everyone()) seeds_.insert(member.url);
+  seeds_.erase(options_.url);
+  const std::vector<std::string> urls{seeds_.begin(), seeds_.end()};
+  const std::vector<Result<pb::HelloReply>> replies = co_await say_hello(scope_, urls);
+  answers_.clear();
+  for (size_t node = 0; node < urls.size(); ++node) {
+    if (replies[node]) answers_[urls[node]] = replies[node]->roster();
+  }
+  co_return replies;
+}
+
+// A lone disk that once had the node's peers as members passes the survey, whatever has become of them since. The
+// process has given out its snapshots by now, so only a new one may join the other cluster.
+net::Task<> Node::stop_if_outvoted() {
+  while (true) {
+    co_await scope_.sleep(kStatusPeriod);
+    if (!std::exchange(is_claimed_, false) || !peers_.others().empty()) continue;
+    const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
+    if (judge(roster_, replies).kind == Verdict::Kind::kOtherCluster) break;
+  }
+  ended_ = true;
+  phase_ = Phase::kOpening;
+  writer_.give_up(Instant::max());
+  set_state(
+      "stopped, as the nodes of --ingest list it in another cluster than its disk does; start it again to have it "
+      "drop its data and join them");
+}
+
 net::Task<> Node::join(uint64_t epoch) {
   // A lone node has nobody to catch up from.
-  if (roster_.membership().voters == Members{roster_.self()} && roster_.membership().next_voters.empty())
-    roster_.trust();
+  if (roster_.membership().all_voters() == Members{roster_.self()}) roster_.trust();
   roster_.begin_epoch(epoch);
   co_await storage_.synced();
   phase_ = Phase::kJoining;
@@ -187,6 +226,8 @@ net::Task<> Node::join(uint64_t epoch) {
 
   writer_.begin();
   snapshots_.start();
+  forks_.start(std::bind_front(&Node::append, this));
+  scope_.spawn(stop_if_outvoted());
   phase_ = Phase::kCounting;
   set_state("serving");
   report_status();
@@ -217,6 +258,7 @@ void Node::restart(Start start) {
   if (std::exchange(ended_, true)) return;
   phase_ = Phase::kOpening;
   writer_.give_up(Instant::max());
+  start.confirmed = confirmed_;
   listener_.restart(std::move(start));
 }
 
@@ -239,8 +281,9 @@ void Node::trim() {
   catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); },
                 (has_less_than(3) && would_help) || can_make_room);
   logs_.trim(has_less_than(2));
-  blobs_.trim(catalog_.named_blobs());
-  storage_.after_sync([this] { disk_.purge(); });
+  std::vector<BlobHash> named = catalog_.named_blobs();
+  if (const ManifestPtr& kept = forks_.left_behind()) named.insert(named.end(), kept->blobs.begin(), kept->blobs.end());
+  blobs_.trim(named);
 }
 
 void Node::report_status() {
@@ -260,6 +303,9 @@ void Node::report_status() {
       .free_bytes = free_bytes_,
       .oldest_snapshot = catalog_.oldest_id(),
       .history_cut_to = catalog_.history_cut_to(),
+      .gaps = logs_.gaps(),
+      .left_behind = forks_.left_behind(),
+      .fork_warning = forks_.warning(),
   });
   listener_.on_status(status_);
 }
@@ -273,7 +319,7 @@ std::string Node::state() const {
   if (phase_ >= Phase::kJoining && !roster_.membership().lists(roster_.self().id)) return "no longer a member";
   if (phase_ == Phase::kCounting && !peers_.hears_quorum()) return "cut off from a majority of ingest nodes";
   if (phase_ == Phase::kCounting && !snapshots_.holds_history())
-    return "copying older snapshots from the other ingest nodes";
+    return "checking its older snapshots, and copying those that it lacks";
   return state_;
 }
 

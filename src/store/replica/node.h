@@ -1,11 +1,12 @@
 // An ingest node's part of the store. It starts in these steps:
 //
-//   Open      It reads every entry, and checks that each names the one before it. Probes that were already in a
-//             snapshot four back are dropped unread.
-//   Survey    Before it writes anything, it asks its peers which cluster lists it and how far they saw its disk get.
+//   Open      It reads every entry, and checks that each names the one before it. Probes that are in a snapshot are
+//             dropped unread. If the disk has lost writes or is a copy, the first write says so.
+//   Survey    Before it vouches for anything, it asks its peers which cluster lists it and how far they saw its disk
+//             get.
 //   Join      It takes a new epoch, and has peers sync that epoch before they say what they hold. These are its
 //             *witnesses*. With a sound disk it needs a majority, itself included. With a lost disk it needs enough
-//             sound peers that every majority contains one.
+//             sound peers that every majority contains one. Copies count as sound if every voter is a witness.
 //   Catch up  It fetches the witnesses' manifests, the newest blobs, and the logs up to their highest ends.
 //   Count     It takes part in majorities.
 //   Cut off   It announces its own log's cutoff (logs.h), and catches up again with a majority that has synced that.
@@ -21,6 +22,7 @@
 
 #include "base/random.h"
 #include "store/replica/copier.h"
+#include "store/replica/forks.h"
 #include "store/replica/member_change.h"
 #include "store/replica/reads.h"
 #include "store/replica/recovery.h"
@@ -35,7 +37,7 @@ class Node {
  public:
   enum class Phase {
     kOpening,    // Says nothing.
-    kSurveying,  // Says hello. Writes nothing.
+    kSurveying,  // Says hello.
     kJoining,    // Has a new epoch and talks to its peers, and is part of no quorum until it has caught up.
     kCounting,
   };
@@ -49,6 +51,8 @@ class Node {
     Duration delay{0};
     // Why, for the status.
     std::string cause;
+    // The cluster that the disk has been found to belong to in this process, if any.
+    uint64_t confirmed = 0;
   };
 
   struct Listener {
@@ -75,7 +79,8 @@ class Node {
   // The part that has a given handler.
   template <typename Part>
   Part& part() {
-    return std::get<Part&>(std::tie(*this, scope_, peers_, copier_, reads_, snapshots_, recovery_, member_change_));
+    return std::get<Part&>(
+        std::tie(*this, scope_, peers_, copier_, reads_, snapshots_, recovery_, forks_, member_change_));
   }
 
  private:
@@ -83,6 +88,9 @@ class Node {
   net::Task<> open(const Start& start);
   // Gives this start's epoch, or nothing if the disk must make way for another cluster's.
   net::Task<std::optional<uint64_t>> survey();
+  // Asks the seeds and the members.
+  net::Task<std::vector<Result<pb::HelloReply>>> ask_peers();
+  net::Task<> stop_if_outvoted();
   net::Task<> join(uint64_t epoch);
   net::Task<> catch_up(std::string doing, Duration patience);
   net::Task<> close_earlier_epochs();
@@ -103,8 +111,13 @@ class Node {
   const uint64_t nonce_ = random_();
   Phase phase_ = Phase::kOpening;
   bool ended_ = false;
+  uint64_t confirmed_ = 0;
+  // A seed has called as a member of another cluster.
+  bool is_claimed_ = false;
   std::string state_;
   std::set<std::string> seeds_;
+  // By the URL that was asked, at the last asking.
+  std::map<std::string, pb::Roster> answers_;
   // As of the last status.
   std::shared_ptr<const ReplicaStatus> status_;
   uint64_t uncovered_bytes_ = 0;
@@ -122,6 +135,7 @@ class Node {
   Reads reads_{scope_, roster_, peers_, logs_};
   Snapshots snapshots_{scope_, storage_, peers_, catalog_, blobs_};
   Recovery recovery_{scope_, storage_, roster_, peers_, logs_, catalog_, blobs_};
+  Forks forks_{scope_, storage_, roster_, logs_, catalog_, snapshots_};
   MemberChange member_change_{scope_, roster_, peers_, random_};
   net::Scope scope_;
 };

@@ -135,7 +135,10 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
     if (from.position >= page.through)
       page = co_await logs_.of(limit.writer).read(from.position, limit.position, kPageBytes);
     pb::RegionRead& read = *reply.mutable_regions(index);
-    if (from.position < page.after) read.set_skipped(true);
+    // A reader that is as far as the newest snapshot could get no further by starting again.
+    const bool passes_a_loss =
+        page.after <= logs_.written_off().of(limit.writer) && from.position >= logs_.covered().of(limit.writer);
+    if (from.position < page.after && !passes_a_loss) read.set_skipped(true);
     const Position reached = copy_parts(page, from, request.cursors(index), read, *reply.mutable_data());
     cursors[index].extend(Receipt{limit.writer, reached});
   }

@@ -28,6 +28,11 @@ net::Task<Result<>> Recovery::catch_up(Duration patience) {
     ends.extend(Coverage{witness.header().ends()});
     blobs.insert(witness.blobs().begin(), witness.blobs().end());
   }
+  for (const pb::ShareReply& witness : *witnesses) {
+    if (witness.catalog().continues_at() == 0) continue;
+    const Result<> fetched = co_await fetch_catalog(witness.header());
+    if (!fetched) co_return fetched;
+  }
   Result<> done = co_await fetch_live_blobs(blobs);
   if (done) done = co_await wait_for_logs(ends);
   co_await storage_.synced();
@@ -41,14 +46,36 @@ net::Task<Result<pb::PeerReply>> Recovery::on_catch_up(pb::CatchUpRequest&) {
 }
 
 // A node with a sound disk is its own witness, and needs a quorum. One without needs a witness from every quorum that
-// it may have been part of.
+// it may have been part of. Copied folders are taken at their word only if no voter is left that could know better.
 bool Recovery::are_enough_witnesses(const std::vector<const pb::Header*>& headers) const {
-  MemberSet witnesses;
+  MemberSet all;
+  MemberSet trusted;
+  MemberSet trusted_or_copied;
   for (const pb::Header* header : headers) {
-    if (header->roster().trusted() && peers_.still_stands(*header)) witnesses.insert(sender_of(*header));
+    if (!peers_.still_stands(*header)) continue;
+    all.insert(sender_of(*header));
+    if (header->roster().trusted()) trusted.insert(sender_of(*header));
+    if (header->roster().trusted() || header->roster().copied()) trusted_or_copied.insert(sender_of(*header));
   }
-  return roster_.trusted() ? roster_.membership().is_quorum(witnesses)
-                           : roster_.membership().meets_every_quorum(witnesses);
+  const Membership& membership = roster_.membership();
+  if (roster_.trusted() ? membership.is_quorum(trusted) : membership.meets_every_quorum(trusted)) return true;
+  return std::ranges::all_of(membership.all_voters(), [&](const Member& voter) { return all.contains(voter.id); }) &&
+         membership.meets_every_quorum(trusted_or_copied);
+}
+
+// Each page is kept, so the next attempt goes on from where this one fails.
+net::Task<Result<>> Recovery::fetch_catalog(const pb::Header& witness) {
+  const Member member{witness.roster().url()};
+  while (true) {
+    co_await storage_.synced();
+    pb::ShareRequest request;
+    *request.mutable_summary() = catalog_.summary();
+    const Result<pb::ShareReply> page = co_await peers_.call(member, wire::kShare, request, kWitnessTimeout);
+    if (!page) co_return error_of(page);
+    catalog_.merge(page->catalog());
+    if (!peers_.still_stands(witness)) co_return error(Code::kUnavailable, "{} has started again", member.url);
+    if (page->catalog().continues_at() == 0) co_return Result<>{};
+  }
 }
 
 net::Task<Result<>> Recovery::fetch_live_blobs(const std::set<BlobHash>& on_offer) {

@@ -26,6 +26,7 @@ class Recovery {
 
  private:
   bool are_enough_witnesses(const std::vector<const pb::Header*>& headers) const;
+  net::Task<Result<>> fetch_catalog(const pb::Header& witness);
   // Both fail if the only holder of something is gone.
   net::Task<Result<>> fetch_live_blobs(const std::set<BlobHash>& on_offer);
   net::Task<Result<>> wait_for_logs(const Coverage& ends);

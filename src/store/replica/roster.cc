@@ -1,6 +1,13 @@
 #include "store/replica/roster.h"
 
+#include <spdlog/spdlog.h>
+
 namespace kestrel::store {
+namespace {
+
+constexpr int kRememberedStarts = 6;
+
+}  // namespace
 
 Progress progress_in(const pb::Roster& roster, MemberId member) {
   for (const pb::Progress& seen : roster.seen()) {
@@ -9,21 +16,36 @@ Progress progress_in(const pb::Roster& roster, MemberId member) {
   return {};
 }
 
-net::Task<> Roster::load() {
+net::Task<> Roster::load(const Disk::Opened& opened) {
+  place_ = opened.place;
   const Storage::Rows rows = co_await storage_.scan_all(keys::kRoster);
   if (rows.empty()) co_return;
   pb::Roster stored;
-  if (!stored.ParseFromString(rows[0].value)) {
-    storage_.fail({Code::kDataLoss, "the list of members is malformed"});
-  } else if (stored.url() != self_.url) {
-    other_owner_ = stored.url();
-  } else {
+  if (!stored.ParseFromString(rows[0].value))
+    co_return storage_.fail({Code::kDataLoss, "the list of members is malformed"});
+
+  const bool is_copy = stored.place() != 0 && stored.place() != place_;
+  if (opened.lost_writes) spdlog::warn("store: the disk has lost writes that were synced");
+  if (is_copy) spdlog::warn("store: the data folder is a copy, and may be an old one");
+  if (opened.lost_writes || is_copy) {
+    stored.set_copied(!opened.lost_writes && (stored.trusted() || stored.copied()));
+    stored.set_trusted(false);
+  }
+  if (opened.lost_writes || stored.place() != place_) {
+    stored.set_place(place_);
+    storage_.put_hint(keys::make(keys::kRoster), stored.SerializeAsString());
+  }
+  if (stored.url() == self_.url) {
     adopt(stored);
+    for (const pb::Progress& fork : stored.forks()) forks_[MemberId{fork.member()}] = fork.epoch();
+  } else {
+    other_owner_ = stored.url();
   }
 }
 
 void Roster::create(const pb::Roster& roster) {
   adopt(roster);
+  copied_ = false;
   save();
 }
 
@@ -31,6 +53,7 @@ void Roster::describe(pb::Roster& roster) const {
   roster.set_cluster(cluster_);
   roster.set_url(self_.url);
   roster.set_trusted(trusted_);
+  roster.set_copied(copied_);
   membership_.save(*roster.mutable_membership());
   roster.set_highest_ballot(highest_ballot_);
   for (const auto& [member, stored] : seen_) {
@@ -39,6 +62,7 @@ void Roster::describe(pb::Roster& roster) const {
     described.set_member(member.value);
     described.set_epoch(progress.epoch);
     described.set_sequence(progress.sequence);
+    if (starts_.contains(member)) *described.mutable_starts() = starts_.at(member);
   }
   for (const auto& [writer, cutoff] : cutoffs_) {
     pb::Cutoff& described = *roster.add_cutoffs();
@@ -59,28 +83,66 @@ Cutoff Roster::cutoff(MemberId writer) const {
   return found == cutoffs_.end() ? Cutoff{} : found->second;
 }
 
+std::vector<Cutoff> Roster::recent_cutoffs(MemberId writer) const {
+  std::vector<Cutoff> recent;
+  const Cutoff latest = cutoff(writer);
+  if (const auto starts = starts_.find(writer); starts != starts_.end()) {
+    for (const pb::Start& start : starts->second) {
+      if (start.has_last() && start.epoch() < latest.epoch)
+        recent.push_back({start.epoch(), wire::position_in(start.last())});
+    }
+  }
+  if (latest.epoch != 0) recent.push_back(latest);
+  return recent;
+}
+
 Position Roster::cut_off(const Receipt& end) const {
   const Cutoff latest = cutoff(end.writer);
   return end.position.epoch < latest.epoch ? std::min(end.position, latest.last) : end.position;
 }
 
+void Roster::distrust() {
+  trusted_ = copied_ = false;
+  save();
+}
+
 void Roster::trust() {
   trusted_ = true;
+  copied_ = false;
+  save();
+}
+
+void Roster::forget_fork(MemberId member) {
+  forks_.erase(member);
   save();
 }
 
 void Roster::begin_epoch(uint64_t epoch) {
+  auto& starts = starts_[self_.id];
+  if (starts.size() >= kRememberedStarts) starts.erase(starts.begin());
+  pb::Start& start = *starts.Add();
+  start.set_epoch(epoch);
+  if (trusted_ || copied_) {
+    start.set_from_epoch(seen(self_.id).epoch);
+    start.set_from_sequence(storage_.sequence());
+  }
   seen_[self_.id].epoch = epoch;
   save();
 }
 
 void Roster::set_cutoff(Position last) {
   cutoffs_[self_.id] = {epoch(), last};
+  wire::save(last, *starts_[self_.id].rbegin()->mutable_last());
   save();
 }
 
 void Roster::forget_cutoffs() {
   cutoffs_.clear();
+  save();
+}
+
+void Roster::note_known(const std::string& url) {
+  seen_.try_emplace(member_at(url));
   save();
 }
 
@@ -108,7 +170,9 @@ void Roster::merge(const pb::Roster& other) {
     if (member == self_.id || theirs <= seen(member)) continue;
     must_save |= theirs.epoch > seen(member).epoch;
     has_unsaved_sequences_ = true;
+    look_for_fork(entry);
     seen_[member] = theirs;
+    starts_[member] = entry.starts();
   }
   must_save |= merge_cutoffs(other);
   if (must_save) save();
@@ -121,10 +185,24 @@ void Roster::save_sequences() {
 void Roster::adopt(const pb::Roster& roster) {
   cluster_ = roster.cluster();
   trusted_ = roster.trusted();
+  copied_ = roster.copied();
   membership_ = Membership::from(roster.membership());
   highest_ballot_ = roster.highest_ballot();
-  for (const pb::Progress& entry : roster.seen()) seen_[MemberId{entry.member()}] = {entry.epoch(), entry.sequence()};
+  for (const pb::Progress& entry : roster.seen()) {
+    seen_[MemberId{entry.member()}] = {entry.epoch(), entry.sequence()};
+    starts_[MemberId{entry.member()}] = entry.starts();
+  }
   merge_cutoffs(roster);
+}
+
+void Roster::look_for_fork(const pb::Progress& theirs) {
+  const MemberId member{theirs.member()};
+  const Progress remembered = seen(member);
+  const auto fork = std::ranges::find_if(theirs.starts(), [&](const pb::Start& start) {
+    return start.epoch() > remembered.epoch && start.has_from_epoch() &&
+           Progress{start.from_epoch(), start.from_sequence()} < remembered;
+  });
+  if (fork != theirs.starts().end() && forks_.try_emplace(member, fork->epoch()).second) on_fork(member);
 }
 
 bool Roster::merge_cutoffs(const pb::Roster& other) {
@@ -141,6 +219,12 @@ bool Roster::merge_cutoffs(const pb::Roster& other) {
 std::string Roster::serialize() const {
   pb::Roster roster;
   describe(roster);
+  roster.set_place(place_);
+  for (const auto& [member, epoch] : forks_) {
+    pb::Progress& fork = *roster.add_forks();
+    fork.set_member(member.value);
+    fork.set_epoch(epoch);
+  }
   return roster.SerializeAsString();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "store/membership.h"
@@ -33,8 +34,12 @@ class Roster {
  public:
   Roster(Storage& storage, std::string url) : storage_(storage), self_(std::move(url)) {}
 
-  // A disk that was written at another URL gives a blank roster.
-  net::Task<> load();
+  // Runs when a merge shows that a member has taken a disk to be sound that this node has seen get further.
+  std::function<void(MemberId)> on_fork;
+
+  // A disk that was written at another URL gives a blank roster. What the opening found against the disk is stored by
+  // this, which must come before any other write: that wipes out the signs.
+  net::Task<> load(const Disk::Opened& opened);
   // Starts from `roster` on an empty disk.
   void create(const pb::Roster& roster);
   void describe(pb::Roster& roster) const;
@@ -49,21 +54,30 @@ class Roster {
   Progress seen(MemberId member) const;
   uint64_t epoch() const { return seen(self_.id).epoch; }
   Cutoff cutoff(MemberId writer) const;
+  // The writer's cutoffs of its last few starts, oldest first.
+  std::vector<Cutoff> recent_cutoffs(MemberId writer) const;
   // The last position, up to `end`, that may have been acknowledged.
   Position cut_off(const Receipt& end) const;
 
   // Whether the disk still holds everything that this node ever confirmed as stored. Only then can the node be a
   // witness for a peer that is catching up.
   bool trusted() const { return trusted_; }
-  // Takes effect on disk with the next change.
-  void distrust() { trusted_ = false; }
+  // Not trusted, but only because its files are copies.
+  bool copied() const { return copied_; }
+  void distrust();
   void trust();
+
+  // The members for which on_fork has run, and the epochs that they began with their old disks.
+  const std::map<MemberId, uint64_t>& forks() const { return forks_; }
+  void forget_fork(MemberId member);
 
   void begin_epoch(uint64_t epoch);
   // Of this node's own log, for this start.
   void set_cutoff(Position last);
   // For when the entries that they name may be lost.
   void forget_cutoffs();
+  // From now on the node at `url` counts as a former member.
+  void note_known(const std::string& url);
   void raise_ballot(uint64_t ballot);
   void set_membership(Membership membership);
   // Takes in all but how far `other` has seen this node get.
@@ -73,6 +87,7 @@ class Roster {
 
  private:
   void adopt(const pb::Roster& roster);
+  void look_for_fork(const pb::Progress& theirs);
   // True if one was news.
   bool merge_cutoffs(const pb::Roster& other);
   std::string serialize() const;
@@ -83,9 +98,13 @@ class Roster {
   std::string other_owner_;
   uint64_t cluster_ = 0;
   bool trusted_ = false;
+  bool copied_ = false;
+  uint64_t place_ = 0;
   Membership membership_;
   uint64_t highest_ballot_ = 0;
   std::map<MemberId, Progress> seen_;
+  std::map<MemberId, google::protobuf::RepeatedPtrField<pb::Start>> starts_;
+  std::map<MemberId, uint64_t> forks_;
   std::map<MemberId, Cutoff> cutoffs_;
   bool has_unsaved_sequences_ = false;
 };

@@ -76,11 +76,8 @@ net::Task<Result<pb::Blob>> Snapshots::on_get_blob(pb::BlobName& name) {
 }
 
 net::Task<Result<pb::AcceptedReply>> Snapshots::on_accepted(pb::Nothing&) {
-  pb::ShareRequest request;
-  *request.mutable_summary() = catalog_.summary();
-  const auto shared = co_await peers_.poll(wire::kShare, request, kShareTimeout, peers_.quorum());
-  if (!shared) co_return error_of(shared);
-  for (const pb::ShareReply& peer : *shared) catalog_.merge(peer.catalog());
+  const Result<> learnt = co_await learn_newest();
+  if (!learnt) co_return error_of(learnt);
 
   pb::AcceptedReply reply;
   for (const ManifestPtr& manifest : catalog_.furthest()) manifest->save(*reply.add_furthest());
@@ -118,6 +115,22 @@ net::Task<Result<pb::ManifestNames>> Snapshots::on_committed_ids(pb::Nothing&) {
   co_return names;
 }
 
+net::Task<Result<>> Snapshots::learn_newest() {
+  while (true) {
+    pb::ShareRequest request;
+    *request.mutable_summary() = catalog_.summary();
+    const auto shared = co_await peers_.poll(wire::kShare, request, kShareTimeout, peers_.quorum());
+    if (!shared) co_return error_of(shared);
+    SnapshotId left_out = 0;
+    for (const pb::ShareReply& peer : *shared) {
+      catalog_.merge(peer.catalog());
+      left_out = std::max(left_out, peer.catalog().continues_at());
+    }
+    const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
+    if (left_out == 0 || (newest && newest->id > left_out)) co_return Result<>{};
+  }
+}
+
 net::Task<Result<pb::Nothing>> Snapshots::spread(const pb::Manifest& manifest, pb::Stage stage) {
   pb::ShareRequest request;
   pb::StagedManifest& offered = *request.mutable_offered()->add_manifests();
@@ -129,15 +142,19 @@ net::Task<Result<pb::Nothing>> Snapshots::spread(const pb::Manifest& manifest, p
 }
 
 net::Task<> Snapshots::follow_catalogs() {
-  for (size_t turn = 0;; ++turn) {
-    co_await scope_.sleep(kFollowPeriod);
+  bool has_more = false;
+  for (size_t turn = 0;; turn += has_more ? 0 : 1) {
+    if (!std::exchange(has_more, false)) co_await scope_.sleep(kFollowPeriod);
+    co_await storage_.synced();
     const Members up = peers_.others_up();
     if (up.empty()) continue;
     pb::ShareRequest request;
     *request.mutable_summary() = catalog_.summary();
     const Result<pb::ShareReply> reply =
         co_await peers_.call(up[turn % up.size()], wire::kShare, request, kShareTimeout);
-    if (reply) catalog_.merge(reply->catalog());
+    if (!reply) continue;
+    catalog_.merge(reply->catalog());
+    lacks_manifests_ = has_more = reply->catalog().continues_at() != 0;
   }
 }
 

@@ -14,7 +14,9 @@ class Snapshots {
   // Starts fetching, in the background, whatever this node has missed.
   void start();
   // Whether this node has every blob of the kept manifests that any member has. At most a few seconds old.
-  bool holds_history() const { return holds_history_; }
+  bool holds_history() const { return holds_history_ && !lacks_manifests_; }
+  // Takes from a quorum the manifests that the next must follow, and the newest published one.
+  net::Task<Result<>> learn_newest();
 
   net::Task<Result<pb::PeerReply>> on_hold(pb::HoldRequest& request);
   net::Task<Result<pb::PeerReply>> on_propose(pb::ProposeRequest& request);
@@ -39,6 +41,7 @@ class Snapshots {
   Catalog& catalog_;
   Blobs& blobs_;
   bool holds_history_ = false;
+  bool lacks_manifests_ = false;
 };
 
 }  // namespace kestrel::store

@@ -16,6 +16,7 @@ constexpr char kSequence = 'S';
 constexpr char kLogBounds = 'B';
 constexpr char kEntry = Disk::kBulkPrefix;
 constexpr char kManifest = 'M';
+constexpr char kLeftBehind = 'X';
 
 // The kind and then each number as eight bytes, big-endian, so that keys sort as their numbers do.
 std::string make(char kind, std::initializer_list<uint64_t> numbers = {});
@@ -45,7 +46,7 @@ class Storage {
   void put(std::string key, Bytes value);
   void put(std::string key, std::string value);
   void erase(std::string from, std::string until);
-  // For what may be lost without harm. It leaves the sequence alone.
+  // For what vouches for nothing. It leaves the sequence alone.
   void put_hint(std::string key, std::string value);
 
   // Runs `work` once every change so far is synced, which may be at once.

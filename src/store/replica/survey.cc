@@ -1,11 +1,15 @@
 #include "store/replica/survey.h"
 
+#include "store/hello.h"
+
 namespace kestrel::store {
 namespace {
 
 // The nodes that answered for one cluster.
 struct Camp {
   MemberSet members;
+  MemberSet trusted;
+  bool works = false;
   const pb::Roster* newest = nullptr;
   Progress remembered;
 };
@@ -18,6 +22,8 @@ std::map<uint64_t, Camp> camps_in(const std::vector<Result<pb::HelloReply>>& rep
     if (roster.cluster() == 0 || member_at(roster.url()) == self) continue;
     Camp& camp = camps[roster.cluster()];
     camp.members.insert(member_at(roster.url()));
+    if (roster.trusted()) camp.trusted.insert(member_at(roster.url()));
+    camp.works |= reply->counts();
     camp.remembered = std::max(camp.remembered, progress_in(roster, self));
     if (!camp.newest ||
         Membership::version_of(roster.membership()) > Membership::version_of(camp.newest->membership())) {
@@ -51,6 +57,33 @@ Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& repl
   const Membership& newest = theirs.version > own.membership().version ? theirs : own.membership();
   if (newest.is_quorum(camp.members)) verdict.kind = Verdict::Kind::kOwnCluster;
   return verdict;
+}
+
+bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& seeds,
+                             const std::map<std::string, pb::Roster>& answers) {
+  pb::Roster stored;
+  own.describe(stored);
+  const size_t accounted_for = std::ranges::count_if(seeds, [&](const std::string& url) {
+    if (has_known(stored, url)) return true;
+    const auto answer = answers.find(url);
+    return answer != answers.end() && (answer->second.cluster() == own.cluster() ||
+                                       !Membership::from(answer->second.membership()).lists(own.self().id));
+  });
+  return 2 * accounted_for > seeds.size() || seeds.empty();
+}
+
+bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies) {
+  for (auto& [cluster, camp] : camps_in(replies, own.self().id)) {
+    Membership membership = Membership::from(camp.newest->membership());
+    if (cluster == own.cluster()) {
+      if (own.membership().version > membership.version) membership = own.membership();
+      if (own.trusted()) camp.trusted.insert(own.self().id);
+    } else if (!membership.lists(own.self().id)) {
+      continue;
+    }
+    if (camp.works || membership.is_quorum(camp.trusted)) return true;
+  }
+  return false;
 }
 
 }  // namespace kestrel::store

@@ -21,4 +21,13 @@ struct Verdict {
 
 Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
 
+// A disk is a majority by itself if it is from a cluster of one, and so it must not be believed merely because the
+// node's real peers are slow to start. True if most of `seeds` have belonged to the disk's cluster, or have answered
+// and lay no claim to this node.
+bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& seeds,
+                             const std::map<std::string, pb::Roster>& answers);
+
+// Whether a cluster that this node is in, or that lists it, can work without an operator.
+bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
+
 }  // namespace kestrel::store

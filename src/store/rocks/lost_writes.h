@@ -12,16 +12,21 @@
 
 namespace kestrel::store::rocks {
 
-// The number of the last synced write, kept beside the database. It is never synced itself, so it may only lag.
+// The number of the last synced write, kept beside the database. It is synced itself only when it goes down, as it does
+// after a loss, so it may only lag.
 class SyncMark {
  public:
   rocksdb::Status open(const std::filesystem::path& path);
   // 0 if the file is new or damaged.
-  uint64_t read() const;
+  uint64_t sequence() const { return sequence_; }
   rocksdb::Status write(uint64_t sequence);
+  // A hash of the file's inode number and time of birth, which no copy of it has. Never 0.
+  uint64_t place() const { return place_; }
 
  private:
   std::unique_ptr<rocksdb::RandomRWFile> file_;
+  uint64_t sequence_ = 0;
+  uint64_t place_ = 0;
 };
 
 // Every write adds a row, its link, to each column family and deletes the link before it. Where writes are missing, as
@@ -33,12 +38,15 @@ class WriteChain {
   rocksdb::Status load(rocksdb::DB& db, Families families);
   // A broken chain is whole again after the next write.
   bool is_broken() const { return broken_; }
+  // A sequence number below which every write has reached each family.
+  uint64_t first_unseen() const { return first_unseen_; }
   // If the batch is then not written, load() must follow.
   rocksdb::Status extend(rocksdb::WriteBatch& batch, Families families, uint64_t sequence);
 
  private:
   std::set<std::string> links_;
   bool broken_ = false;
+  uint64_t first_unseen_ = 0;
 };
 
 }  // namespace kestrel::store::rocks

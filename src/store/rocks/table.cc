@@ -25,8 +25,9 @@ struct NoMessages : rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::DBOptions database_options() {
+rocksdb::DBOptions database_options(LogOrder& log_order) {
   rocksdb::DBOptions options;
+  options.wal_filter = &log_order;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
   // A torn tail must not stop a start. Damage earlier in the log looks the same, and the SyncMark tells them apart.
@@ -60,11 +61,38 @@ rocksdb::ColumnFamilyOptions bulk_options() {
   return options;
 }
 
+std::vector<rocksdb::ColumnFamilyDescriptor> all_families() {
+  return {{rocksdb::kDefaultColumnFamilyName, small_row_options()}, {"bulk", bulk_options()}};
+}
+
+// A sequence number below which every write is in the table's files, and so is not needed from a write-ahead log.
+// It is 0 if those files cannot be read, which the real opening then finds too.
+uint64_t first_unflushed(const std::filesystem::path& folder) {
+  LogOrder no_records{UINT64_MAX};
+  rocksdb::DBOptions options = database_options(no_records);
+  options.create_if_missing = false;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  rocksdb::DB* opened = nullptr;
+  if (!rocksdb::DB::OpenForReadOnly(options, folder, all_families(), &families, &opened).ok()) return 0;
+  const std::unique_ptr<rocksdb::DB> db{opened};
+  WriteChain chain;
+  const uint64_t first = chain.load(*db, families).ok() ? chain.first_unseen() : 0;
+  for (rocksdb::ColumnFamilyHandle* family : families) db->DestroyColumnFamilyHandle(family);
+  return first;
+}
+
+// RocksDB calls it corruption if it cannot look at a file, whatever the cause, and gives that only in words.
+bool wraps_failed_call(const Status& status) {
+  const std::string words = status.ToString();
+  return words.find("IO error") != std::string::npos && words.find("No such file") == std::string::npos;
+}
+
 }  // namespace
 
 Result<> result_of(const Status& status) {
   if (status.ok()) return {};
-  const bool damaged = status.IsCorruption() || status.IsNotFound() || status.IsPathNotFound();
+  const bool damaged =
+      (status.IsCorruption() && !wraps_failed_call(status)) || status.IsNotFound() || status.IsPathNotFound();
   return error(damaged ? Code::kDataLoss : Code::kUnavailable, "{}", status.ToString());
 }
 
@@ -73,16 +101,15 @@ Table::~Table() {
 }
 
 Status Table::open(const std::filesystem::path& folder) {
-  const std::vector<rocksdb::ColumnFamilyDescriptor> families{{rocksdb::kDefaultColumnFamilyName, small_row_options()},
-                                                              {"bulk", bulk_options()}};
+  LogOrder& log_order = log_order_.emplace(first_unflushed(folder));
   rocksdb::DB* opened = nullptr;
-  Status status = rocksdb::DB::Open(database_options(), folder, families, &families_, &opened);
+  Status status = rocksdb::DB::Open(database_options(log_order), folder, all_families(), &families_, &opened);
   db_.reset(opened);
   if (status.ok()) status = chain_.load(*db_, families_);
   return status.ok() ? mark_.open(folder / "SYNCED") : status;
 }
 
-bool Table::lost_writes() const { return chain_.is_broken() || db_->GetLatestSequenceNumber() < mark_.read(); }
+bool Table::lost_writes() const { return chain_.is_broken() || db_->GetLatestSequenceNumber() < mark_.sequence(); }
 
 Status Table::write(const std::vector<Disk::Change>& changes) {
   if (last_write_.ok()) last_write_ = write_synced(changes);

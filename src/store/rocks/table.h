@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "store/disk.h"
+#include "store/rocks/log_order.h"
 #include "store/rocks/lost_writes.h"
 
 namespace kestrel::store::rocks {
@@ -18,6 +20,7 @@ class Table {
   rocksdb::Status open(const std::filesystem::path& folder);
   // Whether synced writes are missing. It is said again at each opening, until the next write.
   bool lost_writes() const;
+  uint64_t place() const { return mark_.place(); }
 
   // After one has failed, all do.
   rocksdb::Status write(const std::vector<Disk::Change>& changes);
@@ -33,6 +36,7 @@ class Table {
   }
   rocksdb::Status write_synced(const std::vector<Disk::Change>& changes);
 
+  std::optional<LogOrder> log_order_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
   SyncMark mark_;

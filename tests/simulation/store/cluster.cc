@@ -106,10 +106,10 @@ void StoreCluster::isolate(size_t node) {
 }
 
 void StoreCluster::add_node(size_t seed_count) {
-  Node& node = nodes_.emplace_back(Node{FaultyDisk{world_}});
-  node.machine = &world_.add_machine(url_of(nodes_.size() - 1), [this, &node, seed_count](Machine& machine) {
+  Node& node = nodes_.emplace_back(Node{.disk = FaultyDisk{world_}, .seeds = urls(first_nodes(seed_count))});
+  node.machine = &world_.add_machine(url_of(nodes_.size() - 1), [this, &node](Machine& machine) {
     node.disk.attach(machine);
-    const store::ReplicaOptions options{machine.url(), urls(first_nodes(seed_count)), budgets_, world_.random()() | 1,
+    const store::ReplicaOptions options{machine.url(), node.seeds, budgets_, world_.random()() | 1,
                                         [&node] { return node.room_wanted; }};
     auto replica = std::make_shared<store::Replica>(machine, machine.router(), node.disk, options);
     replica->on_committed([this](const store::ManifestPtr& manifest) { history_.saw_committed(*manifest); });
@@ -118,6 +118,7 @@ void StoreCluster::add_node(size_t seed_count) {
 }
 
 void StoreCluster::watch() {
+  if (!watches_disks_) return;
   for (Node& node : nodes_) {
     node.has_counted |= node.counts();
     node.lost &= !node.counts() || node.disk.contents().damaged;
@@ -136,7 +137,7 @@ void StoreCluster::check_on_majority(const store::Receipt& receipt) {
         std::ranges::count_if(voters, [&](size_t node) { return nodes_[node].lost || disk_holds(node, receipt); });
     return 2 * holders > voters.size();
   };
-  history_.expect(std::ranges::any_of(memberships_, majority_holds),
+  history_.expect(!watches_disks_ || std::ranges::any_of(memberships_, majority_holds),
                   "an acknowledged batch was not on a majority of disks");
 }
 

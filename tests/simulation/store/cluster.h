@@ -25,6 +25,8 @@ class StoreCluster {
     bool lost = false;
     bool has_counted = false;
     uint64_t room_wanted = 0;
+    // For its next start.
+    std::vector<std::string> seeds;
   };
 
   // Makes a cluster of the first `members` nodes. The spares stay blank.
@@ -65,6 +67,8 @@ class StoreCluster {
 
   // Kills the node and swaps its disk's contents.
   void replace_disk(size_t node, FaultyDisk::Contents contents);
+  // For stories that break the store's conditions, and check for themselves what is left.
+  void stop_watching_disks() { watches_disks_ = false; }
   bool disk_holds(size_t node, const store::Receipt& receipt);
   void isolate(size_t node);
 
@@ -82,6 +86,7 @@ class StoreCluster {
   std::vector<std::set<size_t>> memberships_;
   size_t changes_under_way_ = 0;
   bool changes_overlapped_ = false;
+  bool watches_disks_ = true;
   std::map<size_t, Result<store::Receipt>> answers_;
   Machine& operator_;
 };

@@ -58,6 +58,7 @@ void History::saw_committed(const store::Manifest& manifest) {
   expect(place->second == manifest, "one snapshot id had two meanings");
   if (!is_new) return;
   world_.note(manifest.id);
+  if (may_fork_) return;
   const auto later = std::next(place);
   expect(place == committed_.begin() || manifest.follows(std::prev(place)->second), "a snapshot's coverage fell");
   expect(later == committed_.end() || later->second.follows(manifest), "a snapshot's coverage fell");

@@ -37,6 +37,8 @@ class History {
 
   // The checks that need the whole history, since a batch can be read before it is acknowledged.
   void check_reads();
+  // Snapshots from after a fork need not cover what those from before it did.
+  void allow_a_fork() { may_fork_ = true; }
   void expect(bool condition, const std::string& violation);
 
   const std::vector<std::string>& violations() const { return violations_; }
@@ -78,6 +80,7 @@ class History {
   std::map<std::string, Reader> readers_;
   std::map<SnapshotId, store::Manifest> committed_;
   size_t skips_ = 0;
+  bool may_fork_ = false;
 };
 
 }  // namespace kestrel::simulation

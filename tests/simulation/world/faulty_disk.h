@@ -20,6 +20,8 @@ class FaultyDisk final : public store::Disk {
     bool damaged = false;
     // The next opening reports that synced writes are missing.
     bool lost_writes = false;
+    // Copying the files changes it, and a snapshot of the volume does not.
+    uint64_t place = 1;
   };
 
   explicit FaultyDisk(World& world) : world_(world) {}

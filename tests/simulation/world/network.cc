@@ -40,6 +40,7 @@ void Network::carry(const Machine& from, const Machine& to, size_t bytes, Callba
   if (&from == &to) return world_.after(world_.between(10us, 100us), std::move(arrive));
   if (random.chance(is_cut(from, to) ? 0.5 : weather_.lost)) return;
   Duration delay = world_.between(weather_.least_delay, weather_.most_delay);
+  if (bytes_per_s_) delay += from_seconds(bytes / *bytes_per_s_);
   if (random.chance(weather_.straggling)) delay += world_.between({}, weather_.most_straggle);
   world_.after(delay, [this, &from, &to, arrive = std::move(arrive)]() mutable {
     arrive_when_mended(from, to, std::move(arrive));

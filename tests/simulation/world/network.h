@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -23,6 +24,8 @@ class Network {
 
   explicit Network(World& world) : world_(world) {}
 
+  // For each message by itself. Without it, size costs no time.
+  void set_bytes_per_s(double rate) { bytes_per_s_ = rate; }
   void set_weather(const Weather& weather) { weather_ = weather; }
   // In one direction. Of the messages sent meanwhile, half are lost and half arrive once the link is back.
   void cut(const Machine& from, const Machine& to) { cut_.emplace(from.url(), to.url()); }
@@ -51,6 +54,7 @@ class Network {
 
   World& world_;
   Weather weather_;
+  std::optional<double> bytes_per_s_;
   std::set<std::pair<std::string, std::string>> cut_;
   std::set<std::pair<std::string, std::string>> blocked_;
   uint64_t messages_ = 0;

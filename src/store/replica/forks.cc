@@ -1,0 +1,132 @@
+#include "store/replica/forks.h"
+
+#include <spdlog/spdlog.h>
+
+namespace kestrel::store {
+namespace {
+
+constexpr uint64_t kPutBy = uint64_t{1} << 32;
+constexpr size_t kPageBytes = size_t{2} << 20;
+constexpr Duration kCheckPeriod = 50ms;
+constexpr Duration kRetryPause = 500ms;
+constexpr Duration kWarnFor = 1h;
+
+}  // namespace
+
+Forks::Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, const Catalog& catalog,
+             Snapshots& snapshots)
+    : scope_(scope), storage_(storage), roster_(roster), logs_(logs), catalog_(catalog), snapshots_(snapshots) {
+  roster_.on_fork = [this](MemberId member) { note(member); };
+}
+
+net::Task<> Forks::load() {
+  const Storage::Rows rows = co_await storage_.scan_all(keys::kLeftBehind);
+  if (pb::Manifest stored; !rows.empty() && stored.ParseFromString(rows[0].value))
+    left_behind_ = std::make_shared<const Manifest>(Manifest::from(stored));
+  for (const auto& [writer, epoch] : roster_.forks()) scope_.spawn(put_by(writer));
+}
+
+void Forks::start(Append append) {
+  scope_.spawn(append_again(std::move(append)));
+  scope_.spawn(write_off_floors());
+}
+
+void Forks::forget_left_behind(SnapshotId id) {
+  if (!left_behind_ || left_behind_->id != id) return;
+  left_behind_ = nullptr;
+  const std::string row = keys::make(keys::kLeftBehind);
+  storage_.erase(row, keys::after(row));
+}
+
+std::string Forks::warning() const { return scope_.now() - warned_ < kWarnFor ? warning_ : ""; }
+
+// The header that tells of a fork comes before any manifest from after it.
+void Forks::note(MemberId member) {
+  const Members members = roster_.membership().everyone();
+  const auto found = std::ranges::find(members, member, &Member::id);
+  warn(
+      fmt::format("{} went on from an old copy of its disk while this node was away; this node stores again the "
+                  "overrides and the newest batches that it lacked",
+                  found == members.end() ? "an ingest node" : found->url));
+  if (const ManifestPtr newest = catalog_.newest(pb::STAGE_DECIDED); newest && !left_behind_) {
+    left_behind_ = newest;
+    pb::Manifest stored;
+    newest->save(stored);
+    storage_.put(keys::make(keys::kLeftBehind), stored.SerializeAsString());
+  }
+  scope_.spawn(put_by(member));
+}
+
+void Forks::warn(std::string words) {
+  spdlog::error("store: {}", words);
+  if (warning().empty()) warning_ = std::move(words);
+  warned_ = scope_.now();
+}
+
+net::Task<> Forks::put_by(MemberId writer) {
+  const uint64_t epoch = roster_.forks().at(writer);
+  while (roster_.cutoff(writer).epoch < epoch) co_await scope_.sleep(kCheckPeriod);
+  const std::vector<Cutoff> cutoffs = roster_.recent_cutoffs(writer);
+  Log& log = logs_.of(writer);
+  for (Position after = std::ranges::lower_bound(cutoffs, epoch, {}, &Cutoff::epoch)->last; after < log.end();) {
+    const Log::Page page = co_await log.read(after, log.end(), kPageBytes);
+    for (const EntryPtr& entry : page.entries) {
+      if (entry->part_count() == 0) continue;
+      const Position at = entry->position();
+      storage_.put(keys::make(keys::kEntry, {kPutBy + writer.value, at.epoch, at.index}),
+                   Bytes{entry, &entry->bytes()});
+    }
+    after = page.through;
+    co_await storage_.synced();
+  }
+  may_have_entries_ = true;
+  roster_.forget_fork(writer);
+}
+
+// A batch that is stored twice does no harm, as a sender may repeat one too.
+net::Task<> Forks::append_again(Append append) {
+  const std::string first_key = keys::make(keys::kEntry, {kPutBy});
+  const std::string end_key = keys::after_all(keys::make(keys::kEntry));
+  while (true) {
+    co_await scope_.sleep(kRetryPause);
+    while (std::exchange(may_have_entries_, false)) {
+      const Storage::Rows rows = co_await storage_.scan(first_key, end_key, kPageBytes);
+      std::vector<net::Future<Result<Receipt>>> appending(rows.size());
+      for (size_t row = 0; row < rows.size(); ++row) {
+        Result<Entry> entry = Entry::parse(rows[row].value);
+        if (!entry) co_return storage_.fail(entry.error());
+        append(std::move(*entry), [done = appending[row]](Result<Receipt> outcome) { done.set(std::move(outcome)); });
+      }
+      bool has_failed = false;
+      for (size_t row = 0; row < rows.size(); ++row) {
+        const Result<Receipt> stored = co_await appending[row];
+        if (stored) storage_.erase(rows[row].key, keys::after(rows[row].key));
+        has_failed |= !stored;
+      }
+      co_await storage_.synced();
+      may_have_entries_ |= !rows.empty();
+      if (has_failed) break;
+    }
+  }
+}
+
+// A floor comes from a manifest that a majority knew to be committed. So if a majority now knows none that covers it,
+// that manifest was lost, and this node is not merely behind.
+net::Task<> Forks::write_off_floors() {
+  while (true) {
+    co_await scope_.sleep(kRetryPause);
+    const Coverage floors = logs_.floors();
+    Coverage explained = logs_.written_off();
+    explained.extend(logs_.covered());
+    if (explained.covers(floors)) continue;
+    const Result<> learnt = co_await snapshots_.learn_newest();
+    if (const ManifestPtr newest = catalog_.newest(pb::STAGE_DECIDED)) explained.extend(newest->covered_everywhere());
+    if (!learnt || explained.covers(floors)) continue;
+    warn(
+        "the newest snapshots lack batches that an earlier one had, as after a start from an old copy of a disk; "
+        "snapshots go on without them");
+    logs_.write_off(floors);
+  }
+}
+
+}  // namespace kestrel::store

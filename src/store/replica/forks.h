@@ -1,0 +1,53 @@
+// A node that starts from a snapshot of its volume cannot tell that the disk is old. With peers that never saw it get
+// further it makes a majority, and the store goes on without what the node had shared only with the others. That is a
+// *fork*. Each start says how far its disk had got (roster.h), so one of those others notices when it is back:
+//
+//   - It puts by the entries that the restarted node has forgotten, and appends them again to its own log.
+//   - It keeps its newest manifest and the blobs, until the layer above has entered the overrides again.
+//   - Its logs may be trimmed beyond what the manifests since the fork cover. Readers are let past those floors.
+#pragma once
+
+#include "store/replica/snapshots.h"
+#include "store/replica/writer.h"
+
+namespace kestrel::store {
+
+// Notices a fork, and brings back what this node holds from before it. All that it keeps is on the disk.
+class Forks {
+ public:
+  using Append = std::function<void(Entry, Writer::Done)>;
+
+  Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, const Catalog& catalog, Snapshots& snapshots);
+
+  // Before the roster merges any other.
+  net::Task<> load();
+  // Once the node takes batches.
+  void start(Append append);
+
+  // Null if there is none.
+  const ManifestPtr& left_behind() const { return left_behind_; }
+  void forget_left_behind(SnapshotId id);
+  // For the operator. Empty unless this start has noticed a fork in the last hour.
+  std::string warning() const;
+
+ private:
+  void note(MemberId member);
+  void warn(std::string words);
+  net::Task<> put_by(MemberId writer);
+  net::Task<> append_again(Append append);
+  net::Task<> write_off_floors();
+
+  net::Scope& scope_;
+  Storage& storage_;
+  Roster& roster_;
+  Logs& logs_;
+  const Catalog& catalog_;
+  Snapshots& snapshots_;
+  ManifestPtr left_behind_;
+  // An earlier start may have put some by.
+  bool may_have_entries_ = true;
+  std::string warning_;
+  Instant warned_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,349 @@
+// A disk counts only once it is proved sound.
+#include "simulation/store/story.h"
+#include "store/admin.h"
+#include "store/cluster_finder.h"
+
+namespace kestrel::simulation {
+namespace {
+
+using testing::ElementsAre;
+
+class DiskStory : public StoreStory {
+ protected:
+  FaultyDisk::Contents& disk(size_t node) { return cluster_->node(node).disk.contents(); }
+  std::shared_ptr<const store::ReplicaStatus> status(size_t node) { return cluster_->node(node).replica().status(); }
+  bool comes_to_serve(size_t node, Duration patience = 10s) {
+    return cluster_->world().run_until([&] { return status(node)->state == "serving"; }, patience);
+  }
+  Result<> salvage(size_t node) { return cluster_->run(store::salvage(cluster_->scope(), machine(node).url())); }
+  Result<> change(const std::set<size_t>& ask, const std::set<size_t>& members) {
+    return cluster_->run(store::change_members(cluster_->scope(), cluster_->urls(ask), cluster_->urls(members), 20s));
+  }
+  void cut_all_power() {
+    for (StoreCluster::Node& node : cluster_->nodes()) node.machine->cut_power();
+  }
+
+  // The disk of another cluster, which began with `members` nodes at the same URLs and ended with only the first.
+  static FaultyDisk::Contents lone_disk(size_t members) {
+    StoreCluster trial{2, members};
+    trial.begin_change({kA}, 1min);
+    trial.world().run_until([&] { return !trial.is_changing(); }, 1min);
+    value_or_fail(trial.append(kA));
+    return trial.node(kA).disk.contents();
+  }
+
+  // Makes a second cluster of spare nodes.
+  void found_another(const std::set<size_t>& nodes) {
+    cluster_->stop_watching_disks();
+    for (const size_t node : nodes) {
+      cluster_->replace_disk(node, {});
+      cluster_->node(node).seeds = cluster_->urls(nodes);
+      machine(node).start();
+    }
+    ASSERT_TRUE(value_or_fail(cluster_->run(store::init(cluster_->scope(), cluster_->urls(nodes), 30s))));
+    wait(1s);
+  }
+
+  // A node that is no ingest node, and the cluster that it takes itself to be in.
+  std::shared_ptr<net::ClusterId> add_follower(const std::set<size_t>& seeds) {
+    auto id = std::make_shared<net::ClusterId>(0);
+    cluster_->world().add_machine(fmt::format("http://follower-{}:1", ++followers_), [=, this](Machine& machine) {
+      return std::make_shared<store::ClusterFinder>(machine, cluster_->urls(seeds), [] { return 0; }, id);
+    });
+    return id;
+  }
+
+  // C is away while `meanwhile` runs. B then goes back to a snapshot of its volume, and goes on with C. A is left down.
+  void fork(const std::function<void()>& meanwhile) {
+    cluster_->stop_watching_disks();
+    cluster_->history().allow_a_fork();
+    machine(kC).cut_power();
+    const FaultyDisk::Contents old = disk(kB);
+    meanwhile();
+    wait(1s);
+    cut_all_power();
+    cluster_->replace_disk(kB, old);
+    machine(kB).start();
+    machine(kC).start();
+    ASSERT_TRUE(comes_to_serve(kB) && comes_to_serve(kC));
+    client_.emplace(cluster_->operator_machine(), cluster_->urls({kB, kC}));
+  }
+
+  // The batches' texts, from where `from` ends. Fails the test if the reader is told that it has skipped some.
+  std::vector<std::string> read_on(store::Coverage from) {
+    std::vector<std::string> texts;
+    for (bool more = true; more;) {
+      const RegionRead page = read({{kNorth, from}}).front();
+      EXPECT_FALSE(page.skipped);
+      for (const RegionRead::Item& item : page.items) texts.emplace_back(item.bytes.substr(0, item.bytes.find(' ')));
+      from = page.coverage;
+      more = page.more;
+    }
+    return texts;
+  }
+
+  int followers_ = 0;
+};
+
+TEST_F(DiskStory, ALossOfWritesIsRememberedThroughARestart) {
+  append(kB);
+  ASSERT_TRUE(commit(seal(1)));  // So that the next opening trims, and thus writes.
+  wait(1s);
+  machine(kC).cut_power();
+  FaultyDisk::Contents damaged = disk(kB);
+  damaged.lost_writes = true;
+  const Receipt receipt = append(kA);
+  cut_all_power();
+  cluster_->replace_disk(kB, damaged);
+  machine(kB).start();
+  wait(2s);
+  machine(kB).kill();
+  machine(kB).start();
+  machine(kC).start();
+  wait(30s);
+  EXPECT_FALSE(counts(kB) || counts(kC));
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kB));
+  EXPECT_TRUE(cluster_->disk_holds(kB, receipt));
+}
+
+TEST_F(DiskStory, ANodeHasCheckedEveryBlobOnceItSaysServing) {
+  for (SnapshotId id = 1; id <= 6; ++id) ASSERT_TRUE(commit(seal(id)));
+  wait(2min);
+  const auto sound = disk(kB).files;
+  for (const bool is_table_damaged : {false, true}) {
+    FaultyDisk::Contents damaged = disk(kB);
+    damaged.damaged = is_table_damaged;
+    for (auto& [name, bytes] : damaged.files) bytes = std::make_shared<const std::string>(bytes->size(), '\0');
+    cluster_->replace_disk(kB, damaged);
+    machine(kB).start();
+    ASSERT_TRUE(comes_to_serve(kB));
+    for (const auto& [name, bytes] : sound) EXPECT_TRUE(*disk(kB).files.at(name) == *bytes) << name;
+  }
+}
+
+TEST_F(DiskStory, ABlobIsNotCalledLostWhileANodeThatMayHaveItIsDown) {
+  machine(kC).cut_power();
+  const store::BlobHash hash = value_or_fail(cluster_->run(client_->put_blob("a closure")));
+  machine(kC).start();
+  ASSERT_TRUE(comes_to_serve(kC));
+  machine(kA).kill();
+  disk(kB).files.clear();
+  EXPECT_FALSE(cluster_->run(client_->is_blob_lost(hash)));
+  disk(kA).files.clear();
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_TRUE(cluster_->run(client_->is_blob_lost(hash)));
+}
+
+TEST_F(DiskStory, ADiskFromAClusterOfOneWaitsForTheOtherSeeds) {
+  const Receipt receipt = append(kB);
+  cut_all_power();
+  cluster_->replace_disk(kA, lone_disk(1));
+  for (const size_t node : {kA, kB}) {
+    machine(node).start();
+    wait(20s);
+    EXPECT_FALSE(counts(kA));
+  }
+  machine(kC).start();
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+}
+
+TEST_F(DiskStory, ALoneDiskThatOnceHadTheSeedsStopsWhenTheirClusterCalls) {
+  cluster_->stop_watching_disks();
+  cut_all_power();
+  cluster_->replace_disk(kA, lone_disk(3));
+  machine(kA).start();
+  wait(5s);
+  machine(kB).start();
+  machine(kC).start();
+  wait(5s);
+  EXPECT_FALSE(cluster_->append(kA));
+  machine(kA).kill();
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_EQ(status(kA)->cluster, status(kB)->cluster);
+}
+
+TEST_F(DiskStory, ANodeThatWasLeftAloneStartsThoughItsSeedsAreOutOfDate) {
+  for (const bool is_salvaged : {false, true}) {
+    begin(3);
+    cluster_->stop_watching_disks();
+    ASSERT_TRUE(is_salvaged || change({kA}, {kA}));
+    machine(kB).cut_power();
+    machine(kC).cut_power();
+    wait(3s);
+    ASSERT_TRUE(!is_salvaged || salvage(kA));
+    wait(1s);
+    machine(kA).kill();
+    machine(kA).start();
+    EXPECT_TRUE(comes_to_serve(kA));
+  }
+}
+
+TEST_F(DiskStory, ACopiedFolderWaitsForThePeerThatKnowsBetter) {
+  machine(kC).cut_power();
+  FaultyDisk::Contents backup = disk(kB);
+  ++backup.place;
+  const Receipt receipt = append(kB);
+  cut_all_power();
+  cluster_->replace_disk(kB, backup);
+  machine(kC).start();
+  for (int start = 0; start < 2; ++start) {
+    machine(kB).kill();
+    machine(kB).start();
+    wait(20s);
+    EXPECT_FALSE(counts(kB) || counts(kC));
+  }
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kB));
+  EXPECT_TRUE(cluster_->disk_holds(kB, receipt));
+}
+
+TEST_F(DiskStory, FoldersThatWereAllMovedStartOnceAllAnswer) {
+  const Receipt receipt = append(kA);
+  for (const size_t node : {kA, kB, kC}) {
+    FaultyDisk::Contents moved = disk(node);
+    ++moved.place;
+    cluster_->replace_disk(node, moved);
+  }
+  for (const size_t node : {kA, kB, kC}) machine(node).start();
+  for (const size_t node : {kA, kB, kC}) ASSERT_TRUE(comes_to_serve(node));
+  cut_all_power();
+  machine(kB).start();
+  machine(kC).start();
+  ASSERT_TRUE(comes_to_serve(kB));
+  EXPECT_TRUE(read().coverage.covers(receipt));
+}
+
+TEST_F(DiskStory, ANodeThatIsRebuildingIsNotSalvagedWhileAMajorityIsUp) {
+  append(kB, kNorth, 1'000'000);
+  cluster_->world().network().set_bytes_per_s(1e6);
+  cluster_->replace_disk(kA, {});
+  machine(kA).start();
+  ASSERT_TRUE(cluster_->world().run_until([&] { return status(kA)->state.starts_with("rebuilding"); }, 5s));
+  EXPECT_EQ(salvage(kA).error().code, Code::kFailedPrecondition);
+  EXPECT_TRUE(comes_to_serve(kA));
+  EXPECT_EQ(status(kB)->voters.size(), 3);
+}
+
+TEST_F(DiskStory, ANodeThatWaitsForSoundDisksCanBeSalvaged) {
+  cluster_->stop_watching_disks();
+  const Receipt receipt = append(kA);
+  cut_all_power();
+  for (const size_t node : {kB, kC}) cluster_->replace_disk(node, {});
+  for (const size_t node : {kA, kB, kC}) machine(node).start();
+  wait(5s);
+  ASSERT_TRUE(salvage(kA));
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+}
+
+TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {
+  machine(kC).cut_power();
+  for (SnapshotId id = 1; id <= 40; ++id) {
+    Manifest manifest = seal(id);
+    manifest.payload.assign(1'000'000, 'n');
+    ASSERT_TRUE(commit(manifest));
+  }
+  cluster_->world().network().set_bytes_per_s(5e6);  // All of it takes 8 s, which is more than any call may.
+  cluster_->replace_disk(kC, {});
+  machine(kC).start();
+  ASSERT_TRUE(comes_to_serve(kC, 1min));
+  EXPECT_EQ(status(kC)->oldest_snapshot, 1);
+}
+
+TEST_F(DiskStory, AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten) {
+  Receipt forgotten;
+  Manifest before;
+  fork([&] {
+    before = seal(1);
+    ASSERT_TRUE(commit(before));
+    forgotten = append(kB);
+  });
+  const Receipt later = append(kB);
+  Manifest after = seal(2);
+  for (store::Coverage& region : after.coverage) region.extend(later);
+  ASSERT_TRUE(commit(after));
+  ASSERT_TRUE(after.covered_everywhere().covers(forgotten));
+  const auto is_in_gap = [&](const store::Gap& gap) { return gap.holds(forgotten); };
+  EXPECT_TRUE(std::ranges::any_of(status(kC)->gaps, is_in_gap));
+
+  // However often its return is interrupted.
+  for (Duration up = 1ms; up < 100ms; up += 3ms) {
+    machine(kA).start();
+    wait(up);
+    machine(kA).cut_power();
+  }
+  machine(kA).start();
+  wait(5s);
+  EXPECT_THAT(read_on(after.coverage[kNorth]), ElementsAre("0"));
+  ASSERT_TRUE(status(kA)->left_behind);
+  EXPECT_EQ(*status(kA)->left_behind, before);
+  EXPECT_FALSE(status(kB)->left_behind || status(kC)->left_behind);
+}
+
+TEST_F(DiskStory, AfterAForkReadersGetPastWhatOnlyALostSnapshotCovered) {
+  fork([&] {
+    append(kA);
+    ASSERT_TRUE(commit(seal(1)));
+  });
+  const Manifest after = seal(2);
+  ASSERT_TRUE(commit(after));
+  machine(kA).start();
+  wait(5s);
+  append(kA);
+  wait(1s);
+  EXPECT_THAT(read_on(after.coverage[kNorth]), ElementsAre("1"));
+  EXPECT_THAT(status(kA)->fork_warning, HasSubstr(machine(kB).url()));
+}
+
+TEST_F(DiskStory, AFailedChangeLeavesTheOtherClusterThatItNamedAlone) {
+  begin(3, 3);
+  found_another({3, 4, 5});
+  const uint64_t other = status(3)->cluster;
+  EXPECT_FALSE(change({kA}, {kA, kB, 3}));
+  EXPECT_THAT(status(kA)->voters, testing::ElementsAreArray(cluster_->urls({kA, kB, kC})));
+  // Its node is still called as a learner while it waits for its own peers.
+  for (const size_t node : {3, 4, 5}) machine(node).cut_power();
+  machine(3).start();
+  wait(20s);
+  EXPECT_EQ(status(3)->cluster, other);
+
+  machine(4).start();
+  machine(kA).cut_power();
+  wait(5s);
+  EXPECT_FALSE(change({kA}, {kA, 3}));
+  EXPECT_THAT(status(3)->members, testing::ElementsAreArray(cluster_->urls({3, 4, 5})));
+}
+
+TEST_F(DiskStory, AFollowerKeepsToItsClusterThoughAnAddressIsReused) {
+  begin(3, 1);
+  const uint64_t first = status(kA)->cluster;
+  const auto running = add_follower({kA, kB, kC});
+  ASSERT_TRUE(change({kA}, {kA, kB, 3}));
+  wait(3s);
+  found_another({kC});
+  for (const size_t node : {kA, kB, size_t{3}}) machine(node).cut_power();
+  const auto starting = add_follower({kA, kB, kC});
+  wait(30s);
+  EXPECT_EQ(*running, first);
+  EXPECT_EQ(*starting, 0);
+  machine(kA).start();
+  wait(5s);
+  EXPECT_EQ(*starting, first);
+}
+
+TEST_F(DiskStory, AFollowerMovesToAClusterThatWasMadeAnew) {
+  const auto follower = add_follower({kB});
+  wait(3s);
+  const uint64_t first = *follower;
+  found_another({kA, kB, kC});
+  wait(3s);
+  EXPECT_NE(*follower, first);
+  EXPECT_EQ(*follower, status(kA)->cluster);
+}
+
+}  // namespace
+}  // namespace kestrel::simulation
