@@ -1,14 +1,19 @@
 """The Python client's connections and errors, against a server that stands in for a node or a proxy."""
 
+import contextlib
 import http.server
 import json
 import os
+import pickle
+import signal
 import socket
 import sys
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 from harness import PATIENCE_S
 
@@ -23,9 +28,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         self.server.connections.add(self.connection)
+        self.server.token = self.headers["Authorization"]
         if json.loads(self.rfile.read(int(self.headers["Content-Length"]))).get("together"):
             self.server.all_here.wait(PATIENCE_S)
-        usual = 200, json.dumps({"port": self.client_address[1]})
+        usual = 200, json.dumps({"port": self.client_address[1]} | self.server.extra)
         status, body = self.server.replies.pop(0) if self.server.replies else usual
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
@@ -36,14 +42,38 @@ class Handler(http.server.BaseHTTPRequestHandler):
         pass
 
 
+class Trickler(Handler):
+    """Sends a reply of a thousand bytes, a hundred a second."""
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(200)
+        self.send_header("Content-Length", "1000")
+        self.end_headers()
+        with contextlib.suppress(OSError):
+            for byte in "{}".rjust(1000):
+                self.wfile.write(byte.encode())
+                time.sleep(0.01)
+
+
 class PythonTransport(unittest.TestCase):
     def setUp(self):
-        self.server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
-        self.server.replies, self.server.connections = [], set()
-        threading.Thread(target=self.server.serve_forever).start()
-        self.addCleanup(self.server.shutdown)
-        self.transport = Transport([f"127.0.0.1:{self.server.server_port}"], None, None)
-        self.addCleanup(self.transport.close)
+        self.server = self.serve()
+        self.transport = self.transport_to(self.server)
+
+    def serve(self, handler=Handler, **extra):
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler))
+        server.replies, server.connections, server.extra = [], set(), extra
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        return server
+
+    def transport_to(self, *servers, token=None):
+        """It tries them in this order."""
+        with mock.patch("random.randrange", return_value=0):
+            transport = Transport([f"127.0.0.1:{server.server_port}" for server in servers], token, None)
+        self.addCleanup(transport.close)
+        return transport
 
     def call(self, **request):
         return self.transport.call("Matrix", request, PATIENCE_S)
@@ -83,6 +113,76 @@ class PythonTransport(unittest.TestCase):
             self.server.replies = [(status, body)]
             with self.subTest(body), self.assertRaisesRegex(KestrelError, f"^{code}: "):
                 self.call()
+
+    def test_an_error_can_be_passed_between_processes(self):
+        self.server.replies = [(404, '{"code": "not_found", "message": "no route"}')]
+        with self.assertRaises(KestrelError) as raised:
+            self.call()
+        for error in raised.exception, KestrelError("resource_exhausted", "busy", 2.0):
+            copy = pickle.loads(pickle.dumps(error))
+            self.assertEqual((type(copy), str(copy), vars(copy)), (KestrelError, str(error), vars(error)))
+
+    def test_a_process_that_is_forked_while_a_thread_holds_the_lock_can_call(self):
+        holds, forked = threading.Event(), threading.Event()
+
+        def stall(*_):  # Called with the lock held. A fork that waits for the lock never sets `forked`.
+            holds.set()
+            forked.wait(1)
+            return 1.0
+
+        with mock.patch("kestrel_client.transport.min", stall, create=True):
+            caller = threading.Thread(target=self.call)
+            caller.start()
+            holds.wait()
+        if (child := os.fork()) == 0:
+            try:
+                signal.alarm(int(PATIENCE_S))
+                os._exit("port" not in self.call())
+            finally:
+                os._exit(2)
+        forked.set()
+        caller.join()
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+    def test_the_timeout_ends_a_reply_that_trickles_in(self):
+        with self.assertRaisesRegex(KestrelError, "^deadline_exceeded: "):
+            self.transport_to(self.serve(Trickler)).call("Matrix", {}, 0.3)
+
+    def test_the_timeout_ends_a_lookup_that_hangs(self):
+        ended = threading.Event()
+        self.addCleanup(ended.set)
+        with mock.patch("socket.getaddrinfo", lambda *_: ended.wait(PATIENCE_S) and []):
+            with self.assertRaisesRegex(KestrelError, "^deadline_exceeded: "):
+                self.transport.call("Matrix", {}, 0.3)
+
+    def test_a_token_may_end_its_line_and_no_error_shows_one(self):
+        self.transport_to(self.server, token="made-up\r\n").call("Matrix", {}, PATIENCE_S)
+        self.assertEqual(self.server.token, "Bearer made-up")
+        with self.assertRaises(ValueError) as raised:
+            self.transport_to(self.server, token="made-up\nmore")
+        self.assertNotIn("made-up", str(raised.exception))
+
+    def test_calls_leave_a_node_that_has_no_lease_and_stay_away(self):
+        cut_off = [self.serve(snapshot={"id": "1", "noLease": True}) for _ in range(2)]
+        transport = self.transport_to(*cut_off, self.serve(snapshot={"id": "2"}))
+        with mock.patch("kestrel_client.transport.SCOUT_PERIOD_S", 0):
+            ids = [transport.call("Matrix", {}, PATIENCE_S)["snapshot"]["id"] for _ in range(6)]
+        self.assertEqual(ids, list("112222"))
+
+    def test_a_node_with_no_lease_is_used_if_no_other_answers(self):
+        refusing = self.serve()
+        refusing.replies = [(503, "")] * 10
+        transport = self.transport_to(self.serve(snapshot={"id": "1", "noLease": True}), refusing)
+        with mock.patch("kestrel_client.transport.SCOUT_PERIOD_S", 3600):
+            for _ in range(5):
+                self.assertIn("snapshot", transport.call("Matrix", {}, PATIENCE_S))
+        self.assertEqual(len(refusing.replies), 9)
+
+    def test_a_later_refusal_does_not_hide_that_a_batch_may_be_stored(self):
+        for writes, code in (True, "deadline_exceeded"), (False, "resource_exhausted"):
+            self.server.replies = [(504, '{"code": "deadline_exceeded"}'), (429, '{"code": "resource_exhausted"}')]
+            with self.assertRaisesRegex(KestrelError, f"^{code}: "):
+                self.transport.call("PushProbes", {}, PATIENCE_S, writes=writes)
 
 
 if __name__ == "__main__":

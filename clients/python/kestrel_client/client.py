@@ -1,7 +1,6 @@
 """The calls."""
 
 import math
-import threading
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -9,7 +8,7 @@ import numpy as np
 import numpy.typing as npt
 
 from .answers import Matrix, Navigation, Probe, Receipt, Route, Snapshot
-from .transport import Json, Transport
+from .transport import LOCK, Json, Transport
 
 MAX_QUICK_PAIRS = 100
 # So that ids may be numbers, and times may come from time.time() * 1000.
@@ -62,7 +61,6 @@ class Client:
         self._bulk_timeout = bulk_timeout
         self._refuse_degraded = refuse_degraded
         self._floor = 0
-        self._floor_lock = threading.Lock()
 
     def __enter__(self) -> "Client":
         return self
@@ -79,7 +77,7 @@ class Client:
         return self._floor
 
     def raise_floor(self, snapshot_id: int) -> None:
-        with self._floor_lock:
+        with LOCK:
             self._floor = max(self._floor, snapshot_id)
 
     def matrix(self, sources: npt.ArrayLike, targets: npt.ArrayLike, *, distances: bool = False) -> Matrix:
@@ -106,11 +104,13 @@ class Client:
     def push_probes(self, probes: Iterable[Probe]) -> Receipt:
         """Returns once a majority of ingest nodes has synced the accepted probes."""
         request = {"probes": [_probe(probe) for probe in probes]}
-        return Receipt.read(self._transport.call("PushProbes", request, self._bulk_timeout))
+        return Receipt.read(self._transport.call("PushProbes", request, self._bulk_timeout, writes=True))
 
     def check_receipt(self, receipt: Receipt) -> int | None:
         """The id of a published snapshot that covers the batch, if one does yet."""
         reply = self._transport.call("CheckReceipt", {"receipt": receipt.receipt}, self._bulk_timeout)
+        if "snapshotId" in reply and not reply.get("notInService"):
+            self.raise_floor(int(reply["snapshotId"]))
         return int(reply["snapshotId"]) if "snapshotId" in reply else None
 
     def _query(self, method: str, request: Json, pairs: int) -> Json:

@@ -10,7 +10,9 @@ import threading
 import time
 from collections.abc import Sequence
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
+
+from .connection import Connection
 
 Json = dict[str, Any]
 
@@ -25,6 +27,13 @@ FIRST_PAUSE_S = 0.01
 # Retries after a refusal may add a tenth to the calls, so that they cannot keep an overload going.
 BUDGET_PER_CALL = 0.1
 MAX_BUDGET = 20.0
+# While answers come from a node with no lease, one call this often tries another node first.
+SCOUT_PERIOD_S = 1.0
+
+# Guards the state of every client. A fork waits for it, so that no child inherits it from a thread that is gone.
+LOCK = threading.Lock()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=LOCK.acquire, after_in_parent=LOCK.release, after_in_child=LOCK.release)
 
 
 class KestrelError(Exception):
@@ -35,6 +44,30 @@ class KestrelError(Exception):
         self.code = code
         self.message = message
         self.retry_after = retry_after
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.code, self.message, self.retry_after), self.__dict__
+
+
+class _BrokenOff(KestrelError):
+    """The request was sent, and no reply came."""
+
+
+def _parse_url(url: str) -> SplitResult:
+    with contextlib.suppress(ValueError):
+        parts = urlsplit(url if "://" in url else f"http://{url}")
+        # Encoding loads a module, which a fork must not catch a calling thread at.
+        if parts.scheme in ("http", "https") and parts.hostname and parts.hostname.encode("idna") and parts.port != 0:
+            return parts
+    raise ValueError(f"give URLs such as http://127.0.0.1:8470, not {url!r}")
+
+
+def _authorization(token: str | None) -> dict[str, str]:
+    """Takes a token as it is read from its file."""
+    token = (token or "").strip()
+    if not (token.isascii() and token.isprintable()):
+        raise ValueError("the token must be one line of ASCII text")
+    return {"Authorization": f"Bearer {token}"} if token else {}
 
 
 def _error_in(response: http.client.HTTPResponse, body: bytes) -> KestrelError:
@@ -52,92 +85,116 @@ class Transport:
     """Keeps idle connections to each node. Safe to share between threads, and to inherit through a fork."""
 
     def __init__(self, urls: Sequence[str], token: str | None, ca_file: str | None) -> None:
-        self._nodes = [urlsplit(url if "://" in url else f"http://{url}") for url in urls]
-        if not self._nodes or any(node.scheme not in ("http", "https") or not node.hostname for node in self._nodes):
-            raise ValueError(f"give one or more URLs such as http://127.0.0.1:8470, not {list(urls)}")
-        self._headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
+        self._nodes = [_parse_url(url) for url in urls]
+        if not self._nodes:
+            raise ValueError("give one or more URLs such as http://127.0.0.1:8470")
+        self._headers = {"Content-Type": "application/json"} | _authorization(token)
         uses_tls = any(node.scheme == "https" for node in self._nodes)
         self._tls = ssl.create_default_context(cafile=ca_file) if uses_tls else None
-        self._lock = threading.Lock()
-        self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._nodes]
+        self._idle: list[list[Connection]] = [[] for _ in self._nodes]
         self._process = os.getpid()
         self._preferred = random.randrange(len(self._nodes))
         self._budget = MAX_BUDGET
+        self._lacks_lease = False
+        self._scouted = self._preferred
+        self._next_scout = 0.0
 
-    def call(self, method: str, request: Json, timeout: float) -> Json:
-        body = json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
+    def call(self, method: str, request: Json, timeout: float, *, writes: bool = False) -> Json:
+        """A call that `writes` fails with deadline_exceeded if any attempt may have been carried out."""
         deadline = time.monotonic() + timeout
-        with self._lock:
+        body = json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
+        with LOCK:
             self._budget = min(MAX_BUDGET, self._budget + BUDGET_PER_CALL)
-        node, attempts, pause = self._preferred, 0, FIRST_PAUSE_S
+            order = self._order()
+        attempts, pause, doubt = 0, FIRST_PAUSE_S, None
         while True:
+            node = order[attempts % len(order)]
             left = max(deadline - time.monotonic(), 0.001)
             # While there are other nodes to try, one gets half of the time left, in case it is frozen.
-            patience = left / 2 if attempts + 1 < len(self._nodes) else left
+            patience = left / 2 if attempts + 1 < len(order) else left
             try:
-                return self._attempt(node, method, body, patience)
+                reply = self._attempt(node, method, body, patience)
             except KestrelError as failure:
+                if writes and (isinstance(failure, _BrokenOff) or failure.code == "deadline_exceeded"):
+                    doubt = doubt or failure
                 attempts += 1
                 wait = 0.0
-                if attempts % len(self._nodes) == 0:
+                if attempts % len(order) == 0:
                     wait, pause = max(pause * random.uniform(1, 1.5), failure.retry_after or 0), pause * 2
                 if not self._may_retry(failure) or time.monotonic() + wait >= deadline:
-                    raise
-                node = self._preferred = (node + 1) % len(self._nodes)
+                    if doubt and failure.code != "invalid_argument":
+                        message = f"{doubt.message}; the call may or may not have been carried out"
+                        raise KestrelError("deadline_exceeded", message) from failure
+                    raise KestrelError(failure.code, failure.message, failure.retry_after) from failure.__cause__
+                self._preferred = order[attempts % len(order)]
                 time.sleep(wait)
+                continue
+            if "snapshot" in reply:
+                self._preferred, self._lacks_lease = node, reply["snapshot"].get("noLease", False)
+            return reply
 
     def close(self) -> None:
         for node in range(len(self._nodes)):
             self._close_idle(node)
 
+    def _order(self) -> list[int]:
+        count = len(self._nodes)
+        order = [(self._preferred + step) % count for step in range(count)]
+        if self._lacks_lease and count > 1 and time.monotonic() >= self._next_scout:
+            self._next_scout = time.monotonic() + SCOUT_PERIOD_S
+            self._scouted = min(order[1:], key=lambda node: (node - self._scouted - 1) % count)
+            order.remove(self._scouted)
+            order.insert(0, self._scouted)
+        return order
+
     def _close_idle(self, node: int) -> None:
-        with self._lock:
-            while self._idle[node]:
-                self._idle[node].pop().close()
+        with LOCK:
+            idle, self._idle[node] = self._idle[node], []
+        for connection in idle:
+            connection.close()
 
     def _may_retry(self, failure: KestrelError) -> bool:
         if failure.retry_after is None:
             return failure.code in RETRIED_CODES
-        with self._lock:
+        with LOCK:
             allowed = self._budget >= 1
             self._budget -= allowed
             return allowed
 
-    def _connection(self, node: int) -> http.client.HTTPConnection:
+    def _connection(self, node: int, deadline: float) -> Connection:
         # Two processes on one connection would read each other's answers.
         if self._process != os.getpid():
             self.close()
             self._process = os.getpid()
-        with self._lock:
+        with LOCK:
             if self._idle[node]:
                 return self._idle[node].pop()
-        url = self._nodes[node]
-        if url.scheme == "https":
-            return http.client.HTTPSConnection(url.netloc, context=self._tls)
-        return http.client.HTTPConnection(url.netloc)
+        return Connection(self._nodes[node], self._tls, deadline)
 
     def _attempt(self, node: int, method: str, body: bytes, patience: float) -> Json:
-        connection = self._connection(node)
-        connection.timeout = patience
-        if connection.sock is not None:
-            connection.sock.settimeout(patience)
+        deadline = time.monotonic() + patience
         # The node is told to give up a little sooner, so that its reason arrives in time.
         headers = self._headers | {"Connect-Timeout-Ms": str(max(1, int(patience * 900)))}
+        connection = None
         try:
-            connection.request("POST", f"/kestrel.v1.Kestrel/{method}", body, headers)
-            response = connection.getresponse()
-            content = response.read()
+            connection = self._connection(node, deadline)
+            response, content = connection.post(f"/kestrel.v1.Kestrel/{method}", body, headers, deadline)
             reply: Json | None = json.loads(content) if response.status == 200 else None
         except (OSError, http.client.HTTPException, ValueError) as cause:
-            connection.close()
+            if connection:
+                connection.close()
             timed_out = isinstance(cause, TimeoutError)
             # After a restart or a long silence the node has closed the others too, and each would cost a retry.
             if not timed_out:
                 self._close_idle(node)
             code = "deadline_exceeded" if timed_out else "unavailable"
-            raise KestrelError(code, f"no answer from {self._nodes[node].geturl()}: {cause}") from cause
-        with self._lock:
-            self._idle[node].append(connection)
+            kind = _BrokenOff if connection else KestrelError
+            raise kind(code, f"no answer from {self._nodes[node].geturl()}: {cause}") from cause
+        if response.will_close:
+            connection.close()
+        else:
+            with LOCK:
+                self._idle[node].append(connection)
         if reply is None:
             raise _error_in(response, content)
         return reply
