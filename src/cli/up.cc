@@ -17,6 +17,14 @@ struct Options {
   bool json = false;
 };
 
+net::Task<Result<std::vector<std::string>>> list_members(net::Scope& scope, std::vector<std::string> urls) {
+  const Result<std::vector<store::MemberState>> members = co_await store::list_members(scope, std::move(urls));
+  if (!members) co_return error_of(members);
+  std::vector<std::string> member_urls;
+  for (const store::MemberState& member : *members) member_urls.push_back(member.url);
+  co_return member_urls;
+}
+
 int up(const Options& options) {
   options.security.check_private(options.launch.host, {});
   options.security.check_queries_guarded(options.launch.host);
@@ -44,7 +52,7 @@ int up(const Options& options) {
     }
     std::fflush(stdout);
   };
-  cluster::run_local_cluster(launch, {init_store, announce}, signals);
+  cluster::run_local_cluster(launch, {init_store, list_members, announce}, signals);
   return kExitOk;
 }
 

@@ -26,11 +26,13 @@ class Switching : public testing::Test {
     for (const Instant end = now_ + duration; now_ < end; now_ += timers::kLeaderTick) {
       beat("ingest", pb::INGEST);
       for (int i = 0; i < kQueryNodes; ++i) beat(fmt::format("query-{}", i), pb::QUERY);
-      controller_.tick(1, now_);
+      controller_->tick(1, now_);
     }
   }
-  const ClusterView& view() const { return controller_.view(); }
-  std::string progress() const { return controller_.status(now_).map_progress(); }
+  const ClusterView& view() const { return controller_->view(); }
+  std::string progress() const { return controller_->status(now_).map_progress(); }
+  std::string map_in_status() const { return controller_->status(now_).map(); }
+  void restart_leader() { controller_.emplace(options_, roster_, ClusterView{}, now_); }
   void want_new_map() {
     maps.set_wanted("new");
     maps.set_as_of(++staged);
@@ -80,7 +82,7 @@ class Switching : public testing::Test {
   uint64_t sequence_ = 0;
   const DirectoryOptions options_{.map_id = "old", .region_segments = {100, 100}};
   KnownNodes roster_{options_.map_id, options_.region_segments};
-  Controller controller_{options_, roster_, {}, now_};
+  std::optional<Controller> controller_{std::in_place, options_, roster_, ClusterView{}, now_};
 };
 
 TEST_F(Switching, EveryRegionHasItsReplicasBeforeTheCallsCome) {
@@ -113,6 +115,26 @@ TEST_F(Switching, CallsMoveOnlyOnceTheFirstSnapshotIsStagedAndTheOldMapThenGoes)
   run_for(6s);
   EXPECT_FALSE(view().places(kOld));
   EXPECT_EQ(progress(), "");
+}
+
+TEST_F(Switching, ALeaderThatStartsBeforeTheFirstSnapshotIsInServiceKnowsThatTheOldMapIsServed) {
+  want_new_map();
+  run_for(5s);
+  maps.clear_wanted();
+  maps.set_previous("old");
+  maps.set_committed("new");
+  maps.set_switched_at(staged + 1);
+  maps.set_as_of(staged + 1);
+  restart_leader();
+  run_for(10s);
+  EXPECT_EQ(map_in_status(), "old");
+  EXPECT_EQ(view().layout().map(), "old");
+  EXPECT_THAT(progress(), HasSubstr("is spreading"));
+
+  ++staged;
+  run_for(timers::kLeaderTick);
+  EXPECT_EQ(map_in_status(), "new");
+  EXPECT_EQ(view().layout().map(), "new");
 }
 
 TEST_F(Switching, ANodeThatLacksTheMapHoldsItUpOnlyForAWhile) {

@@ -81,6 +81,40 @@ class Up(unittest.TestCase):
         self.assertGreaterEqual(int(post(self.url, "Matrix", self.matrix)[1]["snapshot"]["id"]), snapshot)
         wait_for("the old batch", lambda: "snapshotId" in post(self.url, "CheckReceipt", receipt)[1])
 
+    def restart(self, process, *more):
+        process.terminate()
+        self.assertEqual(process.wait(PATIENCE_S), 0)
+        return self.up(*more)
+
+    def test_it_comes_up_with_a_drained_node(self):
+        self.up_words[-1] = 3
+        first = self.up()
+        succeed("drain", "query-2", "--url", self.url)
+        self.restart(first)
+        self.assertEqual(self.regions_on("query-2"), 0)
+        self.assertEqual(post(self.url, "Matrix", self.matrix)[0], 200)
+
+    def test_it_comes_up_with_room_for_fewer_than_three_replicas(self):
+        self.up("--", "--max-segments", 11000)
+        self.assertIn("too few query replicas", run("status", "--url", self.url).stdout)
+        self.assertEqual(post(self.url, "Matrix", self.matrix)[0], 200)
+
+    def test_it_comes_up_after_ingest_nodes_were_removed(self):
+        self.up_words[-1] = 1
+        first = self.up()
+        kept = self.nodes["ingest-0"]["url"]
+        succeed("members", "set", "--url", kept, "--ingest", kept)
+        self.restart(first)
+        self.assertEqual(post(self.url, "PushProbes", self.probes)[0], 200)
+
+    def test_a_record_of_the_init_that_a_power_cut_has_emptied_is_written_again(self):
+        self.up_words[-1] = 1
+        first = self.up()
+        record = (self.data / "initialized").read_text()
+        (self.data / "initialized").write_text("")
+        self.restart(first)
+        self.assertEqual((self.data / "initialized").read_text(), record)
+
     def test_tls_and_tokens(self):
         certificate, key = self.folder / "certificate.pem", self.folder / "key.pem"
         names = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]

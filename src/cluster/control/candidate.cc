@@ -51,7 +51,8 @@ bool Candidate::examine_self(const pb::Report& report, size_t ingest_nodes) {
   const size_t peers = std::ranges::count_if(roster_.members(), [&](const auto& entry) {
     return entry.second.node.role() == pb::INGEST && is_present(entry.second, now);
   });
-  const bool is_fit = report.problem().empty() && !report.stopping() && 2 * (peers + 1) > ingest_nodes;
+  hears_majority_ = 2 * (peers + 1) > ingest_nodes;
+  const bool is_fit = report.problem().empty() && !report.stopping() && hears_majority_;
   fit_since_ = is_fit ? std::optional{fit_since_.value_or(now)} : std::nullopt;
 
   stored_term_ = report.stored_term();
@@ -67,6 +68,12 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
   const bool is_new = !roster_.has_heard_lately(heartbeat.node().name(), now);
   if (const Result<> heard = roster_.hear(heartbeat, now); !heard) return error_of(heard);
   highest_term_ = std::max(highest_term_, heartbeat.term());
+  // If this node can be called but cannot call, only the heartbeats of others tell it that it has been replaced.
+  if (controller_ && heartbeat.term() > term_ && heartbeat.node().role() == pb::INGEST && !heartbeat.orphaned() &&
+      heartbeat.leader_is_fit()) {
+    spdlog::info("giving way to the leader that {} follows", heartbeat.node().name());
+    controller_.reset();
+  }
   if (!controller_) return std::nullopt;
   // It has been following another leader, and so the rest of that one's nodes are about to come.
   if (is_new && heartbeat.term() != term_ && !heartbeat.orphaned()) controller_->wait_for_reports(now);
@@ -105,7 +112,10 @@ void Candidate::tick() {
     term_ = next_term();
     controller_.emplace(options_, roster_, *views_.view(), now);
   }
-  if (controller_) controller_->tick(term_, now);
+  if (controller_) {
+    controller_->set_hears_majority(hears_majority_);
+    controller_->tick(term_, now);
+  }
   leadership_.set(controller_ ? std::optional{Mandate{term_, controller_->drains()}} : std::nullopt);
 }
 

@@ -63,6 +63,7 @@ class Candidate {
   Instant wanted_since_;
 
   size_t ingest_nodes_;
+  bool hears_majority_ = false;
   std::optional<Instant> fit_since_;
   // The highest term in the store, and since when that has been above this node's own.
   uint64_t stored_term_ = 0;

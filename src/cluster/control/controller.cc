@@ -31,10 +31,15 @@ Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, cons
 void Controller::tick(uint64_t term, Instant now) {
   const bool planning = is_ready_to_plan(now);
   if (planning) plan(now);
+  is_minoritys_plan_ = !hears_majority_ || (is_minoritys_plan_ && !planning);
   if (!planning && view_.empty()) return;
-  for (const Member* member : living_) in_service_ = std::max(in_service_, member->report.in_service());
+  follow_service();
   const bool switched = maps_.follow_service(in_service_);
   update_view(term, planning || switched);
+}
+
+void Controller::follow_service() {
+  for (const Member* member : living_) in_service_ = std::max(in_service_, member->report.in_service());
 }
 
 bool Controller::is_ready_to_plan(Instant now) {
@@ -63,6 +68,7 @@ void Controller::plan(Instant now) {
   for (const Member* member : living_) {
     if (member->newcomer) spdlog::info("{} is at {}", member->node.name(), member->node.url());
   }
+  follow_service();
   maps_.plan(living_, in_service_, now);
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }
@@ -81,6 +87,13 @@ pb::Layout Controller::layout() const {
   pb::Layout layout;
   for (const Member* member : living_) (*layout.add_nodes() = member->node).set_team(maps_.team_of(*member));
   for (const std::string& name : drained()) layout.add_drained(name);
+  for (const auto& [name, member] : roster_.members()) {
+    if (member.alive || member.node.draining() || member.report.stopping()) continue;
+    pb::Node& silent = *layout.add_silent();
+    silent.set_name(name);
+    silent.set_role(member.node.role());
+    silent.set_url(member.node.url());
+  }
   maps_.write(layout);
   return layout;
 }
@@ -91,6 +104,7 @@ void Controller::update_view(uint64_t term, bool planned) {
   wire.set_sequence(++sequence_);
   wire.set_controller(options_.self.url());
   wire.set_servable_snapshot(in_service_);
+  wire.set_from_minority(is_minoritys_plan_);
   if (planned) wire.set_layout(layout().SerializeAsString());
   wire.set_layout_hash(planned ? hash64(wire.layout()) : view_.layout_hash());
   for (const Member* member : living_) {
@@ -127,21 +141,26 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
                  "{} is an ingest node, which holds no regions; change the store's members instead", name);
   }
   if (undo || !known->second.alive) return {};
-  const bool has_successor = std::ranges::any_of(
-      workers_among(living_, role, key_of_map(maps_.served())),
-      [&](const Member* member) { return member->node.name() != name && !already.contains(member->node.name()); });
-  if (has_successor) return {};
-  return error(Code::kFailedPrecondition, "no other node can take {}'s regions; start one first", name);
+  std::vector<const Member*> successors = workers_among(living_, role, key_of_map(maps_.served()));
+  std::erase_if(successors, [&](const Member* one) {
+    return one->node.name() == name || already.contains(one->node.name()) || one->report.stopping();
+  });
+  if (successors.empty()) {
+    return error(Code::kFailedPrecondition, "no other node can take {}'s regions; start one first", name);
+  }
+  const auto fits = [&](const Teams::RegionSizes& sizes) { return have_room_for(successors, sizes); };
+  if (role != pb::QUERY || std::ranges::all_of(maps_.region_sizes(), fits)) return {};
+  return error(Code::kFailedPrecondition, "the other query nodes have no room for {}'s regions; start one first", name);
 }
 
 pb::Status Controller::status(Instant now) const {
-  pb::Status status = describe(roster_, maps_.find(maps_.served()), options_.ingest_urls, now);
+  pb::Status status = describe(roster_, maps_.find(maps_.served()), options_, now);
   for (pb::NodeStatus& one : *status.mutable_nodes()) {
     const pb::Node* seen = view_.find(one.node().name());
     one.mutable_node()->set_team(seen == nullptr ? 0 : seen->team());
   }
-  status.set_map(maps_.served());
-  status.set_map_progress(maps_.progress(living_));
+  status.set_map(maps_.answering(in_service_));
+  status.set_map_progress(maps_.progress(living_, in_service_));
   status.set_controller(options_.self.name());
   status.set_servable_snapshot(in_service_);
   return status;

@@ -15,6 +15,8 @@ class Controller {
 
   // Call it every timers::kLeaderTick.
   void tick(uint64_t term, Instant now);
+  // Says whether this node hears a majority of the ingest nodes.
+  void set_hears_majority(bool hears) { hears_majority_ = hears; }
   // Plans nothing until every live node has had time to report.
   void wait_for_reports(Instant now) { next_plan_ = now + timers::kHeartbeatRound; }
   // Empty until the controller has heard who holds what.
@@ -25,6 +27,7 @@ class Controller {
   pb::Status status(Instant now) const;
 
  private:
+  void follow_service();
   bool is_ready_to_plan(Instant now);
   void plan(Instant now);
   std::set<std::string> drained() const;
@@ -39,6 +42,9 @@ class Controller {
   // The newest that any node has reported to be in service.
   SnapshotId in_service_;
 
+  bool hears_majority_ = true;
+  // It has lacked that majority at some time since the last plan began.
+  bool is_minoritys_plan_ = false;
   std::vector<const Member*> living_;
   Instant last_tick_;
   Instant next_plan_;

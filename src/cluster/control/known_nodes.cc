@@ -58,6 +58,7 @@ Result<> KnownNodes::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
   }
   if (!is_new && heartbeat.start() == member.start && heartbeat.sequence() <= member.sequence) return {};
 
+  member.changed_role |= !is_new && member.node.role() != heartbeat.node().role();
   const bool draining = member.node.draining();
   member.node = heartbeat.node();
   member.node.set_draining(draining);
@@ -75,6 +76,7 @@ Result<> KnownNodes::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
   member.says_drained = heartbeat.drained();
   if (member.node.role() == pb::INGEST && member.report.snapshot() > drained_as_of_) {
     drained_as_of_ = member.report.snapshot();
+    last_commit_ = now;
     saved_drained_.emplace(member.report.drained().begin(), member.report.drained().end());
   }
   return {};
@@ -106,7 +108,8 @@ std::vector<const Member*> KnownNodes::call_roll(Instant now, const std::set<std
                 [&](const auto& entry) { return !entry.second.alive && now - entry.second.heard > kRemembered; });
   std::vector<const Member*> living;
   for (auto& [name, member] : members_) {
-    const bool was_alive = std::exchange(member.alive, now - member.heard < timers::kDeadAfter);
+    const bool is_alive = !std::exchange(member.changed_role, false) && now - member.heard < timers::kDeadAfter;
+    const bool was_alive = std::exchange(member.alive, is_alive);
     member.newcomer = member.alive && !was_alive;
     member.index = living.size();
     member.node.set_draining(drained.contains(name) || (member.alive && member.report.stopping()));

@@ -31,6 +31,8 @@ struct Member {
   bool orphaned = false;
   bool fit = false;
   bool says_drained = false;
+  // Since the last roll call. It counts as dead at the next, so that planners let go of it.
+  bool changed_role = false;
 
   // As of the last roll call.
   bool alive = false;
@@ -64,6 +66,8 @@ class KnownNodes {
   // The drained nodes, according to the newest snapshot that an ingest node has reported. Empty if none has reported
   // one.
   const std::optional<std::set<std::string>>& saved_drained() const { return saved_drained_; }
+  // When that snapshot was first reported.
+  std::optional<Instant> last_commit() const { return last_commit_; }
   // The cluster's maps, according to the newest snapshot that any node has heard of.
   const pb::Maps& maps() const { return maps_; }
   // Null if no node has described that map.
@@ -74,6 +78,7 @@ class KnownNodes {
 
   pb::Maps maps_;
   SnapshotId drained_as_of_ = 0;
+  std::optional<Instant> last_commit_;
   std::optional<std::set<std::string>> saved_drained_;
   std::map<std::string, pb::MapShape> shapes_;
   std::map<std::string, Member> members_;

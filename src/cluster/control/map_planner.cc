@@ -44,6 +44,7 @@ std::string spreading(Members living, const std::string& map_id) {
 void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
   const pb::Maps& maps = roster_.maps();
   keep_placed(maps.committed(), now);
+  if (served_.empty()) served_ = answering(in_service);
   if (in_service > 0) keep_placed(served_, now);
   if (in_service == 0 || !placed_.contains(served_)) served_ = maps.committed();
   if (has_spread(living, now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
@@ -59,6 +60,12 @@ bool MapPlanner::follow_service(SnapshotId in_service) {
   served_ = maps.committed();
   spdlog::info("calls now go to map {}", served_);
   return true;
+}
+
+const std::string& MapPlanner::answering(SnapshotId in_service) const {
+  const pb::Maps& maps = roster_.maps();
+  if (!served_.empty() && served_ != maps.committed()) return served_;
+  return in_service < maps.switched_at() ? maps.previous() : maps.committed();
 }
 
 const Placement* MapPlanner::find(const std::string& map_id) const {
@@ -109,9 +116,10 @@ void MapPlanner::write(pb::Layout& layout) const {
   }
 }
 
-std::string MapPlanner::progress(Members living) const {
+std::string MapPlanner::progress(Members living, SnapshotId in_service) const {
   const pb::Maps& maps = roster_.maps();
-  if (served_ != maps.committed()) return fmt::format("the first snapshot of map {} is spreading", maps.committed());
+  if (answering(in_service) != maps.committed())
+    return fmt::format("the first snapshot of map {} is spreading", maps.committed());
   if (maps.wanted().empty()) return maps.staged().empty() ? "" : spreading(living, maps.staged());
   const Placement* next = find(maps.wanted());
   if (next == nullptr) return spreading(living, maps.wanted());

@@ -21,14 +21,18 @@ class MapPlanner {
   bool follow_service(SnapshotId in_service);
 
   const std::string& served() const { return served_; }
+  // The map of the snapshot in service. A leader that started in the middle of a switch may not have it placed.
+  const std::string& answering(SnapshotId in_service) const;
   // Null unless the map is placed.
   const Placement* find(const std::string& map_id) const;
 
+  // For each map that is placed.
+  std::vector<Teams::RegionSizes> region_sizes() const;
   TeamId team_of(const Member& member) const { return teams_.of(member); }
 
   void write(pb::Layout& layout) const;
   // For Status::map_progress.
-  std::string progress(Members living) const;
+  std::string progress(Members living, SnapshotId in_service) const;
 
  private:
   struct Placed {
@@ -38,7 +42,6 @@ class MapPlanner {
 
   void keep_placed(const std::string& map_id, Instant now);
   bool has_spread(Members living, Instant now);
-  std::vector<Teams::RegionSizes> region_sizes() const;
 
   const KnownNodes& roster_;
   std::string served_;

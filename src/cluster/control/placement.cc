@@ -25,17 +25,14 @@ Placement::Placement(const pb::MapShape& shape, Instant now)
     : map_(key_of_map(shape.map())), replicas_(map_, sizes_in(shape)), owners_(map_, sizes_in(shape), now) {}
 
 void Placement::plan(Members living, const Teams& teams, SnapshotId due, Instant now) {
-  const std::vector<const Member*> query_nodes = workers_among(living, pb::QUERY, map_);
-  replicas_.plan(query_nodes, teams, due, now);
+  replicas_.plan(workers_among(living, pb::QUERY, map_), teams, due, now);
   owners_.plan(workers_among(living, pb::TRAFFIC, map_), now);
-  judge_readiness(query_nodes, now);
+  judge_readiness(now);
 }
 
-void Placement::judge_readiness(Members query_nodes, Instant now) {
-  const size_t takers = std::ranges::count_if(query_nodes, [](const Member* one) { return !one->node.draining(); });
-  unsettled_ = std::ranges::count_if(replicas(), [&](const ReplicaSet& set) {
-    return !set.is_settled() || set.serving() < std::min(kLeastReplicas, takers);
-  });
+void Placement::judge_readiness(Instant now) {
+  unsettled_ = std::ranges::count_if(
+      replicas(), [](const ReplicaSet& set) { return !set.is_settled() || set.serving() < set.replicas_due; });
   if (std::ranges::any_of(replicas(), [](const ReplicaSet& set) { return set.serving() == 0; })) {
     answerable_since_.reset();
     ready_ = false;

@@ -28,7 +28,7 @@ class Placement {
   void write(google::protobuf::RepeatedPtrField<pb::RegionPlacement>& regions) const;
 
  private:
-  void judge_readiness(Members query_nodes, Instant now);
+  void judge_readiness(Instant now);
 
   MapKey map_;
   ReplicaPlanner replicas_;

@@ -49,6 +49,17 @@ class Round {
 
   size_t least_replicas() const { return std::min(kLeastReplicas, takers_.size()); }
 
+  // Counts the nodes that are to keep the region, and those that will have room once their outgoing regions have gone.
+  size_t replicas_due(const ReplicaSet& set) {
+    size_t count = 0;
+    for (auto taker = takers_.begin(); taker != takers_.end() && count < least_replicas(); ++taker) {
+      const auto holder = std::ranges::find(set.holders, *taker, &Holder::member);
+      const bool keeps = holder != set.holders.end() && !holder->outgoing;
+      count += keeps || stock(*taker).kept + set.segments <= most_segments(**taker);
+    }
+    return std::max<size_t>(1, count);
+  }
+
   // The members that have the map.
   Team able_among(const Team& team) const {
     Team able;
@@ -204,7 +215,7 @@ class Round {
   }
 
   // If the region does not fit, the member first drops copies that its team can do without, and then hands regions to
-  // teammates, the quietest first. Only a region that nobody holds may cost another its spare copies. Returns whether
+  // teammates, the quietest first. Only a region that nobody keeps may cost another its spare copies. Returns whether
   // the member has the region now, or will have room for it.
   bool give_or_make_room(const Team& team, const Member* member, ReplicaSet& wanted) {
     if (!may_take(member, wanted)) return false;
@@ -245,7 +256,7 @@ class Round {
                                                       const ReplicaSet& wanted) {
     const auto density = [&](const ReplicaSet* set) { return load_in(team, *set) / set->segments; };
     const auto is_needless = [&](const ReplicaSet* set) {
-      return copies_in(team, *set) > 1 && (wanted.holders.empty() || is_surplus(member, *set));
+      return copies_in(team, *set) > 1 && (!wanted.has_keeper() || is_surplus(member, *set));
     };
     std::vector<ReplicaSet*> order = largest_first_;
     std::erase_if(order,
@@ -308,7 +319,10 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
     if (now - since < kUnevenFor || !round.share_load(team)) uneven_since_[id] = since;
   }
   round.add_spare_copies();
-  for (ReplicaSet& set : regions_) set.retire_outgoing(teams, round.least_replicas(), now);
+  for (ReplicaSet& set : regions_) {
+    set.replicas_due = round.replicas_due(set);
+    set.retire_outgoing(teams, now);
+  }
 }
 
 void ReplicaPlanner::adopt_holdings(const Member& newcomer, Instant now) {

@@ -43,14 +43,14 @@ void ReplicaSet::observe(SnapshotId due, Instant now) {
   }
 }
 
-void ReplicaSet::retire_outgoing(const Teams& teams, size_t least, Instant now) {
+void ReplicaSet::retire_outgoing(const Teams& teams, Instant now) {
   const size_t others = std::ranges::count_if(holders, [](const Holder& one) { return one.counts() && one.serving; });
   for (Holder& holder : holders) {
     if (!holder.outgoing || holder.drop_at) continue;
     const auto is_loading_teammate = [&](const Holder& other) {
       return other.counts() && !other.serving && teams.of(*other.member) == teams.of(*holder.member);
     };
-    const size_t needed = holder.drains ? std::max<size_t>(1, least) : 1;
+    const size_t needed = holder.drains ? replicas_due : 1;
     if (others < needed || std::ranges::any_of(holders, is_loading_teammate)) continue;
     holder.serving = false;
     holder.drop_at = now + kDropDelay;

@@ -33,14 +33,16 @@ struct ReplicaSet {
   // Takes in the holders' reports. One that has not staged `due` is lagging.
   void observe(SnapshotId due, Instant now);
   // Removes an outgoing holder once other replicas serve the region and no teammate is still loading it. A holder whose
-  // node is draining waits until `least` others serve.
-  void retire_outgoing(const Teams& teams, size_t least, Instant now);
+  // node is draining waits until `replicas_due` others serve.
+  void retire_outgoing(const Teams& teams, Instant now);
 
   const pb::RegionReport* report_by(const Member& member) const { return member.report_on(map, region); }
   SnapshotId staged_by(const Holder& holder) const { return holder.member->staged(map, region); }
   Holder* find(const Member* member);
   size_t counted() const;
   size_t serving() const { return std::ranges::count_if(holders, &Holder::serving); }
+  // Whether some node holds it, or is loading it, and is to keep it.
+  bool has_keeper() const { return !std::ranges::all_of(holders, &Holder::outgoing); }
   bool is_settled() const;
   // The machines of the holders that count, apart from `without`. It stops at `enough` of them.
   std::set<std::string_view> machines(size_t enough, const Member* without = nullptr) const;
@@ -51,6 +53,8 @@ struct ReplicaSet {
   RegionId region;
   double segments = 0;
   std::vector<Holder> holders;
+  // The replicas that it is to have at least: three, or as many as there is room for, but never none.
+  size_t replicas_due = 1;
 };
 
 }  // namespace kestrel::cluster

@@ -1,5 +1,7 @@
 #include "cluster/control/status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace kestrel::cluster {
@@ -22,6 +24,7 @@ pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, Nod
   pb::RegionStatus status;
   status.set_region(set.region.value);
   status.set_segments(static_cast<uint32_t>(set.segments));
+  status.set_replicas_due(static_cast<uint32_t>(set.replicas_due));
   const auto charge = [&](const Member* member) -> const std::string& {
     pb::NodeStatus& node = *nodes.at(member->node.name());
     node.set_regions(node.regions() + 1);
@@ -66,6 +69,26 @@ void add_node_problems(pb::Status& status, std::span<const std::string> ingest_u
   }
 }
 
+void add_link_problems(pb::Status& status) {
+  for (const pb::NodeStatus& callee : status.nodes()) {
+    std::vector<std::string_view> callers;
+    for (const pb::NodeStatus& one : status.nodes()) {
+      if (one.alive() && std::ranges::count(one.report().unreachable(), callee.node().url()) != 0) {
+        callers.push_back(one.node().name());
+      }
+    }
+    if (callers.empty() || !callee.alive()) continue;
+    status.add_problems(fmt::format("{} is running, but cannot be reached at {} from {}", callee.node().name(),
+                                    callee.node().url(), fmt::join(callers, ", ")));
+  }
+}
+
+// By then a second leader has had its turn, so it is no passing trouble of one.
+void add_snapshot_problem(pb::Status& status, Duration since_commit, Duration period) {
+  if (since_commit < 3 * timers::leader_patience(period)) return;
+  status.add_problems(fmt::format("no snapshot has been committed for {} s", to_ms(since_commit) / 1000));
+}
+
 void add_feed_problems(pb::Status& status) {
   std::string famine;
   for (const pb::NodeStatus& one : status.nodes()) {
@@ -96,8 +119,7 @@ void add_region_problems(pb::Status& status) {
 
 }  // namespace
 
-pb::Status describe(const KnownNodes& roster, const Placement* served, std::span<const std::string> ingest_urls,
-                    Instant now) {
+pb::Status describe(const KnownNodes& roster, const Placement* served, const DirectoryOptions& options, Instant now) {
   pb::Status status;
   *status.mutable_maps() = roster.maps();
   NodesByName nodes;
@@ -108,7 +130,9 @@ pb::Status describe(const KnownNodes& roster, const Placement* served, std::span
     }
   }
   if (served != nullptr) add_regions(status, *served, nodes);
-  add_node_problems(status, ingest_urls);
+  add_node_problems(status, options.ingest_urls);
+  add_link_problems(status);
+  add_snapshot_problem(status, now - roster.last_commit().value_or(now), options.snapshot_period);
   add_region_problems(status);
   add_feed_problems(status);
   return status;

@@ -12,14 +12,18 @@ namespace {
 // Customizing these every few seconds takes about a quarter of a core.
 constexpr double kSegmentsForEachThread = 30e6;
 
+bool fit_in(std::vector<double> rooms, std::span<const double> sizes) {
+  return !rooms.empty() &&
+         std::ranges::all_of(sizes, [&](double size) { return (*std::ranges::max_element(rooms) -= size) >= 0; });
+}
+
 // With room to spare for half of the other members to take a copy of any region that gets busy.
 bool can_hold(const Teams::Team& team, const Teams::RegionSizes& sizes) {
   if (sizes.empty()) return true;
   std::vector<double> rooms;
   for (const Member* member : team) rooms.push_back(fair_segments(*member));
   const double spare = std::reduce(rooms.begin(), rooms.end()) - std::reduce(sizes.begin(), sizes.end());
-  return spare >= sizes.front() * static_cast<double>(team.size() - 1) / 2 &&
-         std::ranges::all_of(sizes, [&](double size) { return (*std::ranges::max_element(rooms) -= size) >= 0; });
+  return spare >= sizes.front() * static_cast<double>(team.size() - 1) / 2 && fit_in(std::move(rooms), sizes);
 }
 
 }  // namespace
@@ -31,6 +35,12 @@ double most_segments(const Member& member) {
 
 double fair_segments(const Member& member) {
   return std::min(most_segments(member), kSegmentsForEachThread * member.threads());
+}
+
+bool have_room_for(Members nodes, std::span<const double> sizes) {
+  std::vector<double> rooms;
+  for (const Member* member : nodes) rooms.push_back(most_segments(*member));
+  return fit_in(std::move(rooms), sizes);
 }
 
 void Teams::plan(Members living, std::vector<RegionSizes> maps) {

@@ -12,6 +12,9 @@ double most_segments(const Member& member);
 // Those that it can also keep customized at a fair share of its threads.
 double fair_segments(const Member& member);
 
+// Whether the nodes' memory takes one copy of each region. `sizes` are in segments, the largest first.
+bool have_room_for(Members nodes, std::span<const double> sizes);
+
 // Groups the query nodes into teams, each of the fewest nodes that together hold the map. Nodes that are left over
 // reinforce the smallest teams, and if all nodes together are too few, they are one team. It does no I/O, and needs no
 // memory of an earlier leader: a newcomer stays in the team that it names, if that can be.

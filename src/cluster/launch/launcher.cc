@@ -12,7 +12,7 @@
 
 #include "base/draft_file.h"
 #include "base/scope_exit.h"
-#include "cluster/control/replica_planner.h"
+#include "base/timers.h"
 #include "cluster/methods.h"
 #include "net/json.h"
 #include "net/loop_thread.h"
@@ -43,7 +43,7 @@ std::string last_lines(const fs::path& log) {
 void write_whole(const fs::path& file, std::string_view text) {
   const DraftFile draft{file};
   if (!(std::ofstream{draft.path()} << text << '\n' << std::flush)) draft.fail_to_write();
-  draft.put_in_place(DraftFile::kUnsynced);
+  draft.put_in_place(DraftFile::kSynced);
 }
 
 // Otherwise another cluster's nodes on the same ports could be taken for ours.
@@ -64,10 +64,17 @@ class Processes {
     }
   }
 
+  // The query nodes go first, so that the ingest nodes can still record that they have left.
   ~Processes() {
-    for (const ChildProcess& child : children_) child.ask_to_end();
-    const Instant deadline = BootClock::now() + kLongestStop;
-    for (ChildProcess& child : children_) child.ending(deadline - BootClock::now());
+    for (const bool is_query : {true, false}) {
+      std::vector<ChildProcess*> group;
+      for (int i = 0; i < cluster_.nodes_size(); ++i) {
+        if ((cluster_.nodes(i).role() == "query") == is_query) group.push_back(&children_[i]);
+      }
+      for (const ChildProcess* child : group) child->ask_to_end();
+      const Instant deadline = BootClock::now() + kLongestStop;
+      for (ChildProcess* child : group) child->ending(deadline - BootClock::now());
+    }
   }
 
   // Describes a process that has ended since the last call, if there is one.
@@ -91,8 +98,10 @@ class Processes {
 // The steps from running processes to a cluster that answers.
 class Start {
  public:
-  Start(const LaunchOptions& options, const pb::LocalCluster& cluster, Processes& processes, StopSignals& signals)
+  Start(const LaunchOptions& options, const LaunchHooks& hooks, const pb::LocalCluster& cluster, Processes& processes,
+        StopSignals& signals)
       : options_(options),
+        hooks_(hooks),
         cluster_(cluster),
         processes_(processes),
         signals_(signals),
@@ -101,10 +110,8 @@ class Start {
 
   // Each returns false if a stop signal came first.
 
-  bool init_store(const LaunchHooks& hooks) {
-    std::promise<Result<bool>> promise;
-    auto made = promise.get_future();
-    scope_.spawn(fulfil(hooks.init_store(scope_, urls_of(cluster_, "ingest")), std::move(promise)));
+  bool init_store() {
+    auto made = run(hooks_.init_store(scope_, urls_of(cluster_, "ingest")));
     const bool done = wait_until([&]() -> Result<> {
       if (made.wait_for(0s) == std::future_status::ready) return {};
       return error(Code::kUnavailable, "the ingest nodes are starting");
@@ -118,9 +125,36 @@ class Start {
            !signals_.wait(2 * timers::kHeartbeatPeriod);  // For every node to hear of the placement.
   }
 
+  // Such as too few replicas, for lack of memory.
+  void warn_of_problems() const {
+    const Result<pb::Status> status = thread_.call(cluster_.nodes(0).url(), kStatus, {}, kCallTimeout);
+    if (!status) return;
+    for (const std::string& problem : status->problems()) spdlog::warn("{}", problem);
+  }
+
+  // Whether the store has just this cluster's ingest nodes as its members.
+  bool has_planned_members() {
+    const std::vector<std::string> planned = urls_of(cluster_, "ingest");
+    const Result<std::vector<std::string>> listed = members();
+    return listed && std::ranges::is_permutation(*listed, planned);
+  }
+
  private:
-  static net::Task<> fulfil(net::Task<Result<bool>> task, std::promise<Result<bool>> promise) {
+  template <typename T>
+  static net::Task<> fulfil(net::Task<T> task, std::promise<T> promise) {
     promise.set_value(co_await task);
+  }
+
+  template <typename T>
+  std::future<T> run(net::Task<T> task) {
+    std::promise<T> promise;
+    std::future<T> result = promise.get_future();
+    scope_.spawn(fulfil(std::move(task), std::move(promise)));
+    return result;
+  }
+
+  Result<std::vector<std::string>> members() {
+    return run(hooks_.list_members(scope_, urls_of(cluster_, "ingest"))).get();
   }
 
   bool wait_until(const std::function<Result<>()>& check) {
@@ -141,10 +175,22 @@ class Start {
   Result<> check_placement() {
     const Result<pb::Status> status = thread_.call(cluster_.nodes(0).url(), kStatus, {}, kCallTimeout);
     if (!status) return error_of(status);
-    const int least = std::min<int>(kLeastReplicas, options_.query);
-    const auto is_placed = [&](const pb::RegionStatus& region) { return region.replicas_size() >= least; };
-    if (status->regions().empty() || !std::ranges::all_of(status->regions(), is_placed)) {
-      return error(Code::kUnavailable, "{}", fmt::join(status->problems(), "; "));
+    if (status->regions().empty()) return error(Code::kUnavailable, "the leader has placed no regions yet");
+    for (const auto& process : cluster_.nodes()) {
+      const auto is_planned_for = [&](const pb::NodeStatus& one) {
+        return one.node().name() == process.name() && (one.node().team() != 0 || one.node().draining()) &&
+               std::ranges::count(one.report().maps_held(), status->maps().committed()) != 0;
+      };
+      if (process.role() == "query" && std::ranges::none_of(status->nodes(), is_planned_for)) {
+        return error(Code::kUnavailable, "{} has not joined", process.name());
+      }
+    }
+    const auto lacking = std::ranges::count_if(status->regions(), [](const pb::RegionStatus& region) {
+      return std::cmp_less(region.replicas_size(), region.replicas_due());
+    });
+    if (lacking > 0) {
+      return error(Code::kUnavailable, "{} regions wait for a replica; {}", lacking,
+                   fmt::join(status->problems(), "; "));
     }
     if (status->map() != status->nodes(0).report().maps_held(0) && !std::exchange(warned_of_map_, true)) {
       spdlog::warn("this folder's cluster serves map {}, not {}; `kestrel map stage` and `map switch` change that",
@@ -153,17 +199,24 @@ class Start {
     return {};
   }
 
-  Result<> check_nodes_ready() const {
+  Result<> check_nodes_ready() {
     for (const auto& process : cluster_.nodes()) {
       const auto response = thread_.send(process.url(), {.verb = "GET", .target = "/ready"}, kCallTimeout);
       if (!response) return error_of(response);
-      if (response->status != 200)
+      if (response->status != 200 && !is_former_member(process))
         return error(Code::kUnavailable, "{} is not ready: {}", process.name(), response->body);
     }
     return {};
   }
 
+  bool is_former_member(const pb::LocalCluster::Process& process) {
+    if (process.role() != "ingest") return false;
+    const Result<std::vector<std::string>> listed = members();
+    return listed && std::ranges::count(*listed, process.url()) == 0;
+  }
+
   const LaunchOptions& options_;
+  const LaunchHooks& hooks_;
   const pb::LocalCluster& cluster_;
   Processes& processes_;
   StopSignals& signals_;
@@ -186,6 +239,8 @@ class InitRecord {
   }
 
   bool exists() const { return fs::exists(file_); }
+  // A power cut could leave the file of an earlier release so.
+  bool is_empty() const { return fs::is_empty(file_); }
   void write() const { write_whole(file_, members_); }
 
  private:
@@ -209,12 +264,14 @@ void run_local_cluster(const LaunchOptions& options, const LaunchHooks& hooks, S
   check_ports_free(cluster);
 
   Processes processes{cluster};
-  Start start{options, cluster, processes, signals};
+  Start start{options, hooks, cluster, processes, signals};
   if (!record.exists()) {
-    if (!start.init_store(hooks)) return;
+    if (!start.init_store()) return;
     record.write();
   }
   if (!start.wait_for_service()) return;
+  if (record.is_empty() && start.has_planned_members()) record.write();
+  start.warn_of_problems();
   write_whole(listing, net::to_json(cluster));
   hooks.on_ready(cluster);
 

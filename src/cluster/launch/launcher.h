@@ -11,6 +11,9 @@ namespace kestrel::cluster {
 struct LaunchHooks {
   // The store's one-time init. It is run until it has once succeeded for the data folder, and never after.
   std::function<net::Task<Result<bool>>(net::Scope&, std::vector<std::string> ingest_urls)> init_store;
+  // The URLs of the store's members, which `kestrel members set` may have changed.
+  std::function<net::Task<Result<std::vector<std::string>>>(net::Scope&, std::vector<std::string> ingest_urls)>
+      list_members;
   // Calls can be answered, and cluster.json is written.
   std::function<void(const pb::LocalCluster&)> on_ready;
 };

@@ -1,0 +1,47 @@
+// Draining where the other nodes are short of memory. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "cluster/methods.h"
+#include "cluster/simulated_cluster.h"
+
+namespace kestrel::cluster {
+namespace {
+
+Result<pb::DrainResponse> drain(SimulatedCluster& cluster, const std::string& name) {
+  pb::DrainRequest request;
+  request.set_node(name);
+  return cluster.call("query-0", kDrain, request);
+}
+
+// The map has 17.1 million segments.
+TEST(Drain, EndsWhereverTheOthersHoldTheMapOnceAndLeavesNoRegionBare) {
+  for (int nodes = 3; nodes <= 7; ++nodes) {
+    for (const double copies : {1.05, 1.3, 1.9, 2.2, 2.75}) {
+      const auto limit = static_cast<uint64_t>(std::max(4e6, copies * 17.1e6 / (nodes - 1)));
+      SCOPED_TRACE(fmt::format("{} nodes of {} segments", nodes, limit));
+      SimulatedCluster cluster{1, {.query = nodes, .max_segments = limit}};
+      cluster.world.run_for(30s);
+      ASSERT_TRUE(drain(cluster, "query-2"));
+      const auto is_done = [&] {
+        for (const pb::RegionPlacement& region : cluster.view().layout().regions())
+          EXPECT_GT(region.replicas_size(), 0);
+        return testing::Test::HasFailure() || cluster.view().regions_of("query-2").empty();
+      };
+      ASSERT_TRUE(cluster.world.run_until(is_done, 35s));
+      EXPECT_EQ(cluster.misrouted, 0);
+    }
+  }
+}
+
+TEST(Drain, IsRefusedIfTheOthersCannotHoldTheMap) {
+  SimulatedCluster cluster{1, {.query = 3, .max_segments = 7'000'000}};
+  cluster.world.run_for(30s);
+  const Result<pb::DrainResponse> refused = drain(cluster, "query-2");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("have no room"));
+  cluster.world.run_for(10s);
+  EXPECT_FALSE(cluster.view().find("query-2")->draining());
+}
+
+}  // namespace
+}  // namespace kestrel::cluster
