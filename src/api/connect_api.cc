@@ -19,7 +19,9 @@ void serve_query(net::Router& router, const net::Method<In, Out>& method, Front&
   router.handle(method, [&front, &method](const net::Call<In, Out>& call) {
     front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
       if (!answer) return call.reply(error_of(answer));
-      call.reply(*answer, snapshot_header(answer->snapshot().id()));
+      net::Headers headers = snapshot_header(answer->snapshot().id());
+      if (answer->snapshot().no_lease()) headers.add(client::kNoLeaseHeader, "1");
+      call.reply(*answer, std::move(headers));
     });
   });
 }

@@ -24,6 +24,14 @@ tl::unexpected<Error> unsure() {
   return error(Code::kUnavailable, "this node cannot be sure which snapshot is in service, for lack of a lease");
 }
 
+template <typename Out>
+query::Done<Out> with_no_lease(query::Done<Out> done) {
+  return [done = std::move(done)](Result<Out> answer) mutable {
+    if (answer) answer->mutable_snapshot()->set_no_lease(true);
+    done(std::move(answer));
+  };
+}
+
 Instant ingest_deadline(const net::Exchange& exchange) {
   return std::min(exchange.deadline(), exchange.arrived() + kIngestPatience);
 }
@@ -98,7 +106,8 @@ void Front::answer_or_wait(const net::Method<In, Out>& method, const net::Exchan
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
   const bool retries = exchange.session().multiplexed;
   if (terms.floor != 0 && (retries || queries_->is_at_home(terms))) {
-    return queries_->answer(exchange.loop(), request, terms, std::move(done));
+    return queries_->answer(exchange.loop(), request, terms,
+                            is_sure ? std::move(done) : with_no_lease<Out>(std::move(done)));
   }
   retries ? done(unsure()) : pass_on(method, exchange, request, terms, std::move(done));
 }

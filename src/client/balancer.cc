@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "client/methods.h"
+#include "net/broken_off.h"
+
 namespace kestrel::client {
 namespace {
 
@@ -31,6 +34,8 @@ Throttle::Outcome outcome_of(const Error& failure) {
   return failure.code == Code::kDeadlineExceeded ? Throttle::Outcome::kLate : Throttle::Outcome::kInTime;
 }
 
+tl::unexpected<Error> closed() { return error(Code::kCanceled, "the client was closed"); }
+
 Health::Outcome health_after(const Result<net::Response>& reply) {
   if (reply) return reply->status == 503 ? Health::Outcome::kSaidUnavailable : Health::Outcome::kAnswered;
   return reply.error().code == Code::kDeadlineExceeded ? Health::Outcome::kTimedOut : Health::Outcome::kUnreachable;
@@ -38,7 +43,7 @@ Health::Outcome health_after(const Result<net::Response>& reply) {
 
 }  // namespace
 
-struct Balancer::Call {
+struct Balancer::Call : CallLink {
   Destination destination;
   net::Request request;
   Effort effort;
@@ -50,11 +55,14 @@ struct Balancer::Call {
   Duration pause = kFirstPause;
   // In this round.
   boost::container::small_vector<Peer*, 4> tried;
+  // Those that have yet to reply, of any round.
+  boost::container::small_vector<Peer*, 4> awaited;
   bool was_sent = false;
-  uint32_t in_flight = 0;
   net::TimerId timer;
   std::optional<Error> failure;
   bool failure_from_server = false;
+  // For a call that writes: the first failure after which it may have been carried out.
+  std::optional<std::string> doubt;
   Duration answer_delay{};
   // Null unless it yields.
   Gate* gate = nullptr;
@@ -65,8 +73,16 @@ struct Balancer::Call {
   // Its snapshot is gone, and only mute nodes have yet to say so.
   bool must_start_again(Instant now) const {
     const auto is_mute = [&](const Peer* peer) { return peer->health.is_mute(now, patience()); };
-    return !effort.persist && failure && failure->code == Code::kAborted && in_flight > 0 &&
-           std::ranges::count_if(tried, is_mute) >= in_flight;
+    return !effort.persist && failure && failure->code == Code::kAborted && !awaited.empty() &&
+           std::ranges::all_of(awaited, is_mute);
+  }
+  // A refusal says nothing of the other attempts, unless every node would make it.
+  Error telling(Error last) const {
+    if (!effort.writes || last.code == Code::kInvalidArgument || (!doubt && awaited.empty())) return last;
+    std::string reason = doubt ? *doubt : fmt::format("{} has not answered", awaited.front()->url);
+    if (reason != last.message) reason += fmt::format("; and then: {}", last.message);
+    if (reason.find("may or may not") == std::string::npos) reason += "; the call may or may not have been carried out";
+    return {Code::kDeadlineExceeded, std::move(reason)};
   }
 };
 
@@ -75,14 +91,29 @@ Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seed
 
 void Balancer::send(const Destination& destination, net::Request request, const Effort& effort,
                     Callback<void(Result<net::Response>)> done) {
+  if (is_closed_) return done(closed());
   const Instant now = scope_.now();
   Budget& budget = effort.is_urgent() ? urgent_budget_ : other_budget_;
-  const auto call = std::make_shared<Call>(Call{destination, std::move(request), effort, std::move(done), budget, now});
+  const auto call =
+      std::make_shared<Call>(Call{{}, destination, std::move(request), effort, std::move(done), budget, now});
+  calls_.push_back(*call);
   if (!effort.yields) return start(call);
   Gate& gate = *(call->gate = &gate_to(destination, now));
   ++gate.calls;
   let_waiting_through(gate);
   gate.waiting.empty() && gate.throttle.admit(now) ? start(call) : hold_back(call);
+}
+
+void Balancer::close() {
+  is_closed_ = true;
+  while (!calls_.empty()) {
+    // Only calls are linked.
+    Call& call = static_cast<Call&>(calls_.front());
+    calls_.pop_front();
+    const net::TimerId timer = call.timer;
+    if (call.done) std::exchange(call.done, nullptr)(closed());
+    scope_.cancel(timer);
+  }
 }
 
 // A new set of replicas is the time to forget the sets that have gone.
@@ -140,17 +171,19 @@ bool Balancer::attempt(const CallPtr& call) {
                   .was_sent = call->was_sent,
                   .met_overload = call->failure && call->failure->code == Code::kResourceExhausted,
                   .patience = call->patience(),
-                  .hedge_delay = call->hedge_delay};
+                  .hedge_delay = call->hedge_delay,
+                  .awaited = {call->awaited.data(), call->awaited.size()},
+                  .gives_way = gives_way(*call)};
   Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr) return false;
   // Then the stall is everybody's, and second copies of all the trips would double what it leaves to catch up on.
   const bool is_silent =
       peer->in_flight > 0 && peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay));
   const bool is_trip = call->effort.yields && call->effort.lane == net::Lane::kQuick;
-  if (is_trip && call->in_flight > 0 && is_silent) return false;
+  if (is_trip && !call->awaited.empty() && is_silent) return false;
   call->tried.push_back(peer);
   call->was_sent = true;
-  ++call->in_flight;
+  call->awaited.push_back(peer);
   ++peer->in_flight;
   peer->health.note_sent(now);
   scope_.loop().send(peer->url, call->request, call->effort.deadline - now, call->effort.lane,
@@ -173,9 +206,11 @@ void Balancer::hedge_later(const CallPtr& call) {
         return;
       }
       // One node is silent and the others have refused. They may do better now, or the caller may have another way.
-      if (call->effort.lane == net::Lane::kQuick && call->tried.size() > call->in_flight) {
+      if (call->effort.lane == net::Lane::kQuick && call->tried.size() > call->awaited.size()) {
         if (!call->effort.persist && call->failure_from_server) return finish(*call, tl::unexpected{*call->failure});
         call->tried.clear();
+      } else if (call->effort.lane == net::Lane::kBulk && call->effort.persist) {
+        call->tried = call->awaited;
       }
     }
     hedge_later(call);
@@ -195,20 +230,31 @@ bool Balancer::may_hedge(const Call& call) const {
   if (gives_way(call) && was_heard_within(kLostAfter / 2)) return false;
   // Likewise if it is only queued on a node that answers others. Hedges would then spread the queue to every node.
   if (call.effort.yields && now - call.started < kLostAfter && was_heard_within(kMinHedgeDelay)) return false;
-  // A second copy of a batch would fill the link that the first is waiting for.
-  if (call.effort.yields && call.effort.lane == net::Lane::kBulk && was_heard_within(call.patience())) return false;
-  const bool is_cut = call.in_flight <= kMaxInFlight &&
-                      peers_.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
+  // A second copy of a batch would fill the link that the first is waiting for. But a node that only passes it on, to
+  // ingest nodes that have refused it, shows no progress by answering other calls.
+  const auto is_at_work = [&](const Peer* peer) {
+    const bool relays = peer->role == cluster::pb::QUERY || peer->role == cluster::pb::TRAFFIC;
+    return peer->health.was_heard_since(now - call.patience()) && !(relays && call.failure_from_server);
+  };
+  if (call.effort.yields && call.effort.lane == net::Lane::kBulk && std::ranges::any_of(call.awaited, is_at_work)) {
+    return false;
+  }
+  const size_t in_flight = call.awaited.size();
+  const bool is_cut =
+      in_flight <= kMaxInFlight && peers_.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
   // A node may still be at work on a large call, so that gets one detour only.
-  const bool lost =
-      now - call.started >= kLostAfter &&
-      (call.effort.lane == net::Lane::kQuick ? call.in_flight == 1 || is_cut : call.in_flight == 1 && is_cut);
-  return lost || (call.in_flight < kMaxInFlight && call.budget.allows_hedge());
+  const bool lost = now - call.started >= kLostAfter &&
+                    (call.effort.lane == net::Lane::kQuick ? in_flight == 1 || is_cut : in_flight == 1 && is_cut);
+  // If so many have said nothing at all, the caller may be cut from them, and one more attempt goes to another kind.
+  const auto has_spoken = [&](const Peer* peer) { return peer->health.was_heard_since(call.started); };
+  const bool is_unheard =
+      in_flight == kMaxInFlight && now - call.started >= kLostAfter && std::ranges::none_of(call.awaited, has_spoken);
+  return lost || ((in_flight < kMaxInFlight || is_unheard) && call.budget.allows_hedge());
 }
 
 void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply) {
   --peer.in_flight;
-  --call->in_flight;
+  call->awaited.erase(std::ranges::find(call->awaited, &peer));
   const Instant now = scope_.now();
   peer.health.note(health_after(reply), now);
   const bool was_turned_away = reply && (reply->status == 429 || reply->status == 503);
@@ -216,6 +262,8 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   const bool was_slow = call->effort.lane == net::Lane::kQuick && now - sent - kSlowAfter > least_latency_;
   if (reply && (reply->status != 200 ? is_transient(net::error_in(*reply).code) : was_slow))
     peer.health.note_behind(now);
+  if (reply && reply->status == 200 && call->destination.role == cluster::pb::QUERY && !call->destination.holders_only)
+    peers_.note_lease(peer, !reply->headers.find(kNoLeaseHeader), now);
   if (!call->done) return;
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
@@ -226,6 +274,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
 }
 
 void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_server) {
+  if (call->effort.writes && !call->doubt && net::leaves_outcome_open(failure)) call->doubt = failure.message;
   // A node's own reason says more than a later time-out.
   if (from_server || !call->failure_from_server) call->failure = failure;
   call->failure_from_server |= from_server;
@@ -242,7 +291,7 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
     retries_.fetch_add(1, std::memory_order_relaxed);
     return;
   }
-  if (call->in_flight > 0) return;
+  if (!call->awaited.empty()) return;
   if (!may_retry) return finish(*call, tl::unexpected{failure});
   // A node refuses an urgent call only for the rest of one turn.
   start_round_later(call, refused && call->effort.is_urgent() ? 0ms : failure.retry_after);
@@ -282,6 +331,7 @@ void Balancer::finish(Call& call, Result<net::Response> result) {
   scope_.cancel(call.timer);
   call.request = {};
   if (call.gate != nullptr) leave_gate(call, result);
+  if (!result) result = tl::unexpected{call.telling(std::move(result.error()))};
   std::exchange(call.done, nullptr)(std::move(result));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <map>
 #include <memory>
@@ -19,9 +20,9 @@ struct Effort {
   static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
   static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
   // Batches wait here while the ingest nodes are behind. In a connection they would be sent even after their deadline.
-  static Effort push(Instant deadline) { return {deadline, net::Lane::kBulk, true, true, true}; }
+  static Effort push(Instant deadline) { return {deadline, net::Lane::kBulk, true, true, true, true}; }
   // For a change, which may be large, and of which each copy is stored.
-  static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false}; }
+  static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false, false, true}; }
 
   // As a matching call is.
   bool is_urgent() const { return lane == net::Lane::kQuick && !yields; }
@@ -33,6 +34,8 @@ struct Effort {
   bool hedge = true;
   // Whether it may wait, and fail unsent, while its nodes are overloaded.
   bool yields = false;
+  // Whether it stores something. It then fails with `deadline_exceeded` if any attempt may have been carried out.
+  bool writes = false;
 };
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
@@ -55,12 +58,16 @@ class Balancer {
          });
   }
 
+  // Ends every call with `canceled`, and likewise any that is sent later.
+  void close();
+
   // May be read from any thread.
   uint64_t hedges() const { return hedges_.load(std::memory_order_relaxed); }
   uint64_t retries() const { return retries_.load(std::memory_order_relaxed); }
 
  private:
   struct Call;
+  struct CallLink : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {};
   using CallPtr = std::shared_ptr<Call>;
 
   // Where the calls that yield wait for one set of replicas.
@@ -88,6 +95,8 @@ class Balancer {
   void finish(Call& call, Result<net::Response> result);
 
   NodeChooser peers_;
+  boost::intrusive::list<CallLink, boost::intrusive::constant_time_size<false>> calls_;
+  bool is_closed_ = false;
   std::map<uint64_t, Gate> gates_;
   // Other calls are many times more, and would leave none for matching calls just when those need it.
   Budget urgent_budget_;

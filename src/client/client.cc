@@ -50,6 +50,13 @@ Result<Out> decode(const Result<net::Response>& response, bool json) {
   return net::from_json(response->body, out, net::UnknownFields::kSkip).map([&] { return std::move(out); });
 }
 
+// Takes a token as it is read from its file.
+std::string checked_token(const std::string& given) {
+  std::string token = given.substr(0, given.find_last_not_of(" \t\r\n") + 1);
+  if (token.find_first_of("\r\n") != std::string::npos) fail(Code::kInvalidArgument, "the token must be one line");
+  return token;
+}
+
 // One network thread, and what only it touches.
 struct Worker {
   explicit Worker(const Options& options) : thread("client", {options.token, options.ca_file}) {
@@ -68,12 +75,17 @@ struct Client::State {
   explicit State(Options from) : options(std::move(from)) {
     if (options.urls.empty()) fail(Code::kInvalidArgument, "the client needs the URL of at least one node");
     for (std::string& url : options.urls) url = value_or_fail(net::Address::parse(url)).url();
+    options.token = checked_token(options.token);
     for (unsigned i = 0; i < std::max(1U, options.threads); ++i) workers.emplace_back(options);
     views.emplace(workers[0].thread.loop(), options.urls);
     for (Worker& worker : workers)
       worker.balancer.emplace(worker.thread.loop(), *views, Seeds{options.urls, options.urls});
     scope.emplace(workers[0].thread.loop());
     scope->every(50ms, [this] { follow_maps(); });
+  }
+
+  void close() {
+    for (Worker& worker : workers) worker.thread.run([&] { worker.balancer->close(); });
   }
 
   ~State() {
@@ -184,7 +196,9 @@ struct Client::State {
 };
 
 Client::Client(Options options) : state_(std::make_unique<State>(std::move(options))) {}
-Client::~Client() = default;
+
+// The callbacks of the calls that it cancels may still use the client.
+Client::~Client() { state_->close(); }
 
 void Client::matrix(v1::MatrixRequest request, Done<v1::MatrixResponse> done) {
   state_->query(kMatrix, std::move(request), std::move(done));
@@ -207,7 +221,12 @@ void Client::push_serialized_probes(std::string request, Done<v1::PushProbesResp
 }
 
 void Client::check_receipt(v1::CheckReceiptRequest request, Done<v1::CheckReceiptResponse> done) {
-  state_->to_ingest(state_->encode(kCheckReceipt.path, request), state_->options.json, std::move(done));
+  auto note = [state = state_.get(), done = std::move(done)](Result<v1::CheckReceiptResponse> reply) {
+    if (reply && !reply->not_in_service()) state->raise_floor(reply->snapshot_id());
+    done(std::move(reply));
+  };
+  state_->to_ingest<v1::CheckReceiptResponse>(state_->encode(kCheckReceipt.path, request), state_->options.json,
+                                              std::move(note));
 }
 
 Result<v1::MatrixResponse> Client::matrix(v1::MatrixRequest request) {

@@ -48,7 +48,7 @@ class Client {
   template <typename Response>
   using Done = std::function<void(Result<Response>)>;
 
-  // Throws a Failure for a malformed URL. Does not wait for the cluster.
+  // Throws a Failure for a malformed URL or token. Does not wait for the cluster.
   explicit Client(Options options);
   // Calls still in flight end with `canceled`.
   ~Client();

@@ -27,6 +27,9 @@ constexpr net::Method<v1::ListOverridesRequest, v1::ListOverridesResponse> kList
 constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetRegionGrid{
     "/kestrel.client.pb.Routing/GetRegionGrid", net::Access::kView, net::Lane::kBulk};
 
+// A response has this header if its snapshot has `no_lease`, so that a caller can tell without reading the body.
+constexpr std::string_view kNoLeaseHeader = "Kestrel-No-Lease";
+
 // Whether a call is too large to share a thread, or a deadline, with matching calls.
 bool is_bulk(const v1::MatrixRequest& request);
 bool is_bulk(const v1::RouteRequest& request);

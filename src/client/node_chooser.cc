@@ -11,6 +11,40 @@ namespace {
 constexpr double kCostOfHelp = 16;
 // A node whose threads are all busy counts as having this many more calls in flight.
 constexpr double kCostOfFullLoad = 8;
+// A node that had no lease is tried again once others have answered with one this much later.
+constexpr Duration kLeaseRetriedAfter = 2s;
+// However busy, a node answers or refuses some call in this time. It leaves a matching call time for a detour.
+constexpr Duration kCutAfter = 90ms;
+constexpr Duration kCutRemembered = 500ms;
+constexpr Duration kIngestNodeLostAfter = 5s;
+
+bool is_quiet(const Peer& peer, Instant now, Duration patience) {
+  return peer.health.is_silent_since(now - std::max(patience, kCutAfter));
+}
+
+// Ingest nodes get longer, as a seed would only add a hop to batches that are waiting for a full link.
+bool seems_lost(const Peer& peer, const Past& past, Instant now) {
+  if (peer.role == cluster::pb::INGEST) {
+    return peer.health.is_mute(now, past.patience) && !peer.health.was_heard_since(now - kIngestNodeLostAfter);
+  }
+  if (past.gives_way) return false;
+  return past.was_sent ? is_quiet(peer, now, past.patience) : peer.health.is_mute(now, past.patience);
+}
+
+// The best first. A node with no lease does answer, so only a first attempt passes it over for one that may be dead.
+enum class Standing { kSound, kNoLease, kUnproven, kSilent, kShunned, kNone };
+
+bool is_usable(Standing standing) { return standing == Standing::kSound || standing == Standing::kUnproven; }
+
+Standing standing_of(const Peer* peer, const Past& past, Instant now) {
+  if (peer == nullptr) return Standing::kNone;
+  if (peer->health.is_shunned(now)) return Standing::kShunned;
+  // A silent node gets one call at a time, which shows when it is back.
+  if ((peer->in_flight > 0 || past.was_sent) && seems_lost(*peer, past, now)) return Standing::kSilent;
+  if (peer->lacked_lease) return Standing::kNoLease;
+  const bool is_proven = peer->health.was_heard_since(now - kLeaseRetriedAfter);
+  return is_proven || (!past.was_sent && peer->in_flight == 0) ? Standing::kSound : Standing::kUnproven;
+}
 
 }  // namespace
 
@@ -31,19 +65,19 @@ void NodeChooser::follow_view(Instant now) {
 }
 
 void NodeChooser::follow_layout(const cluster::ClusterView& view) {
-  nodes_ = query_nodes_ = ingest_nodes_ = {};
+  nodes_ = query_nodes_ = ingest_nodes_ = absent_query_nodes_ = absent_ingest_nodes_ = {};
   self_ = nullptr;
   for (const cluster::pb::Node& node : view.nodes()) {
     Peer* peer = nodes_.emplace_back(peer_at(node.url()));
     peer->regions.clear();
     peer->team = node.team();
+    peer->role = node.role();
     if (node.role() == cluster::pb::QUERY && node.name() == views_.self_name()) self_ = peer;
     if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(peer);
     if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(peer);
-    // In a split, the view may come from the side that has no majority, and name only that side's ingest nodes.
-    if (node.role() == cluster::pb::INGEST && std::ranges::count(ingest_seeds_, peer) == 0)
-      ingest_seeds_.push_back(peer);
   }
+  for (const std::string& url : views_.absent_urls(cluster::pb::QUERY)) absent_query_nodes_.push_back(peer_at(url));
+  for (const std::string& url : views_.absent_urls(cluster::pb::INGEST)) absent_ingest_nodes_.push_back(peer_at(url));
   maps_.clear();
   replicas_.clear();
   replica_sets_.clear();
@@ -83,18 +117,39 @@ uint64_t NodeChooser::replica_set(const Destination& destination, Instant now) {
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
   Peer* chosen = choose_directly(destination, past, now);
   if (!detours_ || destination.role != cluster::pb::QUERY) return chosen;
+  const auto is_only_busy = [&](const Peer* peer) { return peer->health.was_heard_since(now - kCutAfter); };
+  if (past.met_overload || std::ranges::any_of(past.awaited, is_only_busy)) return chosen;
   // A mute node still gets one call at a time, which shows when it is back.
   const auto is_passed_over = [&](const Peer* peer) {
     return peer != nullptr && peer->health.is_mute(now, past.patience) && (peer->in_flight > 0 || past.was_sent);
   };
-  if (!is_passed_over(chosen) && !is_cut_from(past.tried, now, past.patience)) return chosen;
+  // One silent node may only be stalled, and the next may answer.
+  const bool is_cut = is_cut_from(past.tried, now, past.patience) &&
+                      (past.tried.size() > 1 || chosen == nullptr || is_quiet(*chosen, now, past.patience));
+  if (!is_passed_over(chosen) && !is_cut) return chosen;
+  if (is_cut && is_quiet(*past.tried.front(), now, past.patience)) cut_until_ = now + kCutRemembered;
   Peer* detour = best_of_two(ingest_nodes_, past, now);
   return detour == nullptr || (detour->health.is_mute(now, past.patience) && detour->in_flight > 0) ? chosen : detour;
 }
 
 bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const {
-  return detours_ && !tried.empty() &&
-         std::ranges::all_of(tried, [&](const Peer* peer) { return peer->health.is_mute(now, patience); });
+  const auto is_silent = [&](const Peer* peer) {
+    return peer->health.is_silent_since(now - patience) && !peer->health.was_heard_since(now - kCutAfter);
+  };
+  return detours_ && !tried.empty() && std::ranges::all_of(tried, is_silent) &&
+         (now < cut_until_ || is_quiet(*tried.front(), now, patience));
+}
+
+// Marks last while no node has a lease, so that even a rare caller gets round to every node.
+void NodeChooser::note_lease(Peer& peer, bool has_lease, Instant now) {
+  if (!has_lease) {
+    if (!std::exchange(peer.lacked_lease, now)) lacking_leases_.push_back(&peer);
+    return;
+  }
+  std::erase_if(lacking_leases_, [&](Peer* lacking) {
+    if (lacking == &peer || now - *lacking->lacked_lease > kLeaseRetriedAfter) lacking->lacked_lease.reset();
+    return !lacking->lacked_lease;
+  });
 }
 
 Peer* NodeChooser::choose_directly(const Destination& destination, const Past& past, Instant now) {
@@ -106,14 +161,34 @@ Peer* NodeChooser::choose_directly(const Destination& destination, const Past& p
   const RegionId also =
       destination.also == destination.region ? RegionId{} : number_of(destination.map, destination.also);
   if (Peer* near = replicas.empty() ? nullptr : nearest_home(replicas, past, now, also)) return near;
-  if (destination.holders_only) return best_of_two(replicas, past, now);
+  if (destination.holders_only) return best_of_two(replicas.empty() ? absent_query_nodes_ : replicas, past, now);
 
   const List& first = ingest ? ingest_nodes_ : replicas.empty() ? query_nodes_ : replicas;
   Peer* chosen = best_of_two(first, past, now, also);
-  if (chosen != nullptr && !chosen->health.is_shunned(now)) return chosen;
+  if (is_usable(standing_of(chosen, past, now))) return chosen;
   if (past.met_overload && !first.empty()) return chosen;
-  Peer* seed = best_of_two(ingest ? ingest_seeds_ : query_seeds_, past, now);
-  return chosen == nullptr || (seed != nullptr && !seed->health.is_shunned(now)) ? seed : chosen;
+  return fall_back(chosen, first, ingest, past, now);
+}
+
+Peer* NodeChooser::fall_back(Peer* choice, const List& named, bool ingest, const Past& past, Instant now) {
+  Peer* best = choice;
+  const auto consider = [&](const List& candidates) {
+    Peer* other = best_of_two(candidates, past, now);
+    if (standing_of(other, past, now) < standing_of(best, past, now)) best = other;
+  };
+  if (ingest) {
+    consider(absent_ingest_nodes_);
+    // A seed of another role would pass the batch on, and keep it for as long as it takes to fail.
+    if (standing_of(best, past, now) >= Standing::kSilent) consider(ingest_seeds_);
+    return best;
+  }
+  consider(absent_query_nodes_);
+  consider(query_seeds_);
+  // Any query node may reach replicas that the caller cannot. While one of them is heard, it would only add to their
+  // work.
+  const auto is_unheard = [&](const Peer* peer) { return !peer->health.was_heard_since(now - kCutAfter); };
+  if (!detours_ && std::ranges::all_of(named, is_unheard)) consider(query_nodes_);
+  return best;
 }
 
 Peer* NodeChooser::nearest_home(const List& replicas, const Past& past, Instant now, RegionId also) {
@@ -121,8 +196,9 @@ Peer* NodeChooser::nearest_home(const List& replicas, const Past& past, Instant 
   int behind = 0;
   for (const cluster::TeamId team : homes_.order()) {
     Peer* peer = best_of_two(std::ranges::equal_range(replicas, team, {}, &Peer::team), past, now, also);
-    if (peer == nullptr || peer == self_ || peer->health.is_shunned(now)) continue;
+    if (peer == nullptr || peer == self_ || peer->health.is_shunned(now) || peer->lacked_lease) continue;
     if (peer->in_flight > 0 && peer->health.is_silent_since(now - past.hedge_delay)) continue;
+    if (past.was_sent && peer->health.is_mute(now, past.patience)) continue;
     if (self_ != nullptr && team == self_->team) return peer;
     if (peer->in_flight >= kMostInFlight) continue;
     if (!peer->health.is_behind(now)) return peer;
@@ -140,9 +216,14 @@ Peer* NodeChooser::best_of_two(std::span<Peer* const> candidates, const Past& pa
   // Calls in flight show a stalled node at once; the reported load shows what other clients are sending it. The noise
   // keeps every client from flocking to the node that last reported least.
   const auto cost = [&](const Peer& peer) {
-    const double trouble = peer.health.is_shunned(now) ? 1e9 : peer.health.is_short_of_room(now) ? 1e6 : 0;
+    const Standing standing = standing_of(&peer, past, now);
+    const double trouble = standing == Standing::kShunned      ? 1e9
+                           : standing == Standing::kSilent     ? 1e7
+                           : peer.health.is_short_of_room(now) ? 1e6
+                                                               : 0;
     const bool is_silent = peer.in_flight > 0 && peer.health.is_silent_since(now - past.hedge_delay);
-    return trouble + (is_silent ? 1e3 : 0) + peer.in_flight + kCostOfFullLoad * peer.load + random_.uniform(0, 0.5);
+    return trouble + (is_silent ? 1e3 : 0) + (peer.lacked_lease ? 500 : 0) + peer.in_flight +
+           kCostOfFullLoad * peer.load + random_.uniform(0, 0.5);
   };
   Peer* best = nullptr;
   double best_cost = 0;
@@ -155,7 +236,7 @@ Peer* NodeChooser::best_of_two(std::span<Peer* const> candidates, const Past& pa
     Peer* peer = candidates[at];
     if (!is_open(peer)) continue;
     const bool needs_help = also.valid() && !std::ranges::binary_search(peer->regions, also);
-    if (!peer->health.is_shunned(now) && !needs_help) ++healthy;
+    if (is_usable(standing_of(peer, past, now)) && !needs_help) ++healthy;
     if (const double peer_cost = cost(*peer) + (needs_help ? kCostOfHelp : 0);
         best == nullptr || peer_cost < best_cost) {
       best = peer;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -36,10 +37,14 @@ struct Peer {
   // Those that it is a replica of, ascending, as NodeChooser numbers them.
   std::vector<RegionId> regions;
   cluster::TeamId team = 0;
+  // Unspecified until a view has named it.
+  cluster::pb::Role role = cluster::pb::ROLE_UNSPECIFIED;
   uint32_t in_flight = 0;
   // The share of its threads that the node says is busy.
   double load = 0;
   Health health;
+  // When it last answered without a lease, while that counts against it.
+  std::optional<Instant> lacked_lease;
 };
 
 // What a call has been through.
@@ -53,6 +58,10 @@ struct Past {
   Duration patience{};
   // A node that has answered nothing for this long is passed over.
   Duration hedge_delay = 25ms;
+  // The nodes that have yet to reply.
+  std::span<Peer* const> awaited;
+  // Calls like it are being held back, so silence more likely shows a queue than a loss.
+  bool gives_way = false;
 };
 
 // Nodes to fall back on where the view names none, or none that answers.
@@ -63,7 +72,8 @@ struct Seeds {
   bool detours = false;
 };
 
-// Chooses among the nodes of the cluster's view. For one thread.
+// Chooses among the nodes of the cluster. The view only ranks them: where those that it names fail, or have no lease,
+// calls go to the nodes that it has lost, and to the seeds. For one thread.
 //
 // A region's calls go to the thread's home team, where they share packets and wake-ups, which would cost as much as the
 // answers if every call travelled alone. They spill over to the next teams in the thread's order while the home is
@@ -81,8 +91,10 @@ class NodeChooser {
   Peer* choose(const Destination& destination, const Past& past, Instant now);
   // The same number for destinations that have the same replicas, and so are overloaded together.
   uint64_t replica_set(const Destination& destination, Instant now);
-  // Whether a call should take a detour, because every node that it has tried is mute.
+  // Whether a call may take a detour, because no node that it has tried gives any sign of life.
   bool is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const;
+  // Call it with each answer to a query.
+  void note_lease(Peer& peer, bool has_lease, Instant now);
 
  private:
   using List = std::vector<Peer*>;
@@ -90,6 +102,7 @@ class NodeChooser {
   void follow_view(Instant now);
   void follow_layout(const cluster::ClusterView& view);
   Peer* choose_directly(const Destination& destination, const Past& past, Instant now);
+  Peer* fall_back(Peer* choice, const List& named, bool ingest, const Past& past, Instant now);
   void add_replicas(const cluster::ClusterView& view, MapKey map);
   // The regions of all the maps that are placed are numbered in one row. Not valid for any other.
   RegionId number_of(MapKey map, RegionId region) const;
@@ -112,8 +125,13 @@ class NodeChooser {
   const Peer* self_ = nullptr;
   List query_nodes_;
   List ingest_nodes_;
+  List absent_query_nodes_;
+  List absent_ingest_nodes_;
   List query_seeds_;
   List ingest_seeds_;
+  List lacking_leases_;
+  // Until then, silent replicas most likely belong to a cut that other calls have met.
+  Instant cut_until_;
 };
 
 }  // namespace kestrel::client

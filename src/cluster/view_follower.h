@@ -10,7 +10,8 @@
 
 namespace kestrel::cluster {
 
-// Keeps a client's view fresh. It asks `seed_urls` first, and then any node that a view has named.
+// Keeps a client's view fresh. It asks `seed_urls` first, and then any node that a view has named. In a split it
+// follows the side that has most ingest nodes, if it can reach that.
 // Destroy it on its loop, or after that has stopped.
 class ViewFollower : public ViewSource {
  public:
@@ -18,10 +19,16 @@ class ViewFollower : public ViewSource {
 
  private:
   net::Task<> follow();
+  net::Task<> look_for_majority();
+  net::Task<Result<ClusterView>> fetch(std::string url);
+  bool is_news(const ClusterView& got) const;
+  void take(ClusterView got);
   std::string pick_source();
 
   std::vector<std::string> seed_urls_;
   Random random_;
+  std::string source_;
+  Instant last_news_;
   net::Scope scope_;
 };
 

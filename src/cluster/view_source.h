@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "cluster/absent_nodes.h"
 #include "cluster/view.h"
 
 namespace kestrel::cluster {
@@ -20,6 +21,8 @@ class ViewSource {
   ViewPtr view() const;
   // Rises with each view. Far cheaper than view(), so a hot path can keep its own copy until this changes.
   uint64_t generation() const { return generation_.load(std::memory_order_acquire); }
+  // See AbsentNodes.
+  std::vector<std::string> absent_urls(pb::Role role) const;
 
   // Calls `listener` on the publishing thread whenever the layout or the servable snapshot has changed. It must not
   // block, and is never removed: guard it if it may die before the loop stops.
@@ -31,6 +34,7 @@ class ViewSource {
   const std::string self_name_;
   mutable std::mutex mutex_;
   ViewPtr view_ = std::make_shared<ClusterView>();
+  AbsentNodes absent_;
   std::atomic<uint64_t> generation_{0};
   std::vector<std::function<void(const ViewPtr&)>> listeners_;
 };

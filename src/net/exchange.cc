@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/broken_off.h"
 #include "net/item_limit.h"
 #include "net/json.h"
 
@@ -30,7 +31,7 @@ Exchange::Exchange(Loop& loop, Request request, std::shared_ptr<Session> session
       deliver_(std::move(deliver)) {}
 
 Exchange::~Exchange() {
-  if (!answered_) fail({Code::kUnavailable, "the node gave the call up, as it does when it stops"});
+  if (!answered_) fail(broken_off("the node gave the call up, as it does when it stops"));
 }
 
 Result<> Exchange::check_timeout() const {

@@ -85,6 +85,21 @@ TEST(Client, CancelsCallsWhenItIsClosed) {
   EXPECT_EQ(code, Code::kCanceled);
 }
 
+TEST(Client, CancelsCallsOnItsOwnThread) {
+  FakeNode silent{std::nullopt};
+  std::optional<std::thread::id> called_on;
+  Client{{.urls = {silent.server.url()}, .query_deadline = net::kPatience}}.matrix(
+      {}, [&](const auto&) { called_on = std::this_thread::get_id(); });
+  EXPECT_THAT(called_on, testing::Optional(testing::Ne(std::this_thread::get_id())));
+}
+
+TEST(Client, TakesATokenAsItIsReadFromItsFile) {
+  FakeNode node{1};
+  EXPECT_TRUE(
+      (Client{{.urls = {node.server.url()}, .token = "made-up\n", .query_deadline = net::kPatience}}.matrix({})));
+  EXPECT_THROW((Client{{.urls = {node.server.url()}, .token = "two\nlines"}}), Failure);
+}
+
 class Balancing : public testing::Test {
  protected:
   ~Balancing() override { thread.stop(); }
@@ -129,6 +144,20 @@ TEST_F(Balancing, SendsAChangeToOneNodeAtATime) {
   place({{0, 1, 2}});
   EXPECT_FALSE(call(Destination::near(RegionId{0}), Effort::unhedged(BootClock::now() + 300ms)));
   EXPECT_EQ(balancer.hedges(), 0);
+}
+
+TEST_F(Balancing, AWriteWhoseConnectionBreaksMayHaveBeenCarriedOut) {
+  nodes.emplace_back(std::nullopt);
+  place({{0}});
+  const auto write = [&] {
+    return call(Destination::near(RegionId{0}),
+                {.deadline = BootClock::now() + net::kPatience, .lane = net::Lane::kBulk, .writes = true});
+  };
+  auto broken = std::async(std::launch::async, write);
+  while (nodes[0].calls == 0) std::this_thread::sleep_for(1ms);
+  nodes[0].server.stop();
+  EXPECT_THAT(broken.get(), FailsWith(Code::kDeadlineExceeded, "may or may not"));
+  EXPECT_THAT(write(), FailsWith(Code::kUnavailable, "cannot reach"));
 }
 
 TEST_F(Balancing, RetriesAddAtMostATenthToAnOverload) {

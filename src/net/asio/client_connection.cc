@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "net/asio/socket_owner.h"
+#include "net/broken_off.h"
 
 namespace kestrel::net {
 namespace {
@@ -26,6 +27,7 @@ ClientConnection::ClientConnection(AsioLoop& loop, Address address, asio::ssl::c
 
 // Another user's node still gets the calls, as some need no token.
 void ClientConnection::on_connected() {
+  has_connected_ = true;
   const std::optional<std::vector<size_t>> places = std::exchange(unchecked_tokens_, std::nullopt);
   if (!places) return;
   const Result<bool> is_own = is_served_by_own_user(socket());
@@ -108,7 +110,8 @@ void ClientConnection::on_end_of_input() {
 
 void ClientConnection::on_closed(std::string_view reason) {
   for (auto& [number, call] : std::exchange(calls_, {})) {
-    finish(call, error(Code::kUnavailable, "cannot reach {}: {}", address_.url(), reason));
+    const std::string text = fmt::format("cannot reach {}: {}", address_.url(), reason);
+    finish(call, tl::unexpected{has_connected_ ? broken_off(text) : Error{Code::kUnavailable, text}});
   }
 }
 

@@ -50,6 +50,7 @@ class ClientConnection final : public Wire {
   uint64_t calls_made_ = 0;
   size_t awaited_ = 0;
   Instant busy_since_;
+  bool has_connected_ = false;
   bool retired_ = false;
 };
 

@@ -1,0 +1,261 @@
+// Calls reach whichever node can serve them, whatever the view says. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "client/balancer.h"
+#include "client/methods.h"
+#include "simulation/world/world.h"
+#include "support/views.h"
+
+namespace kestrel::client {
+namespace {
+
+using simulation::Machine;
+using testing::IsEmpty;
+using Names = std::vector<std::string>;
+
+// Answers calls one after another, whatever they are.
+struct Node {
+  std::optional<Error> failure;
+  bool has_lease = true;
+  Duration cost = 0ms;
+  Duration longest_queue = 1h;
+  // A node that passes batches on to a side without a majority keeps them.
+  bool keeps_batches = false;
+  Instant free_at;
+  int calls = 0;
+  Machine* machine = nullptr;
+};
+
+const Error kNoMajority{Code::kUnavailable, "no majority", 500ms};
+const Error kBusy{Code::kResourceExhausted, "busy", 1s};
+const Destination kRegion = Destination::near(RegionId{0});
+
+// A name's first letter gives its role.
+class Split : public testing::Test {
+ protected:
+  Split() {
+    for (const std::string& name : all) {
+      Node& node = nodes[name];
+      node.machine = &world.add_machine(url_of(name), [this, &node](Machine& machine) {
+        machine.router().handle(kMatrix, [this, &node](const auto& call) { serve(node, call); });
+        machine.router().handle(kPushProbes, [this, &node](const auto& call) {
+          node.keeps_batches ? void(node.machine->after(1min, [call] {})) : serve(node, call);
+        });
+        return std::make_shared<int>();
+      });
+    }
+    show(all);
+  }
+  ~Split() override { world.shut_down(); }
+
+  static std::string url_of(const std::string& name) { return "http://" + name + ":1"; }
+
+  template <typename In, typename Out>
+  void serve(Node& node, const net::Call<In, Out>& call) {
+    ++node.calls;
+    if (node.failure) return call.reply(tl::unexpected{*node.failure});
+    if (node.free_at - world.now() > node.longest_queue) return call.reply(tl::unexpected{kBusy});
+    net::Headers headers;
+    if (!node.has_lease) headers.add(kNoLeaseHeader, "1");
+    node.free_at = std::max(node.free_at, world.now()) + node.cost;
+    node.machine->after(node.free_at - world.now(), [call, headers] { call.reply(Out{}, headers); });
+  }
+
+  // Each query node is a team, and all but q3 hold the one region.
+  void show(const Names& live, const Names& drained = {}) {
+    cluster::pb::Layout layout;
+    cluster::pb::RegionPlacement& region = *layout.add_regions();
+    for (const std::string& name : live) {
+      if (name[0] == 'q' && name != "q3") region.add_replicas(layout.nodes_size());
+      cluster::pb::Node& node = *layout.add_nodes();
+      node.set_name(name);
+      node.set_url(url_of(name));
+      node.set_role(name[0] == 'q' ? cluster::pb::QUERY : cluster::pb::INGEST);
+      node.set_team(name[0] == 'q' ? name[1] : 0);
+    }
+    layout.mutable_drained()->Add(drained.begin(), drained.end());
+    views.publish(test::view_of(layout));
+  }
+
+  void start_client(const Names& seeds, bool detours = false) {
+    Names urls;
+    for (const std::string& name : seeds) urls.push_back(url_of(name));
+    client = &world.add_machine("http://client:1", [=, this](Machine& machine) {
+      return std::make_shared<Balancer>(machine, views, Seeds{urls, urls, detours});
+    });
+    world.run_for(1ms);
+  }
+  void cut_client_from(const Names& names) {
+    for (const std::string& name : names) world.network().block_calls(*client, *nodes[name].machine);
+  }
+
+  auto count_outcome() {
+    return [this](const auto& reply) { reply ? ++answered : ++failed[reply.error().code]; };
+  }
+  void query(const Destination& to = kRegion) {
+    client->program<Balancer>()->call(to, kMatrix, {}, Effort::quick(client->now() + 300ms), count_outcome());
+  }
+  void push() {
+    client->program<Balancer>()->call(Destination::ingest(), kPushProbes, {}, Effort::push(client->now() + 10s),
+                                      count_outcome());
+  }
+  void repeat(int times, Duration pause, const std::function<void()>& call) {
+    for (int i = 0; i < times; ++i, world.run_for(pause)) call();
+  }
+  void expect_all_answered(int calls) {
+    world.run_for(11s);
+    EXPECT_THAT(failed, IsEmpty());
+    EXPECT_EQ(answered, calls);
+  }
+
+  const Names all{"i0", "i1", "i2", "q0", "q1", "q2", "q3"};
+  std::map<std::string, Node> nodes;
+  cluster::ViewSource views;
+  int answered = 0;
+  std::map<Code, int> failed;
+  simulation::World world{1};
+  Machine* client = nullptr;
+};
+
+TEST_F(Split, QueryNodesThatTheViewHasLostStillGetCalls) {
+  start_client({"i1"});
+  nodes["i1"].failure = Error{Code::kUnavailable, "no node is known to be up"};
+  nodes["q0"].machine->cut_power();
+  show({"i0", "i1", "i2"});
+  repeat(2'000, 5ms, [&] { query(); });
+  expect_all_answered(2'000);
+}
+
+TEST_F(Split, NodesThatHaveLeftGetNoCallsWhileOthersAnswer) {
+  start_client({"i1"});
+  show({"i0", "i1", "i2", "q0"}, {"q1"});
+  repeat(200, 5ms, [&] { query(); });
+  EXPECT_EQ(nodes["q0"].calls, 200);
+  nodes["q0"].machine->kill();
+  repeat(200, 5ms, [&] { query(); });
+  EXPECT_EQ(nodes["q1"].calls, 0);
+  expect_all_answered(400);
+}
+
+TEST_F(Split, CallsLeaveANodeWithNoLeaseThoughTheViewNamesNoOther) {
+  start_client({"i0", "q0"});
+  nodes["i0"].has_lease = nodes["q0"].has_lease = false;
+  show({"i0", "q0"});
+  repeat(10'000, 1ms, [&] { query(); });
+  expect_all_answered(10'000);
+  EXPECT_LT(nodes["q0"].calls + nodes["i0"].calls, 100);
+
+  nodes["q0"].has_lease = true;
+  nodes["q0"].calls = 0;
+  repeat(1'000, 1ms, [&] { query(); });
+  EXPECT_GT(nodes["q0"].calls, 990);
+}
+
+TEST_F(Split, ARareCallerFindsTheOneNodeThatHasALease) {
+  start_client({});
+  show({"q0", "q1", "q2"}, {"q3"});
+  for (const char* fresh : {"q0", "q1", "q2"}) {
+    for (auto& [name, node] : nodes) node.has_lease = name == fresh, node.calls = 0;
+    repeat(5, 1min, [&] { query(); });
+    EXPECT_GT(nodes[fresh].calls, 0) << fresh;
+  }
+}
+
+TEST_F(Split, ACallerThatReachesOnlyTheSideWithNoLeaseIsAnswered) {
+  start_client({"q0", "q1", "q2"});
+  cut_client_from({"i1", "i2", "q1", "q2", "q3"});
+  nodes["q0"].has_lease = false;
+  show({"i0", "q0"});
+  repeat(10'000, 1ms, [&] { query(); });
+  repeat(20, 1s, [&] { query(); });
+  expect_all_answered(10'020);
+}
+
+TEST_F(Split, ACallerThatIsCutFromEveryReplicaUsesAnotherQueryNode) {
+  start_client({"q0"});
+  cut_client_from({"q0", "q1", "q2"});
+  repeat(1'000, 10ms, [&] { query(); });
+  expect_all_answered(1'000);
+}
+
+TEST_F(Split, BatchesReachTheMajorityPastNodesThatWouldKeepThem) {
+  start_client({"q0", "q1", "q2"});
+  nodes["i0"].failure = kNoMajority;
+  nodes["q1"].keeps_batches = nodes["q2"].keeps_batches = true;
+  show({"i0", "q1", "q2"});
+  repeat(400, 100ms, [&] { push(), query(); });
+  expect_all_answered(800);
+}
+
+TEST_F(Split, BatchesOutlastAMomentInWhichOnlySuchANodeOrAFrozenOneTakesThem) {
+  start_client({"q1"});
+  nodes["q1"].keeps_batches = true;
+  nodes["i2"].machine->pause();
+  nodes["i0"].failure = nodes["i1"].failure = kNoMajority;
+  repeat(20, 100ms, [&] { push(), query(); });
+  nodes["i1"].failure.reset();
+  repeat(80, 100ms, [&] { query(); });
+  expect_all_answered(120);
+}
+
+TEST_F(Split, BatchesGoThroughAQueryNodeIfThatIsAllThatTheSenderReaches) {
+  start_client({"q0"});
+  cut_client_from({"i0", "i1", "i2"});
+  repeat(600, 100ms, [&] { push(); });
+  expect_all_answered(600);
+}
+
+// The majority takes one and a third times the load, but not for the first 15 s. It does every call that reaches it.
+TEST_F(Split, AnOverloadedMajorityGetsFewSecondCopiesAndRecovers) {
+  start_client({"q0", "q1", "q2"});
+  nodes["i0"].failure = kNoMajority;
+  nodes["q0"].keeps_batches = nodes["q1"].keeps_batches = nodes["q2"].keeps_batches = true;
+  show({"i0", "q0", "q1", "q2"});
+  const auto copies_of = [&](int batches, Duration cost) {
+    nodes["i1"].cost = nodes["i2"].cost = cost;
+    nodes["i1"].calls = nodes["i2"].calls = answered = 0;
+    failed.clear();
+    repeat(batches, 1ms, [&] { push(); });
+    return nodes["i1"].calls + nodes["i2"].calls;
+  };
+  EXPECT_LT(copies_of(15'000, 6ms), 15'000);
+  copies_of(10'000, 1500us);
+  EXPECT_LT(copies_of(10'000, 1500us), 1.05 * answered);
+  EXPECT_THAT(failed, IsEmpty());
+  EXPECT_GE(answered, 9'500);
+}
+
+TEST_F(Split, ALaterRefusalDoesNotHideThatABatchMayBeStored) {
+  start_client({});
+  for (auto& [name, node] : nodes) node.failure = kNoMajority;
+  nodes["i2"].machine->kill();
+  push();
+  world.run_for(11s);
+  EXPECT_THAT(std::exchange(failed, {}), testing::ElementsAre(std::pair{Code::kUnavailable, 1}));
+
+  nodes["i1"].failure = Error{Code::kDeadlineExceeded, "no majority has confirmed it"};
+  push();
+  world.run_for(100ms);
+  nodes["i1"].failure = kNoMajority;
+  world.run_for(11s);
+  EXPECT_THAT(failed, testing::ElementsAre(std::pair{Code::kDeadlineExceeded, 1}));
+}
+
+TEST_F(Split, AQueryNodeGoesRoundACutFromItsFirstMoment) {
+  start_client({}, true);
+  cut_client_from({"q0", "q1", "q2", "q3"});
+  repeat(300, 3ms, [&] { query(Destination::holder_of(RegionId{0})); });
+  expect_all_answered(300);
+}
+
+TEST_F(Split, AQueryNodeTakesNoDetourRoundReplicasThatAreOnlyBusy) {
+  start_client({}, true);
+  for (auto& [name, node] : nodes) node.cost = 8ms, node.longest_queue = 200ms;
+  nodes["q0"].machine->pause();
+  repeat(1'000, 3ms, [&] { query(Destination::holder_of(RegionId{0})); });
+  EXPECT_EQ(nodes["i0"].calls + nodes["i1"].calls + nodes["i2"].calls, 0);
+  world.run_for(1min);
+}
+
+}  // namespace
+}  // namespace kestrel::client
