@@ -4,6 +4,7 @@
 #include "cli/local_secret.h"
 #include "cli/output.h"
 #include "cli/security_options.h"
+#include "cli/voters.h"
 #include "net/loop_thread.h"
 #include "store/admin.h"
 
@@ -87,7 +88,14 @@ int list(const Options& options) {
 
 int set(const Options& options) {
   Caller caller{options};
+  const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
+  const std::vector<std::string> awaited = value_or_fail(await_hand_over(caller.thread, options.ingest, deadline));
+  if (!awaited.empty()) {
+    fmt::print(stderr,
+               "No snapshot has come into service since, so {} may still give leases. Stop each with SIGTERM.\n",
+               fmt::join(awaited, ", "));
+  }
   if (options.json) {
     fmt::print("{}\n", ingest_json(options.ingest));
   } else {
@@ -99,6 +107,13 @@ int set(const Options& options) {
 int salvage(const Options& options) {
   Caller caller{options};
   caller.run(store::salvage(caller.scope, options.urls.front()));
+  snapshot::pb::DeclareGoneRequest the_others;
+  the_others.set_removed_ingest_nodes(true);
+  if (const Result<> declared = declare_gone(caller.thread, options.urls.front(), the_others, BootClock::now() + 30s);
+      !declared) {
+    fmt::print(stderr, "The others are not yet recorded as gone: {}. See `kestrel status`.\n",
+               declared.error().message);
+  }
   if (options.json) {
     fmt::print("{}\n", ingest_json(options.urls));
   } else {

@@ -36,7 +36,7 @@ struct IngestRole::Parts {
         workers(make_worker_threads(options.threads)),
         pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period, options.credentials.token,
-                  snapshot::this_voter(directory.self().name(), directory.self().url())}) {
+                  options.voter}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.learn_members_from([this] { return replica.status()->voters; });
   }
@@ -67,6 +67,8 @@ ProbeCounts IngestRole::probe_counts() const { return parts_->pipeline.probe_cou
 std::shared_ptr<const store::ReplicaStatus> IngestRole::store_status() const { return parts_->replica.status(); }
 
 void IngestRole::publish_early() { parts_->pipeline.publish_early(); }
+
+void IngestRole::resign() { parts_->pipeline.resign(); }
 
 bool IngestRole::is_unfit() const {
   const auto status = store_status();

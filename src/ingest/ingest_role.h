@@ -21,6 +21,7 @@ struct IngestOptions {
   store::Budgets budgets;
   // For the regions that this node adopts.
   int threads = 2;
+  snapshot::pb::Voter voter;
 };
 
 // All that an ingest node does: it holds a replica of the majority store, serves PushProbes, CheckReceipt, the override
@@ -44,6 +45,8 @@ class IngestRole {
   bool is_unfit() const;
   // If it is the leader, it starts a round now, so that no snapshot is late while its successor takes over.
   void publish_early();
+  // It stops giving leases for good, and tells the other ingest nodes.
+  void resign();
 
  private:
   struct Parts;

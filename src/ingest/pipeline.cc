@@ -63,6 +63,11 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
 
 snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
   return {.members = [this] { return replica_.status()->voters; },
+          .is_member =
+              [this] {
+                const auto status = replica_.status();
+                return status->counts && status->hears_majority;
+              },
           .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
           .hurry = [this] { publisher_.hurry(); }};
 }
@@ -99,7 +104,6 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   }
   const snapshot::Switcher::Status service = switcher_.status();
   if (!service.problem.empty()) report.set_warning(service.problem);
-  report.mutable_lost_voters()->Add(service.lost_voters.begin(), service.lost_voters.end());
   if (!status->counts || !status->hears_majority) report.set_problem(status->state);
 }
 

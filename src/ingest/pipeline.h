@@ -40,6 +40,7 @@ class Pipeline {
   ProbeCounts probe_counts() const { return intake_.counts(); }
   bool has_map() const { return intake_.has_map(); }
   void publish_early() { publisher_.hurry(); }
+  void resign() { switcher_.resign(); }
   void add_to(cluster::pb::Report& report) const;
 
  private:

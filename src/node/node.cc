@@ -7,6 +7,7 @@
 #include "api/osrm/services.h"
 #include "cluster/cpu_reporter.h"
 #include "node/map_copies.h"
+#include "node/member_guard.h"
 #include "node/metrics.h"
 
 namespace kestrel::node {
@@ -15,6 +16,7 @@ namespace {
 // With the default delay, a node is gone well within systemd's 90 s.
 constexpr Duration kLongestHandOver = 40s;
 constexpr Duration kLongestLastCall = 30s;
+constexpr Duration kLongestFarewell = 5s;
 // With no new view for this long there is no controller to hand over to.
 constexpr Duration kControllerSilence = 1s;
 
@@ -87,7 +89,8 @@ Node::Node(NodeOptions options)
       map_server_(map_folder_, router_),
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_,
-                 directory_options(options, map_folder_.library().initial(), server_.url())) {
+                 directory_options(options, map_folder_.library().initial(), server_.url())),
+      this_voter_(options.name, directory_.self().url(), server_.url(), options.ingest.data) {
   for (size_t i = 0; i < server_.loop_count(); ++i) loops_.push_back(&server_.loop(i));
   try {
     start_role(options);
@@ -125,11 +128,14 @@ void Node::start_role(NodeOptions& options) {
   if (options.role == cluster::pb::INGEST) {
     options.ingest.credentials = credentials;
     options.ingest.threads = options.threads;
+    options.ingest.voter = this_voter_.voter();
     ingest_.emplace(maps, router_, directory_, options.ingest);
+    guard_members(router_, {directory_.self().url(), credentials, [this] { return ingest_->store_status()->voters; }});
   } else if (options.role == cluster::pb::TRAFFIC) {
     traffic_.emplace(maps, router_, directory_, ingest::TrafficOptions{credentials, options.threads});
   } else {
     options.query.credentials = credentials;
+    options.query.voter = this_voter_.voter();
     query_.emplace(maps, loops_, router_, directory_, options.query);
   }
 }
@@ -185,10 +191,27 @@ void Node::leave(StopSignals& signals) {
   server_.begin_leaving();
   directory_.report_now();
   if (ingest_) ingest_->publish_early();
+  // Early, so that a manifest records it even if the whole cluster is stopping.
+  if (query_) query_->lease().resign_when_spared();
   // First, so that the view shows a successor which has only just started.
   signals.sleep_until_another(stop_delay_);
   hand_over_regions();
+  resign();
   server_.finish_plain_calls(kLongestLastCall);
+}
+
+// It must come before the port is closed, since the next process there takes that as proof that this one has ended.
+void Node::resign() {
+  if (ingest_) {
+    ingest_->resign();
+    std::this_thread::sleep_for(timers::kRenewalPeriod);
+  }
+  if (!query_) return;
+  query_->lease().resign();
+  for (const Instant deadline = BootClock::now() + kLongestFarewell; !query_->lease().has_left();
+       std::this_thread::sleep_for(20ms)) {
+    if (BootClock::now() > deadline) return spdlog::warn("no snapshot has recorded that this node has left");
+  }
 }
 
 void Node::hand_over_regions() const {

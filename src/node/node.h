@@ -14,6 +14,7 @@
 #include "node/map_keeper.h"
 #include "node/map_server.h"
 #include "node/vitals.h"
+#include "snapshot/service/process.h"
 #include "store/cluster_finder.h"
 #include "web/live_map.h"
 
@@ -39,7 +40,7 @@ struct NodeOptions {
   // HAProxy's stock checks take 6 s.
   Duration stop_delay = 10s;
   net::ServerOptions server;
-  // Only the role's own are used, and their credentials and threads come from above.
+  // Only the role's own are used, and their credentials, threads and voter come from above.
   ingest::IngestOptions ingest;
   query::QueryOptions query;
 };
@@ -62,6 +63,7 @@ class Node {
   void complete_report(cluster::pb::Report& report);
   Vitals vitals() const;
   void hand_over_regions() const;
+  void resign();
 
   const std::shared_ptr<net::ClusterId> cluster_;
   const Duration stop_delay_;
@@ -78,6 +80,7 @@ class Node {
   MapServer map_server_;
   net::LoopThread directory_thread_;
   cluster::Directory directory_;
+  snapshot::ThisVoter this_voter_;
   std::optional<ingest::IngestRole> ingest_;
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;

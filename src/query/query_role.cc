@@ -36,13 +36,14 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
     : feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
       lease_thread_("lease", options.credentials),
-      lease_(lease_thread_.loop(), router, snapshot::this_voter(directory.self().name(), directory.self().url()),
-             [&directory] { return ingest_urls_of(directory); }),
-      stager_(maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
-              [this, &directory] {
-                tell_staging(directory.self().machine());
-                directory.report_now();
-              }) {
+      lease_(lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); }),
+      stager_(
+          maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
+          [this, &directory] {
+            tell_staging(directory.self().machine());
+            directory.report_now();
+          },
+          [this](SnapshotId id) { lease_.set_failed(id); }) {
   lease_.on_change([this, &directory, told = SnapshotId{0}](const snapshot::Timetable& timetable) mutable {
     shelf_.set_in_service(timetable.current.snapshot);
     stager_.follow(timetable);
@@ -170,7 +171,7 @@ void QueryRole::report_lease(cluster::pb::Report& report, Instant now) {
   report.set_in_service(slot.snapshot);
   if (slot.has_lapsed(now)) {
     report.set_problem(slot.snapshot == 0 ? "it knows of no snapshot in service"
-                                          : "it has no lease from most ingest nodes, or from most query nodes");
+                                          : "it has no lease from most ingest nodes, or from all voting query nodes");
     return;
   }
   leased_since_ = leased_since_.value_or(now);

@@ -16,6 +16,7 @@ struct QueryOptions {
   // For calls to other nodes.
   net::Credentials credentials;
   Duration degraded_after = snapshot::kDegradedAfter;
+  snapshot::pb::Voter voter;
 };
 
 // All that a query node does: it stages snapshots for the regions that it is given, and answers calls from them.
@@ -32,6 +33,7 @@ class QueryRole {
   // Whether this node has the call's home region under a snapshot that is new enough.
   bool is_at_home(const Terms& terms) const { return shelf_.is_at_home(terms); }
   const snapshot::LeaseHolder& lease() const { return lease_; }
+  snapshot::LeaseHolder& lease() { return lease_; }
   // Null until one is heard of.
   snapshot::SnapshotPtr newest_heard() const { return feed_.newest(); }
   bool has_heard_of(SnapshotId id) const {

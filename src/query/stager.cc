@@ -36,12 +36,13 @@ uint64_t segments_in(const map::Library& maps, const Holdings& holdings) {
 }  // namespace
 
 Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
-               std::function<void()> on_progress)
+               std::function<void()> on_progress, std::function<void(SnapshotId)> on_failure)
     : maps_(maps),
       feed_(feed),
       shelf_(shelf),
       threads_(threads),
       on_progress_(std::move(on_progress)),
+      on_failure_(std::move(on_failure)),
       labels_(max_segments),
       staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_wanted); }),
       preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {}
@@ -83,6 +84,7 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
   while (!stop.stop_requested()) {
     handled = news_;
     Holdings holdings = holdings_;
+    const SnapshotId target = wanted_[0];
     lock.unlock();
     const Result<> done = (is_in_haste() ? all : few).execute([&]() -> Result<> {
       try {
@@ -94,6 +96,7 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
     const std::string problem = done ? "" : done.error().message;
     if (!done && problem != last_problem) spdlog::warn("the {} cannot go on: {}", thread_name, problem);
     last_problem = problem;
+    if (!done && step == &Stager::stage_wanted && !shelf_.find(target)) on_failure_(target);
     lock.lock();
     done ? wake_.wait(lock, stop, has_news) : wake_.wait_for(lock, stop, kRetryPause, has_news);
   }

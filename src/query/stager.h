@@ -20,9 +20,10 @@ namespace kestrel::query {
 // with the regions that it has.
 class Stager {
  public:
-  // Borrows its arguments. `threads` are those that answer calls. `on_progress` runs on the stager's threads.
+  // Borrows its arguments. `threads` are those that answer calls. `on_progress` runs on the stager's threads, and
+  // so does `on_failure`, with a target that it could not stage.
   Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
-         std::function<void()> on_progress);
+         std::function<void()> on_progress, std::function<void(SnapshotId)> on_failure);
 
   // These may be called from any thread.
   void hold(Holdings holdings);
@@ -51,6 +52,7 @@ class Stager {
   Shelf& shelf_;
   const int threads_;
   const std::function<void()> on_progress_;
+  const std::function<void(SnapshotId)> on_failure_;
   Layouts layouts_;
   // Only stage_wanted touches these.
   LabelKeeper labels_;

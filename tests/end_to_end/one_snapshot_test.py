@@ -178,6 +178,16 @@ class OneSnapshotTest(unittest.TestCase):
             pass
         wait_for("every node to name it", lambda: all([is_named_once_listening(name) for name in self.ingest]))
 
+    def test_a_covered_batch_is_not_denied_by_a_host_that_is_cut_off_with_its_query_node(self):
+        host = [self.ingest[2], self.queries[3]]
+        with self.cut(host, [name for name in self.cluster.nodes if name not in host]):
+            receipt = self.push()
+            wait_for("the receipt", lambda: self.covering(receipt))
+            self.wait_for_switches(self.queries[0])
+            for name in host:
+                status, reply = self.call(name, "CheckReceipt", receipt)
+                self.assertEqual(status, 503, reply)
+
     def test_a_floor_is_met_on_every_node_though_some_are_slower_to_stage(self):
         """Under load one node can be two snapshots ahead of another, and it does not hold every region."""
         floors, refusals, until = {1}, [], time.monotonic() + 25
@@ -207,24 +217,26 @@ class OneSnapshotTest(unittest.TestCase):
                 self.assertTrue(all(map(self.snapshot_on, self.queries)))
                 time.sleep(0.5)
 
-    def test_snapshots_go_on_when_most_query_nodes_are_seen_to_have_ended(self):
-        with self.killed(self.queries[1:]):
-            time.sleep(2)  # For a switch that is under way.
-            receipt = self.push()
-            wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
+    def answered_on(self, name):
+        """The newest snapshot that it answers any question from. It has no room for all regions."""
+        return max(self.snapshot_on(name, question) for question in self.questions)
 
-    def test_snapshots_go_on_once_most_query_nodes_are_silent_and_drained(self):
-        def command(*words):
-            return self.cluster.command(*words, "--url", self.cluster.urls(self.ingest[:1]))
+    def test_snapshots_go_on_when_most_query_nodes_are_killed_or_frozen(self):
+        for fault in (self.killed, self.frozen):
+            with fault(self.queries[1:]):
+                receipt = self.push()
+                wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
+                covering = int(self.covering(receipt)["snapshotId"])
+                wait_for("an answer from it", lambda: self.answered_on(self.queries[0]) >= covering)
+            self.setUp()
 
-        with self.frozen(self.queries[1:]):
-            wait_for("the problem", lambda: "most query nodes are silent" in command("status").stdout)
-            receipt = self.push()
-            self.assertTrue(wait_for("the receipt", lambda: self.covering(receipt)).get("notInService"))
-            for name in self.queries[1:]:
-                self.addCleanup(command, "drain", name, "--undo")
-                command("drain", name).check_returncode()
-            wait_for("a switch", lambda: list(self.covering(receipt) or {}) == ["snapshotId"])
+    def test_with_the_ingest_nodes_and_a_voter_lost_only_calls_with_a_floor_are_answered(self):
+        floor = self.snapshot_on(self.queries[0])
+        with self.killed(self.ingest + self.queries[3:]):
+            wait_for("the leases to end", lambda: not any(map(self.cluster.is_ready, self.queries[:3])))
+            self.assertEqual(self.snapshot_on(self.queries[0]), 0)
+            for name in self.queries[:3]:
+                self.assertGreaterEqual(self.snapshot_on(name, minSnapshot=floor), floor)
 
     def test_query_nodes_that_are_cut_from_each_other_answer_every_call(self):
         across = [{"sources": [one], "targets": [other]} for one, other in itertools.pairwise(self.middles)]

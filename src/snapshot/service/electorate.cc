@@ -1,40 +1,42 @@
 #include "snapshot/service/electorate.h"
 
-#include <fmt/core.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <csignal>
-#include <filesystem>
-#include <fstream>
-
-#include "base/hash.h"
-#include "net/http.h"
+#include <set>
 
 namespace kestrel::snapshot {
 namespace {
 
-void add_former(pb::Electorate& electorate, const pb::VoterGroup& group, SnapshotId last) {
-  auto& former = *electorate.mutable_former();
-  const auto same = std::ranges::find_if(former, [&](const auto& other) { return has_same_voters(group, other); });
-  pb::VoterGroup& kept = same != former.end() ? *same : (*former.Add() = group);
-  kept.set_last_snapshot(std::max(kept.last_snapshot(), last));
+bool names(const pb::VoterGroup& group, uint64_t life) {
+  return std::ranges::count(group.voters(), life, &pb::Voter::life) > 0;
 }
 
-std::string first_line(const std::string& path) {
-  std::ifstream file{path};
-  std::string line;
-  std::getline(file, line);
-  return line;
+// Whether a switch that has stopped one group has stopped the other.
+bool stops_too(const pb::VoterGroup& one, const pb::VoterGroup& other) {
+  if (!one.of_query_nodes() || !other.of_query_nodes()) return has_same_voters(one, other);
+  return std::ranges::all_of(one.voters(), [&](const pb::Voter& voter) { return names(other, voter.life()); });
+}
+
+template <typename Test>
+void erase_former(pb::Electorate& electorate, Test test) {
+  auto& former = *electorate.mutable_former();
+  former.erase(std::remove_if(former.begin(), former.end(), test), former.end());
+}
+
+// Groups that add nothing are left out, so that few pile up while no switch is possible.
+void add_former(pb::Electorate& electorate, const pb::VoterGroup& group, SnapshotId last) {
+  const auto covers_it = [&](const auto& other) { return other.last_snapshot() >= last && stops_too(other, group); };
+  if (std::ranges::any_of(electorate.former(), covers_it)) return;
+  erase_former(electorate, [&](const auto& other) { return other.last_snapshot() <= last && stops_too(group, other); });
+  (*electorate.add_former() = group).set_last_snapshot(last);
 }
 
 }  // namespace
 
-Instant median_of(const pb::VoterGroup& group, const InstantOf& instant_of) {
+Instant deciding_instant(const pb::VoterGroup& group, const InstantOf& instant_of) {
   std::vector<Instant> instants;
   for (const pb::Voter& voter : group.voters()) instants.push_back(instant_of(voter));
   std::ranges::sort(instants);
-  return instants.at((instants.size() - 1) / 2);
+  return instants.at(group.of_query_nodes() ? 0 : (instants.size() - 1) / 2);
 }
 
 std::vector<const pb::VoterGroup*> groups_of(const pb::Electorate& electorate) {
@@ -53,6 +55,7 @@ bool has_same_voters(const pb::VoterGroup& a, const pb::VoterGroup& b) {
 void succeed(pb::Electorate& electorate, const pb::Electorate& earlier, SnapshotId id) {
   for (const pb::VoterGroup& group : earlier.current()) add_former(electorate, group, id);
   for (const pb::VoterGroup& group : earlier.former()) add_former(electorate, group, group.last_snapshot());
+  electorate.mutable_gone()->MergeFrom(earlier.gone());
 }
 
 void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, SnapshotId id, SnapshotId in_service) {
@@ -62,36 +65,28 @@ void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, S
     return group.last_snapshot() < in_service ||
            std::ranges::any_of(groups, [&](const pb::VoterGroup& other) { return has_same_voters(group, other); });
   };
-  auto& former = *electorate.mutable_former();
-  former.erase(std::remove_if(former.begin(), former.end(), is_needless), former.end());
+  erase_former(electorate, is_needless);
 }
 
-pb::Voter this_voter(const std::string& name, const std::string& url) {
-  pb::Voter voter;
-  voter.set_name(name);
-  voter.set_url(url);
-  std::error_code unreadable;
-  const std::string pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", unreadable);
-  const std::string boot = first_line("/proc/sys/kernel/random/boot_id");
-  if (unreadable || boot.empty()) return voter;
-  voter.mutable_process()->set_boot(hash64(boot));
-  voter.mutable_process()->set_pid_namespace(hash64(pid_namespace));
-  voter.mutable_process()->set_pid(getpid());
-  return voter;
+void forget_spent(pb::Electorate& electorate, const VoterTest& is_spent) {
+  const InstantOf stops = [&](const pb::Voter& voter) { return is_spent(voter) ? Instant::min() : Instant::max(); };
+  erase_former(electorate, [&](const auto& group) { return deciding_instant(group, stops) == Instant::min(); });
 }
 
-bool has_ended(const pb::Voter& voter, const pb::Voter& witness) {
-  const pb::Process& theirs = voter.process();
-  const pb::Process& ours = witness.process();
-  if (theirs.pid() == 0 || ours.pid() == 0) return false;
-  if (theirs.boot() != ours.boot()) {
-    // A node at a loopback address was on this machine, which has booted since.
-    const Result<net::Address> address = net::Address::parse(voter.url());
-    return address && address->is_loopback();
+void record_gone(pb::Electorate& electorate, const VoterTest& is_gone) {
+  std::set<uint64_t> lives;
+  for (const pb::VoterGroup* group : groups_of(electorate)) {
+    for (const pb::Voter& voter : group->voters()) {
+      if (std::ranges::count(electorate.gone(), voter.life()) > 0 || is_gone(voter)) lives.insert(voter.life());
+    }
   }
-  if (theirs.pid_namespace() != ours.pid_namespace()) return false;
-  if (kill(theirs.pid(), 0) != 0) return errno == ESRCH;
-  return first_line(fmt::format("/proc/{}/stat", theirs.pid())).find(") Z ") != std::string::npos;
+  electorate.mutable_gone()->Assign(lives.begin(), lives.end());
+}
+
+bool counts_on(const pb::Electorate& electorate, uint64_t life) {
+  const auto names_it = [life](const pb::VoterGroup& group) { return names(group, life); };
+  return (std::ranges::any_of(electorate.current(), names_it) || std::ranges::any_of(electorate.former(), names_it)) &&
+         std::ranges::count(electorate.gone(), life) == 0;
 }
 
 }  // namespace kestrel::snapshot

@@ -14,12 +14,13 @@ namespace kestrel::snapshot {
 // Only so many query nodes vote, so that each node's traffic is the same in a cluster of any size.
 constexpr size_t kMostQueryVoters = 9;
 
+using VoterTest = std::function<bool(const pb::Voter&)>;
 using InstantOf = std::function<Instant(const pb::Voter&)>;
 
-// The lower median of the voters' instants. The group must not be empty. For the ends of grants, it is the last instant
-// at which a majority still grants. For the times at which voters stop, it is the first instant at which no majority
-// can grant.
-Instant median_of(const pb::VoterGroup& group, const InstantOf& instant_of);
+// The instant that speaks for a group, which must not be empty: the least of query nodes', and the lower median of
+// ingest nodes'. For the ends of grants, it is the end of the group's lease. For the times at which voters stop, it is
+// the first instant at which the group can give no lease.
+Instant deciding_instant(const pb::VoterGroup& group, const InstantOf& instant_of);
 
 // The current groups, and then the former ones.
 std::vector<const pb::VoterGroup*> groups_of(const pb::Electorate& electorate);
@@ -30,9 +31,12 @@ void succeed(pb::Electorate& electorate, const pb::Electorate& earlier, Snapshot
 // Makes `groups` the current ones of snapshot `id`, and forgets those that the switch to `in_service` has stopped.
 void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, SnapshotId id, SnapshotId in_service);
 
-// Describes a node that runs in this process. Its `life` is not set yet.
-pb::Voter this_voter(const std::string& name, const std::string& url);
-// Whether `witness`, a voter in this process, can see for certain that the other's process has ended.
-bool has_ended(const pb::Voter& voter, const pb::Voter& witness);
+// Forgets the former groups that can give no lease, because of the voters that `is_spent` says have no grant left, and
+// will give none.
+void forget_spent(pb::Electorate& electorate, const VoterTest& is_spent);
+// Records which of the electorate's voters are gone, besides those that it has on record.
+void record_gone(pb::Electorate& electorate, const VoterTest& is_gone);
+// Whether it names that life as a voter, and not as gone.
+bool counts_on(const pb::Electorate& electorate, uint64_t life);
 
 }  // namespace kestrel::snapshot

@@ -8,6 +8,9 @@
 namespace kestrel::snapshot {
 namespace {
 
+// One late or lost reply does not make a node unheard.
+constexpr Duration kLately = 2 * kRenewalPeriod;
+
 bool has_no_need_of(const pb::Electorate& electorate, const pb::Voter& voter) {
   return std::ranges::any_of(electorate.current(), [&](const pb::VoterGroup& group) {
     return group.of_query_nodes() && (group.voters_size() == kMostQueryVoters ||
@@ -24,7 +27,10 @@ pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
 
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
                          std::function<std::vector<std::string>()> ingest_urls)
-    : ingest_urls_(std::move(ingest_urls)), leases_(new_life(self, loop), true, loop.now()), scope_(loop) {
+    : ingest_urls_(std::move(ingest_urls)),
+      leases_(new_life(self, loop), true, loop.now()),
+      counted_on_(loop.now()),
+      scope_(loop) {
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
     call.reply(leases_.reply_to(call.request(), scope_.now()));
     if (!call.request().wants_grant()) publish();
@@ -38,30 +44,58 @@ Timetable LeaseHolder::timetable() const {
 }
 
 void LeaseHolder::set_staging(pb::Staging staging) {
-  scope_.post([this, staging = std::move(staging)] {
-    staging_ = staging;
+  scope_.post([this, staging = std::move(staging)]() mutable {
+    staging.set_failed(staging_.failed());
+    staging_ = std::move(staging);
+    renew();
+  });
+}
+
+void LeaseHolder::set_failed(SnapshotId id) {
+  scope_.post([this, id] { staging_.set_failed(id); });
+}
+
+void LeaseHolder::resign() {
+  scope_.post([this] {
+    leases_.add_gone(leases_.self().life(), scope_.now());
+    renew();
+  });
+}
+
+void LeaseHolder::resign_when_spared() {
+  scope_.post([this] {
+    is_leaving_ = true;
     renew();
   });
 }
 
 void LeaseHolder::renew() {
+  const Instant now = scope_.now();
+  const bool needs_query_nodes = leases_.ingest_lease_until() < now + kLease / 2;
+  if (!leases_.is_gone(leases_.self())) counted_on_ = now;
+  if (is_leaving_ && !needs_query_nodes) leases_.add_gone(leases_.self().life(), now);
+  has_left_ = now > counted_on_ + kLately;
+  std::erase_if(replied_, [&](const auto& entry) { return entry.second < now - kLately; });
+
   const std::vector<std::string> known = ingest_urls_();
   std::set<std::string> urls{known.begin(), known.end()};
-  const bool needs_query_nodes = leases_.ingest_lease_until() < scope_.now() + kLease / 2;
   for (const auto& [id, electorate] : leases_.switches()) {
     for (const pb::VoterGroup* group : groups_of(electorate)) {
       if (group->of_query_nodes() && !needs_query_nodes) continue;
       for (const pb::Voter& voter : group->voters()) urls.insert(voter.url());
     }
   }
-  pb::Note note = leases_.request(scope_.now());
+  pb::Note note = leases_.request(now);
   *note.mutable_staging() = staging_;
   for (const std::string& url : urls) ask(url, note);
 }
 
-void LeaseHolder::ask(const std::string& url, const pb::Note& note) {
-  const auto hear = [this, sent = scope_.now()](const Result<pb::Note>& reply) {
+void LeaseHolder::ask(const std::string& url, pb::Note& note) {
+  note.set_hears_you(replied_.contains(url));
+  const auto hear = [this, url, sent = scope_.now()](const Result<pb::Note>& reply) {
     if (!reply) return;
+    replied_[url] = scope_.now();
+    if (reply->counts_on_you()) counted_on_ = scope_.now();
     leases_.hear_reply(*reply, sent, scope_.now());
     publish();
   };

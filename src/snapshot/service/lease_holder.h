@@ -50,17 +50,32 @@ class LeaseHolder {
   bool has_joined() const { return has_joined_; }
   // Tells the ingest nodes what it is ready to switch to.
   void set_staging(pb::Staging staging);
+  // Tells them that it has tried to stage this snapshot, and could not.
+  void set_failed(SnapshotId id);
+
+  // For a node that is leaving. It stops granting for good and says so, but goes on renewing its own lease.
+  void resign();
+  // The same, but only once it holds a lease from the ingest nodes. Without them, the others need its grants.
+  void resign_when_spared();
+  // Whether it has resigned, and no ingest node that it hears still counts on it.
+  bool has_left() const { return has_left_; }
 
  private:
   void renew();
-  void ask(const std::string& url, const pb::Note& note);
+  void ask(const std::string& url, pb::Note& note);
   void publish();
 
   const std::function<std::vector<std::string>()> ingest_urls_;
   std::function<void(const Timetable&)> on_change_ = [](const Timetable&) {};
   Leases leases_;
   pb::Staging staging_;
+  // When each node last replied.
+  std::map<std::string, Instant> replied_;
+  bool is_leaving_ = false;
+  // When it last had reason to think that a manifest names it as a voter, and not as gone.
+  Instant counted_on_;
   net::TimerId next_slot_;
+  std::atomic<bool> has_left_{false};
   std::atomic<bool> has_joined_{false};
 
   mutable std::mutex mutex_;

@@ -45,7 +45,7 @@ Instant Leases::Clearances::of(SnapshotId id) const {
 
 // The node's last life may have given a grant just before it ended.
 Leases::Leases(pb::Voter self, bool is_query_node, Instant now)
-    : self_(std::move(self)), is_query_node_(is_query_node), older_until_(now + at_most(kLease)) {}
+    : self_(std::move(self)), is_query_node_(is_query_node), departures_(self_), older_until_(now + at_most(kLease)) {}
 
 pb::Note Leases::request(Instant now) const {
   pb::Note note;
@@ -59,13 +59,15 @@ pb::Note Leases::request(Instant now) const {
   of_all_.write_newest(*note.mutable_all(), now);
   note.set_target(target_);
   note.set_wants_grant(is_query_node_);
+  note.set_is_member(is_member_);
+  departures_.write(note, now);
   return note;
 }
 
 pb::Note Leases::reply_to(const pb::Note& request, Instant now) {
   hear(request, now);
   pb::Note reply = this->request(now);
-  if (request.wants_grant()) {
+  if (request.wants_grant() && !is_gone(self_)) {
     granted_until_ = now + kLease;
     reply.set_grants(true);
     reply.set_previous(previous_);
@@ -91,7 +93,9 @@ void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now
 }
 
 void Leases::hear(const pb::Note& note, Instant now) {
-  of_voter_[note.sender().url()].add(note.own(), now);
+  of_life_[note.sender().life()].add(note.own(), now);
+  if (note.is_member()) of_member_[note.sender().url()].add(note.own(), now);
+  departures_.hear(note, now);
   of_ingest_nodes_.add(note.ingest(), now);
   of_all_.add(note.all(), now);
   raise_target(note.target());
@@ -100,12 +104,18 @@ void Leases::hear(const pb::Note& note, Instant now) {
 
 void Leases::begin(const pb::Switch& to, Instant now) {
   if (to.snapshot() > newest()) switches_.emplace(to.snapshot(), to.electorate());
+  for (const uint64_t life : to.electorate().gone()) departures_.add(life, now);
   raise_target(to.snapshot());
   settle(now);
 }
 
-void Leases::set_gone(std::map<uint64_t, Instant> gone, Instant now) {
-  gone_ = std::move(gone);
+void Leases::add_gone(uint64_t life, Instant now) {
+  departures_.add(life, now);
+  settle(now);
+}
+
+void Leases::miss(std::span<const pb::Voter> voters, Instant now) {
+  departures_.miss(voters, now);
   settle(now);
 }
 
@@ -117,7 +127,9 @@ void Leases::settle(Instant now) {
   clear(of_all_, true);
   of_all_.trim(now);
   const SnapshotId in_service = std::min(timetable(now).current.snapshot, newest());
+  if (switches_.lower_bound(in_service) == switches_.begin()) return;
   switches_.erase(switches_.begin(), switches_.lower_bound(in_service));
+  std::erase_if(of_life_, [&](const auto& entry) { return entry.second.newest() < in_service; });
 }
 
 // Grants on the snapshot before go on up to one instant, so that all nodes' leases on it end together.
@@ -125,24 +137,39 @@ void Leases::stop_granting_before(SnapshotId id, Instant now) {
   if (id <= granting_) return;
   previous_ = std::exchange(granting_, id);
   if (granted_until_ > now) older_until_ = now + kLease;
-  of_voter_[self_.url()].add(id, std::max(older_until_, now));
-  of_voter_[self_.url()].trim(now);
+  of_life_[self_.life()].add(id, std::max(older_until_, now));
+  of_life_[self_.life()].trim(now);
+}
+
+Instant Leases::stopped(const pb::Voter& voter, bool is_query_node, SnapshotId id) const {
+  if (voter.life() == 0) return Instant::min();
+  const auto said = [id](const auto& clearances, const auto& key) {
+    const auto heard = clearances.find(key);
+    return heard == clearances.end() ? Instant::max() : heard->second.of(id);
+  };
+  Instant by = said(of_life_, voter.life());
+  if (!is_query_node) {
+    const bool is_here = is_member_ && voter.url() == self_.url();
+    by = std::min(by, is_here ? said(of_life_, self_.life()) : said(of_member_, voter.url()));
+  }
+  if (const auto gone = departures_.known_since(voter.life())) by = std::min(by, *gone + at_most(kLease));
+  return by;
 }
 
 void Leases::clear(Clearances& clearances, bool by_query_nodes) {
   for (const auto& [id, electorate] : switches_) {
-    const InstantOf stopped = [this, id = id](const pb::Voter& voter) {
-      if (voter.life() == 0) return Instant::min();
-      if (const auto gone = gone_.find(voter.life()); gone != gone_.end()) return gone->second + at_most(kLease);
-      const auto heard = of_voter_.find(voter.url());
-      return heard == of_voter_.end() ? Instant::max() : heard->second.of(id);
-    };
+    const InstantOf stop = [&, id = id](const pb::Voter& voter) { return stopped(voter, by_query_nodes, id); };
     Instant by = by_query_nodes ? of_ingest_nodes_.of(id) : Instant::min();
     for (const pb::VoterGroup* group : groups_of(electorate)) {
-      if (group->of_query_nodes() == by_query_nodes) by = std::max(by, median_of(*group, stopped));
+      if (group->of_query_nodes() == by_query_nodes) by = std::max(by, deciding_instant(*group, stop));
     }
     clearances.add(id, by);
   }
+}
+
+bool Leases::is_spent(const pb::Voter& voter, Instant now) const {
+  const std::optional<Instant> gone = departures_.known_since(voter.life());
+  return gone && *gone + at_most(kLease) <= now;
 }
 
 bool Leases::awaits_query_nodes() const { return of_ingest_nodes_.newest() >= newest() && of_all_.newest() < newest(); }
@@ -162,7 +189,7 @@ Instant Leases::lease_until(SnapshotId id, bool from_query_nodes_too) const {
   if (known == switches_.end()) return until;
   for (const pb::VoterGroup& group : known->second.current()) {
     if (group.of_query_nodes() && !from_query_nodes_too) continue;
-    until = std::max(until, median_of(group, granted));
+    until = std::max(until, deciding_instant(group, granted));
   }
   return until;
 }

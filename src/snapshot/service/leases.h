@@ -2,12 +2,12 @@
 //
 // A query node answers from a snapshot only while it holds a *lease* on it. Each snapshot names two groups of voters:
 // the ingest nodes, and some query nodes. A voter gives *grants*, which last for kLease. A node holds a lease while it
-// has grants from a majority of either group.
+// has grants from a majority of the ingest nodes, or from all of the query nodes that vote.
 //
 // A *switch* to a newer snapshot makes the voters stop granting on older ones. The ingest nodes stop first, so that the
 // query nodes can go on alone if the ingest nodes fail. The switch is *cleared* once so many voters' old grants have
-// expired that no group can still give a majority. From then on no node can answer from an older snapshot, and only
-// then may an answer name the new one.
+// expired that no group can still give a lease. So any one query voter lets it go on. From then on no node can answer
+// from an older snapshot, and only then may an answer name the new one.
 //
 // Nodes exchange what they know in *notes*. That knowledge only grows and no switch is undone. So notes may be lost,
 // late or repeated, and any node can finish a switch that another began. A *life* is one run of a node's process.
@@ -17,6 +17,7 @@
 #include <string>
 
 #include "base/timers.h"
+#include "snapshot/service/departures.h"
 #include "snapshot/service/electorate.h"
 #include "snapshot/service/timetable.h"
 
@@ -35,12 +36,18 @@ class Leases {
   // The snapshot must be committed.
   void begin(const pb::Switch& to, Instant now);
   void raise_target(SnapshotId id) { target_ = std::max(target_, id); }
-  // Names the lives of voters that will give no more grants, each with the time since which that has been known.
-  void set_gone(std::map<uint64_t, Instant> gone, Instant now);
+  // The life must never grant again. If it is this node's own, it will not.
+  void add_gone(uint64_t life, Instant now);
+  // Asks in its notes whether these voters are gone.
+  void miss(std::span<const pb::Voter> voters, Instant now);
+  // Whether the store counts this node as the member at its URL.
+  void set_member(bool is_member) { is_member_ = is_member; }
 
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
-  bool is_gone(const pb::Voter& voter) const { return voter.life() == 0 || gone_.contains(voter.life()); }
+  bool is_gone(const pb::Voter& voter) const { return departures_.known_since(voter.life()).has_value(); }
+  // Whether it is gone, and its last grant has ended.
+  bool is_spent(const pb::Voter& voter, Instant now) const;
   // The known switches, from the one to the snapshot in service onwards.
   const std::map<SnapshotId, pb::Electorate>& switches() const { return switches_; }
   SnapshotId newest() const { return switches_.empty() ? 0 : switches_.rbegin()->first; }
@@ -72,6 +79,8 @@ class Leases {
   void hear(const pb::Note& note, Instant now);
   void settle(Instant now);
   void stop_granting_before(SnapshotId id, Instant now);
+  // By when the voter's grants on snapshots before `id` have ended. Instant::max() if it is not known.
+  Instant stopped(const pb::Voter& voter, bool is_query_node, SnapshotId id) const;
   void clear(Clearances& clearances, bool by_query_nodes);
   Instant lease_until(SnapshotId id, bool from_query_nodes_too) const;
 
@@ -81,13 +90,15 @@ class Leases {
   std::map<SnapshotId, pb::Electorate> switches_;
   Clearances of_ingest_nodes_;
   Clearances of_all_;
-  // By URL and not by life, since a restarted node also waits out the grants of its earlier lives.
-  std::map<std::string, Clearances> of_voter_;
-  std::map<uint64_t, Instant> gone_;
+  std::map<uint64_t, Clearances> of_life_;
+  // By URL. The store lets only one node be the member there, and a restarted node waits out its last life's grants.
+  std::map<std::string, Clearances> of_member_;
+  Departures departures_;
   // The grants that this node holds, by the grantor's life and then by snapshot.
   std::map<uint64_t, std::map<SnapshotId, Instant>> grants_;
 
   // As a grantor.
+  bool is_member_ = false;
   SnapshotId granting_ = 0;
   SnapshotId previous_ = 0;
   Instant older_until_;

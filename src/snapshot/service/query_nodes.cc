@@ -8,6 +8,16 @@ void QueryNodes::forget_silent(Instant since) {
   std::erase_if(nodes_, [since](const auto& entry) { return entry.second.heard < since; });
 }
 
+bool QueryNodes::any_is_staging(SnapshotId id) const {
+  return std::ranges::any_of(nodes_, [id](const auto& entry) {
+    return entry.second.staging.snapshot() < id && entry.second.staging.failed() != id;
+  });
+}
+
+bool QueryNodes::any_has_failed(SnapshotId id) const {
+  return std::ranges::any_of(nodes_, [id](const auto& entry) { return entry.second.staging.failed() == id; });
+}
+
 Spread QueryNodes::spread_of(const Snapshot& snapshot, const cluster::ClusterView& view) const {
   const MapKey map = key_of_map(snapshot.manifest.map());
   std::vector<const pb::Staging*> staged;
@@ -37,12 +47,11 @@ Spread QueryNodes::spread_of(const Snapshot& snapshot, const cluster::ClusterVie
   return least;
 }
 
-pb::VoterGroup QueryNodes::choose_voters(const pb::VoterGroup& before, const cluster::ClusterView& view) const {
+pb::VoterGroup QueryNodes::choose_voters(const pb::VoterGroup& before, const VoterTest& may_vote) const {
   // Those that vote already come first.
   std::vector<const Node*> candidates;
   for (const auto& [url, node] : nodes_) {
-    const cluster::pb::Node* seen = view.find(node.voter.name());
-    if (seen == nullptr || !seen->draining()) candidates.push_back(&node);
+    if (may_vote(node.voter)) candidates.push_back(&node);
   }
   std::ranges::stable_partition(candidates, [&](const Node* node) {
     return std::ranges::count(before.voters(), node->voter.life(), &pb::Voter::life) > 0;
@@ -58,7 +67,6 @@ pb::VoterGroup QueryNodes::choose_voters(const pb::VoterGroup& before, const clu
     *group.add_voters() = (*best)->voter;
     candidates.erase(best);
   }
-  std::ranges::sort(*group.mutable_voters(), {}, &pb::Voter::url);
   return group;
 }
 

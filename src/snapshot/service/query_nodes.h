@@ -25,11 +25,14 @@ class QueryNodes {
   void hear(const pb::Note& note, Instant now) { nodes_[note.sender().url()] = {note.sender(), note.staging(), now}; }
   void forget_silent(Instant since);
   bool empty() const { return nodes_.empty(); }
-  bool hears(const std::string& url) const { return nodes_.contains(url); }
 
+  // Whether a node is still at work on the snapshot, and whether one has failed at it.
+  bool any_is_staging(SnapshotId id) const;
+  bool any_has_failed(SnapshotId id) const;
   Spread spread_of(const Snapshot& snapshot, const cluster::ClusterView& view) const;
-  // Picks the voting query nodes, on as many machines as possible. It keeps as many of `before` as it can.
-  pb::VoterGroup choose_voters(const pb::VoterGroup& before, const cluster::ClusterView& view) const;
+  // Picks the voting query nodes among those that are heard and may vote, on as many machines as possible. It keeps as
+  // many of `before` as it can.
+  pb::VoterGroup choose_voters(const pb::VoterGroup& before, const VoterTest& may_vote) const;
 
  private:
   struct Node {

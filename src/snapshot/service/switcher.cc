@@ -13,15 +13,11 @@ constexpr Duration kSilentAfter = kLease;
 constexpr Duration kListenFirst = 2 * kRenewalPeriod;
 // Query nodes drop the last snapshot to stage the next, and pieces of calls may still be on their way under it.
 constexpr Duration kAfterSwitch = 100ms;
-// A target is given up for a newer snapshot after this long. The time doubles while query nodes are too slow for it.
-constexpr Duration kLeastPatience = 10s;
-constexpr Duration kMostPatience = 80s;
+constexpr Duration kVotersLostAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kBetweenHurries = 1s;
-
-// How long the rest are waited for once a snapshot has spread so far. No region that has a replica is left without it.
-constexpr std::pair<Spread, Duration> kWaits[] = {
-    {Spread::kAllReplicas, 0s}, {Spread::kMostReplicas, 1s}, {Spread::kOneReplica, 4s}, {Spread::kWhereServed, 6s}};
+// Silent query nodes keep their vote rather than leave fewer. Any voter that returns can then let a switch go on.
+constexpr int kLeastQueryVoters = 3;
 
 std::set<std::string> urls_in(const pb::Electorate& electorate) {
   std::set<std::string> urls;
@@ -36,6 +32,10 @@ pb::VoterGroup current_group(const pb::Electorate& electorate, bool of_query_nod
   return found == electorate.current().end() ? pb::VoterGroup{} : *found;
 }
 
+tl::unexpected<Error> out_of_touch() {
+  return tl::unexpected{Error{Code::kUnavailable, "this ingest node cannot tell who the voters are", 500ms}};
+}
+
 }  // namespace
 
 Switcher::Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, const cluster::ViewSource& views,
@@ -44,16 +44,22 @@ Switcher::Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, 
       hooks_(std::move(hooks)),
       started_(loop.now()),
       leases_(new_life(self, loop), false, started_),
-      patience_(kLeastPatience),
+      contacts_(leases_.self(), started_),
+      wait_(started_),
       progressed_(started_),
       scope_(loop) {
-  peers_[self.url()] = {leases_.self(), Instant::max()};
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
     const pb::Note& note = call.request();
+    contacts_.hear_request(note, scope_.now());
     if (note.has_staging()) query_nodes_.hear(note, scope_.now());
-    call.reply(leases_.reply_to(note, scope_.now()));
+    pb::Note reply = leases_.reply_to(note, scope_.now());
+    const SnapshotPtr newest = hooks_.committed(0);
+    reply.set_counts_on_you(newest && counts_on(newest->manifest.electorate(), note.sender().life()));
+    call.reply(reply);
     after_hearing();
   });
+  scope_.serve(router, kDeclareGone, [this](const auto& call) { call.reply(declare_gone(call.request())); });
+  scope_.serve(router, kHandOver, [this](const auto& call) { call.reply(hand_over(call.request())); });
   scope_.every(kTick, [this] { tick(); });
   scope_.every(kRenewalPeriod, [this] { look_around(); });
 }
@@ -63,7 +69,16 @@ Switcher::Status Switcher::status() const {
   return status_;
 }
 
+void Switcher::resign() {
+  scope_.post([this] {
+    has_resigned_ = true;
+    leases_.add_gone(leases_.self().life(), scope_.now());
+    look_around();
+  });
+}
+
 void Switcher::tick() {
+  leases_.set_member(hooks_.is_member());
   if (scope_.now() < started_ + kListenFirst) return;
   const Timetable table = leases_.timetable(scope_.now());
   choose_target(table);
@@ -77,50 +92,43 @@ void Switcher::tick() {
 
 void Switcher::choose_target(const Timetable& table) {
   const Instant now = scope_.now();
-  if (table.target != wait_.target) wait_ = {table.target, now};
+  SnapshotId target = table.target;
+  const bool is_served = table.current.snapshot == target && (target == 0 || now > table.current.from + kAfterSwitch);
   const SnapshotPtr newest = hooks_.committed(0);
-  if (!newest || newest->id() <= table.target || query_nodes_.empty()) return;
-  if (table.current.snapshot == table.target && (table.target == 0 || now > table.current.from + kAfterSwitch)) {
-    patience_ = std::max(kLeastPatience, patience_ * 9 / 10);
-  } else if (now > wait_.since + patience_) {
-    if (!wait_.reached.contains(Spread::kOneReplica)) patience_ = std::min(kMostPatience, 2 * patience_);
-  } else {
-    return;
+  if (newest && !query_nodes_.empty() && (is_served || (target == wait_.target() && wait_.is_in_vain(now)))) {
+    target = std::max(target, newest->id());
   }
-  leases_.raise_target(newest->id());
-  wait_ = {newest->id(), now};
+  leases_.raise_target(target);
+  if (target != wait_.target()) roll_call_.reset();
+  wait_.aim_at(target, now);
+  if (const SnapshotPtr known = committed(target)) targets_.emplace(target, known);
+  std::erase_if(targets_,
+                [&](const auto& entry) { return entry.first != target && !leases_.switches().contains(entry.first); });
 }
 
 void Switcher::await_staging() {
   const Instant now = scope_.now();
-  const SnapshotPtr target = wait_.target > leases_.newest() ? hooks_.committed(wait_.target) : nullptr;
-  if (!target || (wait_.roll_call && now < *wait_.roll_call + kLease / 2)) return;
-  const Spread spread = query_nodes_.spread_of(*target, *views_.view());
-  wait_.roll_call.reset();
-  for (const auto& [needed, wait] : kWaits) {
-    if (spread >= needed && now >= wait_.reached.try_emplace(needed, now).first->second + wait) wait_.roll_call = now;
-  }
-  if (!wait_.roll_call) return;
+  if (wait_.target() <= leases_.newest()) return roll_call_.reset();
+  if (roll_call_ && now < *roll_call_ + kLease / 2) return;
+  const SnapshotPtr target = committed(wait_.target());
+  wait_.observe(target ? query_nodes_.spread_of(*target, *views_.view()) : Spread::kNowhere, query_nodes_, now);
+  if (!wait_.is_over(now)) return roll_call_.reset();
+  roll_call_ = now;
   send_notes(urls_in(target->manifest.electorate()));
   after_hearing();
 }
 
 // A switch cannot be undone, and ends the old leases. So it begins only when enough voters have just answered.
-void Switcher::begin_if_all_answer() {
-  const SnapshotPtr target = wait_.roll_call ? hooks_.committed(wait_.target) : nullptr;
-  if (!target) return;
-  const InstantOf answered = [this](const pb::Voter& voter) {
-    const auto peer = peers_.find(voter.url());
-    const bool did = leases_.is_gone(voter) || (peer != peers_.end() && peer->second.asked >= *wait_.roll_call);
-    return did ? Instant::min() : Instant::max();
-  };
-  const auto has_answered = [&](const pb::VoterGroup* group) { return median_of(*group, answered) == Instant::min(); };
-  if (!std::ranges::all_of(groups_of(target->manifest.electorate()), has_answered)) return;
+void Switcher::begin_if_enough_answer() {
+  if (!roll_call_) return;
+  const pb::Electorate& electorate = targets_.at(wait_.target())->manifest.electorate();
+  const auto has_answered = [this](const pb::VoterGroup* group) { return can_stop(*group, *roll_call_); };
+  if (!std::ranges::all_of(groups_of(electorate), has_answered)) return;
   pb::Switch to;
-  to.set_snapshot(target->id());
-  *to.mutable_electorate() = target->manifest.electorate();
+  to.set_snapshot(wait_.target());
+  *to.mutable_electorate() = electorate;
   leases_.begin(to, scope_.now());
-  wait_.roll_call.reset();
+  roll_call_.reset();
 }
 
 void Switcher::send_notes(const std::set<std::string>& urls) {
@@ -128,9 +136,9 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
   const pb::Note note = leases_.request(sent);
   for (const std::string& url : urls) {
     if (url == leases_.self().url()) continue;
-    scope_.call(url, kExchangeNotes, note, kLease, [this, url, sent](const Result<pb::Note>& reply) {
+    scope_.call(url, kExchangeNotes, note, kLease, [this, sent](const Result<pb::Note>& reply) {
       if (!reply) return;
-      if (Peer& peer = peers_[url]; sent >= peer.asked) peer = {reply->sender(), sent};
+      contacts_.hear_reply(*reply, sent, scope_.now());
       leases_.hear_reply(*reply, sent, scope_.now());
       after_hearing();
     });
@@ -139,7 +147,7 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
 
 // Voters that hear of a switch together end their grants together, which keeps the doubt about its instant short.
 void Switcher::after_hearing() {
-  begin_if_all_answer();
+  begin_if_enough_answer();
   const std::pair news{leases_.newest(), leases_.awaits_query_nodes()};
   if (news <= told_) return;
   told_ = news;
@@ -149,70 +157,163 @@ void Switcher::after_hearing() {
 void Switcher::look_around() {
   const Instant now = scope_.now();
   query_nodes_.forget_silent(now - kSilentAfter);
-  find_gone();
+  contacts_.forget_old(now);
+  if (const SnapshotPtr newest = hooks_.committed(0)) {
+    for (const uint64_t life : newest->manifest.electorate().gone()) leases_.add_gone(life, now);
+  }
+  leases_.miss(silent_voters(), now);
+
   const std::vector<std::string> members = hooks_.members();
   std::set<std::string> urls{members.begin(), members.end()};
-  if (leases_.awaits_query_nodes()) urls.merge(urls_in(leases_.switches().rbegin()->second));
+  for (const pb::VoterGroup& group : known_groups()) {
+    if (group.of_query_nodes() && !leases_.awaits_query_nodes()) continue;
+    for (const pb::Voter& voter : group.voters()) urls.insert(voter.url());
+  }
   send_notes(urls);
+  hurry_if_out_of_date();
+}
 
+// With no query node, no lease is needed, and all that matters is that no farewell is lost.
+void Switcher::hurry_if_out_of_date() {
   const SnapshotPtr newest = hooks_.committed(0);
-  if (!newest || query_nodes_.empty() || now < next_hurry_) return;
+  if (!newest || scope_.now() < next_hurry_) return;
   const pb::Electorate& named = newest->manifest.electorate();
-  if (std::ranges::equal(named.current(), wanted_groups(named), has_same_voters)) return;
-  next_hurry_ = now + kBetweenHurries;
+  pb::Electorate wanted = named;
+  update(wanted, newest->id() + 1);
+  const bool has_same_groups = std::ranges::equal(named.current(), wanted.current(), has_same_voters) &&
+                               named.former_size() == wanted.former_size();
+  if (std::ranges::equal(named.gone(), wanted.gone()) && (has_same_groups || query_nodes_.empty())) return;
+  next_hurry_ = scope_.now() + kBetweenHurries;
   hooks_.hurry();
 }
 
-bool Switcher::is_silent(const std::string& url) const {
-  const auto peer = peers_.find(url);
-  return !query_nodes_.hears(url) && (peer == peers_.end() || peer->second.asked < scope_.now() - kSilentAfter);
+SnapshotPtr Switcher::committed(SnapshotId id) const {
+  const auto kept = targets_.find(id);
+  return id == 0 ? nullptr : kept != targets_.end() ? kept->second : hooks_.committed(id);
 }
 
-// Silence alone proves nothing: the voter may be giving grants beyond a cut. An operator's word does.
-void Switcher::find_gone() {
-  const cluster::ViewPtr view = views_.view();
-  const std::vector<std::string> members = hooks_.members();
-  const auto was_removed = [&](const pb::VoterGroup& group, const pb::Voter& voter) {
-    return group.of_query_nodes() ? std::ranges::count(view->layout().drained(), voter.name()) > 0
-                                  : !members.empty() && std::ranges::count(members, voter.url()) == 0;
-  };
-  std::map<uint64_t, Instant> gone;
-  const auto look_among = [&](const pb::Electorate& electorate) {
-    for (const pb::VoterGroup* group : groups_of(electorate)) {
-      for (const pb::Voter& voter : group->voters()) {
-        if (!is_silent(voter.url()) || !(was_removed(*group, voter) || has_ended(voter, leases_.self()))) continue;
-        gone.emplace(voter.life(), gone_.contains(voter.life()) ? gone_.at(voter.life()) : scope_.now());
-      }
+std::vector<pb::VoterGroup> Switcher::known_groups() const {
+  pb::Electorate all;
+  const SnapshotId in_service = leases_.timetable(scope_.now()).current.snapshot;
+  for (const auto& [id, electorate] : leases_.switches()) {
+    if (id > in_service) succeed(all, electorate, id);
+  }
+  const SnapshotPtr target = wait_.target() > leases_.newest() ? committed(wait_.target()) : nullptr;
+  for (const SnapshotPtr& snapshot : {target, hooks_.committed(0)}) {
+    if (snapshot) succeed(all, snapshot->manifest.electorate(), snapshot->id());
+  }
+  return {all.former().begin(), all.former().end()};
+}
+
+std::vector<pb::Voter> Switcher::silent_voters() const {
+  std::vector<pb::Voter> silent;
+  for (const pb::VoterGroup& group : known_groups()) {
+    for (const pb::Voter& voter : group.voters()) {
+      if (is_silent(voter) && std::ranges::count(silent, voter.life(), &pb::Voter::life) == 0) silent.push_back(voter);
     }
-  };
-  if (scope_.now() < started_ + kListenFirst) return;
-  for (const auto& [id, electorate] : leases_.switches()) look_among(electorate);
-  if (const SnapshotPtr target = hooks_.committed(wait_.target)) look_among(target->manifest.electorate());
-  gone_ = gone;
-  leases_.set_gone(std::move(gone), scope_.now());
+  }
+  return silent;
 }
 
-std::vector<pb::VoterGroup> Switcher::wanted_groups(const pb::Electorate& before) const {
-  const pb::VoterGroup ingest_before = current_group(before, false);
-  pb::VoterGroup ingest;
+bool Switcher::is_silent(const pb::Voter& voter) const {
+  const Instant now = scope_.now();
+  return voter.life() != 0 && now >= started_ + kListenFirst && contacts_.heard(voter) < now - kSilentAfter;
+}
+
+bool Switcher::can_stop(const pb::VoterGroup& group, Instant since) const {
+  const InstantOf stops = [&](const pb::Voter& voter) {
+    const bool will = voter.life() == 0 || leases_.is_gone(voter) ||
+                      (group.of_query_nodes() ? contacts_.answered(voter) : contacts_.answered_for(voter)) >= since;
+    return will ? Instant::min() : Instant::max();
+  };
+  return deciding_instant(group, stops) == Instant::min();
+}
+
+void Switcher::update(pb::Electorate& electorate, SnapshotId id) const {
+  std::vector groups{wanted_ingest_nodes(current_group(electorate, false)),
+                     wanted_query_nodes(current_group(electorate, true))};
+  std::erase_if(groups, [](const pb::VoterGroup& group) { return group.voters().empty(); });
+  renew(electorate, groups, id, leases_.timetable(scope_.now()).current.snapshot);
+  forget_spent(electorate, [this](const pb::Voter& voter) { return leases_.is_spent(voter, scope_.now()); });
+  record_gone(electorate, [this](const pb::Voter& voter) { return leases_.is_gone(voter); });
+}
+
+pb::VoterGroup Switcher::wanted_ingest_nodes(const pb::VoterGroup& before) const {
+  pb::VoterGroup group;
   for (const std::string& url : hooks_.members()) {
-    const auto named = std::ranges::find(ingest_before.voters(), url, &pb::Voter::url);
-    pb::Voter& voter = *ingest.add_voters();
-    if (named != ingest_before.voters().end()) voter = *named;
-    if (peers_.contains(url) && (!is_silent(url) || voter.life() == 0)) voter = peers_.at(url).voter;
+    const auto named = std::ranges::find(before.voters(), url, &pb::Voter::url);
+    pb::Voter& voter = *group.add_voters();
+    if (named != before.voters().end()) voter = *named;
+    const pb::Voter* present = contacts_.voter_at(url);
+    if (present != nullptr && (!is_silent(*present) || voter.life() == 0)) voter = *present;
     voter.set_url(url);
   }
-  const pb::VoterGroup query_before = current_group(before, true);
-  const pb::VoterGroup query = query_nodes_.choose_voters(query_before, *views_.view());
-  const bool knows_query_nodes = !query.voters().empty() && scope_.now() >= started_ + kListenFirst;
-  std::vector groups{ingest.voters().empty() ? ingest_before : ingest, knows_query_nodes ? query : query_before};
-  std::erase_if(groups, [](const pb::VoterGroup& group) { return group.voters().empty(); });
-  return groups;
+  return group.voters().empty() ? before : group;
 }
 
-void Switcher::enrol(pb::Manifest& manifest) const {
-  pb::Electorate& electorate = *manifest.mutable_electorate();
-  renew(electorate, wanted_groups(electorate), manifest.id(), leases_.timetable(scope_.now()).current.snapshot);
+// A group with no node that is heard could only hold up switches, so none is ever formed.
+pb::VoterGroup Switcher::wanted_query_nodes(const pb::VoterGroup& before) const {
+  const cluster::ViewPtr view = views_.view();
+  const VoterTest may_vote = [&](const pb::Voter& voter) {
+    const cluster::pb::Node* seen = view->find(voter.name());
+    return !leases_.is_gone(voter) && (seen == nullptr || !seen->draining()) &&
+           std::ranges::count(view->layout().drained(), voter.name()) == 0;
+  };
+  pb::VoterGroup group = query_nodes_.choose_voters(before, may_vote);
+  if (group.voters().empty() || scope_.now() < started_ + kListenFirst) return before;
+  for (const pb::Voter& voter : before.voters()) {
+    if (group.voters_size() >= std::min(kLeastQueryVoters, before.voters_size())) break;
+    const bool is_seated = std::ranges::count(group.voters(), voter.url(), &pb::Voter::url) > 0;
+    if (!is_seated && may_vote(voter) && contacts_.is_remembered(voter, scope_.now())) *group.add_voters() = voter;
+  }
+  std::ranges::sort(*group.mutable_voters(), {}, &pb::Voter::url);
+  return group;
+}
+
+Result<pb::DeclareGoneResponse> Switcher::declare_gone(const pb::DeclareGoneRequest& request) {
+  const SnapshotPtr newest = hooks_.committed(0);
+  if (!newest || !hooks_.is_member() || scope_.now() < started_ + kSilentAfter) return out_of_touch();
+  const std::vector<std::string> members = hooks_.members();
+  std::set<uint64_t> lives{request.lives().begin(), request.lives().end()};
+  std::set<std::string> unknown{request.names().begin(), request.names().end()};
+  for (const pb::VoterGroup& group : known_groups()) {
+    for (const pb::Voter& voter : group.voters()) {
+      const bool was_removed = !group.of_query_nodes() && std::ranges::count(members, voter.url()) == 0;
+      const bool is_named = std::ranges::count(request.names(), voter.name()) > 0;
+      if (!is_silent(voter) || !(is_named || (was_removed && request.removed_ingest_nodes()))) continue;
+      lives.insert(voter.life());
+      unknown.erase(voter.name());
+    }
+  }
+  if (!unknown.empty()) {
+    return error(Code::kNotFound, "no silent voter is named '{}'; `kestrel status` names those that hold up snapshots",
+                 *unknown.begin());
+  }
+  pb::DeclareGoneResponse response;
+  response.set_saved(true);
+  for (const uint64_t life : lives) {
+    leases_.add_gone(life, scope_.now());
+    response.add_lives(life);
+    if (counts_on(newest->manifest.electorate(), life)) response.set_saved(false);
+  }
+  return response;
+}
+
+Result<pb::HandOverResponse> Switcher::hand_over(const pb::HandOverRequest& request) const {
+  const SnapshotPtr newest = hooks_.committed(0);
+  if (!newest || !hooks_.is_member()) return out_of_touch();
+  const pb::Electorate& electorate = newest->manifest.electorate();
+  std::set<std::string> awaited;
+  for (const pb::VoterGroup* group : groups_of(electorate)) {
+    for (const pb::Voter& voter : group->voters()) {
+      const bool was_removed = !group->of_query_nodes() && std::ranges::count(request.members(), voter.url()) == 0;
+      if (was_removed && voter.life() != 0 && counts_on(electorate, voter.life())) awaited.insert(voter.name());
+    }
+  }
+  pb::HandOverResponse response;
+  response.mutable_awaited()->Add(awaited.begin(), awaited.end());
+  response.set_can_switch(!query_nodes_.empty());
+  return response;
 }
 
 void Switcher::update_status() {
@@ -224,33 +325,37 @@ void Switcher::update_status() {
   if (!newest || newest->id() <= id || query_nodes_.empty()) progressed_ = now;
 
   Status next = status();
-  if (id != 0 && (!next.in_service || next.in_service->id() != id)) next.in_service = hooks_.committed(id);
+  if (id != 0 && (!next.in_service || next.in_service->id() != id)) next.in_service = committed(id);
   if (query_nodes_.empty()) next.in_service = nullptr;
-  const bool is_late = newest && now > progressed_ + kLeastPatience;
-  next.lost_voters = is_late ? lost_majority(newest->manifest.electorate()) : std::vector<std::string>{};
+  // A node that is cut off misses voters that are well, and must not ask an operator to declare them gone.
+  const bool is_late = now > progressed_ + kVotersLostAfter && hooks_.is_member();
+  const std::set<std::string> lost = is_late ? lost_voters() : std::set<std::string>{};
   next.problem.clear();
-  if (!next.lost_voters.empty()) {
+  if (!lost.empty()) {
     next.problem = fmt::format(
-        "answers are getting older, because most query nodes are silent: {}. Start them, or if they have stopped for "
-        "good, run `kestrel drain` for each",
-        fmt::join(next.lost_voters, ", "));
+        "answers are getting older, because silent voters may still be giving leases beyond a cut. Start them on their "
+        "old data folders, or if they have stopped for good, run `kestrel declare-gone {}`",
+        fmt::join(lost, " "));
   } else if (now > progressed_ + kStalledAfter) {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";
   }
   next.is_stalled = query_nodes_.empty() || !next.problem.empty();
+  if (leases_.is_gone(leases_.self()) && !has_resigned_) {
+    next.problem = "it was declared gone, and gives no leases until it is restarted";
+  }
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);
 }
 
-std::vector<std::string> Switcher::lost_majority(const pb::Electorate& electorate) const {
-  for (const pb::VoterGroup* group : groups_of(electorate)) {
-    std::vector<std::string> lost;
-    for (const pb::Voter& voter : group->voters()) {
-      if (is_silent(voter.url()) && !leases_.is_gone(voter)) lost.push_back(voter.name());
+std::set<std::string> Switcher::lost_voters() const {
+  std::set<std::string> lost;
+  for (const pb::VoterGroup& group : known_groups()) {
+    if (can_stop(group, scope_.now() - kSilentAfter)) continue;
+    for (const pb::Voter& voter : group.voters()) {
+      if (is_silent(voter) && !leases_.is_gone(voter)) lost.insert(voter.name());
     }
-    if (group->of_query_nodes() && 2 * std::ssize(lost) > group->voters_size()) return lost;
   }
-  return {};
+  return lost;
 }
 
 }  // namespace kestrel::snapshot

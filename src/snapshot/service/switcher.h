@@ -4,24 +4,33 @@
 #include <set>
 
 #include "cluster/view_source.h"
+#include "snapshot/service/contacts.h"
 #include "snapshot/service/lease_holder.h"
-#include "snapshot/service/query_nodes.h"
+#include "snapshot/service/staging_wait.h"
 
 namespace kestrel::snapshot {
+
+// Both are for ingest nodes. Repeat the first with the lives that it gives, until it is saved.
+constexpr net::Method<pb::DeclareGoneRequest, pb::DeclareGoneResponse> kDeclareGone{
+    "/kestrel.snapshot.pb.Service/DeclareGone", net::Access::kAdmin};
+constexpr net::Method<pb::HandOverRequest, pb::HandOverResponse> kHandOver{"/kestrel.snapshot.pb.Service/HandOver",
+                                                                           net::Access::kView};
 
 // An ingest node's part in keeping one snapshot in service. It gives grants, names the snapshot that query nodes are to
 // stage, and begins the switch once they have. Every ingest node does all of it, so nothing waits for a leader.
 //
-// Belongs to its loop, apart from the constructor and status().
+// Belongs to its loop, apart from the constructor, status() and resign().
 class Switcher {
  public:
   // They are called on the loop.
   struct Hooks {
-    // The ingest nodes' URLs, sorted.
+    // The URLs of the store's voters, sorted.
     std::function<std::vector<std::string>()> members;
+    // Whether this node counts in the store, and hears a majority there.
+    std::function<bool()> is_member;
     // A committed snapshot, or for id 0 the newest. Null if it is not known.
     std::function<SnapshotPtr(SnapshotId)> committed;
-    // Asks for the next snapshot early, because the voters that the newest one names should be replaced.
+    // Asks for the next snapshot early, because the electorate of the newest is out of date.
     std::function<void()> hurry;
   };
 
@@ -30,61 +39,64 @@ class Switcher {
     SnapshotPtr in_service;
     // Whether newer snapshots will not be in service soon.
     bool is_stalled = false;
-    // Why, if an operator should know.
+    // Why, or what else an operator should know.
     std::string problem;
-    // If most voting query nodes are silent, their names. Newer snapshots wait for them.
-    std::vector<std::string> lost_voters;
   };
 
   // Borrows `views`.
   Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, const cluster::ViewSource& views, Hooks hooks);
 
   // Names the voters in a manifest that is about to be committed. It must hold the electorate of those before it.
-  void enrol(pb::Manifest& manifest) const;
+  void enrol(pb::Manifest& manifest) const { update(*manifest.mutable_electorate(), manifest.id()); }
   Status status() const;
+  // For a node that is leaving. It stops granting for good, and says so.
+  void resign();
 
  private:
-  struct Peer {
-    pb::Voter voter;
-    // When the last note that it answered was sent.
-    Instant asked = Instant::min();
-  };
-  // The wait for the query nodes to stage one snapshot.
-  struct Wait {
-    SnapshotId target = 0;
-    Instant since;
-    // When the target first reached each degree of spread.
-    std::map<Spread, Instant> reached;
-    std::optional<Instant> roll_call;
-  };
-
   void tick();
   void choose_target(const Timetable& table);
   void await_staging();
-  void begin_if_all_answer();
+  void begin_if_enough_answer();
   void send_notes(const std::set<std::string>& urls);
   void after_hearing();
   void look_around();
-  void find_gone();
-  std::vector<pb::VoterGroup> wanted_groups(const pb::Electorate& before) const;
+  void hurry_if_out_of_date();
+
+  // Like the hook, but it keeps a target for as long as staging takes.
+  SnapshotPtr committed(SnapshotId id) const;
+  // Those of the switches under way, of the target and of the newest snapshot.
+  std::vector<pb::VoterGroup> known_groups() const;
+  std::vector<pb::Voter> silent_voters() const;
+  bool is_silent(const pb::Voter& voter) const;
+  // Whether enough of the group have answered since then, or are gone, for it to stop giving leases.
+  bool can_stop(const pb::VoterGroup& group, Instant since) const;
+
+  void update(pb::Electorate& electorate, SnapshotId id) const;
+  pb::VoterGroup wanted_ingest_nodes(const pb::VoterGroup& before) const;
+  pb::VoterGroup wanted_query_nodes(const pb::VoterGroup& before) const;
+
+  Result<pb::DeclareGoneResponse> declare_gone(const pb::DeclareGoneRequest& request);
+  Result<pb::HandOverResponse> hand_over(const pb::HandOverRequest& request) const;
   void update_status();
-  std::vector<std::string> lost_majority(const pb::Electorate& electorate) const;
-  bool is_silent(const std::string& url) const;
+  // The names of the silent voters without which no newer snapshot can come into service.
+  std::set<std::string> lost_voters() const;
 
   const cluster::ViewSource& views_;
   const Hooks hooks_;
   const Instant started_;
   Leases leases_;
+  Contacts contacts_;
   QueryNodes query_nodes_;
-  std::map<std::string, Peer> peers_;
-  std::map<uint64_t, Instant> gone_;
-  Wait wait_;
-  Duration patience_;
+  StagingWait wait_;
+  std::map<SnapshotId, SnapshotPtr> targets_;
+  // When the voters were last asked whether they are there for a switch to the target.
+  std::optional<Instant> roll_call_;
   // What the other voters were last told at once.
   std::pair<SnapshotId, bool> told_{0, false};
   Instant next_hurry_;
   // When this node last knew of no snapshot that was not in service, or of a switch.
   Instant progressed_;
+  bool has_resigned_ = false;
 
   mutable std::mutex mutex_;
   Status status_;

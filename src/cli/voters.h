@@ -1,0 +1,21 @@
+// What commands ask of the voters that give leases on snapshots.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/loop_thread.h"
+#include "snapshot/service/service.pb.h"
+
+namespace kestrel::cli {
+
+// Waits until a manifest records the voters as gone. `url` may be any node's.
+Result<> declare_gone(const net::LoopThread& caller, const std::string& url, snapshot::pb::DeclareGoneRequest request,
+                      Instant deadline);
+
+// After a change of members, waits until leases no longer depend on the removed ingest nodes. Gives the names of those
+// that they still depend on, soon if no query node is there for a switch.
+Result<std::vector<std::string>> await_hand_over(const net::LoopThread& caller, const std::vector<std::string>& members,
+                                                 Instant deadline);
+
+}  // namespace kestrel::cli

@@ -1,0 +1,58 @@
+#include "snapshot/service/departures.h"
+
+#include "base/timers.h"
+#include "snapshot/service/process.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+// A life that nothing has mentioned for this long is in no electorate that matters.
+constexpr Duration kRemembered = 10min;
+
+}  // namespace
+
+void Departures::add(uint64_t life, Instant now) {
+  const auto [entry, is_new] = gone_.try_emplace(life, Gone{now, now});
+  entry->second.mentioned = now;
+  if (!is_new) return;
+  std::erase_if(gone_, [&](const auto& other) {
+    return other.first != self_.life() && other.second.mentioned < now - kRemembered;
+  });
+}
+
+void Departures::miss(std::span<const pb::Voter> voters, Instant now) {
+  missing_.clear();
+  for (const pb::Voter& voter : voters) {
+    if (!examine(voter, now)) missing_.push_back(voter);
+  }
+}
+
+void Departures::hear(const pb::Note& note, Instant now) {
+  for (const uint64_t life : note.gone()) add(life, now);
+  for (const pb::Voter& voter : note.missing()) {
+    if (examine(voter, now)) gone_.at(voter.life()).asked = now;
+  }
+  // A node that was declared gone by mistake stops granting once it hears of that.
+  const auto sender = gone_.find(note.sender().life());
+  if (sender != gone_.end() && std::ranges::count(note.gone(), sender->first) == 0) sender->second.asked = now;
+}
+
+void Departures::write(pb::Note& note, Instant now) const {
+  note.mutable_missing()->Add(missing_.begin(), missing_.end());
+  for (const auto& [life, gone] : gone_) {
+    if (life == self_.life() || gone.asked > now - timers::kLease) note.add_gone(life);
+  }
+}
+
+std::optional<Instant> Departures::known_since(uint64_t life) const {
+  const auto found = gone_.find(life);
+  return found == gone_.end() ? std::nullopt : std::optional{found->second.since};
+}
+
+bool Departures::examine(const pb::Voter& voter, Instant now) {
+  if (!gone_.contains(voter.life()) && !has_ended(voter, self_)) return false;
+  add(voter.life(), now);
+  return true;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,99 @@
+#include "snapshot/service/process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <random>
+
+#include "base/hash.h"
+#include "net/http.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+std::string first_line(const std::string& path) {
+  std::ifstream file{path};
+  std::string line;
+  std::getline(file, line);
+  return line;
+}
+
+// Empty if it cannot be read.
+std::string own_namespace(std::string_view kind) {
+  std::error_code unreadable;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/ns/{}", kind), unreadable);
+}
+
+// The random number in the locked file, which is written if there is none. 0 if the disk fails.
+uint64_t mark_in(int file) {
+  uint64_t mark = 0;
+  if (pread(file, &mark, sizeof mark, 0) == sizeof mark && mark != 0) return mark;
+  std::random_device device;
+  mark = std::uniform_int_distribution<uint64_t>{1}(device);
+  return pwrite(file, &mark, sizeof mark, 0) == sizeof mark && fsync(file) == 0 ? mark : 0;
+}
+
+}  // namespace
+
+ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std::string& listening_at,
+                     const std::filesystem::path& data) {
+  voter_.set_name(name);
+  voter_.set_url(url);
+  const std::string boot = first_line("/proc/sys/kernel/random/boot_id");
+  claim_folder(data, boot);
+  const std::string pids = own_namespace("pid");
+  const std::string network = own_namespace("net");
+  if (boot.empty() || pids.empty() || network.empty()) return;
+  pb::Process& process = *voter_.mutable_process();
+  process.set_boot(hash64(boot));
+  process.set_pid_namespace(hash64(pids));
+  process.set_pid(getpid());
+  process.add_claims(hash64(fmt::format("{} {} {}", boot, network, listening_at)));
+}
+
+ThisVoter::~ThisVoter() { close(lock_); }
+
+// A copy of the folder has another inode. A clone of the whole disk has not, so on another machine or after a boot the
+// folder counts only together with the URL.
+void ThisVoter::claim_folder(const std::filesystem::path& data, const std::string& boot) {
+  std::error_code unwritable;
+  std::filesystem::create_directories(data, unwritable);
+  lock_ = open((data / "node.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+  struct stat file {};
+  const uint64_t mark = flock(lock_, LOCK_EX | LOCK_NB) == 0 && fstat(lock_, &file) == 0 ? mark_in(lock_) : 0;
+  if (mark == 0) {
+    return spdlog::warn("{} is in use or cannot be written, so it will not show that this node has ended",
+                        data.string());
+  }
+  pb::Process& process = *voter_.mutable_process();
+  process.add_claims(hash64(fmt::format("{} {} {}", mark, file.st_ino, voter_.url())));
+  if (!boot.empty()) process.add_claims(hash64(fmt::format("{} {} {} {}", mark, file.st_ino, file.st_dev, boot)));
+}
+
+bool has_ended(const pb::Voter& voter, const pb::Voter& witness) {
+  const pb::Process& theirs = voter.process();
+  const pb::Process& ours = witness.process();
+  if (voter.life() == witness.life()) return false;
+  if (std::ranges::find_first_of(theirs.claims(), ours.claims()) != theirs.claims().end()) return true;
+  if (theirs.pid() <= 0) return false;
+  // An upgrade from 0.5.0 stops every node.
+  if (theirs.claims().empty()) return true;
+  if (ours.pid() == 0) return false;
+  if (theirs.boot() != ours.boot()) {
+    // A node at a loopback address was on this machine, which has booted since.
+    const Result<net::Address> address = net::Address::parse(voter.url());
+    return address && address->is_loopback();
+  }
+  if (theirs.pid_namespace() != ours.pid_namespace()) return false;
+  if (kill(theirs.pid(), 0) != 0) return errno == ESRCH;
+  return first_line(fmt::format("/proc/{}/stat", theirs.pid())).find(") Z ") != std::string::npos;
+}
+
+}  // namespace kestrel::snapshot

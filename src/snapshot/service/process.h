@@ -1,0 +1,35 @@
+// Proofs that a voter's process has ended.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "snapshot/service/service.pb.h"
+
+namespace kestrel::snapshot {
+
+// This process as a voter. It locks the node's data folder while it lives, so that the next process to use that folder,
+// or to listen at the same address of the same machine, can prove that this one has ended.
+class ThisVoter {
+ public:
+  // The process must hold the address `listening_at` already, and for as long as it grants.
+  ThisVoter(const std::string& name, const std::string& url, const std::string& listening_at,
+            const std::filesystem::path& data);
+  ThisVoter(const ThisVoter&) = delete;
+  ~ThisVoter();
+
+  // Its `life` is not set yet.
+  const pb::Voter& voter() const { return voter_; }
+
+ private:
+  void claim_folder(const std::filesystem::path& data, const std::string& boot);
+
+  pb::Voter voter_;
+  int lock_ = -1;
+};
+
+// Whether `witness`, a voter in this process that holds all that it claims, can see for certain that the
+// other's process has ended.
+bool has_ended(const pb::Voter& voter, const pb::Voter& witness);
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,122 @@
+// The leases that keep one snapshot in service, with stand-ins for the store, the leader and staging.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "simulation/world/world.h"
+#include "snapshot/service/switcher.h"
+
+namespace kestrel::simulation {
+
+using Machines = std::vector<Machine*>;
+
+enum class ServiceBug {
+  kNone,
+  kLeaseIgnored,
+  kServedEarly,
+  // Voters are taken for gone because they are silent, or because another node has their URL.
+  kSilenceIsProof,
+  kUrlIsProof,
+  kFormerVotersForgotten,
+  // These two keep snapshots from moving on.
+  kFoldersProveNothing,
+  kFarewellsUnsaid,
+};
+
+class ServiceCluster {
+ public:
+  // What outlasts a node's process.
+  struct Host {
+    std::string advertised;
+    uint64_t folder = 0;
+    // The ingest nodes, as it last heard of them.
+    std::vector<std::string> members;
+    // If set, how long each snapshot takes to stage.
+    std::optional<Duration> staging_time;
+    // It fails to stage any snapshot up to this one.
+    SnapshotId lost_up_to = 0;
+  };
+
+  ServiceCluster(uint64_t seed, size_t ingest_nodes, size_t query_nodes, ServiceBug bug = ServiceBug::kNone);
+  ~ServiceCluster() { world.shut_down(); }
+
+  // It is no member until set_members() makes it one.
+  Machine* add_ingest_node();
+  // With `url`, it claims another's URL, though calls to that URL still go to the other.
+  Machine* add_query_node(const std::string& url = {});
+  // Does nothing, as the store would, unless majorities of the old and the new members reach each other.
+  bool set_members(const Machines& wanted);
+  // As on SIGTERM. The process has ended when this returns.
+  void stop(const Machines& nodes);
+  void wipe(Machine& node);
+  // What `kestrel declare-gone` does. It takes no time, and so waits for nothing.
+  void declare_gone(Machine& through, const std::vector<std::string>& names);
+
+  void cut(const Machines& from, const Machines& to);
+  void block_calls(const Machines& from, const Machines& to);
+  void part(const Machines& some);
+  // Mends the links among these nodes alone.
+  void join(const Machines& some);
+  void heal();
+
+  static bool runs(const Machine* node) { return node->is_up() && !node->is_paused(); }
+  Machines everyone() const;
+  Host& host(const Machine& node) { return hosts_.at(node.url()); }
+  // The machine that the voter ran on, and whether that still has the folder that it had.
+  Machine& machine_of(const snapshot::pb::Voter& voter) const { return *world.machine_at(voter.name()); }
+  bool has_folder_of(const snapshot::pb::Voter& voter) const;
+  bool said_farewell(const snapshot::pb::Voter& voter) const;
+
+  static snapshot::Timetable::Slot slot_of(Machine& node);
+  // The share of the time in which each of the nodes is sure of a snapshot, at least.
+  double sure_share(const Machines& nodes, Duration length);
+  // Whether the node comes to be sure of a snapshot that is yet to be committed.
+  bool moves_on(Machine& node, Duration patience = 25s);
+  static snapshot::Switcher::Status status(Machine& ingest_node);
+  // The names in the command that its status gives.
+  static std::vector<std::string> named_as_lost(Machine& ingest_node);
+  SnapshotId newest() const { return committed_.size(); }
+  const snapshot::pb::Electorate& electorate() const { return committed_.back()->manifest.electorate(); }
+  Machines query_voters() const;
+  // Besides what clients saw, any moment at which one node was sure of a snapshot and another could name a newer.
+  std::vector<std::string> violations() const;
+
+  World world;
+  Machines ingest;
+  Machines members;
+  Machines query;
+  std::set<std::string> drained;
+  SnapshotId highest_seen = 0;
+
+ private:
+  struct IngestNode;
+  struct QueryNode;
+  struct Client;
+
+  template <typename Program>
+  Machine* add(const std::string& url, const std::string& advertised);
+  snapshot::pb::Voter voter_on(const Machine& machine);
+  bool are_linked(const Machine* one, const Machine* other) const;
+  bool reaches_majority(const Machine* node, const Machines& of) const;
+  void note(const Machine& machine, const snapshot::Timetable& table);
+  void spread_news();
+  void publish_later();
+  void publish();
+
+  const ServiceBug bug_;
+  std::map<std::string, Host> hosts_;
+  std::set<std::pair<std::string, std::string>> cuts_;
+  std::set<std::pair<std::string, std::string>> blocks_;
+  // Each process has a number, which its voter bears as `boot`.
+  uint64_t processes_ = 0;
+  std::map<uint64_t, uint64_t> folder_of_process_;
+  std::set<uint64_t> farewells_;
+  std::vector<snapshot::SnapshotPtr> committed_;
+  bool is_hurried_ = false;
+  std::vector<std::string> went_back_;
+  std::map<SnapshotId, Instant> nameable_from_;
+  std::map<SnapshotId, Instant> sure_until_;
+};
+
+}  // namespace kestrel::simulation
