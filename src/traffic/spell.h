@@ -31,7 +31,7 @@ struct Spell {
   // How far behind its fixes are, if they keep coming so: its sender is slow, or its clock is.
   int32_t lag_s() const { return received - first_received >= 20 && received - heard > 15 ? received - heard : 0; }
   void shift(int32_t seconds) {
-    for (int32_t* time : {&since, &heard, &moved, &first_received, &received}) *time += seconds;
+    for (int32_t* time : {&since, &heard, &moved, &first_received, &received, &passable}) *time += seconds;
     if (overtakers != 0) overtaken += seconds;
     for (Mark& mark : marks) {
       mark.since += seconds;
@@ -52,6 +52,8 @@ struct Spell {
   // When the cluster got its first report, and its latest.
   int32_t first_received = 0;
   int32_t received = 0;
+  // Those who came before this time cannot be shown to have got past it.
+  int32_t passable = 0;
   // For how long the feed has gone on without it, and the fixes that its place usually got in a minute before that.
   float silent_s = 0;
   float volume = 0;
@@ -76,8 +78,6 @@ struct Spell {
   bool got_away = false;
   // Whether it was last heard further from the road than GPS error explains, as in a car park.
   bool is_off_road = false;
-  // Whether it lags behind cars that had passed there before it was first received.
-  bool is_behind = false;
   // The last is where the driver was last slow.
   boost::container::small_vector<Mark, 3> marks;
 };

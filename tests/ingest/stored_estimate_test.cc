@@ -31,6 +31,7 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .moved = -40,
                        .first_received = -700,
                        .received = -1,
+                       .passable = -650,
                        .silent_s = 2,
                        .volume = 3000,
                        .spent_s = 60,
@@ -45,7 +46,6 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .error_m = 35,
                        .drove_in = true,
                        .is_pulling_away = true,
-                       .is_behind = true,
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
                       {.driver = 2, .is_off_road = true},
                       {.driver = 3, .got_away = true, .marks = {{.index = 1}}}};
@@ -71,6 +71,7 @@ TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
                                 .since = 2 * car - 300,
                                 .moved = 2 * car - 300,
                                 .first_received = 2 * car - 300,
+                                .passable = 2 * car - 300,
                                 .spent_s = 50,
                                 .drove_in = true,
                                 .marks = {{ab_, offset, offset, -290, 0}}});
@@ -80,6 +81,7 @@ TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
   third.clear_ended();
   third.mutable_spells()->clear_first_received();
   third.mutable_spells()->clear_received();
+  third.mutable_spells()->clear_passable();
   third.mutable_spells()->clear_silent_s();
   third.mutable_spells()->clear_volume();
   third.mutable_spells()->clear_overtaking_s();

@@ -90,7 +90,7 @@ TEST(BrokenFeed, ABatchCountsHoweverLongItWaited) {
       EXPECT_GT(street.delays(305 + outage_s, 305 + outage_s).least_s, 100) << late_s << " s, " << outage_s << " s";
       street.take_over();
       EXPECT_GT(street.delays(310 + outage_s, 400 + outage_s).least_s, 100) << late_s << " s, " << outage_s << " s";
-      EXPECT_LT(street.delays(620 + outage_s, 640 + outage_s).most_s, 40) << late_s << " s, " << outage_s << " s";
+      EXPECT_LT(street.delays(660 + outage_s, 680 + outage_s).most_s, 40) << late_s << " s, " << outage_s << " s";
     }
   }
 }
@@ -118,6 +118,13 @@ TEST(BrokenFeed, AFeedThatHasMostlyFailedEndsNoJam) {
   }
 }
 
+TEST(BrokenFeed, ALongLineOnAQuietStreetShowsThoughItSoonFallsSilent) {
+  Street street{kSideStreet};
+  const auto sent = [](double second) { return second < 265 ? std::optional{second} : std::nullopt; };
+  for (int place = 0; place < 8; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+  EXPECT_GT(street.delays(265, 500).least_s, 300);
+}
+
 TEST(BrokenFeed, ASilentJamLastsFiveMinutesWhoeverElseIsHeldUp) {
   for (const std::string route : {"DEF", "HIJ", "FGH"}) {
     Street street{kMain};
@@ -127,7 +134,7 @@ TEST(BrokenFeed, ASilentJamLastsFiveMinutesWhoeverElseIsHeldUp) {
     street.add({route, 230, {{15, 6}, {0.6, 60}}});
     for (int second = 205; second < 495; second += 5) {
       street.run_until(second);
-      ASSERT_LT(street.kmh("FG"), 8) << route << " at " << second;
+      ASSERT_LT(street.kmh("FG"), 4) << route << " at " << second;
     }
     EXPECT_LT(street.delays(660, 700).most_s, 40) << route;
   }
@@ -174,9 +181,9 @@ TEST(BrokenFeed, AQueueShowsUnderFixesThatAreFarApart) {
   }
 }
 
-// Drives a car that has no fixes from 850 m to 1,250 m.
-void drive_through_tunnel(Street& street, const Speeds& speeds, double start_s) {
-  const double enters_s = start_s + 850 / kMain.m_s();
+// Drives a car that has no fixes from `from_m` to 1,250 m.
+void drive_through_tunnel(Street& street, const Speeds& speeds, double start_s, double from_m = 850) {
+  const double enters_s = start_s + from_m / kMain.m_s();
   const double leaves_s = start_s + 1250 / kMain.m_s() + street.true_delay_s(speeds, start_s);
   street.drive(speeds, start_s, {.sent = [=](double second) {
                  return second < enters_s || second > leaves_s ? std::optional{second} : std::nullopt;
@@ -185,13 +192,16 @@ void drive_through_tunnel(Street& street, const Speeds& speeds, double start_s) 
 
 TEST(BrokenFeed, AQueueInATunnelShowsUntilItEnds) {
   for (const double m_s : {0.7, 1.0, 2.0}) {
-    Street street{kMain};
-    const Speeds speeds = street.queue(900, 300, m_s, 0, 1200);
-    for (int start_s = 0; start_s < 1600; start_s += 15) drive_through_tunnel(street, speeds, start_s);
-    const Street::Range delays = street.delays(650, 1200);
-    EXPECT_GT(delays.least_s, street.true_delay_s(speeds, 0) / 1.6) << m_s;
-    EXPECT_LT(delays.most_s, street.true_delay_s(speeds, 0) * 1.6) << m_s;
-    EXPECT_LT(street.delays(1340, 1600).most_s, 40) << m_s;
+    for (const auto& [from_m, gap_s] : {std::pair{850, 15}, {850, 6}, {790, 15}, {700, 30}}) {
+      SCOPED_TRACE(testing::Message() << m_s << " m/s, from " << from_m << " m, a car every " << gap_s << " s");
+      Street street{kMain};
+      const Speeds speeds = street.queue(900, 300, m_s, 0, 1200);
+      for (int start_s = 0; start_s < 1600; start_s += gap_s) drive_through_tunnel(street, speeds, start_s, from_m);
+      const Street::Range delays = street.delays(650, 1200);
+      EXPECT_GT(delays.least_s, street.true_delay_s(speeds, 0) / 1.6);
+      EXPECT_LT(delays.most_s, street.true_delay_s(speeds, 0) * 1.6);
+      EXPECT_LT(street.delays(1340, 1600).most_s, 40);
+    }
   }
 }
 

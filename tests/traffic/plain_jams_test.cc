@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -164,6 +165,13 @@ TEST(PlainJams, CarsAtAKerbThatOthersPassCostNothing) {
   }
 }
 
+TEST(PlainJams, CarsAtAKerbThatNobodyPassesCostNothing) {
+  Street street{kSideStreet};
+  for (int place = 0; place < 5; ++place) street.halt(place, 200 + 10 * place);
+  EXPECT_LT(street.delays(200, 295).most_s, 30);
+  test::expect_known_bug("traffic-kerb-stops-show-as-standstill", street.delays(300, 600).most_s < 30);
+}
+
 TEST(PlainJams, CarsInACarParkBesideTheRoadCostNothing) {
   for (const Road& road : {kMain, kSideStreet}) {
     for (const double off_m : {35, 45}) {
@@ -189,7 +197,7 @@ TEST(PlainJams, AStandstillIsBackSoonAfterAFewVehiclesGetBy) {
 TEST(PlainJams, ALongLineAtAKerbStaysNoJamWhenItsPassersPause) {
   Street street{kMain};
   for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place);
-  for (const int second : {250, 300, 370, 560, 580, 900}) street.pass_at(second);
+  for (const int second : {100, 170, 250, 300, 370, 560, 580, 900}) street.pass_at(second);
   EXPECT_LT(street.delays(200, 1200).most_s, 30);
 }
 

@@ -18,7 +18,7 @@ constexpr std::string_view kThirdMagic = "KEV3";
 constexpr std::string_view kSecondMagic = "KEV2";
 constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
-enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8, kIsBehind = 16 };
+enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8 };
 
 void encode(const Spell& spell, pb::Spells& out) {
   out.add_driver(spell.driver);
@@ -29,10 +29,11 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_creeping(std::lround(spell.creeping * kHundredths));
   out.add_moved_up(std::lround(spell.moved_up * kHundredths));
   out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway | spell.is_pulling_away * kIsPullingAway |
-                spell.is_off_road * kIsOffRoad | spell.is_behind * kIsBehind);
+                spell.is_off_road * kIsOffRoad);
   out.add_moved(-spell.moved);
   out.add_first_received(-spell.first_received);
   out.add_received(-spell.received);
+  out.add_passable(-spell.passable);
   out.add_silent_s(std::lround(spell.silent_s));
   out.add_volume(std::lround(spell.volume));
   out.add_overtaking_s(spell.overtaking_s);
@@ -56,7 +57,8 @@ bool all_have(int64_t size, const auto&... columns) { return ((columns.size() ==
 bool is_whole(const pb::Spells& in, size_t segments) {
   return all_have(in.driver_size(), in.since(), in.heard(), in.spent_s(), in.gained_m(), in.creeping(), in.moved_up(),
                   in.overtakers(), in.overtaker(), in.overtaken(), in.lead(), in.flags(), in.mark_count(), in.moved(),
-                  in.error_m(), in.first_received(), in.received(), in.silent_s(), in.volume(), in.overtaking_s()) &&
+                  in.error_m(), in.first_received(), in.received(), in.passable(), in.silent_s(), in.volume(),
+                  in.overtaking_s()) &&
          all_have(std::accumulate(in.mark_count().begin(), in.mark_count().end(), int64_t{0}), in.mark_index(),
                   in.mark_from(), in.mark_to(), in.mark_since(), in.mark_until()) &&
          std::ranges::all_of(in.mark_index(), [&](uint32_t index) { return index < segments; });
@@ -71,6 +73,7 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .moved = -in.moved(i),
                       .first_received = -in.first_received(i),
                       .received = -in.received(i),
+                      .passable = -in.passable(i),
                       .silent_s = static_cast<float>(in.silent_s(i)),
                       .volume = static_cast<float>(in.volume(i)),
                       .spent_s = static_cast<float>(in.spent_s(i)),
@@ -86,8 +89,7 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
                       .is_pulling_away = (in.flags(i) & kIsPullingAway) != 0,
                       .got_away = (in.flags(i) & kGotAway) != 0,
-                      .is_off_road = (in.flags(i) & kIsOffRoad) != 0,
-                      .is_behind = (in.flags(i) & kIsBehind) != 0});
+                      .is_off_road = (in.flags(i) & kIsOffRoad) != 0});
     for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
       spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),
                                      static_cast<uint16_t>(in.mark_to(mark)), -in.mark_since(mark),
@@ -113,6 +115,7 @@ void upgrade_third_format(pb::Spells& spells) {
     spells.add_first_received(spells.since(i));
     spells.add_received(spells.heard(i));
     spells.add_silent_s(std::max(spells.heard(i), 0));
+    spells.add_passable(spells.since(i));
     spells.add_volume(0);
     spells.add_overtaking_s(spells.overtakers(i) < 2 ? 0 : std::max(spells.since(i) - spells.overtaken(i), 0));
   }

@@ -16,6 +16,11 @@ constexpr float kSureCreep = 0.3F;
 constexpr float kSureMove = 0.5F;
 // One driver will do for a queue beside one of this weight.
 constexpr float kWeightBeside = 0.6F;
+// Where under this many have lately passed, none can be awaited to tell a kerb from a jam. So many cars that have stood
+// for this long are then no ordinary stop.
+constexpr float kFewPassers = 0.3F;
+constexpr int kLongLine = 6;
+constexpr int32_t kLongLineS = 30;
 // A car may be held up for this long before it is reported.
 constexpr int32_t kUnreportedS = 8;
 
@@ -90,6 +95,7 @@ struct Cars {
   // The rest is of the cars that are not aside.
   int creeping = 0;
   int held = 0;
+  int held_a_while = 0;
   int through = 0;
   int32_t longest_s = 0;
   int32_t longest_held_s = 0;
@@ -124,6 +130,7 @@ void Cars::add(const Spell& spell, Corridors::Halts halts) {
   }
   if (spell.got_away) return;
   held += !spell.is_pulling_away;
+  held_a_while += lasted_s(spell) > kLongLineS;
   longest_held_s = std::max(longest_held_s, lasted_s(spell));
   next_stillest_s = std::max(next_stillest_s, std::min(stillest_s, spell.heard - spell.moved));
   stillest_s = std::max(stillest_s, spell.heard - spell.moved);
@@ -193,7 +200,8 @@ void add_trail(const Trace& trace, std::span<const CellDelay> cells, std::span<L
 
 }  // namespace
 
-Bounds::Bounds(const Corridors& corridors, std::span<const Trace> traces, float weight_beside) : traces_(traces) {
+Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside)
+    : traces_(traces) {
   const Trace& head = *std::ranges::max_element(traces, {}, &Trace::to_m);
   head_m_ = head.to_m;
   tail_m_ = std::ranges::min(traces, {}, &Trace::from_m).from_m;
@@ -205,8 +213,10 @@ Bounds::Bounds(const Corridors& corridors, std::span<const Trace> traces, float 
     left_from_inside += trace.is_last() && has_got_through(*trace.spell) && trace.to_m < head_m_ - kHeadM;
   }
 
-  only_waits_ = cars.not_waiting < (weight_beside < kWeightBeside ? 2 : 1);
   const bool is_at_lights = corridors[head.mark->index].halts == Corridors::kForLights;
+  const bool is_long_line =
+      !is_at_lights && cars.held_a_while >= kLongLine && spells.gate(head.mark->index).earlier < kFewPassers;
+  only_waits_ = !is_long_line && cars.not_waiting < (weight_beside < kWeightBeside ? 2 : 1);
   if (is_at_lights && cars.longest_s <= Spell::kLongestRedS && cars.creeping < 2)
     red_s_ = static_cast<float>(cars.longest_s);
 
@@ -230,19 +240,22 @@ void Bounds::apply(std::span<CellDelay> cells) const {
   if (red_s_ > 0) limit_red_light(cells);
 }
 
-// Nobody knows how far a moving queue reaches beyond its probe cars, so that road counts for only so much.
+// Nobody knows how far a moving queue reaches beyond its probe cars, so only the nearest of that road counts.
 void Bounds::limit_presumed_road(std::span<CellDelay> cells) const {
-  const auto bounded_s = [](const CellDelay& cell) {
-    return std::min(cell.lost_s, kMovingSlack * cell.measured_s_per_m * cell.length_m);
-  };
-  const auto seen_share = [this](const CellDelay& cell) {
-    return overlap_m(cell, tail_m_, head_m_) / std::max(cell.length_m, 0.1F);
-  };
-  float presumed_s = 0.01F;
-  for (const CellDelay& cell : cells) presumed_s += (1 - seen_share(cell)) * bounded_s(cell);
-  const float kept = std::min((has_outflow_ ? kLaterPresumedS : kPresumedS) / presumed_s, 1.F);
-  for (CellDelay& cell : cells)
-    cell.lost_s = std::lerp(cell.lost_s, bounded_s(cell) * std::lerp(kept, 1.F, seen_share(cell)), moving_);
+  std::vector<CellDelay*> nearest_first;
+  for (CellDelay& cell : cells) nearest_first.push_back(&cell);
+  std::ranges::stable_sort(nearest_first, {}, [this](const CellDelay* cell) {
+    return std::max(cell->from_m - head_m_, tail_m_ - end_m(*cell));
+  });
+  float left_s = has_outflow_ ? kLaterPresumedS : kPresumedS;
+  for (CellDelay* cell : nearest_first) {
+    const float s_per_m =
+        std::min(cell->lost_s / std::max(cell->length_m, 0.1F), kMovingSlack * cell->measured_s_per_m);
+    const float seen_m = overlap_m(*cell, tail_m_, head_m_);
+    const float presumed_s = std::min(s_per_m * (cell->length_m - seen_m), left_s);
+    left_s -= presumed_s;
+    cell->lost_s = std::lerp(cell->lost_s, s_per_m * seen_m + presumed_s, moving_);
+  }
 }
 
 // A cell costs about what the latest cars lost on it.

@@ -21,7 +21,7 @@ struct CellDelay {
 // The bounds of one queue. Borrows the traces.
 class Bounds {
  public:
-  Bounds(const Corridors& corridors, std::span<const Trace> traces, float weight_beside);
+  Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside);
 
   // Whether its cars have done nothing that they would not do at a kerb or a red light.
   bool only_waits() const { return only_waits_; }

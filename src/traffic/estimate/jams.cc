@@ -59,7 +59,7 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
     for (const Survey::Cell& cell : cells) {
       if (gates.empty() || gates.back().index != cell.index) gates.push_back({cell.index, spells_.gate(cell.index)});
     }
-    const Bounds bounds{corridors_, survey_.traces(queue), survey_.weight_beside(queue)};
+    const Bounds bounds{corridors_, spells_, survey_.traces(queue), survey_.weight_beside(queue)};
     if (bounds.only_waits()) continue;
     // Most queues are no jam, which shows where their cars are.
     const auto is_slow = [&](const Survey::Cell& cell) {

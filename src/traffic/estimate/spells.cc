@@ -316,6 +316,7 @@ void Spells::add(const Hold& hold) {
                         .heard = since,
                         .moved = since,
                         .first_received = seconds_ago(hold.age_s - hold.late_s),
+                        .passable = since,
                         .drove_in = cannot_park});
   }
   extend(*entry, hold);
@@ -401,6 +402,7 @@ void Spells::add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s)
   entry = find(key = hold.driver, time);
   if (entry == nullptr || entry->spell.heard != time) return;
   entry->spell.marks = std::move(marks);
+  entry->spell.passable = time;
   for (const Spell::Mark& mark : way) {
     const auto took_s = static_cast<int32_t>(hold.seconds * free_flow_s(mark) / free_s);
     auto& all = entry->spell.marks;
@@ -493,8 +495,9 @@ void Spells::close(Entry& entry) {
 void Spells::count_overtakers(Spell& spell) const {
   for (const Spell::Mark& mark : spell.marks) {
     for (const Passer& passer : gates_[mark.index].passers | std::views::reverse) {
-      spell.is_behind |= spell.lag_s() != 0 && passer.entered > spell.heard;
-      const int32_t since = spell.is_behind ? std::max(mark.since, spell.first_received) : mark.since;
+      if (spell.lag_s() != 0 && passer.entered > spell.heard)
+        spell.passable = std::max(spell.passable, spell.first_received);
+      const int32_t since = std::max(mark.since, spell.passable);
       const bool got_past = passer.entered > since && passer.entered + passer.took_s < mark.until;
       if (!got_past ||
           (spell.overtakers != 0 && (passer.entered <= spell.overtaken || passer.driver == spell.overtaker)))

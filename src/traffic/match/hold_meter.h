@@ -17,8 +17,11 @@ class HoldMeter {
   bool is_settled() const { return spell_.is_settled; }
   // False for a car that has been slow ever since it was first heard.
   bool has_driven() const { return has_driven_; }
-  // For a new track of a car that an earlier one saw driving.
-  void presume_driven() { has_driven_ = true; }
+  // Call it after the first leg of a new track, if the car has driven before. It may have queued where it now is.
+  void resume() {
+    has_driven_ = true;
+    entered_ = {};
+  }
 
  private:
   struct Spell {

@@ -143,8 +143,8 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
                 .driver = static_cast<DriverTag>(track.driver),
                 .is_off_road = lies_beyond(graph_, track.hypotheses[0].spot, sighting,
                                            std::max(kOffRoadM, kOffRoadErrors * track.receiver.claimed_m()))};
-  if (parting) bridge(track, *parting, sighting, leg, use);
   report(track, leg, use);
+  if (parting) bridge(track, *parting, sighting, leg, use);
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
   list(fix, leg.path.to);
 }
@@ -173,7 +173,7 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
 void Matcher::bridge(Track& track, const Parting& parting, const Sighting& sighting, const Leg& leg, Use use) {
   if (!parting.has_driven && !lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m))
     return;
-  track.holds.presume_driven();
+  track.holds.resume();
   if (use != Use::kEvidence || leg.is_off_road) return;
   const float seconds = static_cast<float>(track.seen_unix_ms - parting.unix_ms) * 1e-3F;
   output_.observations.held.emplace_back(Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to),
