@@ -7,7 +7,7 @@ namespace {
 bool is_unaffected(OpenGround& ground, RegionId region) {
   const Map& map = ground.map();
   const auto is_left = [&](SegmentId id) {
-    return !ground.is_closed(id) && (ground.leaves(id) || !ground.usually_leaves(id));
+    return !ground.is_closed(id) && (ground.leaves_by_map(id) || !ground.usually_leaves(id));
   };
   const auto is_reached = [&](SegmentId id) { return ground.is_reached(id) || !ground.is_usually_reached(id); };
   for (const SegmentId id : map.region(region).segments) {
@@ -31,6 +31,24 @@ std::vector<TurnKey> list_banned(OpenGround& ground, RegionId region, SegmentTab
   for (const SegmentId id : map.entries(region)) add_from(id);
   std::ranges::sort(banned);
   return banned;
+}
+
+std::vector<TurnKey> list_added(OpenGround& ground, RegionId region) {
+  const IdRange<SegmentId> segments = ground.map().region(region).segments;
+  std::vector<TurnKey> added;
+  const auto add_from = [&](SegmentId from) {
+    for (const SegmentId to : ground.added_from(from)) {
+      if (segments.contains(to)) added.push_back({to, from});
+    }
+  };
+  for (const SegmentId id : segments) {
+    add_from(id);
+    for (const SegmentId from : ground.added_onto(id)) added.push_back({id, from});
+  }
+  for (const SegmentId id : ground.map().entries(region)) add_from(id);
+  std::ranges::sort(added);
+  added.erase(std::ranges::unique(added).begin(), added.end());
+  return added;
 }
 
 std::vector<Barriers::Stuck> list_stuck(OpenGround& ground, RegionId region, SegmentTable<WayOut>& ways_out) {
@@ -72,7 +90,8 @@ BarrierPlan plan_barriers(const Map& map, RegionId region, std::span<const Segme
     SegmentTable<WayOut> ways_out = find_ways_out(ground, region);
     plan.barriers = {.banned = list_banned(ground, region, ways_out),
                      .stuck = list_stuck(ground, region, ways_out),
-                     .cut_off = list_cut_off(ground, region)};
+                     .cut_off = list_cut_off(ground, region),
+                     .added = list_added(ground, region)};
     plan.towns = find_shut_in_towns(ground, region, ways_out);
   }
   plan.runs_read = ground.runs_read();

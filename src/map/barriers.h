@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "map/map.h"
+#include "map/spare_turns.h"
 
 namespace kestrel::map {
 
@@ -41,6 +41,8 @@ struct Barriers {
   std::vector<Stuck> stuck;
   // Original segments that no car can now get to, neither by them nor by their copies.
   std::vector<SegmentId> cut_off;
+  // The spare turns that may be made besides the map's own.
+  std::vector<TurnKey> added;
 };
 
 // The barriers of every region. A region that has none is null, and so are all in an empty object.
@@ -55,12 +57,30 @@ class MapBarriers {
     regions_.resize(std::max<size_t>(regions_.size(), region.value + 1));
     regions_[region] = std::move(barriers);
     any_ = std::ranges::any_of(regions_, [](const auto& one) { return one != nullptr; });
+    adds_any_ = std::ranges::any_of(regions_, [](const auto& one) { return one && !one->added.empty(); });
   }
 
-  // Whether one of the map's turns may be made. In a region without barriers, no turn leads into a closed segment.
+  // Whether a turn that it has may be made. In a region without barriers, no turn leads into a closed segment.
   bool allows(const Map& map, TurnKey turn, Weight onto) const {
     const Barriers* const here = at(map, turn.to);
     return here == nullptr ? !onto.closed() : !here->bans(turn);
+  }
+  // Visits each of the map's turns from a segment, whether it is allowed or not, and then each that is added.
+  void for_each_turn(const Map& map, SegmentId from, const auto& visit) const {
+    for (const Turn& turn : map.turns(from)) visit(turn);
+    if (!adds_any_) return;
+    for (const SegmentId to : map.leaving(map.segment(from).head)) {
+      const Barriers* const here = at(map, to);
+      if (here != nullptr && std::ranges::binary_search(here->added, TurnKey{to, from})) {
+        visit(Turn{to, turn_cost_ms(map, from, to).value()});
+      }
+    }
+  }
+  // Whether it is the map's own, or added.
+  bool has_turn(const Map& map, TurnKey key) const {
+    bool found = false;
+    for_each_turn(map, key.from, [&](const Turn& turn) { found = found || turn.to == key.to; });
+    return found;
   }
   // Nothing unless the segment is stuck.
   std::optional<uint32_t> way_out_cm(const Map& map, SegmentId id) const {
@@ -80,6 +100,7 @@ class MapBarriers {
 
   IdVector<RegionId, std::shared_ptr<const Barriers>> regions_;
   bool any_ = false;
+  bool adds_any_ = false;
 };
 
 }  // namespace kestrel::map

@@ -44,7 +44,13 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
           map, to_goal(with_copies(backward(kAnyTurn)), [this](SegmentId id) { return from_large_.is_joined(id); })),
       to_small_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
                              [this](SegmentId id) { return is_in_small_network(id); })),
-      reached_(map, to_goal(backward([this](TurnKey turn) { return is_open(turn) && !is_stuck(turn.from); }),
+      zone_ways_(*this),
+      to_zone_way_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
+                                [this](SegmentId id) { return !added_from(id).empty(); })),
+      reached_(map, to_goal(both(backward([this](TurnKey turn) { return is_open(turn) && !is_stuck(turn.from); }),
+                                 [this](SegmentId id, std::vector<SegmentId>& next) {
+                                   std::ranges::copy(added_onto(id), std::back_inserter(next));
+                                 }),
                             [this](SegmentId id) {
                               return (leaves(id) && from_large_.is_joined(id)) || is_in_small_network(id);
                             })) {
@@ -56,7 +62,12 @@ bool OpenGround::is_ruled_out(TurnKey turn) {
   return has(turn.to, kEndsRuledTurn) && std::ranges::binary_search(ruled_out_, turn);
 }
 
-bool OpenGround::leaves(SegmentId id) { return to_large_.is_joined(id) || to_small_.is_joined(id); }
+std::vector<SegmentId> OpenGround::added_onto(SegmentId id) {
+  std::vector<SegmentId> copies = zone_ways_.ways_onto(id);
+  if (!copies.empty() && is_stuck(id)) return {};
+  std::erase_if(copies, [&](SegmentId copy) { return is_stuck(copy); });
+  return copies;
+}
 
 bool OpenGround::usually_leaves(SegmentId id) {
   return usually_to_large_.is_joined(id) || usually_to_small_.is_joined(id);

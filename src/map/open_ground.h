@@ -10,6 +10,7 @@
 #include "map/barriers.h"
 #include "map/main_network.h"
 #include "map/reach.h"
+#include "map/zone_ways.h"
 
 namespace kestrel::map {
 
@@ -30,8 +31,10 @@ class OpenGround {
   // It is closed, or a turn onto it is ruled out.
   bool is_barred(SegmentId id) { return has(id, kClosed) || has(id, kEndsRuledTurn); }
   bool is_ruled_out(TurnKey turn);
-  // A car on it can get to a network.
-  bool leaves(SegmentId id);
+  bool is_lawful(TurnKey turn) { return !is_closed(turn.to) && !is_ruled_out(turn); }
+  // A car on it can get to a network, and can do so with no spare turn.
+  bool leaves(SegmentId id) { return leaves_by_map(id) || to_zone_way_.is_joined(id); }
+  bool leaves_by_map(SegmentId id) { return to_large_.is_joined(id) || to_small_.is_joined(id); }
   bool usually_leaves(SegmentId id);
   // A car from a network can get to it by open turns.
   bool is_reached(SegmentId id);
@@ -40,6 +43,9 @@ class OpenGround {
   bool is_stuck(SegmentId id);
   // Anybody may make the turn.
   bool is_open(TurnKey turn) { return is_lawful(turn) && !is_stuck(turn.to); }
+  // The spare turns that are added from a segment, and onto it.
+  std::vector<SegmentId> added_from(SegmentId id) { return zone_ways_.ways_on_from(id); }
+  std::vector<SegmentId> added_onto(SegmentId id);
 
   // For each run of kRunSegments, whether any answer so far rests on what is barred there.
   const std::vector<bool>& runs_read() const { return runs_read_; }
@@ -78,7 +84,6 @@ class OpenGround {
     runs_read_[id.value / kRunSegments] = true;
     return (marks_[id] & mark) != 0;
   }
-  bool is_lawful(TurnKey turn) { return !is_closed(turn.to) && !is_ruled_out(turn); }
   bool is_trapped(SegmentId id) { return !leaves(id) && usually_leaves(id); }
   bool is_in_small_usual_network(SegmentId id);
   bool is_in_small_network(SegmentId id);
@@ -105,6 +110,8 @@ class OpenGround {
   Reach anyhow_to_large_;
   Reach anyhow_from_large_;
   Reach to_small_;
+  ZoneWays zone_ways_;
+  Reach to_zone_way_;
   Reach reached_;
 };
 

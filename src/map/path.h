@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "map/map.h"
+#include "map/spare_turns.h"
 
 namespace kestrel::map {
 
@@ -26,12 +26,10 @@ struct Path {
     for (size_t at = 0; at < segments.size(); ++at) sum += length_cm(map, at);
     return sum;
   }
-  // The cost of the turn after a segment: 0 after the last, and nothing if that turn is not allowed.
+  // The cost of the turn after a segment: 0 after the last, and nothing if there is no such turn, not even a spare.
   std::optional<uint32_t> turn_ms(const Map& map, size_t at) const {
     if (at + 1 == segments.size()) return 0;
-    const std::span<const Turn> turns = map.turns(segments[at]);
-    const auto turn = std::ranges::find(turns, segments[at + 1], &Turn::to);
-    return turn == turns.end() ? std::nullopt : std::optional{turn->cost_ms};
+    return turn_cost_ms(map, segments[at], segments[at + 1]);
   }
 
   std::span<const SegmentId> segments;

@@ -77,9 +77,7 @@ Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& s
 }  // namespace
 
 SegmentId segment_after_stop(const Map& map, SegmentId arrived) {
-  if (map.version() == 1) return model_by_turns(map, arrived);
-  while (map.segment(arrived).has(Segment::kZoneCopy)) arrived = SegmentId{arrived.value - 1};
-  return arrived;
+  return map.version() == 1 ? model_by_turns(map, arrived) : model_of(map, arrived);
 }
 
 std::vector<Pass> passes_at(const Map& map, const Snap& snap) {

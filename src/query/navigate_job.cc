@@ -189,7 +189,9 @@ void NavigateJob::measure(v1::Remainder& remainder) {
   for (size_t at = 0; at < weights_.size(); ++at) {
     const RegionId region = map_.region_of(remainder_.segments[at]);
     if (regions_.back() != region) regions_.push_back(region);
-    if (at > 0 && !costs_.barriers.allows(map_, {remainder_.segments[at], remainder_.segments[at - 1]}, weights_[at])) {
+    if (at == 0) continue;
+    const map::TurnKey turn{remainder_.segments[at], remainder_.segments[at - 1]};
+    if (!costs_.barriers.has_turn(map_, turn) || !costs_.barriers.allows(map_, turn, weights_[at])) {
       return remainder.set_problem("closed");
     }
   }

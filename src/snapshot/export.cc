@@ -63,10 +63,10 @@ ExportedRows export_graph(const Conditions& conditions, const std::filesystem::p
   };
   const auto turn_rows = [&](SegmentId from, fmt::appender out) {
     const uint32_t wait_ms = conditions.weight(from).wait_ms();
-    for (const map::Turn& turn : map.turns(from)) {
-      if (!conditions.allows({turn.to, from})) continue;
+    conditions.barriers.for_each_turn(map, from, [&](const map::Turn& turn) {
+      if (!conditions.allows({turn.to, from})) return;
       fmt::format_to(out, FMT_COMPILE("{},{},{}\n"), from.value, turn.to.value, wait_ms + turn.cost_ms);
-    }
+    });
   };
   std::filesystem::create_directories(folder);
   const DraftFile segments{folder / "segments.csv"};

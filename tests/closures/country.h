@@ -103,6 +103,7 @@ struct Planned {
       std::ranges::copy(plan.barriers.banned, std::back_inserter(without_exits.banned));
       std::ranges::copy(plan.barriers.stuck, std::back_inserter(without_exits.stuck));
       std::ranges::copy(plan.barriers.cut_off, std::back_inserter(without_exits.cut_off));
+      std::ranges::copy(plan.barriers.added, std::back_inserter(without_exits.added));
     }
   }
 
@@ -115,10 +116,10 @@ struct Planned {
     using Label = std::pair<int64_t, SegmentId>;
     std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
     const auto leave = [&](SegmentId from, int64_t ms) {
-      for (const map::Turn& turn : map.turns(from)) {
+      barriers.for_each_turn(map, from, [&](const map::Turn& turn) {
         const std::optional<int> more = allows(from, turn.to) ? extra({turn.to, from}) : std::nullopt;
         if (more) queue.emplace(ms + turn.cost_ms + *more, turn.to);
-      }
+      });
     };
     IdVector<SegmentId, int64_t> times(map.segments().size(), -1);
     for (leave(start, 0); !queue.empty();) {

@@ -73,7 +73,10 @@ class Reference {
     usually_reached_ = flood(all, usual_networks);
     const Flags networks = find_networks(all, lawful, usual_networks);
     leaves_ = flood(reversed(lawful), networks);
+    const auto ways_back = add_zone_ways(lawful);
     find_stuck(reversed(all));
+    std::ranges::copy_if(ways_back, std::inserter(added_, added_.end()),
+                         [&](map::TurnKey turn) { return !stuck_[turn.from.value] && !stuck_[turn.to.value]; });
     reached_ =
         flood(graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); }), networks);
     find_ways_out();
@@ -86,7 +89,7 @@ class Reference {
 
   // Of the whole map, with no town let out.
   map::Barriers barriers() const {
-    map::Barriers barriers;
+    map::Barriers barriers{.added = {added_.begin(), added_.end()}};
     std::set<SegmentId> reached, usually_reached;
     for (const SegmentId id : map_.segments()) {
       if (reached_[id.value]) reached.insert(map_.original_of(id));
@@ -109,8 +112,10 @@ class Reference {
     return barriers;
   }
 
+  // With the turns that are added.
   Graph graph_of(const std::function<bool(uint32_t from, uint32_t to)>& passes) const {
     Graph graph(count_);
+    for (const auto [to, from] : added_) graph[from.value].push_back(to.value);
     for (const SegmentId from : map_.segments()) {
       for (const map::Turn& turn : map_.turns(from)) {
         if (passes(from.value, turn.to.value)) graph[from.value].push_back(turn.to.value);
@@ -184,6 +189,92 @@ class Reference {
     });
   }
 
+  bool is_zone_copy(uint32_t id) const {
+    return id < count_ && map_.segment(SegmentId{id}).has(map::Segment::kZoneCopy);
+  }
+  bool is_zoned(uint32_t id) const { return !is_zone_copy(id) && is_zone_copy(id + 1); }
+  uint32_t model_of(uint32_t id) const { return is_zone_copy(id) ? model_of(id - 1) : id; }
+  uint32_t head_of(uint32_t id) const { return map_.segment(SegmentId{id}).head.value; }
+
+  // `start`, and what it leads to by way of those that `passes` accepts. Then the steps that end the search.
+  static std::pair<std::set<uint32_t>, std::set<std::pair<uint32_t, uint32_t>>> spread(
+      const Graph& graph, uint32_t start, const std::function<bool(uint32_t)>& passes) {
+    std::set<uint32_t> inside{start};
+    std::set<std::pair<uint32_t, uint32_t>> ends;
+    for (std::vector<uint32_t> open{start}; !open.empty();) {
+      const uint32_t id = open.back();
+      open.pop_back();
+      for (const uint32_t next : graph[id]) {
+        if (!passes(next)) ends.emplace(id, next);
+        if (passes(next) && inside.insert(next).second) open.push_back(next);
+      }
+    }
+    return {inside, ends};
+  }
+
+  // Lets shut-in areas leave by a zone that meets the other streets at one junction. Returns the turns back into them.
+  std::vector<map::TurnKey> add_zone_ways(const Graph& lawful) {
+    const Flags shut_in = where([&](uint32_t id) { return !closed_[id] && usually_leaves_[id] && !leaves_[id]; });
+    const Graph back = reversed(lawful);
+    Graph both_ways = lawful;
+    for (uint32_t id = 0; id < count_; ++id)
+      both_ways[id].insert(both_ways[id].end(), back[id].begin(), back[id].end());
+    const auto has_turn = [&](uint32_t from, const std::function<bool(uint32_t)>& fits) {
+      return std::ranges::any_of(map_.turns(SegmentId{from}),
+                                 [&](const map::Turn& turn) { return fits(turn.to.value); });
+    };
+    std::vector<map::TurnKey> ways_back;
+    Flags done(count_), leaving = leaves_;
+    for (uint32_t first = 0; first < count_; ++first) {
+      if (!shut_in[first] || done[first]) continue;
+      const std::set<uint32_t> area = spread(both_ways, first, [&](uint32_t id) { return shut_in[id]; }).first;
+      std::set<std::pair<uint32_t, uint32_t>> entrances;
+      bool is_entered = false;
+      for (const uint32_t id : area) {
+        done[id] = true;
+        for (const uint32_t from : back[id]) is_entered = is_entered || (!shut_in[from] && !is_zoned(from));
+        for (const uint32_t to : lawful[id]) {
+          const bool has_own = has_turn(id, [&](uint32_t one) { return one == model_of(to); });
+          if (!is_zone_copy(id) && !has_own && leaves_[model_of(to)]) entrances.emplace(model_of(to), id);
+        }
+      }
+      if (is_entered) continue;
+      for (const auto& entrance : entrances) {
+        const auto [zone, ends] =
+            spread(lawful, entrance.first, [&](uint32_t id) { return is_zoned(id) && leaves_[id]; });
+        std::set<uint32_t> gates;
+        for (const auto& [from, to] : ends) {
+          if (leaves_[to]) gates.insert(head_of(from));
+        }
+        if (gates.size() != 1 || zone.size() > kLarge) continue;
+        for (const auto& [to, from] : entrances) {
+          if (!zone.contains(to)) continue;
+          added_.insert({SegmentId{to}, SegmentId{from}});
+          leaving[from] = true;
+        }
+        for (const uint32_t id : area) {
+          for (const uint32_t model : back[id]) {
+            for (uint32_t copy = model + 1; is_zoned(model) && !is_zone_copy(id) && is_zone_copy(copy); ++copy) {
+              const auto [copies, sources] =
+                  spread(back, copy, [&](uint32_t one) { return is_zone_copy(one) && !area.contains(one); });
+              std::set<uint32_t> sides;
+              for (const auto& source : sources) {
+                if (!area.contains(source.second)) sides.insert(head_of(source.second));
+              }
+              if (sides == gates && copies.size() <= kLarge &&
+                  !has_turn(copy, [&](uint32_t to) { return model_of(to) == id; })) {
+                ways_back.push_back({SegmentId{id}, SegmentId{copy}});
+              }
+            }
+          }
+        }
+        break;
+      }
+    }
+    leaves_ = flood(back, leaving);
+    return ways_back;
+  }
+
   void find_stuck(const Graph& back) {
     const auto is_trapped = [&](uint32_t id) { return usually_leaves_[id] && !leaves_[id]; };
     stuck_ = where([&](uint32_t id) {
@@ -217,6 +308,7 @@ class Reference {
   Flags closed_;
   const std::set<map::TurnKey> ruled_out_;
   Flags usually_leaves_, usually_reached_, leaves_, reached_, stuck_;
+  std::set<map::TurnKey> added_;
   std::vector<Way> ways_;
 };
 

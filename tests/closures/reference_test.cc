@@ -65,6 +65,7 @@ class RandomCountry {
         rows.insert(below(pick({3, std::min(side, last_side)})));
       }
       for (const int row : rows) draw_bridge(drawing, last_east, west, row * 100);
+      if (random_.chance(0.5)) draw_hamlet(drawing, west + 100 * below(side - 1));
       last_east = west + (side - 1) * 100;
       last_side = side;
     }
@@ -83,6 +84,16 @@ class RandomCountry {
       bridge.emplace_back(west + (east - west) * at / parts, north);
     drawing.road(bridge, {pick({Flow::kBothWays, Flow::kBothWays, Flow::kForward, Flow::kBackward})});
     if (bridge.size() > 2 && random_.chance(0.4)) drawing.road({bridge[1], {bridge[1].first, north + 40}});
+  }
+
+  // South of a town, with a public road and one or two of a zone. The public one counts as a bridge.
+  void draw_hamlet(Drawing& drawing, int east) {
+    drawing.grid({east, -600}, 2, 2);
+    drawing.road(bridges_.emplace_back(std::vector<Spot>{{east, 0}, {east, -500}}));
+    for (int road = 0, roads = pick({1, 1, 2}); road < roads; ++road) {
+      drawing.road({{east + 100 * below(2), 0}, {east + 50, -200 - 50 * road}, {east + 100, -500}},
+                   {pick({Flow::kBothWays, Flow::kBothWays, Flow::kForward, Flow::kBackward}), true});
+    }
   }
 
   void close_some_of(const std::vector<Spot>& bridge) {
@@ -122,6 +133,7 @@ class RandomCountry {
 void expect_same(const map::Barriers& planned, const map::Barriers& reference) {
   EXPECT_TRUE(planned.stuck == reference.stuck) << planned.stuck.size() << " against " << reference.stuck.size();
   EXPECT_TRUE(planned.banned == reference.banned) << planned.banned.size() << " against " << reference.banned.size();
+  EXPECT_TRUE(planned.added == reference.added) << planned.added.size() << " against " << reference.added.size();
   EXPECT_TRUE(planned.cut_off == reference.cut_off)
       << planned.cut_off.size() << " against " << reference.cut_off.size();
 }
@@ -153,7 +165,7 @@ void expect_no_use_of_closed_roads(const Planned& planned, const Reference& refe
 }
 
 TEST(Reference, AgreesOnCountries) {
-  size_t exits = 0;
+  size_t exits = 0, added = 0;
   for (uint64_t seed = 1; seed <= seed_count(150) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomCountry country{seed};
@@ -162,6 +174,7 @@ TEST(Reference, AgreesOnCountries) {
     const Planned planned{map, country.closed, country.speeds(), country.ruled_out};
     expect_same(planned.without_exits, reference.barriers());
     expect_all_get_out(planned, reference);
+    added += planned.without_exits.added.size();
     exits += planned.exits.size();
     for (const map::ShutInTown::Exit& exit : planned.exits) {
       const Coordinate gate = map.junction(map.segment(exit.front()).head);
@@ -173,7 +186,8 @@ TEST(Reference, AgreesOnCountries) {
     }
   }
   EXPECT_GT(exits, 0);
-  std::cout << exits << " exits were opened\n";
+  EXPECT_GT(added, 0);
+  std::cout << exits << " exits were opened, and " << added << " turns added\n";
 }
 
 TEST(Reference, AgreesOnNastyTowns) {

@@ -4,6 +4,7 @@
 #include "closures/country.h"
 #include "snapshot/barriers.pb.h"
 #include "snapshot/packed_bytes.h"
+#include "support/known_bug.h"
 
 namespace kestrel::test {
 namespace {
@@ -105,6 +106,52 @@ TEST(LongClosures, APlanOfAnEarlierReleaseKeepsItsCappedLengths) {
             (std::vector<Stuck>{{SegmentId{1}, 255}, {SegmentId{2}, 7}, {SegmentId{3}, 255}}));
   stored.add_ways_out_beyond(1);
   EXPECT_FALSE(decoded());
+}
+
+// A hamlet east of a town, with a public road to it, and a way round on a destination-only road.
+class Hamlet : public testing::Test {
+ protected:
+  Hamlet() {
+    drawing.grid({-2000, 0}, 21, 20);
+    drawing.grid({1000, 0}, 3, 3);
+    drawing.road(public_road);
+  }
+
+  Drawing drawing;
+  const std::vector<Spot> public_road{{0, 0}, {1000, 0}};
+  const std::vector<Spot> in_town{{-100, 200}, {0, 200}}, in_hamlet{{1000, 200}, {1100, 200}};
+};
+
+TEST_F(Hamlet, IsReachedAndLeftByTheZoneOnlyWhileItsPublicRoadIsClosed) {
+  drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
+  for (const uint32_t region_segments : {1'000'000, 20}) {
+    const map::Map map = Drawing{drawing}.finish(region_segments);
+    EXPECT_THAT(Planned(map, {}).seconds(in_town, in_hamlet), Optional(140));
+    const Planned planned{map, both_ways(map, public_road)};
+    EXPECT_FALSE(is_cut_off(planned, in_hamlet));
+    EXPECT_THAT(planned.seconds(in_town, in_hamlet), Optional(100));
+    EXPECT_THAT(planned.seconds({in_hamlet[1], in_hamlet[0]}, {in_town[1], in_town[0]}), Optional(100));
+  }
+}
+
+TEST_F(Hamlet, IsNoWayThroughForOthers) {
+  drawing.road({{0, 200}, {1000, 200}}, kZone);
+  drawing.road({{0, 1900}, {1100, 1900}, {1100, 200}}, kZone);
+  const map::Map map = std::move(drawing).finish();
+  std::vector<SegmentId> closed = both_ways(map, public_road);
+  for (int east = -2000; east <= 0; east += 100) closed = closed + along(map, {{east, 1500}, {east, 1600}});
+  const Planned planned{map, closed};
+  EXPECT_FALSE(is_cut_off(planned, in_hamlet));
+  const auto times = planned.times_from(along(map, in_town).front());
+  EXPECT_EQ(times[along(map, {{0, 1900}, {-100, 1900}}).front()], -1);
+}
+
+// A zone with two gates to the town would become a way through, unless the hamlet's streets had copies too.
+TEST_F(Hamlet, IsReachedByAZoneWithSeveralGates) {
+  drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
+  drawing.road({{0, 400}, {500, 200}}, kZone);
+  const map::Map map = std::move(drawing).finish();
+  expect_known_bug("use-closure-ignores-service-road", !is_cut_off({map, both_ways(map, public_road)}, in_hamlet));
 }
 
 // A mainland that ends 500 m west of a town of 1,520 segments.

@@ -2,11 +2,14 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "closures/country.h"
 #include "closures/reference.h"
 #include "map/geometry.h"
 #include "map/town_exits.h"
 #include "overlay/all_costs.h"
+#include "overlay/labels.h"
 #include "query/matrix_job.h"
+#include "query/navigate_job.h"
 #include "query/route_job.h"
 #include "snapshot/barrier_format.h"
 #include "support/maps.h"
@@ -40,6 +43,13 @@ class Closures {
   }
 
   const snapshot::Conditions& conditions() const { return conditions_; }
+
+  void add_labels() {
+    for (const auto& costs : costs_.regions) {
+      costs_.labels.add(make_labels(std::make_shared<overlay::LabelLayout>(costs->shared_layout(), 128), costs));
+    }
+  }
+  Result<v1::NavigateResponse> navigate(const v1::NavigateRequest& request) { return solve<NavigateJob>(request); }
 
   // Both have the checker recompute the answer.
   v1::MatrixResponse matrix(v1::MatrixRequest request) {
@@ -264,6 +274,69 @@ TEST(Barriers, OnAGridEveryDriverGetsATimeToEveryPickupWhateverIsClosed) {
     EXPECT_THAT(Closures(map, closed).matrix(request).durations_ms(), testing::Each(testing::Ge(0))) << "seed " << seed;
   }
 }
+
+// Only destination-only roads are left between a town and a hamlet: one two-way, or a one-way pair.
+class ZoneWay : public testing::TestWithParam<bool> {
+ protected:
+  static map::Map draw() {
+    test::Drawing drawing;
+    drawing.grid({-2000, 0}, 21, 20);
+    drawing.grid({1000, 0}, 10, 10);
+    drawing.road({{0, 0}, {1000, 0}});
+    const test::Street zone{GetParam() ? test::Flow::kForward : test::Flow::kBothWays, true};
+    drawing.road({{0, 500}, {500, 500}, {1000, 500}}, zone);
+    if (GetParam()) drawing.road({{1000, 600}, {500, 600}, {0, 500}}, zone);
+    // Without ties, labels find a path's length by walking it.
+    Random random{1};
+    return std::move(drawing).finish(1'000'000,
+                                     [&](const map::Segment&, const map::Segment&) { return random.below(5000); });
+  }
+  Closures closing_public_road() const {
+    return {map, {test::along(map, {{0, 0}, {1000, 0}}).front(), test::along(map, {{1000, 0}, {0, 0}}).front()}};
+  }
+  static v1::Point at(int east, int north) {
+    v1::Point point;
+    point.set_lon(test::Drawing::place_of({east, north}).lon());
+    point.set_lat(test::Drawing::place_of({east, north}).lat());
+    return point;
+  }
+
+  const map::Map map = draw();
+};
+
+TEST_P(ZoneWay, IsTakenBothWaysWithAndWithoutLabels) {
+  Closures closures = closing_public_road();
+  for (const bool has_labels : {false, true}) {
+    if (has_labels) closures.add_labels();
+    for (int step = 0; step < 18; ++step) {
+      v1::MatrixRequest request;
+      request.set_with_distances(true);
+      for (int north = 0; north < 1000; north += 100) {
+        *request.add_sources() = at(step % 2 == 0 ? -1450 : 1450, north);
+      }
+      *request.add_targets() = at((step % 2 == 0 ? 1050 : -950) + step / 2 * 100, 700);
+      const v1::MatrixResponse reply = closures.matrix(request);
+      EXPECT_EQ(reply.moved_size(), 0);
+      EXPECT_THAT(reply.durations_ms(), testing::Each(testing::Gt(0)));
+      const v1::RouteResponse route = value_or_fail(closures.route({request.sources(0), request.targets(0)}));
+      EXPECT_EQ(route.distance_m(), reply.distances_m(0));
+      for (const uint32_t id : route.segments()) EXPECT_FALSE(closures.conditions().speeds[SegmentId{id}].is_closed());
+    }
+  }
+}
+
+TEST_P(ZoneWay, MayBeFollowedOnlyWhileTheClosureLasts) {
+  Closures closures = closing_public_road();
+  v1::NavigateRequest request;
+  *request.mutable_position() = at(-450, 500);
+  *request.mutable_destination() = at(1450, 500);
+  request.set_map(map.id());
+  *request.mutable_segments() = value_or_fail(closures.route({request.position(), request.destination()})).segments();
+  EXPECT_EQ(value_or_fail(closures.navigate(request)).current().problem(), "");
+  EXPECT_EQ(value_or_fail(Closures{map, {}}.navigate(request)).current().problem(), "closed");
+}
+
+INSTANTIATE_TEST_SUITE_P(IsOneWay, ZoneWay, testing::Bool());
 
 // A grid is parted into a town of 1,500 segments and a city, but for bridges in the southernmost street and perhaps the
 // northernmost, which is 1.9 km away. Works in the city make the way through the town the shorter between them.

@@ -44,10 +44,12 @@ LeafForks::LeafForks(const map::Map& map, const map::Barriers* barriers, IdRange
                      std::span<const SegmentId> entries)
     : map_(map), junctions_(junctions), segments_(map.leaving(junctions)), entries_(entries) {
   if (barriers == nullptr) return;
-  const auto first_onto = [&](SegmentId id) {
-    return std::ranges::lower_bound(barriers->banned, id, {}, &map::TurnKey::to);
+  const auto own_of = [&](std::span<const map::TurnKey> turns) {
+    return std::span{std::ranges::lower_bound(turns, segments_.first, {}, &map::TurnKey::to),
+                     std::ranges::lower_bound(turns, segments_.last, {}, &map::TurnKey::to)};
   };
-  banned_ = {first_onto(segments_.first), first_onto(segments_.last)};
+  banned_ = own_of(barriers->banned);
+  added_ = own_of(barriers->added);
 }
 
 void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
@@ -62,14 +64,18 @@ void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
     if (fork.extra_ms != Fork{}.extra_ms) use(fork);
   };
   std::optional<Fork> fork;
-  for (const map::Turn& turn : map_.turns(id)) {
+  const auto take = [&](const map::Turn& turn) {
     const uint32_t to = segments_.index_of(turn.to);
-    if (fork && add_turn(*fork, to, turn.cost_ms)) continue;
+    if (fork && add_turn(*fork, to, turn.cost_ms)) return;
     if (fork) use_unbanned(*fork);
     fork = {.base = static_cast<uint16_t>(turn.cost_ms < Fork::kBanned ? 0 : turn.cost_ms / Fork::kBaseMs),
             .from = static_cast<uint16_t>(vertex),
             .first_to = static_cast<uint16_t>(to)};
     add_turn(*fork, to, turn.cost_ms);
+  };
+  for (const map::Turn& turn : map_.turns(id)) take(turn);
+  for (const auto [to, from] : added_) {
+    if (from == id) take({to, map::turn_cost_ms(map_, from, to).value()});
   }
   if (fork) use_unbanned(*fork);
 }

@@ -36,6 +36,7 @@ class LeafForks {
   IdRange<SegmentId> segments_;
   std::span<const SegmentId> entries_;
   std::span<const map::TurnKey> banned_;
+  std::span<const map::TurnKey> added_;
 };
 
 }  // namespace kestrel::overlay

@@ -80,7 +80,7 @@ class Walk {
     walker = {.leaf = leg.leaf, .at = leg.first, .block_exit = leg.exit, .beyond = leg.time};
     if (leg.leaf == nullptr) {
       look_at_turns(walker);
-      return leaving_.add(walker);
+      return leaving_.add(walker, !walker.is_tied);
     }
     const map::Turn stay{leg.first};
     walker.turns = &stay;
@@ -129,6 +129,8 @@ class Walk {
     const uint32_t* const first = first_turn_ + walker.at.value;
     walker.turns = turns_ + first[0];
     walker.last_turn = first[1] - first[0] - 1;
+    // Walkers know only the map's turns. A leg that takes one that barriers add is given up, like a tie.
+    walker.is_tied = first[1] == first[0];
     prefetch(walker.turns);
     prefetch(turns_ + first[1] - 1);
     prefetch(&segments_[walker.at.value].length_cm);
@@ -138,6 +140,7 @@ class Walk {
     walker.is_tied = ways != 1;
     if (walker.is_tied) return;
     look_at_turns(walker);
+    if (walker.is_tied) return;
     aiming_.add(walker, walker.in_leaf != 0);
     leaving_.add(walker, static_cast<int>(walker.in_leaf == 0) & static_cast<int>(walker.beyond != 0));
   }

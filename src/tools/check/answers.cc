@@ -187,9 +187,11 @@ class Checker {
     };
     Drive drive{up_to(end).time_ms - up_to(start).time_ms, up_to(end).length_cm - up_to(start).length_cm};
     for (size_t i = 0; i + 1 < path.size(); ++i) {
-      const auto turns = map_.turns(path[i]);
-      const auto turn = std::ranges::find(turns, path[i + 1], &map::Turn::to);
-      if (turn == turns.end()) return difference("no turn leads from segment {} to {}", path[i], path[i + 1]);
+      std::optional<map::Turn> turn;
+      weights_.barriers().for_each_turn(map_, path[i], [&](const map::Turn& one) {
+        if (!turn && one.to == path[i + 1]) turn = one;
+      });
+      if (!turn) return difference("no turn leads from segment {} to {}", path[i], path[i + 1]);
       if (!weights_.allows(map_, path[i], turn->to)) return difference("it enters the closed segment {}", turn->to);
       drive.time_ms += int64_t{weights_(path[i]).ms()} + turn->cost_ms;
       drive.length_cm += map_.segment(path[i]).length_cm;

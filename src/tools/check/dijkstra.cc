@@ -125,9 +125,11 @@ void Dijkstra::walk_back(const Weights& weights, const Positions& source, Path& 
   while (true) {
     const SegmentId at = path.segments.back();
     const auto leads_here = [&](SegmentId from, uint64_t at_its_head_ms) {
-      return std::ranges::any_of(map_.turns(from), [&](const map::Turn& turn) {
-        return turn.to == at && at_its_head_ms + turn.cost_ms == time_ms_[at] && weights.allows(map_, from, at);
+      bool fits = false;
+      weights.barriers().for_each_turn(map_, from, [&](const map::Turn& turn) {
+        fits = fits || (turn.to == at && at_its_head_ms + turn.cost_ms == time_ms_[at]);
       });
+      return fits && weights.allows(map_, from, at);
     };
     for (const map::Position start : source) {
       if (!leads_here(start.segment, after_ms(weights, start))) continue;
@@ -161,15 +163,15 @@ void Dijkstra::label(const Weights& weights, Direction direction, const Position
 
 void Dijkstra::go_on_from(const Weights& weights, SegmentId id, uint64_t time_ms, Direction direction) {
   if (direction == Direction::kForward) {
-    for (const map::Turn& turn : map_.turns(id)) {
+    weights.barriers().for_each_turn(map_, id, [&](const map::Turn& turn) {
       if (weights.allows(map_, id, turn.to)) offer(turn.to, time_ms + turn.cost_ms);
-    }
+    });
     return;
   }
   for (const SegmentId before : arrivals_.at(map_.segment(id).tail)) {
-    for (const map::Turn& turn : map_.turns(before)) {
+    weights.barriers().for_each_turn(map_, before, [&](const map::Turn& turn) {
       if (turn.to == id && weights.allows(map_, before, id)) offer(before, time_ms + turn.cost_ms);
-    }
+    });
   }
 }
 

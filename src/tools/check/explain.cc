@@ -16,9 +16,9 @@ pb::Step step_of(const snapshot::Archived& archived, const Path& path, size_t in
   const uint16_t to = index + 1 == path.segments.size() ? path.end.offset : map::Position::kEnd;
 
   uint32_t turn_ms = index == 0 ? 0 : UINT32_MAX;
-  for (const map::Turn& turn : map.turns(path.segments[std::max<size_t>(index, 1) - 1])) {
+  archived.barriers.for_each_turn(map, path.segments[std::max<size_t>(index, 1) - 1], [&](const map::Turn& turn) {
     if (turn.to == id) turn_ms = std::min(turn_ms, turn.cost_ms);
-  }
+  });
   if (index > 0) turn_ms += archived.weight(path.segments[index - 1]).wait_ms();
 
   pb::Step step;
