@@ -3,6 +3,7 @@
 #include "api/floor.h"
 #include "client/methods.h"
 #include "snapshot/methods.h"
+#include "snapshot/service/switcher.h"
 
 namespace kestrel::api {
 namespace {
@@ -12,6 +13,7 @@ constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
     {client::kCheckReceipt.path, client::kCheckReceipt.access},
     {client::kDrawVersion.path, client::kDrawVersion.access},
     {client::kListOverrides.path, client::kListOverrides.access},
+    {snapshot::kDeclareGone.path, snapshot::kDeclareGone.access},
 };
 
 template <typename In, typename Out>

@@ -68,9 +68,9 @@ class VotersTest(unittest.TestCase):
         advice = re.compile(r"`kestrel (declare-gone query-0 query-1)`")
         words = wait_for("the advice", lambda: advice.search(self.command(new, "status").stdout))[1].split()
 
-        refused = self.command(self.ingest[0], "declare-gone", new)
+        refused = self.command(new, "declare-gone", new)
         self.assertIn(f"no silent voter is named '{new}'", refused.stderr)
-        self.command(self.ingest[0], *words).check_returncode()
+        self.command(new, *words).check_returncode()
         # It is on record once the command has returned.
         self.cluster.stop(self.ingest)
         self.cluster.start(self.ingest)

@@ -129,10 +129,6 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
   if (already.contains(name) || (undo && drains_.contains(name))) return {};
   const auto known = roster_.members().find(name);
   if (known == roster_.members().end()) {
-    const auto awaits_it = [&](const Member* member) {
-      return std::ranges::count(member->report.lost_voters(), name) > 0;
-    };
-    if (std::ranges::any_of(living_, awaits_it)) return {};
     return error(Code::kNotFound, "no node is named '{}'; `kestrel status` lists them", name);
   }
   const pb::Role role = known->second.node.role();

@@ -1,5 +1,7 @@
 #include "snapshot/service/contacts.h"
 
+#include "snapshot/service/lease_holder.h"
+
 namespace kestrel::snapshot {
 
 Contacts::Contacts(const pb::Voter& self, Instant now) : started_(now) {
@@ -10,7 +12,7 @@ Contacts::Contacts(const pb::Voter& self, Instant now) : started_(now) {
 void Contacts::hear_request(const pb::Note& request, Instant now) {
   Life& life = lives_[request.sender().life()];
   life.heard = std::max(life.heard, now);
-  if (request.hears_you()) life.answered = std::max(life.answered, now);
+  if (request.hears_you()) life.answered = std::max(life.answered, now - kLately);
 }
 
 void Contacts::hear_reply(const pb::Note& reply, Instant request_sent, Instant now) {

@@ -8,9 +8,6 @@
 namespace kestrel::snapshot {
 namespace {
 
-// One late or lost reply does not make a node unheard.
-constexpr Duration kLately = 2 * kRenewalPeriod;
-
 bool has_no_need_of(const pb::Electorate& electorate, const pb::Voter& voter) {
   return std::ranges::any_of(electorate.current(), [&](const pb::VoterGroup& group) {
     return group.of_query_nodes() && (group.voters_size() == kMostQueryVoters ||

@@ -10,6 +10,8 @@ namespace kestrel::snapshot {
 
 constexpr net::Method<pb::Note, pb::Note> kExchangeNotes{"/kestrel.snapshot.pb.Service/ExchangeNotes"};
 using timers::kRenewalPeriod;
+// What `hears_you` in a note looks back on. One late or lost reply does not make a node unheard.
+constexpr Duration kLately = 2 * kRenewalPeriod;
 
 // `node` with a life of its own.
 pb::Voter new_life(pb::Voter node, const net::Loop& loop);

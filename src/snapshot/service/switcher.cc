@@ -13,6 +13,8 @@ constexpr Duration kSilentAfter = kLease;
 constexpr Duration kListenFirst = 2 * kRenewalPeriod;
 // Query nodes drop the last snapshot to stage the next, and pieces of calls may still be on their way under it.
 constexpr Duration kAfterSwitch = 100ms;
+// Time for two notes from a voter that cannot be dialed, each of which shows that it has heard a reply since.
+constexpr Duration kRollCall = kLately + 2 * kRenewalPeriod;
 constexpr Duration kVotersLostAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kBetweenHurries = 1s;
@@ -109,7 +111,7 @@ void Switcher::choose_target(const Timetable& table) {
 void Switcher::await_staging() {
   const Instant now = scope_.now();
   if (wait_.target() <= leases_.newest()) return roll_call_.reset();
-  if (roll_call_ && now < *roll_call_ + kLease / 2) return;
+  if (roll_call_ && now < *roll_call_ + kRollCall) return;
   const SnapshotPtr target = committed(wait_.target());
   wait_.observe(target ? query_nodes_.spread_of(*target, *views_.view()) : Spread::kNowhere, query_nodes_, now);
   if (!wait_.is_over(now)) return roll_call_.reset();
