@@ -62,7 +62,18 @@ std::string to_json(const store::MemberState& member) {
                      json_string(member.role), member.counts, json_string(member.state));
 }
 
+// Among https URLs a plain one is a slip, and calling it would send the token in clear.
+void check_all_or_none_in_clear(const std::vector<std::string>& urls) {
+  if (std::ranges::none_of(urls, [](const std::string& url) { return url.starts_with("https://"); })) return;
+  for (const std::string& url : urls) {
+    const net::Address address = value_or_fail(net::Address::parse(url));
+    if (!address.tls && !address.is_loopback())
+      fail(Code::kInvalidArgument, "{} would be called in clear: use https", url);
+  }
+}
+
 int init(const Options& options) {
+  check_all_or_none_in_clear(options.ingest);
   // The nodes that it waits for may be this user's first, and have yet to make it.
   if (options.credentials.token_file.empty()) make_secret_if_missing(local_secret_path());
   Caller caller{options};

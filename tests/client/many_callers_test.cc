@@ -7,6 +7,7 @@
 #include "client/methods.h"
 #include "client/shedder.h"
 #include "simulation/world/world.h"
+#include "support/known_bug.h"
 #include "support/views.h"
 
 namespace kestrel::client {
@@ -165,6 +166,15 @@ TEST_F(ManyCallers, CallersThatWaitForEachAnswerAreNotRefused) {
   keep_in_flight(128, 5s);
   EXPECT_EQ(failed, 0);
   EXPECT_GE(answered, 0.9 * 5 * kCapacity);
+}
+
+TEST_F(ManyCallers, CallersThatWaitForEachAnswerOutlastLongerStalls) {
+  for (const Duration after : {1s, 2s, 3s, 4s}) stall(machines, after, 150ms);
+  keep_in_flight(128, 5s);
+  fmt::print("{} of {} calls failed\n", failed, answered + failed);
+  EXPECT_GE(answered, 0.85 * 5 * kCapacity);
+  EXPECT_LT(failed, answered / 200);
+  test::expect_known_bug("load-stall-at-full-load-fails-calls", failed == 0);
 }
 
 TEST_F(ManyCallers, ALostHomeCostsNoCallAndLittleTime) {

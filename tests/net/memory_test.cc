@@ -36,6 +36,9 @@ class Guarded {
     echo_.router.handle(kBetweenNodes, [](const TextCall& call) { call.reply(text("stored")); });
     echo_.router.handle("GET", "/live", Access::kOpen,
                         [](const ExchangePtr& exchange) { exchange->respond({.body = "live"}); });
+    echo_.router.handle("GET", "/page", Access::kOpen, [](const ExchangePtr& exchange) {
+      exchange->respond({.body = std::string(600'000, 'x') + "the end"});
+    });
     serve_health(echo_.router, "service", [] { return true; });
     url = echo_.start();
   }
@@ -169,6 +172,37 @@ TEST(Strangers, HalfRequestsMakeWayForACallerWithALongHeader) {
   ASSERT_TRUE(comes_true([&] { return server.closed() >= 84; }));
   EXPECT_THAT(server.connect().send(line + " HTTP/1.1\r\nAuthorization: Bearer query\r\n\r\n").read("\r\n"),
               HasSubstr("200"));
+}
+
+TEST(Strangers, HalfAFieldCountsAndSoDoesWhatCancelledCallsLeave) {
+  const std::string start_of_field = "\x40\x01x\x7f\x80\xe0\x03";  // Of 61,567 bytes.
+  std::string half_field = frame(NGHTTP2_HEADERS, 0, 1, start_of_field);
+  for (int i = 0; i < 3; ++i) half_field += frame(NGHTTP2_CONTINUATION, 0, 1, std::string(16'000, 'v'));
+  std::string opened = preface(0);
+  std::string cancelled;
+  for (uint32_t stream = 1; stream < 1'400; stream += 2) {
+    opened += header(stream, "POST", kHealthCheckPath);
+    cancelled += frame(NGHTTP2_RST_STREAM, 0, stream, big_endian(NGHTTP2_CANCEL, 4));
+  }
+  Guarded halves{{.max_strangers_bytes = 1'000'000}};
+  Guarded leavings{{.max_strangers_bytes = 1'000'000}};
+  for (int i = 0; i < 40; ++i) {
+    offer(halves.connect(), preface(0) + half_field);
+    ASSERT_TRUE(answers_ping(leavings.connect().send(opened).send(cancelled)));
+  }
+  EXPECT_TRUE(comes_true([&] { return halves.closed() >= 20 && leavings.closed() >= 20; }));
+}
+
+TEST(Strangers, TheKernelHoldsLittleOfWhatTheyLeaveUnread) {
+  Guarded server{{.max_strangers_bytes = 1'000'000}};
+  const auto gets_page = [&] {
+    return server.connect().send("GET /page HTTP/1.1\r\n\r\n").read("\r\n").ends_with("200 OK\r\n");
+  };
+  ASSERT_TRUE(gets_page());
+  // There is room for one, so the next is refused until the first has had its time.
+  ASSERT_TRUE(comes_true(gets_page));
+  EXPECT_FALSE(server.clients.front().read("the end").ends_with("the end"));
+  EXPECT_TRUE(server.clients.back().read("the end").ends_with("the end"));
 }
 
 TEST(Strangers, HeadersOutOfProportionEndTheConnection) {

@@ -148,6 +148,30 @@ TEST(CallQueue, RefusesNothingAfterAStallWhenThereIsRoom) {
   }
 }
 
+TEST(CallQueue, AStallCostsNoCallThatHasTheUsualDeadline) {
+  for (const Duration stall : {80ms, 160ms, 250ms}) {
+    Node node;
+    node.stall(stall);
+    node.expect_load(-stall, 5s, 0.6, 0.1);
+    node.run();
+    EXPECT_EQ(node.last_failed, Instant{}) << to_ms(stall);
+  }
+}
+
+// Matching calls go first, those that come meanwhile too. That takes about a ninth of the stall, which its first trips
+// do not have left.
+TEST(CallQueue, AStallAsLongAsTheDeadlineCostsOnlyItsFirstCallsAndNoneIsRefused) {
+  for (const Duration stall : {290ms, 300ms}) {
+    Node node;
+    const Instant start = node.now();
+    node.stall(stall);
+    node.expect_load(-stall, 5s, 0.6, 0.1);
+    node.run();
+    EXPECT_LE(node.last_failed, start + stall / 8) << to_ms(stall);
+    for (const auto& [urgency, outcomes] : node.of) EXPECT_EQ(outcomes.refused, 0);
+  }
+}
+
 TEST(CallQueue, RefusalsEndWithTheOverload) {
   Node node;
   const Instant end = node.now() + 2s;

@@ -13,6 +13,8 @@ namespace {
 
 // What a stream takes here and in nghttp2, apart from its messages.
 constexpr size_t kStreamBytes = 1024;
+// What it leaves behind in their tables.
+constexpr size_t kStreamSlotBytes = 64;
 // A response of this size lets smaller ones on its connection go first.
 constexpr size_t kLargeResponseBytes = size_t{64} << 10;
 // How long a caller may take to confirm that it has seen a GOAWAY announced.
@@ -34,6 +36,7 @@ Http2Server::Http2Server(ServerConnection& connection)
 
 size_t Http2Server::on_bytes(std::string_view bytes) {
   if (bytes.empty()) return 0;
+  unframed_bytes_ += bytes.size();
   if (const Result<> received = session_.receive(bytes); !received) connection_.close(received.error().message);
   if (session_.wants_to_send()) connection_.write_soon();
   return bytes.size();
@@ -43,6 +46,11 @@ size_t Http2Server::on_bytes(std::string_view bytes) {
 bool Http2Server::wants_bytes() const {
   const size_t most_frames = connection_.must_read_first() ? kFreeBytes / kStreamBytes : 2 * kMostUnanswered;
   return nghttp2_session_get_outbound_queue_size(session_.get()) < most_frames;
+}
+
+size_t Http2Server::receiving_bytes() const {
+  const size_t opening_bytes = opening_ != nullptr ? opening_->header_bytes : 0;
+  return input_bytes_ + opening_bytes + unframed_bytes_ + kStreamSlotBytes * most_streams_;
 }
 
 // A stream that nghttp2 resets by itself lasts until that frame has been sent.
@@ -67,6 +75,7 @@ void Http2Server::on_header_start(const nghttp2_frame& frame) {
   opening_ = nullptr;  // A request's trailers are ignored.
   if (frame.headers.cat != NGHTTP2_HCAT_REQUEST) return;
   opening_ = &streams_[frame.hd.stream_id];
+  most_streams_ = std::max({most_streams_, streams_.size(), nghttp2_session_get_outbound_queue_size(session_.get())});
   opening_->ticket.call = frame.hd.stream_id;
   opening_->last_moved = last_request_began_ = connection_.last_read();
 }
@@ -121,6 +130,7 @@ void Http2Server::take_grpc_field(Stream& stream, std::string_view name, std::st
 }
 
 void Http2Server::on_frame(const nghttp2_frame& frame) {
+  unframed_bytes_ = 0;
   const bool is_ping_answer = frame.hd.type == NGHTTP2_PING && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0;
   if (is_ping_answer) take_ping_answer(std::bit_cast<uint64_t>(frame.ping.opaque_data));
   Stream* stream = find(frame.hd.stream_id);

@@ -17,7 +17,7 @@ class Http2Server final : public Protocol, private http2::Events {
   void fill_outbox(std::string& out) override;
   void write(const Ticket& ticket, Response response) override;
   size_t held_bytes() const override;
-  size_t receiving_bytes() const override { return input_bytes_ + (opening_ != nullptr ? opening_->header_bytes : 0); }
+  size_t receiving_bytes() const override;
   void refuse_unfinished(const Response& refusal) override;
   void prod(const Ticket& ticket) override;
   Presence presence(const Ticket& ticket) override;
@@ -87,6 +87,10 @@ class Http2Server final : public Protocol, private http2::Events {
   Instant last_request_began_;
   // Of all headers so far, once they are decompressed.
   size_t header_bytes_ = 0;
+  // Read since the last whole frame. nghttp2 may be holding them, as part of a field.
+  size_t unframed_bytes_ = 0;
+  // The tables of streams never shrink.
+  size_t most_streams_ = 0;
   // The memory of unfinished requests, and of responses that nghttp2 has not taken.
   size_t input_bytes_ = 0;
   size_t output_bytes_ = 0;

@@ -55,6 +55,7 @@ ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& servi
 
 ServerConnection::~ServerConnection() {
   leave_strangers();
+  if (closed_bytes_ > 0) census_.strangers.let_go(closed_bytes_);
   census_.started.erase(this);
   --census_.connections;
 }
@@ -133,7 +134,15 @@ bool ServerConnection::may_grow_read_buffer(size_t bytes, bool is_needed) {
   return true;
 }
 
+// The kernel would take megabytes that a stranger does not read, and they would count against no limit.
+void ServerConnection::limit_kernel_buffer(bool is_limited) {
+  if (std::exchange(is_kernel_buffer_limited_, is_limited) == is_limited) return;
+  const int bytes = is_limited ? 2 * Strangers::kFreeBytes : 0;
+  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
+}
+
 void ServerConnection::charge_stranger(size_t read_buffer_bytes) {
+  if (moved_bytes() + all_output_bytes() > Strangers::kFreeBytes) limit_kernel_buffer(true);
   census_.strangers.hold(stranger_, read_buffer_bytes + protocol_->receiving_bytes() + all_output_bytes());
 }
 
@@ -164,6 +173,7 @@ Result<> ServerConnection::check_header(const Request& request, Ticket& ticket, 
   const ServerOptions& options = service_.options;
   if (is_stranger() && options.security.knows_caller(request)) {
     leave_strangers();
+    limit_kernel_buffer(false);
     if (beyond_limit_ && census_.strangers.give_up_a_place(loop().now())) beyond_limit_ = false;
   }
   // A client that holds the secret is told from a node by its plain requests.
@@ -299,7 +309,8 @@ void ServerConnection::respond(const Ticket& ticket, Response response) {
 
 bool ServerConnection::make_room_for_response(size_t bytes) {
   if (is_closed()) return true;
-  return is_stranger() ? all_output_bytes() < kMostUnsentBytes : output_share_.try_set(all_output_bytes() + bytes);
+  if (!is_stranger()) return output_share_.try_set(all_output_bytes() + bytes);
+  return bytes <= Strangers::kFreeBytes || census_.strangers.make_room(bytes, loop().now());
 }
 
 void ServerConnection::on_sent() {
@@ -373,7 +384,7 @@ void ServerConnection::watch_pace() {
 
 void ServerConnection::on_closed(std::string_view /*reason*/) {
   closing_ = true;
-  leave_strangers();
+  if (is_stranger()) closed_bytes_ = census_.strangers.mark_closed(std::exchange(stranger_, 0));
   loop().cancel(idle_timer_);
 }
 

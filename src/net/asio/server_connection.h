@@ -163,6 +163,7 @@ class ServerConnection final : public Wire {
   void charge_output();
   void charge_stranger(size_t read_buffer_bytes);
   void leave_strangers();
+  void limit_kernel_buffer(bool is_limited);
   size_t undelivered_bytes();
   void linger(size_t undelivered);
   void confirm_caller(const Ticket& ticket, Exchange::Confirmed done);
@@ -189,6 +190,9 @@ class ServerConnection final : public Wire {
 
   // Its number among the census's strangers, who draw on no other budget, or else 0.
   uint64_t stranger_ = 0;
+  // What it held as a stranger when it was closed.
+  size_t closed_bytes_ = 0;
+  bool is_kernel_buffer_limited_ = false;
   // An operator or a node has called.
   bool is_trusted_ = false;
   ByteBudget::Share read_buffer_share_{service_.allowances.read_buffers};

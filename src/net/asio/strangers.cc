@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/byte_budget.h"
+
 namespace kestrel::net {
 
 uint64_t Strangers::add(Wire& wire, Instant now, bool has_place) {
@@ -12,6 +14,21 @@ uint64_t Strangers::add(Wire& wire, Instant now, bool has_place) {
 void Strangers::remove(uint64_t number) {
   charge(number, 0);
   all_.erase(number);
+}
+
+size_t Strangers::mark_closed(uint64_t number) {
+  const size_t bytes = all_.at(number).bytes;
+  closed_bytes_ += bytes;
+  remove(number);
+  return bytes;
+}
+
+bool Strangers::make_room(size_t bytes, Instant now) {
+  const auto fits = [&] { return bytes_ + bytes <= max_bytes_ / 4 * 3; };
+  while (!fits() && !holders_.empty() && now - all_.at(*holders_.begin()).since >= kPacePeriod) {
+    all_.at(*holders_.begin()).wire->close("too slow");
+  }
+  return fits() && closed_bytes_ <= max_bytes_;
 }
 
 void Strangers::charge(uint64_t number, size_t bytes) {
@@ -25,7 +42,10 @@ void Strangers::charge(uint64_t number, size_t bytes) {
 
 void Strangers::hold(uint64_t number, size_t bytes) {
   charge(number, bytes > kFreeBytes ? bytes : 0);
-  while (bytes_ > max_bytes_) all_.at(*holders_.begin()).wire->close("callers with no token hold too much");
+  constexpr std::string_view kReason = "callers with no token hold too much";
+  // Closing others frees nothing before the next turn.
+  if (bytes > kFreeBytes && closed_bytes_ > max_bytes_) return all_.at(number).wire->close(kReason);
+  while (bytes_ > max_bytes_) all_.at(*holders_.begin()).wire->close(kReason);
 }
 
 bool Strangers::give_up_a_place(Instant now) {

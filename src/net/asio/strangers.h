@@ -16,9 +16,14 @@ class Strangers {
 
   explicit Strangers(size_t max_bytes) : max_bytes_(max_bytes) {}
 
-  // Returns the connection's number, which is never 0. It must be removed as it is closed.
+  // Returns the connection's number, which is never 0. It must be removed, or marked as it is closed.
   uint64_t add(Wire& wire, Instant now, bool has_place);
   void remove(uint64_t number);
+  // A closed connection keeps its memory until its pending operations have ended. Returns what to let_go() then.
+  size_t mark_closed(uint64_t number);
+  void let_go(size_t bytes) { closed_bytes_ -= bytes; }
+  // Whether there is room for a large response, after closing the holders that have had time to read theirs.
+  bool make_room(size_t bytes, Instant now);
   // Sets what the connection holds. This may close any of them, itself included.
   void hold(uint64_t number, size_t bytes);
   // Closes the oldest that has a place within the limit on connections, if it has had time to show a token.
@@ -36,6 +41,7 @@ class Strangers {
 
   size_t max_bytes_;
   size_t bytes_ = 0;
+  size_t closed_bytes_ = 0;
   uint64_t added_ = 0;
   std::map<uint64_t, Stranger> all_;
   std::set<uint64_t> holders_;

@@ -1,0 +1,17 @@
+# The admin token could obtain the secret
+
+Status: fixed.
+
+Ingest nodes called each URL that `members set` named with the secret, before anything showed that it was a node. `init` did
+the same on a blank node, and a node sent the secret to the demo's simulator too.
+
+Each new URL must now first sign a challenge with the secret (`node/member_guard.cc`). The signature covers the URL, so a
+stranger cannot pass the challenge on to a real node. Demanding the secret for `members set` would have been less code, but
+it would break operators' scripts, and a mistyped URL would still get the secret. The command no longer greets the new URLs
+with its own token while a named node can act. The simulator is called with no token.
+
+Cost: one more round trip for each new node. Whoever is named sees one HMAC under the secret, so a secret that can be
+guessed is no safer than before.
+
+Tests: `MemberGuard.*`, and in `callers_test.py` `test_a_wrong_url_in_members_set_is_sent_no_secret` and
+`test_the_simulator_is_sent_no_secret`.

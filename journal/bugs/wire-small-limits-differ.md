@@ -1,0 +1,12 @@
+# Small differences from the manual
+
+Status: fixed.
+
+| Difference | Now | Test |
+|---|---|---|
+| The 120 s for a request ran from the last response | They run from its first byte | `HttpLimits.TheTimeForARequestRunsFromItsFirstByte` |
+| HTTP/2 ignored `content-length` | Too large a body is refused unread | `Http2.ABodyThatIsAnnouncedAsTooLargeIsRefusedUnread` |
+| `scale_factor=1e308` put `inf` into a table | It gets `InvalidOptions`, as does a tiny `fallback_speed` | `test_a_table_too_large_for_json_is_refused` |
+| An unread HTTP/2 response was given up to 240 s | Its stall counts from when it last moved | None of its own, since only a clock would show it |
+
+One HTTP/2 field of over 64 KiB still ends the connection, because nghttp2 cannot decode past it. docs/security.md says so.
