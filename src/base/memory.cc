@@ -29,6 +29,14 @@ uint64_t usable_memory_bytes(const std::filesystem::path& root) {
   return least;
 }
 
+void return_large_blocks_at_once() {
+  constexpr int kLargeBytes = 1 << 20;
+  // NOLINTBEGIN(concurrency-mt-unsafe): glibc takes its lock for these.
+  mallopt(M_MMAP_THRESHOLD, kLargeBytes);
+  mallopt(M_TRIM_THRESHOLD, 4 * kLargeBytes);
+  // NOLINTEND(concurrency-mt-unsafe)
+}
+
 void release_free_memory() { malloc_trim(0); }
 
 }  // namespace kestrel

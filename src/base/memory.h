@@ -12,4 +12,7 @@ uint64_t usable_memory_bytes(const std::filesystem::path& root = "/");
 // Gives freed pages back to the system. Other threads' allocations may wait meanwhile, so it is for rare occasions.
 void release_free_memory();
 
+// From now on, a large block goes back to the system when it is freed. By default the C library keeps up to 32 MB each.
+void return_large_blocks_at_once();
+
 }  // namespace kestrel

@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace kestrel::query {
+namespace {
+
+// Those that `staged` holds, and that must be laid out again for the barriers of `next`.
+uint64_t segments_to_lay_out(const Staged* staged, const snapshot::Snapshot& next) {
+  if (staged == nullptr || staged->snapshot->manifest.map() != next.manifest.map()) return 0;
+  uint64_t segments = 0;
+  for (const RegionId region : staged->regions()) {
+    if (staged->snapshot->seal(region).barriers() == next.seal(region).barriers()) continue;
+    segments += staged->costs.map().region(region).segments.size();
+  }
+  return segments;
+}
+
+}  // namespace
 
 std::vector<RegionId> Staged::regions() const {
   std::vector<RegionId> held;
@@ -56,6 +70,12 @@ bool Shelf::is_ready_for(Home region) const {
   const StagedPtr coming = newest();
   const StagedPtr answering = in_service_ == 0 ? coming : choose(0);
   return answering && answering->holds(region) && (coming->map_key != region.map_key || coming->holds(region));
+}
+
+uint64_t Shelf::segments_laid_out_twice(const snapshot::Snapshot& next) const {
+  const StagedPtr coming = newest();
+  if (!coming) return 0;
+  return segments_to_lay_out(choose(0).get(), *coming->snapshot) + segments_to_lay_out(coming.get(), next);
 }
 
 bool Shelf::is_behind() const { return in_service_ == 0 || !find(in_service_); }

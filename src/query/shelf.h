@@ -67,6 +67,9 @@ class Shelf {
   bool is_at_home(const Terms& terms) const;
   // Whether the region's calls can be answered, now and after the next switch.
   bool is_ready_for(Home region) const;
+  // Of the held regions whose barriers change from the snapshot in service up to `next`, once for each change. The
+  // older snapshots keep their own layouts and costs while `next` is staged.
+  uint64_t segments_laid_out_twice(const snapshot::Snapshot& next) const;
   // Whether it lacks the snapshot in service.
   bool is_behind() const;
   // Null if there is none. They need not be in service.

@@ -45,7 +45,10 @@ Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shel
       on_failure_(std::move(on_failure)),
       labels_(max_segments),
       staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_wanted); }),
-      preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {}
+      preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {
+  // Or the scratch of each new layout would stay in the process. Trimming it instead makes calls wait.
+  return_large_blocks_at_once();
+}
 
 void Stager::hold(Holdings holdings) {
   const std::scoped_lock lock{mutex_};
@@ -163,6 +166,10 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   const Result<map::Map> map = maps_.find(snapshot->manifest.map());
   if (!map) return error_of(map);
 
+  // A second layout and its costs take half as much as a held segment does with the pages of its map.
+  const uint64_t held_segments = segments_in(maps_, holdings) + shelf_.segments_laid_out_twice(*snapshot) / 2;
+  if (labels_.make_way_for(held_segments)) shelf_.drop_labels();
+
   Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id())};
   const StagedPtr nearest = same ? same : shelf_.newest();
   const Staged* last = nearest && nearest->map_key == next.map_key ? nearest.get() : nullptr;
@@ -198,8 +205,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
   }
-  next.demand = labels_.label(next.costs, last == nullptr ? nullptr : &last->costs, segments_in(maps_, holdings),
-                              BootClock::now());
+  next.demand = labels_.label(next.costs, last == nullptr ? nullptr : &last->costs, held_segments, BootClock::now());
   shelf_.put(std::make_shared<const Staged>(next));
   on_progress_();
   if (last == nullptr) wake();

@@ -1,6 +1,7 @@
 #include "base/memory.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <fstream>
 #include <map>
@@ -42,6 +43,17 @@ TEST(UsableMemory, IsTheMachinesWithoutALimit) {
   EXPECT_GT(machine, 1 << 20);
   EXPECT_EQ(usable_in("0::/a", {{"a/memory.max", "max"}}), machine);
   EXPECT_EQ(usable_in("4:memory:/", {{"memory/memory.limit_in_bytes", "9223372036854771712"}}), machine);
+}
+
+TEST(Memory, LargeBlocksGoBackToTheSystemAtOnce) {
+  return_large_blocks_at_once();
+  const size_t before = mallinfo2().arena;
+  // By default the first teaches the C library to keep the second.
+  for (int round = 0; round < 2; ++round) {
+    void* volatile block = operator new(size_t{16} << 20);
+    operator delete(block);
+  }
+  EXPECT_LT(mallinfo2().arena, before + (size_t{8} << 20));
 }
 
 }  // namespace

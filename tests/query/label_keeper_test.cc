@@ -100,5 +100,27 @@ TEST_F(Labelling, MakesWayForTheNextMap) {
   EXPECT_TRUE(shelf.newest()->holds(RegionId{1}));
 }
 
+TEST_F(Labelling, TheShelfCountsEachSecondLayoutThatNewBarriersNeed) {
+  const auto snapshot_with = [&](SnapshotId id, const std::vector<uint32_t>& barred) {
+    auto made = std::make_shared<snapshot::Snapshot>();
+    made->manifest.set_id(id);
+    for (const RegionId region : map.regions()) {
+      made->manifest.add_seals()->set_barriers(std::ranges::count(barred, region.value));
+    }
+    return made;
+  };
+  const auto size_of = [&](uint32_t region) { return map.region(RegionId{region}).segments.size(); };
+  Shelf shelf;
+  shelf.put(std::make_shared<const Staged>(snapshot_with(1, {}), costs));
+  shelf.set_in_service(1);
+  EXPECT_EQ(shelf.segments_laid_out_twice(*snapshot_with(2, {})), 0);
+  EXPECT_EQ(shelf.segments_laid_out_twice(*snapshot_with(2, {1})), size_of(1));
+
+  shelf.put(std::make_shared<const Staged>(snapshot_with(2, {1}), costs));
+  EXPECT_EQ(shelf.segments_laid_out_twice(*snapshot_with(3, {1, 2})), size_of(1) + size_of(2));
+  shelf.set_in_service(2);
+  EXPECT_EQ(shelf.segments_laid_out_twice(*snapshot_with(3, {1, 2})), size_of(2));
+}
+
 }  // namespace
 }  // namespace kestrel::query
