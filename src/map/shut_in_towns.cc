@@ -2,6 +2,7 @@
 
 #include <map>
 #include <queue>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -34,8 +35,11 @@ class Finder {
     for (const auto& [first_member, barred] : barred_turns_by_town()) {
       most_steps_ = std::min(steps_ + kMostStepsForTown, kMostStepsForRegion);
       const Reach::Piece piece = networks_.piece_of(barred.front().from);
-      ShutInTown town{.exits = exits_from(barred, piece.size)};
-      if (!town.exits.empty() && survey(piece, town)) towns.push_back(std::move(town));
+      ShutInTown town;
+      for (const ShutInTown::Exit& exit : exits_from(barred, piece.size)) {
+        town.candidates.push_back({exit, landings_from(exit.back())});
+      }
+      if (!town.candidates.empty() && survey(piece, town)) towns.push_back(std::move(town));
     }
     return towns;
   }
@@ -111,6 +115,16 @@ class Finder {
     return sorted;
   }
 
+  std::vector<SegmentId> landings_from(SegmentId start) {
+    if (ground_.is_reached(start)) return {start};
+    std::set<SegmentId> landings;
+    spread({start}, open_ahead_, [&](SegmentId id) {
+      if (ground_.is_reached(id)) landings.insert(id);
+      return !ground_.is_reached(id);
+    });
+    return {landings.begin(), landings.end()};
+  }
+
   // Those of `ahead` that a car can also come to from elsewhere than `start` and `ahead`.
   std::vector<SegmentId> entrances_of(std::span<const SegmentId> ahead, SegmentId start) {
     std::vector<SegmentId> entrances;
@@ -134,7 +148,7 @@ class Finder {
     });
   }
 
-  // Fills in all but the exits. Returns whether cars can enter the town, and the survey is complete.
+  // Fills in all but the candidates. Returns whether cars can enter the town, and the survey is complete.
   bool survey(Reach::Piece piece, ShutInTown& town) {
     const std::vector<SegmentId> members = networks_.members_of(piece);
     const std::vector<SegmentId> ahead = spread({members.front()}, open_ahead_, [](SegmentId) { return true; });

@@ -20,9 +20,14 @@ struct ShutInTown {
   // A segment of the town, any stuck ones, and an open one that leads to a larger network. All of its turns are the
   // region's, except that the last may be one that is allowed already.
   using Exit = std::vector<SegmentId>;
+  struct Candidate {
+    Exit exit;
+    // Where its cars first come onto roads that others can get to. Most often that is its own last segment.
+    std::vector<SegmentId> landings;
+  };
 
   // Shortest first.
-  std::vector<Exit> exits;
+  std::vector<Candidate> candidates;
   // Where cars that can get to a larger network last have the choice not to enter.
   std::vector<SegmentId> approaches;
   // The open turns from those that are made in other regions, ascending.

@@ -81,11 +81,16 @@ class Judge {
         // Other towns may be let out too.
         after_exit_{{[](TurnKey) { return true; }, [this](SegmentId id) { return least_ms(id); }}} {}
 
-  bool is_safe(const ShutInTown::Exit& exit) {
+  bool is_safe(const ShutInTown::Candidate& candidate) {
+    const ShutInTown::Exit& exit = candidate.exit;
     const auto passes_by = [&](SegmentId approach) {
-      Times& open = times_from(surely_, approach);
-      const int64_t over_exit_ms = least_ms_over(exit, approach);
-      return open.at_most(exit.back(), over_exit_ms) < over_exit_ms;
+      return std::ranges::all_of(candidate.landings, [&](SegmentId landing) {
+        int64_t over_exit_ms = least_ms_over(exit, approach);
+        if (landing != exit.back()) {
+          over_exit_ms += least_ms(exit.back()) + times_from(after_exit_, exit.back()).at_least(landing);
+        }
+        return times_from(surely_, approach).at_most(landing, over_exit_ms) < std::min(over_exit_ms, kNever);
+      });
     };
     const auto stays_in = [&](ShutInTown::Trip trip) {
       const int64_t open_ms = times_from(surely_, trip.from).at_most(trip.to);
@@ -154,12 +159,13 @@ std::vector<ShutInTown::Exit> choose_exits(const Map& map, RegionId region, cons
     size_t steps_left = std::min(steps_for_region, kMostStepsForTown);
     steps_for_region -= steps_left;
     Judge judge{map, region, plan.barriers, weight_of, town, steps_left};
-    const auto exit = std::ranges::find_if(
-        town.exits, [&](const ShutInTown::Exit& one) { return fits_the_others(one) && judge.is_safe(one); });
+    const auto safe = std::ranges::find_if(town.candidates, [&](const ShutInTown::Candidate& one) {
+      return fits_the_others(one.exit) && judge.is_safe(one);
+    });
     steps_for_region += steps_left;
-    if (exit == town.exits.end()) continue;
-    for (size_t at = 1; at + 1 < exit->size(); ++at) next_on_chosen[(*exit)[at]] = (*exit)[at + 1];
-    chosen.push_back(*exit);
+    if (safe == town.candidates.end()) continue;
+    const ShutInTown::Exit& exit = chosen.emplace_back(safe->exit);
+    for (size_t at = 1; at + 1 < exit.size(); ++at) next_on_chosen[exit[at]] = exit[at + 1];
   }
   return chosen;
 }

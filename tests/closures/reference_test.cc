@@ -98,8 +98,8 @@ class RandomCountry {
 
   void close_some_of(const std::vector<Spot>& bridge) {
     const bool eastward = random_.chance(shuts_in_ ? 0.1 : 0.4), westward = random_.chance(shuts_in_ ? 0.95 : 0.4);
-    const size_t first = random_.chance(0.7) ? 0 : random_.below(bridge.size() - 1);
-    for (size_t at = first; at + 1 < bridge.size(); ++at) {
+    const size_t first = random_.chance(0.5) ? 0 : random_.below(bridge.size() - 1);
+    for (size_t at = first, end = random_.chance(0.7) ? bridge.size() - 1 : first + 1; at < end; ++at) {
       const Coordinate west = Drawing::place_of(bridge[at]), east = Drawing::place_of(bridge[at + 1]);
       for (const SegmentId id : map.segments()) {
         const std::pair ends{map.junction(map.segment(id).tail), map.junction(map.segment(id).head)};

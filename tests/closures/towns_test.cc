@@ -199,6 +199,13 @@ TEST_F(ShutInTown, IsLetOutOverALongRoadWithSideStreets) {
   EXPECT_FALSE(planned.allows(along(map, road)[0], along(map, {{-100, 1000}, {0, 1000}})[0]));
 }
 
+TEST_F(ShutInTown, IsLetOutWhenOnlyTheFirstStretchOfAOneWayBridgeIsClosed) {
+  drawing.road({{0, 1000}, {-200, 1000}, {-500, 1000}}, kOneWay);
+  drawing.road(bridge_in, kOneWay);
+  const map::Map map = std::move(drawing).finish();
+  EXPECT_TRUE(is_let_out({map, along(map, {{0, 1000}, {-200, 1000}})}));
+}
+
 TEST_F(ShutInTown, KeepsItsWayOutWhenLanesInItAreClosed) {
   drawing.road(bridge_out, kOneWay);
   drawing.road(bridge_in, kOneWay);

@@ -1,0 +1,12 @@
+# Closing a service lane inside a shut-in town took away the town's way out
+
+Status: fixed.
+
+**How it showed.** A town that was let out became `unreachable` when a lane a kilometre from its bridge was closed too.
+
+**Cause.** The search for a town stopped at any segment that had been judged, and a lane's copy that led nowhere had been. So the
+outcome depended on the order of the segments.
+
+**Fix.** A town is a strong component that leads to no larger one, which depends on no order.
+
+**Test.** `ShutInTown.KeepsItsWayOutWhenLanesInItAreClosed`.
