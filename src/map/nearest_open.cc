@@ -9,8 +9,8 @@
 namespace kestrel::map {
 namespace {
 
-bool takes_pickups(const Map& map, const MapBarriers& barriers, SegmentId id) {
-  if (!id.valid() || barriers.is_cut_off(map, id)) return false;
+bool takes_pickups(const Map& map, const MapBarriers& barriers, SegmentId id, Visit visit) {
+  if (!id.valid() || is_barred(map, barriers, id, visit)) return false;
   const Segment& segment = map.segment(id);
   return segment.road_class != RoadClass::kMotorway && segment.road_class != RoadClass::kFerry &&
          !segment.has(Segment::kNoStopping) && !segment.has(Segment::kTunnel) && !segment.has(Segment::kIsland);
@@ -31,7 +31,9 @@ class OpenTiles {
 
   const OfBlock& of(const Map& map, const MapBarriers& barriers, const Block& block) {
     const auto [entry, is_new] = blocks_.try_emplace(block.key);
-    const auto is_open = [&](uint32_t way) { return takes_pickups(map, barriers, WayWord::segment(way)); };
+    const auto is_open = [&](uint32_t way) {
+      return takes_pickups(map, barriers, WayWord::segment(way), Visit::kEnds);
+    };
     for (uint32_t tile = 0; is_new && tile < 1U << 2 * (Block::kBits - block.tile_bits); ++tile) {
       const TilePieces pieces{map.arrays().tiles, block.first_tile + tile};
       entry->second[tile] = std::any_of(pieces.row(kForwardRow), pieces.row(kOffsetsRow), is_open);
@@ -56,7 +58,7 @@ class OpenTiles {
 
 }  // namespace
 
-Position nearest_open(const Map& map, const MapBarriers& barriers, Coordinate place) {
+Position nearest_open(const Map& map, const MapBarriers& barriers, Coordinate place, Visit visit) {
   thread_local OpenTiles open_tiles;
   open_tiles.follow(map, barriers);
 
@@ -66,7 +68,7 @@ Position nearest_open(const Map& map, const MapBarriers& barriers, Coordinate pl
   Position best;
   const auto offer = [&](Position at, float square_m2) {
     if (std::pair{square_m2, at.segment} >= std::pair{limit_m2, best.segment}) return;
-    if (!takes_pickups(map, barriers, at.segment)) return;
+    if (!takes_pickups(map, barriers, at.segment, visit)) return;
     best = at;
     limit_m2 = square_m2;
     limit_m = std::sqrt(square_m2);

@@ -55,10 +55,10 @@ std::vector<SegmentId> ways_onto(const Map& map, SegmentId id) {
 // Puts a car at the end of a way, with the open roads that it may turn onto there.
 void add_end_of(const Map& map, const MapBarriers& barriers, SegmentId way, Snap& snap) {
   if (!is_stuck(map, barriers, way)) snap.add({way, Position::kEnd});
-  for (const Turn& turn : map.turns(way)) {
-    const Segment& onto = map.segment(turn.to);
+  for (const SegmentId to : open_turns(map, barriers, way)) {
+    const Segment& onto = map.segment(to);
     if (onto.has(Segment::kCopy) || onto.has(Segment::kDestinationOnly) || onto.has(Segment::kIsland)) continue;
-    if (is_allowed(map, barriers, {turn.to, way}) && !is_stuck(map, barriers, turn.to)) snap.add({turn.to, 0});
+    if (!is_stuck(map, barriers, to)) snap.add({to, 0});
   }
 }
 
@@ -79,13 +79,30 @@ Snap junction_behind(const Map& map, const MapBarriers& barriers, Position car, 
   return {};
 }
 
+bool arrive_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Visit visit, Snap& snap) {
+  const auto is_cut_off = [&](Position at) { return is_barred(map, barriers, at.segment, visit); };
+  if (!snap.placed() || drop_positions(snap, is_cut_off)) return false;
+
+  const Position open = nearest_open(map, barriers, pin.place, visit);
+  if (!open.segment.valid()) return false;
+  Snap on_road = both_ways_at(map, open);
+  Snap there = pin.rule->version < 3 ? snap_again(map, on_road.place) : at_junction_if_near(map, on_road);
+  if (!drop_positions(there, is_cut_off)) {
+    drop_positions(on_road, [&](Position at) { return pin.rule->version < 3 ? at != open : is_cut_off(at); });
+    there = on_road;
+  }
+  measure_from(pin, there);
+  const Metres moved = Plane{snap.place}.to_metres(there.place);
+  snap = there;
+  return std::hypot(moved.east, moved.north) >= 1;
+}
+
 }  // namespace
 
 bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap) {
   const auto is_out = [&](Position at) {
-    return at.offset == Position::kEnd && std::ranges::any_of(map.turns(at.segment), [&](const Turn& turn) {
-             return is_allowed(map, barriers, {turn.to, at.segment}) && !is_stuck(map, barriers, turn.to);
-           });
+    const auto is_open = [&](SegmentId to) { return !is_stuck(map, barriers, to); };
+    return at.offset == Position::kEnd && std::ranges::any_of(open_turns(map, barriers, at.segment), is_open);
   };
   // At the very end of a closed road, a heading may leave a car no other position with all its turns.
   const bool keeps_ends = pin.heading && pin.rule->version >= 3;
@@ -122,21 +139,11 @@ bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin,
 }
 
 bool end_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap) {
-  const auto is_cut_off = [&](Position at) { return barriers.is_cut_off(map, at.segment); };
-  if (!snap.placed() || drop_positions(snap, is_cut_off)) return false;
+  return arrive_clear_of(map, barriers, pin, Visit::kEnds, snap);
+}
 
-  const Position open = nearest_open(map, barriers, pin.place);
-  if (!open.segment.valid()) return false;
-  Snap on_road = both_ways_at(map, open);
-  Snap there = pin.rule->version < 3 ? snap_again(map, on_road.place) : at_junction_if_near(map, on_road);
-  if (!drop_positions(there, is_cut_off)) {
-    drop_positions(on_road, [&](Position at) { return pin.rule->version < 3 ? at != open : is_cut_off(at); });
-    there = on_road;
-  }
-  measure_from(pin, there);
-  const Metres moved = Plane{snap.place}.to_metres(there.place);
-  snap = there;
-  return std::hypot(moved.east, moved.north) >= 1;
+bool waypoint_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap) {
+  return arrive_clear_of(map, barriers, pin, Visit::kGoesOn, snap);
 }
 
 }  // namespace kestrel::map

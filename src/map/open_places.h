@@ -15,4 +15,7 @@ bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin,
 // can get to and stop at, up to Pin::kMaxRadiusM away, and else stays. Returns whether the place has changed.
 bool end_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap);
 
+// Likewise for a trip that goes on, and so must keep out of a zone that it could leave only by a closed road.
+bool waypoint_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap);
+
 }  // namespace kestrel::map

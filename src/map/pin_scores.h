@@ -56,6 +56,12 @@ class PinScores {
            step.per_metre;
   }
 
+  // How far along a step's line that place is ahead of the pin.
+  float ahead_m(const Step& step, Coordinate units) const {
+    return (units.x * vicinity_.metres_per_x() * step.east + units.y * Vicinity::kMetresPerY * step.north) *
+           step.per_metre;
+  }
+
   // For one of a piece's way words.
   float penalty_m(uint32_t way, float agreement) const {
     if ((way & WayWord::kAbsent) != 0) return std::numeric_limits<float>::infinity();

@@ -25,6 +25,8 @@ struct Arm {
   SegmentId opposite;
   float penalty_m = 0;
   float right_m = 0;
+  // From the pin to the straight line along which it meets the junction.
+  float distance_m = 0;
 };
 
 // One direction of a piece.
@@ -36,6 +38,8 @@ struct Way {
   bool is_last = false;
   float agreement = 0;
   float right_m = 0;
+  // How far the junction lies ahead of the pin.
+  float ahead_m = 0;
 };
 
 void for_each_piece_at(const Map& map, Coordinate place, const auto& visit) {
@@ -96,6 +100,7 @@ class Arms {
   bool is_likely(const Arm& arm) const { return arm.penalty_m <= least_penalty_m_ + kLikelyArmM; }
   bool is_short(const Segment& segment) const { return segment.length_cm < 100 * pin_.rule->junction_m; }
   auto member(JunctionId junction) const { return std::ranges::find(junctions_, junction, &Member::junction); }
+  auto turns_from(SegmentId id) const { return open_turns(map_, *pin_.starts_under, id); }
   // Whether a segment lies within what counts as one junction.
   bool is_link(SegmentId id) const {
     const Segment& segment = map_.segment(id);
@@ -109,24 +114,29 @@ class Arms {
            });
   }
 
-  // The ways in whose turns a car may take. One that has just left the junction may still be on any way that led it
-  // there, and even a closed road does not hold it.
+  // The ways in whose turns a car may take. One that has just left a junction may still be on any way that led it
+  // there, even if its road has since closed.
   Few<SegmentId> ways_in_of(const Few<Arm>& own) const {
-    Few<SegmentId> ways_in, ways_out;
-    for (const Arm& arm : own) (arm.leaves() ? ways_out : ways_in).push_back(arm.position.segment);
-    if (!ways_in.empty()) return ways_in;
-    for (size_t at = 0; at < ways_out.size(); ++at) {
-      const SegmentId out = ways_out[at];
+    Few<SegmentId> ways_in, just_entered;
+    for (const Arm& arm : own) {
+      if (!arm.leaves()) ways_in.push_back(arm.position.segment);
+      const bool may_face_back = std::ranges::any_of(
+          own, [&](const Arm& other) { return !other.leaves() && other.opposite == arm.position.segment; });
+      if (arm.leaves() ? !may_face_back : is_link(arm.position.segment)) just_entered.push_back(arm.position.segment);
+    }
+    const size_t own_count = just_entered.size();
+    for (size_t at = 0; at < just_entered.size(); ++at) {
+      const SegmentId onto = just_entered[at];
+      const bool is_inside = at < own_count && is_stuck(map_, *pin_.starts_under, onto);
       for (const Arm& arm : arms_) {
         const SegmentId in = arm.position.segment;
-        const auto leads_there = [&](const Turn& turn) {
-          return map_.original_of(turn.to) == out &&
-                 (is_allowed(map_, *pin_.starts_under, {turn.to, in}) || is_stuck(map_, *pin_.starts_under, out));
-        };
-        if (arm.leaves() || !is_likely(arm) || has(ways_in, in) || std::ranges::none_of(map_.turns(in), leads_there))
+        const auto leads_there = [&](SegmentId to) { return map_.original_of(to) == onto; };
+        if (arm.leaves() || arm.opposite == onto || has(ways_in, in)) continue;
+        if (is_inside ? std::ranges::none_of(map_.turns(in), leads_there, &Turn::to)
+                      : std::ranges::none_of(turns_from(in), leads_there))
           continue;
         ways_in.push_back(in);
-        if (is_link(in) && !is_stuck(map_, *pin_.starts_under, in)) ways_out.push_back(in);
+        if (is_link(in)) just_entered.push_back(in);
       }
     }
     return ways_in;
@@ -136,9 +146,8 @@ class Arms {
   Few<SegmentId> ways_out_of(const Few<Arm>& own, const Few<SegmentId>& ways_in) const {
     Few<SegmentId> ways_out;
     const auto add_turns_of = [&](SegmentId from) {
-      for (const Turn& turn : map_.turns(from)) {
-        if (!has(ways_out, turn.to) && is_allowed(map_, *pin_.starts_under, {turn.to, from}))
-          ways_out.push_back(turn.to);
+      for (const SegmentId to : turns_from(from)) {
+        if (!has(ways_out, to)) ways_out.push_back(to);
       }
     };
     for (const Arm& arm : own) {
@@ -152,22 +161,42 @@ class Arms {
     return ways_out;
   }
 
-  // Drops the arms that would take a car past a barrier or a ban. It then keeps its own road, however unlikely.
+  // With no heading, a car may as well be on another way in that is hardly further off, unless a barrier parts the two.
+  void add_ways_as_near(float road_m, const Few<SegmentId>& ways_out, Few<SegmentId>& ways_in) const {
+    for (const Arm& arm : arms_) {
+      const SegmentId in = arm.position.segment;
+      if (arm.leaves() || arm.junction != junctions_.front().junction || arm.distance_m > road_m + kAsNearM) continue;
+      if (std::ranges::any_of(turns_from(in), [&](SegmentId to) { return has(ways_out, to); })) ways_in.push_back(in);
+    }
+  }
+
+  // Drops the arms that would take a car past a barrier or a ban. It then keeps its own road, however unlikely, as does
+  // one that heads for the junction.
   void keep_those_in_reach(const Snap& snap, Few<Arm>& kept) const {
     Few<Arm> own;
     std::ranges::copy_if(arms_, std::back_inserter(own), [&](const Arm& arm) { return is_own(snap, arm); });
-    const Few<SegmentId> ways_out = ways_out_of(own, ways_in_of(own));
+    Few<SegmentId> ways_in = ways_in_of(own);
+    if (!pin_.heading) add_ways_as_near(snap.distance_m, ways_out_of(own, ways_in), ways_in);
+    const Few<SegmentId> ways_out = ways_out_of(own, ways_in);
     const auto is_out_of_reach = [&](const Arm& arm) {
       const SegmentId id = arm.position.segment;
       if (arm.leaves()) return !has(ways_out, id);
-      return std::ranges::any_of(map_.turns(id), [&](const Turn& turn) {
-        return !has(ways_out, turn.to) && is_allowed(map_, *pin_.starts_under, {turn.to, id});
-      });
+      return std::ranges::any_of(turns_from(id), [&](SegmentId to) { return !has(ways_out, to); });
     };
-    const auto dropped = std::ranges::remove_if(kept, is_out_of_reach);
-    if (dropped.empty()) return;
-    kept.erase(dropped.begin(), dropped.end());
-    kept.insert(kept.end(), own.begin(), own.end());
+    const auto drop = [&](const auto& is_dropped) {
+      const size_t before = kept.size();
+      kept.erase(std::remove_if(kept.begin(), kept.end(), is_dropped), kept.end());
+      return kept.size() < before;
+    };
+    if (drop(is_out_of_reach)) kept.insert(kept.end(), own.begin(), own.end());
+    for (const Arm& arm : own) {
+      if (arm.leaves() || !pin_.heading) continue;
+      // A snap has one position on a segment, and the start of a loop must not take the place of its end.
+      drop([&](const Arm& other) {
+        return other.position.segment == arm.position.segment && !is_link(other.position.segment);
+      });
+      kept.push_back(arm);
+    }
   }
 
   // The pin's own road, then the nearest ways into and out of the whole junction, and last the links within it.
@@ -185,10 +214,16 @@ class Arms {
       const Step step = scores_.step_of(piece);
       const bool starts_road = (piece.word(kOffsetsRow) & 0xffff) == 0;
       const bool ends_road = piece.word(kOffsetsRow) >> 16 == Position::kEnd;
-      const Way forward{piece.word(kForwardRow), piece.word(kBackwardRow),       starts_road, ends_road,
-                        scores_.agreement(step), scores_.right_m(step, from_pin)};
+      const Way forward{piece.word(kForwardRow),
+                        piece.word(kBackwardRow),
+                        starts_road,
+                        ends_road,
+                        scores_.agreement(step),
+                        scores_.right_m(step, from_pin),
+                        scores_.ahead_m(step, from_pin)};
       add_arm(at, forward);
-      add_arm(at, {forward.opposite, forward.word, ends_road, starts_road, -forward.agreement, -forward.right_m});
+      add_arm(at, {forward.opposite, forward.word, ends_road, starts_road, -forward.agreement, -forward.right_m,
+                   -forward.ahead_m});
     });
   }
 
@@ -200,11 +235,13 @@ class Arms {
     if (!leaves && !(way.is_last && segment.head == at.junction)) return;
     const float penalty_m =
         scores_.penalty_m(way.word, way.agreement) + (segment.has(Segment::kDestinationOnly) ? kPrivateArmM : 0);
+    const float beyond_m = std::max(0.0F, leaves ? way.ahead_m : -way.ahead_m);
     arms_.push_back({{id, leaves ? uint16_t{0} : Position::kEnd},
                      at.junction,
                      WayWord::segment(way.opposite),
                      penalty_m,
-                     way.right_m});
+                     way.right_m,
+                     std::hypot(way.right_m, beyond_m)});
     least_penalty_m_ = std::min(least_penalty_m_, penalty_m);
     if (is_short(segment)) join({at.away_cm + segment.length_cm, leaves ? segment.head : segment.tail});
   }

@@ -65,6 +65,9 @@ constexpr float kLikelyArmM = 10;
 // At a junction, for a road that is not open to through traffic. A trip that started on it could pass through.
 constexpr float kPrivateArmM = 100;
 
+// A car with no heading may be on any way into its junction that is at most this much further off than its road.
+constexpr float kAsNearM = 2;
+
 // A pin this close to a road's centre line is on neither kerb.
 constexpr float kCentreLineM = 0.5;
 

@@ -67,9 +67,7 @@ Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& s
     if (turned.segment.valid() && !is_stuck(map, barriers, turned.segment)) reach(turned);
     if (is_link) reach({at.segment, Position::kEnd});
     if (at.offset != Position::kEnd) continue;
-    for (const Turn& turn : map.turns(at.segment)) {
-      if (is_allowed(map, barriers, {turn.to, at.segment})) reach({map.original_of(turn.to), 0});
-    }
+    for (const SegmentId to : open_turns(map, barriers, at.segment)) reach({map.original_of(to), 0});
   }
   return departures;
 }

@@ -33,10 +33,10 @@ Snaps place_all(const Placer& placer, const v1::MatrixRequest& request, MovedPoi
   const int sources = request.sources_size();
   Snaps snaps = placer.snap_all(sources, request.sources(), request.targets());
   for (int i = 0; i < sources; ++i) {
-    placer.clear_barriers(request.sources(i), overlay::Direction::kFromSource, snaps[i], "source", i, moved);
+    placer.clear_barriers(request.sources(i), Role::kStart, snaps[i], "source", i, moved);
   }
   for (int i = 0; i < request.targets_size(); ++i) {
-    placer.clear_barriers(request.targets(i), overlay::Direction::kToTarget, snaps[sources + i], "target", i, moved);
+    placer.clear_barriers(request.targets(i), Role::kEnd, snaps[sources + i], "target", i, moved);
   }
   return snaps;
 }

@@ -20,7 +20,7 @@ constexpr map::SnapRule kDriverRule{.moving = map::kSnapRule.moving};
 v1::Point start_of_best(const map::Map& map, const Placer& placer, v1::Point driver, const map::Path& remainder) {
   if (client::has_heading(driver) || remainder.segments.empty()) return driver;
   const map::Position on_route{map.original_of(remainder.segments.front()), remainder.start_offset};
-  const map::Snap snap = map::snap(map, placer.pin_of(driver, overlay::Direction::kFromSource));
+  const map::Snap snap = map::snap(map, placer.pin_of(driver, Role::kStart));
   if (std::ranges::count(snap.positions(), on_route.segment, &map::Position::segment) == 0) {
     driver.set_heading(map::pose_at(map, on_route).heading);
   }
@@ -91,7 +91,7 @@ Result<std::string_view> NavigateJob::find_remainder() {
       return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at, segments_[at]);
     }
   }
-  const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), overlay::Direction::kToTarget);
+  const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd);
   std::vector<map::NearPosition> ends = candidates(map_, destination);
   if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
     map::end_clear_of(map_, costs_.barriers, destination, moved);
@@ -179,9 +179,21 @@ uint32_t NavigateJob::time_ms(const map::Path& tail) const {
 
 bool NavigateJob::must_go_back() const {
   const map::Position driver{map_.original_of(remainder_.segments.front()), remainder_.start_offset};
+  const auto is_drivers = [&](uint32_t id) { return map_.original_of(SegmentId{id}) == driver.segment; };
+  if (!map::is_stuck(map_, costs_.barriers, driver.segment) || remainder_.length_cm(map_) == 0 ||
+      std::ranges::any_of(best_route_->segments(), is_drivers)) {
+    return false;
+  }
+  // The best route may also lack the segment because the driver is at its end, or by a GPS error.
+  const map::Segment& segment = map_.segment(driver.segment);
+  const auto is_within_junction = [&](uint32_t length_cm) { return length_cm < 100 * rule_.junction_m; };
+  const SegmentId first_of_best{best_route_->segments(0)};
+  if (is_within_junction(segment.length_cm) && std::ranges::count(remainder_.segments, first_of_best) > 0) return false;
+  const bool is_at_mouth =
+      driver.offset <= map::Position::kEnd / 2 && is_within_junction(map::part_cm(segment, driver.offset));
   map::Snap start{.count = 1, .slots = {driver}};
   map::start_clear_of(map_, costs_.barriers, {.rule = &rule_}, start);
-  return remainder_.length_cm(map_) > 0 && std::ranges::count(start.positions(), driver) == 0;
+  return is_at_mouth || std::ranges::count(start.positions(), driver) == 0;
 }
 
 void NavigateJob::measure(v1::Remainder& remainder) {

@@ -6,10 +6,10 @@
 
 namespace kestrel::query {
 
-map::Pin Placer::pin_of(const v1::Point& point, overlay::Direction direction) const {
+map::Pin Placer::pin_of(const v1::Point& point, Role role) const {
   map::Pin pin = client::pin_of(point);
   pin.rule = &rule_;
-  pin.starts_under = direction == overlay::Direction::kFromSource ? &costs_.barriers : nullptr;
+  pin.starts_under = role == Role::kStart ? &costs_.barriers : nullptr;
   return pin;
 }
 
@@ -20,8 +20,7 @@ Snaps Placer::snap_all(int starts, const Points& points, const Points& more) con
   map::Pin* pin = pins.data();
   for (const Points* list : {&points, &more}) {
     for (const v1::Point& point : *list) {
-      const auto direction = starts-- > 0 ? overlay::Direction::kFromSource : overlay::Direction::kToTarget;
-      new (pin++) map::Pin{pin_of(point, direction)};
+      new (pin++) map::Pin{pin_of(point, starts-- > 0 ? Role::kStart : Role::kEnd)};
     }
   }
   Snaps snaps(pins.size(), boost::container::default_init);
@@ -29,11 +28,13 @@ Snaps Placer::snap_all(int starts, const Points& points, const Points& more) con
   return snaps;
 }
 
-void Placer::clear_barriers(const v1::Point& point, overlay::Direction direction, map::Snap& snap,
-                            std::string_view side, int index, MovedPoints& moved) const {
+void Placer::clear_barriers(const v1::Point& point, Role role, map::Snap& snap, std::string_view side, int index,
+                            MovedPoints& moved) const {
   if (!costs_.barriers.any()) return;
-  const auto clear = direction == overlay::Direction::kFromSource ? map::start_clear_of : map::end_clear_of;
-  if (!clear(costs_.map(), costs_.barriers, pin_of(point, direction), snap)) return;
+  const auto clear = role == Role::kStart ? map::start_clear_of
+                     : role == Role::kEnd ? map::end_clear_of
+                                          : map::waypoint_clear_of;
+  if (!clear(costs_.map(), costs_.barriers, pin_of(point, role), snap)) return;
   v1::Moved& entry = *moved.Add();
   entry.set_side(std::string{side});
   entry.set_index(index);

@@ -22,18 +22,20 @@ std::span<const T> span_of(const ShortList<T, kInPlace>& list) {
   return {list.data(), list.size()};
 }
 
+enum class Role : uint8_t { kStart, kWaypoint, kEnd };
+
 // Places a call's points under one snapshot. Borrows its costs.
 class Placer {
  public:
   Placer(const overlay::Costs& costs, const map::SnapRule& rule) : costs_(costs), rule_(rule) {}
 
   // For a point that has passed check_request.
-  map::Pin pin_of(const v1::Point& point, overlay::Direction direction) const;
+  map::Pin pin_of(const v1::Point& point, Role role) const;
   // The first `starts` points are where trips start. Those of `more` follow, and their cache misses overlap.
   Snaps snap_all(int starts, const Points& points, const Points& more = {}) const;
   // Moves a point as the barriers require, and lists it in `moved` if its place has changed.
-  void clear_barriers(const v1::Point& point, overlay::Direction direction, map::Snap& snap, std::string_view side,
-                      int index, MovedPoints& moved) const;
+  void clear_barriers(const v1::Point& point, Role role, map::Snap& snap, std::string_view side, int index,
+                      MovedPoints& moved) const;
 
  private:
   const overlay::Costs& costs_;

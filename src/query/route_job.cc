@@ -40,8 +40,8 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const ma
   const Placer placer{costs, rule};
   Snaps snaps = placer.snap_all(1, request.points());
   for (int point = 0; point < request.points_size(); ++point) {
-    const auto direction = point == 0 ? overlay::Direction::kFromSource : overlay::Direction::kToTarget;
-    placer.clear_barriers(request.points(point), direction, snaps[point], "point", point, moved_);
+    const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
+    placer.clear_barriers(request.points(point), role, snaps[point], "point", point, moved_);
     if (point == 0 && edit_start) edit_start(snaps.front());
     add_stops(costs.barriers, point, snaps[point]);
   }

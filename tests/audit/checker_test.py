@@ -149,6 +149,14 @@ class Story:
             unplaced=[{"side": "source", "index": 1}],
         )
         self.record.scores.append(Scores(call.id, False, [list(CANDIDATES), [], CANDIDATES]))
+        barred = self.answer("barred", 351, 350, [700], {"sources": [HERE], "targets": [HERE]})
+        barred.reply.update(
+            sourcePositions=[{"positions": [{**FORWARD, "segment": 5}]}],
+            targetPositions=[{"positions": [{"segment": 6}]}],
+            moved=[{"side": "target", "distanceM": 30}],
+        )
+        on_closed_road = [CANDIDATES[0]._replace(segment=5)]
+        self.record.scores.append(Scores(barred.id, False, [on_closed_road] * 2, [[], [[5, 8], [6, 30]]]))
 
     def place(self, side, **fields):
         self.calls["placed"].reply[f"{side}Positions"][0].update(fields)
@@ -244,6 +252,9 @@ PLANTED = {
     "the_library_never_goes_back": lambda s: s.calls["library"].request.update(minSnapshot="11"),
     "the_librarys_floor_follows_its_answers": lambda s: s.calls["library"].reply.update(floor=0),
     "positions_are_on_a_road_that_scores_least": lambda s: s.place("source", positions=[{**FORWARD, "segment": 9}]),
+    "barred_points_keep_to_their_road_or_go_to_the_nearest_open_one": lambda s: s.calls["barred"].reply.update(
+        sourcePositions=[{"positions": [{"segment": 9}]}]
+    ),
     "points_get_all_their_positions": lambda s: s.place("source", positions=[FORWARD]),
     "points_are_unplaced_only_with_no_road_in_their_radius": lambda s: s.place("source", positions=[]),
     "points_are_as_far_from_their_road_as_stated": lambda s: s.place("source", distanceM=8.1),
@@ -361,6 +372,14 @@ class CheckerTest(unittest.TestCase):
                 story.place("source", positions=[BACKWARD])
                 self.assertEqual("points_get_all_their_positions" not in story.broken_rules(), is_excused)
 
+    def test_a_pickup_is_moved_past_no_open_road(self):
+        for segment, nearer, is_right in [(9, [[5, 8], [9, 25]], True), (9, [[7, 23]], False), (5, [], False)]:
+            with self.subTest(segment=segment, nearer=nearer):
+                (story := Story()).calls["barred"].reply["targetPositions"] = [{"positions": [{"segment": segment}]}]
+                story.record.scores[1].nearer = [[], nearer]
+                rule = "barred_points_keep_to_their_road_or_go_to_the_nearest_open_one"
+                self.assertEqual(rule not in story.broken_rules(), is_right)
+
     def test_no_route_is_excused_only_if_a_closure_parts_the_map_and_a_matrix_agrees(self):
         self.assertEqual(Story().with_town_cut_off().broken_rules(), set())
         far = [{"lon": 0.1, "lat": 0}]
@@ -430,12 +449,12 @@ class CheckerTest(unittest.TestCase):
         def score_other_direction(story, score_m):
             roads_of_source(story)[1] = CANDIDATES[1]._replace(score_m=score_m)
 
-        def near_junction(story, along_m, *positions, third_arm_m=0):
+        def near_junction(story, along_m, *positions, third_arm_m=0, third_turns=()):
             """Moves the source to some metres from the start of its road, where one-way segment 9 arrives."""
             arms = [
                 Candidate(1, 0, 0, False, False, 100, 0, 0, 8, 8),
                 Candidate(2, 0, 0, True, False, 100, 1, 0, 8, -8),
-                Candidate(9, 5, 0, False, False, 100, 1, third_arm_m, 8, 8),
+                Candidate(9, 5, 0, False, False, 100, 1, third_arm_m, 8, 8, line_m=11, turns=third_turns),
             ]
             roads_of_source(story)[:] = [
                 CANDIDATES[0]._replace(share=along_m / 100, ends=(arms, [])),
@@ -450,6 +469,8 @@ class CheckerTest(unittest.TestCase):
             ("too far from a junction", lambda s: near_junction(s, 7, *at_junction), {allowed, complete}),
             ("a missing arm", lambda s: near_junction(s, 5, *at_junction[:2]), {complete}),
             ("an unlikely arm", lambda s: near_junction(s, 5, *at_junction, third_arm_m=11), {allowed}),
+            ("past a ban", lambda s: near_junction(s, 5, *at_junction, third_turns=[1, 4]), {allowed}),
+            ("held by a ban", lambda s: near_junction(s, 5, *at_junction[:2], third_turns=[1, 4]), set()),
             (
                 "offset",
                 lambda s: s.place("source", positions=[{**FORWARD, "offset": 13_300}, BACKWARD]),

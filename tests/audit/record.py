@@ -123,6 +123,8 @@ class Scores:
     call: int
     keeps_left: bool
     candidates: list
+    # For each point that is a moved target: the segments that take pickups up to there, with their distances.
+    nearer: list = field(default_factory=list)
 
 
 @dataclass

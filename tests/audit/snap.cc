@@ -3,8 +3,9 @@
 //
 // usage: audit_snap MAP < points
 //
-// A point is `LON LAT HEADING REACH_M`, with a heading of -1 for none. Each gets a line that is a JSON array of the
-// places that have a say in its positions, with the fields of `Candidate` in snap_rules.py.
+// A point is `KIND LON LAT HEADING REACH_M`, with a heading of -1 for none. Each gets a line that is a JSON array. For
+// a `source` or a `target` that has the places that have a say in its positions, with the fields of `Candidate` in
+// snap_rules.py. For one that was `moved`, it has the segment and distance of each road in reach that takes pickups.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -16,8 +17,10 @@
 #include <iomanip>
 #include <iostream>
 #include <limits>
+#include <map>
 #include <numbers>
 #include <numeric>
+#include <set>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -35,6 +38,9 @@ constexpr double kEarthRadiusM = 6'371'008.8;
 constexpr double kDoubtM = 0.05;
 constexpr double kOtherDirectionM = 20;
 constexpr uint32_t kJunctionCm = 600;
+constexpr uint32_t kOneJunctionCm = 1200;
+// A driver may be put on a junction, and from there back to the mouth of a closure.
+constexpr uint32_t kBehindCm = kJunctionCm + kOneJunctionCm + 2500;
 
 struct Coordinate {
   int32_t lon;
@@ -62,6 +68,11 @@ struct Segment {
   uint8_t speed;
 };
 
+struct Turn {
+  uint32_t to;
+  uint32_t cost_ms;
+};
+
 struct Road {
   int64_t way;
   uint32_t first_point;
@@ -81,6 +92,28 @@ class Map {
   }
 
   std::span<const Segment> segments() const { return section<Segment>(2); }
+
+  std::span<const Turn> turns_of(uint32_t id) const {
+    const auto first = section<uint32_t>(3);
+    return section<Turn>(4).subspan(first[id], first[id + 1] - first[id]);
+  }
+
+  uint32_t original_of(uint32_t id) const {
+    while (segments()[id].flags & Segment::kCopy) --id;
+    return id;
+  }
+
+  bool leads_off_its_island(uint32_t id) const {
+    std::vector<uint32_t> ahead{original_of(id)};
+    std::set<uint32_t> seen;
+    for (size_t next = 0; next < ahead.size(); ++next) {
+      if (!(segments()[ahead[next]].flags & (Segment::kTinyIsland | Segment::kCopy))) return true;
+      for (const Turn& turn : turns_of(ahead[next])) {
+        if (seen.insert(turn.to).second) ahead.push_back(turn.to);
+      }
+    }
+    return false;
+  }
 
   std::span<const Coordinate> line_of(const Segment& segment) const {
     const auto roads = section<Road>(5);
@@ -116,14 +149,17 @@ class Junctions {
     return std::span{ids_}.subspan(first_[junction], first_[junction + 1] - first_[junction]);
   }
 
-  // A junction, and all that short roads join to it.
-  std::vector<uint32_t> one_with(uint32_t junction) const {
-    std::vector<uint32_t> group{junction};
-    for (size_t next = 0; next < group.size(); ++next) {
-      for (const uint32_t id : segments_at(group[next])) {
-        for (const uint32_t end : {segments_[id].tail, segments_[id].head}) {
-          if (segments_[id].length_cm < kJunctionCm && std::ranges::count(group, end) == 0) group.push_back(end);
-        }
+  // A junction, and all that are less than `most_cm` from it along the roads that pass, towards their head or tail.
+  std::vector<uint32_t> within(uint32_t junction, uint32_t most_cm, const auto& passes) const {
+    std::vector<uint32_t> group;
+    for (std::set<std::pair<uint32_t, uint32_t>> next{{0, junction}}; !next.empty();) {
+      const auto [away_cm, at] = next.extract(next.begin()).value();
+      if (away_cm >= most_cm || std::ranges::count(group, at) > 0) continue;
+      group.push_back(at);
+      for (const uint32_t id : segments_at(at)) {
+        const Segment& segment = segments_[id];
+        const bool to_head = segment.tail == at;
+        if (passes(segment, to_head)) next.emplace(away_cm + segment.length_cm, to_head ? segment.head : segment.tail);
       }
     }
     return group;
@@ -157,8 +193,11 @@ struct Candidate {
 
 class Point {
  public:
-  Point(double lon, double lat, double heading, double reach_m)
-      : lon_{lon * kUnitsPerDegree},
+  Point(const Map& map, std::string_view kind, double lon, double lat, double heading, double reach_m)
+      : map_{map},
+        is_source_{kind == "source"},
+        was_moved_{kind == "moved"},
+        lon_{lon * kUnitsPerDegree},
         lat_{lat * kUnitsPerDegree},
         has_heading_{heading >= 0},
         heading_{std::sin(heading * kRadiansPerDegree), std::cos(heading * kRadiansPerDegree)},
@@ -181,10 +220,11 @@ class Point {
     const Vector nearest = share == 1 ? end : Vector{start.x + share * along.x, start.y + share * along.y};
     const double distance_m = nearest.length();
     if (distance_m > std::min(reach_m_, worst_of_interest_m())) return;
+    if (was_moved_) return note_for_pickups(id, segment, distance_m);
 
     const double scale = (segment.flags & Segment::kAgainstPoints ? -1 : 1) / along.length();
     const Vector forward{along.x * scale, along.y * scale};
-    const double score_m = distance_m + penalty_m(segment, forward);
+    const double score_m = distance_m + penalty_m(id, forward);
     if (score_m > worst_of_interest_m()) return;
     if (distance_m < reach_m_ - 2 * kDoubtM) best_m_ = std::min(best_m_, score_m);
     std::erase_if(candidates_, [&](const Candidate& other) {
@@ -197,6 +237,9 @@ class Point {
   void print(const Map& map, const Junctions& junctions) const {
     const char* separator = "";
     std::cout << '[';
+    for (const auto& [id, distance_m] : for_pickups_) {
+      std::cout << std::exchange(separator, ",") << '[' << id << ',' << distance_m << ']';
+    }
     for (const Candidate& candidate : candidates_) {
       const Segment& segment = map.segments()[candidate.segment];
       const bool may_win = std::ranges::any_of(candidates_, [&](const Candidate& other) {
@@ -214,13 +257,44 @@ class Point {
         std::cout << ',';
         print_end(map, junctions, segment, true);
       }
-      std::cout << "]]";
+      std::cout << "],";
+      print_joined(junctions, segment, share);
+      std::cout << ']';
       separator = ",";
     }
     std::cout << "]\n";
   }
 
  private:
+  void note_for_pickups(uint32_t id, const Segment& segment, double distance_m) {
+    if (segment.flags & (Segment::kCopy | Segment::kNoStopping | Segment::kTunnel | Segment::kTinyIsland)) return;
+    if (segment.road_class == Segment::kMotorway || segment.road_class == Segment::kFerry) return;
+    double& least_m = for_pickups_.try_emplace(id, distance_m).first->second;
+    least_m = std::min(least_m, distance_m);
+  }
+
+  // Prints the segment and share of each place to which a closure may take a driver: the same one facing back, or a
+  // junction that roads join to it close by.
+  void print_joined(const Junctions& junctions, const Segment& road, double share) const {
+    const char* separator = "";
+    const auto print = [&](uint32_t id, double at) {
+      std::cout << std::exchange(separator, ",") << '[' << id << ',' << at << ']';
+    };
+    std::cout << '[';
+    for (const uint32_t id : junctions.segments_at(road.head)) {
+      const Segment& other = map_.segments()[id];
+      if (other.road == road.road && (other.flags ^ road.flags) & Segment::kAgainstPoints) print(id, 1 - share);
+    }
+    for (const auto& [end, along] : {std::pair{road.tail, share}, {road.head, 1 - share}}) {
+      const auto to_end_cm = static_cast<uint32_t>(along * road.length_cm);
+      if (!is_source_ || to_end_cm >= kBehindCm) continue;
+      for (const uint32_t junction : junctions.within(end, kBehindCm - to_end_cm, [](auto&, bool) { return true; })) {
+        for (const uint32_t id : junctions.segments_at(junction)) print(id, map_.segments()[id].head == junction);
+      }
+    }
+    std::cout << ']';
+  }
+
   static void print_fields(const Segment& segment, const Candidate& candidate, double share) {
     std::cout << candidate.segment << ',' << segment.road << ',' << candidate.piece << ','
               << bool(segment.flags & Segment::kAgainstPoints) << ',' << bool(segment.flags & Segment::kCopy) << ','
@@ -234,20 +308,29 @@ class Point {
     const double distance_m = line_from(map, road, is_head).first.length();
     const char* separator = "";
     std::cout << '[';
-    for (const uint32_t junction : junctions.one_with(is_head ? road.head : road.tail)) {
+    const uint32_t first = is_head ? road.head : road.tail;
+    const std::vector<uint32_t> group = junctions.within(first, kOneJunctionCm, [&](const Segment& link, bool to_head) {
+      return link.length_cm < kJunctionCm && line_from(map, link, to_head).first.length() <= reach_m_ - kDoubtM;
+    });
+    for (const uint32_t junction : group) {
       for (const uint32_t id : junctions.segments_at(junction)) {
-        uint32_t original = id;
-        while (map.segments()[original].flags & Segment::kCopy) --original;
+        const uint32_t original = map.original_of(id);
         const Segment& segment = map.segments()[original];
         for (const bool arrives : {false, true}) {
           if ((arrives ? segment.head : segment.tail) != junction) continue;
           const auto [place, away] = line_from(map, segment, arrives);
           const Vector forward = arrives ? Vector{-away.x, -away.y} : away;
-          const double score_m = penalty_m(segment, forward) + (segment.flags & Segment::kDestinationOnly ? 100 : 0);
+          const double score_m = penalty_m(original, forward) + (segment.flags & Segment::kDestinationOnly ? 100 : 0);
           std::cout << std::exchange(separator, ",") << '[';
           print_fields(map.segments()[id], {id, 0, 0, score_m, distance_m, forward.x * place.y - forward.y * place.x},
                        arrives);
-          std::cout << ']';
+          const bool is_link =
+              segment.length_cm < kJunctionCm && std::ranges::count(group, arrives ? segment.tail : segment.head) > 0;
+          const double line_m = place.dot(away) > 0 ? place.length() : std::abs(away.x * place.y - away.y * place.x);
+          std::cout << ",[],[]," << (junction == first) << ',' << is_link << ',' << line_m << ',' << original << ",[";
+          const char* comma = "";
+          for (const Turn& turn : map.turns_of(id)) std::cout << std::exchange(comma, ",") << turn.to;
+          std::cout << "]]";
         }
       }
     }
@@ -269,8 +352,11 @@ class Point {
   Vector towards(Coordinate place) const { return {(place.lon - lon_) * east_m_, (place.lat - lat_) * north_m_}; }
   double worst_of_interest_m() const { return best_m_ + kOtherDirectionM + 2 * kDoubtM; }
 
-  double penalty_m(const Segment& segment, Vector forward) const {
-    const double island_m = segment.flags & Segment::kTinyIsland ? 500 : 0;
+  double penalty_m(uint32_t id, Vector forward) const {
+    const Segment& segment = map_.segments()[id];
+    const bool is_stranded =
+        segment.flags & Segment::kTinyIsland && !(is_source_ && has_heading_ && map_.leads_off_its_island(id));
+    const double island_m = is_stranded ? 500 : 0;
     const bool is_tunnel = segment.flags & Segment::kTunnel;
     const bool is_ferry = segment.road_class == Segment::kFerry;
     if (has_heading_) return island_m + (is_tunnel ? 5 : 0) + (is_ferry ? 100 : 0) + 30 * (1 - forward.dot(heading_));
@@ -293,6 +379,9 @@ class Point {
     return before_m / whole_m;
   }
 
+  const Map& map_;
+  bool is_source_;
+  bool was_moved_;
   double lon_;
   double lat_;
   bool has_heading_;
@@ -303,6 +392,7 @@ class Point {
   double east_m_;
   double best_m_ = std::numeric_limits<double>::infinity();
   std::vector<Candidate> candidates_;
+  std::map<uint32_t, double> for_pickups_;
 };
 
 // Visits the key of each square, of about 700 m, in the box with these opposite corners.
@@ -340,8 +430,9 @@ int main(int argc, char** argv) try {
   if (argc != 2) throw std::runtime_error{"usage: audit_snap MAP < points"};
   const Map map{argv[1]};
   std::vector<Point> points;
-  for (double lon = 0, lat = 0, heading = 0, reach_m = 0; std::cin >> lon >> lat >> heading >> reach_m;) {
-    points.emplace_back(lon, lat, heading, reach_m);
+  std::string kind;
+  for (double lon = 0, lat = 0, heading = 0, reach_m = 0; std::cin >> kind >> lon >> lat >> heading >> reach_m;) {
+    points.emplace_back(map, kind, lon, lat, heading, reach_m);
   }
   find_candidates(map, points);
   std::cout << std::setprecision(12);

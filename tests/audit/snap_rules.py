@@ -4,7 +4,7 @@ from itertools import product
 from typing import NamedTuple
 
 from closure_rules import surveys
-from resnap import placements
+from resnap import moved_target_m, placements, source_count
 from roads import DEFAULT_RADIUS_M, points_of
 from rule import case, rule
 
@@ -16,6 +16,7 @@ OTHER_DIRECTION_M = 20
 CENTRE_LINE_M = 0.5
 JUNCTION_M = 6
 LIKELY_ARM_M = 10
+AS_NEAR_M = 2
 MOST_POSITIONS = 16
 LAST_OFFSET = 65535
 
@@ -35,6 +36,16 @@ class Candidate(NamedTuple):
     right_m: float
     # If it is near an end of its segment: the ways into and out of the tail's junction, and those of the head's.
     ends: tuple = ()
+    # The segment and share of each place to which a closure may take a driver from here.
+    joined: tuple = ()
+    # The rest is of such a way in or out. It meets the junction itself, and not one that counts as one with it.
+    is_first: bool = True
+    # Both its ends count as the junction.
+    is_link: bool = False
+    # From the point to the straight line along which it meets the junction.
+    line_m: float = 0
+    original: int = None
+    turns: tuple = ()
 
     @property
     def doubt_along_m(self):
@@ -45,13 +56,43 @@ class Candidate(NamedTuple):
         return position.get("segment", 0) == self.segment and off_m <= self.doubt_along_m
 
 
+def ways_out(arms, own, has_heading, as_near_m):
+    """The segments that a car can get onto within a junction, if it is on its `own` arms."""
+    ways_in = {arm.segment: arm for arm in arms if arm.share and not arm.is_copy}
+    original = {arm.segment: arm.original for arm in arms}
+    links = {arm.segment: arm for arm in arms if arm.is_link}
+
+    def behind(entered):
+        for arm in entered:
+            for way in ways_in.values():
+                is_u_turn = way.road == arm.road and way.segment != arm.segment
+                if not is_u_turn and arm.segment in map(original.get, way.turns):
+                    yield way
+                    if way.is_link and way not in entered:
+                        entered.append(way)
+
+    def ahead(ways):
+        found = [arm.segment for arm in own if not arm.share] + [to for way in ways for to in way.turns]
+        for segment in found:
+            found += [to for to in links[segment].turns if to not in found] if segment in links else []
+        return set(found)
+
+    faces_both_ways = {arm.road for arm in own if arm.share} & {arm.road for arm in own if not arm.share}
+    entered = [arm for arm in own if (arm.is_link if arm.share else arm.road not in faces_both_ways)]
+    taken = [arm for arm in own if arm.share] + list(behind(entered))
+    if has_heading:
+        return ahead(taken)
+    as_near = [way for way in ways_in.values() if way.is_first and way.line_m <= as_near_m]
+    return ahead(taken + [way for way in as_near if not ahead(taken).isdisjoint(way.turns)])
+
+
 class Snap:
     """One point of a call, with the answer's placement and the candidates on the roads that may win."""
 
     def __init__(self, call, index, placement, candidates, keeps_left):
         self.call, self.index, self.placement = call, index, placement
         self.point, self.positions = points_of(call.request)[index], placement.get("positions", [])
-        self._is_target = index >= len(call.request.get("sources", [0]))
+        self.is_target = index >= source_count(call)
         self._radius_m = self.point.get("radiusM", DEFAULT_RADIUS_M)
         self.candidates = self._read(candidates)
         self._kerb_side = -1 if keeps_left else 1
@@ -59,7 +100,7 @@ class Snap:
         self.winners = [each for each in self.candidates if each.score_m <= best_m + DOUBT_M]
 
     def _read(self, rows):
-        return [each for each in (Candidate(*row) for row in rows) if self._is_target or not each.is_copy]
+        return [each for each in (Candidate(*row) for row in rows) if self.is_target or not each.is_copy]
 
     def is_at_the_edge_of_its_radius(self):
         return any(each.distance_m > self._radius_m - DOUBT_M for each in self.candidates)
@@ -75,21 +116,36 @@ class Snap:
             slacks = [(JUNCTION_M - along_m, winner.doubt_along_m), (self._radius_m - arms[0].distance_m, DOUBT_M)]
             may_stay_on_road |= any(slack_m < doubt_m for slack_m, doubt_m in slacks)
             if all(slack_m > -doubt_m for slack_m, doubt_m in slacks):
-                yield from self._outcomes_at_junction(arms)
+                for likely in self._likely_arms(arms):
+                    for kept in [likely] if self.is_target else self._in_reach(likely, rows, winner):
+                        yield list({arm.segment: arm for arm in sorted(kept, key=lambda arm: -arm.share)}.values())
         if may_stay_on_road:
             yield from self._outcomes_on_road(winner)
 
-    def _outcomes_at_junction(self, arms):
+    def _likely_arms(self, arms):
         least_m = min(arm.score_m for arm in arms)
         for score_doubt_m, side_doubt_m in product((-DOUBT_M, 0, DOUBT_M), repeat=2):
             likely = [arm for arm in arms if arm.score_m <= least_m + LIKELY_ARM_M + score_doubt_m]
             ways = {(arm.road, bool(arm.is_against_points)) for arm in likely}
-            kept = {}
-            for arm in sorted(likely, key=lambda arm: arm.share):
+            kept = []
+            for arm in likely:
                 is_across = self.point.get("curb") and arm.right_m * self._kerb_side < side_doubt_m - CENTRE_LINE_M
                 if not (is_across and (arm.road, not arm.is_against_points) in ways):
-                    kept.setdefault(arm.segment, arm)
-            yield list(kept.values())
+                    kept.append(arm)
+            yield kept
+
+    def _in_reach(self, likely, rows, winner):
+        """What a source keeps of a junction's likely arms, whether its road has won alone or in a tie."""
+        arms, has_heading = [Candidate(*row) for row in rows], self.point.get("heading", -1) != -1
+        ties = [each for other in self.winners for each in max(self._outcomes_on_road(other), key=len)]
+        for places, doubt_m in product([*self._outcomes_on_road(winner), ties], (-DOUBT_M, DOUBT_M)):
+            sides = {(each.segment, each.share > 0.5) for each in places}
+            own = [arm for arm in arms if arm.is_first and (arm.segment, bool(arm.share)) in sides]
+            onto = ways_out(arms, own, has_heading, winner.distance_m + AS_NEAR_M + doubt_m)
+            kept = [arm for arm in likely if onto.issuperset(arm.turns if arm.share else [arm.segment])]
+            arriving = [arm for arm in own if arm.share and has_heading]
+            loops = {arm.segment for arm in arriving if not arm.is_link}
+            yield [arm for arm in (kept if kept == likely else kept + own) if arm.segment not in loops] + arriving
 
     def _outcomes_on_road(self, winner):
         here = [each for each in self.candidates if (each.road, each.piece) == (winner.road, winner.piece)]
@@ -109,11 +165,20 @@ class Snap:
     def allowed(self):
         return [each for winner in self.winners for some in self.outcomes(winner) for each in some]
 
+    def is_on_its_road(self, position):
+        """Whether the position is one of the point's own, or faces back from one, or is at a junction close by."""
+        places = self.allowed() + [Candidate(*row) for each in self.winners for rows in each.ends for row in rows]
+        if not self.is_target:
+            joined = [(each, *pair) for each in self.winners for pair in each.joined]
+            places += [each._replace(segment=segment, share=share) for each, segment, share in joined]
+        return any(each.is_at(position) for each in places)
+
     def evidence(self):
         return (self.call, "puts point", self.index, self.point, "at", self.placement, "with", self.candidates)
 
 
-def snaps(record):
+def all_snaps(record):
+    """Each with its Scores, and with the closures that may have shut in or cut off its road."""
     calls = {call.id: call for call in record.calls}
     all_surveys = surveys(record)
     for scores in record.scores:
@@ -121,10 +186,26 @@ def snaps(record):
         holding = [survey for survey in all_surveys if survey.may_hold(call)]
         for index, (placement, candidates) in enumerate(zip(placements(call), scores.candidates)):
             snap = Snap(call, index, placement, candidates, scores.keeps_left)
-            # The rules for closures judge the points on a road that one has shut in or cut off.
-            is_barred = any(survey.may_bar(snap.point, {each.segment for each in snap.allowed()}) for survey in holding)
-            if not is_barred and not snap.is_at_the_edge_of_its_radius():
-                yield snap
+            segments = {each.segment for each in snap.allowed()} if holding else set()
+            if not snap.is_at_the_edge_of_its_radius():
+                yield snap, scores, [survey for survey in holding if survey.may_bar(snap.point, segments)]
+
+
+def snaps(record):
+    return (snap for snap, _, barring in all_snaps(record) if not barring)
+
+
+@rule("snapping")
+def barred_points_keep_to_their_road_or_go_to_the_nearest_open_one(record, _):
+    for snap, scores, barring in all_snaps(record):
+        moved_m = moved_target_m(snap.call, snap.index)
+        if barring and moved_m is None:
+            yield case(all(map(snap.is_on_its_road, snap.positions)), snap.call.sent, *snap.evidence())
+        elif len(barring) == 1 and (truth := barring[0].truth):
+            barred = {*truth.shut_in, *truth.cut_off}
+            passed = [one for one, m in scores.nearer[snap.index] if m < moved_m - JUNCTION_M - 2 * DOUBT_M]
+            is_open = set(truth.cut_off).isdisjoint(at.get("segment", 0) for at in snap.positions)
+            yield case(is_open and barred.issuperset(passed), snap.call.sent, *snap.evidence(), "past", passed)
 
 
 @rule("snapping")

@@ -14,12 +14,14 @@ AGAINST_POINTS, TUNNEL, BRIDGE, TINY_ISLAND = 1, 32, 64, 256
 MOTORWAY, RESIDENTIAL, FERRY = 0, 6, 9
 
 
-def map_file(flags, road_class):
+def map_file(flags, road_class, leads_on):
     """Two roads that run east for 100 m: a two-way street 8 m north of the equator, and a one-way road 2 m south."""
     segments = [(0, 1, 0, 0, RESIDENTIAL), (1, 0, 0, AGAINST_POINTS, RESIDENTIAL), (2, 3, 1, flags, road_class)]
     points = [(east_m, north_m) for north_m in (8, -2) for east_m in (-25, 75)]
     sections = {
         2: b"".join(struct.pack("<4IHBB", *each[:3], 10_000, *each[3:], 1) for each in segments) + bytes(4),
+        3: struct.pack("<4I", 0, 0, 0, leads_on),
+        4: struct.pack("<2I", 0, 0),
         5: b"".join(struct.pack("<q2I", 1, first_point, 0) for first_point in (0, 2, 4)),
         6: b"".join(struct.pack("<2i", *(round(m * UNITS_PER_M) for m in point)) for point in points),
     }
@@ -30,10 +32,10 @@ def map_file(flags, road_class):
     return header + body
 
 
-def candidates(point, flags=0, road_class=RESIDENTIAL):
+def candidates(point, flags=0, road_class=RESIDENTIAL, leads_on=False):
     call = Call(0, "", "", "Route", {"points": [{"lon": 0, "lat": 0, **point}]}, 0, 0, "ok", {"positions": [{}]})
     with tempfile.NamedTemporaryFile(buffering=0) as file:
-        file.write(map_file(flags, road_class))
+        file.write(map_file(flags, road_class, leads_on))
         return [Candidate(*each) for each in score(os.environ["AUDIT_SNAP"], file.name, False, [call])[0].candidates[0]]
 
 
@@ -55,6 +57,10 @@ class SnapTest(unittest.TestCase):
             with self.subTest(point=point, flags=flags, road_class=road_class):
                 found = candidates(point, flags, road_class)
                 self.assertEqual({each.segment: round(each.score_m, 1) for each in found}, scores)
+
+    def test_a_driver_under_way_stays_on_an_island_that_has_a_way_out(self):
+        for point, segments in [({"heading": 90}, [2]), ({}, [0, 1])]:
+            self.assertEqual([each.segment for each in candidates(point, TINY_ISLAND, leads_on=True)], segments)
 
     def test_each_direction_has_its_own_offset_and_side(self):
         found = [(round(each.share, 2), round(each.right_m)) for each in candidates({}, TUNNEL)]

@@ -58,6 +58,7 @@ class GpsNoise : public testing::TestWithParam<const char*> {
       const map::Pose pose = map::pose_at(map_, {random_segment(), random_.chance(0.5) ? uint16_t{0} : kEnd});
       map::Pin exact{.place = pose.place, .rule = &rule};
       if (with_heading) exact.heading = pose.heading;
+      if (as_source) exact.starts_under = &costs_.barriers;
       map::Pin moved = exact;
       const double angle = random_.uniform(0, 2 * std::numbers::pi);
       const double away_m = kMostMovedM * std::sqrt(random_.uniform(0, 1));

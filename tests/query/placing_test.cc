@@ -171,6 +171,15 @@ TEST_F(Placing, AWaypointOnAClosedBridgeLeadsNobodyOverIt) {
   EXPECT_EQ(route.moved_size(), 1);
 }
 
+TEST_F(Placing, AWaypointLeadsNobodyIntoAZoneWhoseWayOutIsClosed) {
+  two_banks();
+  const std::string zone = one_way + tag("access", "destination");
+  way({{0, 0}, {300, 0}}, zone);
+  way({{300, 0}, {600, 0}}, zone);
+  Traffic traffic = closing({way({{600, 0}, {1000, 0}}, one_way)});
+  EXPECT_GT(traffic.metres({west_bank, at(400, 0), east_bank}), kRoundM);
+}
+
 TEST_F(Placing, AClosureOfAFewMetresStopsDriversAndWaypoints) {
   two_banks();
   way({{0, 0}, {500, 0}});
@@ -222,6 +231,15 @@ TEST_F(Placing, ADriverAtTheEndOfAClosedRoadMayTakeAnyTurn) {
   two_banks();
   Traffic traffic = closing({way({{0, 0}, {1000, 0}}, one_way)});
   EXPECT_NEAR(traffic.metres({at(997, 0, kEast), at(1000, 50)}), 50, 1);
+}
+
+TEST_F(Placing, ADriverWhoComesToAJunctionByAPrivateRoadOrALoopMayTakeAnyTurn) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 200}, {100, 200}}, tag("access", "private"));
+  way({{0, 300}, {50, 300}, {50, 350}, {-50, 350}, {-50, 302}, {0, 300}}, one_way);
+  Traffic traffic = closing({});
+  EXPECT_NEAR(traffic.metres({at(3, 200, kWest), at(0, 250)}), 50, 1);
+  EXPECT_NEAR(traffic.metres({at(-4, 300.16, kEast + 2), at(0, 250)}), 50, 1);
 }
 
 TEST_F(Placing, ADriverJustInsideAClosedRampStartsOnTheMotorway) {
@@ -384,6 +402,35 @@ TEST(RandomPlacing, EachLegStartsWhereTheLastHasEnded) {
   EXPECT_GT(joins, 500);
 }
 
+int64_t thread_ns() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec * 1'000'000'000 + used.tv_nsec;
+}
+
+// Counts processor time, so a busy machine does not matter. The ratio is under 2, and would be 500 with a pass for
+// each.
+TEST(RandomPlacing, PickupsInAClosedCityCostOnePassOverItsRoads) {
+  const map::Map map = test::make_map(test::grid_network(150, 150, 40));
+  const auto all_cut_off = [&] {
+    auto barriers = std::make_shared<map::Barriers>();
+    for (const SegmentId id : map.segments()) barriers->cut_off.push_back(id);
+    map::MapBarriers all;
+    for (const RegionId region : map.regions()) all.set(region, barriers);
+    return all;
+  };
+  const auto ns_for = [&](int pickups) {
+    const map::MapBarriers barriers = all_cut_off();
+    const auto start = thread_ns();
+    for (int pickup = 0; pickup < pickups; ++pickup) {
+      const Coordinate place = client::place_of(at(10 * pickup, 3000));
+      EXPECT_FALSE(map::nearest_open(map, barriers, place, map::Visit::kEnds).segment.valid());
+    }
+    return thread_ns() - start;
+  };
+  EXPECT_LT(ns_for(500), 50 * ns_for(1));
+}
+
 // What a thread remembers of one closure must not outlast it.
 TEST(RandomPlacing, APickupIsMovedToTheNearestOpenRoadAsClosuresChange) {
   const map::Map map = test::make_map(test::grid_network(60, 60), {.region_segments = 5000});
@@ -398,7 +445,8 @@ TEST(RandomPlacing, APickupIsMovedToTheNearestOpenRoadAsClosuresChange) {
     const Traffic traffic{map, closed};
     for (int pickup = 0; pickup < 50; ++pickup) {
       const Metres spot{random.uniform(0, closed_m - 100), random.uniform(0, closed_m - 100)};
-      const map::Position open = map::nearest_open(map, traffic.conditions.barriers, plane.to_coordinate(spot));
+      const map::Position open =
+          map::nearest_open(map, traffic.conditions.barriers, plane.to_coordinate(spot), map::Visit::kEnds);
       ASSERT_TRUE(open.segment.valid());
       EXPECT_NEAR(distance_m(map::pose_at(map, open).place, plane.to_coordinate(spot)),
                   closed_m + 50 - std::max(spot.east, spot.north), 5);

@@ -7,7 +7,6 @@
 
 #include "client/points.h"
 #include "map/geometry.h"
-#include "map/waypoints.h"
 #include "tools/check/placing.h"
 
 namespace kestrel::check {
@@ -136,15 +135,9 @@ class Checker {
     const v1::Point& point = request.points(index);
     const Positions arrivals = arrivals_at(map_, point, rule_, weights_.barriers());
     if (index + 1 == request.points_size()) return {{arrivals, {}}};
-    if (request.continue_straight()) {
-      std::vector<Stop> stops;
-      for (const map::Position end : arrivals) {
-        stops.push_back({{end}, {{map::segment_after_stop(map_, end.segment), end.offset}}});
-      }
-      return stops;
-    }
-    if (has_lone_legs_) return {{arrivals, departures_at(map_, point, rule_, weights_.barriers())}};
-    return stops_at(map_, point, rule_, weights_.barriers());
+    if (!has_lone_legs_) return stops_at(map_, point, rule_, weights_.barriers(), request.continue_straight());
+    if (request.continue_straight()) return straight_through(map_, arrivals);
+    return {{arrivals, departures_at(map_, point, rule_, weights_.barriers())}};
   }
 
   // The least time past all points.

@@ -8,13 +8,13 @@ namespace kestrel::check {
 namespace {
 
 map::Snap place(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
-                const map::MapBarriers& barriers, bool starts) {
+                const map::MapBarriers& barriers, decltype(map::start_clear_of)* clear) {
   if (!Coordinate::in_range(point.lon(), point.lat())) return {};
   map::Pin pin = client::pin_of(point);
   pin.rule = &rule;
-  pin.starts_under = starts ? &barriers : nullptr;
+  pin.starts_under = clear == map::start_clear_of ? &barriers : nullptr;
   map::Snap snap = map::snap(map, pin);
-  (starts ? map::start_clear_of : map::end_clear_of)(map, barriers, pin, snap);
+  clear(map, barriers, pin, snap);
   return snap;
 }
 
@@ -30,19 +30,29 @@ Positions arrivals_of(const map::Map& map, const map::Snap& snap) {
 
 Positions departures_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                         const map::MapBarriers& barriers) {
-  return departures_of(place(map, point, rule, barriers, true));
+  return departures_of(place(map, point, rule, barriers, map::start_clear_of));
 }
 
 Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                       const map::MapBarriers& barriers) {
-  return arrivals_of(map, place(map, point, rule, barriers, false));
+  return arrivals_of(map, place(map, point, rule, barriers, map::end_clear_of));
 }
 
 std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
-                           const map::MapBarriers& barriers) {
+                           const map::MapBarriers& barriers, bool goes_straight) {
+  const map::Snap snap = place(map, point, rule, barriers, map::waypoint_clear_of);
+  if (goes_straight) return straight_through(map, arrivals_of(map, snap));
   std::vector<Stop> stops;
-  for (const map::Halt& halt : map::halts_at(map, barriers, place(map, point, rule, barriers, false))) {
+  for (const map::Halt& halt : map::halts_at(map, barriers, snap)) {
     stops.push_back({arrivals_of(map, halt.arrivals), departures_of(halt.departures)});
+  }
+  return stops;
+}
+
+std::vector<Stop> straight_through(const map::Map& map, const Positions& arrivals) {
+  std::vector<Stop> stops;
+  for (const map::Position end : arrivals) {
+    stops.push_back({{end}, {{map::segment_after_stop(map, end.segment), end.offset}}});
   }
   return stops;
 }

@@ -19,7 +19,9 @@ struct Stop {
   Positions departures;
 };
 std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
-                           const map::MapBarriers& barriers);
+                           const map::MapBarriers& barriers, bool goes_straight);
+// For a car that leaves as it has arrived.
+std::vector<Stop> straight_through(const map::Map& map, const Positions& arrivals);
 
 // A position on an original, and the same place on each of its copies.
 Positions with_copies(const map::Map& map, map::Position position);

@@ -1,0 +1,12 @@
+# With waypoints=, OSRM's annotations repeated a node or jumped
+
+Status: fixed.
+
+Legs that `waypoints=` joins were put end to end. A piece of road with such a point on it came twice, a leg of no length
+added a node that was never driven to, and the short road between two junctions that count as one was missing.
+
+`extend` now makes the cut piece whole, folds a leg of no length into its neighbour, and adds the short roads with no
+length or time, so that the annotations still add up to the leg.
+
+Tests: `OsrmLeg.APointThatIsPassedThroughRepeatsNoNode`, `OsrmLeg.ALegOfNoLengthAddsNoNode` and
+`OsrmLeg.NoNodeIsLeftOutWhereJunctionsCountAsOne`.
