@@ -1,4 +1,7 @@
-"""Clients that never retry lose no matching call behind the shipped settings, whatever befalls a query node."""
+"""Clients that never retry lose no matching call behind the shipped settings, whatever befalls a query node.
+
+How soon they are tried again is for balancer_tries_test.py, since a busy machine can send any call to its long try.
+"""
 
 import contextlib
 import itertools
@@ -9,9 +12,11 @@ import sys
 import tempfile
 import time
 import unittest
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
+from urllib.parse import urlsplit
 
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
@@ -154,6 +159,25 @@ class Balancers(unittest.TestCase):
             succeed(
                 "load", "--map", self.map, *flags, "--scale", 0, "--dispatch", "--seconds", 3, "--deadline-ms", 60000
             )
+
+    def test_urls_as_long_as_a_node_takes_pass(self):
+        places = ";".join(["{lon:.6f},{lat:.6f}".format(**self.middle)] * 2800)
+        for url in [url for via, url in self.start_both(self.direct) if via == "http"]:
+            request = urllib.request.Request(f"{url}/table/v1/car/{places}?destinations=0", headers=self.headers)
+            with urllib.request.urlopen(request, timeout=PATIENCE_S) as reply:
+                self.assertEqual(len(json.load(reply)["durations"]), 2800)
+
+    def test_a_change_passes(self):
+        for via, url in self.start_both(self.direct):
+            if via == "http":
+                self.assertEqual(post(url, "RemoveOverride", {"name": "works"}, headers=self.headers)[0], 200)
+            else:
+                remove = self.enterContext(grpc.insecure_channel(urlsplit(url).netloc)).unary_unary(
+                    "/kestrel.v1.Kestrel/RemoveOverride"
+                )
+                self.assertEqual(
+                    remove(b"\n\x05works", metadata=[("authorization", self.headers["Authorization"])]), b""
+                )
 
     def test_the_grpc_service_config_rides_out_a_kill(self):
         options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]

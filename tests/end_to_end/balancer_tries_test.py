@@ -1,0 +1,110 @@
+"""Which calls the shipped settings send to a second node, and how soon, seen by nodes that never answer."""
+
+import contextlib
+import http.client
+import socket
+import socketserver
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import grpc
+from balancers import start_haproxy, start_nginx
+from harness import KESTREL, PATIENCE_S, free_ports, stop, wait_for
+
+MARK = b"the body of the call"
+EMPTY_HTTP2_SETTINGS = bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+# A long try takes 35 s.
+BEFORE_A_LONG_TRY_ENDS_S = 30
+SERVICE = "/kestrel.v1.Kestrel/"
+CHANGES = [SERVICE + "SetOverride", SERVICE + "RemoveOverride", "/kestrel.snapshot.pb.Snapshots/OrderMap"]
+
+
+class MuteNode(socketserver.BaseRequestHandler):
+    """Passes health checks. It notes each call, and then hangs up or stays silent."""
+
+    def handle(self):
+        seen = b""
+        with contextlib.suppress(ConnectionError):
+            while data := self.request.recv(65536):
+                if data.startswith(b"GET /ready"):
+                    return self.request.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+                if data.startswith(b"PRI "):
+                    self.request.sendall(EMPTY_HTTP2_SETTINGS)
+                seen += data
+                while MARK in seen:
+                    seen = seen.partition(MARK)[2]
+                    self.server.tries.release()
+                    if self.server.hangs_up:
+                        return
+
+
+def listens(url):
+    with socket.socket() as probe:
+        return probe.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
+
+
+def call(via, url, path, body):
+    """Returns when the call has failed."""
+    address = urlsplit(url).netloc
+    if via == "grpc":
+        with grpc.insecure_channel(address) as channel, contextlib.suppress(grpc.RpcError):
+            channel.unary_unary(path)(body, timeout=PATIENCE_S)
+        return
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
+        with contextlib.suppress(ConnectionError):
+            connection.request("POST", path, body)
+            connection.getresponse().read()
+
+
+class Tries(unittest.TestCase):
+    def each_way(self, hangs_up, nodes_down=0):
+        """Each has a balancer and nodes of its own, and a count of the tries that reach them."""
+        for start in (start_haproxy, start_nginx):
+            for via in ("http", "grpc"):
+                with contextlib.ExitStack() as stack:
+                    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
+                    port, tries = free_ports(), threading.Semaphore(0)
+                    ports = range(port + 2, port + 5)
+                    for node_port in ports[nodes_down:]:
+                        node = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", node_port), MuteNode))
+                        node.tries, node.hangs_up, node.daemon_threads = tries, hangs_up, True
+                        threading.Thread(target=node.serve_forever, args=[0.02]).start()
+                        stack.callback(node.shutdown)
+                    process, urls = start(Path(KESTREL).parent, folder, port, [f"127.0.0.1:{at}" for at in ports])
+                    stack.callback(stop, process)
+                    wait_for("the balancer", lambda: process.poll() is not None or listens(urls[via]))
+                    yield f"{start.__name__} by {via}", via, urls[via], tries
+
+    def test_a_small_query_leaves_a_silent_node_after_a_short_try(self):
+        for body in (MARK, MARK.ljust(2000)):
+            for way, via, url, tries in self.each_way(hangs_up=False):
+                threading.Thread(target=call, args=[via, url, SERVICE + "Matrix", body], daemon=True).start()
+                self.assertTrue(tries.acquire(timeout=PATIENCE_S), way)
+                self.assertTrue(tries.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S), way)
+
+    def count_tries(self, path, **faults):
+        counts = {}
+        for way, via, url, tries in self.each_way(hangs_up=True, **faults):
+            call(via, url, path, MARK)
+            counts[way] = len(list(iter(lambda: tries.acquire(blocking=False), False)))
+        return counts
+
+    def test_a_push_is_sent_again(self):
+        counts = self.count_tries(SERVICE + "PushProbes")
+        self.assertGreater(min(counts.values()), 1, counts)
+
+    def test_a_change_is_sent_only_once(self):
+        for path in CHANGES:
+            counts = self.count_tries(path)
+            self.assertEqual(set(counts.values()), {1}, (path, counts))
+
+    def test_a_change_goes_past_a_node_that_is_down(self):
+        counts = self.count_tries(CHANGES[0], nodes_down=1)
+        self.assertEqual(set(counts.values()), {1}, counts)
+
+
+if __name__ == "__main__":
+    unittest.main()
