@@ -6,6 +6,7 @@
 #include "cli/arguments.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
+#include "cli/printable.h"
 #include "client/changes.h"
 #include "client/methods.h"
 #include "net/loop_thread.h"
@@ -77,10 +78,10 @@ std::string ascii_text_of(const std::string& file) {
 }
 
 std::string describe(const v1::Override& about) {
-  return fmt::format("{}: {}{} on {} segments until {:%F %T} UTC{}", about.name(), about.action(),
+  return fmt::format("{}: {}{} on {} segments until {:%F %T} UTC{}", printable(about.name()), about.action(),
                      about.speed_kmh() > 0 ? fmt::format(" {} km/h", about.speed_kmh()) : "", about.segments(),
                      fmt::gmtime(about.expires_unix_ms() / 1000),
-                     about.note().empty() ? "" : " (" + about.note() + ")");
+                     about.note().empty() ? "" : " (" + printable(about.note()) + ")");
 }
 
 void print_listed(const v1::Override& about) {
@@ -135,7 +136,7 @@ int remove_one(const Options& options) {
   v1::RemoveOverrideRequest request;
   request.set_name(options.name);
   return call(options, client::kRemoveOverride, request, [&](const v1::RemoveOverrideResponse& reply) {
-    fmt::print("{}: {}\n", options.name,
+    fmt::print("{}: {}\n", printable(options.name),
                reply.was_listed() ? "removed" : "not in the list; if it was only just set, it is now removed");
   });
 }
