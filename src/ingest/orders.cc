@@ -26,8 +26,6 @@ uint64_t highest_version(const pb::Manifest& orders) {
                    maps.last_switch().version(), maps.rollback_version()});
 }
 
-store::Coverage coverage_of(const pb::Manifest& orders) { return store::Coverage{orders.overrides().coverage()}; }
-
 }  // namespace
 
 OrderBook::OrderBook(net::Loop& loop, net::Router& router, store::Replica& replica, store::StoreClient& store,
@@ -131,7 +129,8 @@ net::Task<> OrderBook::read_while_awaited() {
     if (got && got->more) continue;
     co_await scope_.sleep(kReadPause);
     const snapshot::SnapshotPtr newest = bulletin_.newest();
-    const bool is_overtaken = newest->id() > orders.id() && coverage_of(newest->manifest).covers(coverage_of(orders));
+    const bool is_overtaken = newest->id() > orders.id() &&
+                              snapshot::orders_covered(newest->manifest).covers(snapshot::orders_covered(orders));
     if (!got || is_overtaken || scope_.now() > begun + kKeepReadsFor) {
       orders = newest->manifest;
       begun = scope_.now();

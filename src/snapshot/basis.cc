@@ -56,6 +56,12 @@ store::Coverage Basis::at_least(std::string_view map_id, RegionId region) const 
   return coverage;
 }
 
+store::Coverage Basis::covered_anywhere() const {
+  store::Coverage coverage;
+  for (const Known& known : known_) coverage.extend(known.covered_anywhere);
+  return coverage;
+}
+
 const pb::Manifest* Basis::far_enough(std::string_view map_id, RegionId region) const {
   const store::Coverage needed = at_least(map_id, region);
   const auto found = std::ranges::find_if(known_, [&](const Known& known) {

@@ -23,6 +23,8 @@ class Basis {
 
   // What a region of a map must cover.
   store::Coverage at_least(std::string_view map_id, RegionId region) const;
+  // What any region of any of the manifests covers, and so each region of a new map must.
+  store::Coverage covered_anywhere() const;
   // An accepted manifest whose seal of that region covers as much, or null. If the committed one does, it is that.
   const pb::Manifest* far_enough(std::string_view map_id, RegionId region) const;
   // Enters the orders of every accepted manifest.

@@ -27,6 +27,8 @@ class Calendar {
 
   // For what cannot be undone. Empty until a majority of the clocks has been read.
   std::optional<Bounds> bounds() const;
+  // Whether this is the only ingest node.
+  bool is_alone() const { return peers_().empty(); }
   // The best guess. Between two clocks that disagree, it is this node's own.
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + offset_ms_; }
 

@@ -45,7 +45,7 @@ void set_coverage(pb::Manifest& manifest, const store::Coverage& coverage) {
 }
 
 net::Task<Result<store::RegionRead>> read_page(store::StoreClient& store, const pb::Manifest& manifest) {
-  std::vector<store::Cursor> cursors{{orders_region(manifest), store::Coverage{manifest.overrides().coverage()}}};
+  std::vector<store::Cursor> cursors{{orders_region(manifest), orders_covered(manifest)}};
   Result<std::vector<store::RegionRead>> results = co_await store.read(std::move(cursors));
   if (!results) co_return error_of(results);
   if (results->front().skipped) co_return error(Code::kAborted, "another node has published meanwhile");
@@ -73,7 +73,7 @@ net::Task<Result<>> enter_step(net::Scope& scope, store::StoreClient& store, std
       storing[i].set(std::move(order));
     }
   }
-  store::Coverage coverage{manifest.overrides().coverage()};
+  store::Coverage coverage = orders_covered(manifest);
   for (size_t i = 0; i < items.size(); ++i) {
     const Result<pb::Order> order = co_await storing[i];
     if (!order) co_return error_of(order);
@@ -151,9 +151,12 @@ void adopt_orders(pb::Manifest& manifest, const pb::Manifest& other) {
   for (const pb::Override& entry : theirs.overrides()) enter_override(table, entry);
   table.set_drawn(std::max(table.drawn(), theirs.drawn()));
   table.set_refused_through(std::max(table.refused_through(), theirs.refused_through()));
-  store::Coverage coverage{table.coverage()};
-  coverage.extend(store::Coverage{theirs.coverage()});
-  set_coverage(manifest, coverage);
+  skip_orders(manifest, store::Coverage{theirs.coverage()});
+}
+
+void skip_orders(pb::Manifest& manifest, store::Coverage lost) {
+  lost.extend(orders_covered(manifest));
+  set_coverage(manifest, lost);
 }
 
 net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry) {

@@ -7,6 +7,10 @@
 
 namespace kestrel::snapshot {
 
+inline store::Coverage orders_covered(const pb::Manifest& manifest) {
+  return store::Coverage{manifest.overrides().coverage()};
+}
+
 struct OrdersRead {
   // The instant before which every acknowledged order has been read, if that is known.
   std::optional<Instant> complete_as_of;
@@ -27,6 +31,8 @@ net::Task<Result<OrdersRead>> read_override_changes(net::Scope& scope, store::St
 
 // Enters the orders that another manifest counts, for when the logs have lost them.
 void adopt_orders(pb::Manifest& manifest, const pb::Manifest& other);
+// Counts the logs as read up to there, for when no node has what is left of them.
+void skip_orders(pb::Manifest& manifest, store::Coverage lost);
 
 // Stores an override's roads, and names them in the entry.
 net::Task<Result<>> put_override_roads(store::StoreClient& store, std::string_view roads, pb::Override& entry);

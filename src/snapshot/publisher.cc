@@ -150,9 +150,13 @@ net::Task<Result<OrdersRead>> Publisher::read_orders(const Basis& basis, pb::Man
   for (const Instant started = scope_.now();;) {
     const Result<OrdersRead> read =
         co_await read_override_changes(scope_, store_, manifest, started + kOrdersTime, needed);
-    if (!read || store::Coverage{manifest.overrides().coverage()}.covers(needed)) co_return read;
-    if (read->complete_as_of >= started) {  // No majority holds the rest, as after a salvage.
+    if (!read || orders_covered(manifest).covers(basis.covered_anywhere())) co_return read;
+    const bool is_enough = orders_covered(manifest).covers(needed);
+    if (is_enough && (read->more || !calendar_.is_alone())) co_return read;
+    // No majority holds the rest, as after a salvage. A node that is alone then knows that it is lost for good.
+    if (read->complete_as_of >= started) {
       basis.hand_orders_to(manifest);
+      if (calendar_.is_alone()) skip_orders(manifest, basis.covered_anywhere());
       co_return read;
     }
     if (scope_.now() > started + kOrdersPatience) co_return error(Code::kUnavailable, "cannot read the newest orders");
@@ -179,7 +183,8 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
                                       takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
   // The first snapshot of another map must cover every order that the last one's seals have passed.
   Result<Snapshot> switched = error(Code::kUnavailable, "orders are still being entered");
-  if (!is_behind_ || !switcher_.may_put_off(round.basis, manifest)) {
+  if (orders_covered(manifest).covers(round.basis.covered_anywhere()) ||
+      !switcher_.may_put_off(round.basis, manifest)) {
     switched = co_await switcher_.try_switch(round, manifest);
   }
   if (switched) {

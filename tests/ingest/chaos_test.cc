@@ -1,6 +1,7 @@
 // Random faults, several at once. History checks every snapshot that any node hears of.
 #include <gtest/gtest.h>
 
+#include "ingest/operator.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
 
@@ -131,6 +132,35 @@ TEST(Chaos, ThePromisesHoldWhileTheMapIsSwitchedToAndFro) {
     switches += run_chaos_with_switches(seed);
   }
   EXPECT_GE(switches, seeds.size());
+}
+
+// Every ingest node loses power. The first comes back with its clock far off, and a minority comes back late.
+void strike_clock_with_nodes_away(SimulatedCluster& cluster) {
+  simulation::World& world = cluster.world;
+  for (Machine* machine : cluster.ingest) machine->cut_power();
+  cluster.ingest[0]->step_calendar(world.between(-72h, 72h));
+  for (size_t node = 0; node < cluster.ingest.size(); ++node) {
+    const Duration away = world.between(0s, node > cluster.ingest.size() / 2 ? 60s : 2s);
+    world.after(away, [machine = cluster.ingest[node]] { machine->start(); });
+  }
+}
+
+TEST(Chaos, TheLastAcknowledgedOrderWins) {
+  for (const uint64_t seed : simulation::seeds(8)) {
+    SCOPED_TRACE(fmt::format("KESTREL_SEEDS={}", seed));
+    SimulatedCluster cluster{seed, seed % 3 == 0 ? size_t{5} : size_t{3}};
+    simulation::World& world = cluster.world;
+    Operator operator_{cluster};
+    world.network().set_weather({.most_delay = 5ms, .lost = 0.002, .straggling = 0.002});
+    for (const Instant end = world.now() + 8min; world.now() < end; world.run_for(world.between(0s, 20s))) {
+      world.random().chance(0.05) ? strike_clock_with_nodes_away(cluster) : strike(cluster);
+      for (size_t orders = world.random().below(4); orders > 0; --orders) operator_.give_an_order();
+      operator_.check_newest_snapshot();
+    }
+    world.network().set_weather({});
+    world.run_for(Operator::kLatestCopy + 30s);
+    operator_.check_that_all_has_arrived();
+  }
 }
 
 TEST(Chaos, OneSeedGivesOneRun) { EXPECT_EQ(run_chaos(1), run_chaos(1)); }

@@ -1,0 +1,16 @@
+# An override can outlive its end while disks are full
+
+Status: open.
+
+**Seen.** In 5 of 6,754 looks during a run with a burst of probes and full disks, an override was still in answers over
+20 s after its end.
+
+**Cause.** An override ends only with a snapshot in which its regions are sealed anew. That waits for a majority of
+disks with room, and for owners that a burst keeps busy.
+
+**Tried.** With one disk of three filling at a random moment, the leader's included, the end came within 10 s in 60
+seeds of the simulation. So that alone is not the cause, and the run's own delay was not reproduced. With every disk
+full it shows at once. Query nodes cannot end the override themselves: a snapshot does not hold the speeds beneath it,
+and one snapshot would give two answers.
+
+**Tests.** `OverrideEnd.ComesOnTimeWithAMinorityOfDisksFull` passes. `ComesOnTimeWithEveryDiskFull` is expected to fail.

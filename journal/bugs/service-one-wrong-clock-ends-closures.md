@@ -1,0 +1,9 @@
+# One wrong clock deleted closures after a power cut
+
+Status: fixed.
+
+**Seen.** The leader came back two hours ahead, and the third node 15 s late. A closure of one hour was gone.
+
+**Cause, fix and cost.** The same as for [the other wrong clock](store-wrong-clock-ends-overrides.md).
+
+**Test.** `OneWrongClock.EndsNoOverride`.

@@ -1,0 +1,158 @@
+// Changes that arrive late, twice or with a wrong version.
+#include <gmock/gmock.h>
+
+#include "client/methods.h"
+#include "ingest/simulated_cluster.h"
+#include "snapshot/map_history.h"
+#include "snapshot/methods.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using simulation::Machine;
+using snapshot::pb::OrderMapRequest;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class LateChanges : public testing::Test {
+ protected:
+  void SetUp() override { world_.run_for(20s); }
+
+  uint64_t draw(size_t node) { return value_or_fail(call(node, client::kDrawVersion, {})).version(); }
+  static v1::SetOverrideRequest closure(const std::string& name, uint64_t version = 0) {
+    const map::Map& map = SimulatedCluster::map();
+    v1::SetOverrideRequest request;
+    request.set_name(name);
+    request.set_version(version);
+    request.set_duration_s(6 * 3600);
+    request.set_close(true);
+    request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(3)).road).osm_way);
+    return request;
+  }
+  static v1::RemoveOverrideRequest removal(const std::string& name, uint64_t version = 0) {
+    v1::RemoveOverrideRequest request;
+    request.set_name(name);
+    request.set_version(version);
+    return request;
+  }
+  template <typename In, typename Out>
+  Result<Out> call(size_t node, const net::Method<In, Out>& method, const In& request) {
+    return cluster_.call(*cluster_.ingest[node], method, request);
+  }
+  snapshot::pb::OverrideTable table() const { return cluster_.newest()->manifest.overrides(); }
+  bool is_closed() { return cluster_.speed(SimulatedCluster::street(3)).is_closed(); }
+  void cut_off(size_t node) {
+    for (Machine* other : cluster_.ingest) {
+      if (other == cluster_.ingest[node]) continue;
+      world_.network().cut(*cluster_.ingest[node], *other);
+      world_.network().cut(*other, *cluster_.ingest[node]);
+    }
+  }
+
+  SimulatedCluster cluster_{1};
+  simulation::World& world_ = cluster_.world;
+};
+
+TEST_F(LateChanges, OneThatWasGivenEarlierLosesThoughItArrivesLater) {
+  const uint64_t early = draw(0);
+  ASSERT_TRUE(call(1, client::kSetOverride, closure("works")));
+  ASSERT_TRUE(call(0, client::kRemoveOverride, removal("works", early)));
+  world_.run_for(15s);
+  EXPECT_TRUE(is_closed());
+}
+
+TEST_F(LateChanges, ARepeatDoesNotMakeAnOverrideLastLonger) {
+  const v1::SetOverrideRequest request = closure("works", draw(0));
+  const int64_t end = value_or_fail(call(0, client::kSetOverride, request)).override().expires_unix_ms();
+  world_.run_for(1min);
+  EXPECT_EQ(value_or_fail(call(1, client::kSetOverride, request)).override().expires_unix_ms(), end);
+  world_.run_for(15s);
+  EXPECT_EQ(table().overrides(0).about().expires_unix_ms(), end);
+}
+
+TEST_F(LateChanges, AVersionThatWasNotDrawnForTheChangeIsRefused) {
+  const uint64_t version = draw(0);
+  EXPECT_THAT(call(1, client::kSetOverride, closure("works", version + 1)).error().message, HasSubstr("never drawn"));
+  ASSERT_TRUE(call(1, client::kSetOverride, closure("works", version)));
+  EXPECT_THAT(call(2, client::kRemoveOverride, removal("works", version)).error().message, HasSubstr("another change"));
+}
+
+// The node is cut off at each moment of the call in turn, and so at times with the change in its own log alone.
+TEST_F(LateChanges, ARemovedOverrideStaysRemovedAfterItsNameIsForgotten) {
+  for (Duration moment = 0ms; moment < 500ms; moment += 50ms) {
+    const v1::SetOverrideRequest request = closure("works", draw(0));
+    cluster_.disks[1].stall(moment + 100ms);
+    cluster_.disks[2].stall(moment + 100ms);
+    net::call(*cluster_.query, cluster_.ingest[0]->url(), client::kSetOverride, request, 10s, [](const auto&) {});
+    world_.run_for(moment);
+    cut_off(0);
+    world_.run_for(10s);
+    ASSERT_TRUE(call(1, client::kRemoveOverride, removal("works")));
+    world_.run_for(4min);
+    ASSERT_THAT(table().overrides(), IsEmpty());
+
+    world_.network().mend_all();
+    world_.run_for(20s);
+    EXPECT_THAT(call(2, client::kSetOverride, request).error().message, HasSubstr("too long ago"));
+    world_.run_for(10s);
+    ASSERT_THAT(table().overrides(), IsEmpty());
+  }
+}
+
+// Its version is about to be given up, because a name with a later one is being forgotten.
+TEST_F(LateChanges, AnOldOneTakesEffectIfItIsAcknowledged) {
+  std::vector<uint64_t> versions(60);
+  std::ranges::generate(versions, [&] { return draw(0); });
+  ASSERT_TRUE(call(1, client::kRemoveOverride, removal("other")));
+  world_.run_for(175s);
+  std::vector<std::string> acknowledged;
+  for (const uint64_t version : versions) {
+    const std::string name = std::to_string(version);
+    if (call(version % 3, client::kSetOverride, closure(name, version))) acknowledged.push_back(name);
+    world_.run_for(700ms);
+  }
+  world_.run_for(20s);
+  EXPECT_THAT(acknowledged.size(), testing::AllOf(testing::Gt(0), testing::Lt(versions.size())));
+  for (const std::string& name : acknowledged) EXPECT_NE(snapshot::find_override(table(), name), nullptr);
+}
+
+TEST_F(LateChanges, AnAcknowledgedOneTakesEffectAfterALongOutage) {
+  const uint64_t early = draw(0);
+  ASSERT_TRUE(call(1, client::kRemoveOverride, removal("other")));
+  world_.run_for(10s);
+  ASSERT_TRUE(call(2, client::kSetOverride, closure("works", early)));
+  for (Machine* machine : cluster_.ingest) machine->cut_power();
+  world_.run_for(30min);
+  for (Machine* machine : cluster_.ingest) machine->start();
+  world_.run_for(2min);
+  EXPECT_TRUE(is_closed());
+}
+
+TEST_F(LateChanges, ALateSwitchDoesNotUndoARollBack) {
+  const std::string first = SimulatedCluster::map().id();
+  OrderMapRequest request;
+  request.set_stage(SimulatedCluster::next_map().id());
+  ASSERT_TRUE(call(0, snapshot::kOrderMap, request));
+  world_.run_for(10s);
+  request.set_switch_to(SimulatedCluster::next_map().id());
+  ASSERT_TRUE(call(0, snapshot::kOrderMap, request));
+  cluster_.place_both_maps(true);
+  ASSERT_TRUE(world_.run_until([&] { return cluster_.newest_map().id() != first; }, 1min));
+  cluster_.place_both_maps(false);
+  request.set_stage(SimulatedCluster::shorter_map().id());
+  ASSERT_TRUE(call(0, snapshot::kOrderMap, request));
+  world_.run_for(10s);
+
+  request.set_switch_to(SimulatedCluster::shorter_map().id());
+  request.set_version(draw(0));
+  OrderMapRequest back;
+  back.set_roll_back(true);
+  ASSERT_TRUE(call(1, snapshot::kOrderMap, back));
+  ASSERT_TRUE(call(0, snapshot::kOrderMap, request));
+  world_.run_for(15s);
+  EXPECT_EQ(snapshot::next_map(cluster_.newest()->manifest), first);
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
