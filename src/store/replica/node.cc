@@ -149,7 +149,7 @@ net::Task<std::optional<uint64_t>> Node::survey() {
       if (!is_alone || confirmed_ == roster_.cluster() || are_seeds_accounted_for(roster_, options_.seeds, answers_))
         break;
       set_state(
-          "waiting for the other nodes of --ingest, as its disk is from a cluster that never had them; if that is "
+          "waiting for the other nodes of --ingest, as its disk is from a cluster without them; if that is "
           "the right cluster, take them out of --ingest");
     }
     for (const Member& member : newest_membership_in(replies).everyone()) seeds_.insert(member.url);

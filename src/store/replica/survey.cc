@@ -64,7 +64,8 @@ bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& 
   pb::Roster stored;
   own.describe(stored);
   const size_t accounted_for = std::ranges::count_if(seeds, [&](const std::string& url) {
-    if (has_known(stored, url)) return true;
+    // A copy may be from before the cluster grew again.
+    if (own.copied() ? own.membership().lists(member_at(url)) : has_known(stored, url)) return true;
     const auto answer = answers.find(url);
     return answer != answers.end() && (answer->second.cluster() == own.cluster() ||
                                        !Membership::from(answer->second.membership()).lists(own.self().id));

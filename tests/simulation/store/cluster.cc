@@ -57,6 +57,19 @@ net::Task<> StoreCluster::change(std::set<size_t> members, Duration timeout) {
   if (--changes_under_way_ == 0 && changed && !changes_overlapped_) memberships_ = {members};
 }
 
+void StoreCluster::begin_mistaken_change(const std::string& stranger, Duration timeout) {
+  changes_overlapped_ = changes_under_way_++ > 0;
+  std::vector<std::string> wanted = urls(members());
+  wanted.push_back(stranger);
+  scope().spawn(change_in_vain(std::move(wanted), timeout));
+}
+
+net::Task<> StoreCluster::change_in_vain(std::vector<std::string> urls, Duration timeout) {
+  const Result<> changed = co_await store::change_members(scope(), all_urls(), std::move(urls), timeout);
+  history_.expect(!changed, "another cluster's node became a member");
+  --changes_under_way_;
+}
+
 size_t StoreCluster::send_batch(size_t node, const std::set<RegionId>& regions, size_t part_bytes) {
   const size_t batch = history_.sent(regions);
   std::deque<std::string> texts;

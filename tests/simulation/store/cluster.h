@@ -46,6 +46,8 @@ class StoreCluster {
   const std::set<size_t>& members() const { return memberships_.back(); }
   // Returns at once. Several changes may be under way.
   void begin_change(const std::set<size_t>& members, Duration timeout);
+  // To the members and a node that can never become one.
+  void begin_mistaken_change(const std::string& stranger, Duration timeout);
   bool is_changing() const { return changes_under_way_ > 0; }
 
   // Gives the batch's number in the history.
@@ -75,6 +77,7 @@ class StoreCluster {
  private:
   void add_node(size_t seed_count);
   net::Task<> change(std::set<size_t> members, Duration timeout);
+  net::Task<> change_in_vain(std::vector<std::string> urls, Duration timeout);
   void watch();
   void check_on_majority(const store::Receipt& receipt);
 

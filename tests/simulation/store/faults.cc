@@ -16,6 +16,10 @@ store::Progress progress_on(const FaultyDisk::Contents& disk, store::MemberId ow
           row == disk.table.end() ? 0 : keys::number_in(*row->second, 0)};
 }
 
+bool is_of_a_lone_node(const FaultyDisk::Contents& disk) {
+  return store::Membership::from(roster_on(disk).membership()).all_voters().size() == 1;
+}
+
 // It would outrank every true one, and covers nothing.
 store::Bytes foreign_manifest() {
   store::pb::StagedManifest foreign;
@@ -29,14 +33,15 @@ store::Bytes foreign_manifest() {
 
 }  // namespace
 
-Faults::Faults(StoreCluster& cluster, std::vector<Machine*> others)
+Faults::Faults(StoreCluster& cluster, std::vector<Machine*> others, Neighbour* neighbour)
     : cluster_(cluster),
       world_(cluster.world()),
       random_(world_.random()),
       others_(std::move(others)),
-      machines_(others_) {
+      machines_(others_),
+      neighbour_(neighbour) {
   for (const StoreCluster::Node& node : cluster.nodes()) machines_.push_back(node.machine);
-  const std::vector<Kind> all{
+  std::vector<Kind> all{
       {"kill", &Faults::kill},
       {"power cut of all", &Faults::cut_all_power},
       {"pause", &Faults::pause},
@@ -56,6 +61,15 @@ Faults::Faults(StoreCluster& cluster, std::vector<Machine*> others)
       {"garbled blob", &Faults::garble_blob},
       {"change of members", &Faults::change_members},
   };
+  if (neighbour_ != nullptr) {
+    all.insert(all.end(), {{"change of members", &Faults::change_members},
+                           {"neighbour named", &Faults::name_the_neighbour},
+                           {"neighbour restarted", &Faults::restart_the_neighbour},
+                           {"copied folder", &Faults::restore_copied_folder},
+                           {"lone disk", &Faults::swap_in_lone_disk},
+                           {"all blobs garbled", &Faults::garble_all_blobs},
+                           {"restart in recovery", &Faults::restart_while_recovering}});
+  }
   while (kinds_.empty()) {
     for (const Kind& kind : all) kinds_.insert(kinds_.end(), random_.chance(0.5) ? 1 + random_.below(4) : 0, kind);
   }
@@ -194,7 +208,8 @@ bool Faults::roll_disk_back() {
     return other == node || peer.lost || store::progress_in(roster_on(peer.disk.contents()), member) > copied;
   };
   const auto all_can_tell = [&](const std::set<size_t>& voters) { return std::ranges::all_of(voters, can_tell); };
-  return !is_new && std::ranges::all_of(cluster_.memberships(), all_can_tell) && harm_disk(node, backup->second);
+  return !is_new && !is_of_a_lone_node(backup->second) && std::ranges::all_of(cluster_.memberships(), all_can_tell) &&
+         harm_disk(node, backup->second);
 }
 
 bool Faults::damage_disk() {
@@ -247,11 +262,71 @@ bool Faults::garble_blob() {
 
 bool Faults::change_members() {
   std::set<size_t> members;
-  for (const size_t size = random_.chance(0.5) ? 3 : 5; members.size() < size;)
-    members.insert(random_.below(cluster_.nodes().size()));
+  const size_t size = neighbour_ != nullptr ? 1 + random_.below(5) : random_.chance(0.5) ? 3 : 5;
+  while (members.size() < size) members.insert(random_.below(cluster_.nodes().size()));
   const size_t lost = std::ranges::count_if(members, [this](size_t node) { return cluster_.node(node).lost; });
-  if (2 * lost > members.size() || (cluster_.is_changing() && random_.chance(0.7))) return false;
+  // Its disk would rightly serve by itself, if its peers no longer listed it.
+  if (std::ranges::any_of(given_lone_disks_, [this](size_t node) { return cluster_.node(node).lost; })) return false;
+  if (2 * lost >= members.size() || (cluster_.is_changing() && random_.chance(0.7))) return false;
   cluster_.begin_change(members, world_.between(1s, 10s));
+  return true;
+}
+
+bool Faults::name_the_neighbour() {
+  if (cluster_.is_changing()) return false;
+  cluster_.begin_mistaken_change(neighbour_->machine(0).url(), world_.between(1s, 10s));
+  return true;
+}
+
+bool Faults::restart_the_neighbour() {
+  for (const size_t node : {0, 1}) {
+    Machine& machine = neighbour_->machine(node);
+    machine.cut_power();
+    later(any_duration(), [&machine] { machine.start(); });
+  }
+  return true;
+}
+
+// No peer need have seen the disk get further.
+bool Faults::restore_copied_folder() {
+  const size_t node = any_node();
+  FaultyDisk::Contents copy = cluster_.node(node).disk.contents();
+  copy.place = random_();
+  if (roster_on(copy).cluster() == 0 || cluster_.node(node).lost) return false;
+  later(any_duration(),
+        [this, node, copy] { is_of_a_lone_node(copy) ? harm_with_lone_disk(node, copy) : harm_disk(node, copy); });
+  return true;
+}
+
+bool Faults::swap_in_lone_disk() { return harm_with_lone_disk(0, disk_of_a_trial(random_())); }
+
+bool Faults::garble_all_blobs() {
+  const size_t node = any_node();
+  FaultyDisk::Contents contents = cluster_.node(node).disk.contents();
+  for (auto& [name, bytes] : contents.files) bytes = std::make_shared<const std::string>("garbled");
+  contents.lost_writes = true;
+  return harm_disk(node, std::move(contents));
+}
+
+bool Faults::restart_while_recovering() {
+  const size_t node = any_node();
+  Machine& machine = cluster_.machine(node);
+  if (cluster_.node(node).counts()) return false;
+  Duration delay{};
+  for (int start = 0; start < 5; ++start) {
+    later(delay += world_.between(0ms, random_.chance(0.5) ? 30ms : 700ms), [&machine] {
+      machine.cut_power();
+      machine.start();
+    });
+  }
+  return true;
+}
+
+bool Faults::harm_with_lone_disk(size_t node, FaultyDisk::Contents contents) {
+  const bool is_settled = cluster_.memberships().size() == 1 && !cluster_.is_changing();
+  if (!is_settled || !cluster_.members().contains(node) || !harm_disk(node, std::move(contents))) return false;
+  cluster_.node(node).seeds = cluster_.urls(cluster_.members());
+  given_lone_disks_.insert(node);
   return true;
 }
 

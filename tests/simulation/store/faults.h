@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/store/cluster.h"
+#include "simulation/store/neighbour.h"
 
 namespace kestrel::simulation {
 
@@ -8,8 +8,8 @@ namespace kestrel::simulation {
 class Faults {
  public:
   // Each run favours its own few kinds, which reaches deeper than an even mix would. `others` are paused, killed and
-  // cut off like the ingest nodes.
-  Faults(StoreCluster& cluster, std::vector<Machine*> others);
+  // cut off like the ingest nodes. With a neighbour come an operator's mistakes, and changes to any number of nodes.
+  Faults(StoreCluster& cluster, std::vector<Machine*> others, Neighbour* neighbour = nullptr);
 
   void inject_one();
   // Restarts one node, and moves the partitions at the steps of its start, so that its log's copies come to differ.
@@ -46,6 +46,12 @@ class Faults {
   bool swap_in_foreign_disk();
   bool garble_blob();
   bool change_members();
+  bool name_the_neighbour();
+  bool restart_the_neighbour();
+  bool restore_copied_folder();
+  bool swap_in_lone_disk();
+  bool garble_all_blobs();
+  bool restart_while_recovering();
 
   // Mends all links between the voters, and then cuts off all but `node` and `others` more.
   void leave_with(size_t node, size_t others);
@@ -56,13 +62,17 @@ class Faults {
   void later(Duration delay, std::function<void()> undo);
   void cut_for(Machine& from, Machine& to, Duration duration);
   bool harm_disk(size_t node, FaultyDisk::Contents contents);
+  // For a disk that is a majority by itself. Only the seeds can tell the node that it has peers.
+  bool harm_with_lone_disk(size_t node, FaultyDisk::Contents contents);
 
   StoreCluster& cluster_;
   World& world_;
   Random& random_;
   std::vector<Machine*> others_;
   std::vector<Machine*> machines_;
+  Neighbour* neighbour_;
   std::vector<Kind> kinds_;
+  std::set<size_t> given_lone_disks_;
   std::map<size_t, FaultyDisk::Contents> backups_;
   std::map<std::string, size_t> fired_;
   bool healed_ = false;

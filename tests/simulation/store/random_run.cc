@@ -29,7 +29,9 @@ class Run {
   Run(uint64_t seed, Trouble trouble)
       : trouble_(trouble),
         budgets_(draw_budgets(seed)),
-        members_(seed % 2 == 0 ? 3 : 5),
+        members_(trouble == Trouble::kAnySize ? 1 + seed % 5
+                 : seed % 2 == 0              ? 3
+                                              : 5),
         cluster_(seed, members_, kNodes - members_, budgets_) {
     for (StoreCluster::Node& node : cluster_.nodes()) {
       node.disk.set_sync_time(world_.random().chance(0.8) ? 3ms : 40ms);
@@ -46,6 +48,9 @@ class Run {
     for (const size_t node : cluster_.members()) expect_to_hold_everything(node);
     expect_history_of_snapshots();
     history_.check_reads();
+    history_.expect(!neighbour_ || neighbour_->is_unharmed(), "the second cluster came to harm");
+    for (const StoreCluster::Node& node : cluster_.nodes())
+      history_.expect(node.replica().status()->fork_warning.empty(), "a fork was reported where none was");
 
     RunReport report{history_.violations(), world_.trace(), faults_.fired()};
     report.counts["batches acknowledged"] = history_.count(History::Outcome::kAcknowledged);
@@ -65,6 +70,7 @@ class Run {
         std::rotate(urls.begin(), urls.begin() + world_.random().below(urls.size()), urls.end());
         return std::make_shared<ToyPublisher>(machine, urls, history_, publishes_);
       }));
+      machines.back()->set_cluster(cluster_.node(0).replica().status()->cluster);
     }
     return machines;
   }
@@ -175,7 +181,9 @@ class Run {
   World& world_ = cluster_.world();
   History& history_ = cluster_.history();
   const double share_of_large_batches_ = world_.random().chance(0.2) ? 0.02 : 0;
-  Faults faults_{cluster_, add_publishers()};
+  const std::unique_ptr<Neighbour> neighbour_ =
+      trouble_ == Trouble::kAnySize ? std::make_unique<Neighbour>(cluster_) : nullptr;
+  Faults faults_{cluster_, add_publishers(), neighbour_.get()};
 };
 
 }  // namespace

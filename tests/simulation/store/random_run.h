@@ -20,9 +20,11 @@ enum class Trouble {
   kLyingDisks,
   // One node starts again and again, and seldom reaches the same peers.
   kInterruptedStarts,
+  // All kinds and more, for 1 to 5 nodes beside a second cluster: copied folders, lone disks, restarts in recovery.
+  kAnySize,
 };
 
-// Runs 3 or 5 ingest nodes under load and random faults. Then it heals just a majority and demands progress, heals the
+// Runs ingest nodes under load and random faults. Then it heals just a majority and demands progress, heals the
 // rest, and checks what each node holds.
 RunReport run_store_under_faults(uint64_t seed, Trouble trouble = Trouble::kAllKinds);
 

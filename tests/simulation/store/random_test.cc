@@ -33,6 +33,21 @@ TEST(StoreUnderFaults, KeepsBatchesWholeThroughInterruptedStarts) {
   }
 }
 
+TEST(StoreUnderFaults, KeepsItsPromisesAtAnySizeBesideAnotherCluster) {
+  constexpr size_t kQuickSeeds = 40;
+  constexpr size_t kKindsOfFaultAndOutcome = 29;
+  const std::vector<uint64_t> chosen = seeds(kQuickSeeds);
+  std::map<std::string, size_t> totals;
+  for (const uint64_t seed : chosen) {
+    const RunReport report = run_store_under_faults(seed, Trouble::kAnySize);
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
+    for (const auto& [what, count] : report.counts) totals[what] += count;
+  }
+  fmt::print("{}\n", totals);
+  if (chosen.size() < kQuickSeeds) return;
+  EXPECT_EQ(std::ranges::count_if(totals, [](const auto& total) { return total.second > 0; }), kKindsOfFaultAndOutcome);
+}
+
 TEST(StoreUnderFaults, ReplaysFromItsSeed) {
   const uint64_t trace = run_store_under_faults(1).trace;
   EXPECT_EQ(run_store_under_faults(1).trace, trace);

@@ -73,6 +73,7 @@ void Machine::send(std::string_view url, net::Request request, Duration timeout,
   const net::TimerId timer = after(timeout, [finish, peer = std::string{url}] {
     finish(error(Code::kDeadlineExceeded, "{} did not answer in time", peer));
   });
+  if (cluster_ != 0) request.headers.add(net::kClusterHeader, std::to_string(cluster_));
   request.headers.add("Connect-Timeout-Ms", std::to_string(std::max<int64_t>(to_ms(timeout), 1)));
   world_.network().call(*this, url, std::move(request),
                         [this, life = life_, timer, finish](Result<net::Response> result) {

@@ -56,6 +56,9 @@ class Machine final : public net::Loop {
   void send(std::string_view url, net::Request request, Duration timeout, net::Lane lane,
             Callback<void(Result<net::Response>)> done) override;
 
+  // Its calls then name that cluster, as a node's do.
+  void set_cluster(uint64_t cluster) { cluster_ = cluster; }
+
  private:
   void run_after(Duration delay, Callback<void()> work);
 
@@ -73,6 +76,7 @@ class Machine final : public net::Loop {
   std::deque<Callback<void()>> held_while_paused_;
   net::Router router_;
   std::shared_ptr<void> program_;
+  uint64_t cluster_ = 0;
 };
 
 }  // namespace kestrel::simulation

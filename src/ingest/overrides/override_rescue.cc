@@ -1,0 +1,76 @@
+#include "ingest/overrides/override_rescue.h"
+
+#include <spdlog/spdlog.h>
+
+#include "snapshot/format.h"
+#include "snapshot/override_log.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::ingest {
+namespace {
+
+namespace pb = snapshot::pb;
+
+constexpr Duration kCheckPeriod = 500ms;
+
+}  // namespace
+
+OverrideRescue::OverrideRescue(net::Loop& loop, store::Replica& replica, store::StoreClient& store, OrderBook& orders)
+    : replica_(replica), store_(store), orders_(orders), scope_(loop) {
+  scope_.spawn(run());
+}
+
+net::Task<> OverrideRescue::run() {
+  while (true) {
+    co_await scope_.sleep(kCheckPeriod);
+    const store::ManifestPtr left_behind = replica_.status()->left_behind;
+    if (!left_behind) continue;
+    const Result<> rescued = co_await rescue(*left_behind);
+    if (rescued) replica_.forget_left_behind(left_behind->id);
+  }
+}
+
+// What an earlier attempt stored is not ordered again.
+net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
+  const Result<pb::Manifest> manifest = snapshot::from_stored(stored);
+  if (!manifest) co_return error_of(manifest);
+  const Result<OrderBook::Orders> present = co_await orders_.read();
+  if (!present) co_return error_of(present);
+  pb::Order drawn;
+  drawn.set_drawn(manifest->overrides().drawn());
+  const Result<> noted = co_await orders_.append(drawn);
+  if (!noted) co_return noted;
+
+  for (const pb::Override& entry : manifest->overrides().overrides()) {
+    if (snapshot::is_outvoted((*present)->overrides(), entry)) continue;
+    const Result<> ordered = co_await order_again(entry, manifest->map());
+    if (!ordered) co_return ordered;
+  }
+  co_return Result<>{};
+}
+
+net::Task<Result<>> OverrideRescue::order_again(const pb::Override& entry, const std::string& map_id) {
+  pb::Order order;
+  order.set_map(map_id);
+  *order.mutable_override() = entry;
+  if (snapshot::is_active(entry)) {
+    Result<std::string> speeds = co_await store_.get_blob(entry.blob());
+    if (!speeds) {
+      const bool is_lost = co_await store_.is_blob_lost(entry.blob());
+      if (!is_lost) co_return error_of(speeds);
+      spdlog::error("override '{}' is lost from every ingest node; set it again", entry.about().name());
+      co_return Result<>{};
+    }
+    // Roads that are lost can be named again from the speeds.
+    Result<std::string> roads = co_await snapshot::get_override_roads(store_, entry);
+    if (!roads && roads.error().code != Code::kNotFound) co_return error_of(roads);
+    order.set_speeds(std::move(*speeds));
+    if (roads) order.set_roads(std::move(*roads));
+    snapshot::use_fit(*order.mutable_override(), map_id);
+  }
+  spdlog::warn("entering the last change of override '{}' again, as the newest snapshots lack it",
+               entry.about().name());
+  co_return co_await orders_.append(std::move(order));
+}
+
+}  // namespace kestrel::ingest
