@@ -1,5 +1,7 @@
 #include "ingest/pipeline.h"
 
+#include <fmt/ranges.h>
+
 namespace kestrel::ingest {
 namespace {
 
@@ -48,6 +50,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
       orders_(loop, router, replica, store_, calendar_, bulletin_,
               std::bind_front(place_among_voters, std::cref(replica), options.self_url)),
+      rescue_(loop, replica, store_, bulletin_, orders_),
       closures_(loop, maps, store_, workers, bulletin_),
       overrides_(loop, router, maps, orders_, workers, closures_, calendar_, bulletin_, switcher_),
       map_orders_(loop, router, maps, orders_, closures_),
@@ -97,13 +100,14 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   const auto status = replica_.status();
   for (const store::Backlog& backlog : status->backlog)
     report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);
+  std::vector<std::string> warnings{switcher_.status().problem, status->fork_warning, status->disk_warning};
   if (status->history_cut_to) {
-    report.set_warning(fmt::format(
+    warnings.push_back(fmt::format(
         "snapshots over {:.0f} s old may no longer be exportable; free some disk space, or raise --snapshot-disk",
         to_seconds(*status->history_cut_to)));
   }
-  const snapshot::Switcher::Status service = switcher_.status();
-  if (!service.problem.empty()) report.set_warning(service.problem);
+  std::erase(warnings, "");
+  if (!warnings.empty()) report.set_warning(fmt::format("{}", fmt::join(warnings, ". ")));
   if (!status->counts || !status->hears_majority) report.set_problem(status->state);
 }
 

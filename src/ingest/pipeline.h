@@ -8,6 +8,7 @@
 #include "ingest/map_desk.h"
 #include "ingest/overrides/override_desk.h"
 #include "ingest/overrides/override_fitter.h"
+#include "ingest/overrides/override_rescue.h"
 #include "ingest/owner/owners.h"
 #include "snapshot/publisher.h"
 #include "snapshot/service/switcher.h"
@@ -59,6 +60,7 @@ class Pipeline {
   Owners adopted_;
   Intake intake_;
   OrderBook orders_;
+  OverrideRescue rescue_;
   ClosureGuard closures_;
   OverrideDesk overrides_;
   MapDesk map_orders_;

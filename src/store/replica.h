@@ -36,6 +36,8 @@ struct ReplicaStatus {
   uint64_t probe_bytes = 0;
   uint64_t blob_bytes = 0;
   uint64_t free_bytes = 0;
+  // For the operator. Empty while there is room enough.
+  std::string disk_warning;
   SnapshotId oldest_snapshot = 0;
   // Set while lack of room keeps the snapshots' history shorter than its budgeted time.
   std::optional<Duration> history_cut_to;

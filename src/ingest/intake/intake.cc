@@ -81,6 +81,12 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
 Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {
   const Result<BatchReceipt> receipt = BatchReceipt::parse(request.receipt());
   if (!receipt) return error_of(receipt);
+  const auto status = replica_.status();
+  if (std::ranges::any_of(status->gaps, [&](const store::Gap& gap) { return gap.holds(receipt->stored); })) {
+    return error(Code::kDataLoss,
+                 "the ingest node that took this batch went on from an old copy of its disk, so no snapshot may have "
+                 "it; send it again");
+  }
   const snapshot::SnapshotPtr newest = bulletin_.newest();
   const snapshot::Switcher::Status service = switcher_.status();
   const bool is_committed = newest && receipt->is_covered_by(*newest);

@@ -15,8 +15,9 @@ constexpr Duration kCheckPeriod = 500ms;
 
 }  // namespace
 
-OverrideRescue::OverrideRescue(net::Loop& loop, store::Replica& replica, store::StoreClient& store, OrderBook& orders)
-    : replica_(replica), store_(store), orders_(orders), scope_(loop) {
+OverrideRescue::OverrideRescue(net::Loop& loop, store::Replica& replica, store::StoreClient& store,
+                               const snapshot::Bulletin& bulletin, OrderBook& orders)
+    : replica_(replica), store_(store), bulletin_(bulletin), orders_(orders), scope_(loop) {
   scope_.spawn(run());
 }
 
@@ -24,7 +25,7 @@ net::Task<> OverrideRescue::run() {
   while (true) {
     co_await scope_.sleep(kCheckPeriod);
     const store::ManifestPtr left_behind = replica_.status()->left_behind;
-    if (!left_behind) continue;
+    if (!left_behind || !bulletin_.newest()) continue;
     const Result<> rescued = co_await rescue(*left_behind);
     if (rescued) replica_.forget_left_behind(left_behind->id);
   }

@@ -10,7 +10,8 @@ namespace kestrel::ingest {
 // Borrows its arguments. Destroy it on its loop, or after that has stopped.
 class OverrideRescue {
  public:
-  OverrideRescue(net::Loop& loop, store::Replica& replica, store::StoreClient& store, OrderBook& orders);
+  OverrideRescue(net::Loop& loop, store::Replica& replica, store::StoreClient& store,
+                 const snapshot::Bulletin& bulletin, OrderBook& orders);
 
  private:
   net::Task<> run();
@@ -19,6 +20,7 @@ class OverrideRescue {
 
   store::Replica& replica_;
   store::StoreClient& store_;
+  const snapshot::Bulletin& bulletin_;
   OrderBook& orders_;
   net::Scope scope_;
 };

@@ -20,6 +20,12 @@ tl::unexpected<Error> refusal(Code code, std::chrono::milliseconds retry_after, 
   return tl::unexpected{Error{code, fmt::format(format, std::forward<Args>(args)...), retry_after}};
 }
 
+std::string disk_warning(uint64_t free_bytes, const Budgets& budgets) {
+  if (free_bytes >= 3 * budgets.reserve_bytes) return "";
+  return fmt::format("its disk has only {} MiB free{}; free some space", free_bytes >> 20,
+                     free_bytes < budgets.reserve_bytes ? ", so it refuses batches" : "");
+}
+
 Node::Start start_after(const Error& failure) {
   if (failure.code != Code::kDataLoss)
     return {.delay = kDiskRetryPause, .cause = "the disk failed: " + failure.message};
@@ -301,6 +307,7 @@ void Node::report_status() {
       .probe_bytes = logs_.bytes(),
       .blob_bytes = blobs_.bytes(),
       .free_bytes = free_bytes_,
+      .disk_warning = disk_warning(free_bytes_, options_.budgets),
       .oldest_snapshot = catalog_.oldest_id(),
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),

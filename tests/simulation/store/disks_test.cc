@@ -48,7 +48,8 @@ class DiskStory : public StoreStory {
   std::shared_ptr<net::ClusterId> add_follower(const std::set<size_t>& seeds) {
     auto id = std::make_shared<net::ClusterId>(0);
     cluster_->world().add_machine(fmt::format("http://follower-{}:1", ++followers_), [=, this](Machine& machine) {
-      return std::make_shared<store::ClusterFinder>(machine, cluster_->urls(seeds), [] { return 0; }, id);
+      return std::make_shared<store::ClusterFinder>(
+          machine, cluster_->urls(seeds), [] { return 0; }, id);
     });
     return id;
   }
@@ -199,6 +200,32 @@ TEST_F(DiskStory, ACopiedFolderWaitsForThePeerThatKnowsBetter) {
   machine(kA).start();
   ASSERT_TRUE(comes_to_serve(kB));
   EXPECT_TRUE(cluster_->disk_holds(kB, receipt));
+}
+
+TEST_F(DiskStory, ACopyFromWhenTheNodeWasAloneWaitsThoughItKnowsTheSeeds) {
+  cluster_->stop_watching_disks();
+  ASSERT_TRUE(change({kA}, {kA}));
+  FaultyDisk::Contents backup = disk(kA);
+  ++backup.place;
+  ASSERT_TRUE(change({kA}, {kA, kB, kC}));
+  const Receipt receipt = append(kB);
+  wait(1s);
+  cut_all_power();
+  cluster_->replace_disk(kA, backup);
+  machine(kA).start();
+  wait(20s);
+  EXPECT_FALSE(counts(kA));
+  machine(kB).start();
+  machine(kC).start();
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+}
+
+TEST_F(DiskStory, ANodeSaysThatItsDiskIsFull) {
+  EXPECT_EQ(status(kA)->disk_warning, "");
+  cluster_->node(kA).disk.set_capacity(100 << 20);
+  wait(1s);
+  EXPECT_THAT(status(kA)->disk_warning, HasSubstr("100 MiB free, so it refuses batches"));
 }
 
 TEST_F(DiskStory, FoldersThatWereAllMovedStartOnceAllAnswer) {

@@ -1,0 +1,173 @@
+"""Ingest nodes whose disks go back in time, that are replaced, or whose addresses pass to another cluster."""
+
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from harness import as_admin, command, free_ports, get, post, run, succeed, wait_for
+
+PACKED_FIX_BYTES = 16
+
+
+class Nodes(unittest.TestCase):
+    """Nodes whose names start with i are ingest nodes, and the others are query nodes."""
+
+    snapshot_period = 0.5
+
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        self.map = self.folder / "small.map"
+        succeed("map", "generate", "--segments", 4000, "--metros", 1, "--seed", 5, "--out", self.folder / "a.osm.pbf")
+        succeed("map", "build", self.folder / "a.osm.pbf", "--out", self.map, "--region-segments", 2000)
+        regions = json.loads(succeed("map", "info", self.map, "--json"))["regions"]
+        self.points = [{"lon": region["lon"], "lat": region["lat"]} for region in regions[:2]]
+        self.first_port = free_ports()
+        self.running = {}
+        self.addCleanup(lambda: self.kill(*self.running))
+
+    def url(self, name):
+        return f"http://127.0.0.1:{self.first_port + int(name[1]) + 10 * (name[0] == 'q')}"
+
+    def urls(self, *names):
+        return ",".join(map(self.url, names))
+
+    def start(self, *names, ingest=("i0", "i1", "i2")):
+        for name in names:
+            role = ["--role", "ingest" if name[0] == "i" else "query", "--name", name, "--threads", 1]
+            place = ["--data", self.folder / name, "--listen", self.url(name).removeprefix("http://")]
+            cluster = ["--map", self.map, "--ingest", self.urls(*ingest), "--snapshot-period", self.snapshot_period]
+            self.running[name] = subprocess.Popen(command("node", *role, *place, *cluster))
+
+    def found(self, ingest, query):
+        self.start(*ingest, query, ingest=ingest)
+        succeed("init", "--ingest", self.urls(*ingest))
+        wait_for("answers", lambda: self.trip_ms(query))
+
+    def kill(self, *names):
+        for name in names:
+            process = self.running.pop(name)
+            process.kill()
+            process.wait()
+
+    def await_start(self, name):
+        wait_for(f"{name} to start", lambda: get(self.url(name) + "/live")[0] == 200)
+
+    def ask(self, name, method, body):
+        self.await_start(name)
+        return post(self.url(name), method, body, headers=as_admin())[1]
+
+    def trip_ms(self, name):
+        return self.ask(name, "Route", {"points": self.points}).get("durationMs")
+
+    def slow_all_roads(self, name):
+        words = ["override", "speed", "all", "--box=-180,-80,180,80", "--kmh", 3, "--for", "1h"]
+        wait_for("the override", lambda: run(*words, "--url", self.url(name)).returncode == 0)
+
+    def push(self, name):
+        probe = {"driver": "d-17", "unixMs": int(time.time() * 1000), **self.points[0]}
+        return wait_for("a receipt", lambda: self.ask(name, "PushProbes", {"probes": [probe] * 50}).get("receipt"))
+
+    def await_snapshot_of_a_new_batch(self, name):
+        receipt = {"receipt": self.push(name)}
+        wait_for("a snapshot", lambda: self.ask(name, "CheckReceipt", receipt).get("snapshotId"))
+
+    def stored(self, name):
+        found = b""
+        for file in (self.folder / name / "store").rglob("*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                found += file.read_bytes()
+        return found
+
+    def store_a_covered_fix(self, name):
+        """Returns its packed form, which is known by being stored many times in a row."""
+        self.await_snapshot_of_a_new_batch(name)
+        self.await_snapshot_of_a_new_batch(name)
+        runs = (match[1] for match in re.finditer(rb"(?s)(.{%d})\1{45}" % PACKED_FIX_BYTES, self.stored(name)))
+        return 2 * next(run for run in runs if len(set(run)) > 4)
+
+
+class Disks(Nodes):
+    def restore_as_a_volume(self, name, backup):
+        """A volume's snapshot keeps inode numbers and times of birth. The node looks at those of one file."""
+        mark = self.folder / name / "store/table/SYNCED"
+        kept = mark.rename(self.folder / "SYNCED")
+        shutil.rmtree(self.folder / name)
+        backup.rename(self.folder / name)
+        kept.write_bytes(mark.read_bytes())
+        kept.replace(mark)
+
+    def test_what_a_volumes_snapshot_lacks_comes_back_with_the_third_node(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        usual = self.trip_ms("q0")
+        self.kill("i2", "i1")
+        backup = shutil.copytree(self.folder / "i1", self.folder / "backup")
+        self.start("i1")
+        self.slow_all_roads("i1")
+        slow = wait_for("slow roads", lambda: (ms := self.trip_ms("q0")) != usual and ms)
+        self.await_snapshot_of_a_new_batch("i0")
+        forgotten = self.push("i1")
+        self.kill("i0", "i1")
+
+        self.restore_as_a_volume("i1", backup)
+        self.start("i1", "i2")
+        self.await_snapshot_of_a_new_batch("i1")
+        self.assertEqual(self.ask("i1", "CheckReceipt", {"receipt": forgotten}).get("code"), "data_loss")
+
+        self.start("i0")
+        wait_for("the report", lambda: "old copy of its disk" in run("status", "--url", self.url("i1")).stdout)
+        wait_for("the override", lambda: self.ask("i1", "ListOverrides", {}).get("overrides"))
+        self.await_snapshot_of_a_new_batch("i0")
+        wait_for("slow roads again", lambda: self.trip_ms("q0") == slow)
+
+    def test_a_position_leaves_the_files_of_a_node_that_waits_for_its_peers(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        fix = self.store_a_covered_fix("i0")
+        self.kill("i0", "i1", "i2")
+        self.start("i0")
+        self.await_start("i0")
+        wait_for("the position to go", lambda: fix not in self.stored("i0"))
+
+
+class TwoClusters(Nodes):
+    def test_an_address_that_passes_to_another_cluster_links_them_in_no_way(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        usual = self.trip_ms("q0")
+        self.slow_all_roads("i0")
+        slow = wait_for("slow roads", lambda: (ms := self.trip_ms("q0")) != usual and ms)
+        succeed("members", "set", "--url", self.url("i0"), "--ingest", self.urls("i0", "i1"))
+        self.kill("i2")
+        shutil.rmtree(self.folder / "i2")
+
+        self.found(("i2",), "q1")
+        for _ in range(10):
+            self.await_snapshot_of_a_new_batch("i0")
+            self.await_snapshot_of_a_new_batch("i2")
+            self.assertEqual([wait_for("an answer", lambda q=q: self.trip_ms(q)) for q in ("q0", "q1")], [slow, usual])
+        for ingest, names in (("i0", {"i0", "i1", "q0"}), ("i2", {"i2", "q1"})):
+            status = json.loads(run("status", "--url", self.url(ingest), "--json").stdout)
+            self.assertLessEqual({node["name"] for node in status["nodes"]} - {"i2"}, names)
+
+
+class Replacement(Nodes):
+    snapshot_period = 8
+
+    def test_snapshots_go_on_though_the_old_node_stops_at_once(self):
+        self.found(("i0",), "q0")
+        self.start("i1", ingest=("i0", "i1"))
+        self.await_start("i1")
+        # This makes the blank node ask who the members are, and the change then falls between two snapshots.
+        self.await_snapshot_of_a_new_batch("i0")
+        post(self.url("i1"), "ListSnapshots", {}, "kestrel.snapshot.pb.Snapshots", as_admin())
+        succeed("members", "set", "--url", self.url("i0"), "--ingest", self.url("i1"))
+        self.kill("i0")
+        self.await_snapshot_of_a_new_batch("i1")
+
+
+if __name__ == "__main__":
+    unittest.main()
