@@ -1,11 +1,13 @@
 #include "base/draft_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
 #include <cstdio>
+#include <regex>
 #include <system_error>
 
 #include "base/error.h"
@@ -28,12 +30,38 @@ std::filesystem::path draft_name(const std::filesystem::path& file) {
 
 }  // namespace
 
-DraftFile::DraftFile(const std::filesystem::path& file)
-    : file_(std::filesystem::absolute(file)), draft_(draft_name(file_)) {}
+void DraftFile::remove_abandoned(const std::filesystem::path& folder, std::string_view start) {
+  static const std::regex kDraftName{R"(.*\.\d+-\d+\.partial)"};
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator{folder, unreadable}) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(start) || !name.ends_with(".partial") || !std::regex_match(name, kDraftName)) continue;
+    const int descriptor = ::open(entry.path().c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
+    if (descriptor < 0) continue;
+    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) ::unlink(entry.path().c_str());
+    ::close(descriptor);
+  }
+}
 
-DraftFile::~DraftFile() { ::unlink(draft_.c_str()); }
+DraftFile::DraftFile(const std::filesystem::path& file)
+    : file_(std::filesystem::absolute(file)), draft_(draft_name(file_)) {
+  remove_abandoned(file_.parent_path(), file_.filename().string() + ".");
+  // Another program may take it for abandoned before it is locked.
+  do {
+    if (lock_ >= 0) ::close(lock_);
+    lock_ = ::open(draft_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
+  } while (lock_ >= 0 && ::flock(lock_, LOCK_EX) == 0 && ::access(draft_.c_str(), F_OK) != 0);
+}
+
+DraftFile::~DraftFile() {
+  ::unlink(draft_.c_str());
+  if (lock_ >= 0) ::close(lock_);
+}
 
 void DraftFile::put_in_place(Durability durability) const {
+  if (std::error_code missing; std::filesystem::file_size(draft_, missing) == 0) {
+    fail(Code::kFailedPrecondition, "cannot write {}: its draft is empty", file_.string());
+  }
   if (durability == kSynced && !sync(draft_)) fail_to_write();
   if (std::rename(draft_.c_str(), file_.c_str()) != 0) fail_to_write();
   if (durability == kSynced && !sync(file_.parent_path())) fail_to_write();

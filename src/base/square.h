@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 
@@ -12,6 +13,7 @@ struct Square {
   static constexpr int kUnitBits = 18;
   static constexpr int kColumnBits = 14;
   static constexpr int32_t kMiddle = 1 << (kColumnBits - 1);
+  static constexpr double kHeightM = 2'914;
 
   static constexpr Square at(Coordinate place) {
     return Square{(kMiddle << kColumnBits) + kMiddle}.moved(place.y >> kUnitBits, place.x >> kUnitBits);
@@ -22,6 +24,13 @@ struct Square {
   constexpr int32_t column() const { return static_cast<int32_t>(key % (1 << kColumnBits)) - kMiddle; }
   constexpr Coordinate centre() const {
     return {(2 * column() + 1) * (1 << (kUnitBits - 1)), (2 * row() + 1) * (1 << (kUnitBits - 1))};
+  }
+  // From its nearest point.
+  double distance_m(Coordinate place) const {
+    constexpr int32_t kHalf = 1 << (kUnitBits - 1);
+    const Coordinate middle = centre();
+    return kestrel::distance_m(place, {std::clamp(place.x, middle.x - kHalf, middle.x + kHalf),
+                                       std::clamp(place.y, middle.y - kHalf, middle.y + kHalf)});
   }
   auto operator<=>(const Square&) const = default;
 

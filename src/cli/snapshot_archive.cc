@@ -26,6 +26,8 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
                   StopSignals& stop, Totals& totals) {
   const Result<std::vector<SnapshotId>> ids = reader.kept_ids();
   if (!ids) return error_of(ids);
+  // First, since the disk may be full.
+  if (options.keep_days > 0 && !ids->empty()) archive.remove_old_days(ids->back(), unix_now_ms(), options.keep_days);
   for (const SnapshotId id : *ids) {
     if (archive.holds(id) || stop.wait(0s)) continue;
     const Result<> copied =
@@ -38,7 +40,6 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
       return copied;
     }
   }
-  if (options.keep_days > 0 && !ids->empty()) archive.remove_old_days(ids->back(), unix_now_ms(), options.keep_days);
   return {};
 }
 

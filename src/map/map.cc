@@ -61,7 +61,7 @@ Map Map::open(const std::filesystem::path& file) {
   map.file_ = std::make_shared<const OpenFile>(read, file);
   map.checksum_in_file_ = read.checksum_in_file;
   map.checksum_ = read.checksum;
-  map.id_ = fmt::format("{:016x}", read.checksum);
+  map.id_ = map_id_of(read.checksum);
   map.arrays_ = read.arrays;
   map.region_grid_ = std::make_shared<RegionGrid>(value_or_fail(RegionGrid::from_bytes(grid_bytes)));
   map.drives_on_left_ = read.drives_on_left;

@@ -200,6 +200,12 @@ void write_map_file(const Map::Arrays& arrays, bool drives_on_left, const std::f
   draft.put_in_place(DraftFile::kSynced);
 }
 
+std::string map_id_of(uint64_t checksum) { return fmt::format("{:016x}", checksum); }
+
+std::string read_map_id(const std::filesystem::path& file) {
+  return map_id_of(checked_header(map_into_memory(file).bytes, file.string()).checksum);
+}
+
 MapFile read_map_file(const std::filesystem::path& file) {
   const MappedBytes mapped = map_into_memory(file);
   const Header header = checked_header(mapped.bytes, file.string());

@@ -27,4 +27,8 @@ struct MapFile {
 // Maps a file into memory and checks its version and checksums. Throws as Map::open does.
 MapFile read_map_file(const std::filesystem::path& file);
 
+std::string map_id_of(uint64_t checksum);
+// Checks only the header. Throws likewise.
+std::string read_map_id(const std::filesystem::path& file);
+
 }  // namespace kestrel::map

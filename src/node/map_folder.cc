@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "map/map_file.h"
+
 namespace kestrel::node {
 namespace {
 
@@ -44,12 +46,35 @@ std::optional<map::Map> open_or_remove(const fs::path& file) {
   return std::nullopt;
 }
 
+map::Map copy_map(const fs::path& from, const fs::path& to) {
+  fs::create_directories(to.parent_path());
+  ChunkReader reader{from};
+  ChunkWriter writer{to, to.stem(), fs::file_size(from)};
+  while (!writer.is_whole()) value_or_fail(writer.append(value_or_fail(reader.read(writer.next_index()))));
+  return writer.finish();
+}
+
+// A node whose disk is full must still start.
+map::Map open_own_copy(const fs::path& initial, const fs::path& folder) {
+  for (const fs::path& draft : files_in(folder, ".partial")) fs::remove(draft);
+  const fs::path own = folder / (map::read_map_id(initial) + ".map");
+  try {
+    const std::optional<map::Map> kept = fs::exists(own) ? open_or_remove(own) : std::nullopt;
+    return kept ? *kept : copy_map(initial, own);
+  } catch (const std::runtime_error& problem) {
+    map::Map map = map::Map::open(initial);
+    spdlog::warn("keep {} unchanged, as this node has no copy of it: {}", initial.string(), problem.what());
+    return map;
+  }
+}
+
 }  // namespace
 
 MapFolder::MapFolder(const fs::path& initial, fs::path folder)
-    : folder_(std::move(folder)), library_(map::Map::open(initial)) {
-  readers_[library_.initial().id()] = std::make_shared<ChunkReader>(initial);
-  for (const fs::path& draft : files_in(folder_, ".partial")) fs::remove(draft);
+    : folder_(std::move(folder)), library_(open_own_copy(initial, folder_)) {
+  const std::string& id = library_.initial().id();
+  std::error_code unreadable;
+  readers_[id] = std::make_shared<ChunkReader>(fs::exists(file_of(id), unreadable) ? file_of(id) : initial);
 }
 
 std::optional<fs::path> MapFolder::any_map_in(const fs::path& folder) {
@@ -96,7 +121,9 @@ bool MapFolder::reopen(const std::string& map_id) {
 }
 
 void MapFolder::reopen_newest() {
-  if (const std::vector<fs::path> files = maps_newest_first(folder_); !files.empty()) reopen(files.front().stem());
+  std::vector<fs::path> files = maps_newest_first(folder_);
+  std::erase(files, file_of(library_.initial().id()));
+  if (!files.empty()) reopen(files.front().stem());
 }
 
 void MapFolder::keep_only(const std::set<std::string>& map_ids) {

@@ -12,11 +12,11 @@
 
 namespace kestrel::node {
 
-// A node's map files: the one that it was started with, and in a folder of its own, ID.map for each that came later.
+// A node's map files: in a folder of its own, ID.map for the one that it was started with and for each that came later.
 // Every method may be called from any thread.
 class MapFolder {
  public:
-  // Throws a Failure if the initial map is not sound.
+  // Copies the initial map, so that its file may be replaced. Throws a Failure if the initial map is not sound.
   MapFolder(const std::filesystem::path& initial, std::filesystem::path folder);
   // The newest sound map that an earlier start has left, to start from if the initial one is gone.
   static std::optional<std::filesystem::path> any_map_in(const std::filesystem::path& folder);

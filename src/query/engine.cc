@@ -18,7 +18,9 @@ constexpr Duration kWaitPause = 100ms;
 
 const map::SnapRule& rule_of(const Staged& staged) { return snapshot::snap_rule_of(staged.snapshot->manifest); }
 
-MatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call) { return {staged.costs, call, rule_of(staged)}; }
+MatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call) {
+  return {staged.costs, call, rule_of(staged), &staged.snapshot->places};
+}
 RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) { return {staged.costs, call, rule_of(staged)}; }
 NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
   return {staged.costs, call, rule_of(staged)};

@@ -41,23 +41,72 @@ Snaps place_all(const Placer& placer, const v1::MatrixRequest& request, MovedPoi
   return snaps;
 }
 
+double furthest_m(const Snaps& snaps, Coordinate from) {
+  double furthest = 0;
+  for (const map::Snap& snap : snaps) furthest = std::max(furthest, snap.placed() ? distance_m(from, snap.place) : 0);
+  return furthest;
+}
+
 }  // namespace
 
-MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
+MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule,
+                     const snapshot::PlaceIndex* places)
     : request_(request),
       snaps_(place_all({costs, rule}, request, moved_)),
       sources_(costs.map(), source_snaps(), overlay::Direction::kFromSource),
-      targets_(costs.map(), target_snaps(), overlay::Direction::kToTarget) {}
+      targets_(costs.map(), target_snaps(), overlay::Direction::kToTarget),
+      places_(places),
+      measures_(request.with_distances() || should_measure()) {}
+
+// Lengths rule out far more places than times do, but they cost work.
+bool MatrixJob::should_measure() const {
+  constexpr size_t kMostPairs = 2'500;
+  constexpr double kLikelyDetourM = 30'000;
+  if (places_ == nullptr || !places_->has_stale() || !has_pairs()) return false;
+  const size_t rows = sources_.point_count();
+  const size_t columns = targets_.point_count();
+  if (std::min(rows, columns) > 1 && rows * columns > kMostPairs) return false;
+  const Coordinate hub = (rows < columns ? sources_ : targets_).parts().front().place;
+  return !places_->stale_near(hub, 3 * furthest_m(snaps_, hub) + kLikelyDetourM).empty();
+}
+
+void MatrixJob::find_places_passed() {
+  if (places_ == nullptr || !places_->has_stale() || !has_pairs()) return;
+  const auto longest_m = [&](size_t pair) {
+    constexpr double kTopMPerMs = map::Speed{UINT8_MAX}.kmh() / 3600;
+    if (matrix_.times_ms[pair] == kNoPath) return -1.0;
+    return measures_ ? static_cast<double>(matrix_.lengths_cm[pair]) / 100 : matrix_.times_ms[pair] * kTopMPerMs;
+  };
+  double reach_m = 0;
+  for (size_t pair = 0; pair < matrix_.times_ms.size(); ++pair) reach_m = std::max(reach_m, longest_m(pair));
+
+  const size_t rows = sources_.point_count();
+  const size_t columns = targets_.point_count();
+  const Coordinate hub = targets_.parts().front().place;
+  std::vector<double> away_m(snaps_.size());
+  const auto could_pass = [&](Square square) {
+    std::ranges::transform(snaps_, away_m.begin(),
+                           [&](const map::Snap& snap) { return square.distance_m(snap.place); });
+    for (size_t row = 0; row < rows; ++row) {
+      for (size_t column = 0; column < columns && away_m[row] <= reach_m; ++column) {
+        if (away_m[row] + away_m[rows + column] <= longest_m(row * columns + column)) return true;
+      }
+    }
+    return false;
+  };
+  const std::vector<Square> near = places_->stale_near(hub, furthest_m(snaps_, hub) + reach_m / 2);
+  if (const auto oldest = std::ranges::find_if(near, could_pass); oldest != near.end()) passed_ = {oldest->centre()};
+}
 
 bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
   if (!has_pairs()) return true;
   if (!sources_.is_held(costs) || !targets_.is_held(costs)) return false;
-  matrix_ = search.matrix(costs, span_of(sources_.ends()), span_of(targets_.ends()), request_.with_distances());
+  matrix_ = search.matrix(costs, span_of(sources_.ends()), span_of(targets_.ends()), measures_);
   return true;
 }
 
 net::Task<Result<>> MatrixJob::solve(AcrossRegions& regions) {
-  Result<overlay::Matrix> matrix = co_await regions.matrix(sources_, targets_, request_.with_distances());
+  Result<overlay::Matrix> matrix = co_await regions.matrix(sources_, targets_, measures_);
   if (!matrix) co_return error_of(matrix);
   matrix_ = std::move(*matrix);
   co_return Result<>{};
@@ -67,13 +116,13 @@ net::Task<Result<>> MatrixJob::solve(AcrossRegions& regions) {
 void MatrixJob::fold_parts() {
   const size_t columns = targets_.point_count();
   std::vector<uint32_t> times_ms(sources_.point_count() * columns, kNoPath);
-  std::vector<uint64_t> lengths_cm(request_.with_distances() ? times_ms.size() : 0);
+  std::vector<uint64_t> lengths_cm(measures_ ? times_ms.size() : 0);
   size_t from = 0;
   for (const Part& source : sources_.parts()) {
     for (const Part& target : targets_.parts()) {
       if (const size_t to = source.point * columns + target.point; matrix_.times_ms[from] < times_ms[to]) {
         times_ms[to] = matrix_.times_ms[from];
-        if (request_.with_distances()) lengths_cm[to] = matrix_.lengths_cm[from];
+        if (measures_) lengths_cm[to] = matrix_.lengths_cm[from];
       }
       ++from;
     }
@@ -105,6 +154,8 @@ void MatrixJob::list_points_without_answers(Response& response) const {
 
 Result<v1::MatrixResponse> MatrixJob::reply() {
   if (!sources_.has_one_part_a_point() || !targets_.has_one_part_a_point()) fold_parts();
+  find_places_passed();
+  if (!request_.with_distances()) matrix_.lengths_cm.clear();
   Result<Response> response;
   const std::vector<uint32_t>& times_ms = matrix_.times_ms;
   response->mutable_durations_ms()->Resize(static_cast<int>(times_ms.size()), 0);

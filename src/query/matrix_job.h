@@ -1,6 +1,7 @@
 #pragma once
 
 #include "query/job.h"
+#include "snapshot/places.h"
 
 namespace kestrel::query {
 
@@ -10,13 +11,16 @@ class MatrixJob {
   using Request = v1::MatrixRequest;
   using Response = v1::MatrixResponse;
 
-  MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule);
+  // Borrows `places` too. Without them, it passes none.
+  MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
+            const snapshot::PlaceIndex* places = nullptr);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return matrix_.regions; }
-  static std::span<const Coordinate> places_passed() { return {}; }
+  // Its searches keep no paths, so these are the stale places that a path of that length could pass.
+  std::span<const Coordinate> places_passed() const { return passed_; }
   void append_places(std::vector<Coordinate>& places) const {
     for (const Side* side : {&sources_, &targets_}) {
       for (const Part& part : side->parts()) places.push_back(part.place);
@@ -27,6 +31,8 @@ class MatrixJob {
   bool has_pairs() const { return !sources_.parts().empty() && !targets_.parts().empty(); }
   std::span<const map::Snap> source_snaps() const { return span_of(snaps_).first(request_.sources_size()); }
   std::span<const map::Snap> target_snaps() const { return span_of(snaps_).last(request_.targets_size()); }
+  bool should_measure() const;
+  void find_places_passed();
   void fold_parts();
   void list_points_without_answers(Response& response) const;
 
@@ -36,7 +42,11 @@ class MatrixJob {
   Snaps snaps_;
   Side sources_;
   Side targets_;
+  const snapshot::PlaceIndex* places_;
+  // Whether it finds distances.
+  bool measures_;
   overlay::Matrix matrix_;
+  std::vector<Coordinate> passed_;
 };
 static_assert(Job<MatrixJob>);
 

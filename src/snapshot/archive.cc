@@ -117,6 +117,7 @@ ArchiveWriter::ArchiveWriter(fs::path folder, CopyMap copy_map)
   // On quiet streets, one snapshot after another shows where a single car went.
   if (fs::create_directories(folder_)) fs::permissions(folder_, fs::perms::owner_all);
   fs::create_directories(folder_ / kMapsFolder);
+  DraftFile::remove_abandoned(folder_ / kMapsFolder);
 }
 
 Result<map::Map> ArchiveWriter::keep_map(const std::string& map_id) {
@@ -171,6 +172,7 @@ void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int 
   for (const fs::path& folder : std::vector<fs::path>{fs::directory_iterator{folder_}, {}}) {
     const std::string name = folder.filename();
     if (!std::regex_match(name, day) || name >= first_kept) continue;
+    DraftFile::remove_abandoned(folder);
     // Whatever else a user has put there stays.
     for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{folder}, {}}) {
       if (file.extension() == ".speeds") fs::remove(file);

@@ -13,6 +13,8 @@ constexpr float kShareWithASay = 0.25F;
 // The silence of a few cars in a live fleet, or of passers-by, is no famine.
 constexpr size_t kSettledMinutes = 5;
 constexpr float kShareOfBusiest = 0.05F;
+// Places with a living feed lie within a round or two of each other.
+constexpr int64_t kStaleLagMs = to_ms(2 * timers::kMaxSnapshotPeriod);
 
 struct Candidate {
   SquareFeed place;
@@ -59,15 +61,22 @@ void choose(std::vector<Candidate>& all) {
 
 bool is_starved(const Candidate& one) { return one.silent_ms > to_ms(timers::kStarvedAfter); }
 
-Famine find_famine(const std::vector<Candidate>& all) {
+float busiest_of(const std::vector<Candidate>& all) {
   float busiest = 0;
   for (const Candidate& one : all) busiest = std::max(busiest, one.place.usual_per_minute);
+  return busiest;
+}
+
+bool is_passing(const SquareFeed& place, float busiest) {
+  return place.minutes < kSettledMinutes && place.usual_per_minute < kShareOfBusiest * busiest;
+}
+
+Famine find_famine(const std::vector<Candidate>& all, float busiest) {
   const float least = std::ranges::all_of(all, is_starved) ? SquareFeed::kOneCar : SquareFeed::kSeveralCars;
   Famine famine;
   for (const Candidate& one : all) {
     const float usual = one.place.usual_per_minute;
-    const bool is_passing = one.place.minutes < kSettledMinutes && usual < kShareOfBusiest * busiest;
-    if (!is_starved(one) || usual < least || is_passing) continue;
+    if (!is_starved(one) || usual < least || is_passing(one.place, busiest)) continue;
     if (usual > famine.usual_per_minute) famine = {famine.places, one.place.square.centre(), usual, one.silent_ms};
     ++famine.places;
   }
@@ -139,16 +148,31 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
     append_candidates(manifest.seals(region), fixes_as_of[region], all);
   }
   choose(all);
-  famine_ = find_famine(all);
+  const float busiest = busiest_of(all);
+  famine_ = find_famine(all, busiest);
   slots_.resize(2 * all.size() + 1);
   for (const Candidate& one : all) newest_ = std::max(newest_, one.as_of.value_or(newest_));
   for (const Candidate& one : all) {
     if (!one.as_of) continue;
     const int64_t lag_ms = std::chrono::ceil<std::chrono::milliseconds>(newest_ - *one.as_of).count();
-    const bool is_busy = one.place.usual_per_minute >= SquareFeed::kSeveralCars && one.place.minutes >= kSettledMinutes;
+    const bool is_busy = one.place.usual_per_minute >= SquareFeed::kSeveralCars && !is_passing(one.place, busiest);
+    if (is_busy && lag_ms > kStaleLagMs) stale_.push_back(one.place.square);
     slot_of(slots_, one.place.square) = {one.place.square, static_cast<uint32_t>(std::min<int64_t>(lag_ms, INT32_MAX)),
                                          is_busy};
   }
+  std::ranges::sort(stale_);
+}
+
+std::vector<Square> PlaceIndex::stale_near(Coordinate point, double distance_m) const {
+  const Square middle = Square::at(point);
+  const int rows = static_cast<int>(std::min(distance_m / Square::kHeightM, 10'000.0)) + 1;
+  const auto first = std::ranges::lower_bound(stale_, middle.row() - rows, {}, &Square::row);
+  const auto last = std::ranges::upper_bound(stale_, middle.row() + rows, {}, &Square::row);
+  std::vector<Square> near;
+  std::copy_if(first, last, std::back_inserter(near),
+               [&](Square square) { return square.distance_m(point) <= distance_m; });
+  std::ranges::sort(near, std::greater{}, [&](Square square) { return uint32_t{slot_of(slots_, square).lag_ms}; });
+  return near;
 }
 
 PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed) const {

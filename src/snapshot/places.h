@@ -49,6 +49,10 @@ class PlaceIndex {
 
   // Of the places that a route only `passed`, those count that usually have a feed. So an empty country road does not.
   Oldest oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed = {}) const;
+  // The places within about that distance that usually have a feed, and are clearly behind the newest. The
+  // oldest come first.
+  std::vector<Square> stale_near(Coordinate point, double distance_m) const;
+  bool has_stale() const { return !stale_.empty(); }
   const Famine& famine() const { return famine_; }
 
  private:
@@ -61,6 +65,8 @@ class PlaceIndex {
 
   // A hash table, at most half full, of the squares whose time is known.
   std::vector<Slot> slots_ = std::vector<Slot>(1);
+  // Ascending.
+  std::vector<Square> stale_;
   Instant newest_ = Instant::min();
   Famine famine_;
 };

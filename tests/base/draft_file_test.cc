@@ -51,6 +51,18 @@ TEST_F(Drafts, OfOneFileDoNotDisturbEachOther) {
   EXPECT_EQ(content(), "new");
 }
 
+TEST_F(Drafts, ThatAKilledProgramLeftAreRemovedByTheNext) {
+  for (const char* name : {"file.77-1.partial", "file.partial", "other.77-1.partial"})
+    std::ofstream{folder_ / name} << "half";
+  const DraftFile running{file_};
+  EXPECT_FALSE(exists(folder_ / "file.77-1.partial"));
+  EXPECT_TRUE(exists(folder_ / "other.77-1.partial"));
+  DraftFile::remove_abandoned(folder_.path());
+  EXPECT_FALSE(exists(folder_ / "other.77-1.partial"));
+  EXPECT_TRUE(exists(folder_ / "file.partial"));
+  EXPECT_TRUE(exists(running.path()));
+}
+
 TEST_F(Drafts, FailIfNothingWasWritten) { EXPECT_THROW(DraftFile{file_}.put_in_place(DraftFile::kUnsynced), Failure); }
 
 }  // namespace

@@ -151,6 +151,8 @@ class ThroughLosses(TwoMaps):
         for node in everyone:
             self.kill(node)
         put_away = self.map.rename(self.folder / "put-away.map")
+        for copy in copies.values():
+            copy.with_stem(self.old).unlink()
         os.truncate(copies[frozen["name"]], 1000)
         for node in everyone:
             if node is not frozen:
@@ -170,6 +172,7 @@ class WithTheOldMapLost(TwoMaps):
         everyone = self.nodes
         for node in everyone:
             self.kill(node)
+            shutil.rmtree(Path(node["data"], "maps"))
         shutil.copy(self.next_map, self.map)
         for node in everyone:
             self.start(node)
@@ -183,6 +186,7 @@ class WithOneNodeUnfit(TwoMaps):
     def test_an_ingest_node_that_cannot_get_the_map_says_why_and_passes_pushes_on(self):
         unfit = self.node("ingest-2")
         folder = Path(unfit["data"], "maps")
+        shutil.rmtree(folder)
         folder.write_text("not a folder")
         done = run("map", "stage", self.next_map, "--url", self.url, "--timeout", 0)
         self.assertIn("the cluster goes on", done.stderr)

@@ -53,9 +53,11 @@ class Retention(ClusterTest):
             succeed("map", "stage", built, "--url", self.url)
             succeed("map", "switch", "--url", self.url)
 
+        first = {json.loads(succeed("map", "info", self.map, "--json"))["id"]}
+
         def most_mapped():
             listings = (Path(f"/proc/{node['pid']}/maps").read_text() for node in self.ingest_nodes())
-            return max(len(set(re.findall(r"/maps/(\w+)\.", listing))) for listing in listings)
+            return max(len(set(re.findall(r"/maps/(\w+)\.", listing)) - first) for listing in listings)
 
         wait_for("only the served and the previous map to stay", lambda: most_mapped() == 2)
 

@@ -26,6 +26,23 @@ class MapFolderTest : public testing::Test {
   const std::string later_ = map::Map::open(build("later.map", 3)).id();
 };
 
+TEST_F(MapFolderTest, ServesTheFirstMapFromACopyThatOutlastsItsFile) {
+  const map::Map first = folder_.library().initial();
+  fs::resize_file(data_ / "first.map", 0);
+  ASSERT_TRUE(folder_.reader_of(first.id())->read(0));
+  first.check_not_overwritten();
+
+  MapFolder restarted{build("first.map", 5), data_ / "maps"};
+  EXPECT_TRUE(restarted.reopen(first.id()));
+}
+
+TEST_F(MapFolderTest, CopiesTheFirstMapAgainIfTheCopyIsDamaged) {
+  const fs::path copy = MapFolder{data_ / "first.map", data_ / "other"}.place_for(folder_.library().initial().id());
+  fs::resize_file(copy, 100);
+  const MapFolder restarted{data_ / "first.map", data_ / "other"};
+  EXPECT_EQ(fs::file_size(copy), fs::file_size(data_ / "first.map"));
+}
+
 TEST_F(MapFolderTest, RemovesADamagedMap) {
   fs::resize_file(folder_.place_for(later_), 100);
   EXPECT_FALSE(folder_.reopen(later_));

@@ -350,6 +350,35 @@ TEST(Engine, ARouteThroughATownWhoseFeedHasStoppedIsDegraded) {
   EXPECT_GE(age_ms(), to_ms(11min)) << "by the lines that the last route has kept";
 }
 
+TEST(Engine, AMatrixIsAsOldAsAStalePlaceThatItsPathsCouldPass) {
+  const test::Town town{"A1>D>3>>E>>>B>>>F>>>>G>2C",
+                        {.column_m = 1000, .build = {.region_segments = 2, .leaf_junctions = 2}}};
+  Staged staged = stage(town.map(), 1, [](SegmentId) { return map::Speed::from_kmh(5); });
+  const auto snapshot = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+  std::vector<SquareFeed> places = snapshot::places_of(snapshot->manifest.seals(0));
+  const Square middle = Square::at(town.place('B'));
+  *std::ranges::find(places, middle, &SquareFeed::square) = {middle, to_ms(11min), false, 6000, 1};
+  for (auto& seal : *snapshot->manifest.mutable_seals()) snapshot::set_places(places, seal);
+  snapshot->index_places();
+  staged.snapshot = snapshot;
+  TestCluster cluster{town.map()};
+  cluster.put(staged);
+  const auto is_degraded = [&](TestNode& node, char target, int side) {
+    v1::MatrixRequest call;
+    for (int i = 0; i < side; ++i) {
+      *call.add_sources() = point_at(town.place('1'));
+      *call.add_targets() = point_at(town.place(target));
+    }
+    const v1::MatrixResponse reply = node.matrix(call).value();
+    EXPECT_EQ(reply.distances_m_size(), 0);
+    return reply.snapshot().degraded();
+  };
+  for (TestNode* node : {&cluster.whole(), &cluster.nodes[0]}) {
+    for (const int side : {1, 3, 60}) EXPECT_TRUE(is_degraded(*node, '2', side)) << side;
+    for (const int side : {1, 3}) EXPECT_FALSE(is_degraded(*node, '3', side)) << side;
+  }
+}
+
 TEST_F(Street, AnswersTheRestWhenAPointIsOffTheMap) {
   cluster.put(at_kmh(1, 36));
   *trip.add_sources() = point_at(Coordinate::from_degrees(0, 0));
