@@ -25,6 +25,8 @@ page.on('console', (message) =>
 const pixelOf = (place) => page.evaluate((at) => Object.values(map.project(at)), place);
 const click = async (place) => page.mouse.click(...(await pixelOf(place)));
 const choose = (label) => page.locator('label', {hasText: label}).click();
+// The page also asks which jams are running, at any time.
+const isJamOrder = (response) => /"jam /.test(response.request().postData() ?? '');
 const seconds = (clock) => clock.split(':').reduce((sum, part) => sum * 60 + Number(part), 0);
 
 // Waits until a layer has drawn so many features, counting only those of at most a given flow.
@@ -82,7 +84,7 @@ async function findsARoute() {
 async function aMistypedTokenCostsNothing() {
   await choose('Jam');
   await click(CENTRE);
-  await giveToken('not-the-secret', /Order/);
+  await giveToken('not-the-secret', isJamOrder);
   await page.locator('#login-wrong', {hasText: 'wrong'}).waitFor();
   await page.click('#login button[formnovalidate]');
   await page.waitForResponse((response) => /Status/.test(response.url()) && response.ok());
@@ -97,9 +99,9 @@ async function jamsTheRoadAndDirectionOfTheRoute() {
     await click(to);
     await page.locator('#detail', {hasText: /^for [68]\d\d m$/}).waitFor();
     await choose('Jam');
-    const ordered = page.waitForResponse((response) => /Order/.test(response.url()) && response.ok());
+    const ordered = page.waitForResponse((response) => isJamOrder(response) && response.ok());
     await click(from.map((degrees, axis) => degrees + 0.4 * (to[axis] - degrees)));
-    if (from === west) await giveToken(secret, /Order/);
+    if (from === west) await giveToken(secret, isJamOrder);
     const {line} = await (await ordered).json();
     const [along, across] = from[1] === to[1] ? ['lon', 'lat'] : ['lat', 'lon'];
     const at = (place, name) => place[name === 'lon' ? 0 : 1];
@@ -108,6 +110,38 @@ async function jamsTheRoadAndDirectionOfTheRoute() {
   }
   const layers = await page.evaluate(() => map.getLayersOrder());
   assert.ok(layers.findLastIndex((id) => id.startsWith('route')) < layers.indexOf('speeds'));
+  assert.ok(layers.findLastIndex((id) => id.startsWith('route')) < layers.indexOf('jams-28'));
+}
+
+async function aClickBesideAStreetTakesTheNearerDirection() {
+  await choose('Route');
+  await click(CENTRE);
+  for (const [below, heading] of [[3, 90], [4, 90], [5, 90], [-3, 270], [-4, 270], [-5, 270]]) {
+    const road = await page.evaluate(async (px) => {
+      const {view} = await import('/web/main.js');
+      return view.roadAt(map.unproject(map.project([10.0012, 45.002]).add({x: 0, y: px})).toArray());
+    }, below);
+    assert.equal(Math.round(road.heading), heading, `${below} px`);
+  }
+}
+
+async function aRouteForgetsAStartThatIsNoLongerShown() {
+  await choose('Match');
+  await click(CENTRE);
+  await page.locator('#answer').waitFor();
+  await choose('Route');
+  await click([10.005, 45.002]);
+  assert.equal((await page.evaluate(() => map.getSource('stops').getData())).features.length, 1);
+  await click(CENTRE);
+}
+
+async function aJamThatSomebodyElseEndsLeavesNoTrace() {
+  await choose('Jam');
+  await click(CENTRE);
+  await page.locator('#notice', {hasText: 'no simulated car'}).waitFor();
+  const headers = {Authorization: `Bearer ${secret}`};
+  assert.ok((await page.request.post(`${url}/kestrel.web.pb.Web/Order`, {headers, data: {line: 'clear'}})).ok());
+  for (const gone of ['#notice', '#end-jams']) await page.locator(gone).waitFor({state: 'hidden', timeout: 120_000});
 }
 
 async function jamsOutliveAReload() {
@@ -173,7 +207,7 @@ async function fitsAPhone() {
 // Asks for a trip within the jam's first segment, which no detour can shorten.
 async function showsAJam() {
   await choose('Jam');
-  const [ordered] = await Promise.all([page.waitForResponse(/Order/), click([10.001, 45])]);
+  const [ordered] = await Promise.all([page.waitForResponse(isJamOrder), click([10.001, 45])]);
   const {line: [start, next]} = await ordered.json();
   const along = (share) => ['lon', 'lat'].map((axis) => start[axis] + share * (next[axis] - start[axis]));
   await page.evaluate((center) => void map.jumpTo({center, zoom: 17}), along(0.5));
@@ -181,6 +215,8 @@ async function showsAJam() {
   await click(along(0.2));
   await click(along(0.8));
   await drawn('speeds', 1, 25);
+  // The pointer has rested on the road since before it slowed.
+  await page.locator('#tooltip p', {hasText: /^1?\d(\.5)? km\/h now/}).waitFor();
   // These 120 m take about 10 s in free flow.
   await page.locator('#headline', {hasText: /^(0:[3-5]|[1-9])/}).waitFor();
   await page.click('#end-jams');
@@ -200,7 +236,9 @@ const showsSpeeds = () => choose('Speeds');
 try {
   for (const step of [logIn, roadNamesStayText, ranksDrivers, findsARoute, roadsStayWhileTilesAreRefused,
     saysWhereAPickupWent, anAnswerAgesWhileItsNodeIsFrozen, aMistypedTokenCostsNothing,
-    jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, showsAJam, showsCellsAndRegions, showsSpeeds, fitsAPhone]) {
+    jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, aClickBesideAStreetTakesTheNearerDirection,
+    aRouteForgetsAStartThatIsNoLongerShown, aJamThatSomebodyElseEndsLeavesNoTrace, showsAJam,
+    showsCellsAndRegions, showsSpeeds, fitsAPhone]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

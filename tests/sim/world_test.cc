@@ -6,6 +6,7 @@
 
 #include "map/geometry.h"
 #include "sim/city.h"
+#include "support/town.h"
 
 namespace kestrel::sim {
 namespace {
@@ -92,6 +93,14 @@ TEST(Stretch, LiesOnTheRoadAndDirectionThatArePointedAt) {
     EXPECT_GE(stretch.length_m, 300);
   }
   EXPECT_FALSE(stretch_around(map, Coordinate::from_degrees(100, -40), {}, 600));
+}
+
+TEST(Stretch, DoesNotRunThroughARoundaboutIntoAnotherStreet) {
+  const auto make_round = [](std::string_view name, map::Segment& segment) {
+    if (name == "BC") segment.flags |= map::Segment::kRoundabout;
+  };
+  const test::Town town{"A>1>B>C>>>D", {.edit = make_round}};
+  EXPECT_EQ(stretch_around(town.map(), town.place('1'), 90, 600).value().segments, std::vector{town.segment("AB")});
 }
 
 TEST(World, AWeightHoldsTheMeanWaitAtTheLight) {

@@ -82,6 +82,9 @@ std::optional<Stretch> stretch_around(const map::Map& map, Coordinate place, std
   Stretch stretch;
   const auto extend = [&](SegmentId id, bool in_front) {
     if (!id.valid() || std::ranges::count(stretch.segments, id) > 0) return false;
+    // The straightest way off a roundabout is often the cross street.
+    const auto is_round = [&](SegmentId one) { return map.segment(one).has(map::Segment::kRoundabout); };
+    if (is_round(id) != is_round(middle.segment)) return false;
     stretch.segments.insert(in_front ? stretch.segments.begin() : stretch.segments.end(), id);
     stretch.length_m += map.segment(id).length_cm / 100.0;
     return true;

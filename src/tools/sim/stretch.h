@@ -37,7 +37,7 @@ std::optional<Stretch> stretch_from(const map::Map& map, SegmentId first, double
 std::optional<Stretch> main_road_near(const Places& places, Coordinate place, double length_m, Random& random);
 
 // A stretch with its middle at `place`, along the nearest road within 1 km. With a heading it is the road and direction
-// that a driver there would be placed on. It is shorter than `length_m` where the road ends.
+// that a driver there would be placed on. It is shorter than `length_m` where the road ends or meets a roundabout.
 std::optional<Stretch> stretch_around(const map::Map& map, Coordinate place, std::optional<float> heading,
                                       double length_m);
 

@@ -6,28 +6,57 @@ import {lineFeature, toLonLat} from './geo.js';
 const JAM_SECONDS = 300;
 // Enough to show as a backlog on a laptop.
 const BURST_PROBES = 500_000;
+// Somebody else may end a jam.
+const LIST_EVERY_MS = 3000;
+const BURST_NOTICE_MS = 15_000;
+const JAM_NOTICE = 'The glowing road is jammed one way for 5 minutes. Kestrel learns of it only from drivers’ fixes, ' +
+  'so nothing changes on a road that no simulated car drives.';
+const BURST_NOTICE = `A crowd was told to upload ${BURST_PROBES.toLocaleString('en')} fixes. Watch the Cluster panel.`;
+
+/** @param {string} notice */
+function withdraw(notice) {
+  if (byId('notice').textContent === notice) show('notice', '');
+}
 
 /**
  * @param {import('./map_view.js').MapView} view
  * @returns {Record<string, Tool>}
  */
 export function demoTools(view) {
-  let nextEnd = 0;
+  let nextListing = 0;
+  let burstEnd = 0;
+  let orders = 0;
+
+  /** @param {NonNullable<Replies['Order']['jams']>} jams */
+  function showJams(jams) {
+    view.draw('jams', jams.map((running) => lineFeature(running.line.map(toLonLat))));
+    byId('end-jams').hidden = jams.length === 0;
+    if (jams.length === 0) withdraw(JAM_NOTICE);
+  }
 
   /**
    * Every reply lists the jams that are running, whoever ordered them.
    * @param {string} line
    */
-  async function order(line, quiet = false) {
-    const {jams = []} = await call('Order', {line}, {quiet});
-    view.draw('jams', jams.map((running) => lineFeature(running.line.map(toLonLat))));
-    byId('end-jams').hidden = jams.length === 0;
-    clearTimeout(nextEnd);
-    if (jams.length > 0) nextEnd = setTimeout(listJams, 1000 * (1 + Math.min(...jams.map(({leftS = 0}) => leftS))));
+  async function order(line) {
+    const {jams = []} = await call('Order', {line});
+    ++orders;
+    showJams(jams);
+    listLater();
   }
 
-  function listJams() {
-    order('jams', true).catch(() => undefined);
+  function listLater() {
+    clearTimeout(nextListing);
+    nextListing = setTimeout(listJams, LIST_EVERY_MS);
+  }
+
+  // No jam glows while the simulator cannot say that it runs.
+  async function listJams() {
+    const ordersBefore = orders;
+    const reply = await call('Order', {line: 'jams'}, {quiet: true}).catch(() => undefined);
+    if (orders !== ordersBefore) return;
+    showJams(reply?.jams ?? []);
+    if (reply ? reply.jams : orders > 0) listLater();
   }
 
   /** @param {LonLat} clicked */
@@ -35,7 +64,7 @@ export function demoTools(view) {
     const road = view.roadAt(clicked);
     const heading = road?.heading === undefined ? '' : ` heading=${road.heading.toFixed(0)}`;
     await order(`jam ${road?.place ?? clicked}${heading} seconds=${JAM_SECONDS}`);
-    show('notice', 'The glowing road is jammed one way for 5 minutes. Kestrel learns of it only from drivers’ fixes.');
+    show('notice', JAM_NOTICE);
   }
 
   async function endJams() {
@@ -46,7 +75,9 @@ export function demoTools(view) {
   /** @param {LonLat} place */
   async function burst(place) {
     await order(`burst ${place} probes=${BURST_PROBES}`);
-    show('notice', `A crowd is uploading ${BURST_PROBES.toLocaleString('en')} fixes at once. Watch the Cluster panel.`);
+    show('notice', BURST_NOTICE);
+    clearTimeout(burstEnd);
+    burstEnd = setTimeout(() => withdraw(BURST_NOTICE), BURST_NOTICE_MS);
   }
 
   byId('end-jams').onclick = () => endJams().catch((problem) => show('notice', messageOf(problem)));

@@ -10,6 +10,7 @@ const FIRST_ZOOM = 13;
 const PANEL_PX = 330;
 // A click so near to the route means the route.
 const ON_ROUTE_PX = 12;
+const NEAR_ROAD_PX = 5;
 
 maplibre.addProtocol(TILE_SCHEME, async ({url}, {signal}) =>
   ({data: await fetchTile(url.replace(`${TILE_SCHEME}://`, 'web/tiles/'), signal)}));
@@ -21,8 +22,10 @@ function linesOf({geometry}) {
 }
 
 export class MapView {
-  /** @type {GeoJSON.Feature[]} */
-  #route = [];
+  /** @type {Record<string, GeoJSON.Feature[]>} */
+  #drawn = {route: []};
+  /** @type {{x: number, y: number} | undefined} */
+  #pointer;
 
   /** @param {Replies['Overview']} overview */
   constructor(overview) {
@@ -39,7 +42,8 @@ export class MapView {
       attributionControl: false,
     });
     this.map.on('mousemove', ({point}) => this.#describeRoadAt(point));
-    this.map.on('mouseout', () => (byId('tooltip').hidden = true));
+    this.map.on('mouseout', () => this.#describeRoadAt(undefined));
+    this.map.on('idle', () => this.#describeRoadAt(this.#pointer));
     this.map.getCanvas().style.cursor = 'crosshair';
 
     byId('ramp').style.background = `linear-gradient(to right, ${RAMP.map(([flow, colour]) => `${colour} ${flow}%`)})`;
@@ -61,8 +65,13 @@ export class MapView {
    * @param {GeoJSON.Feature[]} features
    */
   draw(source, features) {
-    if (source === 'route') this.#route = features;
+    this.#drawn[source] = features;
     /** @type {maplibre.GeoJSONSource} */ (this.map.getSource(source)).setData({type: 'FeatureCollection', features});
+  }
+
+  /** @param {GeoJSON.Feature[]} features As they were given to `draw`. */
+  shows(features) {
+    return Object.values(this.#drawn).includes(features);
   }
 
   /**
@@ -72,7 +81,7 @@ export class MapView {
    */
   roadAt(clicked) {
     const pixel = this.map.project(clicked);
-    const onRoute = nearestOn(this.#route.flatMap(linesOf), clicked);
+    const onRoute = nearestOn(this.#drawn.route.flatMap(linesOf), clicked);
     if (onRoute && this.map.project(onRoute.place).dist(pixel) <= ON_ROUTE_PX) return onRoute;
     const road = this.#roadUnder(pixel);
     const onRoad = road && nearestOn(linesOf(road), clicked);
@@ -92,23 +101,30 @@ export class MapView {
     byId('scale').hidden = chosen !== 'speeds';
   }
 
-  /** @param {{x: number, y: number}} point */
+  /**
+   * Looks ever further, since a query gives the topmost road first and not the nearest.
+   * @param {{x: number, y: number}} point
+   */
   #roadUnder({x, y}) {
-    const nearest = (/** @type {number} */ px) => this.map.queryRenderedFeatures([[x - px, y - px], [x + px, y + px]])
-      .find((feature) => feature.sourceLayer === 'roads' && feature.layer.type === 'line');
-    return nearest(0.5) ?? nearest(5);
+    for (let px = 0.5; px <= NEAR_ROAD_PX; px += 0.5) {
+      const road = this.map.queryRenderedFeatures([[x - px, y - px], [x + px, y + px]])
+        .find((feature) => feature.sourceLayer === 'roads' && feature.layer.type === 'line');
+      if (road) return road;
+    }
+    return undefined;
   }
 
-  /** @param {{x: number, y: number}} point */
-  #describeRoadAt({x, y}) {
-    const road = this.map.isMoving() ? undefined : this.#roadUnder({x, y});
+  /** @param {{x: number, y: number} | undefined} point */
+  #describeRoadAt(point) {
+    this.#pointer = point;
+    const road = point && !this.map.isMoving() ? this.#roadUnder(point) : undefined;
     const tooltip = byId('tooltip');
     tooltip.hidden = !road;
-    if (!road) return;
+    if (!point || !road) return;
     const {name = '', ...numbers} = road.properties;
     tooltip.replaceChildren(element('strong', '', name), element('p', 'faint', describe(numbers)));
-    tooltip.style.left = `${x + 14}px`;
-    tooltip.style.top = `${y + 14}px`;
+    tooltip.style.left = `${point.x + 14}px`;
+    tooltip.style.top = `${point.y + 14}px`;
   }
 }
 

@@ -11,6 +11,8 @@ import * as units from './units.js';
 export function routeTool(view, question) {
   /** @type {LonLat[]} */
   let stops = [];
+  /** @type {GeoJSON.Feature[]} */
+  let marks = [];
 
   /** @param {LonLat[]} ends */
   async function ask(ends) {
@@ -27,8 +29,10 @@ export function routeTool(view, question) {
   return {
     hint: 'Click a start, and then a destination.',
     click(place) {
-      const ends = (stops = stops.length === 1 ? [...stops, place] : [place]);
-      view.draw('stops', ends.map((stop, index) => pointFeature(stop, {label: 'AB'[index], fill: '#ffb454'})));
+      // Another tool may have drawn its own stops since.
+      const ends = (stops = stops.length === 1 && view.shows(marks) ? [...stops, place] : [place]);
+      marks = ends.map((stop, index) => pointFeature(stop, {label: 'AB'[index], fill: '#ffb454'}));
+      view.draw('stops', marks);
       return question.set(ends.length === 2 ? () => ask(ends) : undefined);
     },
   };

@@ -149,9 +149,9 @@ export function mapStyle() {
     },
     layers: [
       {id: 'ground', type: 'background', paint: {'background-color': GROUND}},
-      line('jams', '#ff2d5570', 28, 14),
       // The route is an outline, so that its roads keep their colours.
       line('route', ACCENT, 14), line('route', GROUND, 9),
+      line('jams', '#ff2d5570', 28, 14),
       roads('speeds', 'speeds', SPEED_COLOUR),
       roads('regions', 'cells', colourBy('region')),
       roads('cells', 'cells', colourBy('cell')),
