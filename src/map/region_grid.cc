@@ -112,4 +112,15 @@ std::span<const RegionGrid::Run> RegionGrid::runs_in(int row) const {
   return {runs_.data() + first_run_[index], runs_.data() + first_run_[index + 1]};
 }
 
+std::vector<Coordinate> RegionGrid::corners_in(Square square) {
+  constexpr int kAcross = 1 << (Square::kUnitBits - kSquareBits);
+  std::vector<Coordinate> corners;
+  corners.reserve(size_t{kAcross} * kAcross);
+  for (int part = 0; part < kAcross * kAcross; ++part) {
+    corners.push_back({(square.column() * kAcross + part % kAcross) * (1 << kSquareBits),
+                       (square.row() * kAcross + part / kAcross) * (1 << kSquareBits)});
+  }
+  return corners;
+}
+
 }  // namespace kestrel::map

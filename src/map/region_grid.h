@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/geo.h"
 #include "base/ids.h"
+#include "base/square.h"
 
 namespace kestrel::map {
 
@@ -39,6 +40,9 @@ class RegionGrid {
   // Every region with a segment within kMarginM of `place`, and perhaps some up to a square further away. The one
   // with the most road in the place's square comes first. Empty far from any road.
   std::span<const RegionId> near(Coordinate place) const;
+
+  // A point in each of the grid's squares within a larger one.
+  static std::vector<Coordinate> corners_in(Square square);
 
   // The region that `place` most likely snaps to. Not valid far from any road.
   RegionId at(Coordinate place) const {

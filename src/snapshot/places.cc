@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/timers.h"
 
@@ -113,8 +114,19 @@ void set_places(std::span<const SquareFeed> places, pb::Seal& seal) {
   }
 }
 
-// The new region hears another share of each place, so a living place learns its usual volume afresh.
-void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start) {
+// At its edges the new region hears another share of each place. A living place there learns its usual volume afresh,
+// up to what it was.
+void inherit_places(std::span<const pb::Seal* const> sources, const std::function<bool(Square)>& gets_all,
+                    pb::Seal& start) {
+  std::map<Square, bool> known;
+  const auto is_inside = [&](Square square) {
+    for (int near = 0; near < 9; ++near) {
+      const auto [entry, is_new] = known.try_emplace(square.moved(near / 3 - 1, near % 3 - 1));
+      if (is_new) entry->second = gets_all(entry->first);
+      if (!entry->second) return false;
+    }
+    return true;
+  };
   std::vector<Candidate> all;
   for (const pb::Seal* source : sources) {
     const auto behind_start = std::chrono::milliseconds{start.fixes_unix_ms() - source->fixes_unix_ms()};
@@ -126,7 +138,7 @@ void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start) {
   for (const Candidate& one : all) {
     SquareFeed& place = places.emplace_back(one.place);
     if (one.as_of) place.lag_ms = std::max<int64_t>(to_ms(Instant{} - *one.as_of), 0);
-    if (one.silent_ms < to_ms(timers::kStarvedAfter) / 3) place = {place.square, place.lag_ms, place.undated};
+    if (one.silent_ms < to_ms(timers::kStarvedAfter) / 3 && !is_inside(place.square)) place.minutes = 0;
   }
   set_places(places, start);
 }

@@ -1,6 +1,7 @@
 // The times of a snapshot's places: their stored form, and the index by which answers are dated.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -17,7 +18,9 @@ std::vector<SquareFeed> places_of(const pb::Seal& seal);
 void set_places(std::span<const SquareFeed> places, pb::Seal& seal);
 
 // Gives the seal that a region of another map starts from the places of the seals that it overlaps.
-void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start);
+// `gets_all` says whether the region gets every fix in a square.
+void inherit_places(std::span<const pb::Seal* const> sources, const std::function<bool(Square)>& gets_all,
+                    pb::Seal& start);
 
 // The places that usually have a feed worth an operator's attention, and whose feed has stopped, collapsed or is late.
 struct Famine {

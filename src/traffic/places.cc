@@ -14,6 +14,7 @@ constexpr float kFaint = 1.F / 16;
 constexpr float kWaitMemoryS = 20;
 // Later fixes are a backlog, which says nothing of the usual volume.
 constexpr int64_t kTimelyMs = 120'000;
+constexpr int64_t kPromptMs = 30'000;
 constexpr int64_t kFedForMs = 20'000;
 constexpr int64_t kStarvedAfterMs = to_ms(timers::kStarvedAfter);
 constexpr int64_t kForgottenAfterMs = 24 * 3'600'000;
@@ -90,6 +91,7 @@ void Places::add(std::span<const Fix> fixes, int64_t received_unix_ms) {
       source.lateness_ms[slot] = static_cast<int32_t>(lateness_ms);
       source.own_unix_ms[slot] = received_unix_ms - lateness_ms;
     }
+    if (lateness_ms <= kPromptMs) source.prompt.add({1, static_cast<double>(received_unix_ms - lateness_ms)}, 1);
     source.timely += lateness_ms <= kTimelyMs;
     source.received_unix_ms = std::max(source.received_unix_ms, received_unix_ms);
   }
@@ -128,6 +130,7 @@ std::map<Square, Places::Heard> Places::spread_sources() {
         Heard& heard = all[square.moved(row, column)];
         heard.fixes += weight * static_cast<float>(source.fixes);
         heard.timely += weight * static_cast<float>(source.timely);
+        heard.prompt.add(source.prompt, weight);
         heard.received_unix_ms = std::max(heard.received_unix_ms, source.received_unix_ms);
         heard.own_unix_ms.emplace_back(own_unix_ms, weight * static_cast<float>(source.fixes));
         heard.lateness_ms.emplace_back(sample[sample.size() / 2], weight * static_cast<float>(source.fixes));
@@ -135,6 +138,7 @@ std::map<Square, Places::Heard> Places::spread_sources() {
     }
     source.fixes = source.timely = 0;
     source.received_unix_ms = 0;
+    source.prompt = {};
   }
   return all;
 }
@@ -142,13 +146,8 @@ std::map<Square, Places::Heard> Places::spread_sources() {
 bool Places::has_roads(Square square) {
   const auto [known, is_new] = has_roads_.try_emplace(square, false);
   if (!is_new) return known->second;
-  constexpr int kBits = map::RegionGrid::kSquareBits;
-  constexpr int kAcross = 1 << (Square::kUnitBits - kBits);
-  for (int part = 0; part < kAcross * kAcross; ++part) {
-    const Coordinate corner{(square.column() * kAcross + part % kAcross) * (1 << kBits),
-                            (square.row() * kAcross + part / kAcross) * (1 << kBits)};
-    known->second |= !map_.region_grid().near(corner).empty();
-  }
+  const auto is_near_road = [&](Coordinate corner) { return !map_.region_grid().near(corner).empty(); };
+  known->second = std::ranges::any_of(map::RegionGrid::corners_in(square), is_near_road);
   return known->second;
 }
 
@@ -166,7 +165,13 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   place.usual.add(heard.timely, elapsed_s);
   if (!is_fed) return;
 
-  const int64_t own_unix_ms = heard.time_unix_ms();
+  // Old fixes that come beside a feed that goes on say nothing about it. A few prompt phones in a late feed are no such
+  // feed, as the place's time then was not recent before, or they are too few.
+  const bool goes_on = !place.undated && place.time_ms >= clock_ms_ - 2 * kPromptMs && place.usual.minutes() > 0 &&
+                       heard.prompt.fixes > kLeastShare * place.usual.per_minute() / 60 * elapsed_s;
+  int64_t own_unix_ms = heard.time_unix_ms();
+  if (goes_on && heard.prompt.fixes < 2.0 / 3 * heard.fixes)
+    own_unix_ms = std::max(own_unix_ms, heard.prompt.mean_unix_ms());
   const int64_t time_ms = clock_ms_ - std::max<int64_t>(now_unix_ms - own_unix_ms, 0);
   place.fixes = place.waited_s = 0;
   place.fed_ms = clock_ms_;

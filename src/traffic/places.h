@@ -50,6 +50,18 @@ class Places {
   Memory memory() const;
 
  private:
+  // Fixes that came with little delay.
+  struct Prompt {
+    void add(const Prompt& more, double weight) {
+      fixes += weight * more.fixes;
+      sum_unix_ms += weight * more.sum_unix_ms;
+    }
+    int64_t mean_unix_ms() const { return static_cast<int64_t>(sum_unix_ms / fixes); }
+
+    double fixes = 0;
+    double sum_unix_ms = 0;
+  };
+
   // The fixes in one square.
   struct Source {
     bool repeats_a_loner(const Fix& fix);
@@ -63,6 +75,7 @@ class Places {
     // The rest is of this round. The arrays are an even sample.
     uint32_t fixes = 0;
     uint32_t timely = 0;
+    Prompt prompt;
     int64_t received_unix_ms = 0;
     std::array<int32_t, 15> lateness_ms{};
     std::array<int64_t, 15> own_unix_ms{};
@@ -74,6 +87,7 @@ class Places {
 
     float fixes = 0;
     float timely = 0;
+    Prompt prompt;
     int64_t received_unix_ms = 0;
     // With each square's weight: its median lateness, and when all but its last few fixes had been taken.
     std::vector<std::pair<int64_t, float>> lateness_ms;

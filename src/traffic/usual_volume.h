@@ -16,17 +16,22 @@ constexpr float kLeastShare = 0.1F;
 class UsualVolume {
  public:
   UsualVolume() = default;
-  UsualVolume(float per_minute, size_t minutes) : past_(std::min(minutes, kMinutes), per_minute), usual_(per_minute) {}
+  // With no minutes, the volume is only the most that the first minute may teach.
+  UsualVolume(float per_minute, size_t minutes)
+      : past_(std::min(minutes, kMinutes), per_minute),
+        usual_(per_minute),
+        most_at_first_(per_minute > 0 ? per_minute : INFINITY) {}
 
   void add(float fixes, float elapsed_s) {
     fixes_ += fixes;
     elapsed_s_ += elapsed_s;
-    if (past_.empty()) usual_ = std::max(usual_, fixes_);
+    if (past_.empty()) usual_ = std::max(usual_, std::min(fixes_, most_at_first_));
     if (elapsed_s_ < 60) return;
     const float per_minute = fixes_ * 60 / elapsed_s_;
     fixes_ = elapsed_s_ = 0;
     last_minute_ = per_minute;
-    if (per_minute >= kLeastShare * usual_ || past_.empty()) return learn(per_minute);
+    if (past_.empty()) return learn(std::min(per_minute, most_at_first_));
+    if (per_minute >= kLeastShare * usual_) return learn(per_minute);
     starved_.push_back(per_minute);
     if (starved_.size() < kFallMinutes) return;
     const std::vector<float> latest{starved_.end() - kFallMinutes, starved_.end()};
@@ -64,6 +69,7 @@ class UsualVolume {
 
   std::vector<float> past_;
   float usual_ = 0;
+  float most_at_first_ = INFINITY;
   float last_minute_ = INFINITY;
   float fixes_ = 0;
   float elapsed_s_ = 0;

@@ -1,6 +1,7 @@
 """What nodes no longer need leaves their disks and their memory, and what they do need outlasts their disks."""
 
 import contextlib
+import json
 import os
 import re
 import shutil

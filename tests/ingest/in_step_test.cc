@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "ingest/owner/slices.h"
 #include "traffic/fix.h"
 
 namespace kestrel::ingest {
@@ -70,6 +71,27 @@ TEST_F(InStep, AStepOfTheCalendarHoldsNothingBack) {
   add_log(kQuiet, {0, -3600});
   keep_logs_in_step(read_, {});
   EXPECT_EQ(read_.items.size(), 3);
+}
+
+TEST_F(InStep, ASliceHasTheEarliestBatchesOfAllLogsAndCoversOnlyThose) {
+  add_log(kBusy, {0, 2, -3600, 6});
+  add_log(kQuiet, {1, 5});
+  const store::RegionRead slice = take_slice(read_, 4);
+  EXPECT_EQ(slice.coverage.of(kBusy).index, 3);
+  EXPECT_EQ(slice.coverage.of(kQuiet).index, 1);
+  EXPECT_TRUE(slice.more);
+  EXPECT_EQ(fixes_in(slice), 4);
+  EXPECT_EQ(fixes_in(read_), 2);
+  EXPECT_EQ(take_slice(read_, 0).items.at(0).receipt.writer, kQuiet);
+}
+
+TEST(SliceSize, GrowsWhileFixesAreCheapAndFallsAtOnceWhenTheyAreNot) {
+  SliceSize size;
+  EXPECT_LE(size.fixes(), 20'000);
+  for (int slice = 0; slice < 2; ++slice) size.learn(size.fixes(), size.fixes() * 1us);
+  EXPECT_GE(size.fixes(), 300'000);
+  size.learn(size.fixes(), size.fixes() * 50us);
+  EXPECT_LE(size.fixes(), 20'000);
 }
 
 }  // namespace

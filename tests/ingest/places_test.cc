@@ -50,6 +50,12 @@ class PlacesTest : public testing::Test {
   }
 
   void take_over(bool undated = false) { tracker_.emplace(town_.map(), RegionId{0}, 1, seal_, undated); }
+  void switch_maps(bool inside_region) {
+    const snapshot::pb::Seal old = seal_;
+    seal_.clear_places();
+    snapshot::inherit_places(std::array{&old}, [&](Square) { return inside_region; }, seal_);
+    take_over();
+  }
   int64_t now_ms() const { return kStartMs + second_ * 1000 + calendar_step_ms_; }
 
   snapshot::PlaceIndex index(const std::vector<snapshot::pb::Seal>& seals) const {
@@ -237,14 +243,48 @@ TEST_F(PlacesTest, ASwitchOfMapsKeepsAStarvedPlaceOld) {
   run_for(3min);
   fleets_['A'] = {4};
   run_for(2min);
-  snapshot::pb::Seal start = seal_;
-  start.clear_places();
-  snapshot::inherit_places(std::array{&std::as_const(seal_)}, start);
-  seal_ = start;
-  take_over();
+  switch_maps(/*inside_region=*/false);
   run_for(9min);
   EXPECT_NEAR(age_s('A'), 660, 6);
   EXPECT_LT(age_s('C'), 2);
+}
+
+TEST_F(PlacesTest, ABurstJustAfterASwitchOfMapsDoesNotBecomeUsual) {
+  for (const bool inside_region : {false, true}) {
+    fleets_['A'] = {40};
+    run_for(3min);
+    switch_maps(inside_region);
+    fleets_['A'] = {4000};
+    run_for(30s);
+    fleets_['A'] = {40};
+    run_for(3min);
+    EXPECT_LT(age_s('A'), 6) << inside_region;
+  }
+}
+
+TEST_F(PlacesTest, ACollapseJustAfterASwitchOfMapsShows) {
+  run_for(3min);
+  switch_maps(/*inside_region=*/true);
+  fleets_['A'] = {4};
+  run_for(11min);
+  EXPECT_NEAR(age_s('A'), 660, 6);
+}
+
+TEST_F(PlacesTest, OldFixesBesideALivingFeedDoNotAgeIt) {
+  fleets_ = {{'A', {40}}};
+  run_for(2min);
+  fleets_['B'] = {.cars = 2000, .late_s = 900};
+  run_for(11min);
+  EXPECT_LT(age_s('A'), 6);
+  fleets_['A'] = {1};
+  run_for(11min);
+  EXPECT_GT(age_s('A'), 600);
+}
+
+TEST_F(PlacesTest, AFewPromptPhonesMakeNoLateFeedFresh) {
+  fleets_ = {{'D', {20}}, {'E', {.cars = 400, .late_s = 700}}};
+  run_for(11min);
+  EXPECT_NEAR(age_s('D'), 700, 6);
 }
 
 TEST(LossWatch, SpeaksWhileMostProbesAreLost) {

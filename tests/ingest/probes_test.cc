@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "ingest/intake/admission.h"
 #include "ingest/intake/receipt.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -175,6 +176,45 @@ TEST(Admission, TellsSendersToWaitOnlyForTheRegionThatIsTooFarBehind) {
   EXPECT_FALSE(admits({20, 20, 1}, 1));
   snapshot.manifest.mutable_seals(0)->set_owner(7);
   EXPECT_TRUE(admits({20, 20, 1}, 1));
+}
+
+double extra_work_for_each_fix_s(int gap_s, int ingest_nodes, int fixes = 50) {
+  std::vector<SparseDrivers> nodes(ingest_nodes);
+  Random random{1};
+  double seconds = 0;
+  for (int64_t step = 0; step < fixes; ++step) {
+    for (traffic::DriverHash driver = 0; driver < 6400; ++driver) {
+      seconds += nodes[random.below(ingest_nodes)].extra_work_s({driver, 1'800'000'000'000 + step * gap_s * 1000});
+    }
+  }
+  return seconds / (fixes * 6400);
+}
+
+TEST(SparseDrivers, AreToldFromOthersWhoseFixesGoToSeveralNodes) {
+  for (const int nodes : {1, 3, 5}) {
+    EXPECT_LT(extra_work_for_each_fix_s(4, nodes), 1e-6) << nodes;
+    EXPECT_GT(extra_work_for_each_fix_s(70, nodes), 30e-6) << nodes;
+  }
+}
+
+TEST(SparseDrivers, AreToldFromTheirSecondFixOn) {
+  test::expect_known_bug("traffic-costly-burst-outlasts-two-minutes", extra_work_for_each_fix_s(70, 1, 4) > 30e-6);
+}
+
+TEST(PromisedWork, IsLimitedForEachOwnerUntilASnapshotHasIt) {
+  snapshot::Snapshot snapshot = snapshot_of(3);
+  snapshot.manifest.mutable_seals(2)->set_owner(7);
+  PromisedWork promised;
+  const Instant now = Instant{} + 1h;
+  const auto admits = [&](uint32_t region) {
+    return promised.admit(std::array{ExtraWork{RegionId{region}, 5}}, &snapshot, now);
+  };
+  for (int batch = 0; batch < 3; ++batch) EXPECT_TRUE(admits(0));
+  EXPECT_GT(admits(1).error().retry_after, 0s);
+  EXPECT_TRUE(admits(2));
+  EXPECT_TRUE(promised.admit({}, &snapshot, now));
+  snapshot.freshness[RegionId{0}].complete_as_of = now + 1s;
+  EXPECT_TRUE(admits(1));
 }
 
 }  // namespace

@@ -11,6 +11,8 @@ namespace kestrel::ingest {
 namespace {
 
 constexpr double kMaxSpeedMS = 150;
+// For a fix. Admission allows for that much.
+constexpr float kUsualWorkS = 5e-6F;
 
 static_assert(to_ms(kMaxProbeAge) <= traffic::kPackedTimeRangeMs);
 
@@ -86,8 +88,8 @@ void read_probe(protozero::pbf_reader fields, v1::Probe& probe) {
 // Sorts one batch's probes into its regions' parts. A thread may have only one at a time.
 class Packer {
  public:
-  Packer(const map::Map& map, int64_t now_unix_ms, const DriverHasher& hash_driver)
-      : map_(map), now_unix_ms_(now_unix_ms), hash_driver_(hash_driver), packed_(thread_parts()) {
+  Packer(const map::Map& map, int64_t now_unix_ms, const DriverHasher& hash_driver, SparseDrivers* sparse)
+      : map_(map), now_unix_ms_(now_unix_ms), hash_driver_(hash_driver), sparse_(sparse), packed_(thread_parts()) {
     packed_.resize(map.regions().size());
     for (std::string& part : packed_) part.clear();
   }
@@ -110,7 +112,12 @@ class Packer {
       regions.push_back(region);
       parts.push_back({region, packed_[region]});
     }
-    return {store::Entry{parts, stored_key}, std::move(regions), std::move(reply_)};
+    std::vector<ExtraWork> extra_work;
+    for (const auto& [region, seconds] : extra_work_s_) {
+      const size_t fixes = packed_[region].size() / traffic::kPackedFixBytes;
+      if (seconds > kUsualWorkS * static_cast<float>(fixes)) extra_work.push_back({region, seconds});
+    }
+    return {store::Entry{parts, stored_key}, std::move(regions), std::move(reply_), std::move(extra_work)};
   }
 
  private:
@@ -130,13 +137,18 @@ class Packer {
       return {};
     }
     for (const RegionId region : near) traffic::pack_fix(*fix, now_unix_ms_, packed_[region]);
+    if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(*fix) : 0; seconds > 0) {
+      for (const RegionId region : near) extra_work_s_[region] += seconds;
+    }
     return {};
   }
 
   const map::Map& map_;
   const int64_t now_unix_ms_;
   const DriverHasher& hash_driver_;
+  SparseDrivers* sparse_;
   IdVector<RegionId, std::string>& packed_;
+  std::map<RegionId, float> extra_work_s_;
   v1::PushProbesResponse reply_;
   int count_ = 0;
 };
@@ -173,16 +185,16 @@ std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& f
 }
 
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
-                               MapKey stored_key, const DriverHasher& hash_driver) {
+                               MapKey stored_key, const DriverHasher& hash_driver, SparseDrivers* sparse) {
   if (request.probes_size() > kMaxProbesInBatch) return too_many(request.probes_size());
-  Packer packer{map, now_unix_ms, hash_driver};
+  Packer packer{map, now_unix_ms, hash_driver, sparse};
   for (const v1::Probe& probe : request.probes()) packer.add(probe);
   return packer.finish(stored_key);
 }
 
 Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, int64_t now_unix_ms,
-                                       MapKey stored_key, const DriverHasher& hash_driver) {
-  Packer packer{map, now_unix_ms, hash_driver};
+                                       MapKey stored_key, const DriverHasher& hash_driver, SparseDrivers* sparse) {
+  Packer packer{map, now_unix_ms, hash_driver, sparse};
   v1::Probe probe;
   int count = 0;
   try {

@@ -6,6 +6,8 @@
 
 #include "base/clock.h"
 #include "ingest/intake/driver_hasher.h"
+#include "ingest/intake/promised_work.h"
+#include "ingest/intake/sparse_drivers.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/map.h"
 #include "store/entry.h"
@@ -35,13 +37,17 @@ struct PackedBatch {
   std::vector<RegionId> regions;
   // Without its receipt.
   v1::PushProbesResponse reply;
+  // For the parts that are much slower to match than usual.
+  std::vector<ExtraWork> extra_work;
 };
 
 // A bad probe costs the batch nothing but itself. Fails only if there are too many.
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
-                               MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {});
+                               MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {},
+                               SparseDrivers* sparse = nullptr);
 // The same for a request in protobuf's binary form, which it reads one probe at a time. Fails too if that is malformed.
 Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, int64_t now_unix_ms,
-                                       MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {});
+                                       MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {},
+                                       SparseDrivers* sparse = nullptr);
 
 }  // namespace kestrel::ingest

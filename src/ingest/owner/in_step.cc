@@ -15,11 +15,6 @@ constexpr int64_t kHarmlessLeadMs = 500;
 // A log leads by as long as its writer was down. A lead longer than any backlog comes from a step of the calendar.
 constexpr int64_t kImpossibleLeadMs = 600'000;
 
-int64_t received_ms(const store::RegionRead::Item& item) {
-  std::vector<traffic::Fix> none;
-  return traffic::unpack_fixes(item.bytes.substr(0, traffic::kPartHeaderBytes), none).value_or(0);
-}
-
 // How far in time the read gets in each log that has more to read.
 std::map<store::MemberId, int64_t> times_reached_ms(const store::RegionRead& read) {
   std::map<store::MemberId, int64_t> reached_ms;
@@ -32,6 +27,11 @@ std::map<store::MemberId, int64_t> times_reached_ms(const store::RegionRead& rea
 }
 
 }  // namespace
+
+int64_t received_ms(const store::RegionRead::Item& item) {
+  std::vector<traffic::Fix> none;
+  return traffic::unpack_fixes(item.bytes.substr(0, traffic::kPartHeaderBytes), none).value_or(0);
+}
 
 void keep_logs_in_step(store::RegionRead& read, const store::Coverage& from) {
   if (!read.more) return;

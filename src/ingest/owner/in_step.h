@@ -4,6 +4,9 @@
 
 namespace kestrel::ingest {
 
+// By the calendar of the ingest node that took the batch.
+int64_t received_ms(const store::RegionRead::Item& item);
+
 // A driver's batches are spread over all logs, and the matcher drops a fix that a later one has overtaken. A read that
 // stops at its size limit gets further in time in a quiet log than in a busy one, so this hands back whatever runs
 // ahead, to be read again. `from` is the cursor that the read began at.

@@ -19,6 +19,7 @@ constexpr Duration kCatchUp = 300ms;
 constexpr Duration kFirstCatchUp = 1500ms;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;
+constexpr uint64_t kFewFixes = 5'000;
 
 net::Task<> put_blob(store::StoreClient& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
   Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
@@ -78,7 +79,7 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
     const ScopeExit charge{[&, started = loop.now()] { *busy_s += to_seconds(loop.now() - started); }};
     return job();
   };
-  const bool is_live = has_sealed_ && !reader_.behind_since();
+  const bool is_live = has_sealed_ && !has_backlog_;
   const bool is_new = scope_.now() - started_ < timers::kLostOwnersProbesInSnapshotWithin;
   using enum Workers::Pace;
   return shop_.workers.run(shop_.loop, std::move(timed), is_live ? kLive : is_new ? kStarting : kCatchingUp);
@@ -137,12 +138,20 @@ net::Task<Result<>> Owner::match_next() {
   if (!going) co_return going;
 
   const int64_t step_ms = std::exchange(calendar_step_ms_, 0);
-  const auto matching = work([tracker = tracker_, reads = reader_.take_reads(), now = unix_ms(), step_ms] {
-    tracker->skip_time(step_ms);
-    return tracker->take(reads, now);
-  });
+  const uint64_t backlog = reader_.backlog();
+  std::vector<store::RegionRead> reads = reader_.take_reads(slice_.fixes());
+  const uint64_t taken = backlog - reader_.backlog();
+  has_backlog_ = reader_.behind_since() && backlog > kFewFixes;
+  const auto matching =
+      work([&loop = shop_.loop, tracker = tracker_, reads = std::move(reads), now = unix_ms(), step_ms] {
+        const Instant started = loop.now();
+        tracker->skip_time(step_ms);
+        const size_t fixes = tracker->take(reads, now);
+        return std::pair<size_t, Duration>{fixes, loop.now() - started};
+      });
   while (going && !matching.ready() && reader_.can_read_ahead()) going = co_await reader_.read(true);
-  const size_t fixes = co_await matching;
+  const auto [fixes, took] = co_await matching;
+  slice_.learn(taken, took);
   shop_.throughput.count(fixes);
   complete_as_of_ = tracker_->complete_as_of();
   counts_ = tracker_->counts();

@@ -9,6 +9,7 @@
 #include "ingest/loss_watch.h"
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
+#include "ingest/owner/slices.h"
 #include "ingest/owner/throughput.h"
 #include "ingest/owner/tracker.h"
 #include "ingest/workers.h"
@@ -74,6 +75,9 @@ class Owner {
   const map::Map map_;
   const RegionId region_;
   RegionReader reader_;
+  SliceSize slice_;
+  // Of its own fixes. A burst in another region leaves its reads unfinished too, since they share the logs.
+  bool has_backlog_ = false;
   // Workers use these while a coroutine waits for them.
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;

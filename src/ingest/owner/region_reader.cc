@@ -1,6 +1,7 @@
 #include "ingest/owner/region_reader.h"
 
 #include "ingest/owner/in_step.h"
+#include "ingest/owner/slices.h"
 #include "traffic/fix.h"
 
 namespace kestrel::ingest {
@@ -12,6 +13,8 @@ constexpr size_t kMaxQueuedReads = 12;
 constexpr size_t kMaxQueuedBytes = size_t{2} << 20;
 
 constexpr Duration kRetryPause = 100ms;
+
+size_t bytes_in(const store::RegionRead& read) { return fixes_in(read) * traffic::kPackedFixBytes; }
 
 }  // namespace
 
@@ -36,7 +39,7 @@ net::Task<Result<>> RegionReader::read(bool urgent) {
   keep_logs_in_step(*read, cursor_);
   cursor_ = read->coverage;
   unread_bytes_ = read->unread_bytes;
-  for (const store::RegionRead::Item& item : read->items) queued_bytes_ += item.bytes.size();
+  queued_bytes_ += bytes_in(*read);
   queue_.push_back(std::move(*read));
   co_return Result<>{};
 }
@@ -45,9 +48,16 @@ bool RegionReader::can_read_ahead() const {
   return behind_since_ && queue_.size() < kMaxQueuedReads && queued_bytes_ < kMaxQueuedBytes;
 }
 
-std::vector<store::RegionRead> RegionReader::take_reads() {
-  queued_bytes_ = 0;
-  return std::exchange(queue_, {});
+std::vector<store::RegionRead> RegionReader::take_reads(size_t most_fixes) {
+  std::vector<store::RegionRead> taken;
+  for (size_t fixes = 0; !queue_.empty() && (fixes += fixes_in(queue_.front())) <= most_fixes;) {
+    taken.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  }
+  if (taken.empty() && !queue_.empty()) taken.push_back(take_slice(queue_.front(), most_fixes));
+  for (const store::RegionRead& read : taken) queued_bytes_ -= bytes_in(read);
+  left_over_since_ = queue_.empty() ? std::nullopt : std::optional{behind_since().value_or(scope_.now())};
+  return taken;
 }
 
 uint64_t RegionReader::backlog() const { return (unread_bytes_ + queued_bytes_) / traffic::kPackedFixBytes; }

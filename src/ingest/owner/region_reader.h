@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -35,10 +36,11 @@ class RegionReader {
   // Whether there is more to read at once, and room for it.
   bool can_read_ahead() const;
   bool has_reads() const { return !queue_.empty(); }
-  std::vector<store::RegionRead> take_reads();
+  // About that many fixes at most, from the start of the queue.
+  std::vector<store::RegionRead> take_reads(size_t most_fixes);
 
-  // Since when every read has left more to read.
-  std::optional<Instant> behind_since() const { return behind_since_; }
+  // Since when every read has left more to read, or every taking has left some in the queue.
+  std::optional<Instant> behind_since() const { return behind_since_ ? behind_since_ : left_over_since_; }
   // Probes that are stored, and not yet taken from the queue.
   uint64_t backlog() const;
 
@@ -48,10 +50,11 @@ class RegionReader {
   const store::Coverage sealed_;
   store::Coverage cursor_;
   store::pb::Selection selection_;
-  std::vector<store::RegionRead> queue_;
+  std::deque<store::RegionRead> queue_;
   size_t queued_bytes_ = 0;
   uint64_t unread_bytes_ = 0;
   std::optional<Instant> behind_since_;
+  std::optional<Instant> left_over_since_;
   net::Scope scope_;
 };
 
