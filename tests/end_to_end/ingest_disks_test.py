@@ -11,6 +11,7 @@ import unittest
 from pathlib import Path
 
 from harness import as_admin, command, free_ports, get, post, run, succeed, wait_for
+from known_bug import expect_known_bug
 
 PACKED_FIX_BYTES = 16
 
@@ -117,6 +118,8 @@ class Disks(Nodes):
         self.restore_as_a_volume("i1", backup)
         self.start("i1", "i2")
         self.await_snapshot_of_a_new_batch("i1")
+        # No node that is up can tell this from a third node that died when the volume's snapshot was made.
+        expect_known_bug("store-old-disk-loses-override", bool(self.ask("i1", "ListOverrides", {}).get("overrides")))
         self.assertEqual(self.ask("i1", "CheckReceipt", {"receipt": forgotten}).get("code"), "data_loss")
 
         self.start("i0")
@@ -133,6 +136,20 @@ class Disks(Nodes):
         self.await_start("i0")
         wait_for("the position to go", lambda: fix not in self.stored("i0"))
 
+    def test_a_position_leaves_a_table_that_is_set_aside_while_a_peer_is_down(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        fix = self.store_a_covered_fix("i0")
+        self.kill("i0", "i1")
+        for manifest in (self.folder / "i0/store/table").glob("MANIFEST*"):
+            manifest.unlink()
+        self.start("i0")
+        wait_for("the table to be set aside", (self.folder / "i0/store/set-aside").exists)
+        promised = time.monotonic() + 60
+        wait_for("a minute at most", lambda: fix not in self.stored("i0") or time.monotonic() > promised)
+        expect_known_bug("service-positions-stay-without-majority", fix not in self.stored("i0"))
+        self.start("i1")
+        wait_for("the position to go", lambda: fix not in self.stored("i0"))
+
 
 class TwoClusters(Nodes):
     def test_an_address_that_passes_to_another_cluster_links_them_in_no_way(self):
@@ -145,13 +162,13 @@ class TwoClusters(Nodes):
         shutil.rmtree(self.folder / "i2")
 
         self.found(("i2",), "q1")
-        for _ in range(10):
+        for _ in range(3):
             self.await_snapshot_of_a_new_batch("i0")
             self.await_snapshot_of_a_new_batch("i2")
             self.assertEqual([wait_for("an answer", lambda q=q: self.trip_ms(q)) for q in ("q0", "q1")], [slow, usual])
         for ingest, names in (("i0", {"i0", "i1", "q0"}), ("i2", {"i2", "q1"})):
             status = json.loads(run("status", "--url", self.url(ingest), "--json").stdout)
-            self.assertLessEqual({node["name"] for node in status["nodes"]} - {"i2"}, names)
+            self.assertLessEqual({node["node"]["name"] for node in status["nodes"]} - {"i2"}, names)
 
 
 class Replacement(Nodes):

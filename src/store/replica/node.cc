@@ -151,7 +151,8 @@ net::Task<std::optional<uint64_t>> Node::survey() {
     verdict = judge(roster_, replies);
     if (verdict.kind == Verdict::Kind::kOtherCluster) break;
     if (verdict.kind == Verdict::Kind::kOwnCluster) {
-      const bool is_alone = verdict.roster.cluster() == 0;
+      // No peer has answered, or none that a copy could lean on.
+      const bool is_alone = verdict.roster.cluster() == 0 || (roster_.copied() && !verdict.roster.trusted());
       if (!is_alone || confirmed_ == roster_.cluster() || are_seeds_accounted_for(roster_, options_.seeds, answers_))
         break;
       set_state(

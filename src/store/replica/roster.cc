@@ -122,7 +122,7 @@ void Roster::begin_epoch(uint64_t epoch) {
   if (starts.size() >= kRememberedStarts) starts.erase(starts.begin());
   pb::Start& start = *starts.Add();
   start.set_epoch(epoch);
-  if (trusted_ || copied_) {
+  if (trusted_) {
     start.set_from_epoch(seen(self_.id).epoch);
     start.set_from_sequence(storage_.sequence());
   }

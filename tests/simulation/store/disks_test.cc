@@ -221,6 +221,27 @@ TEST_F(DiskStory, ACopyFromWhenTheNodeWasAloneWaitsThoughItKnowsTheSeeds) {
   EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
 }
 
+TEST_F(DiskStory, CopiesFromBeforeTheClusterGrewWaitForTheNewSeeds) {
+  begin(2, 3);
+  cluster_->stop_watching_disks();
+  std::array backups{disk(kA), disk(kB)};
+  ASSERT_TRUE(change({kA}, {kA, kB, kC, 3, 4}));
+  const Receipt receipt = append(kC);
+  wait(1s);
+  cut_all_power();
+  for (const size_t node : {kA, kB}) {
+    ++backups.at(node).place;
+    cluster_->replace_disk(node, backups.at(node));
+    cluster_->node(node).seeds = cluster_->all_urls();
+    machine(node).start();
+  }
+  wait(20s);
+  EXPECT_FALSE(counts(kA) || counts(kB));
+  for (const size_t node : {2, 3, 4}) machine(node).start();
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+}
+
 TEST_F(DiskStory, ANodeSaysThatItsDiskIsFull) {
   EXPECT_EQ(status(kA)->disk_warning, "");
   cluster_->node(kA).disk.set_capacity(100 << 20);

@@ -370,6 +370,13 @@ bool Faults::harm_disk(size_t node, FaultyDisk::Contents contents) {
     return 2 * lost < voters.size();
   };
   if (!std::ranges::all_of(cluster_.memberships(), stays_a_minority)) return false;
+  // Nor may most voters of an earlier time go back to it together: with the seeds of that time they could not tell.
+  const store::Members voters_then = store::Membership::from(roster_on(contents).membership()).voters;
+  std::set<size_t> earlier;
+  for (size_t other = 0; other < cluster_.nodes().size(); ++other) {
+    if (std::ranges::count(voters_then, cluster_.machine(other).url(), &store::Member::url) > 0) earlier.insert(other);
+  }
+  if (neighbour_ != nullptr && earlier.size() > 1 && !stays_a_minority(earlier)) return false;
   spdlog::info("fault: the disk of {} is harmed", cluster_.machine(node).url());
   cluster_.replace_disk(node, std::move(contents));
   later(any_duration(), [this, node] { cluster_.machine(node).start(); });

@@ -1,0 +1,10 @@
+# A damaged disk was trusted after one more restart
+
+Status: fixed.
+
+A node noticed that synced writes were missing, and waited. After a restart it served, and an override was lost.
+
+The distrust was only in memory, and the next write wiped out the signs of the loss. `Roster::load` now stores it before
+any other write. A disk that belongs to another URL keeps its roster, with the distrust in it.
+
+Test: `DiskStory.ALossOfWritesIsRememberedThroughARestart`. No cost.

@@ -1,0 +1,28 @@
+# A start from an old copy of a disk lost acknowledged data
+
+Status: partly fixed.
+
+A restored node and a peer that had been down made a majority. The third node then threw its newer data away, and the
+receipt of a batch that was never read said covered.
+
+The roster now holds a hash of the inode number and birth time of `table/SYNCED`. A folder in which it differs is
+distrusted. Copies count as sound only when every voter is a witness, so folders that were all moved still start.
+
+A volume's snapshot keeps both numbers. To the two nodes that are up, it is the same as a third node that died when the
+snapshot was made, and two nodes must then go on. So no fix can keep answers from lacking the data while that node is
+away. What can be done is in `forks.h`: each start says how far its disk had got, and the peer that returns notices. It
+appends the forgotten batches again, and `OverrideRescue` enters its last table of overrides again. Receipts beyond a
+writer's cutoff fail with `data_loss`.
+
+Not brought back: probes that only the lost snapshots had read, orders about maps that they had entered, and an override
+whose version the newer snapshots have declared void. Nodes remember six starts of each peer.
+
+Tests: `DiskStory.ACopiedFolderWaitsForThePeerThatKnowsBetter`, `FoldersThatWereAllMovedStartOnceAllAnswer`,
+`AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten`, and `ingest_disks_test.py`, which also has the expected failure.
+
+The widened simulation found two faults in 2,400 seeds. A copied folder was reported as a fork, though it had rebuilt. And
+the copies of both voters of an earlier time started as that cluster; they now wait for the other nodes of `--ingest`. If
+`--ingest` is as old as the copies, nothing can tell them, and the simulation leaves that out.
+
+Cost: a copied folder needs both its peers. On a file system whose inode numbers change at each mount, a restart of all
+nodes needs every voter. A header between members grows by up to about 250 bytes for each member.
