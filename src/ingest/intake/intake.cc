@@ -48,7 +48,7 @@ Result<Intake::Packing> Intake::packing() const {
 void Intake::push(const net::ExchangePtr& exchange) {
   Result<PackedBatch> batch = decode_and_pack(*exchange);
   if (!batch) return exchange->fail(batch.error());
-  if (const Result<> admitted = admit(batch->regions); !admitted) return exchange->fail(admitted.error());
+  if (const Result<> admitted = admit(*batch); !admitted) return exchange->fail(admitted.error());
 
   auto acknowledge = [this, exchange, regions = std::move(batch->regions), map = batch->entry.map(),
                       reply = std::move(batch->reply)](const Result<store::Receipt>& stored) mutable {
@@ -61,12 +61,13 @@ void Intake::push(const net::ExchangePtr& exchange) {
   replica_.append(std::move(batch->entry), std::move(acknowledge));
 }
 
-Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
+Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   const Result<Packing> by = packing();
   if (!by) return error_of(by);
   const DriverHasher hasher{secret_, replica_.status()->cluster};
   if (!exchange.request().has_type(net::kJsonType)) {
-    return pack_encoded_batch(by->map, exchange.request().body, calendar_.unix_ms(), by->stored_key, hasher);
+    return pack_encoded_batch(by->map, exchange.request().body, calendar_.unix_ms(), by->stored_key, hasher,
+                              &sparse_drivers_);
   }
   // A message that is used again keeps its probes and their strings, so decoding an ordinary batch allocates nothing.
   constexpr size_t kMaxReusedBytes = 1 << 20;
@@ -75,7 +76,7 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) const {
   v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
   request.Clear();
   return exchange.decode(request).and_then(
-      [&] { return pack_batch(by->map, request, calendar_.unix_ms(), by->stored_key, hasher); });
+      [&] { return pack_batch(by->map, request, calendar_.unix_ms(), by->stored_key, hasher, &sparse_drivers_); });
 }
 
 Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {
@@ -110,9 +111,12 @@ bool Intake::is_up_to_date(const snapshot::SnapshotPtr& newest) const {
   return status->counts && status->hears_majority && (!committed || (newest && newest->id() >= committed->id));
 }
 
-Result<> Intake::admit(std::span<const RegionId> regions) const {
+Result<> Intake::admit(const PackedBatch& batch) {
+  const snapshot::SnapshotPtr newest = batch.extra_work.empty() ? nullptr : bulletin_.newest();
   const std::lock_guard lock{mutex_};
-  return admission_.admit(regions);
+  Result<> admitted = admission_.admit(batch.regions);
+  if (!admitted || batch.extra_work.empty()) return admitted;
+  return promised_work_.admit(batch.extra_work, newest.get(), scope_.now());
 }
 
 void Intake::count(const v1::PushProbesResponse& reply) {

@@ -35,10 +35,10 @@ class Intake {
 
   Result<Packing> packing() const;
   void push(const net::ExchangePtr& exchange);
-  Result<PackedBatch> decode_and_pack(net::Exchange& exchange) const;
+  Result<PackedBatch> decode_and_pack(net::Exchange& exchange);
   Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
   bool is_up_to_date(const snapshot::SnapshotPtr& newest) const;
-  Result<> admit(std::span<const RegionId> regions) const;
+  Result<> admit(const PackedBatch& batch);
   void count(const v1::PushProbesResponse& reply);
   void refresh();
 
@@ -49,8 +49,11 @@ class Intake {
   const std::string secret_;
   const snapshot::Switcher& switcher_;
 
+  SparseDrivers sparse_drivers_;
+
   mutable std::mutex mutex_;
   Admission admission_;
+  PromisedWork promised_work_;
   ProbeCounts counts_;
   // The last manifest whose map was found, and that map.
   mutable store::ManifestPtr packing_for_;
