@@ -29,9 +29,12 @@ constexpr float kStandingSpeed = 0.15F;
 constexpr float kMovingSpeed = 0.35F;
 constexpr float kStallingS = 70;
 constexpr float kStalledS = 100;
-// A moving queue is at most this much slower than its cars. The road beyond them counts for at most the first time, and
-// for the second once cars have got through.
-constexpr float kMovingSlack = 1.38F;
+// A moving queue is at most this much slower than its cars while they are new to it. Later it may be getting worse.
+constexpr float kNewSlack = 1.38F;
+constexpr float kLaterSlack = 2;
+constexpr float kNewS = 80;
+constexpr float kEstablishedS = 120;
+// The road beyond them counts for at most the first time, and for the second once cars have got through.
 constexpr float kPresumedS = 170;
 constexpr float kLaterPresumedS = 30;
 
@@ -94,6 +97,7 @@ struct Cars {
   bool has_two_passers = false;
   // The rest is of the cars that are not aside.
   int creeping = 0;
+  int moved_up = 0;
   int held = 0;
   int held_a_while = 0;
   int through = 0;
@@ -119,6 +123,7 @@ void Cars::add(const Spell& spell, Corridors::Halts halts) {
     ++passed_once;
     has_two_passers |= std::exchange(passer, spell.overtaker).value_or(spell.overtaker) != spell.overtaker;
   }
+  moved_up += spell.moved_up > kSureMove;
   creeping += spell.creeping > kSureCreep;
   longest_s = std::max(longest_s, lasted_s(spell));
   spent_s += spell.spent_s;
@@ -217,11 +222,12 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   const bool is_long_line =
       !is_at_lights && cars.held_a_while >= kLongLine && spells.gate(head.mark->index).earlier < kFewPassers;
   only_waits_ = !is_long_line && cars.not_waiting < (weight_beside < kWeightBeside ? 2 : 1);
-  if (is_at_lights && cars.longest_s <= Spell::kLongestRedS && cars.creeping < 2)
+  if (is_at_lights && cars.longest_s <= Spell::kLongestRedS && cars.creeping < 2 && 2 * cars.moved_up <= cars.all)
     red_s_ = static_cast<float>(cars.longest_s);
 
   const float flowing = 1 - ramp(static_cast<float>(cars.next_stillest_s), kStallingS, kStalledS);
   moving_ = flowing * ramp(cars.speed_m_s(), kStandingSpeed, kMovingSpeed);
+  slack_ = std::lerp(kNewSlack, kLaterSlack, ramp(static_cast<float>(cars.longest_s), kNewS, kEstablishedS));
   const auto outflow_age_s = static_cast<float>(cars.outflow_age_s);
   if (cars.through >= 2) {
     const float ratio =
@@ -250,7 +256,7 @@ void Bounds::limit_presumed_road(std::span<CellDelay> cells) const {
   float left_s = has_outflow_ ? kLaterPresumedS : kPresumedS;
   for (CellDelay* cell : nearest_first) {
     const float s_per_m =
-        std::min(cell->lost_s / std::max(cell->length_m, 0.1F), kMovingSlack * cell->measured_s_per_m);
+        std::min(cell->lost_s / std::max(cell->length_m, 0.1F), slack_ * cell->measured_s_per_m);
     const float seen_m = overlap_m(*cell, tail_m_, head_m_);
     const float presumed_s = std::min(s_per_m * (cell->length_m - seen_m), left_s);
     left_s -= presumed_s;

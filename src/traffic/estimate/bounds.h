@@ -43,6 +43,8 @@ class Bounds {
   // From 0 to 1: how surely its cars gain ground, and how surely they fare no worse than those who got through.
   float moving_ = 0;
   float steady_ = 0;
+  // How many times slower than its cars it may be, if it moves.
+  float slack_ = 0;
   // The longest of its spells, if all may be waits for one red light, and else 0.
   float red_s_ = 0;
   bool only_waits_ = false;
