@@ -12,6 +12,7 @@ namespace {
 constexpr float kFaint = 1.F / 16;
 // A feed that comes back at its usual volume has made up for any silence after kLeastShare of this.
 constexpr float kWaitMemoryS = 20;
+constexpr float kFollowedMemoryS = 120;
 // Later fixes are a backlog, which says nothing of the usual volume.
 constexpr int64_t kTimelyMs = 120'000;
 constexpr int64_t kPromptMs = 30'000;
@@ -97,6 +98,10 @@ void Places::add(std::span<const Fix> fixes, int64_t received_unix_ms) {
   }
 }
 
+void Places::note_unfollowed(std::span<const Coordinate> places) {
+  for (const Coordinate place : places) ++source_at(Square::at(place)).unfollowed;
+}
+
 void Places::close_round(int64_t now_unix_ms) {
   if (awaits_fixes_) round_began_ms_ = clock_ms_;
   const float elapsed_s = static_cast<float>(clock_ms_ - std::exchange(round_began_ms_, clock_ms_)) / 1000;
@@ -129,6 +134,7 @@ std::map<Square, Places::Heard> Places::spread_sources() {
         const float weight = std::abs(row) <= 1 && std::abs(column) <= near ? 1 : kFaint;
         Heard& heard = all[square.moved(row, column)];
         heard.fixes += weight * static_cast<float>(source.fixes);
+        heard.unfollowed += weight * static_cast<float>(source.unfollowed);
         heard.timely += weight * static_cast<float>(source.timely);
         heard.prompt.add(source.prompt, weight);
         heard.received_unix_ms = std::max(heard.received_unix_ms, source.received_unix_ms);
@@ -136,7 +142,7 @@ std::map<Square, Places::Heard> Places::spread_sources() {
         heard.lateness_ms.emplace_back(sample[sample.size() / 2], weight * static_cast<float>(source.fixes));
       }
     }
-    source.fixes = source.timely = 0;
+    source.fixes = source.timely = source.unfollowed = 0;
     source.received_unix_ms = 0;
     source.prompt = {};
   }
@@ -163,6 +169,8 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   place.waited_s = place.waited_s * kept + kWaitMemoryS * (1 - kept);
   const bool is_fed = heard.fixes > 0 && place.fixes >= kLeastShare * place.usual.per_minute() / 60 * place.waited_s;
   place.usual.add(heard.timely, elapsed_s);
+  place.followed_lead =
+      place.followed_lead * std::exp(-elapsed_s / kFollowedMemoryS) + heard.fixes - 2 * heard.unfollowed;
   if (!is_fed) return;
 
   // Old fixes that come beside a feed that goes on say nothing about it. A few prompt phones in a late feed are no such
@@ -175,6 +183,8 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   const int64_t time_ms = clock_ms_ - std::max<int64_t>(now_unix_ms - own_unix_ms, 0);
   place.fixes = place.waited_s = 0;
   place.fed_ms = clock_ms_;
+  // Such a feed is alive, but says nothing of ordinary speeds.
+  if (place.followed_lead < 0 && place.time_ms) return;
   if (std::exchange(place.undated, false) || time_ms > place.time_ms) place.time_ms = time_ms;
   if (std::exchange(newest_is_undated_, false) || time_ms > newest_ms_) {
     newest_ms_ = time_ms;

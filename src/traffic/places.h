@@ -38,6 +38,8 @@ class Places {
   void doubt_times();
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms);
+  // Takes where some of those were, which came too long after the one before to follow their cars.
+  void note_unfollowed(std::span<const Coordinate> places);
   void pass_time(int64_t elapsed_ms) { clock_ms_ += std::max<int64_t>(elapsed_ms, 0); }
   // Judges what has been added since the last call, which should be some seconds ago.
   void close_round(int64_t now_unix_ms);
@@ -75,6 +77,7 @@ class Places {
     // The rest is of this round. The arrays are an even sample.
     uint32_t fixes = 0;
     uint32_t timely = 0;
+    uint32_t unfollowed = 0;
     Prompt prompt;
     int64_t received_unix_ms = 0;
     std::array<int32_t, 15> lateness_ms{};
@@ -87,6 +90,7 @@ class Places {
 
     float fixes = 0;
     float timely = 0;
+    float unfollowed = 0;
     Prompt prompt;
     int64_t received_unix_ms = 0;
     // With each square's weight: its median lateness, and when all but its last few fixes had been taken.
@@ -99,6 +103,8 @@ class Places {
     // Since its time last moved, fading: the fixes that it has heard, and the seconds that it has waited.
     float fixes = 0;
     float waited_s = 0;
+    // Fading: how many more of its fixes could be followed than could not.
+    float followed_lead = 0;
     // Both on `clock_ms_`: the fixes' time, and when that last moved.
     std::optional<int64_t> time_ms;
     std::optional<int64_t> fed_ms;

@@ -158,6 +158,7 @@ class RegionTraffic::Parts {
   void collect(Matcher::Output& output) {
     flow_.add(output.observations.passages);
     jams_.add(output.observations);
+    places_.note_unfollowed(output.unfollowed);
     for (const Match& match : output.matches) options_.on_match(match);
     counts_.fixes += output.counts.fixes;
     counts_.matched += output.counts.matched;
@@ -166,6 +167,7 @@ class RegionTraffic::Parts {
     output.counts = {};
     output.observations.clear();
     output.matches.clear();
+    output.unfollowed.clear();
   }
 
   map::Map map_;

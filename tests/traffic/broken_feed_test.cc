@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -47,6 +48,16 @@ TEST(BrokenFeed, AStandstillOutlastsAGapInItsFixes) {
   }
 }
 
+TEST(BrokenFeed, WhereALoneDriverParkedIsForgottenAfterFiveMinutes) {
+  Street street{kMain};
+  add_other_traffic(street, 0, 800, 1);
+  street.drive(street.queue(1100, 99, 0.0), 100, {}, 400);
+  street.run_until(400);
+  EXPECT_EQ(street.estimate().spells.size(), 1);
+  street.run_until(720);
+  EXPECT_EQ(street.estimate().spells.size(), 0);
+}
+
 TEST(BrokenFeed, CarsThatStopWhileUnheardAreAStandstill) {
   for (const auto& [road, gap_s] : {std::pair{kMotorway, 80}, {kMain, 80}, {kMain, 300}, {kMotorway, 1000}}) {
     Street street{road};
@@ -55,6 +66,34 @@ TEST(BrokenFeed, CarsThatStopWhileUnheardAreAStandstill) {
     };
     for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
     EXPECT_GT(street.delays(310 + gap_s, 1500).least_s, 700) << road << ", " << gap_s << " s";
+  }
+}
+
+TEST(BrokenFeed, CarsThatStopInTownDuringALongGapAreAStandstill) {
+  Street street{kMain};
+  const auto sent = [](double second) { return second < 190 || second > 1190 ? std::optional{second} : std::nullopt; };
+  for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+  test::expect_known_bug("traffic-standstill-lost-after-outage", street.delays(1310, 1500).least_s > 700);
+}
+
+TEST(BrokenFeed, ARedLightDoesNotLastForAsLongAsAnOutage) {
+  Street street{kMain, {.has_lights = true}};
+  const auto sent = [](double second) { return second < 285 ? std::optional{second} : std::nullopt; };
+  for (int place = 0; place < 12; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+  EXPECT_LT(street.delays(200, 1500).most_s, 90);
+}
+
+TEST(BrokenFeed, AJamThatEndedDuringAGapIsGoneOnceItsCarsAreHeard) {
+  for (const int gap_s : {90, 300, 900}) {
+    Street street{kMain};
+    const auto sent = [gap_s](double second) {
+      return second < 400 || second > 400 + gap_s ? std::optional{second} : std::nullopt;
+    };
+    for (int place = 0; place < 12; ++place)
+      street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 380 + gap_s), 100 + 3 * place, {.sent = sent});
+    street.drive_every(20, street.free_flow(), 380 + gap_s, 800 + gap_s);
+    EXPECT_GT(street.delays(400, 400 + gap_s).least_s, 500) << gap_s;
+    EXPECT_LT(street.delays(520 + gap_s, 700 + gap_s).most_s, 30) << gap_s;
   }
 }
 
@@ -155,6 +194,22 @@ TEST(BrokenFeed, ABatchThatIsSentAgainRevivesNoJam) {
   }
 }
 
+TEST(BrokenFeed, OrdinaryTrafficThatIsSentAgainToANewOwnerChangesNothing) {
+  const auto outcome = [](bool is_repeated) {
+    Street street{kMain};
+    street.drive_every(20, street.queue(0, 2000, 8), 0, 100);
+    for (const auto& [at_s, fix] : std::multimap{street.uploads()}) {
+      if (is_repeated && at_s >= 240 && at_s < 295) street.upload(fix, 410);
+    }
+    street.run_until(400);
+    street.take_over();
+    street.run_until(415);
+    return std::pair{street.delay_s(), street.estimate().evidence};
+  };
+  EXPECT_NEAR(outcome(true).first, outcome(false).first, 20);
+  test::expect_known_bug("traffic-repeated-batch-revives-jam", outcome(true) == outcome(false));
+}
+
 TEST(BrokenFeed, ClocksThatAreBehindHideNoStandstill) {
   using Clocks = std::vector<double>;
   for (const Clocks& behind_s : {Clocks{0, 90, 150}, {150, 150, 150}, {180, 180, 180, 180}, {280, 0, 400}}) {
@@ -181,6 +236,17 @@ TEST(BrokenFeed, AQueueShowsUnderFixesThatAreFarApart) {
   }
 }
 
+TEST(BrokenFeed, FixesThatAreFarApartDoNotKeepAPlaceFresh) {
+  for (const bool are_others_heard : {false, true}) {
+    Street street{kSideStreet};
+    street.drive_every(5, street.queue(0, 2000, 2.5), 0, 1500, {.every_s = 90});
+    if (are_others_heard) street.drive_every(20, street.free_flow(), 0, 1500);
+    street.run_until(1500);
+    const int64_t age_ms = Scene::kStartUnixMs + 1'500'000 - street.traffic().places().memory().newest_unix_ms;
+    EXPECT_TRUE(are_others_heard ? age_ms < 20'000 : age_ms > 600'000) << age_ms;
+  }
+}
+
 // Drives a car that has no fixes from `from_m` to 1,250 m.
 void drive_through_tunnel(Street& street, const Speeds& speeds, double start_s, double from_m = 850) {
   const double enters_s = start_s + from_m / kMain.m_s();
@@ -203,6 +269,13 @@ TEST(BrokenFeed, AQueueInATunnelShowsUntilItEnds) {
       EXPECT_LT(street.delays(1340, 1600).most_s, 40);
     }
   }
+}
+
+TEST(BrokenFeed, ABlockedTunnelShows) {
+  Street street{kMain};
+  const Speeds speeds = street.queue(1000, 99, 0.0, 0, 1200);
+  for (int start_s = 0; start_s < 900; start_s += 15) drive_through_tunnel(street, speeds, start_s);
+  test::expect_known_bug("traffic-jam-between-sparse-fixes-unseen", street.delays(600, 900).least_s > 200);
 }
 
 TEST(BrokenFeed, DriversWhoSwitchOffForABreakMakeNoJam) {

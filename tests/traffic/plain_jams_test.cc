@@ -142,6 +142,35 @@ TEST(PlainJams, ARedLightNeverCostsMoreThanItsRed) {
   }
 }
 
+TEST(PlainJams, AQueueThatStopsDeadIsAStandstill) {
+  for (const Road& road : kThreeRoads) {
+    Street street{road};
+    const Speeds speeds = street.queue(900, 200, [](double, double second) { return second < 700 ? 1 : 0; });
+    street.drive_every(15, speeds, 0, 700);
+    EXPECT_GT(street.delays(820, 2000).least_s, 700) << road;
+  }
+}
+
+TEST(PlainJams, CarsThatCrawledToTheirSpacesAreParkedUnderAnyGps) {
+  for (const Car& phone : {Car{.error_m = 10}, Car{.error_m = 5, .has_sensors = false}}) {
+    Street street{kSideStreet};
+    for (int place = 0; place < 5; ++place) {
+      const auto crawls = [place](double at_m, double) { return at_m < 1100 - 8 * place ? 1.5 : 0; };
+      street.drive(street.queue(1000, 199, crawls), 30 * place, phone, 12'000);
+    }
+    EXPECT_LT(street.delays(8000, 11'000).most_s, 30) << phone.error_m;
+  }
+}
+
+// As at a border.
+TEST(PlainJams, AQueueThatHasMovedUpForHoursIsNotParked) {
+  Street street{kMain};
+  const Speeds speeds =
+      street.queue(700, 600, [](double, double second) { return std::fmod(second, 400) < 6 ? 2 : 0; });
+  for (int car = 0; car < 6; ++car) street.drive(speeds, 400 * car, {}, 13'000);
+  EXPECT_GT(street.delays(11'000, 12'000).least_s, 200);
+}
+
 TEST(PlainJams, AStandstillBeforeLightsShowsInTwoMinutes) {
   Street street{kMain, {.has_lights = true}};
   for (int place = 0; place < 4; ++place) street.halt(place, 200 + 2 * place);
@@ -192,6 +221,14 @@ TEST(PlainJams, AStandstillIsBackSoonAfterAFewVehiclesGetBy) {
       EXPECT_GT(street.delays(520, 1500).least_s, 500) << road << ", " << passers << " passers";
     }
   }
+}
+
+TEST(PlainJams, AShortLineInTownIsBackAfterTwoVehiclesGetBy) {
+  Street street{kMain};
+  for (int place = 0; place < 5; ++place) street.halt(place, 200 + 2 * place);
+  for (const int second : {390, 400}) street.pass_at(second);
+  EXPECT_GT(street.delays(320, 380).least_s, 200);
+  test::expect_known_bug("traffic-two-passers-erase-standstill", street.delays(520, 900).least_s > 200);
 }
 
 TEST(PlainJams, ALongLineAtAKerbStaysNoJamWhenItsPassersPause) {

@@ -255,8 +255,7 @@ void Bounds::limit_presumed_road(std::span<CellDelay> cells) const {
   });
   float left_s = has_outflow_ ? kLaterPresumedS : kPresumedS;
   for (CellDelay* cell : nearest_first) {
-    const float s_per_m =
-        std::min(cell->lost_s / std::max(cell->length_m, 0.1F), slack_ * cell->measured_s_per_m);
+    const float s_per_m = std::min(cell->lost_s / std::max(cell->length_m, 0.1F), slack_ * cell->measured_s_per_m);
     const float seen_m = overlap_m(*cell, tail_m_, head_m_);
     const float presumed_s = std::min(s_per_m * (cell->length_m - seen_m), left_s);
     left_s -= presumed_s;

@@ -47,7 +47,8 @@ void Jams::restore(const Estimate& estimate) {
 }
 
 std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
-  memory.spells = spells_.review(places);
+  memory.spells = spells_.review(
+      places, [this](uint32_t index) { return std::ranges::binary_search(last_, index, {}, &Jammed::index); });
   memory.ended = spells_.ended();
   survey_.take(memory.spells);
 
@@ -70,6 +71,7 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed);
   last_ = jammed;
+  std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();
   return jammed;
 }

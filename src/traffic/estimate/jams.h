@@ -58,7 +58,7 @@ class Jams {
   Corridors corridors_;
   Spells spells_;
   Survey survey_;
-  // What `find` last returned, and when.
+  // What `find` last returned, by index, and when.
   std::vector<Jammed> last_;
   int32_t last_s_ = 0;
 };

@@ -28,6 +28,10 @@ constexpr float kSpeedMemoryS = 50;
 constexpr float kCreepSpeedMemoryS = 20;
 // GPS error alone walks a standing car forward, but no faster than this.
 constexpr float kDriftSpeed = 0.13F;
+// After so long still, a car has moved only at this speed, or by so many GPS errors.
+constexpr int32_t kLongStillS = 600;
+constexpr float kSureSpeed = 0.5F;
+constexpr float kSureErrors = 1.5F;
 constexpr float kSureCreep = 0.4F;
 
 // Under poor GPS a jammed street always seems to have passers. They count once they have built up a lead, which each
@@ -413,6 +417,17 @@ void Spells::add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s)
   }
 }
 
+// Given time, GPS error passes for any small move. So a car that has long been still must get beyond where it has been.
+bool Spells::has_gained_ground(const Spell& spell, const Hold& hold) const {
+  if (!hold.has_moved || spell.gained_m <= kDriftSpeed * spell.spent_s) return false;
+  if (spell.heard - spell.moved < kLongStillS || spell.gained_m > kSureSpeed * spell.spent_s || spell.marks.empty())
+    return true;
+  const Spell::Mark& last = spell.marks.back();
+  const Corridors::Link& link = corridors_[segments_.index_of(hold.segment)];
+  return link.corridor == corridors_[last.index].corridor &&
+         link.end_m() - hold.to_head_m > corridors_.metres_at(last.index, last.to) + kSureErrors * hold.error_m;
+}
+
 void Spells::extend(Entry& entry, const Hold& hold) {
   Spell& spell = entry.spell;
   const int32_t time = seconds_ago(hold.age_s);
@@ -430,7 +445,7 @@ void Spells::extend(Entry& entry, const Hold& hold) {
     spell.volume = 0;
     spell.is_off_road = hold.is_off_road;
     spell.is_pulling_away = false;
-    if (hold.has_moved && spell.gained_m > kDriftSpeed * spell.spent_s) spell.moved = time;
+    if (has_gained_ground(spell, hold)) spell.moved = time;
     spell.error_m = static_cast<uint8_t>(std::min(hold.error_m, 255.F));
     spell.creeping = hold.creeping;
     // A new track has not seen how far the car has come.
@@ -549,7 +564,7 @@ void Spells::forget_few_overtakers() {
   }
 }
 
-bool Spells::review(Spell& spell, const Places& places) {
+bool Spells::review(Spell& spell, const Places& places, const WasJammed& was_jammed) {
   count_overtakers(spell);
   const int32_t oldest = (spell.got_away ? now() - spell.lag_s() : spell.heard) - Spell::kStandsS;
   const auto is_void = [&](const Spell::Mark& mark) {
@@ -563,8 +578,12 @@ bool Spells::review(Spell& spell, const Places& places) {
   spell.marks.erase(std::remove_if(spell.marks.begin(), spell.marks.end(), is_void), spell.marks.end());
   if (spell.got_away) return !spell.marks.empty() && !spell.is_aside();
 
+  const bool had_lapsed = spell.has_lapsed();
   count_silence(spell, places);
-  if (!spell.has_lapsed() || (!spell.marks.empty() && spell.drove_in && spell.silent_s < kRememberedS)) return true;
+  if (!spell.has_lapsed()) return true;
+  // Where a driver has parked is not worth keeping.
+  const bool is_in_jam = spell.drove_in && !spell.marks.empty() && (had_lapsed || was_jammed(spell.marks.back().index));
+  if (is_in_jam && spell.silent_s < kRememberedS) return true;
   if (spell.drove_in) ended_.emplace(spell.driver, EndedSpell{spell.driver, spell.since, spell.heard});
   return false;
 }
@@ -575,7 +594,7 @@ std::vector<EndedSpell> Spells::ended() const {
   return all;
 }
 
-std::vector<Spell> Spells::review(const Places& places) {
+std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jammed) {
   forget_few_overtakers();
   constexpr size_t kAhead = 8;
   std::vector<Spell> spells;
@@ -587,7 +606,7 @@ std::vector<Spell> Spells::review(const Places& places) {
     for (const Spell::Mark& mark : entries_[std::min(number + kAhead, entries_.size() - 1)].spell.marks) {
       prefetch(&gates_[mark.index]);
     }
-    if (!review(entries_[number].spell, places)) continue;
+    if (!review(entries_[number].spell, places, was_jammed)) continue;
     if (spells.size() != number) entries_[spells.size()] = std::move(entries_[number]);
     spells.emplace_back(entries_[spells.size()].spell).shift(-now());
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -24,8 +25,10 @@ class Spells {
   void pass_time(float elapsed_s) { now_s_ += elapsed_s; }
   int32_t now() const { return seconds_ago(0); }
 
+  // Whether a segment was in a jam at the last review.
+  using WasJammed = std::function<bool(uint32_t index)>;
   // Drops what is disproved or too old, and returns the rest, with times that count from the present.
-  std::vector<Spell> review(const Places& places);
+  std::vector<Spell> review(const Places& places, const WasJammed& was_jammed);
   // Those that a batch could repeat, likewise.
   std::vector<EndedSpell> ended() const;
   // From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
@@ -79,6 +82,7 @@ class Spells {
   bool is_near(const Spell& spell, map::Position position) const;
   bool is_motorway(uint32_t index) const;
   map::Position position_of(const Hold& hold) const;
+  bool has_gained_ground(const Spell& spell, const Hold& hold) const;
   void extend(Entry& entry, const Hold& hold);
   void place(Entry& entry, const Hold& hold, int32_t time);
   void close(Entry& entry);
@@ -88,7 +92,7 @@ class Spells {
   void count_silence(Spell& spell, const Places& places) const;
   void forget_few_overtakers();
   // Whether anything is left of it.
-  bool review(Spell& spell, const Places& places);
+  bool review(Spell& spell, const Places& places, const WasJammed& was_jammed);
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;

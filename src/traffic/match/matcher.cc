@@ -88,7 +88,9 @@ void Track::note_time(int64_t unix_ms) {
 
 std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) {
   if (track.hypotheses.empty()) return std::nullopt;
-  return Parting{track.hypotheses[0].spot, track.motion.unix_ms(), track.holds.has_driven()};
+  const bool was_alone = track.motion.unix_ms() == track.gap_until_unix_ms &&
+                         track.gap_until_unix_ms - track.gap_from_unix_ms > kLongestLegMs;
+  return Parting{track.hypotheses[0].spot, track.motion.unix_ms(), track.holds.has_driven(), was_alone};
 }
 
 void Matcher::part_from(const Track& track) {
@@ -100,13 +102,9 @@ void Matcher::age_partings() {
   std::erase_if(partings_, [](const auto& entry) { return entry.second.age == kOldestParting; });
 }
 
-std::optional<Matcher::Parting> Matcher::restart(Track& track, const Fix& fix) {
+std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, const Fix& fix) {
   std::optional<Parting> parting = parting_of(track);
   if (const auto dropped = partings_.extract(track.driver)) parting = dropped.mapped();
-  track = {.driver = track.driver,
-           .seen_unix_ms = fix.unix_ms,
-           .gap_from_unix_ms = track.gap_from_unix_ms,
-           .gap_until_unix_ms = track.gap_until_unix_ms};
   if (!parting || fix.unix_ms <= parting->unix_ms || fix.unix_ms > parting->unix_ms + kLongestGapMs)
     return std::nullopt;
   return parting;
@@ -118,8 +116,15 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
     ++output_.counts.stale;
     return;
   }
+  const bool goes_on = continues(track, fix);
+  const std::optional<Parting> parting = goes_on ? std::nullopt : parting_before(track, fix);
   track.note_time(fix.unix_ms);
-  const std::optional<Parting> parting = continues(track, fix) ? std::nullopt : restart(track, fix);
+  if (!goes_on) {
+    track = {.driver = track.driver,
+             .seen_unix_ms = fix.unix_ms,
+             .gap_from_unix_ms = track.gap_from_unix_ms,
+             .gap_until_unix_ms = track.gap_until_unix_ms};
+  }
 
   track.receiver.hear(fix);
   const Sighting sighting = track.motion.sight(fix, track.receiver);
@@ -144,7 +149,7 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
                 .is_off_road = lies_beyond(graph_, track.hypotheses[0].spot, sighting,
                                            std::max(kOffRoadM, kOffRoadErrors * track.receiver.claimed_m()))};
   report(track, leg, use);
-  if (parting) bridge(track, *parting, sighting, leg, use);
+  if (parting) bridge(track, *parting, fix, sighting, leg, use);
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
   list(fix, leg.path.to);
 }
@@ -170,12 +175,14 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
   return search_.has_found();
 }
 
-void Matcher::bridge(Track& track, const Parting& parting, const Sighting& sighting, const Leg& leg, Use use) {
+void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const Sighting& sighting, const Leg& leg,
+                     Use use) {
   if (!parting.has_driven && !lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m))
     return;
   track.holds.resume();
   if (use != Use::kEvidence || leg.is_off_road) return;
-  const float seconds = static_cast<float>(track.seen_unix_ms - parting.unix_ms) * 1e-3F;
+  if (parting.was_alone) output_.unfollowed.push_back(fix.place);
+  const float seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F;
   output_.observations.held.emplace_back(Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to),
                                              static_cast<uint32_t>(track.driver), seconds, leg.age_s, leg.late_s,
                                              leg.error_m, leg.to_m_s});

@@ -45,6 +45,8 @@ class Matcher {
   struct Output {
     Observations observations;
     std::vector<Match> matches;
+    // Where cars were heard whose fixes keep coming too far apart to follow.
+    std::vector<Coordinate> unfollowed;
     Counts counts;
   };
 
@@ -66,16 +68,18 @@ class Matcher {
     Spot spot;
     int64_t unix_ms = 0;
     bool has_driven = false;
+    // Whether a gap came before it too.
+    bool was_alone = false;
     int age = 0;
   };
 
   static std::optional<Parting> parting_of(const Track& track);
-  // Starts the track anew for a fix. Returns where the car was before, if that is known and not long ago.
-  std::optional<Parting> restart(Track& track, const Fix& fix);
+  // Where the car was before a fix that its track cannot reach, if that is known and not long ago.
+  std::optional<Parting> parting_before(const Track& track, const Fix& fix);
   // Whether the fix is to be believed.
   bool search(Track& track, const Fix& fix, const Sighting& sighting);
   // Takes the first leg of a track that has a parting before it.
-  void bridge(Track& track, const Parting& parting, const Sighting& sighting, const Leg& leg, Use use);
+  void bridge(Track& track, const Parting& parting, const Fix& fix, const Sighting& sighting, const Leg& leg, Use use);
   void report(Track& track, const Leg& leg, Use use);
   void list(const Fix& fix, std::optional<Spot> spot);
 

@@ -1,0 +1,21 @@
+# A jam in a tunnel, or under fixes far apart, never showed
+
+Status: partly fixed.
+
+**How it showed.** A delay of 278 s was answered as 0, and as fresh, in a tunnel and with a fix every 90 s.
+
+**Cause.** A gap of over 75 s began a new track, and the time across it was thrown away.
+
+**Fix.** If a car is heard again within 10 minutes further along the same road, the gap is a slow part of a spell or a
+passage, unless two others drove through meanwhile. A place whose fixes mostly come that far apart does not count as
+fresh, since they say nothing of ordinary speeds or of turns.
+
+**Test.** `BrokenFeed.AQueueShowsUnderFixesThatAreFarApart`, `BrokenFeed.AQueueInATunnelShowsUntilItEnds`,
+`BrokenFeed.FixesThatAreFarApartDoNotKeepAPlaceFresh`, and `BrokenFeed.DriversWhoSwitchOffForABreakMakeNoJam` for the
+other side.
+
+**On the way.** At first the cars ahead seemed to overtake each bridged gap, whose times are only shares of the whole.
+
+**Left.** A tunnel in which cars stand, or take over 10 minutes, says nothing until they come out, and nor does one that
+leaves the road or the region. `BrokenFeed.ABlockedTunnelShows` is expected to fail. With a fix every 90 to 120 s a
+queue is overstated about twice.

@@ -1,0 +1,21 @@
+# Cars at a kerb or in a car park made a standstill
+
+Status: partly fixed.
+
+**How it showed.** Five or ten cars that pulled in added 340 to 1,016 s to a free road, for up to 110 s, and without end
+in a car park that nobody passed.
+
+**Cause.** Each new car counted as traffic until two others had passed that very car. Its distance from the road was not
+known to the estimator.
+
+**Fix.** Cars that only stand make no jam until two have stood for 100 s, and one early passer starts that wait anew. A
+car over 24 m and four claimed errors from its road does not count.
+
+**Test.** `PlainJams.CarsAtAKerbThatOthersPassCostNothing`, `PlainJams.CarsInACarParkBesideTheRoadCostNothing`.
+`Queues.ARankThatOthersHavePassedIsNoJamForTheNextOwner` and `Speeds.ParkedCarsAndKerbStopsAreNoJam` have their oldest
+forms again, and pass.
+
+**Left.** Cars that drive in and stand in line, with no probe passing for 100 s, give the very fixes of a blocked road,
+which must show within 120 s. No rule can answer both. A line of six where no probe has lately passed shows after 30 s,
+and on motorways and trunk roads there is no wait. `PlainJams.CarsAtAKerbThatNobodyPassesCostNothing` and the old
+`Takeover.ARankIsNoJamThoughItsCarsAreAllNewToTheOwner`, whose 33 cars do just that, are expected to fail.

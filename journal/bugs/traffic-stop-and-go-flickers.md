@@ -1,0 +1,18 @@
+# Stop and go was missed, or overstated fivefold
+
+Status: fixed.
+
+**How it showed.** Waves at a quarter to a fifth of free flow gave 20 to 1,226 s, where the truth was a steady 200 to
+450 s.
+
+**Cause.** A spell ended at any roll that brought its pace under 7, so each stop was a spell of its own, too slow for
+ordinary traffic and too short for a queue.
+
+**Fix.** The pace is now 4 under good GPS, and the queue is bounded by what its cars lost.
+
+**Test.** `PlainJams.StopAndGoHasASteadyDelay`.
+
+**Failed attempts.** A pace of 3 failed `Jams.ClearWithinTwoMinutes`. A pace of 4 under poor GPS too was not kept, as 3
+there had joined ordinary stops downtown.
+
+**Limit.** A roll of over 200 m still ends a spell.
