@@ -2,8 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "cluster/methods.h"
 #include "cluster/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -124,9 +127,30 @@ TEST(Placement, NodesWithTooFewThreadsForTheMapShareIt) {
 }
 
 TEST(Placement, LeftOverNodesReinforceTheTeams) {
-  Settled cluster{{.query = 19, .max_segments = kSmall}};
-  EXPECT_THAT(cluster.whole_teams(), ElementsAre(4, 5, 5, 5));
-  EXPECT_THAT(cluster.shares_of_load(), testing::Each(testing::DoubleNear(1, 0.2)));
+  for (const uint64_t seed : simulation::seeds(8)) {
+    Settled cluster{{.query = 19, .max_segments = kSmall}, seed};
+    EXPECT_THAT(cluster.whole_teams(), ElementsAre(4, 5, 5, 5));
+    EXPECT_THAT(cluster.shares_of_load(), testing::Each(testing::DoubleNear(1, 0.2))) << "seed " << seed;
+  }
+}
+
+TEST(Placement, NoMemberOfATeamIsFarAboveTheMeanEvenForAMoment) {
+  const auto stays_even = [](uint64_t seed) {
+    return Settled{{.query = 19, .max_segments = kSmall}, seed}.lasting_imbalance() <= 1.3;
+  };
+  test::expect_known_bug("load-team-member-briefly-overloaded",
+                         std::ranges::all_of(std::views::iota(uint64_t{1}, uint64_t{101}), stays_even));
+}
+
+TEST(Placement, ARegionThatHasCooledLosesItsExtraCopies) {
+  constexpr int kNodes = 32;
+  Settled cluster{{.query = kNodes, .max_segments = kSmall}};
+  cluster.offer_load(0.6, 0.6, RegionId{5});
+  cluster.world.run_for(30s);
+  cluster.offer_load(0.6, 0.6, RegionId{20});
+  cluster.world.run_for(150s);
+  test::expect_known_bug("load-cooled-region-keeps-copies",
+                         cluster.view().replicas(RegionId{5}).size() <= cluster.whole_teams().size() + kNodes / 8);
 }
 
 TEST(Placement, ALeftOverNodeFillsAGapInATeam) {
@@ -376,6 +400,16 @@ TEST(Placement, TheLeadersTrafficGrowsInLineUpToAThousandNodes) {
 
 TEST(Placement, WorksWithAThousandNodesAndTwoHundredRegions) {
   EXPECT_LE(leaders_traffic_in_a_failure(1'000, 200), 5'000);
+}
+
+TEST(Placement, ANodeOfALargeClusterMakesOneCallForEachHeartbeat) {
+  constexpr int kNodes = 200;
+  SimulatedCluster cluster{1, {.query = kNodes}};
+  cluster.world.run_for(10s);
+  ASSERT_TRUE(cluster.is_whole());
+  const uint64_t before = cluster.world.network().messages();
+  cluster.world.run_for(5s);
+  test::expect_known_bug("load-view-doubles-messages", cluster.world.network().messages() - before <= 11 * 5 * kNodes);
 }
 
 TEST(Placement, ANodeThatIsCutFromItsPeersGetsTheViewFromTheLeader) {

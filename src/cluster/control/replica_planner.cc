@@ -8,23 +8,18 @@ namespace {
 
 using Team = Teams::Team;
 
-// A member gets help once it has been this busy, and this many times as busy as its team, for this long.
+// The busiest member gets help once it has been this busy for this long, while it carries this many times its team's
+// mean, or another member this little.
 constexpr double kBusy = 0.3;
-constexpr double kUneven = 1.12;
-constexpr Duration kUnevenFor = 1500ms;
+constexpr Duration kUnevenFor = 500ms;
+constexpr double kMostShare = 1.06;
+constexpr double kLeastShare = 0.92;
+// A region needs one more copy if each carries more than the first share of a member's fair load, and can spare one if
+// the rest would each carry less than the second.
+constexpr double kCopyOverloaded = 1.05;
+constexpr double kCopyAtEase = 0.9;
 // A region with a lesser load, in threads, is not worth copying.
 constexpr double kLeastHelp = 0.02;
-
-double mean_load(const Team& team) {
-  double sum = 0;
-  for (const Member* member : team) sum += member->load();
-  return sum / static_cast<double>(team.size());
-}
-
-bool is_uneven(const Team& team) {
-  const double limit = std::max(kBusy, kUneven * mean_load(team));
-  return std::ranges::any_of(team, [limit](const Member* member) { return member->load() > limit; });
-}
 
 // The decisions of one step.
 class Round {
@@ -103,17 +98,28 @@ class Round {
     }
   }
 
+  bool is_uneven(const Team& team) {
+    const double mean = mean_load(team);
+    const auto [least, most] = std::ranges::minmax(team, {}, [&](const Member* one) { return load(one); });
+    return load(most) > kBusy && (load(most) > kMostShare * mean || load(least) < kLeastShare * mean);
+  }
+
   // Members with time to spare take a copy of what keeps the busiest one busy. Callers then even out the load.
   // Returns whether any has taken one, and not only begun to make room.
   bool share_load(const Team& team) {
+    // Further moves would fill the room that is being made, and members would hand regions round for ever.
+    if (std::ranges::any_of(team, [&](const Member* one) { return stock(one).held > stock(one).kept; })) return false;
     const double mean = mean_load(team);
-    const Member* busiest = *std::ranges::max_element(team, {}, &Member::load);
+    const Member* busiest = *std::ranges::max_element(team, {}, [&](const Member* one) { return load(one); });
     std::vector<ReplicaSet*> hottest = largest_first_;
-    std::erase_if(hottest, [&](const ReplicaSet* set) { return set->load_on(*busiest) < kLeastHelp; });
-    std::ranges::stable_sort(hottest, std::greater{}, [&](const ReplicaSet* set) { return set->load_on(*busiest); });
+    std::erase_if(hottest, [&](const ReplicaSet* set) { return set->usual_load_on(*busiest) < kLeastHelp; });
+    std::ranges::stable_sort(hottest, std::greater{},
+                             [&](const ReplicaSet* set) { return set->usual_load_on(*busiest); });
     bool has_given = false;
-    for (const Member* member : team) {
-      if (member->load() >= mean || stock(member).is_loading) continue;
+    Team roomiest = team;
+    std::ranges::stable_sort(roomiest, {}, [&](const Member* one) { return stock(one).held - most_segments(*one); });
+    for (const Member* member : roomiest) {
+      if (load(member) >= mean || stock(member).is_loading) continue;
       const auto chosen =
           std::ranges::find_if(hottest, [&](auto* set) { return give_or_make_room(team, member, *set); });
       has_given |= chosen != hottest.end() && hold(member, **chosen) == Hold::kCounts;
@@ -129,6 +135,7 @@ class Round {
     IdVector<RegionId, Hold> holds;  // Empty if it lacks the map.
     double held = 0;
     double kept = 0;  // Without the regions that are on their way out.
+    double busy = 0;  // Threads.
     bool is_loading = false;
     bool is_stuck = false;
   };
@@ -142,10 +149,20 @@ class Round {
   Stock& stock(const Member* member) { return stock_[member->index]; }
   Hold& hold(const Member* member, const ReplicaSet& set) { return stock(member).holds[set.region]; }
 
+  // The share of its threads that this map usually keeps busy.
+  double load(const Member* member) { return stock(member).busy / member->threads(); }
+
+  double mean_load(const Team& team) {
+    double sum = 0;
+    for (const Member* member : team) sum += load(member);
+    return sum / static_cast<double>(team.size());
+  }
+
   void tally(const ReplicaSet& set, const Holder& holder) {
     Stock& own = stock(holder.member);
     own.holds[set.region] = holder.counts() ? Hold::kCounts : Hold::kStuckOrOutgoing;
     own.held += set.segments;
+    own.busy += holder.usual_load;
     own.kept += holder.outgoing ? 0 : set.segments;
     own.is_loading |= !holder.outgoing && !holder.serving;
     own.is_stuck |= !holder.outgoing && holder.stuck;
@@ -234,7 +251,7 @@ class Round {
 
   static double load_in(const Team& team, const ReplicaSet& set) {
     double load = 0;
-    for (const Member* member : team) load += set.load_on(*member);
+    for (const Member* member : team) load += set.usual_load_on(*member);
     return load;
   }
 
@@ -242,14 +259,16 @@ class Round {
   // take turns.
   bool outranks(const Team& team, const ReplicaSet& wanted, const ReplicaSet& other) {
     double fair_load = 0;
-    for (const Member* one : team) fair_load += one->load() * one->threads() / static_cast<double>(team.size());
-    const auto overloads = [&](const ReplicaSet& set, size_t copies) {
-      return load_in(team, set) > kUneven * fair_load * static_cast<double>(copies);
+    for (const Member* one : team) fair_load += stock(one).busy / static_cast<double>(team.size());
+    const auto share_of_each = [&](const ReplicaSet& set, size_t copies) {
+      return load_in(team, set) / (fair_load * static_cast<double>(copies));
     };
     const size_t copies = copies_in(team, wanted);
     if (copies == 0) return true;
-    if (overloads(wanted, copies)) return !overloads(other, std::max<size_t>(1, copies_in(team, other) - 1));
-    return load_in(team, wanted) / wanted.segments > 2 * load_in(team, other) / other.segments;
+    const double left_to_others = share_of_each(other, std::max<size_t>(1, copies_in(team, other) - 1));
+    if (share_of_each(wanted, copies) > kCopyOverloaded) return left_to_others <= kCopyOverloaded;
+    return left_to_others < kCopyAtEase &&
+           load_in(team, wanted) / wanted.segments > 2 * load_in(team, other) / other.segments;
   }
 
   std::optional<std::vector<Eviction>> plan_evictions(const Team& team, const Member* member,
@@ -314,7 +333,7 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
     round.cover(team);
     if (team.size() < 2) continue;
     round.even_out_sizes(team);
-    if (!is_uneven(team)) continue;
+    if (!round.is_uneven(team)) continue;
     const Instant since = before.try_emplace(id, now).first->second;
     if (now - since < kUnevenFor || !round.share_load(team)) uneven_since_[id] = since;
   }

@@ -1,6 +1,7 @@
 #include "cluster/control/replica_set.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace kestrel::cluster {
 namespace {
@@ -10,6 +11,13 @@ constexpr Duration kBarredFor = 6s;
 constexpr Duration kStuckAfter = 10s;
 // Views reach clients in well under this.
 constexpr Duration kDropDelay = 3s;
+constexpr Duration kLoadMemory = 3s;
+
+void weigh(Holder& holder, double load, Instant now) {
+  const std::optional<Instant> last = std::exchange(holder.weighed_at, now);
+  const double weight = last ? -std::expm1(-to_seconds(now - *last) / to_seconds(kLoadMemory)) : 1;
+  holder.usual_load += (load - holder.usual_load) * weight;
+}
 
 }  // namespace
 
@@ -23,6 +31,7 @@ void ReplicaSet::observe(SnapshotId due, Instant now) {
   for (Holder& holder : holders) {
     if (holder.member->node.draining()) holder.outgoing = holder.drains = true;
     if (holder.drains && !holder.member->node.draining()) holder = {.member = holder.member, .last_served = now};
+    weigh(holder, load_on(*holder.member), now);
     const bool ready = !holder.drop_at && report_by(*holder.member) != nullptr;
     const bool behind = ready && staged_by(holder) < due;
     if (behind && (holder.serving || now < holder.barred_until)) holder.barred_until = now + kBarredFor;
@@ -77,6 +86,11 @@ std::set<std::string_view> ReplicaSet::machines(size_t enough, const Member* wit
     if (holder.counts() && holder.member != without) names.insert(holder.member->node.machine());
   }
   return names;
+}
+
+double ReplicaSet::usual_load_on(const Member& member) const {
+  const auto found = std::ranges::find(holders, &member, &Holder::member);
+  return found == holders.end() ? 0 : found->usual_load;
 }
 
 double ReplicaSet::load_on(const Member& member) const {

@@ -26,6 +26,9 @@ struct Holder {
   std::optional<Instant> drop_at;
   // It is outgoing because its node is draining, which may be undone.
   bool drains = false;
+  // Its load on the region, averaged over the last few seconds, and when that was last done.
+  double usual_load = 0;
+  std::optional<Instant> weighed_at;
 };
 
 // One region's holders, and the rules by which each starts and stops getting calls.
@@ -48,6 +51,8 @@ struct ReplicaSet {
   std::set<std::string_view> machines(size_t enough, const Member* without = nullptr) const;
   // Thread-seconds a second.
   double load_on(const Member& member) const;
+  // The same over the last few seconds. One report of a small region is mostly noise.
+  double usual_load_on(const Member& member) const;
 
   MapKey map;
   RegionId region;

@@ -1,0 +1,21 @@
+# A member of a team carried up to 1.85 times the mean
+
+Status: partly fixed.
+
+In simulation, with 19 nodes in teams of four and five, one node could stay far above the mean for over a minute. The test
+had been changed to a mean over 10 s and ran one seed. It failed on others.
+
+There were two causes. The planner judged by single reports, in which a small region is mostly noise, so it gave up needed
+copies of the largest one. And room takes 4 s to make, during which further moves filled it again. Loads are now averaged
+over 3 s, a team makes no other move while it makes room, a copy that its region needs is not given up for a denser one,
+and an idle member also counts as uneven.
+
+| Seeds | Before, of 16 | After, of 40 |
+|---|---|---|
+| A node's mean over 10 s, against all nodes' | 0.72 to 1.52 | 0.92 to 1.07 |
+| The busiest node in the worst 250 ms | 1.94 | 1.36 |
+
+Averaging alone left the worst at 1.91. `Placement.LeftOverNodesReinforceTheTeams` now runs eight seeds.
+
+Still open: about one seed in six passes the old limit of 1.3 for a moment. A region with one copy in its team cannot shed
+a burst. `NoMemberOfATeamIsFarAboveTheMeanEvenForAMoment` is expected to fail.

@@ -1,0 +1,9 @@
+# A node of a large cluster sends twice the messages that it did
+
+Status: open.
+
+Beyond 32 nodes, each heartbeat is followed by a call to another node for the view. That makes about 19 messages for each
+node and second, where the first test allowed 11. It is the price of keeping [the leader's traffic](../teams.md#the-leaders-traffic)
+in line with the cluster's size. No fix was tried: fetching less often would make views older in a failure.
+
+`Placement.ANodeOfALargeClusterMakesOneCallForEachHeartbeat` is expected to fail.
