@@ -6,6 +6,7 @@
 #include "cli/progress_bar.h"
 #include "client/methods.h"
 #include "cluster/methods.h"
+#include "cluster/outsider.h"
 #include "node/map_copies.h"
 #include "overlay/layout.h"
 #include "snapshot/methods.h"
@@ -148,7 +149,9 @@ int stage(const Options& options) {
     return id == (maps.staged().empty() ? maps.committed() : maps.staged());
   };
   const auto has_spread = [&](const Status& status) {
-    return std::ranges::all_of(status.nodes(), [&](const NodeStatus& node) { return !node.alive() || has(node, id); });
+    return std::ranges::all_of(status.nodes(), [&](const NodeStatus& node) {
+      return !node.alive() || has(node, id) || cluster::is_outsider(node.node(), node.report());
+    });
   };
   const Status after = session.watch(id, is_staged, has_spread);
   return session.finish(after, id == after.maps().committed()

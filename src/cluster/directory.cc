@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "cluster/control/candidate.h"
+#include "cluster/link_checker.h"
 #include "cluster/methods.h"
 
 namespace kestrel::cluster {
@@ -32,6 +33,8 @@ class Directory::Link {
       fail(Code::kInvalidArgument, "a node needs the ingest nodes' URLs: give --ingest");
     if (options_.self.role() == pb::INGEST) {
       candidate_.emplace(loop, options_, allegiance_, views_, leadership);
+      links_.emplace(loop, views_);
+      reporters_.emplace_back([this](pb::Report& report) { links_->add_to(report); });
       scope_.serve(router, kHeartbeat, [this](const auto& call) { serve_heartbeat(call); });
     }
     scope_.serve(router, kStatus, [this](const auto& call) {
@@ -192,6 +195,7 @@ class Directory::Link {
   Instant heard_directly_;
   std::string last_complaint_;
   std::optional<Candidate> candidate_;
+  std::optional<LinkChecker> links_;
   net::Scope scope_;
 };
 

@@ -10,6 +10,7 @@ namespace {
 
 using simulation::Machine;
 using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -58,6 +59,28 @@ TEST(Split, ALeaderThatCannotCallItsPeersStaysReplaced) {
   cluster.world.run_for(5s);
   ASSERT_NE(&cluster.controller(), &old);
   EXPECT_NE(cluster.call(name, kStatus, {}).value_or(pb::Status{}).controller(), name);
+}
+
+TEST(Status, NamesACutBetweenTwoIngestNodesWhileItLasts) {
+  Running cluster;
+  EXPECT_THAT(cluster.problems(), IsEmpty());
+  const auto is_leader = [&](const Machine* one) { return one == &cluster.controller(); };
+  std::vector<Machine*> peers{cluster.machines().begin(), cluster.machines().begin() + 3};
+  std::erase_if(peers, is_leader);
+  cluster.world.network().cut(*peers[0], *peers[1]);
+  cluster.world.run_for(20s);
+  EXPECT_THAT(cluster.problems(), Contains(HasSubstr("cannot be reached at " + peers[1]->url())));
+  cluster.world.network().mend_all();
+  cluster.world.run_for(5s);
+  EXPECT_THAT(cluster.problems(), IsEmpty());
+}
+
+TEST(Status, NamesANodeThatNobodyCanCall) {
+  Running cluster;
+  for (Machine* machine : cluster.machines()) cluster.world.network().block_calls(*machine, cluster.machine("query-2"));
+  cluster.world.run_for(20s);
+  EXPECT_THAT(cluster.problems(), ElementsAre("query-2 is running, but cannot be reached at http://query-2:1 from "
+                                              "ingest-0, ingest-1, ingest-2"));
 }
 
 TEST(Status, SaysWhenSnapshotsHaveStopped) {

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "cluster/outsider.h"
+
 namespace kestrel::cluster {
 namespace {
 
@@ -13,6 +15,12 @@ constexpr Duration kLinger = 5s;
 // How long nodes that lack the map may hold up a switch.
 constexpr Duration kSpreadPatience = 20s;
 constexpr size_t kMostNamed = 5;
+
+std::vector<const Member*> insiders_among(Members living) {
+  std::vector<const Member*> insiders{living.begin(), living.end()};
+  std::erase_if(insiders, [](const Member* member) { return is_outsider(member->node, member->report); });
+  return insiders;
+}
 
 std::vector<std::string> names_lacking(Members living, const std::string& map_id) {
   std::vector<std::string> names;
@@ -30,7 +38,8 @@ bool have_enough(Members living, MapKey map) {
   });
 }
 
-std::string spreading(Members living, const std::string& map_id) {
+std::string spreading(Members all, const std::string& map_id) {
+  const std::vector<const Member*> living = insiders_among(all);
   std::vector<std::string> names = names_lacking(living, map_id);
   if (names.empty()) return {};
   const size_t lacking = names.size();
@@ -47,7 +56,7 @@ void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
   if (served_.empty()) served_ = answering(in_service);
   if (in_service > 0) keep_placed(served_, now);
   if (in_service == 0 || !placed_.contains(served_)) served_ = maps.committed();
-  if (has_spread(living, now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
+  if (has_spread(insiders_among(living), now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
   std::erase_if(placed_, [&](const auto& entry) { return now - entry.second.last_needed > kLinger; });
   if (!placed_.empty()) teams_.plan(living, region_sizes());
   for (auto& [id, placed] : placed_) placed.placement.plan(living, teams_, in_service, now);
