@@ -9,7 +9,7 @@ made way only for a map switch. And the C library kept the scratch of each new l
 
 **Fix.** Labels now make way for the second layouts too. A query node has the C library return blocks of 1 MB or more as they are
 freed, which needs no trimming that calls would wait for. With the first change alone the peak was 294, and still rising. With both
-it was 273.
+it was 254.
 
 **Tests.** `Labelling.TheShelfCountsEachSecondLayoutThatNewBarriersNeed` and `Memory.LargeBlocksGoBackToTheSystemAtOnce`. The
 process's peak is measured only by the original case, which takes minutes.

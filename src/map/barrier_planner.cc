@@ -34,18 +34,10 @@ std::vector<TurnKey> list_banned(OpenGround& ground, RegionId region, SegmentTab
 }
 
 std::vector<TurnKey> list_added(OpenGround& ground, RegionId region) {
-  const IdRange<SegmentId> segments = ground.map().region(region).segments;
   std::vector<TurnKey> added;
-  const auto add_from = [&](SegmentId from) {
-    for (const SegmentId to : ground.added_from(from)) {
-      if (segments.contains(to)) added.push_back({to, from});
-    }
-  };
-  for (const SegmentId id : segments) {
-    add_from(id);
+  for (const SegmentId id : ground.map().region(region).segments) {
     for (const SegmentId from : ground.added_onto(id)) added.push_back({id, from});
   }
-  for (const SegmentId id : ground.map().entries(region)) add_from(id);
   std::ranges::sort(added);
   added.erase(std::ranges::unique(added).begin(), added.end());
   return added;

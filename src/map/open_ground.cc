@@ -46,7 +46,7 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
                              [this](SegmentId id) { return is_in_small_network(id); })),
       zone_ways_(*this),
       to_zone_way_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
-                                [this](SegmentId id) { return !added_from(id).empty(); })),
+                                [this](SegmentId id) { return !zone_ways_.ways_on_from(id).empty(); })),
       reached_(map, to_goal(both(backward([this](TurnKey turn) { return is_open(turn) && !is_stuck(turn.from); }),
                                  [this](SegmentId id, std::vector<SegmentId>& next) {
                                    std::ranges::copy(added_onto(id), std::back_inserter(next));
@@ -63,10 +63,13 @@ bool OpenGround::is_ruled_out(TurnKey turn) {
 }
 
 std::vector<SegmentId> OpenGround::added_onto(SegmentId id) {
-  std::vector<SegmentId> copies = zone_ways_.ways_onto(id);
-  if (!copies.empty() && is_stuck(id)) return {};
-  std::erase_if(copies, [&](SegmentId copy) { return is_stuck(copy); });
-  return copies;
+  std::vector<SegmentId> sources = zone_ways_.ways_onto(id);
+  std::erase_if(sources, [&](SegmentId copy) { return is_stuck(id) || is_stuck(copy); });
+  for (const SegmentId copy : zone_copies_of(map_, id)) {
+    std::ranges::copy_if(predecessors(copy), std::back_inserter(sources),
+                         [&](SegmentId from) { return std::ranges::count(zone_ways_.ways_on_from(from), id) > 0; });
+  }
+  return sources;
 }
 
 bool OpenGround::usually_leaves(SegmentId id) {

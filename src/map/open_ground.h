@@ -43,8 +43,7 @@ class OpenGround {
   bool is_stuck(SegmentId id);
   // Anybody may make the turn.
   bool is_open(TurnKey turn) { return is_lawful(turn) && !is_stuck(turn.to); }
-  // The spare turns that are added from a segment, and onto it.
-  std::vector<SegmentId> added_from(SegmentId id) { return zone_ways_.ways_on_from(id); }
+  // The segments from which a spare turn is added onto this one. They may repeat.
   std::vector<SegmentId> added_onto(SegmentId id);
 
   // For each run of kRunSegments, whether any answer so far rests on what is barred there.

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/random.h"
 #include "closures/country.h"
 
@@ -166,7 +168,11 @@ void expect_no_use_of_closed_roads(const Planned& planned, const Reference& refe
 
 TEST(Reference, AgreesOnCountries) {
   size_t exits = 0, added = 0;
-  for (uint64_t seed = 1; seed <= seed_count(150) && !HasFailure(); ++seed) {
+  std::vector<uint64_t> seeds(seed_count(150));
+  std::iota(seeds.begin(), seeds.end(), 1);
+  seeds.push_back(459);  // A zone's road is reached only by way of shut-in streets.
+  for (const uint64_t seed : seeds) {
+    if (HasFailure()) break;
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomCountry country{seed};
     const map::Map& map = country.map;
