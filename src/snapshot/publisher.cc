@@ -47,6 +47,7 @@ Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulle
       bridge_(maps),
       announcer_(loop, bulletin, calendar),
       switcher_(loop, calendar, views, maps, bridge_, fit_overrides_),
+      closures_(loop, store, bulletin, leadership, period),
       orders_(std::make_unique<SealOrders>(loop, views, calendar, period)),
       scope_(loop) {
   scope_.every(timers::kHeartbeatPeriod, [this] { share_verdicts(); });
@@ -76,7 +77,8 @@ net::Task<> Publisher::run() {
     const std::optional<cluster::Mandate> mandate = leadership_.mandate();
     if (!mandate || views_.view()->empty()) {
       stand_down();
-    } else if (scope_.now() >= next_round_) {
+    } else if (scope_.now() >= next_round_ ||
+               (scope_.now() - last_commit_ >= kLeastGap && closures_.take_early_round())) {
       co_await publish_on_schedule(*mandate);
     } else if (extras_left_ > 0 && scope_.now() - last_commit_ >= kLeastGap && orders_->have_latecomers_arrived()) {
       --extras_left_;

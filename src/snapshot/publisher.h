@@ -8,6 +8,7 @@
 
 #include "cluster/leadership.h"
 #include "snapshot/announcer.h"
+#include "snapshot/closure_watch.h"
 #include "snapshot/map_switcher.h"
 #include "snapshot/override_log.h"
 #include "store/store_client.h"
@@ -66,6 +67,7 @@ class Publisher {
   MapBridge bridge_;
   Announcer announcer_;
   MapSwitcher switcher_;
+  ClosureWatch closures_;
   std::unique_ptr<SealOrders> orders_;
 
   Instant next_round_;
