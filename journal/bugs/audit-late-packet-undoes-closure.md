@@ -26,5 +26,6 @@ its caller has gone, a late copy looks like a new request in every byte. A versi
 **Tests.** `LateChanges.*`, `ConfirmCaller.*`, `Http2.ACallerCountsAsWaitingOnlyIfItHasNotCancelled`, and
 `Chaos.TheLastAcknowledgedOrderWins`, which delivers a copy of every order up to six minutes late among random faults.
 
-**Cost.** A change takes two appends and two or three reads from a majority, where it took one append. Changes
-at the same time share their reads. The API has one more call and an optional field.
+**Cost.** A change takes two appends and two or three reads from a majority, where it took one append. On a busy
+machine the median rose from 4 ms to 200 ms at an ingest node and 270 ms through a query node, and 32 callers set 115 a
+second in place of 760. Each read waits for the store's next heartbeat. The API has one more call and an optional field.

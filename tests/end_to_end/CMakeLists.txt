@@ -5,3 +5,6 @@ foreach(file IN LISTS tests)
   add_test(NAME end_to_end.${name} COMMAND /usr/bin/python3 -B ${file})
   set_tests_properties(end_to_end.${name} PROPERTIES ENVIRONMENT KESTREL=$<TARGET_FILE:kestrel> TIMEOUT 900 PROCESSORS 2)
 endforeach()
+
+add_library(shifted_calendar MODULE shifted_calendar.cc)
+set_target_properties(shifted_calendar PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR} CXX_VISIBILITY_PRESET default)

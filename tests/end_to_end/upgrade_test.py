@@ -2,12 +2,14 @@
 
 Each archive holds a generated extract, its map, and the folder of a lone ingest node. That had a closure and simulated
 traffic, and was killed just after it had acknowledged one more batch and one more override. An ingest node is known
-by its URL, so each has a loopback address to itself.
+by its URL, so each has a loopback address to itself. Overrides last a year at most, so the nodes' clocks are set back
+to just after the folder was written.
 """
 
 import contextlib
 import hashlib
 import json
+import os
 import socket
 import subprocess
 import tarfile
@@ -17,7 +19,15 @@ import unittest
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from harness import command, free_ports, get, post, run, stop, succeed, wait_for
+from harness import KESTREL, command, free_ports, get, post, run, stop, succeed, wait_for
+
+
+def clock_at(unix_s):
+    """The environment in which a program's calendar goes on from that time."""
+    library = Path(KESTREL).with_name("libshifted_calendar.so")
+    fake = {"LD_PRELOAD": str(library), "KESTREL_TEST_SHIFT_S": f"{unix_s - time.time():.0f}"}
+    # ASan would otherwise insist on being loaded first.
+    return os.environ | fake | {"ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
 
 
 def lock_beside(url):
@@ -34,13 +44,15 @@ class OldCluster(unittest.TestCase):
         self.facts = json.loads((self.folder / "facts.json").read_text())
         self.enterContext(wait_for("another run of this test to end", lambda: lock_beside(self.facts["url"])))
         self.url = f"http://127.0.0.1:{free_ports()}"
+        self.start_s = (self.folder / "facts.json").stat().st_mtime + 60
+        environment = clock_at(self.start_s)
         for role, url in (("ingest", self.facts["url"]), ("query", self.url)):
             place = ["--data", self.folder / role, "--listen", url.removeprefix("http://")]
             cluster = ["--map", self.folder / "first.map", "--ingest", self.facts["url"], "--snapshot-period", 2]
             words = command("node", "--role", role, "--name", role, "--stop-delay", 0.1, *place, *cluster)
             log = self.enterContext(open(self.folder / f"{role}.log", "w"))
             self.addCleanup(lambda path=Path(log.name): print(path.read_text()))
-            self.addCleanup(stop, subprocess.Popen(words, stdout=log, stderr=log))
+            self.addCleanup(stop, subprocess.Popen(words, stdout=log, stderr=log, env=environment))
         wait_for("the cluster", lambda: get(self.url + "/ready")[0] == 200)
 
     def tool(self, *words):
@@ -65,6 +77,8 @@ class Upgrade(OldCluster):
         receipt = {"receipt": self.facts["uncoveredReceipt"]}
         covering = wait_for("the last batch", lambda: post(self.url, "CheckReceipt", receipt)[1].get("snapshotId"))
         self.assertGreater(int(covering), int(self.facts["snapshot"]))
+        # An id is 256 times the Unix milliseconds.
+        self.assertAlmostEqual(int(covering) / 256_000, self.start_s, delta=1800)
 
         out = self.folder / "export"
         self.tool("snapshot", "export", self.facts["snapshot"], "--map", self.folder / "first.map", "--out", out)
@@ -72,8 +86,7 @@ class Upgrade(OldCluster):
         self.assertEqual(hashlib.sha256(exported).hexdigest(), self.facts["exportSha256"])
 
         listed = json.loads(self.tool("override", "list", "--json")).get("overrides", [])
-        unexpired = time.time() * 1000 < self.facts["overrideExpiresUnixMs"]
-        expected = [("works", 2, True), ("unpublished", unpublished_segments, True)] if unexpired else []
+        expected = [("works", 2, True), ("unpublished", unpublished_segments, True)]
         self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], expected)
         self.assertNotIn("starts from free flow", (self.folder / "ingest.log").read_text())
 
@@ -84,12 +97,17 @@ class Upgrade(OldCluster):
         self.tool("map", "stage", self.folder / "next.map")
         self.assertIn("since snapshot", self.tool("map", "switch"))
         self.check_nothing_is_lost(unpublished_segments)
+        self.tool("override", "remove", "works")
+        wait_for("a new change to outvote an old one", lambda: "works" not in self.tool("override", "list"))
 
     def test_from_0_3_0(self):
         self.check_all_outlasts_the_upgrade_and_a_switch("data_of_0.3.0.tar.xz", unpublished_segments=3)
 
     def test_from_0_4_0(self):
         self.check_all_outlasts_the_upgrade_and_a_switch("data_of_0.4.0.tar.xz", unpublished_segments=1)
+
+    def test_from_0_5_0(self):
+        self.check_all_outlasts_the_upgrade_and_a_switch("data_of_0.5.0.tar.xz", unpublished_segments=2)
 
 
 if __name__ == "__main__":

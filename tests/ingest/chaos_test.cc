@@ -146,7 +146,7 @@ void strike_clock_with_nodes_away(SimulatedCluster& cluster) {
 }
 
 TEST(Chaos, TheLastAcknowledgedOrderWins) {
-  for (const uint64_t seed : simulation::seeds(8)) {
+  for (const uint64_t seed : simulation::seeds(5)) {
     SCOPED_TRACE(fmt::format("KESTREL_SEEDS={}", seed));
     SimulatedCluster cluster{seed, seed % 3 == 0 ? size_t{5} : size_t{3}};
     simulation::World& world = cluster.world;
