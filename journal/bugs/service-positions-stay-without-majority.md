@@ -3,9 +3,14 @@
 Status: partly fixed.
 
 Files were purged only once a node had joined. They now are from the opening on, so a node that restarts alone is rid of
-the probes that its snapshots cover within seconds. Test: `test_a_position_leaves_the_files_of_a_node_that_waits_for_its_peers`
-in `ingest_disks_test.py`.
+the probes that its snapshots cover within seconds.
 
-Open: a damaged table stays in `set-aside/` until the node has rebuilt, which needs its peers. RocksDB cannot open it, so the
-node cannot tell which of its probes a snapshot covers, and it may hold the last copy of one that none does. A fix would
-have to read RocksDB's log and blob files by hand. That was not tried. The test after the one above is expected to fail.
+A damaged table stayed whole in `set-aside/` until the node had rebuilt. RocksDB cannot open it, and it may hold the last
+copy of a probe. A waiting node now asks its peers for their newest manifest, looks for the keys of entries in the bytes of
+each log and blob file, and deletes the files in which that manifest covers every one.
+
+What remains: with no peer running there is no manifest to go by, so the files stay. A file with one uncovered batch keeps
+its other batches too, which are about two seconds' worth. Deleting either could lose a batch's last copy.
+
+Tests: the two `test_a_position_leaves_*` in `ingest_disks_test.py`, of which the second has the expected failure, and
+`RocksDiskTest.SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded`.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/callback.h"
@@ -54,6 +56,9 @@ class Disk {
   virtual void open(bool afresh, Done<Opened> done) = 0;
   // Frees the space of whatever open() has moved aside.
   virtual void discard_old_tables() = 0;
+  // Deletes, in the background, each file of those tables' bulk rows in which no key is needed. The tables cannot be
+  // opened, so `is_needed` gets the bytes from each place where a bulk key may start. It runs on any thread.
+  virtual void sift_old_tables(std::function<bool(std::string_view)> /*is_needed*/) {}
 
   // Applies all of the changes or none, and syncs them. Writes take effect and finish in the order of the calls.
   virtual void write(std::vector<Change> changes, Done<> done) = 0;

@@ -28,6 +28,25 @@ Status sync_folder(const fs::path& folder) {
   return opened.ok() ? directory->Fsync() : opened;
 }
 
+// Keys stand in both kinds of file as they are, except that a log has a header at the start of each block.
+bool holds_only_unneeded_rows(const fs::path& file, const std::function<bool(std::string_view)>& is_needed) {
+  constexpr size_t kLogBlockBytes = 32 << 10;
+  constexpr size_t kLogHeaderBytes = 7;
+  const bool is_log = file.extension() == ".log";
+  std::string bytes;
+  if ((!is_log && file.extension() != ".blob") || !rocksdb::ReadFileToString(&env(), file, &bytes).ok()) return false;
+  if (is_log) {
+    std::string records;
+    for (size_t block = 0; block + kLogHeaderBytes < bytes.size(); block += kLogBlockBytes)
+      records.append(bytes, block + kLogHeaderBytes, kLogBlockBytes - kLogHeaderBytes);
+    bytes = std::move(records);
+  }
+  for (size_t at = bytes.find(Disk::kBulkPrefix); at != std::string::npos; at = bytes.find(Disk::kBulkPrefix, at + 1)) {
+    if (is_needed(std::string_view{bytes}.substr(at))) return false;
+  }
+  return true;
+}
+
 class RocksDisk final : public Disk {
  public:
   RocksDisk(net::Loop& loop, const fs::path& folder) : loop_(loop), folder_(fs::absolute(folder)) {}
@@ -43,6 +62,16 @@ class RocksDisk final : public Disk {
     boost::asio::post(cleaner_, [this] {
       std::error_code ignored;  // The next start tries again.
       fs::remove_all(old_tables(), ignored);
+    });
+  }
+
+  void sift_old_tables(std::function<bool(std::string_view)> is_needed) override {
+    boost::asio::post(cleaner_, [this, is_needed = std::move(is_needed)] {
+      std::error_code failure;  // What stays goes with discard_old_tables().
+      for (fs::recursive_directory_iterator file{old_tables(), failure}; !failure && file != fs::end(file);
+           file.increment(failure)) {
+        if (holds_only_unneeded_rows(*file, is_needed)) env().DeleteFile(file->path()).PermitUncheckedError();
+      }
     });
   }
 

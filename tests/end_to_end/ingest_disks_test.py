@@ -139,15 +139,16 @@ class Disks(Nodes):
     def test_a_position_leaves_a_table_that_is_set_aside_while_a_peer_is_down(self):
         self.found(("i0", "i1", "i2"), "q0")
         fix = self.store_a_covered_fix("i0")
-        self.kill("i0", "i1")
+        self.kill("i0", "i1", "i2")
         for manifest in (self.folder / "i0/store/table").glob("MANIFEST*"):
             manifest.unlink()
         self.start("i0")
         wait_for("the table to be set aside", (self.folder / "i0/store/set-aside").exists)
         promised = time.monotonic() + 60
         wait_for("a minute at most", lambda: fix not in self.stored("i0") or time.monotonic() > promised)
+        # With no peer, nothing says which probes a snapshot covers.
         expect_known_bug("service-positions-stay-without-majority", fix not in self.stored("i0"))
-        self.start("i1")
+        self.start("i2")
         wait_for("the position to go", lambda: fix not in self.stored("i0"))
 
 

@@ -256,5 +256,32 @@ TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {
   EXPECT_NE(value_or_fail(try_to_open()).place, place);
 }
 
+TEST_F(RocksDiskTest, SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded) {
+  open();
+  put("Lcovered", 100);
+  open();
+  put("Lneeded-in-a-blob-file", 100);
+  open();
+  // This key lies across the end of the log's first block.
+  const std::string long_key = "Lneeded" + std::string(40'000, 'k') + "!";
+  put(long_key);
+  wait_for<Disk::Opened>([&](auto done) { disk_->open(true, std::move(done)); });
+
+  std::promise<void> sifted;
+  // The disk lets go of the function when it has finished.
+  std::shared_ptr<void> until_done{nullptr, [&](void*) { sifted.set_value(); }};
+  disk_->sift_old_tables([&, held = std::move(until_done)](std::string_view key) {
+    return key.starts_with("Lneeded-in") || key.starts_with(long_key);
+  });
+  sifted.get_future().wait();
+  std::string left;
+  for (const fs::directory_entry& file : fs::recursive_directory_iterator{folder_ / "set-aside"}) {
+    if (file.path().extension() == ".blob" || file.path().extension() == ".log") left += contents_of(file);
+  }
+  EXPECT_EQ(left.find("Lcovered"), std::string::npos);
+  EXPECT_NE(left.find("Lneeded-in-a-blob-file"), std::string::npos);
+  EXPECT_NE(left.find("Lneededkkk"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace kestrel::store

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kTickPeriod = 50ms;
 constexpr Duration kStatusPeriod = 250ms;
 constexpr Duration kTrimPeriod = 2s;
+constexpr Duration kSiftPeriod = 5s;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
 
@@ -24,6 +25,15 @@ std::string disk_warning(uint64_t free_bytes, const Budgets& budgets) {
   if (free_bytes >= 3 * budgets.reserve_bytes) return "";
   return fmt::format("its disk has only {} MiB free{}; free some space", free_bytes >> 20,
                      free_bytes < budgets.reserve_bytes ? ", so it refuses batches" : "");
+}
+
+// Whether the bytes start with the key of an entry that a member of `roster` wrote, and that is not covered.
+bool is_uncovered_entry(const pb::Roster& roster, const Coverage& covered, std::string_view key) {
+  const uint64_t writer = keys::number_in(key, 0);
+  const MemberId member{static_cast<uint32_t>(writer)};
+  if (writer >> 33 != 0 || progress_in(roster, member).epoch == 0) return false;
+  const bool is_put_by = writer != member.value;
+  return is_put_by || !covered.covers(Receipt{member, {keys::number_in(key, 1), keys::number_in(key, 2)}});
 }
 
 Node::Start start_after(const Error& failure) {
@@ -82,6 +92,8 @@ net::Task<Result<pb::HelloReply>> Node::on_hello(pb::Nothing&) {
   reply.set_nonce(nonce_);
   reply.set_counts(check_reached(Phase::kCounting) && peers_.hears_quorum());
   reply.set_state(state());
+  if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED))
+    newest->covered_everywhere().save(*reply.mutable_covered());
   co_return reply;
 }
 
@@ -137,6 +149,7 @@ net::Task<> Node::open(const Start& start) {
   co_await forks_.load();
   co_await storage_.synced();
   phase_ = Phase::kSurveying;
+  scope_.spawn(sift_old_tables());
   scope_.every(kTrimPeriod, [this] { storage_.after_sync([this] { disk_.purge(); }); });
 }
 
@@ -207,6 +220,22 @@ net::Task<> Node::stop_if_outvoted() {
   set_state(
       "stopped, as the nodes of --ingest list it in another cluster than its disk does; start it again to have it "
       "drop its data and join them");
+}
+
+net::Task<> Node::sift_old_tables() {
+  Coverage sifted;
+  while (true) {
+    co_await scope_.sleep(kSiftPeriod);
+    if (phase_ == Phase::kCounting) co_return;
+    const std::vector<Result<pb::HelloReply>> hellos = co_await ask_peers();
+    for (const Result<pb::HelloReply>& hello : hellos) {
+      if (!hello || !has_known(hello->roster(), options_.url)) continue;
+      const Coverage covered{hello->covered()};
+      if (sifted.covers(covered)) continue;
+      sifted.extend(covered);
+      disk_.sift_old_tables(std::bind_front(is_uncovered_entry, hello->roster(), covered));
+    }
+  }
 }
 
 net::Task<> Node::join(uint64_t epoch) {

@@ -91,6 +91,8 @@ class Node {
   // Asks the seeds and the members.
   net::Task<std::vector<Result<pb::HelloReply>>> ask_peers();
   net::Task<> stop_if_outvoted();
+  // For as long as the node waits, drops what it has set aside as far as a peer's snapshot covers it.
+  net::Task<> sift_old_tables();
   net::Task<> join(uint64_t epoch);
   net::Task<> catch_up(std::string doing, Duration patience);
   net::Task<> close_earlier_epochs();
