@@ -260,9 +260,9 @@ TEST_F(Placing, ADriverJustInsideAClosedRampStartsOnTheMotorway) {
 
 TEST_F(Placing, APickupThatIsMovedOntoABridgeStaysOnIt) {
   two_banks();
-  way({{0, 0}, {500, 0}, {1000, 0}}, tag("bridge", "yes"));
+  way({{0, 0}, {1000, 0}}, tag("bridge", "yes"));
   way({{0, 100}, {400, 10}, {600, 10}});
-  Traffic traffic = closing({way({{500, 0}, {500, -300}})});
+  Traffic traffic = closing({way({{0, 0}, {300, -200}, {700, -200}})});
   const v1::RouteResponse route = traffic.route({west_bank, at(500, -200)});
   EXPECT_NEAR(route.distance_m(), 650, 1);
 }
