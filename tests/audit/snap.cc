@@ -273,8 +273,8 @@ class Point {
     least_m = std::min(least_m, distance_m);
   }
 
-  // Prints the segment and share of each place to which a closure may take a driver: the same one facing back, or a
-  // junction that roads join to it close by.
+  // Prints the segment and share of each place to which a closure may take a point: the same one facing back, or for a
+  // driver a junction that roads join to it close by.
   void print_joined(const Junctions& junctions, const Segment& road, double share) const {
     const char* separator = "";
     const auto print = [&](uint32_t id, double at) {

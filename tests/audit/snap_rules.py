@@ -36,7 +36,7 @@ class Candidate(NamedTuple):
     right_m: float
     # If it is near an end of its segment: the ways into and out of the tail's junction, and those of the head's.
     ends: tuple = ()
-    # The segment and share of each place to which a closure may take a driver from here.
+    # The segment and share of each place to which a closure may take the point from here, unless it moves a pickup.
     joined: tuple = ()
     # The rest is of such a way in or out. It meets the junction itself, and not one that counts as one with it.
     is_first: bool = True
@@ -168,9 +168,8 @@ class Snap:
     def is_on_its_road(self, position):
         """Whether the position is one of the point's own, or faces back from one, or is at a junction close by."""
         places = self.allowed() + [Candidate(*row) for each in self.winners for rows in each.ends for row in rows]
-        if not self.is_target:
-            joined = [(each, *pair) for each in self.winners for pair in each.joined]
-            places += [each._replace(segment=segment, share=share) for each, segment, share in joined]
+        joined = [(each, *pair) for each in self.winners for pair in each.joined]
+        places += [each._replace(segment=segment, share=share) for each, segment, share in joined]
         return any(each.is_at(position) for each in places)
 
     def evidence(self):
