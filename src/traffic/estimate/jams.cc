@@ -47,8 +47,10 @@ void Jams::restore(const Estimate& estimate) {
 }
 
 std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
-  memory.spells = spells_.review(
-      places, [this](uint32_t index) { return std::ranges::binary_search(last_, index, {}, &Jammed::index); });
+  const auto was_jammed = [this](uint32_t index) {
+    return std::ranges::binary_search(last_, index, {}, &Jammed::index);
+  };
+  memory.spells = spells_.review(places, was_jammed);
   memory.ended = spells_.ended();
   survey_.take(memory.spells);
 
@@ -61,7 +63,8 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
       if (gates.empty() || gates.back().index != cell.index) gates.push_back({cell.index, spells_.gate(cell.index)});
     }
     const Bounds bounds{corridors_, spells_, survey_.traces(queue), survey_.weight_beside(queue)};
-    if (bounds.only_waits()) continue;
+    // Waiting starts no jam, but nor does it end one.
+    if (bounds.only_waits() && std::ranges::none_of(cells, was_jammed, &Survey::Cell::index)) continue;
     // Most queues are no jam, which shows where their cars are.
     const auto is_slow = [&](const Survey::Cell& cell) {
       return cell.has_car && pace_of(cell, survey_.describe(cell)) >= kSuspectPace;
