@@ -20,7 +20,8 @@ follow it to its end, or the town's own cars could turn round on it.
 | Shut the exit at its last turn, in the far side's region | Drivers who are on the bridge would lose their way out |
 
 **Tests.** `closures_test.py`, `ShutInTown.IsNotLetOutWhile*`, and `Reference.AgreesOnCountries`, which checks under random jams
-that no trip with a way by open roads gains or ties by a closed one.
+that no trip with a way by open roads gains or ties by a closed one. That check found a hole in the first version: an exit that
+ended in a zone opened a way back into the town that had not been counted.
 
 **Cost.** During such a jam, trips from the town are `unreachable`. So they are if the exit or the way past the town crosses a
 region's border, unless the way past is a single turn and the exit's only foreign turn is its last. Each change of exit lays the

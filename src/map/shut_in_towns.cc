@@ -36,6 +36,7 @@ class Finder {
       most_steps_ = std::min(steps_ + kMostStepsForTown, kMostStepsForRegion);
       const Reach::Piece piece = networks_.piece_of(barred.front().from);
       ShutInTown town;
+      opened_up_.clear();
       for (const ShutInTown::Exit& exit : exits_from(barred, piece.size)) {
         town.candidates.push_back({exit, landings_from(exit.back())});
       }
@@ -117,10 +118,15 @@ class Finder {
 
   std::vector<SegmentId> landings_from(SegmentId start) {
     if (ground_.is_reached(start)) return {start};
+    opened_up_.insert(start);
     std::set<SegmentId> landings;
     spread({start}, open_ahead_, [&](SegmentId id) {
-      if (ground_.is_reached(id)) landings.insert(id);
-      return !ground_.is_reached(id);
+      if (ground_.is_reached(id)) {
+        landings.insert(id);
+        return false;
+      }
+      opened_up_.insert(id);
+      return true;
     });
     return {landings.begin(), landings.end()};
   }
@@ -131,7 +137,7 @@ class Finder {
     std::ranges::copy_if(ahead, std::back_inserter(entrances), [&](SegmentId id) {
       return std::ranges::any_of(ground_.predecessors(id), [&](SegmentId from) {
         return from != start && !std::ranges::binary_search(ahead, from) && is_open_from_open({id, from}) &&
-               ground_.is_reached(from);
+               (ground_.is_reached(from) || opened_up_.contains(from));
       });
     });
     return entrances;
@@ -188,6 +194,8 @@ class Finder {
   const Reach::Steps open_ahead_;
   const Reach::Steps open_behind_;
   Reach networks_;
+  // What only the exits of the town in hand would let cars get to.
+  Segments opened_up_;
   size_t steps_ = 0;
   size_t most_steps_ = 0;
 };

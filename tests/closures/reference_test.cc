@@ -1,5 +1,5 @@
 // Every region's plan against the whole-map reference, on random maps with random closures, zones and timed rules.
-// KESTREL_SEEDS says how many seeds each test takes.
+// KESTREL_SEEDS says how many seeds each test takes, and KESTREL_FIRST_SEED where they start.
 #include "closures/reference.h"
 
 #include <gtest/gtest.h>
@@ -12,10 +12,12 @@
 namespace kestrel::test {
 namespace {
 
-uint64_t seed_count(uint64_t usual) {
-  const char* const given = std::getenv("KESTREL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+uint64_t setting(const char* name, uint64_t usual) {
+  const char* const given = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
   return given == nullptr ? usual : std::stoull(given);
 }
+uint64_t seed_count(uint64_t usual) { return setting("KESTREL_SEEDS", usual); }
+uint64_t first_seed() { return setting("KESTREL_FIRST_SEED", 1); }
 
 // Towns in a row, around the size of a network, with zones in them and a few bridges between neighbours.
 class RandomCountry {
@@ -169,8 +171,9 @@ void expect_no_use_of_closed_roads(const Planned& planned, const Reference& refe
 TEST(Reference, AgreesOnCountries) {
   size_t exits = 0, added = 0;
   std::vector<uint64_t> seeds(seed_count(150));
-  std::iota(seeds.begin(), seeds.end(), 1);
+  std::iota(seeds.begin(), seeds.end(), first_seed());
   seeds.push_back(459);  // A zone's road is reached only by way of shut-in streets.
+  seeds.push_back(492);  // An exit ends in a zone that leads back into the town.
   for (const uint64_t seed : seeds) {
     if (HasFailure()) break;
     SCOPED_TRACE(fmt::format("seed {}", seed));
@@ -197,7 +200,7 @@ TEST(Reference, AgreesOnCountries) {
 }
 
 TEST(Reference, AgreesOnNastyTowns) {
-  for (uint64_t seed = 1; seed <= seed_count(300) && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed(); seed < first_seed() + seed_count(300) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     const map::Map map = random_map(seed, seed % 4 == 0 ? 700 : 100);
     Random random{seed};
