@@ -3,9 +3,9 @@
 Status: open.
 
 **How it shows.** Every query voter is killed, and none comes back on its data folder or at its port on its machine. New
-query nodes answer from the last snapshot in service, with honest ages. They refuse calls with no floor if the voters died
-in the middle of a switch or most ingest nodes have restarted since, and have nothing to answer from if they start after
-that snapshot has left the history. `kestrel status` names the `declare-gone` command that frees them.
+query nodes answer from the last snapshot in service, with honest ages. They refuse calls with no floor if the voters
+died in the middle of a switch or most ingest nodes have restarted since, and have nothing to answer from if they start
+after that snapshot has left the history. `kestrel status` names the `declare-gone` command that frees them.
 
 The same holds if most former ingest nodes are killed after `members set` has changed the store, but before it returns.
 

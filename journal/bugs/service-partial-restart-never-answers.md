@@ -10,6 +10,5 @@ new container. No call was answered.
 **Fix.** [One voter is now enough](service-minority-loss-freezes-answers.md). The node that comes back proves that its
 last run has ended, since it holds the lock on that run's data folder.
 
-**Tests.** `ServiceStory.OneQueryNodeIsEnoughAfterAPowerCut`, 
-`ServiceUnderFaults.AnyOneOfThreeQueryNodesMovesOnWithNoOperator`, and
-`tests/snapshot/process_test.cc`.
+**Tests.** `ServiceStory.OneQueryNodeIsEnoughAfterAPowerCut`,
+`ServiceUnderFaults.AnyOneOfThreeQueryNodesMovesOnWithNoOperator`, and `tests/snapshot/process_test.cc`.

@@ -2,13 +2,13 @@
 
 Status: fixed.
 
-**How it showed.** The only query node was cut off, its address was moved, and a new one started there. The new one moved
-on, while the old one went on renewing its own lease.
+**How it showed.** The only query node was cut off, its address was moved, and a new one started there. The new one
+moved on, while the old one went on renewing its own lease.
 
 **Cause.** A node spoke for every earlier run at its URL, as if those had ended.
 
-**Fix.** A query node speaks for its own run alone. It can prove that an earlier one has ended if it holds something that
-only one process can: the lock on the same data folder, or the same port of the same network on the same boot. An
+**Fix.** A query node speaks for its own run alone. It can prove that an earlier one has ended if it holds something
+that only one process can: the lock on the same data folder, or the same port of the same network on the same boot. An
 ordinary restart is therefore as quick as before.
 
 Having a voter ask itself for grants by way of its URL was weighed and dropped. An address that is live on both sides of
@@ -16,7 +16,8 @@ a cut would pass that check.
 
 **Cost.** If every query voter is killed and all come back on other machines or boots with empty folders, snapshots now
 [wait for an operator](service-every-voter-lost.md), even at the old URLs. Query nodes keep a file `node.lock` in their
-data folder. A clone of a running node's whole disk, started at the same URL, still passes for a restart.
+data folder. The marks make notes larger: a simulated query node of 50 sends and gets 29 kB a second, against 19 kB. A
+clone of a running node's whole disk, started at the same URL, still passes for a restart.
 
 Voters that 0.5.0 named have no such marks. They count as ended, so an upgrade must stop every node first.
 

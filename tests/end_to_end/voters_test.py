@@ -4,10 +4,12 @@ A frozen process stands for one on another machine: no node can see whether it h
 """
 
 import itertools
+import json
 import re
 import signal
 import sys
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -24,6 +26,8 @@ class VotersTest(unittest.TestCase):
         osm, cls.map = cls.folder / "small.osm.pbf", cls.folder / "small.map"
         succeed("map", "generate", "--segments", 5000, "--metros", 1, "--seed", 5, "--out", osm)
         succeed("map", "build", osm, "--out", cls.map)
+        region = json.loads(succeed("map", "info", cls.map, "--json"))["regions"][0]
+        cls.middle = {"lon": region["lon"], "lat": region["lat"]}
         cls.ports = itertools.count(free_ports(), PORTS_OF_NODE)
 
     def bring_up(self, query, stop_delay=0.1):
@@ -67,6 +71,11 @@ class VotersTest(unittest.TestCase):
         new = self.add("query")
         advice = re.compile(r"`kestrel (declare-gone query-0 query-1)`")
         words = wait_for("the advice", lambda: advice.search(self.command(new, "status").stdout))[1].split()
+        probe = self.middle | {"driver": "one", "unixMs": int(1000 * time.time())}
+        pushed = wait_for("a receipt", lambda: self.ask(new, "v1.Kestrel", "PushProbes", {"probes": [probe]}))
+        receipt = {"receipt": pushed["receipt"]}
+        covering = wait_for("a snapshot", lambda: self.ask(new, "v1.Kestrel", "CheckReceipt", receipt))
+        self.assertTrue(covering.get("notInService"))
 
         refused = self.command(new, "declare-gone", new)
         self.assertIn(f"no silent voter is named '{new}'", refused.stderr)

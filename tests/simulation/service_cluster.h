@@ -1,7 +1,7 @@
 // The leases that keep one snapshot in service, with stand-ins for the store, the leader and staging.
 #pragma once
 
-#include <deque>
+#include <ostream>
 #include <set>
 
 #include "simulation/world/world.h"
@@ -23,6 +23,8 @@ enum class ServiceBug {
   kFoldersProveNothing,
   kFarewellsUnsaid,
 };
+
+inline void PrintTo(ServiceBug bug, std::ostream* out) { *out << static_cast<int>(bug); }
 
 class ServiceCluster {
  public:

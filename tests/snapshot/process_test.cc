@@ -46,6 +46,18 @@ TEST_F(EndOfAVoter, IsNotProvedBySharingItsFolderWhileItRuns) {
   EXPECT_FALSE(has_ended(voter, ThisVoter{"q", "http://q:1", "http://0.0.0.0:2", data}.voter()));
 }
 
+TEST_F(EndOfAVoter, OnLoopbackElsewhereIsProvedOnlyByANodeOnLoopback) {
+  pb::Voter local = voter;
+  local.set_url("http://127.0.0.1:1");
+  const auto is_proved_at = [&](const std::string& url) {
+    return has_ended(local, ThisVoter{"i", url, url, folder.path() / "other"}.voter());
+  };
+  EXPECT_FALSE(is_proved_at("http://127.0.0.1:2"));
+  local.mutable_process()->set_network(1);
+  EXPECT_TRUE(is_proved_at("http://127.0.0.1:2"));
+  EXPECT_FALSE(is_proved_at("http://10.0.0.2:2"));
+}
+
 TEST_F(EndOfAVoter, IsNotProvedByItself) { EXPECT_FALSE(has_ended(voter, voter)); }
 
 TEST_F(EndOfAVoter, FollowsFromAnUpgrade) {

@@ -20,6 +20,11 @@ void Departures::add(uint64_t life, Instant now) {
   });
 }
 
+void Departures::add_left(uint64_t life, Instant now) {
+  add(life, now);
+  gone_.at(life).has_left = true;
+}
+
 void Departures::miss(std::span<const pb::Voter> voters, Instant now) {
   missing_.clear();
   for (const pb::Voter& voter : voters) {
@@ -29,6 +34,7 @@ void Departures::miss(std::span<const pb::Voter> voters, Instant now) {
 
 void Departures::hear(const pb::Note& note, Instant now) {
   for (const uint64_t life : note.gone()) add(life, now);
+  for (const uint64_t life : note.left()) add_left(life, now);
   for (const pb::Voter& voter : note.missing()) {
     if (examine(voter, now)) gone_.at(voter.life()).asked = now;
   }
@@ -40,7 +46,9 @@ void Departures::hear(const pb::Note& note, Instant now) {
 void Departures::write(pb::Note& note, Instant now) const {
   note.mutable_missing()->Add(missing_.begin(), missing_.end());
   for (const auto& [life, gone] : gone_) {
-    if (life == self_.life() || gone.asked > now - timers::kLease) note.add_gone(life);
+    if (life != self_.life() && gone.asked <= now - timers::kLease) continue;
+    note.add_gone(life);
+    if (gone.has_left) note.add_left(life);
   }
 }
 

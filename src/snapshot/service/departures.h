@@ -20,6 +20,8 @@ class Departures {
   explicit Departures(pb::Voter self) : self_(std::move(self)) {}
 
   void add(uint64_t life, Instant now);
+  // For one that says so or is declared gone, and whose node is therefore not expected back.
+  void add_left(uint64_t life, Instant now);
   // Replaces the voters that this node asks after.
   void miss(std::span<const pb::Voter> voters, Instant now);
   void hear(const pb::Note& note, Instant now);
@@ -27,12 +29,14 @@ class Departures {
 
   // Empty unless the life is gone.
   std::optional<Instant> known_since(uint64_t life) const;
+  bool has_left(uint64_t life) const { return gone_.contains(life) && gone_.at(life).has_left; }
 
  private:
   struct Gone {
     Instant since;
     Instant mentioned;
     Instant asked = Instant::min();
+    bool has_left = false;
   };
 
   // Whether the voter is gone, by what is known or can be proved here.

@@ -54,7 +54,7 @@ void LeaseHolder::set_failed(SnapshotId id) {
 
 void LeaseHolder::resign() {
   scope_.post([this] {
-    leases_.add_gone(leases_.self().life(), scope_.now());
+    leases_.add_left(leases_.self().life(), scope_.now());
     renew();
   });
 }
@@ -70,7 +70,7 @@ void LeaseHolder::renew() {
   const Instant now = scope_.now();
   const bool needs_query_nodes = leases_.ingest_lease_until() < now + kLease / 2;
   if (!leases_.is_gone(leases_.self())) counted_on_ = now;
-  if (is_leaving_ && !needs_query_nodes) leases_.add_gone(leases_.self().life(), now);
+  if (is_leaving_ && !needs_query_nodes) leases_.add_left(leases_.self().life(), now);
   has_left_ = now > counted_on_ + kLately;
   std::erase_if(replied_, [&](const auto& entry) { return entry.second < now - kLately; });
 

@@ -104,13 +104,17 @@ void Leases::hear(const pb::Note& note, Instant now) {
 
 void Leases::begin(const pb::Switch& to, Instant now) {
   if (to.snapshot() > newest()) switches_.emplace(to.snapshot(), to.electorate());
-  for (const uint64_t life : to.electorate().gone()) departures_.add(life, now);
   raise_target(to.snapshot());
+  note_gone(to.electorate(), now);
+}
+
+void Leases::note_gone(const pb::Electorate& electorate, Instant now) {
+  for (const uint64_t life : electorate.gone()) departures_.add(life, now);
   settle(now);
 }
 
-void Leases::add_gone(uint64_t life, Instant now) {
-  departures_.add(life, now);
+void Leases::add_left(uint64_t life, Instant now) {
+  departures_.add_left(life, now);
   settle(now);
 }
 

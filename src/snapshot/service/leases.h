@@ -36,8 +36,10 @@ class Leases {
   // The snapshot must be committed.
   void begin(const pb::Switch& to, Instant now);
   void raise_target(SnapshotId id) { target_ = std::max(target_, id); }
-  // The life must never grant again. If it is this node's own, it will not.
-  void add_gone(uint64_t life, Instant now);
+  // Takes in the voters that it records as gone.
+  void note_gone(const pb::Electorate& electorate, Instant now);
+  // For a life that an operator declares gone, or for this node's own, which then grants no more.
+  void add_left(uint64_t life, Instant now);
   // Asks in its notes whether these voters are gone.
   void miss(std::span<const pb::Voter> voters, Instant now);
   // Whether the store counts this node as the member at its URL.
@@ -46,6 +48,7 @@ class Leases {
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
   bool is_gone(const pb::Voter& voter) const { return departures_.known_since(voter.life()).has_value(); }
+  bool has_left(const pb::Voter& voter) const { return departures_.has_left(voter.life()); }
   // Whether it is gone, and its last grant has ended.
   bool is_spent(const pb::Voter& voter, Instant now) const;
   // The known switches, from the one to the snapshot in service onwards.

@@ -31,6 +31,11 @@ std::string own_namespace(std::string_view kind) {
   return std::filesystem::read_symlink(fmt::format("/proc/self/ns/{}", kind), unreadable);
 }
 
+bool is_on_loopback(const pb::Voter& voter) {
+  const Result<net::Address> address = net::Address::parse(voter.url());
+  return address && address->is_loopback();
+}
+
 // The random number in the locked file, which is written if there is none. 0 if the disk fails.
 uint64_t mark_in(int file) {
   uint64_t mark = 0;
@@ -55,7 +60,8 @@ ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std:
   process.set_boot(hash64(boot));
   process.set_pid_namespace(hash64(pids));
   process.set_pid(getpid());
-  process.add_claims(hash64(fmt::format("{} {} {}", boot, network, listening_at)));
+  process.set_network(hash64(network, process.boot()));
+  process.add_claims(hash64(listening_at, process.network()));
 }
 
 ThisVoter::~ThisVoter() { close(lock_); }
@@ -86,12 +92,9 @@ bool has_ended(const pb::Voter& voter, const pb::Voter& witness) {
   // An upgrade from 0.5.0 stops every node.
   if (theirs.claims().empty()) return true;
   if (ours.pid() == 0) return false;
-  if (theirs.boot() != ours.boot()) {
-    // A node at a loopback address was on this machine, which has booted since.
-    const Result<net::Address> address = net::Address::parse(voter.url());
-    return address && address->is_loopback();
-  }
-  if (theirs.pid_namespace() != ours.pid_namespace()) return false;
+  // A cluster on loopback addresses lies in one network, so this one has moved since: it has booted, or been copied.
+  if (theirs.network() != ours.network() && is_on_loopback(voter) && is_on_loopback(witness)) return true;
+  if (theirs.boot() != ours.boot() || theirs.pid_namespace() != ours.pid_namespace()) return false;
   if (kill(theirs.pid(), 0) != 0) return errno == ESRCH;
   return first_line(fmt::format("/proc/{}/stat", theirs.pid())).find(") Z ") != std::string::npos;
 }

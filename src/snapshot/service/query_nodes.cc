@@ -10,7 +10,8 @@ void QueryNodes::forget_silent(Instant since) {
 
 bool QueryNodes::any_is_staging(SnapshotId id) const {
   return std::ranges::any_of(nodes_, [id](const auto& entry) {
-    return entry.second.staging.snapshot() < id && entry.second.staging.failed() != id;
+    const Node& node = entry.second;
+    return node.target >= id && node.staging.snapshot() < id && node.staging.failed() != id;
   });
 }
 

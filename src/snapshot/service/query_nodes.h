@@ -22,11 +22,13 @@ enum class Spread {
 // The query nodes that an ingest node hears from, and what they have staged.
 class QueryNodes {
  public:
-  void hear(const pb::Note& note, Instant now) { nodes_[note.sender().url()] = {note.sender(), note.staging(), now}; }
+  void hear(const pb::Note& note, Instant now) {
+    nodes_[note.sender().url()] = {note.sender(), note.staging(), note.target(), now};
+  }
   void forget_silent(Instant since);
   bool empty() const { return nodes_.empty(); }
 
-  // Whether a node is still at work on the snapshot, and whether one has failed at it.
+  // Whether a node has heard of the target and is still at work on it, and whether one has failed at it.
   bool any_is_staging(SnapshotId id) const;
   bool any_has_failed(SnapshotId id) const;
   Spread spread_of(const Snapshot& snapshot, const cluster::ClusterView& view) const;
@@ -38,6 +40,7 @@ class QueryNodes {
   struct Node {
     pb::Voter voter;
     pb::Staging staging;
+    SnapshotId target = 0;
     Instant heard;
   };
 

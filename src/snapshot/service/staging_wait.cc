@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/timers.h"
+
 namespace kestrel::snapshot {
 namespace {
 
@@ -35,11 +37,19 @@ void StagingWait::observe(Spread spread, const QueryNodes& nodes, Instant now) {
   took_ = now - since_;
 }
 
+void StagingWait::write(pb::Note& note, Instant now) const {
+  if (advanced_ > std::max(since_, now - timers::kLease)) note.set_being_staged(target_);
+}
+
+void StagingWait::hear(const pb::Note& note, Instant now) {
+  if (note.being_staged() == target_) advanced_elsewhere_ = now;
+}
+
 bool StagingWait::is_over(Instant now) const {
   return std::ranges::any_of(
       kWaits, [&](const auto& wait) { return spread_ >= wait.first && now >= reached_.at(wait.first) + wait.second; });
 }
 
-bool StagingWait::is_in_vain(Instant now) const { return now > advanced_ + kPatience; }
+bool StagingWait::is_in_vain(Instant now) const { return now > std::max(advanced_, advanced_elsewhere_) + kPatience; }
 
 }  // namespace kestrel::snapshot

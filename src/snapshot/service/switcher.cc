@@ -19,6 +19,7 @@ constexpr Duration kVotersLostAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kBetweenHurries = 1s;
 // Silent query nodes keep their vote rather than leave fewer. Any voter that returns can then let a switch go on.
+// So do those whose process is known to have ended, since a new one may be running beyond a cut.
 constexpr int kLeastQueryVoters = 3;
 
 std::set<std::string> urls_in(const pb::Electorate& electorate) {
@@ -54,7 +55,9 @@ Switcher::Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, 
     const pb::Note& note = call.request();
     contacts_.hear_request(note, scope_.now());
     if (note.has_staging()) query_nodes_.hear(note, scope_.now());
+    wait_.hear(note, scope_.now());
     pb::Note reply = leases_.reply_to(note, scope_.now());
+    wait_.write(reply, scope_.now());
     const SnapshotPtr newest = hooks_.committed(0);
     reply.set_counts_on_you(newest && counts_on(newest->manifest.electorate(), note.sender().life()));
     call.reply(reply);
@@ -74,7 +77,7 @@ Switcher::Status Switcher::status() const {
 void Switcher::resign() {
   scope_.post([this] {
     has_resigned_ = true;
-    leases_.add_gone(leases_.self().life(), scope_.now());
+    leases_.add_left(leases_.self().life(), scope_.now());
     look_around();
   });
 }
@@ -97,9 +100,8 @@ void Switcher::choose_target(const Timetable& table) {
   SnapshotId target = table.target;
   const bool is_served = table.current.snapshot == target && (target == 0 || now > table.current.from + kAfterSwitch);
   const SnapshotPtr newest = hooks_.committed(0);
-  if (newest && !query_nodes_.empty() && (is_served || (target == wait_.target() && wait_.is_in_vain(now)))) {
-    target = std::max(target, newest->id());
-  }
+  const bool gives_up = target == wait_.target() && wait_.is_in_vain(now) && hooks_.is_member();
+  if (newest && !query_nodes_.empty() && (is_served || gives_up)) target = std::max(target, newest->id());
   leases_.raise_target(target);
   if (target != wait_.target()) roll_call_.reset();
   wait_.aim_at(target, now);
@@ -135,12 +137,14 @@ void Switcher::begin_if_enough_answer() {
 
 void Switcher::send_notes(const std::set<std::string>& urls) {
   const Instant sent = scope_.now();
-  const pb::Note note = leases_.request(sent);
+  pb::Note note = leases_.request(sent);
+  wait_.write(note, sent);
   for (const std::string& url : urls) {
     if (url == leases_.self().url()) continue;
     scope_.call(url, kExchangeNotes, note, kLease, [this, sent](const Result<pb::Note>& reply) {
       if (!reply) return;
       contacts_.hear_reply(*reply, sent, scope_.now());
+      wait_.hear(*reply, scope_.now());
       leases_.hear_reply(*reply, sent, scope_.now());
       after_hearing();
     });
@@ -160,9 +164,7 @@ void Switcher::look_around() {
   const Instant now = scope_.now();
   query_nodes_.forget_silent(now - kSilentAfter);
   contacts_.forget_old(now);
-  if (const SnapshotPtr newest = hooks_.committed(0)) {
-    for (const uint64_t life : newest->manifest.electorate().gone()) leases_.add_gone(life, now);
-  }
+  if (const SnapshotPtr newest = hooks_.committed(0)) leases_.note_gone(newest->manifest.electorate(), now);
   leases_.miss(silent_voters(), now);
 
   const std::vector<std::string> members = hooks_.members();
@@ -258,10 +260,11 @@ pb::VoterGroup Switcher::wanted_query_nodes(const pb::VoterGroup& before) const 
   const cluster::ViewPtr view = views_.view();
   const VoterTest may_vote = [&](const pb::Voter& voter) {
     const cluster::pb::Node* seen = view->find(voter.name());
-    return !leases_.is_gone(voter) && (seen == nullptr || !seen->draining()) &&
+    return !leases_.has_left(voter) && (seen == nullptr || !seen->draining()) &&
            std::ranges::count(view->layout().drained(), voter.name()) == 0;
   };
-  pb::VoterGroup group = query_nodes_.choose_voters(before, may_vote);
+  pb::VoterGroup group = query_nodes_.choose_voters(
+      before, [&](const pb::Voter& voter) { return may_vote(voter) && !leases_.is_gone(voter); });
   if (group.voters().empty() || scope_.now() < started_ + kListenFirst) return before;
   for (const pb::Voter& voter : before.voters()) {
     if (group.voters_size() >= std::min(kLeastQueryVoters, before.voters_size())) break;
@@ -294,7 +297,7 @@ Result<pb::DeclareGoneResponse> Switcher::declare_gone(const pb::DeclareGoneRequ
   pb::DeclareGoneResponse response;
   response.set_saved(true);
   for (const uint64_t life : lives) {
-    leases_.add_gone(life, scope_.now());
+    leases_.add_left(life, scope_.now());
     response.add_lives(life);
     if (counts_on(newest->manifest.electorate(), life)) response.set_saved(false);
   }
