@@ -97,7 +97,7 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
   } else if (is_committed && service.is_stalled) {
     response.set_snapshot_id(newest->id());
     response.set_not_in_service(true);
-  } else if ((is_committed && !service.in_service) || !is_up_to_date(newest)) {
+  } else if (!is_in_touch() || (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
     // Another node may have said that the batch is covered.
     return tl::unexpected{
         Error{Code::kUnavailable, "this ingest node cannot tell which snapshot is in service", 500ms}};
@@ -105,10 +105,14 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
   return response;
 }
 
-bool Intake::is_up_to_date(const snapshot::SnapshotPtr& newest) const {
+bool Intake::is_in_touch() const {
   const auto status = replica_.status();
+  return status->counts && status->hears_majority;
+}
+
+bool Intake::is_up_to_date(const snapshot::SnapshotPtr& newest) const {
   const store::ManifestPtr committed = replica_.newest_committed();
-  return status->counts && status->hears_majority && (!committed || (newest && newest->id() >= committed->id));
+  return !committed || (newest && newest->id() >= committed->id);
 }
 
 Result<> Intake::admit(const PackedBatch& batch) {

@@ -37,6 +37,7 @@ class Intake {
   void push(const net::ExchangePtr& exchange);
   Result<PackedBatch> decode_and_pack(net::Exchange& exchange);
   Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
+  bool is_in_touch() const;
   bool is_up_to_date(const snapshot::SnapshotPtr& newest) const;
   Result<> admit(const PackedBatch& batch);
   void count(const v1::PushProbesResponse& reply);

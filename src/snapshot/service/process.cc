@@ -72,7 +72,7 @@ void ThisVoter::claim_folder(const std::filesystem::path& data, const std::strin
   std::error_code unwritable;
   std::filesystem::create_directories(data, unwritable);
   lock_ = open((data / "node.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
-  struct stat file {};
+  struct stat file{};
   const uint64_t mark = flock(lock_, LOCK_EX | LOCK_NB) == 0 && fstat(lock_, &file) == 0 ? mark_in(lock_) : 0;
   if (mark == 0) {
     return spdlog::warn("{} is in use or cannot be written, so it will not show that this node has ended",
