@@ -10,4 +10,5 @@ agree for the old snapshot that a cluster serves just after an upgrade.
 
 Files that 0.4.0 or 0.5.0 wrote of 0.3.0's snapshots do not say so, and are still explained by version 2.
 
-Test: `Archive.KeepsTheRuleThatEachSnapshotsAnswersPlacedPointsBy`.
+Tests: `Archive.KeepsTheRuleThatEachSnapshotsAnswersPlacedPointsBy` and
+`Remembering.ASnapshotOfAnEarlierReleasePlacesPointsAsThatDid`.

@@ -600,6 +600,19 @@ TEST_F(Remembering, ACarMayLeaveAZoneThatItHasAWaypointIn) {
   }
 }
 
+TEST_F(Remembering, ASnapshotOfAnEarlierReleasePlacesPointsAsThatDid) {
+  SnapshotId id = 1;
+  // The first rule knows no junctions, the second forgets the restriction at one, and the third keeps it.
+  for (const auto& [version, metres] : {std::pair{1, 1128}, {3, 500}, {4, 1125}}) {
+    Staged staged = stage(map, ++id, [&](SegmentId) { return speed; });
+    const auto old = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+    old->manifest.set_version(version);
+    staged.snapshot = old;
+    cluster.put(staged);
+    EXPECT_NEAR(cluster.whole().route(through({197, 700}))->distance_m(), metres, 1) << "manifest " << version;
+  }
+}
+
 TEST_F(Remembering, ADriverOnAViaWayIsNotSentIntoTheBannedTurn) {
   v1::NavigateRequest trip;
   *trip.mutable_segments() = cluster.whole().route(through({100, 700}))->segments();
