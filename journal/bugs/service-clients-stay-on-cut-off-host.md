@@ -8,6 +8,9 @@ Such an answer now has `snapshot.noLease`, and a header. The C++ client passes t
 with a lease for 2 s. That does not run out by the clock alone, or a rare caller would always come back. The Python client
 tries another URL first, once a second. Both still use the node if nothing else answers.
 
+At first a node that regained its lease cleared only its own mark, so after a lapse everywhere it got all calls for 2 s.
+It now clears all marks (`CallsSpreadAgainAtOnceWhenEveryNodeHasItsLeaseBack`).
+
 Tests: `Split.CallsLeave*`, `ARareCallerFindsTheOneNodeThatHasALease`, `ACallerThatReachesOnlyTheSideWithNoLeaseIsAnswered`,
 two tests of leases in `python_transport_test.py`, and `stray_nodes_test.py`.
 

@@ -146,8 +146,10 @@ void NodeChooser::note_lease(Peer& peer, bool has_lease, Instant now) {
     if (!std::exchange(peer.lacked_lease, now)) lacking_leases_.push_back(&peer);
     return;
   }
+  // The others may well have theirs back too, and this one must not get all their calls.
+  const bool has_regained = peer.lacked_lease.has_value();
   std::erase_if(lacking_leases_, [&](Peer* lacking) {
-    if (lacking == &peer || now - *lacking->lacked_lease > kLeaseRetriedAfter) lacking->lacked_lease.reset();
+    if (has_regained || now - *lacking->lacked_lease > kLeaseRetriedAfter) lacking->lacked_lease.reset();
     return !lacking->lacked_lease;
   });
 }

@@ -151,6 +151,17 @@ TEST_F(Split, CallsLeaveANodeWithNoLeaseThoughTheViewNamesNoOther) {
   EXPECT_GT(nodes["q0"].calls, 990);
 }
 
+TEST_F(Split, CallsSpreadAgainAtOnceWhenEveryNodeHasItsLeaseBack) {
+  start_client({});
+  views.publish(test::query_view({url_of("q0"), url_of("q1"), url_of("q2")}, {{0, 1, 2}}));
+  for (auto& [name, node] : nodes) node.has_lease = false;
+  repeat(100, 1ms, [&] { query(); });
+  for (auto& [name, node] : nodes) node.has_lease = true, node.calls = 0;
+  repeat(500, 1ms, [&] { query(); });
+  for (const char* name : {"q0", "q1", "q2"}) EXPECT_GT(nodes[name].calls, 50) << name;
+  expect_all_answered(600);
+}
+
 TEST_F(Split, ARareCallerFindsTheOneNodeThatHasALease) {
   start_client({});
   show({"q0", "q1", "q2"}, {"q3"});
