@@ -20,10 +20,11 @@ class Newcomers {
   bool has_room() const { return count_ < (is_behind_ ? kMostWhenBehind : kMostInARound); }
   void expect() { ++count_; }
 
-  void start(Loop& loop) {
+  void start(AsioLoop& loop) {
     if (started_++ > 0) return;
-    loop.after(1ms, [this, &loop, since = loop.now()] {
-      is_behind_ = loop.now() - since > kLongRound;
+    const Instant due = loop.now() + (loop.is_round_long() ? kSlowRound : 1ms);
+    loop.at(due, [this, &loop, due] {
+      is_behind_ = loop.now() - due > kSlowRound || loop.is_round_long();
       count_ -= std::exchange(started_, 0);
     });
   }
@@ -31,7 +32,7 @@ class Newcomers {
  private:
   static constexpr size_t kMostInARound = 128;
   static constexpr size_t kMostWhenBehind = 8;
-  static constexpr Duration kLongRound = 25ms;
+  static constexpr Duration kSlowRound = 25ms;
 
   std::atomic<size_t> count_{0};
   std::atomic<bool> is_behind_{false};

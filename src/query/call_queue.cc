@@ -45,7 +45,7 @@ bool CallQueue::has_room_for(Urgency urgency, Instant now) const {
 // An overload is not seen at once. Until it is, a refusal in time saves the caller from giving up its connection.
 Result<Instant> CallQueue::take_from_queue(const Waiting& call, Instant now) {
   if (now >= call.deadline) return expired();
-  if (now - call.since > kLongestWait) return overloaded();
+  if (now - call.since > longest_wait()) return overloaded();
   shedder_.note_served(now);
   return now;
 }
@@ -103,7 +103,7 @@ void CallQueue::send_if_due(Instant now) {
 
 void CallQueue::run_slice(Instant now, Duration length) {
   for (const Instant end = now + length; now < end && !waiting_.empty(); now = loop_.now()) {
-    const bool is_newest = takes_newest() && oldest_wait(now) <= kLongestWait;
+    const bool is_newest = takes_newest() && oldest_wait(now) <= longest_wait();
     const Waiting call = std::move(is_newest ? waiting_.back() : waiting_.front());
     is_newest ? waiting_.pop_back() : waiting_.pop_front();
     try {

@@ -21,8 +21,8 @@ using client::Urgency;
 // refused only if they alone are too many.
 //
 // Plain HTTP/1.1 calls cost nearly as much to refuse as to answer, and by then have spent most of their time in their
-// caller's pool. So in an overload of those the newest go first. The others hold their connections until they are
-// refused, which slows their callers down at no cost.
+// caller's pool. So in an overload of those the newest go first. The others are soon refused, since each holds a
+// connection that its caller's matching calls are waiting for.
 //
 // A node that is behind cannot spare a packet for each slice. So answers leave with the next matching call's, or when
 // they have been held for a small share of the queue's wait.
@@ -70,6 +70,7 @@ class CallQueue {
   Result<Instant> take_from_queue(const Waiting& call, Instant now);
   Duration oldest_wait(Instant now) const { return waiting_.empty() ? 0s : now - waiting_.front().since; }
   bool takes_newest() const { return shedder_.is_overloaded() && plain_share_ > 0.5; }
+  Duration longest_wait() const { return takes_newest() ? shedder_.long_wait() / 2 : kLongestWait; }
   void start_turn(Instant now);
   void end_turn();
   Duration slice_length(Instant now);

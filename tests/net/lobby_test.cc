@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <deque>
 #include <filesystem>
 #include <thread>
 
@@ -66,7 +67,9 @@ TEST_F(LobbyTest, OnlyPlainCallsWaitLongAndNoneForEver) {
   lobby.review(kStart + Lobby::kFirstLook);
   EXPECT_THAT(let_in, ElementsAre(live, http2, library));
   lobby.review(kStart + Lobby::kLongestWait);
-  EXPECT_THAT(let_in, ElementsAre(live, http2, library, trip, silent));
+  EXPECT_THAT(let_in, ElementsAre(live, http2, library, silent));
+  lobby.review(kStart + Lobby::kLongestPlainWait);
+  EXPECT_THAT(let_in, ElementsAre(live, http2, library, silent, trip));
 }
 
 // The loop is held for longer than any caller waits, as it is in an overload.
@@ -84,13 +87,54 @@ TEST(Overload, CallersThatHaveGivenUpCostTheLoopNothing) {
   RawClient patient{url};
   patient.send(kTrip);
   const auto open_files = [] { return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {}); };
-  std::this_thread::sleep_for(2 * Lobby::kLongestWait);
-  for (const Instant end = BootClock::now() + kPatience / 4; open_files() > kCallers / 4 && BootClock::now() < end;) {
+  std::this_thread::sleep_for(Lobby::kLongestWait);
+  for (const Instant end = BootClock::now() + kPatience / 2; open_files() > kCallers / 4 && BootClock::now() < end;) {
     std::this_thread::sleep_for(10ms);
   }
   EXPECT_LE(open_files(), kCallers / 4);
   release.set_value();
   EXPECT_THAT(patient.read("\r\n"), testing::HasSubstr("200"));
+}
+
+// Each call takes a while, and its caller has the next one ready. The handler ends turns as a CallQueue does.
+TEST(Overload, ManyPlainConnectionsDoNotHoldUpTheLibrarysForAWholeRound) {
+  constexpr int kCallers = 1'500;
+  EchoServer echo;
+  Loop& loop = echo.server.loop(0);
+  int trips = 0;
+  bool is_in_turn = false;
+  std::deque<RawClient> callers;
+  std::optional<RawClient> library;
+  int trips_when_asked = 0;
+  std::promise<int> trips_ahead;
+  echo.router.handle("GET", "/trip/*", Access::kQuery, [&](const ExchangePtr& exchange) {
+    if (!std::exchange(is_in_turn, true)) {
+      loop.post([&] {
+        is_in_turn = false;
+        loop.end_round();
+      });
+    }
+    std::this_thread::sleep_for(500us);
+    exchange->respond({});
+    if (++trips > 4 * kCallers) return;
+    const std::string& target = exchange->request().target;
+    // After the answer has left, and the connection waits for more.
+    loop.post(
+        [&, target] { callers[std::stoi(target.substr(6))].send(fmt::format("GET {} HTTP/1.1\r\n\r\n", target)); });
+    if (trips != 3 * kCallers) return;
+    trips_when_asked = trips;
+    library->send("GET /matching HTTP/1.1\r\nKestrel-Call: 1\r\n\r\n");
+  });
+  echo.router.handle("GET", "/matching", Access::kQuery,
+                     [&](const ExchangePtr& /*exchange*/) { trips_ahead.set_value(trips - trips_when_asked); });
+  const std::string url = echo.start();
+  library.emplace(url).send(kTrip).read("{}");
+  while (callers.size() < kCallers) callers.emplace_back(url).send(kTrip).read("{}");
+  loop.post([&] {
+    for (int i = 0; i < kCallers; ++i) callers[i].send(fmt::format("GET /trip/{} HTTP/1.1\r\n\r\n", i));
+  });
+  EXPECT_LT(trips_ahead.get_future().get(), kCallers / 4);
+  echo.server.stop();
 }
 
 }  // namespace

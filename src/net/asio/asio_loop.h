@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -55,6 +56,11 @@ class AsioLoop final : public Loop {
   std::optional<size_t> end_round() override;
   void count_read(Instant previous_read);
 
+  // Sockets are read in the order in which they became ready, so thousands with one call each hold up all others.
+  // While a round is long, those wait here before they read on, and only so many do that in each turn.
+  bool is_round_long() const { return is_round_long_; }
+  void wait_for_turn(Callback<void()> read_on);
+
   // Has the wire write at the end of this turn, or at a flush() before that.
   void write_soon(std::shared_ptr<Wire> wire);
 
@@ -76,6 +82,12 @@ class AsioLoop final : public Loop {
   // Asio takes 128 events from each poll, and a few are not reads.
   static constexpr size_t kReadsOfAFullTurn = 120;
 
+  // A matching call can wait out one such round and the next.
+  static constexpr Duration kLongRound = 100ms;
+  // Fewer, so that the sockets that are ready dwindle.
+  static constexpr size_t kWaitersInATurn = 64;
+
+  void let_waiters_read();
   void set_alarm(Instant due);
   void run_due_timers();
 
@@ -95,6 +107,8 @@ class AsioLoop final : public Loop {
   size_t reads_in_round_ = 0;
   // In this turn, of connections that the round had not read.
   size_t first_reads_ = 0;
+  bool is_round_long_ = false;
+  std::deque<Callback<void()>> waiters_;
   std::unique_ptr<ConnectionPool> pool_;
 };
 

@@ -20,38 +20,43 @@ Lobby::~Lobby() {
 }
 
 void Lobby::review(Instant now) {
-  for (; !unseen_.empty() && now - unseen_.front().since >= kFirstLook; unseen_.pop_front()) {
-    const Waiting& one = unseen_.front();
-    is_urgent(one.socket) ? let_in_(one.socket) : seen_.push_back(one);
-  }
-  for (; !seen_.empty() && now - seen_.front().since >= kLongestWait; seen_.pop_front()) {
-    let_in_unless_gone(seen_.front().socket);
-  }
+  for (; !unseen_.empty() && now - unseen_.front().since >= kFirstLook; unseen_.pop_front())
+    take_first_look(unseen_.front());
+  let_in_older(unknown_, now - kLongestWait);
+  let_in_older(plain_, now - kLongestPlainWait);
   for (; !unseen_.empty() && has_room_(); unseen_.pop_back()) let_in_(unseen_.back().socket);
-  for (; !seen_.empty() && has_room_(); seen_.pop_back()) let_in_unless_gone(seen_.back().socket);
+  for (std::deque<Waiting>* queue : {&unknown_, &plain_}) {
+    for (; !queue->empty() && has_room_(); queue->pop_back()) let_in_unless_gone(queue->back().socket);
+  }
+}
+
+void Lobby::let_in_older(std::deque<Waiting>& queue, Instant than) {
+  for (; !queue.empty() && queue.front().since <= than; queue.pop_front()) let_in_unless_gone(queue.front().socket);
 }
 
 void Lobby::let_all_in() {
-  for (std::deque<Waiting>* queue : {&seen_, &unseen_}) {
+  for (std::deque<Waiting>* queue : {&plain_, &unknown_, &unseen_}) {
     for (const Waiting& one : std::exchange(*queue, {})) let_in_(one.socket);
   }
 }
 
 bool Lobby::close_oldest() {
-  std::deque<Waiting>& queue = seen_.empty() ? unseen_ : seen_;
+  std::deque<Waiting>& queue = !plain_.empty() ? plain_ : !unknown_.empty() ? unknown_ : unseen_;
   if (queue.empty()) return false;
   close(queue.front().socket);
   queue.pop_front();
   return true;
 }
 
-bool Lobby::is_urgent(int socket) const {
+void Lobby::take_first_look(const Waiting& one) {
   std::array<char, 512> buffer;
-  const ssize_t count = recv(socket, buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
+  const ssize_t count = recv(one.socket, buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
   const std::string_view start{buffer.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
-  if (start.starts_with("PRI ") || start.find(kCallHeader) != std::string_view::npos) return true;
   const std::string_view target = start.substr(start.find(' ') + 1);
-  return std::ranges::count(urgent_paths_, target.substr(0, target.find_first_of(" ?"))) > 0;
+  const bool is_urgent = start.starts_with("PRI ") || start.find(kCallHeader) != std::string_view::npos ||
+                         std::ranges::count(urgent_paths_, target.substr(0, target.find_first_of(" ?"))) > 0;
+  if (is_urgent) return let_in_(one.socket);
+  (start.starts_with("POST /") || start.starts_with("GET /") ? plain_ : unknown_).push_back(one);
 }
 
 void Lobby::let_in_unless_gone(int socket) {

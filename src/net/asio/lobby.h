@@ -17,8 +17,10 @@ class Lobby {
  public:
   // By then a caller has sent its first bytes. Health checks, HTTP/2 and Kestrel's own transport wait no longer.
   static constexpr Duration kFirstLook = 20ms;
-  // Longer than a query's usual deadline, and shorter than a health check's, which cannot be told apart under TLS.
+  // For one whose first bytes say nothing, as under TLS. That is longer than a query's usual deadline, and shorter than
+  // a health check's.
   static constexpr Duration kLongestWait = 500ms;
+  static constexpr Duration kLongestPlainWait = 5s;
   // Among fewer, a caller that has ended its side may still be waiting to read, as a shell script does.
   static constexpr size_t kCrowd = 128;
 
@@ -27,7 +29,7 @@ class Lobby {
   Lobby(const Lobby&) = delete;
   ~Lobby();
 
-  size_t size() const { return unseen_.size() + seen_.size(); }
+  size_t size() const { return unseen_.size() + unknown_.size() + plain_.size(); }
   void add(int socket, Instant now) { unseen_.push_back({socket, now}); }
   // Lets in those that may wait no longer, and then the newest while there is room.
   void review(Instant now);
@@ -41,7 +43,8 @@ class Lobby {
     Instant since;
   };
 
-  bool is_urgent(int socket) const;
+  void take_first_look(const Waiting& one);
+  void let_in_older(std::deque<Waiting>& queue, Instant than);
   void let_in_unless_gone(int socket);
 
   std::vector<std::string> urgent_paths_;
@@ -49,7 +52,8 @@ class Lobby {
   std::function<void(int)> let_in_;
   // Before and after the first look, each with the oldest first.
   std::deque<Waiting> unseen_;
-  std::deque<Waiting> seen_;
+  std::deque<Waiting> unknown_;
+  std::deque<Waiting> plain_;
 };
 
 }  // namespace kestrel::net

@@ -153,8 +153,17 @@ void ServerConnection::charge_output() {
 
 bool ServerConnection::wants_bytes() const {
   if (closing_ || !protocol_) return true;
+  if (gives_way_) return false;
   if (!paced_since_.empty() && !has_queries_ && last_read() - *paced_since_.begin() > kOverdue) return false;
   return unanswered_ < kMostUnanswered && unsent_bytes() < kMostUnsentBytes && protocol_->wants_bytes();
+}
+
+void ServerConnection::give_way_if_crowded() {
+  if (!loop().is_round_long() || std::exchange(gives_way_, true)) return;
+  loop().wait_for_turn([self = shared_as<ServerConnection>()] {
+    self->gives_way_ = false;
+    self->resume_reading();
+  });
 }
 
 void ServerConnection::fill_outbox(std::string& out) {

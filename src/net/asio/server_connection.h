@@ -152,6 +152,8 @@ class ServerConnection final : public Wire {
   // Each request ends in one of these. A dispatched one is charged anew, so hold_input() must no longer count it.
   void dispatch(Ticket ticket, Request request);
   void answer(Ticket ticket, Response response);
+  // For a connection that carries one call at a time. See AsioLoop::wait_for_turn.
+  void give_way_if_crowded();
   // No more requests are taken, and it closes after the last response.
   void wind_down() { closing_ = true; }
 
@@ -204,6 +206,7 @@ class ServerConnection final : public Wire {
   // When each unanswered call of a paced method came. A connection that carries queries is never held up for them.
   std::multiset<Instant> paced_since_;
   bool has_queries_ = false;
+  bool gives_way_ = false;
   bool closing_ = false;
   bool input_ended_ = false;
   // It has had answers under way while the node was stopping.
