@@ -9,4 +9,4 @@ three died, batches were still acknowledged, but no snapshot came into service.
 
 **Fix.** Leases, the leader's fitness and the calendar go by `ReplicaStatus::voters`, which has no learners.
 
-**Test.** `test_nodes_that_never_caught_up_get_no_vote` in `tests/end_to_end/voters_test.py`.
+**Test.** `test_the_new_nodes_of_a_failed_change_get_no_vote` in `tests/end_to_end/voters_test.py`.

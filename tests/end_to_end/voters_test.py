@@ -113,13 +113,22 @@ class VotersTest(unittest.TestCase):
         wait_for("the salvage", lambda: self.command(self.ingest[0], *salvage).returncode == 0)
         self.wait_for_switches(self.queries[0])
 
-    def test_nodes_that_never_caught_up_get_no_vote(self):
+    def test_the_new_nodes_of_a_failed_change_get_no_vote(self):
         self.bring_up(query=1)
-        new = [self.add("ingest") for _ in range(2)]
-        links = frozenset(itertools.product(new, self.ingest))
-        self.cluster.links.cut(links)
-        grow = ["members", "set", "--timeout", 5, "--ingest", self.cluster.urls(self.ingest + new)]
-        self.assertNotEqual(self.command(self.ingest[0], *grow).returncode, 0)
+        new = [self.cluster.add("ingest") for _ in range(2)]
+        # They answer, but can store nothing, and so never catch up.
+        for name in new:
+            self.cluster.nodes[name].data.mkdir()
+            (self.cluster.nodes[name].data / "store").touch()
+        self.cluster.start(new)
+
+        def fails_with_learners():
+            grow = ["members", "set", "--timeout", 3, "--ingest", self.cluster.urls(self.ingest + new)]
+            self.assertNotEqual(self.command(self.ingest[0], *grow).returncode, 0)
+            return "learner" in [member["role"] for member in self.cluster.member_states()]
+
+        wait_for("the learners", fails_with_learners)
+        self.wait_for_switches(self.queries[0])
         self.cluster.send(new + self.ingest[2:], signal.SIGSTOP)
         self.wait_for_switches(self.queries[0])
 
