@@ -120,6 +120,7 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   const uint64_t ballot = member_change_.draw_ballot();
   roster_.raise_ballot(ballot);
   roster_.forget_cutoffs();
+  confirmed_ = roster_.cluster();
   for (const std::string& seed : options_.seeds) roster_.note_known(seed);
   roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
   co_await storage_.synced();

@@ -63,14 +63,19 @@ bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& 
                              const std::map<std::string, pb::Roster>& answers) {
   pb::Roster stored;
   own.describe(stored);
-  const size_t accounted_for = std::ranges::count_if(seeds, [&](const std::string& url) {
-    // A copy may be from before the cluster grew again.
-    if (own.copied() ? own.membership().lists(member_at(url)) : has_known(stored, url)) return true;
+  // A disk that is not trusted may have forgotten that the cluster grew, perhaps by the learners that it names.
+  std::set<std::string> urls{seeds.begin(), seeds.end()};
+  for (const Member& learner : own.membership().learners) {
+    if (!own.trusted()) urls.insert(learner.url);
+  }
+  const size_t accounted_for = std::ranges::count_if(urls, [&](const std::string& url) {
+    if (own.trusted() ? has_known(stored, url) : std::ranges::count(own.membership().voters, Member{url}) > 0)
+      return true;
     const auto answer = answers.find(url);
     return answer != answers.end() && (answer->second.cluster() == own.cluster() ||
                                        !Membership::from(answer->second.membership()).lists(own.self().id));
   });
-  return 2 * accounted_for > seeds.size() || seeds.empty();
+  return 2 * accounted_for > urls.size() || urls.empty();
 }
 
 bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies) {

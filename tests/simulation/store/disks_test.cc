@@ -48,7 +48,8 @@ class DiskStory : public StoreStory {
   std::shared_ptr<net::ClusterId> add_follower(const std::set<size_t>& seeds) {
     auto id = std::make_shared<net::ClusterId>(0);
     cluster_->world().add_machine(fmt::format("http://follower-{}:1", ++followers_), [=, this](Machine& machine) {
-      return std::make_shared<store::ClusterFinder>(machine, cluster_->urls(seeds), [] { return 0; }, id);
+      return std::make_shared<store::ClusterFinder>(
+          machine, cluster_->urls(seeds), [] { return 0; }, id);
     });
     return id;
   }
@@ -239,6 +240,21 @@ TEST_F(DiskStory, CopiesFromBeforeTheClusterGrewWaitForTheNewSeeds) {
   for (const size_t node : {2, 3, 4}) machine(node).start();
   ASSERT_TRUE(comes_to_serve(kA));
   EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+}
+
+TEST_F(DiskStory, ALoneDiskThatLostWritesWaitsForTheSeedsUnlessItIsSalvaged) {
+  cluster_->stop_watching_disks();
+  ASSERT_TRUE(change({kA}, {kA}));
+  FaultyDisk::Contents damaged = disk(kA);
+  damaged.lost_writes = true;
+  ASSERT_TRUE(change({kA}, {kA, kB, kC}));
+  cut_all_power();
+  cluster_->replace_disk(kA, damaged);
+  machine(kA).start();
+  wait(20s);
+  EXPECT_FALSE(counts(kA));
+  ASSERT_TRUE(salvage(kA));
+  EXPECT_TRUE(comes_to_serve(kA));
 }
 
 TEST_F(DiskStory, ANodeSaysThatItsDiskIsFull) {
