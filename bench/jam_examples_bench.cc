@@ -291,12 +291,16 @@ void add_options(CLI::App& app, Options& options) {
   auto* world = app.add_option_group("World")->require_option(1);
   world->add_option("--recording", options.recording, "Replay this recording of SUMO");
   world->add_option("--drivers", options.population.drivers, "Drive so many in Kestrel's own world");
+  // Adds examples of small scenes to what the delay model is fitted on. Off, as a run takes one kind of world. Turn it
+  // on for one of the runs before a fit. The gain is not measured alone. See journal/delay-model.md.
   world->add_flag("--scenes", options.scenes, "Play small scenes on empty roads");
   app.add_option("--probe-share", options.probe_share, "The share of a recording's cars that have phones");
   app.add_option("--fix-interval", options.population.fix_intervals_s, "Seconds between fixes in Kestrel's own world");
   app.add_option("--seconds", options.seconds, "How long to drive in Kestrel's own world")
       ->check(CLI::Range(120, 7200));
   app.add_option("--every", options.every_s, "Seconds between examples, a multiple of 5")->check(CLI::PositiveNumber);
+  // Adds examples of what a new owner knows. Off, as owners seldom change. Turn it on for some of the runs before a
+  // fit. The gain is not measured. See journal/queues.md.
   app.add_flag("--lose-nodes", options.lose_nodes, "Give every region a new owner every 100 s");
 }
 

@@ -18,6 +18,9 @@ using Action = std::function<int()>;
 //   void add_options(CLI::App& app, Options& options) { app.add_option("--out", options.out, "Where to write it"); }
 //   int build(const Options& options) { ... }
 //   const Command kBuild{"map build", "Prepare a map from an OSM file", add_options, build};
+//
+// The commands' `--json` gives scripts an output that they can parse. It is off, as people read the default. Turn it
+// on in any script. The gain is not measured, and no journal entry covers it.
 struct Command {
   template <typename Options>
   Command(std::string words, std::string summary, void (*add_options)(CLI::App&, Options&), int (*run)(const Options&))

@@ -47,6 +47,8 @@ int drain(const Options& options) {
 void add_options(CLI::App& app, Options& options) {
   app.add_option("node", options.node, "The node's name")->required();
   options.any.add_to(app);
+  // Gives the node work again. Off, as it is the command's reverse. Turn it on when the node's upkeep is over. The
+  // gain is not measured. See journal/one-leader.md.
   app.add_flag("--undo", options.undo, "Let the node take regions again");
   app.add_option("--timeout", options.timeout_s, "Seconds to wait")->check(between(0, 86'400))->capture_default_str();
   app.add_flag("--json", options.json, "Print JSON");

@@ -106,8 +106,14 @@ void add_mix_options(CLI::App& app, Options& options) {
   app.add_option("--matching", options.matching, "Matching calls a second, whatever the scale")->check(rate);
   app.add_option("--travel-times", options.travel_times, "Single travel times a second, likewise")->check(rate);
   app.add_option("--routes", options.routes, "Routes a second, likewise")->check(rate);
+  // Shows whether large matrices delay matching calls. At 20 M segments they did not: p99 stayed at 5.1 ms. Off, as
+  // the mission load has none. Turn it on if your dispatch sends them. See journal/scale-out.md.
   app.add_flag("--dispatch", options.load.dispatch, "Add matrices of 25x25, 100x100, 500x200 and 1x2000 every 2 s");
+  // Measures the dearer matching call: 172 to 180 µs of a node's CPU, against 73 to 83. Off, as the mission load asks
+  // for times only. Turn it on if your callers ask for distances. See journal/matching-call.md.
   app.add_flag("--with-distances", options.load.with_distances, "Matching calls ask for distances too");
+  // Finds a cluster's capacity. Off, as callers that wait for answers hide latency. Turn it on to size a cluster. The
+  // gain is not measured. See journal/load-and-verify.md.
   app.add_option("--saturate", options.load.in_flight,
                  "Keep this many calls in flight; the rates then only set the mix")
       ->check(between(1, 100'000));
@@ -140,11 +146,17 @@ void add_options(CLI::App& app, Options& options) {
   add_mix_options(app, options);
   CLI::Option* via = add_client_options(app, options);
   add_session_options(app, options.session);
+  // Lets `verify` check the answers. Off, as it writes a file. Turn it on when a run must show exactness too. The gain
+  // is not measured. See journal/load-and-verify.md.
   CLI::Option* record = app.add_option("--record", options.record, "Write a sample of calls and answers for `verify`");
   app.add_option("--record-rate", options.load.recorded_per_second, "Calls recorded a second")
       ->check(between(0.001, kMostCallsPerSecond))
       ->capture_default_str();
+  // Measures what JSON costs: 14.5 µs of a server's CPU for a matching call, against 4.8. Off, as the library sends
+  // protobuf. Turn it on if your callers send JSON. See journal/transport.md.
   app.add_flag("--send-json", options.send_json, "Send JSON in place of protobuf");
+  // Sends the same load to OSRM's API. Off, as such answers cannot be recorded for `verify`. Turn it on to compare
+  // with OSRM. The gain is not measured. See journal/load-and-verify.md.
   app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")->excludes(record, via);
   app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
       ->check(between(1, 600'000))

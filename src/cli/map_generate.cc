@@ -35,6 +35,8 @@ void add_options(CLI::App& app, Options& options) {
   CLI::Option* metros = app.add_option("--metros", options.map.metros, "How many metros [40, or fewer in a small map]")
                             ->check(CLI::Range(1U, generate::kMaxMetros));
   app.add_option("--seed", options.map.seed, "The same seed gives the same map")->capture_default_str();
+  // Gives the search its worst case: a climb of 2,081 KB, against 156 KB on the map of 20 M segments. Off, as no
+  // country is like that. Turn it on to bound a change's cost. See journal/cells.md.
   app.add_flag("--grid", options.map.grid, "Make one unbroken grid, the hardest kind of map")->excludes(metros);
   app.add_flag("--json", options.json, "Print the summary as JSON");
 }

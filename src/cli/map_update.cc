@@ -218,12 +218,16 @@ void add_stage_options(CLI::App& app, Options& options) {
 
 void add_switch_options(CLI::App& app, Options& options) {
   add_options(app, options);
+  // Gets past the checks of a new map. Off, as a closed road that the map lacks may have been drawn anew, and would
+  // then open. Turn it on once you have looked at what the refusal names. The gain is not measured. See
+  // journal/hardening.md.
   app.add_flag("--force", options.force,
                "Switch even if the new map lacks much of the area or a closed road, or the old map is lost");
 }
 
 void add_rollback_options(CLI::App& app, Options& options) {
   add_options(app, options);
+  // As for a switch: turn it on if going back matters more than the closed road.
   app.add_flag("--force", options.force, "Go back even if that map lacks a closed road");
 }
 

@@ -152,6 +152,8 @@ void add_set_options(CLI::App& app, Options& options) {
 void add_salvage_options(CLI::App& app, Options& options) {
   add_common(app, options);
   app.add_option("--url", options.urls, "The ingest node whose data to keep")->expected(1)->required();
+  // Brings back a store that has lost most of its disks. It is never implied, as acknowledged data may go. Give it
+  // only when those disks are gone for good. The gain is not measured. See journal/defaults.md.
   app.add_flag("--accept-data-loss")->description("Whatever only the other nodes held is lost")->required();
 }
 

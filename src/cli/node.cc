@@ -67,6 +67,8 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--max-segments", node.max_segments,
                  "Query: the most segments to hold; by default what fits in memory")
       ->default_val(usable_memory_bytes() / query::kBytesForEachSegment);
+  // Lets the live map order jams and bursts. Off, so that a real node has no path that passes orders on. Turn it on
+  // for a demo with `simulate`. The gain is not measured. See journal/live-map.md.
   app.add_option_function<std::string>(
       "--demo-simulator",
       [&node](const std::string& url) { node.simulator_url = value_or_fail(net::Address::parse(url)).url(); },

@@ -149,6 +149,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--patience", options.patience_s, "Seconds for which a batch is tried again")
       ->check(between(0, 86400))
       ->capture_default_str();
+  // Shows how a file is read. Off, as nothing is stored. Turn it on to try a new kind of file. The gain is not
+  // measured. No journal entry covers it.
   app.add_flag("--dry-run", options.dry_run, "Send nothing, and print the probes as JSON Lines");
   app.add_flag("--json", options.json, "Print the totals and the last receipt as JSON");
   app.footer("Bad rows are reported and skipped, and make the exit code 2.");

@@ -17,6 +17,10 @@ struct FileOption {
   const char* help;
 };
 
+// TLS and the tokens are off until their files are given, since a cluster on loopback should need no set-up. They keep
+// positions and the secret from others on the network, so turn them on for any node beyond loopback. That gain is not
+// measured. TLS took a matching call from 4.8 to 8.0 µs of a server's CPU. See journal/defaults.md and
+// journal/transport.md.
 constexpr std::array<FileOption, 7> kFileOptions{{
     {"--secret-file", &SecurityOptions::secret_file, "The secret that all nodes share; needed beyond loopback"},
     {"--query-token-file", &SecurityOptions::query_token_file, "A token that queries must present"},
@@ -83,15 +87,22 @@ void SecurityOptions::add_to(CLI::App& app) {
                  "Without --secret-file: where the secret is, or is to be made")
       ->default_val(local_secret_path().string())
       ->group(kGroup);
+  // Lets a page of another site call the node. Off, as any site that a user visits could otherwise read the node. Turn
+  // it on for a dashboard of your own. The gain is not measured. See journal/bugs/wire-other-site-reads-node.md.
   app.add_option("--allow-origin", allowed_origins, "A web site whose pages may query, or * for all; may be repeated")
       ->allow_extra_args(false)
       ->check(check_origin, "ORIGIN")
       ->group(kGroup);
+  // Lets callers with no token use another name for the node. Off, as a site can point its own name at the node. Turn
+  // it on behind a proxy or an alias. The gain is not measured. See journal/bugs/wire-other-site-reads-node.md.
   app.add_option("--allow-host", allowed_hosts,
                  "A further name that callers with no token may use, or * for all; may be repeated")
       ->allow_extra_args(false)
       ->check(check_host, "NAME")
       ->group(kGroup);
+  // Saves the certificates, a query token and the CPU of TLS: a matching call costs a server 4.8 µs and not 8.0. Off,
+  // as positions and the secret then go in clear. Turn it on only where nobody else can reach or watch the network.
+  // See journal/defaults.md and journal/transport.md.
   app.add_flag("--trusted-network", trusted_network, "Beyond loopback, do without TLS or a query token")
       ->envname("KESTREL_TRUSTED_NETWORK")
       ->group(kGroup);

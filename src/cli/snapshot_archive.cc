@@ -68,8 +68,12 @@ void add_options(CLI::App& app, Options& options) {
   options.cluster.add_to(app)->default_val(kLocalUrl);
   add_maps_option(app, options.maps);
   app.add_option("--out", options.out, "The archive's folder")->required();
+  // Bounds the archive's disk. Off, as it deletes data. Turn it on once you know how long answers must be explained.
+  // The gain is not measured. See journal/defaults.md.
   app.add_option("--keep-days", options.keep_days, "Remove older snapshots; by default all stay")
       ->check(CLI::Range(1, 10'000));
+  // Makes a copy and ends. Off, as snapshots are missed while no archive runs. Turn it on to save what led to an
+  // incident. The gain is not measured. No journal entry covers it.
   app.add_flag("--once", options.once, "Copy what the cluster holds now, and end; by default go on until Ctrl-C");
   app.add_flag("--json", options.json, "Print the totals as JSON");
 }

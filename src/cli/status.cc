@@ -26,6 +26,8 @@ int show_status(const Options& options) {
 void add_options(CLI::App& app, Options& options) {
   options.any.add_to(app);
   app.add_flag("--json", options.json, "Print JSON");
+  // Shows every region's nodes. Off, as the list is long on a large map. Turn it on to look up a quiet region. The
+  // gain is not measured. No journal entry covers it.
   app.add_flag("--regions", options.all_regions, "List every region, not only the busiest");
 }
 

@@ -53,6 +53,8 @@ class Client:
         ca_file: str | None = None,
         timeout: float = 0.3,
         bulk_timeout: float = 10.0,
+        # Keeps a caller from acting on old traffic, a gain that is not measured. Off, as dispatch prefers an old time
+        # to none. Turn it on where a stale time is worse, as in a fare. See journal/defaults.md.
         refuse_degraded: bool = False,
     ) -> None:
         """`bulk_timeout` is for probes and for matrices of over 100 pairs, or 10 with distances to several targets."""
@@ -80,6 +82,8 @@ class Client:
         with LOCK:
             self._floor = max(self._floor, snapshot_id)
 
+    # `distances` adds each pair's length. Off, as a matching call then takes 172 to 180 µs of a node's CPU, against 73
+    # to 83. Turn it on if you rank or price by distance. See journal/matching-call.md.
     def matrix(self, sources: npt.ArrayLike, targets: npt.ArrayLike, *, distances: bool = False) -> Matrix:
         rows, columns = _points("sources", sources), _points("targets", targets)
         request = {"sources": rows, "targets": columns, "withDistances": distances}

@@ -50,6 +50,7 @@ net::Response answer_response(const Service& service, const map::Map& map, const
 template <typename Service>
 void start(const net::ExchangePtr& exchange, Front& front) {
   Url url{exchange->request()};
+  // Off by default, for the reasons at MatrixRequest.refuse_degraded. See journal/defaults.md.
   const bool refuse_degraded = url.take_flag("refuse_degraded");
   const auto service = std::make_shared<Service>(std::move(url));
   service->request.set_refuse_degraded(refuse_degraded);
