@@ -292,6 +292,13 @@ class CheckerTest(unittest.TestCase):
                 (story := Story()).calls["receipt"].reply.update(snapshotId="111", **reply)
                 self.assertEqual("no_answer_is_older_than_any_client_has_seen" in story.broken_rules(), is_binding)
 
+    def test_a_jam_must_show_though_its_batch_waited_out_an_outage(self):
+        (story := Story()).record.faults.append(Fault("kill", ["ingest-1", "ingest-2"], 102, 225))
+        story.delay(115, "receipt", "receipt again", *COVERING)
+        self.assertNotIn("acknowledged_jams_reach_answers", story.broken_rules())
+        story.set_times(1000, *COVERING)
+        self.assertIn("acknowledged_jams_reach_answers", story.broken_rules())
+
     def test_a_batch_that_is_never_covered_is_not_fresh(self):
         story = Story()
         story.fail("receipt", "receipt again")

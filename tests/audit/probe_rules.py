@@ -10,7 +10,8 @@ JAM_FACTOR = 4
 # Passing cars rightly clear some sites, and other traffic may jam one or two. So four of an area's twenty are proof
 # that a batch counts, whether it was acknowledged or refused.
 SITES_TO_SHOW = 4
-# The traffic model keeps a jam that nobody reports for at least this long, unless cars get through.
+# The traffic model keeps a jam that nobody reports for at least this long, unless cars get through. The
+# time of an outage does not count.
 JAM_MEMORY_S = 100
 # A place hears the fixes within 9 km, and has been silenced this long after the fault began.
 HEARD_WITHIN_M = 13_000
@@ -54,25 +55,25 @@ def jams(record):
             yield push, [Area([call for call in calls if call.about.get("area") == area]) for area in (0, 1)]
 
 
-def covered_jams(record):
+def covered_jams(record, timeline):
     """Each push that was looked for in time under a snapshot that covers it, and whether each area showed it."""
     acknowledged = batches(record)
     for push, areas in jams(record):
         if push.ok and (snapshot := acknowledged[push.about["batch"]].snapshot):
-            in_time = [[look for look in area.looks if look.received < push.sent + JAM_MEMORY_S] for area in areas]
-            if all(any(look.snapshot >= snapshot for look in looks) for looks in in_time):
+            firsts = [next((look for look in area.looks if look.snapshot >= snapshot), None) for area in areas]
+            if all(look and timeline.seconds_with_majority(push.sent, look.received) < JAM_MEMORY_S for look in firsts):
                 yield push, [area.first_showing() is not None for area in areas]
 
 
 @rule("durable")
-def acknowledged_jams_reach_answers(record, _):
-    for push, shown in covered_jams(record):
+def acknowledged_jams_reach_answers(record, timeline):
+    for push, shown in covered_jams(record, timeline):
         yield case(any(shown), push.received, push, "is covered, and its jam is in no answer")
 
 
 @rule("whole")
-def a_batch_counts_in_all_its_areas(record, _):
-    for push, shown in covered_jams(record):
+def a_batch_counts_in_all_its_areas(record, timeline):
+    for push, shown in covered_jams(record, timeline):
         yield case(all(shown) or not any(shown), push.received, push, "shows in its areas as", shown)
 
 

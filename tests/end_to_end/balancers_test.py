@@ -106,6 +106,8 @@ class Balancers(unittest.TestCase):
                 matching = json.loads(log.read_text().splitlines()[-1])["timings"][0]
                 self.assertEqual(matching["failed"], 0, matching)
                 self.assertGreater(matching["count"], 100)
+                # With no short tries, many would wait 35 s for a silent node.
+                self.assertLess(matching["p99Ms"], 10_000, matching)
 
     def test_a_node_is_killed(self):
         self.addCleanup(self.cluster.start, self.queries[:1])

@@ -40,8 +40,8 @@ def succeed(*words):
     return done.stdout
 
 
-def wait_for(what, condition):
-    deadline = time.monotonic() + PATIENCE_S
+def wait_for(what, condition, within_s=PATIENCE_S):
+    deadline = time.monotonic() + within_s
     while not (result := condition()):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.1)

@@ -119,7 +119,7 @@ class MainJob(ClusterTest):
 
     def test_a_planted_jam_shows_in_answers(self):
         print("jam", file=self.simulate.stdin, flush=True)
-        wait_for("the jam to show", lambda: "is in answers after" in self.log.read_text())
+        wait_for("the jam to show", lambda: "is in answers after" in self.log.read_text(), within_s=120)
 
         print("jams", file=self.simulate.stdin, flush=True)
         wait_for("the jam to be listed", lambda: "jam 1 from" in self.log.read_text())

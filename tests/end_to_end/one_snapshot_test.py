@@ -245,8 +245,10 @@ class OneSnapshotTest(unittest.TestCase):
         large.append({"sources": self.middles * 30, "targets": self.middles * 30})
         calls = list(itertools.product(self.queries, self.questions + across + large))
         with self.cut(self.queries, self.queries), ThreadPoolExecutor(8) as threads:
+            # From the cut's first moment, and again under later snapshots.
+            replies = list(threads.map(lambda call: self.call(call[0], "Matrix", call[1]), calls))
             self.wait_for_switches(self.queries[0])
-            replies = threads.map(lambda call: self.call(call[0], "Matrix", call[1]), calls)
+            replies += threads.map(lambda call: self.call(call[0], "Matrix", call[1]), calls)
             self.assertEqual([reply for status, reply in replies if status != 200], [])
 
 

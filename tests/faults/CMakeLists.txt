@@ -13,3 +13,10 @@ add_test(NAME faults.map_switch
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --programs ${PROJECT_BINARY_DIR} --rate 20
                  --hold 6 --faults switch-map+wipe+pause-traffic,switch-map+kill-all)
 set_tests_properties(faults.map_switch faults.short_run PROPERTIES RUN_SERIAL TRUE)
+
+# Planting a bug takes a build of its own. This only sees that each still fits the source.
+file(GLOB bugs CONFIGURE_DEPENDS planted/*.patch)
+foreach(bug IN LISTS bugs)
+  cmake_path(GET bug STEM name)
+  add_test(NAME faults.can_plant_${name} COMMAND git apply --check ${bug} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+endforeach()

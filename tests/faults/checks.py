@@ -1,5 +1,6 @@
 """Each promise of docs/promises.md as a test of a history. A check yields what it finds wrong."""
 
+import math
 import statistics
 from bisect import bisect_left
 from collections import defaultdict
@@ -18,8 +19,6 @@ MATCHING_WITHIN_S = 0.3
 # How long a fault may go on costing something after it has ended.
 SETTLE_S = 20
 WINDOW_S = 15
-# A jam that nobody has reported for longer is rightly taken to be over.
-JAM_REMEMBERED_S = 60
 # In each of a batch's regions. About one street in 50 is slow already, from a jam that was planted nearby.
 STREETS_PLANTED = 3
 STREETS_NEEDED = 2
@@ -88,7 +87,7 @@ class Checker:
 
     def checks(self) -> dict[str, Callable[[], Findings]]:
         checks = [self.exact, self.one_meaning, self.durable, self.fresh, self.monotonic, self.honest, self.whole]
-        checks += [self.live, self.recovers, self.meaningful] + [self.seamless] * self.conditions.timed
+        checks += [self.live, self.recovers, self.meaningful, self.seamless]
         return {check.__name__: check for check in checks}
 
     @cached_property
@@ -140,8 +139,10 @@ class Checker:
             name = f"batch {batch.push.batch}, acknowledged {self.when(batch.push.received)},"
             if batch.acknowledged and not batch.covered:
                 yield f"{name} was never covered"
-            elif batch.verdict and not batch.shown and batch.verdict.received < batch.push.sent + JAM_REMEMBERED_S:
-                yield f"{name} is said to be in snapshot {batch.verdict.snapshot}, but never showed in answers"
+            elif batch.verdict and not batch.shown:
+                # Later than that, other cars may have got through and ended the jam.
+                if self.history.time_with_majority(batch.push.sent, batch.verdict.received) <= FRESH_WITHIN_S:
+                    yield f"{name} is said to be in snapshot {batch.verdict.snapshot}, but never showed in answers"
 
     def fresh(self) -> Findings:
         for batch in self.batches:
@@ -228,21 +229,22 @@ class Checker:
             for kind, events in calls.items():
                 sent = between(events, start, end)
                 bad = [event for event in sent if not event.ok or event.degraded]
-                if len(bad) > len(sent) / 100:
+                if bad:
                     why = bad[0].message or bad[0].degradedReason
                     yield f"with no fault, {len(bad)} of {len(sent)} {kind} calls went wrong {self.when(start)}: {why}"
             timings = [timing for _, timing in self.load_timings(start, end)]
             failed, count = (sum(timing[field] for timing in timings) for field in ("failed", "count"))
-            if failed > count / 100 or not count:
+            if failed or not count:
                 yield f"with no fault, {failed} of the load's {count} calls failed {self.when(start)}"
 
     def seamless(self) -> Findings:
+        limit_s = MATCHING_WITHIN_S if self.conditions.timed else math.inf
         for call in self.history.of("matching"):
             took = call.received - call.sent
-            if (call.error or took > MATCHING_WITHIN_S) and self.lost_one_replica_at_most(call.sent, call.received):
+            if (call.error or took > limit_s) and self.lost_one_replica_at_most(call.sent, call.received):
                 yield f"a matching call {self.when(call.sent)} took {1000 * took:.0f} ms: {call.message}"
         for time, timing in self.load_timings(self.history.start, self.history.end):
-            is_bad = timing["failed"] or timing.get("maxMs", 0) > 1000 * MATCHING_WITHIN_S
+            is_bad = timing["failed"] or timing.get("maxMs", 0) > 1000 * limit_s
             if timing["name"] == "matching" and is_bad and self.lost_one_replica_at_most(time - 1, time):
                 yield f"the load's matching calls {self.when(time)}: {timing}"
 

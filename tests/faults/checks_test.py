@@ -24,6 +24,7 @@ class CheckerTest(unittest.TestCase):
     def setUp(self) -> None:
         """A call of each kind every second. Each batch is covered, and shows, 6 s later."""
         self.faults: list[Fault] = []
+        self.timings = [{"name": "matching", "count": 9, "failed": 0}] * SECONDS
         self.events: dict[str, dict[int, Event]] = {}
         for t in range(SECONDS):
             events = [answer(kind, t) for kind in ("matching", "across", "route", "exact")]
@@ -33,9 +34,7 @@ class CheckerTest(unittest.TestCase):
                 self.events.setdefault(event.kind, {})[t] = event
 
     def broken(self) -> list[str]:
-        load = [
-            {"unixMs": 1000 * t, "timings": [{"name": "matching", "count": 9, "failed": 0}]} for t in range(SECONDS)
-        ]
+        load = [{"unixMs": 1000 * t, "timings": [timing]} for t, timing in enumerate(self.timings)]
         events = [event for of_kind in self.events.values() for event in of_kind.values()]
         checker = Checker(History(MEMBERS, events, self.faults, load), Conditions(timed=True))
         return [name for name, check in checker.checks().items() if list(check())]
@@ -61,6 +60,16 @@ class CheckerTest(unittest.TestCase):
     def test_a_batch_that_is_covered_and_never_shows(self) -> None:
         self.events["look"][7].slow = [0, 0]
         self.assertEqual(self.broken(), ["durable"])
+
+    def test_a_batch_must_show_though_it_waited_out_an_outage(self) -> None:
+        self.faults = [Fault("kill", 8, 200, MEMBERS, "seen")]
+        self.events["receipt"][7] = answer("receipt", 205, batch=7)
+        self.events["look"][7] = answer("look", 205, batch=7, slow=[0, 0])
+        self.assertEqual(self.broken(), ["durable"])
+
+    def test_one_failure_in_a_thousand_calls_of_the_load(self) -> None:
+        self.timings[300] = {"name": "route", "count": 1000, "failed": 1}
+        self.assertEqual(self.broken(), ["recovers"])
 
     def test_a_batch_may_show_in_its_regions_in_turn(self) -> None:
         self.events["look"][-1] = answer("look", 8, batch=7, slow=[3, 0])
