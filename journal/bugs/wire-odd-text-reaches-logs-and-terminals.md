@@ -8,5 +8,10 @@ messages now go through the log at the debug level. The caller still gets `inval
 A node's name or machine could hold escape codes, which `status` printed. A node now refuses to start with control characters
 or invalid UTF-8 in either. Only holders of the secret can report a name.
 
-Tests, in `callers_test.py`: `test_a_body_that_is_not_utf8_leaves_the_log_json` and
+A tester (a model) then found by reading that `explain` still printed the names of overrides and roads raw, `status` any
+problem or older node's name, and error messages the cells of a file. All now spell control characters out. The tests are
+`StatusText.NamesCannotCommandTheTerminal`, `Explain.NamesCannotCommandTheTerminal` and
+`test_a_bad_row_cannot_command_the_terminal` in `push_test.py`.
+
+The other tests are in `callers_test.py`: `test_a_body_that_is_not_utf8_leaves_the_log_json` and
 `test_a_name_may_be_any_text_but_no_escape_code`.

@@ -7,6 +7,8 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/printable.h"
+#include "base/text.h"
 #include "cli/command.h"
 
 namespace kestrel::cli {
@@ -49,6 +51,12 @@ int exit_code(Code code) {
   }
 }
 
+// A message may quote a file or a node.
+void print_failure(std::string_view message) {
+  fmt::print(stderr, "kestrel: ");
+  for (const std::string_view line : split(message, '\n')) fmt::print(stderr, "{}\n", printable(line));
+}
+
 int run(int argc, char** argv) {
   CLI::App root{"Exact travel times under live traffic.", "kestrel"};
   root.failure_message(describe_mistake);
@@ -81,10 +89,10 @@ int main(int argc, char** argv) {
   try {
     return kestrel::cli::run(argc, argv);
   } catch (const kestrel::Failure& failure) {
-    fmt::print(stderr, "kestrel: {}\n", failure.what());
+    kestrel::cli::print_failure(failure.what());
     return kestrel::cli::exit_code(failure.code());
   } catch (const std::exception& problem) {
-    fmt::print(stderr, "kestrel: {}\n", problem.what());
+    kestrel::cli::print_failure(problem.what());
     return kestrel::cli::kExitFailed;
   }
 }

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/line_reader.h"
+#include "base/printable.h"
 #include "cli/arguments.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
-#include "cli/printable.h"
 #include "client/changes.h"
 #include "client/methods.h"
 #include "net/loop_thread.h"

@@ -6,14 +6,17 @@
 #include <map>
 #include <vector>
 
+#include "base/printable.h"
+
 namespace kestrel::cluster {
 namespace {
 
 using Row = std::vector<std::string>;
 
-std::string table(const std::vector<Row>& rows) {
+std::string table(std::vector<Row> rows) {
   std::vector<size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
+  for (Row& row : rows) {
+    std::ranges::transform(row, row.begin(), printable);
     for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
   }
   std::string text;

@@ -29,6 +29,14 @@ TEST(Explain, ShowsEachRoadWithItsSpeedAndTime) {
   EXPECT_THAT(explanation_text(explanation), testing::ContainsRegex("60.000 +100.0 +6 +36 "));
 }
 
+TEST(Explain, NamesCannotCommandTheTerminal) {
+  pb::Explanation explanation;
+  explanation.add_overrides("a\x1b[2J\nb");
+  explanation.add_steps()->set_name("Stra\u00dfe\u009b1m");
+  EXPECT_THAT(explanation_text(explanation), testing::HasSubstr("a\\x1b[2J\\x0ab\n"));
+  EXPECT_THAT(explanation_text(explanation), testing::EndsWith("Stra\u00dfe\\x9b1m\n"));
+}
+
 TEST(Explain, ItsStepsAddUpToTheAnswer) {
   int answers = 0;
   for (uint64_t seed = 1; seed <= 30; ++seed) {

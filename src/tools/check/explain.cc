@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/printable.h"
 #include "tools/check/placing.h"
 
 namespace kestrel::check {
@@ -63,13 +64,14 @@ std::string explanation_text(const pb::Explanation& explanation) {
   std::string text = fmt::format("{} ms over {:.1f} m under snapshot {} of map {}\n", explanation.duration_ms(),
                                  explanation.distance_m(), explanation.snapshot(), explanation.map());
   if (!explanation.overrides().empty()) {
-    text += fmt::format("Overrides in that snapshot: {}\n", fmt::join(explanation.overrides(), ", "));
+    text += fmt::format("Overrides in that snapshot: {}\n",
+                        printable(fmt::to_string(fmt::join(explanation.overrides(), ", "))));
   }
   text += "\n  TURN s  DRIVE s   METRES    KM/H  FREE FLOW      OSM WAY  ROAD\n";
   for (const pb::Step& step : explanation.steps()) {
     text += fmt::format("{:8.3f} {:8.3f} {:8.1f} {:>7} {:10} {:12}  {}\n", step.turn_ms() / 1e3, step.drive_ms() / 1e3,
                         step.metres(), step.kmh() > 0 ? fmt::to_string(step.kmh()) : "closed", step.free_flow_kmh(),
-                        step.osm_way(), step.name());
+                        step.osm_way(), printable(step.name()));
   }
   return text;
 }

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-namespace kestrel::cli {
+namespace kestrel {
 
 // Somebody else's UTF-8 text, for one line of a terminal. Control characters are spelt out, as in \x1b.
 inline std::string printable(std::string_view text) {
@@ -20,4 +20,4 @@ inline std::string printable(std::string_view text) {
   return shown;
 }
 
-}  // namespace kestrel::cli
+}  // namespace kestrel

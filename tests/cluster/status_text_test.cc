@@ -1,0 +1,22 @@
+#include "cluster/status_text.h"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::cluster {
+namespace {
+
+// A node of 0.5.0 takes any name, and a problem may quote an override's.
+TEST(StatusText, NamesCannotCommandTheTerminal) {
+  const std::string name = "a\x1b[2J";
+  pb::Status status;
+  status.set_controller(name);
+  status.add_problems(name);
+  status.add_nodes()->mutable_node()->set_name(name);
+  status.mutable_nodes(0)->mutable_node()->set_machine(name);
+  status.add_regions()->add_replicas(name);
+  EXPECT_THAT(status_text(status, 1), testing::Not(testing::HasSubstr("\x1b")));
+  EXPECT_THAT(status_text(status, 1), testing::HasSubstr("a\\x1b[2J"));
+}
+
+}  // namespace
+}  // namespace kestrel::cluster
