@@ -123,7 +123,7 @@ void TextTable::take_header() {
 
 bool TextTable::next() {
   if (std::exchange(holds_first_row_, false)) {
-    cells_in_row_ = cells_.size();
+    cells_in_row_ = cells_in_first_row_ = cells_.size();
     return true;
   }
   while (read_row()) {
@@ -141,6 +141,11 @@ bool TextTable::next() {
     while (cells_.size() > header_.size() && cells_.back().empty()) cells_.pop_back();
     if (!header_.empty() && cells_.size() > header_.size()) {
       malformed_ = fmt::format("{} cells, but the header has {}", cells_.size(), header_.size());
+    }
+    // Two rows with no line end between them, as where files were joined.
+    if (header_.empty() && cells_.size() > std::max(columns_.size(), cells_in_first_row_) &&
+        !is_free_text(cells_.size() - 1)) {
+      malformed_ = fmt::format("{} cells, but the first row has {}", cells_.size(), cells_in_first_row_);
     }
     return true;
   }

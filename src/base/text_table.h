@@ -83,6 +83,7 @@ class TextTable {
 
   std::vector<std::string> cells_;
   size_t cells_in_row_ = 0;
+  size_t cells_in_first_row_ = 0;
   size_t fewest_cells_before_ = 0;
   size_t line_number_ = 0;
   std::string malformed_;

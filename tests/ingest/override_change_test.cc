@@ -149,6 +149,7 @@ TEST_F(Overrides, RowsThatMatchNothingAreCountedWithTheirReason) {
   EXPECT_THAT(refusal(speed_file("1,2,9\n")), HasSubstr("no row of the speed file matches"));
   EXPECT_THAT(refusal(speed_file("65,66,9\n65,66,fast\n")), HasSubstr("line 2"));
   EXPECT_THAT(refusal(speed_file("65,66,-9\n")), HasSubstr("negative"));
+  EXPECT_THAT(refusal(speed_file("65,66,30" + std::string{"66,68,0\n"})), HasSubstr("is a line end missing?"));
 }
 
 TEST(SpeedFile, ARowForOnePieceOfABentRoadAddsThatPiecesTimeToEveryCopy) {

@@ -66,6 +66,12 @@ TEST(ProbeReader, RefusesARowThatWasCutShort) {
   EXPECT_TRUE(last_is_read(cut));
 }
 
+TEST(ProbeReader, RefusesTwoRowsOnOneLineWithoutAHeaderToo) {
+  const std::string row = "17,1800000000,1,2,90,10,4,car";
+  EXPECT_EQ(read(row + "\n" + row + row + "\n").at(1), "p line 2: 15 cells, but the first row has 8");
+  EXPECT_EQ(read(row + ",red\n" + row + ",blue,,\n"), std::vector(2, read(row).at(0)));
+}
+
 TEST(ProbeReader, FollowsTheHeaderOfEachJoinedFile) {
   const std::string first = "driver,time,lon,lat,heading,speed\na,1800000000,1,2,90,10";
   const std::string second = "\xEF\xBB\xBFLat,Lon,Driver,Time,Speed,Heading,Trip\n2,1,a,1800000000,10,90,7\n";

@@ -8,6 +8,9 @@
 namespace kestrel::ingest {
 namespace {
 
+// Beyond it a cell is more likely a speed that has run into the next row's node, where files were joined.
+constexpr double kMostKmh = 1000;
+
 struct Row {
   int64_t from = 0;
   int64_t to = 0;
@@ -31,6 +34,7 @@ Result<std::vector<Row>> read_rows(std::string text) try {
     rows.push_back({value_or_fail(table.integer(kFrom)), value_or_fail(table.integer(kTo)),
                     value_or_fail(table.optional_number(kKmh)), table.line_number()});
     if (rows.back().kmh.value_or(0) < 0) return table.fault(kKmh, "is negative; 0 closes a road");
+    if (rows.back().kmh.value_or(0) > kMostKmh) return table.fault(kKmh, "is too high; is a line end missing?");
   }
   return rows;
 } catch (const Failure& failure) {

@@ -1,0 +1,18 @@
+# Joined files with no header lost a row
+
+Status: fixed where it can be seen.
+
+Found by a tester (a model) while trying to break the fix of [`use-push-misreads-rows`](use-push-misreads-rows.md).
+
+**Seen.** After `cat a.csv b.csv`, where the first had no last line end, a speed of 301000000002 km/h was taken with exit
+code 0, and the second file's first row, a closure, was lost. A probe file lost a row in the same way.
+
+**Cause.** Any speed was rounded to the highest, and without a header a row could have any number of cells.
+
+**Fix.** A speed over 1,000 km/h fails the file with its line. Without a header, a row with more cells than the first row
+and than the known columns is bad. A row that runs on from a speed file's rate or comment gives the same bytes as a comment
+with commas, so nothing can see it.
+
+**Tests.** `Overrides.RowsThatMatchNothingAreCountedWithTheirReason`, `ProbeReader.RefusesTwoRowsOnOneLineWithoutAHeaderToo`.
+
+**Cost.** A file that used a huge speed to mean "as fast as can be" is refused.
