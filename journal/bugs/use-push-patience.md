@@ -10,6 +10,9 @@ s.
 **Fix.** The sender that sees the last failure ends the process. The first connection is tried for `--patience`, unless
 the error is one of TLS or is not transient.
 
-**Tests.** `Pusher.TellsOfAFailureWhileTheSourceIsSilent`, `end_to_end.push_test`.
+A tester (a model) then found that `--patience 2` took 10.2 s with no majority, since each try had its own 10 s. A try now
+ends when the patience does, and that run takes 2.1 s.
+
+**Tests.** `Pusher.TellsOfAFailureWhileTheSourceIsSilent`, `Pusher.NoTryOutlastsThePatience`, `end_to_end.push_test`.
 
 **Cost.** A mistyped port now takes `--patience` to fail, with a warning each second.

@@ -2,7 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <future>
 
+#include "base/printable.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
 #include "probes/probe_reader.h"
@@ -28,9 +30,9 @@ class BadRows {
     constexpr uint64_t kAllUpTo = 20;
     const uint64_t count = ++count_;
     if (count <= kAllUpTo) {
-      fmt::print(stderr, "{}\n", message);
+      fmt::print(stderr, "{}\n", printable(message));
     } else if (std::has_single_bit(count)) {
-      fmt::print(stderr, "{} ({} bad rows so far)\n", message, count);
+      fmt::print(stderr, "{} ({} bad rows so far)\n", printable(message), count);
     }
   }
   uint64_t count() const { return count_; }
@@ -67,7 +69,7 @@ void print_probes(LineReader lines, BadRows& bad_rows) {
 
 // Ends the process, since the main thread may be waiting for input that never comes.
 [[noreturn]] void give_up(const Error& cause) {
-  fmt::print(stderr, "kestrel: {}\n", cause.message);
+  fmt::print(stderr, "kestrel: {}\n", printable(cause.message));
   std::_Exit(is_silence(cause.code) ? kExitUnreachable : kExitFailed);
 }
 
@@ -91,8 +93,13 @@ void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
   const std::string name = lines.name();
   // An endless stream never gets to its totals.
   std::atomic_flag has_warned;
-  const auto send = [&](const v1::PushProbesRequest& request) {
-    Result<v1::PushProbesResponse> reply = client.push_probes(request);
+  using Reply = Result<v1::PushProbesResponse>;
+  const auto send = [&](const v1::PushProbesRequest& request, Duration time) -> std::optional<Reply> {
+    const auto promise = std::make_shared<std::promise<Reply>>();
+    std::future<Reply> future = promise->get_future();
+    client.push_probes(request, [promise](Reply reply) { promise->set_value(std::move(reply)); });
+    if (future.wait_for(time) == std::future_status::timeout) return std::nullopt;
+    Reply reply = future.get();
     if (reply && reply->ignored() > 0 && !has_warned.test_and_set()) {
       fmt::print(stderr, "Ignoring probes whose vehicle is not a car: {} of a batch of {}\n", reply->ignored(),
                  request.probes_size());
@@ -146,7 +153,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--flush", options.flush_s, "Seconds that a probe may wait for its batch to fill")
       ->check(between(0, 60))
       ->capture_default_str();
-  app.add_option("--patience", options.patience_s, "Seconds for which a batch is tried again")
+  app.add_option("--patience", options.patience_s,
+                 "Seconds for which a batch is tried. With 0 it gets one try of up to 10 s")
       ->check(between(0, 86400))
       ->capture_default_str();
   // Shows how a file is read. Off, as nothing is stored. Turn it on to try a new kind of file. The gain is not

@@ -12,6 +12,7 @@ constexpr int kBatchesInFlight = 4;
 // With one more line, of any length, a batch is still below a request's limit.
 constexpr size_t kFullBatchBytes = 1 << 20;
 constexpr Duration kLeastPause = 200ms;
+constexpr Duration kLongestTry = 1min;
 
 }  // namespace
 
@@ -78,8 +79,12 @@ std::optional<Pusher::Batch> Pusher::take_batch() {
 
 Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
   const Instant give_up = BootClock::now() + options_.patience;
+  Result<v1::PushProbesResponse> reply =
+      error(Code::kDeadlineExceeded, "no majority of ingest nodes has confirmed a batch in time");
   while (true) {
-    Result<v1::PushProbesResponse> reply = send_(batch.request);
+    auto outcome = send_(batch.request, options_.patience > 0s ? give_up - BootClock::now() : kLongestTry);
+    if (!outcome) return reply;
+    reply = std::move(*outcome);
     if (reply || !is_transient(reply.error().code)) return reply;
     const Duration pause = std::max<Duration>(reply.error().retry_after, kLeastPause);
     if (BootClock::now() + pause > give_up) return reply;

@@ -18,15 +18,15 @@ namespace kestrel::probes {
 // and beyond those `add` waits, so a slow cluster slows the source down and memory stays flat.
 class Pusher {
  public:
-  // Waits for the reply. Called from several threads.
-  using Send = std::function<Result<v1::PushProbesResponse>(const v1::PushProbesRequest&)>;
+  // Waits for the reply, and gives nothing if that has not come in the time. Called from several threads.
+  using Send = std::function<std::optional<Result<v1::PushProbesResponse>>(const v1::PushProbesRequest&, Duration)>;
   // Called from any thread, one call at a time.
   using OnRejected = std::function<void(size_t line, std::string_view reason)>;
 
   struct Options {
     size_t batch_probes = 1000;
     Duration flush_after = 500ms;
-    // How long a batch is tried again while the cluster is away or asks for a pause.
+    // How long a batch is tried while the cluster is away or asks for a pause. With 0 it gets one whole try.
     Duration patience = 60s;
     // Told what `finish` will return, as soon as a batch has failed for good and no other is under way. The source may
     // be silent for ever by then. Called from any thread.

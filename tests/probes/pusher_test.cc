@@ -28,7 +28,7 @@ void expect_none(size_t line, std::string_view) { ADD_FAILURE() << "line " << li
 
 TEST(Pusher, SendsEverythingInBatchesAndNamesRefusedLines) {
   std::vector<size_t> refused;
-  const auto send = [](const v1::PushProbesRequest& request) {
+  const auto send = [](const v1::PushProbesRequest& request, Duration) {
     EXPECT_LE(request.probes_size(), 7);
     return store(request);
   };
@@ -40,7 +40,7 @@ TEST(Pusher, SendsEverythingInBatchesAndNamesRefusedLines) {
 
 TEST(Pusher, SendsAShortBatchWhileTheSourceIsSilent) {
   std::promise<int> sent;
-  const auto send = [&](const v1::PushProbesRequest& request) {
+  const auto send = [&](const v1::PushProbesRequest& request, Duration) {
     sent.set_value(request.probes_size());
     return store(request);
   };
@@ -51,7 +51,7 @@ TEST(Pusher, SendsAShortBatchWhileTheSourceIsSilent) {
 
 TEST(Pusher, TriesAgainWhenTheClusterAsksForAPause) {
   std::atomic<int> calls = 0;
-  const auto send = [&](const v1::PushProbesRequest& request) {
+  const auto send = [&](const v1::PushProbesRequest& request, Duration) {
     return ++calls == 1 ? error(Code::kResourceExhausted, "backlog") : store(request);
   };
   Pusher pusher{send, expect_none, {}};
@@ -60,7 +60,7 @@ TEST(Pusher, TriesAgainWhenTheClusterAsksForAPause) {
 }
 
 TEST(Pusher, GivesUpAndSaysWhereToResume) {
-  const auto send = [](const v1::PushProbesRequest& request) {
+  const auto send = [](const v1::PushProbesRequest& request, Duration) {
     return request.probes(0).driver() == "late" ? error(Code::kUnavailable, "no majority") : store(request);
   };
   Pusher pusher{send, expect_none, {.batch_probes = 1, .patience = 0s}};
@@ -68,10 +68,25 @@ TEST(Pusher, GivesUpAndSaysWhereToResume) {
   EXPECT_EQ(pusher.finish().error().message, "no majority; push again from line 31, as repeats do no harm");
 }
 
+TEST(Pusher, NoTryOutlastsThePatience) {
+  std::vector<Duration> times;
+  const auto send = [&](const v1::PushProbesRequest&, Duration time) -> std::optional<Result<v1::PushProbesResponse>> {
+    times.push_back(time);
+    if (times.size() == 1) return error(Code::kUnavailable, "no majority");
+    return std::nullopt;
+  };
+  Pusher pusher{send, expect_none, {.patience = 50s}};
+  pusher.add(probe_of("a"), 7);
+  EXPECT_EQ(pusher.finish().error().message, "no majority; push again from line 7, as repeats do no harm");
+  ASSERT_EQ(times.size(), 2);
+  EXPECT_LE(times[0], 50s);
+  EXPECT_LE(times[1], 50s - 200ms);
+}
+
 TEST(Pusher, TellsOfAFailureWhileTheSourceIsSilent) {
   std::promise<std::string> told;
   Pusher pusher{
-      [](const v1::PushProbesRequest&) { return error(Code::kUnavailable, "no majority"); },
+      [](const v1::PushProbesRequest&, Duration) { return error(Code::kUnavailable, "no majority"); },
       expect_none,
       {.flush_after = 0s, .patience = 0s, .on_failed = [&](const Error& why) { told.set_value(why.message); }}};
   pusher.add(probe_of("a"), 7);
@@ -79,7 +94,7 @@ TEST(Pusher, TellsOfAFailureWhileTheSourceIsSilent) {
 }
 
 TEST(Pusher, KeepsABatchOfLongRowsWithinARequestsLimit) {
-  const auto send = [](const v1::PushProbesRequest& request) {
+  const auto send = [](const v1::PushProbesRequest& request, Duration) {
     EXPECT_LT(request.ByteSizeLong(), 16 << 20);
     return store(request);
   };
