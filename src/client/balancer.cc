@@ -1,10 +1,12 @@
 #include "client/balancer.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/container/small_vector.hpp>
 
 #include "client/methods.h"
 #include "net/broken_off.h"
+#include "net/cluster_id.h"
 
 namespace kestrel::client {
 namespace {
@@ -41,6 +43,14 @@ Health::Outcome health_after(const Result<net::Response>& reply) {
   return reply.error().code == Code::kDeadlineExceeded ? Health::Outcome::kTimedOut : Health::Outcome::kUnreachable;
 }
 
+// Whether a reply may as well be from some other server, or from a cluster with other tokens.
+bool may_be_foreign(const net::Response& reply) {
+  if (reply.status == 200) return !reply.headers.find("Content-Type").value_or("").starts_with("application/");
+  constexpr std::array kCodes{Code::kUnauthenticated, Code::kPermissionDenied, Code::kUnimplemented, Code::kUnknown,
+                              Code::kInternal};
+  return std::ranges::count(kCodes, net::error_in(reply).code) > 0;
+}
+
 }  // namespace
 
 struct Balancer::Call : CallLink {
@@ -58,6 +68,7 @@ struct Balancer::Call : CallLink {
   // Those that have yet to reply, of any round.
   boost::container::small_vector<Peer*, 4> awaited;
   bool was_sent = false;
+  bool names_cluster = false;
   net::TimerId timer;
   std::optional<Error> failure;
   bool failure_from_server = false;
@@ -181,6 +192,9 @@ bool Balancer::attempt(const CallPtr& call) {
       peer->in_flight > 0 && peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay));
   const bool is_trip = call->effort.yields && call->effort.lane == net::Lane::kQuick;
   if (is_trip && !call->awaited.empty() && is_silent) return false;
+  if (peers_.cluster() != 0 && !std::exchange(call->names_cluster, true)) {
+    call->request.headers.add(net::kClusterHeader, fmt::format_int{peers_.cluster()}.c_str());
+  }
   call->tried.push_back(peer);
   call->was_sent = true;
   call->awaited.push_back(peer);
@@ -253,6 +267,9 @@ bool Balancer::may_hedge(const Call& call) const {
 }
 
 void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply) {
+  if (peer.is_absent && reply && may_be_foreign(*reply)) {
+    reply = error(Code::kUnavailable, "{} has left the cluster, and answers with HTTP {}", peer.url, reply->status);
+  }
   --peer.in_flight;
   call->awaited.erase(std::ranges::find(call->awaited, &peer));
   const Instant now = scope_.now();

@@ -59,31 +59,42 @@ Peer* NodeChooser::peer_at(const std::string& url) { return &by_url_.try_emplace
 void NodeChooser::follow_view(Instant now) {
   generation_ = views_.generation();
   const cluster::ViewPtr view = views_.view();
+  cluster_ = view->cluster();
   if (std::exchange(layout_hash_, view->layout_hash()) != view->layout_hash()) follow_layout(*view);
   for (cluster::NodeIndex node = 0; node < nodes_.size(); ++node) nodes_[node]->load = view->load(node);
   if (self_ == nullptr) homes_.review(*view, now, random_);
 }
 
 void NodeChooser::follow_layout(const cluster::ClusterView& view) {
-  nodes_ = query_nodes_ = ingest_nodes_ = absent_query_nodes_ = absent_ingest_nodes_ = {};
+  nodes_ = query_nodes_ = ingest_nodes_ = {};
   self_ = nullptr;
   for (const cluster::pb::Node& node : view.nodes()) {
     Peer* peer = nodes_.emplace_back(peer_at(node.url()));
     peer->regions.clear();
     peer->team = node.team();
     peer->role = node.role();
+    peer->is_absent = false;
     if (node.role() == cluster::pb::QUERY && node.name() == views_.self_name()) self_ = peer;
     if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(peer);
     if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(peer);
   }
-  for (const std::string& url : views_.absent_urls(cluster::pb::QUERY)) absent_query_nodes_.push_back(peer_at(url));
-  for (const std::string& url : views_.absent_urls(cluster::pb::INGEST)) absent_ingest_nodes_.push_back(peer_at(url));
+  absent_query_nodes_ = absent_peers(cluster::pb::QUERY);
+  absent_ingest_nodes_ = absent_peers(cluster::pb::INGEST);
   maps_.clear();
   replicas_.clear();
   replica_sets_.clear();
   for (const std::string& map_id : view.placed_maps()) add_replicas(view, key_of_map(map_id));
   homes_.follow(view, random_);
   if (self_ != nullptr) homes_.put_first(self_->team);
+}
+
+NodeChooser::List NodeChooser::absent_peers(cluster::pb::Role role) {
+  List peers;
+  for (const std::string& url : views_.absent_urls(role)) {
+    Peer* peer = peers.emplace_back(peer_at(url));
+    peer->is_absent = std::ranges::count(nodes_, peer) == 0;
+  }
+  return peers;
 }
 
 void NodeChooser::add_replicas(const cluster::ClusterView& view, MapKey map) {

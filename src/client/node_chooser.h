@@ -39,6 +39,8 @@ struct Peer {
   cluster::TeamId team = 0;
   // Unspecified until a view has named it.
   cluster::pb::Role role = cluster::pb::ROLE_UNSPECIFIED;
+  // The view has lost it, so another program may have its address.
+  bool is_absent = false;
   uint32_t in_flight = 0;
   // The share of its threads that the node says is busy.
   double load = 0;
@@ -93,6 +95,8 @@ class NodeChooser {
   uint64_t replica_set(const Destination& destination, Instant now);
   // Whether a call may take a detour, because no node that it has tried gives any sign of life.
   bool is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const;
+  // That of the view by which the last node was chosen.
+  uint64_t cluster() const { return cluster_; }
   // Call it with each answer to a query.
   void note_lease(Peer& peer, bool has_lease, Instant now);
 
@@ -101,6 +105,7 @@ class NodeChooser {
 
   void follow_view(Instant now);
   void follow_layout(const cluster::ClusterView& view);
+  List absent_peers(cluster::pb::Role role);
   Peer* choose_directly(const Destination& destination, const Past& past, Instant now);
   Peer* fall_back(Peer* choice, const List& named, bool ingest, const Past& past, Instant now);
   void add_replicas(const cluster::ClusterView& view, MapKey map);
@@ -114,6 +119,7 @@ class NodeChooser {
   const bool detours_;
   uint64_t generation_ = 0;
   uint64_t layout_hash_ = 0;
+  uint64_t cluster_ = 0;
   Random random_;
   std::map<std::string, Peer> by_url_;
   List nodes_;

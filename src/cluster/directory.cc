@@ -43,9 +43,12 @@ class Directory::Link {
     scope_.serve(router, kDrain, [this](const auto& call) {
       controller() ? call.reply(controller()->drain(call.request())) : relay(kDrain, call);
     });
-    router.handle(kGetView, [&views](const auto& call) {
+    router.handle(kGetView, [&views, cluster = options_.cluster](const auto& call) {
       const ViewPtr view = views.view();
-      view->empty() ? call.reply(no_leader()) : call.reply(view->to_wire(call.request().known_layout_hash()));
+      if (view->empty()) return call.reply(no_leader());
+      pb::View wire = view->to_wire(call.request().known_layout_hash());
+      wire.set_cluster(*cluster);
+      call.reply(wire);
     });
     scope_.every(timers::kHeartbeatPeriod, [this] { beat(); });
   }

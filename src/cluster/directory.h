@@ -8,6 +8,7 @@
 #include "base/timers.h"
 #include "cluster/leadership.h"
 #include "cluster/view_source.h"
+#include "net/cluster_id.h"
 #include "net/router.h"
 
 namespace kestrel::cluster {
@@ -20,6 +21,7 @@ struct DirectoryOptions {
   std::string map_id;
   std::vector<uint32_t> region_segments;
   Duration snapshot_period = timers::kSnapshotPeriod;
+  std::shared_ptr<const net::ClusterId> cluster = std::make_shared<net::ClusterId>(0);
 };
 
 // A node's link to the cluster: it sends the node's report to the leader five times a second, and keeps the view

@@ -30,6 +30,8 @@ class ClusterView {
   uint64_t term() const { return head_.term(); }
   // Its leader hears no majority of the ingest nodes, so it may show only one side of a split.
   bool is_from_minority() const { return head_.from_minority(); }
+  // 0 unless a client has fetched it.
+  uint64_t cluster() const { return head_.cluster(); }
   const std::string& controller() const { return head_.controller(); }
   // Changes when nodes or placement do, and not with loads or snapshots.
   uint64_t layout_hash() const { return head_.layout_hash(); }

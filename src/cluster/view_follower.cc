@@ -33,7 +33,7 @@ net::Task<> ViewFollower::follow() {
   for (int failures = 0;;) {
     const std::string asked = source_;
     Result<ClusterView> got = co_await fetch(asked);
-    if (got && is_news(*got)) take(*got);
+    if (got && is_news(*got, asked)) take(*got);
     const bool is_poor = !got || scope_.now() - last_news_ > kStale;
     if (is_poor && source_ == asked) source_ = pick_source();
     failures = got ? 0 : std::min(failures + 1, 10);
@@ -51,8 +51,8 @@ net::Task<> ViewFollower::look_for_majority() {
     if (!first || first->is_from_minority()) continue;
     co_await scope_.sleep(2 * timers::kHeartbeatPeriod);
     Result<ClusterView> second = co_await fetch(url);
-    if (!second || second->is_from_minority() || !second->is_newer_than(*first) || !view()->is_from_minority())
-      continue;
+    if (!second || second->is_from_minority() || !second->is_newer_than(*first)) continue;
+    if (!view()->is_from_minority() || !is_of_own_cluster(*second)) continue;
     take(std::move(*second));
     source_ = url;
   }
@@ -63,12 +63,19 @@ net::Task<Result<ClusterView>> ViewFollower::fetch(std::string url) {
   pb::GetViewRequest request;
   request.set_known_layout_hash(known->layout_hash());
   Result<pb::View> wire = co_await scope_.call(url, kGetView, request, kTimeout);
+  // A minority may be one node that was given another cluster's disk, so it binds the client to nothing.
+  if (wire && wire->from_minority() && known->cluster() == 0) wire->clear_cluster();
   co_return wire ? ClusterView::from(std::move(*wire), *known) : error_of(wire);
 }
 
-bool ViewFollower::is_news(const ClusterView& got) const {
+bool ViewFollower::is_of_own_cluster(const ClusterView& got) const {
+  return view()->cluster() == 0 || got.cluster() == view()->cluster();
+}
+
+bool ViewFollower::is_news(const ClusterView& got, const std::string& source) const {
   const ViewPtr known = view();
   const Duration silence = scope_.now() - last_news_;
+  if (!is_of_own_cluster(got)) return silence > kForgotten && std::ranges::count(seed_urls_, source) > 0;
   const bool is_worse = got.is_from_minority() && !known->is_from_minority() && !known->empty();
   return silence > kForgotten || (got.is_newer_than(*known) && (!is_worse || silence > kMajorityAwaited));
 }

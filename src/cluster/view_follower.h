@@ -11,7 +11,7 @@
 namespace kestrel::cluster {
 
 // Keeps a client's view fresh. It asks `seed_urls` first, and then any node that a view has named. In a split it
-// follows the side that has most ingest nodes, if it can reach that.
+// follows the side that has most ingest nodes, if it can reach that. Only a seed can lead it to another cluster.
 // Destroy it on its loop, or after that has stopped.
 class ViewFollower : public ViewSource {
  public:
@@ -21,7 +21,8 @@ class ViewFollower : public ViewSource {
   net::Task<> follow();
   net::Task<> look_for_majority();
   net::Task<Result<ClusterView>> fetch(std::string url);
-  bool is_news(const ClusterView& got) const;
+  bool is_of_own_cluster(const ClusterView& got) const;
+  bool is_news(const ClusterView& got, const std::string& source) const;
   void take(ClusterView got);
   std::string pick_source();
 

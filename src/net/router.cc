@@ -43,7 +43,7 @@ void Router::keep_to_cluster(const std::shared_ptr<const ClusterId>& own, std::s
       route.handler = [own, usual = std::move(route.handler)](const ExchangePtr& exchange) {
         const std::optional<std::string_view> named = exchange->request().headers.find(kClusterHeader);
         if (!named || parse_unsigned(*named) == own->load()) return usual(exchange);
-        exchange->fail({Code::kUnavailable, "the node at that address is not in this node's cluster"});
+        exchange->fail({Code::kUnavailable, "the node at that address is not in the caller's cluster"});
       };
     }
   }

@@ -252,6 +252,27 @@ TEST_F(Split, ALaterRefusalDoesNotHideThatABatchMayBeStored) {
   EXPECT_THAT(failed, testing::ElementsAre(std::pair{Code::kDeadlineExceeded, 1}));
 }
 
+TEST_F(Split, AStrangerAtALostNodesAddressFailsNoCall) {
+  start_client({});
+  show({"q0", "q1"}, {"q3"});
+  for (const Code code : {Code::kUnauthenticated, Code::kUnimplemented, Code::kUnknown}) {
+    nodes["q2"].failure = Error{code, "who are you?"};
+    nodes["q0"].free_at = nodes["q1"].free_at = world.now() + 100ms;
+    repeat(100, 100ms, [&] { query(); });
+  }
+  EXPECT_GE(nodes["q2"].calls, 3);
+  expect_all_answered(300);
+}
+
+TEST_F(Split, ALostNodeIsBelievedAboutTheCallItself) {
+  start_client({});
+  show({"i0"});
+  for (auto& [name, node] : nodes) node.failure = Error{Code::kNotFound, "no route"};
+  query();
+  world.run_for(1s);
+  EXPECT_THAT(failed, testing::ElementsAre(std::pair{Code::kNotFound, 1}));
+}
+
 TEST_F(Split, AQueryNodeGoesRoundACutFromItsFirstMoment) {
   start_client({}, true);
   cut_client_from({"q0", "q1", "q2", "q3"});

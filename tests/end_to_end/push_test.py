@@ -6,7 +6,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import PATIENCE_S, command, free_ports, stop, succeed, wait_for
+from harness import PATIENCE_S, command, free_ports, run, stop, succeed, wait_for
 
 
 class PushTest(unittest.TestCase):
@@ -42,6 +42,40 @@ class PushTest(unittest.TestCase):
         self.start_cluster()
         out, _ = push.communicate(self.row() + "\0\0\0\n" + self.row(), timeout=PATIENCE_S)
         self.assertEqual((push.returncode, out), (2, "2 probes stored, 1 rows refused\n"))
+
+    def start_ingest_nodes(self, cluster, ports):
+        urls = ",".join(f"http://127.0.0.1:{port}" for port in ports)
+        nodes = []
+        for port in ports:
+            name = f"{cluster}{port}"
+            words = ["node", "--role", "ingest", "--name", name, "--map", self.folder / "a.map", "--threads", 1]
+            words += ["--data", self.folder / name, "--listen", f"127.0.0.1:{port}", "--ingest", urls]
+            nodes.append(self.enterContext(subprocess.Popen(command(*words))))
+            self.addCleanup(nodes[-1].kill)
+        succeed("init", "--ingest", urls)
+        return nodes
+
+    def test_sends_nothing_to_another_cluster_that_takes_a_dead_nodes_address(self):
+        _, second, third = self.start_ingest_nodes("a", range(self.port, self.port + 3))
+        status = ["status", "--json", "--url", f"127.0.0.1:{self.port}"]
+        wait_for("three nodes", lambda: run(*status).stdout.count('"alive":true') == 3)
+        push = self.start_push(8)
+        push.stdin.write("driver,time,lon,lat,colour\n\0\n")
+        push.stdin.flush()
+        while "Ignoring the columns" not in (line := push.stderr.readline()):
+            self.assertIn("trying again", line)
+        third.kill()
+        third.wait()
+        self.start_ingest_nodes("b", [self.port + 2])
+        second.kill()
+        second.wait()
+        self.assertEqual(push.communicate(self.row(), timeout=PATIENCE_S)[0], "")
+        self.assertEqual(push.returncode, 3)
+
+    def test_a_bad_row_cannot_command_the_terminal(self):
+        for text in "d,\x1b[2J,1,2\n", "driver,time,lon,lat,\x1b_lat\n":
+            (self.folder / "a.csv").write_text(text)
+            self.assertIn("\\x1b", run("probes", "push", "--dry-run", self.folder / "a.csv").stderr)
 
     def test_does_not_wait_for_the_wrong_scheme(self):
         self.start_cluster()

@@ -114,6 +114,15 @@ class PythonTransport(unittest.TestCase):
             with self.subTest(body), self.assertRaisesRegex(KestrelError, f"^{code}: "):
                 self.call()
 
+    def test_one_wrong_server_fails_no_call_and_a_refusal_by_all_is_not_repeated(self):
+        other = self.serve()
+        for status in 401, 403, 404, 501:
+            self.server.replies = [(status, "<html>")]
+            self.assertIn("port", self.transport_to(self.server, other).call("Matrix", {}, PATIENCE_S))
+        self.server.replies, other.replies = [(401, "")], [(503, "")]
+        with self.assertRaisesRegex(KestrelError, "^unauthenticated: "):
+            self.transport_to(self.server, other).call("Matrix", {}, PATIENCE_S)
+
     def test_an_error_can_be_passed_between_processes(self):
         self.server.replies = [(404, '{"code": "not_found", "message": "no route"}')]
         with self.assertRaises(KestrelError) as raised:

@@ -23,6 +23,8 @@ CODES = """canceled unknown invalid_argument deadline_exceeded not_found already
 CODE_OF_STATUS = {400: "internal", 401: "unauthenticated", 403: "permission_denied", 404: "unimplemented"}
 CODE_OF_STATUS |= dict.fromkeys((429, 502, 503, 504), "unavailable")
 RETRIED_CODES = {"unavailable", "deadline_exceeded", "aborted"}
+# These may come from one wrong server, or from a node whose tokens are being changed, so the others get a try.
+LOCAL_CODES = {"unauthenticated", "permission_denied", "unimplemented", "unknown", "internal"}
 FIRST_PAUSE_S = 0.01
 # Retries after a refusal may add a tenth to the calls, so that they cannot keep an overload going.
 BUDGET_PER_CALL = 0.1
@@ -106,7 +108,7 @@ class Transport:
         with LOCK:
             self._budget = min(MAX_BUDGET, self._budget + BUDGET_PER_CALL)
             order = self._order()
-        attempts, pause, doubt = 0, FIRST_PAUSE_S, None
+        attempts, pause, doubt, refusal = 0, FIRST_PAUSE_S, None, None
         while True:
             node = order[attempts % len(order)]
             left = max(deadline - time.monotonic(), 0.001)
@@ -121,11 +123,15 @@ class Transport:
                 wait = 0.0
                 if attempts % len(order) == 0:
                     wait, pause = max(pause * random.uniform(1, 1.5), failure.retry_after or 0), pause * 2
-                if not self._may_retry(failure) or time.monotonic() + wait >= deadline:
+                if failure.code in LOCAL_CODES:
+                    refusal = failure
+                may_retry = failure is refusal or self._may_retry(failure)
+                if not may_retry or (refusal and attempts >= len(order)) or time.monotonic() + wait >= deadline:
                     if doubt and failure.code != "invalid_argument":
                         message = f"{doubt.message}; the call may or may not have been carried out"
                         raise KestrelError("deadline_exceeded", message) from failure
-                    raise KestrelError(failure.code, failure.message, failure.retry_after) from failure.__cause__
+                    cause = refusal if refusal and may_retry else failure
+                    raise KestrelError(cause.code, cause.message, cause.retry_after) from cause.__cause__
                 self._preferred = order[attempts % len(order)]
                 time.sleep(wait)
                 continue
