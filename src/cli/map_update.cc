@@ -22,6 +22,8 @@ using snapshot::pb::OrderMapRequest;
 constexpr Duration kPollPeriod = 250ms;
 // The status is the controller's, and so a little ahead of the other nodes.
 constexpr Duration kViewsArriveWithin = 1s;
+// By then a node's report shows a map that it was sent.
+constexpr Duration kUploadShowsWithin = 5s;
 // For one try, and for all tries however short the timeout. It outlasts a change of controller.
 constexpr Duration kCallPatience = 15s;
 
@@ -139,8 +141,13 @@ int stage(const Options& options) {
   overlay::check_limits(map);
   const std::string& id = map.id();
   const Session session{options};
-  const Status before = session.status();
-  if (!is_held(before, id)) session.upload(id);
+  // Nodes delete a map that no snapshot names, and may die, so the last copy can go at any time.
+  auto keep_supplied = [&, next = Instant{}](const Status& status) mutable {
+    if (is_held(status, id) || BootClock::now() < next) return;
+    session.upload(id);
+    next = BootClock::now() + kUploadShowsWithin;
+  };
+  keep_supplied(session.status());
   OrderMapRequest request;
   request.set_stage(id);
   session.order(request);
@@ -149,6 +156,7 @@ int stage(const Options& options) {
     return id == (maps.staged().empty() ? maps.committed() : maps.staged());
   };
   const auto has_spread = [&](const Status& status) {
+    keep_supplied(status);
     return std::ranges::all_of(status.nodes(), [&](const NodeStatus& node) {
       return !node.alive() || has(node, id) || cluster::is_outsider(node.node(), node.report());
     });

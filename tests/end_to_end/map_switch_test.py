@@ -200,33 +200,53 @@ class WithOneNodeUnfit(TwoMaps):
 
 
 class ThroughABusyNode(TwoMaps):
-    def test_a_roll_back_reports_its_end_though_the_status_is_long_unavailable(self):
-        node, busy_until = urlsplit(self.url).netloc, [0.0]
+    def relay(self, lets_pass):
+        """The URL of a stand-in for a node. It refuses a call unless `lets_pass`, which is given the path."""
+        node = urlsplit(self.url).netloc
 
         class Relay(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
                 body = self.rfile.read(int(self.headers["Content-Length"]))
-                if time.monotonic() < busy_until[0]:
+                if not lets_pass(self.path):
                     return self.send_error(503)
                 with contextlib.closing(http.client.HTTPConnection(node)) as connection:
-                    connection.request("POST", self.path, body, dict(self.headers))
+                    connection.request(self.command, self.path, body, dict(self.headers))
                     reply = connection.getresponse()
                     self.send_response(reply.status)
                     self.send_header("Content-Type", reply.headers["Content-Type"])
                     self.end_headers()
                     self.wfile.write(reply.read())
-                if self.path.endswith("/OrderMap"):
-                    busy_until[0] = time.monotonic() + 18
 
             def log_message(self, *_):
                 pass
 
-        self.tool("map", "stage", self.next_map)
-        self.tool("map", "switch")
         relay = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Relay))
         threading.Thread(target=relay.serve_forever).start()
         self.addCleanup(relay.shutdown)
-        self.assertIn(self.old, succeed("map", "rollback", "--url", f"http://127.0.0.1:{relay.server_port}"))
+        return f"http://127.0.0.1:{relay.server_port}"
+
+    def test_a_map_is_staged_though_the_nodes_delete_it_before_the_order_arrives(self):
+        def is_deleted():
+            nodes = json.loads(self.tool("status", "--json"))["nodes"]
+            return not any(self.new in node["report"]["mapsHeld"] for node in nodes)
+
+        self.tool("map", "stage", self.next_map)
+        self.tool("map", "stage", self.map)
+        url = self.relay(lambda path: not path.endswith("/OrderMap") or is_deleted())
+        self.assertIn("every live node", succeed("map", "stage", self.next_map, "--url", url, "--timeout", 120))
+
+    def test_a_roll_back_reports_its_end_though_the_status_is_long_unavailable(self):
+        busy_until = [0.0]
+
+        def lets_pass(path):
+            is_busy = time.monotonic() < busy_until[0]
+            if path.endswith("/OrderMap") and not is_busy:
+                busy_until[0] = time.monotonic() + 18
+            return not is_busy
+
+        self.tool("map", "stage", self.next_map)
+        self.tool("map", "switch")
+        self.assertIn(self.old, succeed("map", "rollback", "--url", self.relay(lets_pass)))
 
 
 class Mistakes(TwoMaps):
