@@ -4,6 +4,7 @@ How soon they are tried again is for balancer_tries_test.py, since a busy machin
 """
 
 import contextlib
+import http.client
 import itertools
 import json
 import signal
@@ -21,6 +22,7 @@ from urllib.parse import urlsplit
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
 from harness import KESTREL, PATIENCE_S, command, free_ports, get, post, stop, succeed, wait_for
+from known_bug import expect_known_bug
 
 sys.path.append(str(Path(__file__).parents[1] / "faults"))
 from links import OUTSIDE  # noqa: E402
@@ -180,6 +182,75 @@ class Balancers(unittest.TestCase):
                 self.assertEqual(
                     remove(b"\n\x05works", metadata=[("authorization", self.headers["Authorization"])]), b""
                 )
+
+    def send(self, url, method, body):
+        """Gives the connection, from which the reply can be read."""
+        connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)
+        self.addCleanup(connection.close)
+        headers = self.headers | {"Content-Type": "application/json"}
+        connection.request("POST", f"/kestrel.v1.Kestrel/{method}", json.dumps(body), headers)
+        return connection
+
+    def ask_ingest(self, method, body):
+        status, reply = post(self.cluster.urls(self.cluster.named("ingest")[:1]), method, body, headers=self.headers)
+        self.assertEqual(status, 200, reply)
+        return reply
+
+    def test_a_removal_that_was_given_up_on_undoes_no_later_change(self):
+        urls = [url for via, url in self.start_both(self.direct) if via == "http"]
+        names = {f"late-{index}": url for index, url in enumerate(urls * 6)}
+        for url in names.values():
+            self.assertEqual(self.send(url, "RemoveOverride", {"name": "none"}).getresponse().status, 200)
+        self.cluster.send(self.queries, signal.SIGSTOP)
+        self.addCleanup(self.cluster.send, self.queries, signal.SIGCONT)
+        given_up = [self.send(url, "RemoveOverride", {"name": name}) for name, url in names.items()]
+        time.sleep(0.5)
+        for connection in given_up:
+            connection.close()
+        slow = {"durationS": 600, "speedKmh": 20, "roads": {"points": [self.middle]}}
+        for name in names:
+            self.ask_ingest("SetOverride", slow | {"name": name})
+        self.cluster.send(self.queries, signal.SIGCONT)
+
+        def listed():
+            return {each["name"] for each in self.ask_ingest("ListOverrides", {}).get("overrides", [])}
+
+        # The second comes long after any removal that the nodes made on waking.
+        for mark in ("first", "second"):
+            self.ask_ingest("SetOverride", slow | {"name": mark})
+            wait_for("the list", lambda: mark in listed())
+        self.assertEqual(set(names) - listed(), set())
+
+    def batch(self, size):
+        return {"probes": [{"driver": f"d{n}", "unixMs": int(time.time() * 1000), **self.middle} for n in range(size)]}
+
+    def test_pushes_pass_a_node_that_is_cut_from_the_ingest_nodes(self):
+        def push_by_grpc(url):
+            with grpc.insecure_channel(urlsplit(url).netloc) as channel:
+                push = channel.unary_unary("/kestrel.v1.Kestrel/PushProbes")
+                return push.future(b"\n\x00", metadata=[("authorization", self.headers["Authorization"])]).code()
+
+        ways = self.start_both(self.direct)
+        grpc_urls = [url for via, url in ways if via == "grpc"]
+        self.assertEqual({push_by_grpc(url) for url in grpc_urls}, {grpc.StatusCode.OK})
+        links = frozenset((self.queries[0], name) for name in self.cluster.named("ingest"))
+        self.cluster.links.cut(links)
+        self.addCleanup(self.cluster.links.mend, links)
+        with ThreadPoolExecutor(12) as threads:
+            codes = threads.map(push_by_grpc, grpc_urls * 6)
+            sent = [self.send(url, "PushProbes", self.batch(5)) for via, url in ways * 6 if via == "http"]
+            self.assertEqual([connection.getresponse().status for connection in sent], [200] * 12)
+            expect_known_bug("wire-balancers-lose-pushes", set(codes) == {grpc.StatusCode.OK}, always_shows=False)
+
+    def test_a_large_push_passes_a_frozen_node(self):
+        urls = [url for via, url in self.start_both(self.direct) if via == "http"]
+        self.cluster.send(self.queries[:1], signal.SIGSTOP)
+        self.addCleanup(self.cluster.send, self.queries[:1], signal.SIGCONT)
+        batch = self.batch(3000)
+        by_haproxy, by_nginx = ([self.send(url, "PushProbes", batch) for _ in range(4)] for url in urls)
+        self.assertEqual({connection.getresponse().status for connection in by_nginx}, {200})
+        statuses = {connection.getresponse().status for connection in by_haproxy}
+        expect_known_bug("wire-balancers-lose-pushes", statuses == {200}, always_shows=False)
 
     def test_the_grpc_service_config_rides_out_a_kill(self):
         options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
