@@ -4,12 +4,15 @@
 #include <tbb/task_arena.h>
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <utility>
 
+#include "map/geometry.h"
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/held_jams.h"
 #include "traffic/estimate/jams.h"
+#include "traffic/heard_times.h"
 #include "traffic/match/shard.h"
 
 namespace kestrel::traffic {
@@ -74,6 +77,7 @@ class RegionTraffic::Parts {
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
     queued_ += fixes.size();
+    heard_.add(fixes);
     if (use == Use::kEvidence) places_.add(fixes, received_unix_ms);
     if (use == Use::kUndated) use = Use::kEvidence;
     for (const Fix& fix : fixes)
@@ -102,6 +106,7 @@ class RegionTraffic::Parts {
 
   Estimate estimate() {
     places_.close_round(now_unix_ms_.value_or(0));
+    heard_.trim(now_unix_ms_.value_or(0));
     Jams::Memory memory;
     const std::vector<Jams::Jammed> jammed = jams_.find(places_, memory);
     // What was learned in a jam would outlast it. But in a starved place, it shows that somebody got through.
@@ -155,7 +160,17 @@ class RegionTraffic::Parts {
     return elapsed_ms;
   }
 
+  void mark_if_blind(Gap& gap) const {
+    const int64_t since_unix_ms = gap.until_unix_ms - std::llround(gap.seconds * 1000);
+    gap.is_blind =
+        !gap.is_usual && heard_.was_silent(map::pose_at(map_, gap.from).place, map::pose_at(map_, gap.to).place,
+                                           since_unix_ms, gap.until_unix_ms);
+  }
+
   void collect(Matcher::Output& output) {
+    for (auto& report : output.observations.held) {
+      if (Gap* gap = std::get_if<Gap>(&report)) mark_if_blind(*gap);
+    }
     flow_.add(output.observations.passages);
     jams_.add(output.observations);
     places_.note_unfollowed(output.unfollowed);
@@ -178,6 +193,7 @@ class RegionTraffic::Parts {
   PieceGraph graph_;
   std::vector<Shard> shards_;
   Places places_;
+  HeardTimes heard_;
   Flow flow_;
   HeldJams held_jams_;
   std::vector<uint32_t> copies_;

@@ -25,6 +25,7 @@ struct Spell {
   bool operator==(const Spell&) const = default;
   // Whether others drive past it, so that it is at a kerb or a rank.
   bool is_aside() const { return overtakers >= 2; }
+  bool outruns_a_rank() const { return gained_m > kRankSpeed * spent_s; }
   bool is_parked() const { return heard - (moved_up < 1 ? since : moved) > 2 * 3600; }
   // Whether its car has been silent for too long to count. The spell goes on if the car is heard there again.
   bool has_lapsed() const { return !got_away && silent_s > kStandsS; }
@@ -43,6 +44,8 @@ struct Spell {
   static constexpr int32_t kStandsS = 300;
   // A longer stop is no wait at a light.
   static constexpr int32_t kLongestRedS = 100;
+  // The taxis at a rank move up no faster, in m/s.
+  static constexpr float kRankSpeed = 0.4F;
 
   uint32_t driver = 0;
   int32_t since = 0;

@@ -83,6 +83,57 @@ TEST(BrokenFeed, ARedLightDoesNotLastForAsLongAsAnOutage) {
   EXPECT_LT(street.delays(200, 1500).most_s, 90);
 }
 
+TEST(BrokenFeed, CarsThatStopAtAKerbAsTheFeedFailsAreNoJamWhenItIsBack) {
+  for (const int gap_s : {120, 200, 400}) {
+    for (const bool drive_on : {false, true}) {
+      Street street{kMain};
+      const Car car{.sent = [gap_s](double second) {
+        return second < 400 || second > 400 + gap_s ? std::optional{second} : std::nullopt;
+      }};
+      for (int place = 0; place < 6; ++place) {
+        const Speeds stop = street.queue(1100 - (drive_on ? 50 : 8) * place, 49, 0.0, 0, drive_on ? 380 + gap_s : 1e9);
+        street.drive(stop, (drive_on ? 345 : 310) + 2 * place, car);
+      }
+      street.drive_every(40, street.free_flow(), 0, 1200, car);
+      EXPECT_LT(street.delays(380, 1100).most_s, 30) << gap_s << " s, driving on " << drive_on;
+    }
+  }
+}
+
+TEST(BrokenFeed, AJumpOfTheSendersClockMakesNoJam) {
+  for (const Road& road : {kMotorway, kMain}) {
+    for (const int jump_s : {90, 200, 500}) {
+      for (const bool was_behind : {false, true}) {
+        Street street{road};
+        street.drive_every(5, street.free_flow(), 0, 700);
+        for (auto& [at_s, fix] : street.uploads()) fix.unix_ms += int64_t{1000} * jump_s * ((at_s >= 400) - was_behind);
+        EXPECT_LT(street.delays(380, 700).most_s, 30) << road << ", " << jump_s << " s, was behind " << was_behind;
+      }
+    }
+  }
+}
+
+TEST(BrokenFeed, AQueueOutlastsNewOwnersUnderFixesEveryHalfMinute) {
+  Street street{kMain};
+  const Speeds speeds = street.queue(900, 100, 0.5);
+  street.drive_every(20, speeds, 0, 1300, {.every_s = 30});
+  street.run_until(500);
+  for (const auto& [from_s, until_s] : {std::pair{505, 600}, {605, 700}, {705, 720}, {725, 900}, {905, 1300}}) {
+    street.take_over();
+    EXPECT_GT(street.delays(from_s, until_s).least_s, street.true_delay_s(speeds, 0) / 2) << from_s;
+  }
+}
+
+TEST(BrokenFeed, TheWaitAtALightOutlastsNewOwners) {
+  Street street{kMain, {.has_lights = true}};
+  street.drive_past_signal(90, 35, 8, 1200);
+  const double usual_s = street.delays(420, 420).least_s;
+  for (const auto& [from_s, until_s] : {std::pair{425, 560}, {565, 700}, {705, 720}, {725, 900}}) {
+    street.take_over();
+    EXPECT_GT(street.delays(from_s, until_s).least_s, usual_s / 2) << from_s;
+  }
+}
+
 TEST(BrokenFeed, AJamThatEndedDuringAGapIsGoneOnceItsCarsAreHeard) {
   for (const int gap_s : {90, 300, 900}) {
     Street street{kMain};

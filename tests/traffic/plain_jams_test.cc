@@ -9,6 +9,7 @@
 namespace kestrel::traffic {
 namespace {
 
+constexpr Road kTrunk{map::RoadClass::kTrunk, 70};
 constexpr std::array kThreeRoads{kMotorway, kMain, kSideStreet};
 
 struct Creep {
@@ -129,16 +130,91 @@ TEST(PlainJams, ARedLightNeverCostsMoreThanItsRed) {
       for (const int gap_s : {4, 8, 20}) {
         SCOPED_TRACE(testing::Message() << road << ", red for " << red_s << " s, a car every " << gap_s << " s");
         Street street{road, {.has_lights = true}};
-        std::map<int, int> queued;
-        for (int start_s = 0; start_s < 900; start_s += gap_s) {
-          const auto [cycle, phase] = std::div(start_s + static_cast<int>(1190 / road.m_s()), red_s + green_s);
-          const int ahead = queued[cycle]++;
-          const int leaves_s = phase < red_s ? cycle * (red_s + green_s) + red_s + ahead : 0;
-          street.drive(street.queue(1190 - 7 * ahead, 99, 0.0, 0, leaves_s), start_s);
-        }
+        street.drive_past_signal(red_s, green_s, gap_s, 900);
         EXPECT_LT(street.delays(5, 900).most_s, red_s);
       }
     }
+  }
+}
+
+TEST(PlainJams, NorDoesItUnderFixesThatHaveNoSpeed) {
+  for (const int red_s : {45, 75, 90}) {
+    for (const double every_s : {10, 15, 30}) {
+      Street street{kMain, {.has_lights = true}};
+      street.drive_past_signal(red_s, 35, 5, 900, {.every_s = every_s, .has_sensors = false});
+      EXPECT_LT(street.delays(5, 900).most_s, red_s) << "red for " << red_s << " s, a fix every " << every_s << " s";
+    }
+  }
+}
+
+// As at a level crossing.
+TEST(PlainJams, NorDoesOneThatTheMapLacks) {
+  for (const Road& road : {kTrunk, kMain}) {
+    for (const auto& [red_s, gap_s] : {std::pair{45, 5}, {90, 5}, {90, 20}}) {
+      Street street{road};
+      street.drive_past_signal(red_s, 35, gap_s, 900);
+      EXPECT_LT(street.delays(5, 900).most_s, red_s)
+          << road << ", red for " << red_s << " s, gaps of " << gap_s << " s";
+    }
+  }
+}
+
+TEST(PlainJams, AStandstillOnATrunkRoadShowsInTwoMinutes) {
+  Street street{kTrunk};
+  for (int second = 100; second < 195; second += 10) street.pass_at(second);
+  for (int place = 0; place < 4; ++place) street.halt(place, 200 + 2 * place);
+  EXPECT_GT(street.delays(315, 900).least_s, 200);
+}
+
+TEST(PlainJams, AStandstillLastsUnderPoorFixesThatHaveNoSpeed) {
+  for (const double error_m : {12, 15}) {
+    Street street{kMain};
+    for (int place = 0; place < 10; ++place)
+      street.halt(place, 200 + 4 * place, {.error_m = error_m, .has_sensors = false});
+    EXPECT_GT(street.delays(330, 2500).least_s, 500) << error_m;
+  }
+}
+
+// As a taxi does in a bus lane.
+TEST(PlainJams, AQueueLastsThoughOneCarGetsByNowAndThen) {
+  for (const int passer_gap_s : {90, 200, 250}) {
+    Street street{kMain};
+    const Speeds speeds = street.queue(900, 200, 0.7);
+    street.drive_every(15, speeds, 0, 1200);
+    street.drive_every(passer_gap_s, street.free_flow(), 0, 1200);
+    SCOPED_TRACE(passer_gap_s);
+    expect_about(street.delays(420, 1200), street.true_delay_s(speeds, 0), 1.6);
+  }
+}
+
+TEST(PlainJams, AQueueThatOthersOftenGetByLasts) {
+  Street street{kMain};
+  street.drive_every(15, street.queue(900, 200, 0.7), 0, 1200);
+  street.drive_every(45, street.free_flow(), 0, 1200);
+  test::expect_known_bug("traffic-rare-passer-erases-queue", street.delays(420, 1200).least_s > 100);
+}
+
+TEST(PlainJams, ASlowQueueInWhichEveryCarIsAProbeLasts) {
+  for (const Road& road : {kMotorway, kTrunk, kMain}) {
+    Street street{road};
+    const Speeds speeds = street.queue(900, 150, 0.3);
+    street.drive_every(8 / 0.3, speeds, 0, 2000);
+    const bool lasts = street.delays(700, 2000).least_s > street.true_delay_s(speeds, 0) / 1.6;
+    if (road.road_class == kMain.road_class) {
+      test::expect_known_bug("traffic-dense-queue-taken-for-rank", lasts);
+    } else {
+      EXPECT_TRUE(lasts) << road;
+    }
+  }
+}
+
+TEST(PlainJams, AQueueShowsOnARoadThatLiesBesideItsMappedLine) {
+  for (const double off_m : {28, 32}) {
+    Street street{kMotorway};
+    const Speeds speeds = street.queue(900, 300, 1);
+    street.drive_every(15, speeds, 0, 900, {.north_m = [off_m](double) { return off_m; }});
+    SCOPED_TRACE(off_m);
+    expect_about(street.delays(450, 900), street.true_delay_s(speeds, 0), 1.6);
   }
 }
 

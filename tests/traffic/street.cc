@@ -83,6 +83,16 @@ void Street::halt(int place, double second, const Car& car) {
   drive(queue(at_m, 99, 0.0, -1e9), second - at_m / road_.m_s(), car);
 }
 
+void Street::drive_past_signal(int red_s, int green_s, int gap_s, int until_s, const Car& car) {
+  std::map<int, int> queued;
+  for (int start_s = 0; start_s < until_s; start_s += gap_s) {
+    const auto [cycle, phase] = std::div(start_s + static_cast<int>(1190 / road_.m_s()), red_s + green_s);
+    const int ahead = queued[cycle]++;
+    const int leaves_s = phase < red_s ? cycle * (red_s + green_s) + red_s + ahead : 0;
+    drive(queue(1190 - 7 * ahead, 99, 0.0, 0, leaves_s), start_s, car);
+  }
+}
+
 double Street::true_delay_s(const Speeds& speeds, double start_s) const {
   double seconds = -10 * block_m_ / road_.m_s();
   for (const Car::Phase& phase : phases(speeds, start_s, start_s + 3600)) seconds += phase.seconds;

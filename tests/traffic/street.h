@@ -56,6 +56,9 @@ class Street : public Scene {
   // A car that stops for good at about that time, so many cars behind 1,100 m.
   void halt(int place, double second, const Car& car = {});
 
+  // Cars that meet a signal at 1,200 m, which is red from the start of each cycle. Each queue clears in the next green.
+  void drive_past_signal(int red_s, int green_s, int gap_s, int until_s, const Car& car = {});
+
   // What a car that starts at that time loses on the whole road.
   double true_delay_s(const Speeds& speeds, double start_s) const;
   // By the latest estimate.

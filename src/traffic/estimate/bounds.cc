@@ -56,9 +56,8 @@ constexpr float kTrailMemoryS = 90;
 
 // It is a rank if more than this share of its cars were passed, or never drove in.
 constexpr float kMostAsideShare = 0.15F;
-// So is a long and slow single file that leaves no room for any but probe cars.
+// So is a long and slow single file that leaves no room for any but probe cars, where cars may halt.
 constexpr int kRankCars = 15;
-constexpr float kRankSpeed = 0.4F;
 constexpr float kShortestCarM = 5;
 constexpr float kLongestSlotM = 11;
 
@@ -84,9 +83,9 @@ bool has_got_through(const Spell& spell) {
 // What a queue's cars have done, in all.
 struct Cars {
   // Takes one trace of each spell.
-  void add(const Spell& spell, Corridors::Halts halts);
+  void add(const Spell& spell, bool is_on_motorway);
   float speed_m_s() const { return gained_m / spent_s; }
-  bool is_rank(float length_m) const;
+  bool is_rank(float length_m, Corridors::Halts halts) const;
 
   int all = 0;
   int not_waiting = 0;
@@ -112,14 +111,14 @@ struct Cars {
   float gained_m = 0;
 };
 
-void Cars::add(const Spell& spell, Corridors::Halts halts) {
+void Cars::add(const Spell& spell, bool is_on_motorway) {
   ++all;
-  not_waiting += halts == Corridors::kNever || !is_waiting(spell);
+  not_waiting += is_on_motorway || !is_waiting(spell);
   if (!is_traffic(spell)) {
     ++aside;
     return;
   }
-  if (spell.overtakers != 0) {
+  if (spell.overtakers != 0 && !spell.outruns_a_rank()) {
     ++passed_once;
     has_two_passers |= std::exchange(passer, spell.overtaker).value_or(spell.overtaker) != spell.overtaker;
   }
@@ -141,10 +140,10 @@ void Cars::add(const Spell& spell, Corridors::Halts halts) {
   stillest_s = std::max(stillest_s, spell.heard - spell.moved);
 }
 
-bool Cars::is_rank(float length_m) const {
+bool Cars::is_rank(float length_m, Corridors::Halts halts) const {
   const int passed = aside + (has_two_passers ? passed_once : 0);
   if (static_cast<float>(passed) > kMostAsideShare * static_cast<float>(all)) return true;
-  if (held < kRankCars || speed_m_s() > kRankSpeed) return false;
+  if (halts == Corridors::kNever || held < kRankCars || speed_m_s() > Spell::kRankSpeed) return false;
   const float slot_m = length_m / static_cast<float>(held);
   return slot_m > kShortestCarM && slot_m < kLongestSlotM;
 }
@@ -214,7 +213,8 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   int left_from_inside = 0;
   const Spell* previous = nullptr;
   for (const Trace& trace : traces) {
-    if (std::exchange(previous, trace.spell) != trace.spell) cars.add(*trace.spell, corridors[trace.mark->index].halts);
+    if (std::exchange(previous, trace.spell) != trace.spell)
+      cars.add(*trace.spell, spells.is_motorway(trace.mark->index));
     left_from_inside += trace.is_last() && has_got_through(*trace.spell) && trace.to_m < head_m_ - kHeadM;
   }
 
@@ -237,7 +237,7 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   }
   has_outflow_ = cars.through != 0;
   const bool has_dissolved = cars.held == 0 && (left_from_inside >= 2 || outflow_age_s > kFreshOutflowS);
-  is_proven_ = has_outflow_ && !has_dissolved && !cars.is_rank(head_m_ - tail_m_);
+  is_proven_ = has_outflow_ && !has_dissolved && !cars.is_rank(head_m_ - tail_m_, corridors[head.mark->index].halts);
 }
 
 void Bounds::apply(std::span<CellDelay> cells) const {

@@ -33,6 +33,8 @@ constexpr float kLongestGiveWayS = 15;
 constexpr float kShortestRedS = 2;
 // A stored wait may exceed the true one by this much.
 constexpr float kRoundingS = 0.6F;
+// Only the weight of the pace is stored. At lights that of the wait is greater, as it is remembered for longer.
+constexpr float kWaitsPerPace = kWaitMemoryS / kPaceMemoryS;
 // A stop or a crawl is a lone queue if under this many cars have lately driven through. It counts for at most so long.
 constexpr float kFewCars = 1;
 constexpr float kLongestQueueS = 180;
@@ -157,7 +159,8 @@ void Flow::restore(const Estimate& estimate) {
     if (wait_s < expected_s + kRoundingS) return;
     // So that the tally, with its prior, gives just that wait.
     const float prior = road.wait_prior_weight();
-    road.wait_s = {std::min(wait_s, kLongestRedS) * (weight + 2 * prior) - expected_s * prior, weight + prior};
+    const float cars = weight * (road.signal ? kWaitsPerPace : 1) + prior;
+    road.wait_s = {std::min(wait_s, kLongestRedS) * (cars + prior) - expected_s * prior, cars};
   });
 }
 

@@ -35,6 +35,7 @@ void Jams::restore(const Estimate& estimate) {
     if (evidence != kJamEvidence) {
       spells_.presume_passers(index, static_cast<float>(evidence) / kEvidencePerPassage);
     } else if (!estimate.speeds[index].is_closed()) {
+      spells_.presume_queue(index);
       const float pace = free_m_s(index) / metres_per_second(estimate.speeds[index]);
       last_.push_back(
           {index, (pace - 1) * corridors_[index].length_m / free_m_s(index), pace, false, kEstablishedS / 2});

@@ -78,6 +78,13 @@ struct Gap {
   float error_m = 0;
   // As reported at its end. Negative if unknown.
   float to_m_s = -1;
+  // By the driver's own clock.
+  int64_t until_unix_ms = 0;
+  // Whether a gap came before it too.
+  bool is_usual = false;
+  // Whether the whole feed was silent there meanwhile. Then nobody could be heard to get past, and the time may be only
+  // a jump of the sender's clock.
+  bool is_blind = false;
 };
 
 // A driver who was going slowly has speeded up.

@@ -78,6 +78,9 @@ constexpr int32_t kFewQuietGaps = 4;
 constexpr ptrdiff_t kLongLine = 8;
 constexpr float kLineM = 200;
 
+// A queue that moves is no rank for being passed this seldom, as by a taxi in a bus lane.
+constexpr int32_t kRarePasserS = 80;
+
 // A car that lags is believed over those who seem to have passed after it, once it has gone on reporting for this long
 // and nobody else has come.
 constexpr int32_t kOutlastsPassersS = 90;
@@ -93,6 +96,9 @@ constexpr int32_t kRepeatSlackS = 8;
 
 // A new track that is slow again this soon, with no word of a getaway, is in the same spell.
 constexpr int32_t kSameSpellS = 30;
+
+// A new owner has had a fix of every car that it can follow after this long.
+constexpr int32_t kUnseenS = 75;
 
 // The clock starts here, so that no time is negative.
 constexpr float kClockStartS = 100'000;
@@ -315,13 +321,16 @@ void Spells::add(const Hold& hold) {
     // A car that did not drive in is parked until it moves up, unless it is where nobody parks.
     const bool cannot_park = !hold.drove_in && is_motorway(segments_.index_of(hold.segment));
     if (!hold.drove_in && hold.moved_up == 0 && !cannot_park) return;
+    // A new owner has not seen the latest cars drive into a jam.
+    const bool came_unseen = since < static_cast<int32_t>(kClockStartS) + kUnseenS &&
+                             std::ranges::binary_search(inherited_jams_, segments_.index_of(hold.segment));
     entry = &open(key, {.driver = hold.driver,
                         .since = since,
                         .heard = since,
                         .moved = since,
                         .first_received = seconds_ago(hold.age_s - hold.late_s),
                         .passable = since,
-                        .drove_in = cannot_park});
+                        .drove_in = cannot_park || came_unseen});
   }
   extend(*entry, hold);
 }
@@ -360,7 +369,7 @@ void Spells::add(const Gap& gap) {
   const bool stands = gap.to_m_s >= 0 && gap.to_m_s < kStandingSpeed;
   const bool is_fast = gap.to_m_s * kSlowGapPace > metres_per_second(map_.segment(gap.to.segment).free_flow);
   if (metres_between(map_, gap.from, gap.to) < kSamePlaceM + gap.error_m) {
-    if (!is_fast) add(hold);
+    if (!is_fast) gap.is_blind ? leave_out(gap) : add(hold);
     return;
   }
 
@@ -373,10 +382,11 @@ void Spells::add(const Gap& gap) {
                        gates_[way[(way.size() - 1) / 2].index].passers[1].entered < since;
   uint32_t key = gap.driver;
   Entry* const entry = find(key, since);
+  if (is_slow && gap.is_blind && !is_fast) return;
   if (is_slow && entry == nullptr && stands) {
     hold.seconds = hold.lasted_s = gap.seconds - free_s;
     add(hold);
-  } else if (is_slow) {
+  } else if (is_slow && !gap.is_blind) {
     add_slow(hold, way, free_s);
     if (is_fast) add(Getaway{gap.driver, gap.age_s});
   } else if (entry != nullptr && entry->spell.heard <= since + 1) {
@@ -391,6 +401,19 @@ void Spells::add(const Gap& gap) {
     if (mark.to - mark.from == map::Position::kEnd)
       let_through(crossing_of({segments_[mark.index], gap.driver, took_s, ago_s, false}));
   }
+}
+
+// The car's wait goes on from where it had got to.
+void Spells::leave_out(const Gap& gap) {
+  const int32_t since = seconds_ago(gap.age_s + gap.seconds);
+  const int32_t time = seconds_ago(gap.age_s);
+  uint32_t key = gap.driver;
+  Entry* const entry = find(key, since);
+  if (entry == nullptr || entry->spell.heard > since + 1) return;
+  Spell& spell = entry->spell;
+  ended_.emplace(spell.driver, EndedSpell{spell.driver, spell.since, time});
+  spell.shift(time - since);
+  spell.received = std::min(spell.received, now());
 }
 
 // Nobody knows where on the way the time went, so each part gets its share. All of it is news.
@@ -517,6 +540,8 @@ void Spells::count_overtakers(Spell& spell) const {
       if (!got_past ||
           (spell.overtakers != 0 && (passer.entered <= spell.overtaken || passer.driver == spell.overtaker)))
         continue;
+      if (spell.overtakers == 1 && passer.entered - spell.overtaken > kRarePasserS && spell.outruns_a_rank())
+        spell.overtakers = 0;
       if (spell.overtakers++ != 0) spell.overtaking_s += passer.entered - spell.overtaken;
       spell.overtaker = passer.driver;
       spell.overtaken = passer.entered;

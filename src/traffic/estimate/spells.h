@@ -35,12 +35,16 @@ class Spells {
   float weight_of(const Spell& spell) const;
   // From 0 to 1: how far those who got through a segment have lately outnumbered those held up there.
   float lead_of_passers(uint32_t index) const;
+  // Nobody halts there of their own accord, or for a signal.
+  bool is_motorway(uint32_t index) const;
   void load_ahead(uint32_t index) const { prefetch(&gates_[index]); }
   // With times that count from the present. The earlier passer has done its work, and is left out.
   Gate gate(uint32_t index) const;
 
   // Takes the fading count of a segment's ordinary passages. Call it first.
   void presume_passers(uint32_t index, float passages);
+  // Takes a segment that is in a jam. Call it in order of the segments.
+  void presume_queue(uint32_t index) { inherited_jams_.push_back(index); }
   // Takes a gate whose times count from the present. Call it next.
   void restore(const SavedGate& saved);
   // Takes a spell whose times count from the present. Call it last.
@@ -74,13 +78,13 @@ class Spells {
   void add(const Pass& pass);
   void add(const Getaway& getaway);
   void add(const Gap& gap);
+  void leave_out(const Gap& gap);
   void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s);
   float free_flow_s(const Spell::Mark& mark) const;
   // The parts of a corridor from one end of a gap to the other, with no times. Empty if the end does not lie ahead.
   std::vector<Spell::Mark> way_across(const Gap& gap) const;
   bool is_repeat(uint32_t driver, int32_t time) const;
   bool is_near(const Spell& spell, map::Position position) const;
-  bool is_motorway(uint32_t index) const;
   map::Position position_of(const Hold& hold) const;
   bool has_gained_ground(const Spell& spell, const Hold& hold) const;
   void extend(Entry& entry, const Hold& hold);
@@ -103,6 +107,7 @@ class Spells {
   std::vector<uint64_t> index_;
   // By driver.
   std::unordered_multimap<uint32_t, EndedSpell> ended_;
+  std::vector<uint32_t> inherited_jams_;
   double now_s_;
   int32_t reviewed_s_;
 };

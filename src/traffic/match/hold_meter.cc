@@ -33,10 +33,14 @@ constexpr float kRankErrors = 4;
 constexpr float kRollingErrors = 1.6F;
 constexpr uint8_t kRollingS = 11;
 
+// A car that has driven this far beside its road is in no car park. The road is not where the map has it.
+constexpr uint8_t kMisplacedRoadM = 200;
+
 // With more error, a car may be in the next street. With more still, positions cannot tell a queue from driving.
 constexpr float kCertainErrorM = 16;
 constexpr float kBlindErrorM = 20;
 constexpr float kShortLegS = 10;
+constexpr float kLongLegS = 8;
 
 // Briefer spells are not reported, and those of cars that have not driven less often.
 constexpr float kFirstReportS = 7;
@@ -96,8 +100,9 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
   const float surely_m_s =
       std::max(leg.to_m_s - leg.speed_error_m_s, has_speeds ? 0 : (leg.path.length_m - leg.jitter_m) / leg.elapsed_s);
   if (surely_m_s * kSlowPace > piece.free_flow_m_s()) return add_fast(piece, leg, driver, out);
-  // Such a phone cannot tell a queue from ordinary driving.
-  if (leg.to_m_s < 0 && leg.error_m > kBlindErrorM) return;
+  // Such a phone cannot tell a queue from ordinary driving, but it does show that a car is still where it was.
+  if (leg.to_m_s < 0 && leg.error_m > kBlindErrorM && !spell_.is_settled) return;
+  if (may_pull_away(leg)) return add_fast(piece, leg, driver, out);
 
   add_slow(leg);
   const float wait_s = !counts_as_traffic(leg) ? kReportParkedEveryS
@@ -135,6 +140,12 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     entered_s_ = ago_s;
     saw_entry_ = true;
   }
+}
+
+// With no speed at its end, a long leg in which a standing car sets off looks like a creep. The next leg tells.
+bool HoldMeter::may_pull_away(const Leg& leg) const {
+  const bool has_stood = spell_.is_reported && run_s_ == 0 && spell_.gained_m < kOneStopM + kMovedFrom * leg.error_m;
+  return leg.to_m_s < 0 && leg.elapsed_s >= kLongLegS && has_stood && leg.path.length_m > leg.jitter_m;
 }
 
 bool HoldMeter::counts_as_traffic(const Leg& leg) const {
@@ -178,6 +189,8 @@ void HoldMeter::add_slow(const Leg& leg) {
 
 void HoldMeter::add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out) {
   spell_.is_settled = false;
+  const float off_road_m = static_cast<float>(off_road_m_) + (leg.is_off_road ? gain_m(leg) : -gain_m(leg));
+  off_road_m_ = static_cast<uint8_t>(std::clamp<float>(off_road_m, 0, UINT8_MAX));
   if (spell_.is_reported && run_s_ == 0) out.held.emplace_back(Getaway{driver, leg.age_s, false});
   run_s_ += leg.elapsed_s;
   run_m_ += gain_m(leg);
@@ -224,7 +237,7 @@ Hold HoldMeter::report(const Leg& leg) {
           .drove_in = counts_as_traffic(leg),
           .has_moved = has_moved,
           .is_first = !std::exchange(spell_.is_reported, true),
-          .is_off_road = leg.is_off_road};
+          .is_off_road = leg.is_off_road && off_road_m_ < kMisplacedRoadM};
 }
 
 }  // namespace kestrel::traffic

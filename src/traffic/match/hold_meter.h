@@ -52,6 +52,7 @@ class HoldMeter {
   };
 
   void list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
+  bool may_pull_away(const Leg& leg) const;
   bool counts_as_traffic(const Leg& leg) const;
   void add_slow(const Leg& leg);
   void add_fast(const Piece& piece, const Leg& leg, uint32_t driver, Observations& out);
@@ -68,6 +69,8 @@ class HoldMeter {
   bool saw_entry_ = false;
   bool has_driven_ = false;
   bool has_got_away_ = false;
+  // How much more of its latest fast driving was off the road than on it.
+  uint8_t off_road_m_ = 0;
 };
 
 }  // namespace kestrel::traffic

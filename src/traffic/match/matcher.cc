@@ -185,7 +185,7 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   const float seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F;
   output_.observations.held.emplace_back(Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to),
                                              static_cast<uint32_t>(track.driver), seconds, leg.age_s, leg.late_s,
-                                             leg.error_m, leg.to_m_s});
+                                             leg.error_m, leg.to_m_s, fix.unix_ms, parting.was_alone});
 }
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {

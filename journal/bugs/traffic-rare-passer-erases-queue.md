@@ -1,0 +1,18 @@
+# One probe that got by now and then erased a moving queue
+
+Status: partly fixed. Found by a tester (a model) while trying
+[the fix for slow queues](traffic-slow-queue-vanishes.md) with a taxi in a bus lane.
+
+**How it showed.** A queue that cost every other car 272 s was answered as 68 to 130 s, and as 10 s in replays, when one
+probe got by every 90 to 250 s.
+
+**Cause.** Two overtakers set a car aside however far apart they came, and a line of such cars is a rank.
+
+**Fix.** For a car that moves faster than a rank, overtakers that come over 80 s apart do not add up.
+
+**Test.** `PlainJams.AQueueLastsThoughOneCarGetsByNowAndThen`.
+
+**Left.** With a passer every 80 s or less, the road counts as free. Those are the very fixes of a queue in a turning lane
+beside a free one, and fixes do not tell lanes. `PlainJams.AQueueThatOthersOftenGetByLasts` is expected to fail.
+
+**Cost.** A turning lane's queue shows on the whole road if probes seldom use the other lane.
