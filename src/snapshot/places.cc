@@ -14,6 +14,7 @@ constexpr float kShareWithASay = 0.25F;
 // The silence of a few cars in a live fleet, or of passers-by, is no famine.
 constexpr size_t kSettledMinutes = 5;
 constexpr float kShareOfBusiest = 0.05F;
+constexpr float kTooManyToPass = 2 * SquareFeed::kSeveralCars;
 // Places with a living feed lie within a round or two of each other.
 constexpr int64_t kStaleLagMs = to_ms(2 * timers::kMaxSnapshotPeriod);
 
@@ -77,7 +78,7 @@ Famine find_famine(const std::vector<Candidate>& all, float busiest) {
   Famine famine;
   for (const Candidate& one : all) {
     const float usual = one.place.usual_per_minute;
-    if (!is_starved(one) || usual < least || is_passing(one.place, busiest)) continue;
+    if (!is_starved(one) || usual < least || (usual < kTooManyToPass && is_passing(one.place, busiest))) continue;
     if (usual > famine.usual_per_minute) famine = {famine.places, one.place.square.centre(), usual, one.silent_ms};
     ++famine.places;
   }

@@ -213,7 +213,7 @@ Places::Memory Places::memory() const {
   Memory memory{newest_unix_ms_};
   for (const auto& [square, place] : places_) {
     memory.entries.push_back({square, std::max<int64_t>(*newest_ms_ - *place.time_ms, 0), place.undated,
-                              place.usual.per_minute(), place.usual.minutes()});
+                              place.usual.per_minute(), place.usual.minutes_begun()});
   }
   return memory;
 }

@@ -11,8 +11,8 @@ constexpr float kLeastShare = 0.1F;
 
 // How many fixes a place usually gets: the median of its last half hour of minutes in which it was not starved.
 // So it follows the evening down, and a burst does not become usual. A sudden fall to a feed that goes on, as at the
-// end of a shift, becomes usual before answers are degraded. A collapse to under a fortieth does after an hour. Of
-// silence only one minute in each hour counts.
+// end of a shift, becomes usual before answers are degraded. A collapse to under a fortieth does after four hours.
+// Until then, and of silence, only one minute in each hour counts.
 class UsualVolume {
  public:
   UsualVolume() = default;
@@ -31,16 +31,8 @@ class UsualVolume {
     fixes_ = elapsed_s_ = 0;
     last_minute_ = per_minute;
     if (past_.empty()) return learn(std::min(per_minute, most_at_first_));
-    if (per_minute >= kLeastShare * usual_) return learn(per_minute);
-    starved_.push_back(per_minute);
-    if (starved_.size() < kFallMinutes) return;
-    const std::vector<float> latest{starved_.end() - kFallMinutes, starved_.end()};
-    const bool is_long = starved_.size() == kCollapseMinutes;
-    if (std::ranges::min(latest) >= kLeastShareAfterFall * usual_ || (is_long && median_of(latest) > 0)) {
-      past_ = latest;
-    } else if (!is_long) {
-      return;
-    }
+    if (per_minute < kLeastShare * usual_) return starve(per_minute);
+    starved_.clear();
     learn(per_minute);
   }
 
@@ -48,11 +40,13 @@ class UsualVolume {
   // The usual volume, or that of the last whole minute if it was less.
   float lately_per_minute() const { return std::min(usual_, last_minute_); }
   size_t minutes() const { return past_.size(); }
+  // For the next owner, part of a first minute counts as one. Otherwise a feed that stopped then would become usual.
+  size_t minutes_begun() const { return past_.empty() && std::isinf(most_at_first_) && usual_ > 0 ? 1 : past_.size(); }
 
  private:
   static constexpr size_t kMinutes = 30;
   static constexpr size_t kFallMinutes = 5;
-  static constexpr size_t kCollapseMinutes = 60;
+  static constexpr size_t kCollapseMinutes = 240;
   static constexpr float kLeastShareAfterFall = 1.F / 40;
 
   static float median_of(std::vector<float> volumes) {
@@ -60,8 +54,19 @@ class UsualVolume {
     return std::sqrt(volumes[(volumes.size() - 1) / 2] * volumes[volumes.size() / 2]);
   }
 
+  void starve(float per_minute) {
+    starved_.push_back(per_minute);
+    if (starved_.size() < kFallMinutes) return;
+    const std::vector<float> latest{starved_.end() - kFallMinutes, starved_.end()};
+    const bool is_long = starved_.size() == kCollapseMinutes;
+    const bool is_usual =
+        std::ranges::min(latest) >= kLeastShareAfterFall * usual_ || (is_long && median_of(latest) > 0);
+    if (is_usual) past_ = latest;
+    if (is_usual || starved_.size() % 60 == 0) learn(per_minute);
+    if (is_usual || is_long) starved_.clear();
+  }
+
   void learn(float per_minute) {
-    starved_.clear();
     if (past_.size() == kMinutes) past_.erase(past_.begin());
     past_.push_back(per_minute);
     usual_ = median_of(past_);
@@ -73,7 +78,7 @@ class UsualVolume {
   float last_minute_ = INFINITY;
   float fixes_ = 0;
   float elapsed_s_ = 0;
-  // The minutes since the last that was learned from.
+  // The latest minutes, if it was starved in all of them.
   std::vector<float> starved_;
 };
 

@@ -86,7 +86,7 @@ TEST(Evaluation, SkipsIdleYears) {
   }
   const pb::Evaluation result = evaluate(town.map(), trips, {});
   EXPECT_EQ(result.fixes_matched(), 11 * result.trips_replayed());
-  EXPECT_NEAR(result.live().median_signed(), 0, 0.1) << "the last speeds stand while there is no feed";
+  EXPECT_NEAR(result.live().median_signed(), 0, 0.05) << "the last speeds stand while there is no feed";
 }
 
 }  // namespace

@@ -159,12 +159,12 @@ TEST_F(PlacesTest, TheEndOfAShiftIsUsualBeforeAnswersAreDegraded) {
   EXPECT_LT(age_s('A'), 15);
 }
 
-TEST_F(PlacesTest, ACollapseToATrickleBecomesUsualOnlyAfterAnHour) {
-  run_for(30min);
+TEST_F(PlacesTest, ALastingFallBecomesUsualOnlyAfterHours) {
+  run_for(8min);
   fleets_['A'] = {4};
-  run_for(58min);
-  EXPECT_GT(age_s('A'), 57 * 60);
-  run_for(5min);
+  run_for(3h);
+  EXPECT_GT(age_s('A'), 10'000);
+  run_for(63min);
   EXPECT_LT(age_s('A'), 15);
 }
 
@@ -205,7 +205,7 @@ TEST_F(PlacesTest, ACalendarThatIsSetBackMakesNoPlaceYounger) {
 
 TEST_F(PlacesTest, AfterARestartOnlyThePlacesWithNewProbesAreDated) {
   fleets_['C'] = {20};
-  run_for(6min);
+  run_for(1min);
   take_over(true);
   run_for(1s);
   fleets_.erase('C');
