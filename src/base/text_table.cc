@@ -64,9 +64,11 @@ void TextTable::read_start() {
     if (is_blank()) continue;
     if (cells_.empty()) throw Failure{fault(malformed_).value()};
     if (std::ranges::any_of(cells_, is_name) && std::ranges::none_of(cells_, is_number)) return take_header();
-    holds_first_row_ = std::ranges::count_if(cells_, is_filled) > 1 && !cells_[0].starts_with('#');
+    // A driver's id may be "#17".
+    const bool is_comment = cells_[0].starts_with('#') && !could_be_a_row({cells_.begin(), cells_.end()});
+    holds_first_row_ = std::ranges::count_if(cells_, is_filled) > 1 && !is_comment;
     if (holds_first_row_) break;
-    if (!cells_[0].starts_with('#')) titles.push_back(line_number_);
+    if (!is_comment) titles.push_back(line_number_);
   }
   if (titles.empty()) return;
   fail(Code::kInvalidArgument, "{} line {}: one cell only; separate the columns by commas, semicolons or tabs",
@@ -128,7 +130,7 @@ bool TextTable::next() {
   }
   while (read_row()) {
     if (is_blank()) continue;
-    if (names_required_columns() && std::ranges::none_of(cells_, is_number)) {
+    if (names_required_columns(/*skips_ignored=*/false) && std::ranges::none_of(cells_, is_number)) {
       take_header();
       continue;
     }
@@ -153,18 +155,25 @@ bool TextTable::next() {
 }
 
 // Two names will do, since one alone may be a value.
-bool TextTable::names_required_columns() const {
-  size_t count = 0;
+bool TextTable::names_required_columns(bool skips_ignored) const {
+  size_t first = kAbsent;
   for (size_t place = 0; place < cells_.size(); ++place) {
-    const size_t column = is_free_text(place) || is_number(cells_[place]) ? kAbsent : column_named(cells_[place]);
-    count += column != kAbsent && columns_[column].required ? 1 : 0;
+    if (is_free_text(place) || is_number(cells_[place]) || (skips_ignored && is_ignored(place))) continue;
+    const size_t column = column_named(cells_[place]);
+    if (column == kAbsent || !columns_[column].required) continue;
+    if (first != kAbsent && first != column) return true;
+    first = column;
   }
-  return count >= 2;
+  return false;
+}
+
+bool TextTable::is_ignored(size_t place) const {
+  return place < (header_.empty() ? cells_in_first_row_ : header_.size()) && std::ranges::count(places_, place) == 0;
 }
 
 // Where a file with no last line end is joined to one with another header, the rows after it would be misread.
 void TextTable::refuse_header_within_row() const {
-  if (!names_required_columns()) return;
+  if (!names_required_columns(/*skips_ignored=*/true)) return;
   const bool is_same = !header_.empty() && cells_.size() > header_.size() &&
                        std::equal(header_.rbegin(), header_.rend() - 1, cells_.rbegin());
   if (!is_same) throw Failure{fault("a header follows a row on the same line; put a line end between them").value()};
@@ -179,8 +188,11 @@ bool TextTable::is_free_text(size_t place) const {
   return header_.empty() ? place >= own : place == own;
 }
 
-bool TextTable::could_be_a_row(std::string_view text) const {
-  const std::vector<std::string_view> cells = split(text, separator_);
+bool TextTable::could_be_a_row(const std::vector<std::string_view>& cells) const {
+  for (size_t column = 0; column < columns_.size(); ++column) {
+    if (columns_[column].is_numeric && places_[column] < cells.size() && !is_number(cells[places_[column]]))
+      return false;
+  }
   return cells.size() >= required_columns() && std::ranges::count_if(cells, is_number) >= 2;
 }
 
@@ -216,7 +228,7 @@ bool TextTable::read_quoted(std::string_view& rest, std::string& cell) {
   while (true) {
     const size_t quote = rest.find('"');
     const bool spans_lines = quote == std::string_view::npos || !later_lines.empty();
-    if (spans_lines && could_be_a_row(rest.substr(0, quote))) break;
+    if (spans_lines && could_be_a_row(split(rest.substr(0, quote), separator_))) break;
     cell += rest.substr(0, quote);
     if (quote == std::string_view::npos) {
       const auto line = later_lines.size() < kMaxLinesInCell ? lines_.next() : std::nullopt;

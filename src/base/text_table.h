@@ -24,6 +24,8 @@ class TextTable {
     bool required = true;
     // A comment, in which a stray quote is only text. Without a header it runs to the end of the line.
     bool is_free_text = false;
+    // Text that has no number here is not taken for a row, where it might be a comment.
+    bool is_numeric = false;
   };
 
   // Without a header, `columns` are taken to come in this order, so the required ones must be first. Reads up to the
@@ -65,10 +67,11 @@ class TextTable {
   bool read_quoted(std::string_view& rest, std::string& cell);
   char separator_of(std::string_view line) const;
   bool is_free_text(size_t place) const;
-  bool could_be_a_row(std::string_view text) const;
+  bool is_ignored(size_t place) const;
+  bool could_be_a_row(const std::vector<std::string_view>& cells) const;
   bool is_blank() const;
   size_t required_columns() const;
-  bool names_required_columns() const;
+  bool names_required_columns(bool skips_ignored) const;
   void refuse_header_within_row() const;
   size_t column_named(std::string_view cell) const;
   void take_header();

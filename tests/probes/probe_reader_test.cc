@@ -72,6 +72,18 @@ TEST(ProbeReader, RefusesTwoRowsOnOneLineWithoutAHeaderToo) {
   EXPECT_EQ(read(row + ",red\n" + row + ",blue,,\n"), std::vector(2, read(row).at(0)));
 }
 
+TEST(ProbeReader, TakesNoValueForAHeaderACommentOrARow) {
+  for (const char* text : {
+           "driver,time,lon,lat,role,source\na,1800000000,1,2,x,y\nb,1800000000,1,2,driver,device\n",
+           "driver,time,lon,lat,role,trip\na,1800000000,1,2,x,y\ndevice,1800000000,1,2,driver,long\n",
+           "# by me, 1, 2, today\n#17,1800000000,1,2\n#18,1800000000,1,2\n",
+           "driver,time,lon,lat,note\na,1800000000,1,2,\"Gate B\nBlock C, 12, 3, left\"\nb,1800000000,1,2,x\n",
+       }) {
+    EXPECT_EQ(std::ranges::count_if(read(text), [](const std::string& row) { return row.starts_with('{'); }), 2)
+        << text;
+  }
+}
+
 TEST(ProbeReader, FollowsTheHeaderOfEachJoinedFile) {
   const std::string first = "driver,time,lon,lat,heading,speed\na,1800000000,1,2,90,10";
   const std::string second = "\xEF\xBB\xBFLat,Lon,Driver,Time,Speed,Heading,Trip\n2,1,a,1800000000,10,90,7\n";

@@ -24,7 +24,7 @@ using Pieces = std::vector<std::optional<double>>;
 Result<std::vector<Row>> read_rows(std::string text) try {
   enum { kFrom, kTo, kKmh };
   TextTable table{LineReader::of_text(std::move(text), "the speed file"),
-                  {{{"from_osm_node", "from_osm_id", "from_node", "from"}},
+                  {{.names = {"from_osm_node", "from_osm_id", "from_node", "from"}, .is_numeric = true},
                    {{"to_osm_node", "to_osm_id", "to_node", "to"}},
                    {{"kmh", "speed", "speed_kmh", "edge_speed_in_km_h"}},
                    {{"rate"}, false},
