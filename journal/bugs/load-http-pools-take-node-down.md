@@ -18,6 +18,11 @@ matching calls still failed. So once a round takes 100 ms, plain connections que
 With either deadline, no other caller's matching call and no `/live` now fails. The pools' own calls still fare
 [badly](load-many-callers-overload-serves-little.md).
 
-Cost: in such an overload a new plain connection, even a pusher's or an operator's, may wait 5 s. TLS was not tried under it.
+A tester (a model) then ran the case under TLS, where 535 of 998 matching calls failed, and 619 of 988 in a second run. A
+connection costs little until its first bytes come, so the lobby's pace did not bound the handshakes. A loop now begins four
+in each turn, and none for a caller that has gone. None of 988 then failed. The load tool had one core, and fell behind.
 
-Tests: `Overload.*` and `LobbyTest.*`.
+Cost: in such an overload a new plain connection, even a pusher's or an operator's, may wait 5 s. Under TLS any new
+connection waits for the handshakes before it, a health check's too.
+
+Tests: `Overload.*`, `LobbyTest.*` and `TlsTest.ACrowdOfHandshakesDoesNotHoldUpACall`.

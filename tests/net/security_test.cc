@@ -1,4 +1,10 @@
+#include <openssl/ssl.h>
+#include <poll.h>
+
+#include <deque>
+
 #include "net/echo_server.h"
+#include "net/raw_client.h"
 #include "support/certificate.h"
 #include "support/temp_dir.h"
 
@@ -146,6 +152,51 @@ TEST_F(TlsTest, CarriesCalls) {
   EXPECT_THAT(url, testing::StartsWith("https://"));
   const std::string words(3'000'000, 'x');
   EXPECT_TRUE(call(url, own.certificate, words).value().receipt() == words);
+}
+
+std::string client_hello() {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
+  const std::unique_ptr<SSL, decltype(&SSL_free)> tls{SSL_new(context.get()), SSL_free};
+  SSL_set_bio(tls.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_connect(tls.get());
+  std::string hello(BIO_ctrl_pending(SSL_get_wbio(tls.get())), '\0');
+  BIO_read(SSL_get_wbio(tls.get()), hello.data(), static_cast<int>(hello.size()));
+  return hello;
+}
+
+TEST_F(TlsTest, ACrowdOfHandshakesDoesNotHoldUpACall) {
+  constexpr int kCrowd = 400;
+  EchoServer crowded{{.security = {.certificate_file = own.certificate, .key_file = own.key}}};
+  std::deque<RawClient> crowd;
+  std::promise<int64_t> served_first;
+  crowded.router.handle("GET", "/count", Access::kQuery, [&](const ExchangePtr& /*exchange*/) {
+    served_first.set_value(std::ranges::count_if(crowd, [](const RawClient& one) {
+      pollfd state{.fd = one.descriptor(), .events = POLLIN};
+      return poll(&state, 1, 0) > 0;
+    }));
+  });
+  url = crowded.start();
+  while (crowd.size() < kCrowd) crowd.emplace_back(url);
+  const LoopThread caller{"client", {.ca_file = own.certificate}};
+  ASSERT_TRUE(caller.call(url, kEcho, text(""), kPatience));
+
+  std::promise<void> held;
+  std::promise<void> release;
+  crowded.server.loop(0).post([&held, busy = release.get_future()] {
+    held.set_value();
+    busy.wait();
+  });
+  held.get_future().wait();
+  const std::string hello = client_hello();
+  caller.run([&] {
+    for (RawClient& one : crowd) one.send(hello);
+    caller.loop().send(url, {.verb = "GET", .target = "/count"}, kPatience, Lane::kQuick, [](const auto&) {});
+    caller.loop().flush();
+  });
+  release.set_value();
+  EXPECT_LT(served_first.get_future().get(), kCrowd / 4);
+  for (const RawClient& one : crowd) EXPECT_EQ(one.read("\x16"), "\x16");  // Each gets its turn.
+  crowded.server.stop();
 }
 
 TEST_F(TlsTest, RefusesAServerThatItCannotTrust) {

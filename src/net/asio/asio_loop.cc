@@ -84,25 +84,11 @@ void AsioLoop::count_read(Instant previous_read) {
 }
 
 std::optional<size_t> AsioLoop::end_round() {
-  const bool goes_on = std::exchange(first_reads_, 0) >= kReadsOfAFullTurn || waiters_.size() > kWaitersInATurn;
+  const bool goes_on = std::exchange(first_reads_, 0) >= kReadsOfAFullTurn || waiters_.needs_several_turns();
   is_round_long_ = goes_on && now() - round_start_ > kLongRound;
   if (goes_on) return std::nullopt;
   round_start_ = now();
   return std::exchange(reads_in_round_, 0);
-}
-
-void AsioLoop::wait_for_turn(Callback<void()> read_on) {
-  if (waiters_.empty()) asio::post(*io_, [this] { let_waiters_read(); });
-  waiters_.push_back(std::move(read_on));
-}
-
-// Each stays in the queue while it runs, so that one which waits again does not start a second series of turns.
-void AsioLoop::let_waiters_read() {
-  for (size_t left = std::min(waiters_.size(), kWaitersInATurn); left > 0; --left) {
-    waiters_.front()();
-    waiters_.pop_front();
-  }
-  if (!waiters_.empty()) asio::post(*io_, [this] { let_waiters_read(); });
 }
 
 void AsioLoop::run() {
@@ -123,6 +109,7 @@ void AsioLoop::close() {
   pool_.reset();
   writers_.clear();
   waiters_.clear();
+  handshakes_.clear();
   std::exchange(timers_, {});
   io_.reset();
 }

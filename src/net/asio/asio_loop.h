@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -8,6 +7,7 @@
 #include <vector>
 
 #include "net/asio/asio.h"
+#include "net/asio/turn_queue.h"
 #include "net/loop.h"
 #include "net/napper.h"
 #include "net/security.h"
@@ -59,7 +59,9 @@ class AsioLoop final : public Loop {
   // Sockets are read in the order in which they became ready, so thousands with one call each hold up all others.
   // While a round is long, those wait here before they read on, and only so many do that in each turn.
   bool is_round_long() const { return is_round_long_; }
-  void wait_for_turn(Callback<void()> read_on);
+  void wait_for_turn(Callback<void()> read_on) { waiters_.add(std::move(read_on)); }
+  // A TLS handshake takes as long as dozens of calls, so a crowd of them waits here too.
+  void wait_to_shake_hands(Callback<void()> begin) { handshakes_.add(std::move(begin)); }
 
   // Has the wire write at the end of this turn, or at a flush() before that.
   void write_soon(std::shared_ptr<Wire> wire);
@@ -86,8 +88,8 @@ class AsioLoop final : public Loop {
   static constexpr Duration kLongRound = 100ms;
   // Fewer, so that the sockets that are ready dwindle.
   static constexpr size_t kWaitersInATurn = 64;
+  static constexpr size_t kHandshakesInATurn = 4;
 
-  void let_waiters_read();
   void set_alarm(Instant due);
   void run_due_timers();
 
@@ -108,7 +110,8 @@ class AsioLoop final : public Loop {
   // In this turn, of connections that the round had not read.
   size_t first_reads_ = 0;
   bool is_round_long_ = false;
-  std::deque<Callback<void()>> waiters_;
+  TurnQueue waiters_{*io_, kWaitersInATurn};
+  TurnQueue handshakes_{*io_, kHandshakesInATurn};
   std::unique_ptr<ConnectionPool> pool_;
 };
 

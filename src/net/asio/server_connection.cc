@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include "base/prefetch.h"
@@ -73,7 +74,18 @@ void ServerConnection::start() {
       waiting.pop_front();
     }
   }
-  open_as_server();
+  service_.tls ? shake_hands_in_turn() : open_as_server();
+}
+
+// The work comes with the caller's first bytes. None is done for a caller that has given up meanwhile.
+void ServerConnection::shake_hands_in_turn() {
+  socket().async_wait(Socket::wait_read, [this, self = shared_from_this()](ErrorCode) {
+    loop().wait_to_shake_hands([this, self] {
+      if (is_closed()) return;
+      pollfd state{.fd = socket().native_handle(), .events = POLLRDHUP};
+      poll(&state, 1, 0) > 0 ? close("it gave up before the handshake") : open_as_server();
+    });
+  });
 }
 
 void ServerConnection::leave_strangers() {

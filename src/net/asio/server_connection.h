@@ -158,6 +158,7 @@ class ServerConnection final : public Wire {
   void wind_down() { closing_ = true; }
 
  private:
+  void shake_hands_in_turn();
   Result<> check_header(const Request& request, Ticket& ticket, bool is_multiplexed);
   Result<ByteBudget::Share> charge_call(const Ticket& ticket, const Request& request) const;
   void respond(const Ticket& ticket, Response response);
