@@ -18,7 +18,13 @@ can be reached.
 The rest were not traced one by one. The rule knows only ways round through the main network, so it cannot help a trip
 whose start or end has no open way to that network. That would need a survey for each combination of open entrances.
 
-**Tests.** `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen`.
+**A bug of the fix.** Found by a tester (a model) while comparing random towns with 0.5.0. An entrance counted as open
+while a timed rule closed the road or banned a turn on the way to it. The shut entrance was then banned too, and pickups
+behind it were moved: 30 and 7 more of about 570 points, in two of nine towns. Those hours now count among what a way round
+needs, and both towns move the same number as in 0.5.0. An override's closure cannot be known when the map is built, so
+it leaves the shut entrance unused, as for [a zone with several gates](use-closure-ignores-service-road.md).
+
+**Tests.** `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen` and `AreUsedWhileTheOtherIsClosed`.
 `ShutEntrances.CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack` has the expected failure.
 
 **Cost.** Maps must be built again, and get a few more copies and timed rules. 0.5.0 cannot serve a new map with a

@@ -32,54 +32,17 @@ struct Entrance {
 };
 
 // How each segment stands to the main network, which is the roads that through traffic can go round on.
-class Survey {
+class Standing {
  public:
-  Survey(const RoadNetwork& network, const Copies& copies, const Limits& limits)
-      : network_(network), copies_(copies), limits_(limits), free_(main_network()), reached_(free_) {
+  // A `steady` one also does without the roads and turns that are closed at times.
+  Standing(const RoadNetwork& network, const Copies& copies, const Limits& limits, bool steady)
+      : network_(network), copies_(copies), limits_(limits), steady_(steady), free_(main_network()), reached_(free_) {
     list_links();
     mark_reached();
     spread(free_, [](const Link& link) { return link.limit == kNever; });
-    if (limits_.any_of) find_ways_round();
-    mark_leading_out();
-    mark_schedules();
   }
 
   bool is_present(SegmentId from, SegmentId to) const { return limits_.present(from, to); }
-
-  // Whether the turn ends a passage: it comes off limited roads, onto one that a car can reach without them.
-  bool is_exit(SegmentId from, SegmentId to) const {
-    return is_reached(to) && (!is_reached(from) || limit_of(from, to) != kNever);
-  }
-  bool leads_to_exit(SegmentId id) const { return leading_out_[id] != 0; }
-
-  // A car that may pass through is only ever on a segment whose way out is open to it. So a turn is an entrance for its
-  // own limit, and for each further one on the way out from where it leads.
-  std::set<Entrance> entrances(SegmentId from, SegmentId to) const {
-    if (!is_present(from, to)) return {};
-    const Limit limit = limit_of(from, to);
-    std::set<Limit> limits;
-    if (limit != kNever && (is_reached(to) || leads_to_exit(to))) limits.insert(limit);
-    if (leads_to_exit(to)) limits.merge(way_out(to));
-    if (limits.empty() && free_[from] != 0 && ahead_[to] != kNever && leads_to_exit(to)) limits.insert(ahead_[to]);
-    if (limits.empty()) return {};
-    const std::set<Limit> own = way_out(from);
-    if (own.empty() && free_[from] == 0) return {};
-    std::set<Entrance> entrances;
-    for (const Limit when : limits) {
-      if (!own.contains(when)) entrances.insert({when, any_of(own)});
-    }
-    if (leads_to_exit(to)) entrances.merge(bans(from, to, ways_out_.to(from), {{}}));
-    return entrances;
-  }
-
-  // When the turn is shut, and open roads would take the car to the main network and from there to where it leads. A
-  // car on a copy is known to have such a way out.
-  std::set<Entrance> needless(SegmentId from, SegmentId to, bool on_copy) const {
-    if (!is_limited(from, to) || !limits_.any_of) return {};
-    const std::vector<Needs> nothing{{}};
-    return bans(from, to, on_copy || free_[from] != 0 ? nothing : ways_out_.to(from),
-                is_reached(to) ? nothing : ways_in_.to(copies_.model_of(to)));
-  }
 
   // A restriction's copy leads nowhere that its original does not.
   bool is_reached(SegmentId id) const {
@@ -88,68 +51,10 @@ class Survey {
   bool is_limited(SegmentId from, SegmentId to) const { return limit_of(from, to) != kNever; }
 
  private:
-  using Needs = WaysRound::Needs;
-
-  Limit any_of(const Needs& limits) const {
-    return limits.empty() ? kNever : limits.size() == 1 ? *limits.begin() : limits_.any_of(limits);
-  }
-
-  // Adds all that must be open for the turn.
-  Needs with_turn(Needs needs, SegmentId from, SegmentId to) const {
-    needs.insert({limits_.of_segment(from), limits_.of_segment(to)});
-    if (!turns_back(network_.segments[from], network_.segments[to])) needs.insert(limits_.of_gate_ahead(from));
-    needs.erase(kNever);
-    return needs;
-  }
-
-  // For each limit of the turn that one of `ways_out` and one of `ways_in` both do without.
-  std::set<Entrance> bans(SegmentId from, SegmentId to, const std::vector<Needs>& ways_out,
-                          const std::vector<Needs>& ways_in) const {
-    WaysRound round;
-    for (const Needs& out : ways_out) {
-      for (Needs needs : ways_in) {
-        needs.insert(out.begin(), out.end());
-        round.offer(to, needs);
-      }
-    }
-    std::set<Entrance> bans;
-    for (const Needs& needs : round.to(to)) {
-      for (const Limit when : with_turn({}, from, to)) {
-        if (!needs.contains(when)) bans.insert({when, any_of(needs)});
-      }
-    }
-    return bans;
-  }
-
-  void find_ways_round() {
-    WaysRound driven;
-    const auto go_in = [&](SegmentId from, SegmentId to, const Needs& needs) {
-      if (!is_reached(to)) driven.offer(to, with_turn(needs, from, to));
-    };
-    const auto go_out = [&](const Link& link, const Needs& needs) {
-      if (free_[link.from] == 0) ways_out_.offer(link.from, with_turn(needs, link.from, link.to));
-    };
-    for (const Link& link : links_) {
-      if (reached_[link.from] != 0) go_in(link.from, link.to, {});
-      if (free_[link.to] != 0) go_out(link, {});
-    }
-    driven.spread([&](SegmentId from, const Needs& needs) {
-      ways_in_.offer(copies_.model_of(from), needs);
-      for (const Turn& turn : network_.turns_of(from)) go_in(from, turn.to, needs);
-    });
-    ways_out_.spread([&](SegmentId to, const Needs& needs) {
-      for (const Link& link : std::ranges::equal_range(links_, to, {}, &Link::to)) go_out(link, needs);
-    });
-  }
-
-  // The limits on one way from the segment to the main network.
-  std::set<Limit> way_out(SegmentId id) const {
-    if (way_out_[id] != kNever) return {way_out_[id]};
-    const auto found = mixed_way_out_.find(id);
-    return found == mixed_way_out_.end() ? std::set<Limit>{} : found->second;
-  }
+  friend class Survey;
 
   Limit limit_of(SegmentId from, SegmentId to) const {
+    if (steady_ && !limits_.closings(from, to).empty()) return kAlways;
     if (const Limit limit = limits_.of_segment(to); limit != kNever) return limit;
     const Limit gate = limits_.of_gate_ahead(from);
     return gate != kNever && !turns_back(network_.segments[from], network_.segments[to]) ? gate
@@ -231,6 +136,131 @@ class Survey {
     });
   }
 
+  const RoadNetwork& network_;
+  const Copies& copies_;
+  const Limits& limits_;
+  const bool steady_;
+  // Leads to the main network, and is reached from it, with no limited turn. A model is reached if a copy of it is.
+  Marks free_;
+  Marks reached_;
+  Marks models_reached_;
+  // The turns, by where they lead, except those within the main network.
+  std::vector<Link> links_;
+};
+
+// Which turns through traffic may not take, and when.
+class Survey : public Standing {
+ public:
+  Survey(const RoadNetwork& network, const Copies& copies, const Limits& limits)
+      : Standing(network, copies, limits, /*steady=*/false) {
+    if (limits_.any_of) find_ways_round();
+    mark_leading_out();
+    mark_schedules();
+  }
+
+  // Whether the turn ends a passage: it comes off limited roads, onto one that a car can reach without them.
+  bool is_exit(SegmentId from, SegmentId to) const {
+    return is_reached(to) && (!is_reached(from) || limit_of(from, to) != kNever);
+  }
+  bool leads_to_exit(SegmentId id) const { return leading_out_[id] != 0; }
+
+  // A car that may pass through is only ever on a segment whose way out is open to it. So a turn is an entrance for
+  // its own limit, and for each further one on the way out from where it leads.
+  std::set<Entrance> entrances(SegmentId from, SegmentId to) const {
+    if (!is_present(from, to)) return {};
+    const Limit limit = limit_of(from, to);
+    std::set<Limit> limits;
+    if (limit != kNever && (is_reached(to) || leads_to_exit(to))) limits.insert(limit);
+    if (leads_to_exit(to)) limits.merge(way_out(to));
+    if (limits.empty() && free_[from] != 0 && ahead_[to] != kNever && leads_to_exit(to)) limits.insert(ahead_[to]);
+    if (limits.empty()) return {};
+    const std::set<Limit> own = way_out(from);
+    if (own.empty() && free_[from] == 0) return {};
+    std::set<Entrance> entrances;
+    for (const Limit when : limits) {
+      if (!own.contains(when)) entrances.insert({when, any_of(own)});
+    }
+    if (leads_to_exit(to) && free_[from] == 0) entrances.merge(bans(from, to, ways_out_.to(from), {{}}));
+    return entrances;
+  }
+
+  // When the turn is shut, and open roads would take the car to the main network and from there to where it leads. A
+  // car on a copy is known to have such a way out.
+  std::set<Entrance> needless(SegmentId from, SegmentId to, bool on_copy) const {
+    if (!is_limited(from, to) || !limits_.any_of) return {};
+    const std::vector<Needs> nothing{{}};
+    return bans(from, to, on_copy || free_[from] != 0 ? nothing : ways_out_.to(from),
+                is_reached(to) ? nothing : ways_in_.to(copies_.model_of(to)));
+  }
+
+ private:
+  using Needs = WaysRound::Needs;
+
+  Limit any_of(const Needs& limits) const {
+    return limits.empty() ? kNever : limits.size() == 1 ? *limits.begin() : limits_.any_of(limits);
+  }
+
+  // Adds all that must be open for the turn.
+  Needs with_turn(Needs needs, SegmentId from, SegmentId to) const {
+    needs.insert({limits_.of_segment(from), limits_.of_segment(to)});
+    if (!turns_back(network_.segments[from], network_.segments[to])) needs.insert(limits_.of_gate_ahead(from));
+    needs.erase(kNever);
+    return needs;
+  }
+
+  // For each limit of the turn that one of `ways_out` and one of `ways_in` both do without.
+  std::set<Entrance> bans(SegmentId from, SegmentId to, const std::vector<Needs>& ways_out,
+                          const std::vector<Needs>& ways_in) const {
+    WaysRound round;
+    for (const Needs& out : ways_out) {
+      for (Needs needs : ways_in) {
+        needs.insert(out.begin(), out.end());
+        round.offer(to, needs);
+      }
+    }
+    std::set<Entrance> bans;
+    for (const Needs& needs : round.to(to)) {
+      for (const Limit when : with_turn({}, from, to)) {
+        if (!needs.contains(when)) bans.insert({when, any_of(needs)});
+      }
+    }
+    return bans;
+  }
+
+  // A way round is of no use while it is closed, so those hours count among its needs.
+  void find_ways_round() {
+    const Standing steady{network_, copies_, limits_, /*steady=*/true};
+    const auto with_step = [&](Needs needs, SegmentId from, SegmentId to) {
+      needs.merge(limits_.closings(from, to));
+      return with_turn(std::move(needs), from, to);
+    };
+    WaysRound driven;
+    const auto go_in = [&](SegmentId from, SegmentId to, const Needs& needs) {
+      if (!steady.is_reached(to)) driven.offer(to, with_step(needs, from, to));
+    };
+    const auto go_out = [&](const Link& link, const Needs& needs) {
+      if (steady.free_[link.from] == 0) ways_out_.offer(link.from, with_step(needs, link.from, link.to));
+    };
+    for (const Link& link : steady.links_) {
+      if (steady.reached_[link.from] != 0 && reached_[link.from] != 0) go_in(link.from, link.to, {});
+      if (steady.free_[link.to] != 0 && free_[link.to] != 0) go_out(link, {});
+    }
+    driven.spread([&](SegmentId from, const Needs& needs) {
+      ways_in_.offer(copies_.model_of(from), needs);
+      for (const Turn& turn : network_.turns_of(from)) go_in(from, turn.to, needs);
+    });
+    ways_out_.spread([&](SegmentId to, const Needs& needs) {
+      for (const Link& link : std::ranges::equal_range(steady.links_, to, {}, &Link::to)) go_out(link, needs);
+    });
+  }
+
+  // The limits on one way from the segment to the main network.
+  std::set<Limit> way_out(SegmentId id) const {
+    if (way_out_[id] != kNever) return {way_out_[id]};
+    const auto found = mixed_way_out_.find(id);
+    return found == mixed_way_out_.end() ? std::set<Limit>{} : found->second;
+  }
+
   void mark_leading_out() {
     leading_out_.resize(free_.size());
     const auto is_off_main = [&](const Link& link) { return free_[link.from] == 0 || !is_reached(link.from); };
@@ -267,24 +297,15 @@ class Survey {
     });
   }
 
-  const RoadNetwork& network_;
-  const Copies& copies_;
-  const Limits& limits_;
-  // Leads to the main network, and is reached from it, with no limited turn. A model is reached if a copy of it is.
-  Marks free_;
-  Marks reached_;
-  Marks models_reached_;
   Marks leading_out_;
   // For segments that are not free: the limit that lies ahead, and one limit that alone stands in the way out.
   IdVector<SegmentId, Limit> ahead_;
   IdVector<SegmentId, Limit> way_out_;
   // For those whose every way out has several limits.
   std::map<SegmentId, std::set<Limit>> mixed_way_out_;
-  // For models that are not reached, and for segments that are not free.
+  // For models that are not steadily reached, and for segments that are not steadily free.
   WaysRound ways_in_;
   WaysRound ways_out_;
-  // The turns, by where they lead, except those within the main network.
-  std::vector<Link> links_;
 };
 
 // A segment's new turns, with the timed rules that ban them.

@@ -22,6 +22,8 @@ struct Limits {
   map::TurnFilter present = [](SegmentId, SegmentId) { return true; };
   // For limits that are schedules: the one that holds whenever any of these does.
   std::function<Limit(const std::set<Limit>&)> any_of;
+  // With that: the schedules under which nobody may make a turn, or enter the road that it leads to.
+  std::function<std::set<Limit>(SegmentId from, SegmentId to)> closings;
 };
 
 // Both borrow the network. Private roads are no way round destination-only ones.

@@ -47,8 +47,9 @@ Imported read_osm(const std::filesystem::path& file, const Progress& progress, c
   keep_out_through_traffic(network, copies, private_limits(network));
 
   Schedules schedules{network};
-  add_timings(network, timings, copies, schedules);
-  add_timed_bans(network, restrictions, copies, schedules);
+  const TimedBans bans = timed_bans_of(restrictions, copies);
+  add_timings(network, timings, bans, copies, schedules);
+  add_timed_bans(network, bans, schedules);
   std::move(copies).move_to_originals();
   if (!network.timed_rules.empty()) {
     network.time_zones =

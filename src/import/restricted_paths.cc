@@ -51,20 +51,22 @@ void copy_restricted_paths(RoadNetwork& network, const Restrictions& restriction
   }
 }
 
-void add_timed_bans(RoadNetwork& network, const Restrictions& restrictions, const Copies& copies,
-                    Schedules& schedules) {
-  const std::vector<Path> approaches = restrictions.approaches();
-  // Restrictions' copies were the first to be made.
-  const auto driven_by = [&](const SegmentId& model) -> std::span<const SegmentId> {
-    if (model < copies.first()) return {&model, 1};
-    return approaches[model.value - copies.first().value];
+TimedBans timed_bans_of(const Restrictions& restrictions, const Copies& copies) {
+  return [&, approaches = restrictions.approaches()](SegmentId from, SegmentId to) {
+    // Restrictions' copies were the first to be made.
+    const auto driven_by = [&](const SegmentId& model) -> std::span<const SegmentId> {
+      if (model < copies.first()) return {&model, 1};
+      return approaches[model.value - copies.first().value];
+    };
+    return restrictions.bans(driven_by(copies.model_of(from)), copies.original_of(to));
   };
+}
+
+void add_timed_bans(RoadNetwork& network, const TimedBans& bans, Schedules& schedules) {
   for (const SegmentId from : network.segments.ids()) {
-    const SegmentId model = copies.model_of(from);
     const std::span<const Turn> turns = network.turns_of(from);
     for (uint32_t turn = 0; turn < turns.size(); ++turn) {
-      const SegmentId next = copies.model_of(turns[turn].to);
-      for (const std::string& when : restrictions.bans(driven_by(model), driven_by(next).back())) {
+      for (const std::string& when : bans(from, turns[turn].to)) {
         network.timed_rules.push_back({.segment = from, .turn = turn, .when = schedules.index_of(when)});
       }
     }

@@ -18,7 +18,8 @@ uint32_t Schedules::index_of_any(const std::set<uint32_t>& indexes) {
   return index_of(text);
 }
 
-void add_timings(map::RoadNetwork& network, const Timings& timings, Copies& copies, Schedules& schedules) {
+void add_timings(map::RoadNetwork& network, const Timings& timings, const TimedBans& bans, Copies& copies,
+                 Schedules& schedules) {
   const Timing untimed;
   const auto timing_of = [&](SegmentId id) -> const Timing& {
     const Segment& segment = network.segments[id];
@@ -33,10 +34,17 @@ void add_timings(map::RoadNetwork& network, const Timings& timings, Copies& copi
     const auto gate = timings.gates.find(network.segments[id].head);
     return gate == timings.gates.end() ? kNever : schedules.index_of(gate->second);
   };
+  const auto closings = [&](SegmentId from, SegmentId to) {
+    std::set<Limit> limits;
+    for (const std::string& closed : timing_of(to).closed) limits.insert(schedules.index_of(closed));
+    for (const std::string& banned : bans(from, to)) limits.insert(schedules.index_of(banned));
+    return limits;
+  };
   keep_out_through_traffic(network, copies,
                            {.of_segment = of_segment,
                             .of_gate_ahead = of_gate_ahead,
-                            .any_of = std::bind_front(&Schedules::index_of_any, &schedules)});
+                            .any_of = std::bind_front(&Schedules::index_of_any, &schedules),
+                            .closings = closings});
 
   for (const SegmentId id : network.segments.ids()) {
     for (const std::string& closed : timing_of(id).closed) {

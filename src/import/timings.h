@@ -1,6 +1,7 @@
 // From the schedules of ways and gates to a network's timed rules.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -30,7 +31,11 @@ class Schedules {
   std::map<std::string, uint32_t> indexes_;
 };
 
+// The schedules of the restrictions that ban a turn at times.
+using TimedBans = std::function<std::vector<std::string>(SegmentId from, SegmentId to)>;
+
 // Makes the last copies and turns that a network gets, and its first timed rules.
-void add_timings(map::RoadNetwork& network, const Timings& timings, Copies& copies, Schedules& schedules);
+void add_timings(map::RoadNetwork& network, const Timings& timings, const TimedBans& bans, Copies& copies,
+                 Schedules& schedules);
 
 }  // namespace kestrel::import

@@ -32,6 +32,26 @@ TEST(ShutEntrances, AreUsedOnlyWhileNoOtherIsOpen) {
   }
 }
 
+// The long way has hours too, which do not hold. It is the road to it, the way itself, or a turn on it that is closed.
+TEST(ShutEntrances, AreUsedWhileTheOtherIsClosed) {
+  const std::string limited = "access:conditional=destination @ We", closed = "vehicle:conditional=no @ Mo";
+  for (const int kind : {0, 1, 2}) {
+    DrawnOsm osm{{"W A B X C D", "V U        ", "", "", "    P R Q  "}};
+    osm.way("WA").way("AU").way("UV").way("VW").way("AB").way("CD").way("BX").way("XC");
+    osm.node('X', "barrier=gate,opening_hours=Su").way("BP", kind == 0 ? closed : "").way("PR", limited);
+    osm.way("RQC", kind == 1 ? closed : "");
+    if (kind == 2) {
+      osm.restriction("restriction:conditional=no_straight_on @ Mo", {"PR", "R", "RQC"});
+      osm.restriction("restriction:conditional=no_straight_on @ Mo", {"RQC", "R", "PR"});
+    }
+    const Streets streets = osm.import();
+    EXPECT_EQ(streets.at(kMonday).route('A', 'D'), "ABXCD") << kind;
+    EXPECT_EQ(streets.at(kMonday).route('D', 'A'), "DCXBA") << kind;
+    EXPECT_EQ(streets.at("2027-01-05 12:00").route('A', 'D'), "ABPRCD") << kind;
+    EXPECT_EQ(streets.at("2027-01-05 12:00").route('D', 'A'), "DCRPBA") << kind;
+  }
+}
+
 // For each road that can be reached from an original segment, by its ends: whether the shortest way passes a shut road.
 std::map<std::string, bool> drive(const Streets& streets, const std::string& start, const std::set<std::string>& shut,
                                   bool may_pass) {
