@@ -14,8 +14,14 @@ by over 30 s, against the limit of 0.1% in `GpsNoise`. So a car may also be on a
 short link, and one with no heading on any way in that is at most 2 m further off and not behind a barrier.
 
 Cost: a GPS error near a ban matters more. `GpsNoise` now has 0.03% to 0.05% for Porto's sources, and 0.08% to 0.095% for
-Malta's. Another sample of Malta's, with no headings, had 0.13% where version 2 had 0.04%. A driver with no heading within 2 m
-of a junction may still take a turn that another way in allows, and a point exactly on a barrier's node has both sides.
+Malta's. Another sample of Malta's, with no headings, had 0.13% where version 2 had 0.04%.
 
-Tests: `Placing.ABollardStopsDriversAndWaypointsButNoRider`, `Placing.ADriverAtTheStopLineObeysABanWhetherItIsFixedOrTimed`,
+Found by a tester (a model) while trying to break that fix: a source exactly on a barrier's node had both sides, since
+their roads tie. It now has one road, and with a heading that is the one before the barrier. And a source with no heading
+within 2 m of a junction took any turn that another way in allows. It now gains no turn that its own road lacks, except
+[a hairpin](exact-hairpin-ban-without-heading.md). With both, `GpsNoise` has 0.088% for Porto's sources with no heading
+and 0.072% for Malta's.
+
+Tests: `Placing.ABollardStopsDriversAndWaypointsButNoRider`, `Placing.ADriverExactlyAtABollardIsOnOneSideOfIt`,
+`Placing.ADriverAtTheStopLineObeysABanWhetherItIsFixedOrTimed`,
 `Placing.ADriverWhoComesToAJunctionByAPrivateRoadOrALoopMayTakeAnyTurn` and `PlacingOnAViaWay.TheBanHoldsAtTheJunctionsAtBothItsEnds`.

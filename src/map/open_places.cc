@@ -100,9 +100,11 @@ bool arrive_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin
 }  // namespace
 
 bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Snap& snap) {
+  // An open turn may lead nowhere. The way out then goes on by a stuck road.
   const auto is_out = [&](Position at) {
-    const auto is_open = [&](SegmentId to) { return !is_stuck(map, barriers, to); };
-    return at.offset == Position::kEnd && std::ranges::any_of(open_turns(map, barriers, at.segment), is_open);
+    if (at.offset != Position::kEnd) return false;
+    const auto turns = open_turns(map, barriers, at.segment);
+    return !turns.empty() && std::ranges::none_of(turns, [&](SegmentId to) { return is_stuck(map, barriers, to); });
   };
   // At the very end of a closed road, a heading may leave a car no other position with all its turns.
   const bool keeps_ends = pin.heading && pin.rule->version >= 3;

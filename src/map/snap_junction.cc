@@ -27,6 +27,8 @@ struct Arm {
   float right_m = 0;
   // From the pin to the straight line along which it meets the junction.
   float distance_m = 0;
+  // Of driving on that line, with a length of 1.
+  Metres direction;
 };
 
 // One direction of a piece.
@@ -40,6 +42,7 @@ struct Way {
   float right_m = 0;
   // How far the junction lies ahead of the pin.
   float ahead_m = 0;
+  Metres direction;
 };
 
 void for_each_piece_at(const Map& map, Coordinate place, const auto& visit) {
@@ -114,6 +117,20 @@ class Arms {
            });
   }
 
+  // A car is on one road, even where several tie, as they do on the junction itself. Those may lie on both sides of a
+  // barrier, so it gets the likeliest, and has not passed the junction unless it must have.
+  Few<Arm> own_road_of(const Snap& snap) const {
+    Few<Arm> own;
+    std::ranges::copy_if(arms_, std::back_inserter(own), [&](const Arm& arm) { return is_own(snap, arm); });
+    if (own.empty()) return own;
+    const Arm chosen = std::ranges::min(
+        own, {}, [&](const Arm& arm) { return std::tuple{!is_likely(arm), arm.leaves(), arm.position.segment}; });
+    const auto road_of = [&](const Arm& arm) { return map_.segment(arm.position.segment).road; };
+    own.erase(std::remove_if(own.begin(), own.end(), [&](const Arm& arm) { return road_of(arm) != road_of(chosen); }),
+              own.end());
+    return own;
+  }
+
   // The ways in whose turns a car may take. One that has just left a junction may still be on any way that led it
   // there, even if its road has since closed.
   Few<SegmentId> ways_in_of(const Few<Arm>& own) const {
@@ -143,11 +160,12 @@ class Arms {
   }
 
   // The segments that a car can get onto within the junction. A copy does not stand for its original, which is freer.
-  Few<SegmentId> ways_out_of(const Few<Arm>& own, const Few<SegmentId>& ways_in) const {
+  Few<SegmentId> ways_out_of(const Few<Arm>& own, const Few<SegmentId>& ways_in,
+                             const Few<SegmentId>& banned = {}) const {
     Few<SegmentId> ways_out;
     const auto add_turns_of = [&](SegmentId from) {
       for (const SegmentId to : turns_from(from)) {
-        if (!has(ways_out, to)) ways_out.push_back(to);
+        if (!has(ways_out, to) && !has(banned, to)) ways_out.push_back(to);
       }
     };
     for (const Arm& arm : own) {
@@ -170,14 +188,32 @@ class Arms {
     }
   }
 
+  // The ways out that a car's own road leads towards and has no turn onto. A hairpin is mostly missing for want of
+  // room.
+  Few<SegmentId> banned_to(const Few<Arm>& own, const Few<SegmentId>& ways_out) const {
+    Few<SegmentId> banned;
+    for (const Arm& in : own) {
+      for (const Arm& out : arms_) {
+        const auto leads_there = [&](SegmentId to) { return model_of(map_, to) == out.position.segment; };
+        if (in.leaves() || !out.leaves() || out.junction != in.junction || std::ranges::any_of(ways_out, leads_there))
+          continue;
+        const double cosine = in.direction.east * out.direction.east + in.direction.north * out.direction.north;
+        if (cosine > kHairpinCosine) banned.push_back(out.position.segment);
+      }
+    }
+    return banned;
+  }
+
   // Drops the arms that would take a car past a barrier or a ban. It then keeps its own road, however unlikely, as does
   // one that heads for the junction.
   void keep_those_in_reach(const Snap& snap, Few<Arm>& kept) const {
-    Few<Arm> own;
-    std::ranges::copy_if(arms_, std::back_inserter(own), [&](const Arm& arm) { return is_own(snap, arm); });
+    const Few<Arm> own = own_road_of(snap);
     Few<SegmentId> ways_in = ways_in_of(own);
-    if (!pin_.heading) add_ways_as_near(snap.distance_m, ways_out_of(own, ways_in), ways_in);
-    const Few<SegmentId> ways_out = ways_out_of(own, ways_in);
+    Few<SegmentId> ways_out = ways_out_of(own, ways_in);
+    if (!pin_.heading) {
+      add_ways_as_near(snap.distance_m, ways_out, ways_in);
+      ways_out = ways_out_of(own, ways_in, banned_to(own, ways_out));
+    }
     const auto is_out_of_reach = [&](const Arm& arm) {
       const SegmentId id = arm.position.segment;
       if (arm.leaves()) return !has(ways_out, id);
@@ -220,10 +256,17 @@ class Arms {
                         ends_road,
                         scores_.agreement(step),
                         scores_.right_m(step, from_pin),
-                        scores_.ahead_m(step, from_pin)};
+                        scores_.ahead_m(step, from_pin),
+                        {step.east * step.per_metre, step.north * step.per_metre}};
       add_arm(at, forward);
-      add_arm(at, {forward.opposite, forward.word, ends_road, starts_road, -forward.agreement, -forward.right_m,
-                   -forward.ahead_m});
+      add_arm(at, {forward.opposite,
+                   forward.word,
+                   ends_road,
+                   starts_road,
+                   -forward.agreement,
+                   -forward.right_m,
+                   -forward.ahead_m,
+                   {-forward.direction.east, -forward.direction.north}});
     });
   }
 
@@ -241,7 +284,8 @@ class Arms {
                      WayWord::segment(way.opposite),
                      penalty_m,
                      way.right_m,
-                     std::hypot(way.right_m, beyond_m)});
+                     std::hypot(way.right_m, beyond_m),
+                     way.direction});
     least_penalty_m_ = std::min(least_penalty_m_, penalty_m);
     if (is_short(segment)) join({at.away_cm + segment.length_cm, leaves ? segment.head : segment.tail});
   }

@@ -177,6 +177,21 @@ uint32_t NavigateJob::time_ms(const map::Path& tail) const {
   return std::min<uint64_t>(sum, overlay::kNoPath);
 }
 
+bool NavigateJob::is_sent_on_from(map::Position at) const {
+  map::Snap start{.count = 1, .slots = {at}};
+  map::start_clear_of(map_, costs_.barriers, {.rule = &rule_}, start);
+  return std::ranges::count(start.positions(), at) > 0;
+}
+
+std::optional<size_t> NavigateJob::start_of_way_out() const {
+  if (!map::is_stuck(map_, costs_.barriers, map_.original_of(remainder_.segments.front()))) return std::nullopt;
+  for (size_t at = segments_.size() - remainder_.segments.size(); at-- > 0;) {
+    if (std::ranges::count(map::open_turns(map_, costs_.barriers, segments_[at]), segments_[at + 1]) == 0) break;
+    if (is_sent_on_from({map_.original_of(segments_[at]), map::Position::kEnd})) return at;
+  }
+  return std::nullopt;
+}
+
 bool NavigateJob::must_go_back() const {
   const map::Position driver{map_.original_of(remainder_.segments.front()), remainder_.start_offset};
   const auto is_drivers = [&](uint32_t id) { return map_.original_of(SegmentId{id}) == driver.segment; };
@@ -191,13 +206,12 @@ bool NavigateJob::must_go_back() const {
   if (is_within_junction(segment.length_cm) && std::ranges::count(remainder_.segments, first_of_best) > 0) return false;
   const bool is_at_mouth =
       driver.offset <= map::Position::kEnd / 2 && is_within_junction(map::part_cm(segment, driver.offset));
-  map::Snap start{.count = 1, .slots = {driver}};
-  map::start_clear_of(map_, costs_.barriers, {.rule = &rule_}, start);
-  return is_at_mouth || std::ranges::count(start.positions(), driver) == 0;
+  return is_at_mouth || !is_sent_on_from(driver);
 }
 
 void NavigateJob::measure(v1::Remainder& remainder) {
-  if (must_go_back()) return remainder.set_problem("closed");
+  const std::optional<size_t> way_out = start_of_way_out();
+  if (!way_out && must_go_back()) return remainder.set_problem("closed");
   for (size_t at = 0; at < weights_.size(); ++at) {
     const RegionId region = map_.region_of(remainder_.segments[at]);
     if (regions_.back() != region) regions_.push_back(region);
@@ -209,7 +223,8 @@ void NavigateJob::measure(v1::Remainder& remainder) {
   }
   remainder.set_duration_ms(time_ms(remainder_));
   remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);
-  remainder.set_segments_passed(passed_);
+  // The next call needs that start too.
+  remainder.set_segments_passed(std::min(passed_, way_out.value_or(passed_)));
 }
 
 Result<v1::NavigateResponse> NavigateJob::reply() {

@@ -32,6 +32,10 @@ class NavigateJob {
   // Takes the best route's answer, and makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
   void find_driver(const map::Path& route);
+  // Whether a trip from there would set off forwards, and not turn round or start at a junction behind.
+  bool is_sent_on_from(map::Position at) const;
+  // If the driver is following a way out of a closure: the index of an earlier segment from which it is the one given.
+  std::optional<size_t> start_of_way_out() const;
   // Whether the driver is on a closed road, and is to leave it backwards.
   bool must_go_back() const;
   void measure(v1::Remainder& remainder);

@@ -56,6 +56,7 @@ struct Segment {
     kBridge = 1 << 6,
     kDestinationOnly = 1 << 7,
     kTinyIsland = 1 << 8,
+    kZoneCopy = 1 << 10,
     kNoStopping = 1 << 12
   };
   enum Class : uint8_t { kMotorway = 0, kTrunk = 1, kFerry = 9 };
@@ -100,6 +101,11 @@ class Map {
 
   uint32_t original_of(uint32_t id) const {
     while (segments()[id].flags & Segment::kCopy) --id;
+    return id;
+  }
+
+  uint32_t model_of(uint32_t id) const {
+    while (segments()[id].flags & Segment::kZoneCopy) --id;
     return id;
   }
 
@@ -330,7 +336,7 @@ class Point {
           std::cout << ",[],[]," << (junction == first) << ',' << is_link << ',' << line_m << ',' << original << ",[";
           const char* comma = "";
           for (const Turn& turn : map.turns_of(id)) std::cout << std::exchange(comma, ",") << turn.to;
-          std::cout << "]]";
+          std::cout << "]," << map.model_of(id) << ",[" << forward.x << ',' << forward.y << "]]";
         }
       }
     }

@@ -1,6 +1,7 @@
 """The promise that a point is placed as docs/snapping.md says."""
 
 from itertools import product
+from operator import mul
 from typing import NamedTuple
 
 from closure_rules import surveys
@@ -17,6 +18,7 @@ CENTRE_LINE_M = 0.5
 JUNCTION_M = 6
 LIKELY_ARM_M = 10
 AS_NEAR_M = 2
+HAIRPIN_COSINE = -0.766
 MOST_POSITIONS = 16
 LAST_OFFSET = 65535
 
@@ -46,6 +48,10 @@ class Candidate(NamedTuple):
     line_m: float = 0
     original: int = None
     turns: tuple = ()
+    # What it stands for if it is a zone's copy, and else itself.
+    model: int = None
+    # Of driving at the junction, with a length of 1.
+    direction: tuple = (0, 0)
 
     @property
     def doubt_along_m(self):
@@ -56,7 +62,7 @@ class Candidate(NamedTuple):
         return position.get("segment", 0) == self.segment and off_m <= self.doubt_along_m
 
 
-def ways_out(arms, own, has_heading, as_near_m):
+def ways_out(arms, own, has_heading, as_near_m, hairpin_cosine):
     """The segments that a car can get onto within a junction, if it is on its `own` arms."""
     ways_in = {arm.segment: arm for arm in arms if arm.share and not arm.is_copy}
     original = {arm.segment: arm.original for arm in arms}
@@ -71,10 +77,11 @@ def ways_out(arms, own, has_heading, as_near_m):
                     if way.is_link and way not in entered:
                         entered.append(way)
 
-    def ahead(ways):
-        found = [arm.segment for arm in own if not arm.share] + [to for way in ways for to in way.turns]
+    def ahead(ways, banned=()):
+        found = [arm.segment for arm in own if not arm.share]
+        found += [to for way in ways for to in way.turns if to not in banned]
         for segment in found:
-            found += [to for to in links[segment].turns if to not in found] if segment in links else []
+            found += [to for to in links[segment].turns if to not in [*found, *banned]] if segment in links else []
         return set(found)
 
     faces_both_ways = {arm.road for arm in own if arm.share} & {arm.road for arm in own if not arm.share}
@@ -83,7 +90,14 @@ def ways_out(arms, own, has_heading, as_near_m):
     if has_heading:
         return ahead(taken)
     as_near = [way for way in ways_in.values() if way.is_first and way.line_m <= as_near_m]
-    return ahead(taken + [way for way in as_near if not ahead(taken).isdisjoint(way.turns)])
+    lawful = ahead(taken) | {arm.model for arm in arms if arm.segment in ahead(taken)}
+    banned = [
+        out.segment
+        for way, out in product(own, arms)
+        if way.share and out.is_first and not (out.share or out.is_copy or out.segment in lawful)
+        if sum(map(mul, way.direction, out.direction)) > hairpin_cosine
+    ]
+    return ahead(taken + [way for way in as_near if not ahead(taken).isdisjoint(way.turns)], banned)
 
 
 class Snap:
@@ -104,6 +118,9 @@ class Snap:
 
     def is_at_the_edge_of_its_radius(self):
         return any(each.distance_m > self._radius_m - DOUBT_M for each in self.candidates)
+
+    def is_at_a_junction(self):
+        return all(position.get("offset", 0) in (0, LAST_OFFSET) for position in self.positions)
 
     def outcomes(self, winner):
         """The sets of places that the point may get if the winner wins: one, unless a threshold is in doubt."""
@@ -135,13 +152,16 @@ class Snap:
             yield kept
 
     def _in_reach(self, likely, rows, winner):
-        """What a source keeps of a junction's likely arms, whether its road has won alone or in a tie."""
+        """What a source keeps of a junction's likely arms. Of roads that tie, it is on one."""
         arms, has_heading = [Candidate(*row) for row in rows], self.point.get("heading", -1) != -1
-        ties = [each for other in self.winners for each in max(self._outcomes_on_road(other), key=len)]
+        same_road = [other for other in self.winners if other.road == winner.road]
+        ties = [each for other in same_road for each in max(self._outcomes_on_road(other), key=len)]
         for places, doubt_m in product([*self._outcomes_on_road(winner), ties], (-DOUBT_M, DOUBT_M)):
             sides = {(each.segment, each.share > 0.5) for each in places}
             own = [arm for arm in arms if arm.is_first and (arm.segment, bool(arm.share)) in sides]
-            onto = ways_out(arms, own, has_heading, winner.distance_m + AS_NEAR_M + doubt_m)
+            onto = ways_out(
+                arms, own, has_heading, winner.distance_m + AS_NEAR_M + doubt_m, HAIRPIN_COSINE + doubt_m / 100
+            )
             kept = [arm for arm in likely if onto.issuperset(arm.turns if arm.share else [arm.segment])]
             arriving = [arm for arm in own if arm.share and has_heading]
             loops = {arm.segment for arm in arriving if not arm.is_link}
@@ -223,6 +243,8 @@ def points_get_all_their_positions(record, _):
             has_all = False
             for winner in snap.winners:
                 ties = [each for each in snap.winners if abs(each.score_m - winner.score_m) < EXACT_TIE_M]
+                # At a junction, a source is on one of them.
+                ties = [winner] if not snap.is_target and snap.is_at_a_junction() else ties
                 roads = {each.road for each in ties}
                 has_all |= roads == {each.road for each in ties if snap.has_all_of(each)}
             yield case(has_all, snap.call.sent, *snap.evidence())

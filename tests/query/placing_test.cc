@@ -11,6 +11,7 @@
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/check/answers.h"
@@ -206,6 +207,21 @@ TEST_F(Placing, ABollardStopsDriversAndWaypointsButNoRider) {
   EXPECT_NEAR(traffic.metres({east_bank, at(496, 0)}), 650, 1);
 }
 
+TEST_F(Placing, ADriverExactlyAtABollardIsOnOneSideOfIt) {
+  two_banks();
+  bollard = {500, 0};
+  way({{0, 0}, *bollard, {1000, 0}});
+  Traffic traffic = closing({});
+  EXPECT_GT(traffic.metres({at(500, 0, kEast), east_bank}), kRoundM);
+  EXPECT_GT(traffic.metres({at(500, 0, kWest), west_bank}), kRoundM);
+  for (const double north_m : {0, 3}) {
+    const auto [nearer, further] =
+        std::minmax({traffic.metres({at(500, north_m), east_bank}), traffic.metres({at(500, north_m), west_bank})});
+    EXPECT_LT(nearer, 1000);
+    EXPECT_GT(further, kRoundM);
+  }
+}
+
 TEST_F(Placing, ADriverAtTheStopLineObeysABanWhetherItIsFixedOrTimed) {
   grid({-400, 0}, 5, 5);
   const int from = way({{0, 0}, {500, 0}}), to = way({{500, 0}, {1000, 0}});
@@ -225,12 +241,38 @@ TEST_F(Placing, ADriverAtTheStopLineObeysABanWhetherItIsFixedOrTimed) {
     }
   }
   EXPECT_NEAR(free.metres({at(503, 0, kEast), at(500, 100)}), 100, 1);
+  EXPECT_GT(fixed.metres({at(500, 0, kEast), at(600, 0)}), 1000);
+  for (Traffic* traffic : {&timed, &fixed}) {
+    EXPECT_GT(traffic->metres({at(499, 0), at(600, 0)}), 1000);
+    EXPECT_NEAR(traffic->metres({at(499, 0), at(500, 100)}), 100, 1);
+  }
+}
+
+TEST_F(Placing, ADriverWithNoHeadingAtTheStopLineObeysABanOnAHairpin) {
+  grid({-400, 0}, 5, 5);
+  const int from = way({{0, 0}, {500, 0}}), to = way({{500, 0}, {100, -100}}, one_way);
+  way({{500, 0}, {500, 400}, {0, 400}});
+  way({{500, 0}, {1000, 0}});
+  way({{100, -100}, {0, -100}, {0, 0}});
+  ban(from, "node", node({500, 0}), to);
+  Traffic traffic = closing({});
+  EXPECT_GT(traffic.metres({at(496, 0), at(400, -25)}), 500);
+  test::expect_known_bug("exact-hairpin-ban-without-heading", traffic.metres({at(499, 0), at(400, -25)}) > 500);
 }
 
 TEST_F(Placing, ADriverAtTheEndOfAClosedRoadMayTakeAnyTurn) {
   two_banks();
   Traffic traffic = closing({way({{0, 0}, {1000, 0}}, one_way)});
   EXPECT_NEAR(traffic.metres({at(997, 0, kEast), at(1000, 50)}), 50, 1);
+}
+
+// The side road is too near the bank for a U-turn.
+TEST_F(Placing, ADriverInAClosureTurnsRoundAtASideRoadThatLeadsNowhere) {
+  two_banks();
+  way({{28, 0}, {28, -200}}, one_way);
+  Traffic traffic = closing({way({{0, 0}, {28, 0}}), way({{28, 0}, {1000, 0}})});
+  EXPECT_GT(traffic.metres({at(15, 0, kEast), east_bank}), kRoundM);
+  EXPECT_GT(traffic.metres({at(25, 0, kEast), east_bank}), kRoundM);
 }
 
 TEST_F(Placing, ADriverWhoComesToAJunctionByAPrivateRoadOrALoopMayTakeAnyTurn) {
@@ -305,6 +347,43 @@ TEST_F(Placing, NavigateTurnsBackADriverAtTheMouthOfAClosureButNotOneDeepInIt) {
   }
 }
 
+// The only way out of a one-way street is the closed side of a two-way one, whose other side leads to open roads.
+TEST_F(Placing, NavigateLeavesADriverOnTheWayOutThatItGave) {
+  two_banks();
+  const int first = way({{0, 0}, {300, 0}}, one_way);
+  way({{300, 0}, {400, 0}});
+  way({{400, 0}, {1000, 0}});
+  ban(first, "node", node({300, 0}), way({{300, 0}, {300, 100}, {0, 100}}, one_way));
+  const map::Map map = build();
+  std::vector<SegmentId> closed;
+  for (const SegmentId id : map.segments()) {
+    const int64_t osm_way = map.road(map.segment(id).road).osm_way;
+    if (osm_way == first || (osm_way == first + 1 && !map.segment(id).has(map::Segment::kReversed)))
+      closed.push_back(id);
+  }
+  Traffic traffic{map, closed};
+  v1::RouteResponse route = traffic.route({at(200, 0, kEast), east_bank});
+  for (const double x : {250, 303, 320, 350, 390, 500}) {
+    const v1::NavigateResponse reply = traffic.navigate(route, at(x, 0, kEast), east_bank);
+    EXPECT_EQ(reply.current().problem(), "") << x;
+    EXPECT_FALSE(reply.change_route()) << x;
+    route.mutable_segments()->erase(route.segments().begin(),
+                                    route.segments().begin() + reply.current().segments_passed());
+  }
+  EXPECT_EQ(route.segments_size(), traffic.route({at(500, 0, kEast), east_bank}).segments_size());
+}
+
+TEST_F(Placing, NavigateTurnsBackADriverWhoHasPassedAShortFirstPieceOfAClosure) {
+  two_banks();
+  const int first = way({{0, 0}, {10, 0}}, one_way), second = way({{10, 0}, {1000, 0}}, one_way);
+  v1::RouteResponse route = closing({}).route({at(-50, 0, kEast), east_bank});
+  Traffic traffic = closing({first, second});
+  for (int left_out = 0; left_out < 3; ++left_out) {
+    EXPECT_EQ(traffic.navigate(route, at(20, 0, kEast), east_bank).current().problem(), "closed") << left_out;
+    route.mutable_segments()->erase(route.segments().begin());
+  }
+}
+
 // A car that has come along the first 200 m may not turn south at 400 m.
 class PlacingOnAViaWay : public Placing {
  protected:
@@ -333,6 +412,7 @@ TEST_F(PlacingOnAViaWay, TheBanHoldsAtTheJunctionsAtBothItsEnds) {
   const v1::Point goal = at(425, -55);
   const v1::RouteResponse route = traffic.route({at(190, 0, kEast), goal});
   EXPECT_NEAR(traffic.metres({at(197, 0, kEast), goal}), route.distance_m() - 10, 1);
+  EXPECT_EQ(traffic.metres({at(199, 0), goal}), traffic.metres({at(196, 0), goal}));
 
   const v1::Point beyond = at(500, 0);
   const v1::RouteResponse on = traffic.route({at(100, 0, kEast), beyond});
@@ -408,8 +488,8 @@ int64_t thread_ns() {
   return used.tv_sec * 1'000'000'000 + used.tv_nsec;
 }
 
-// Counts processor time, so a busy machine does not matter. The ratio is under 2, and would be 500 with a pass for
-// each.
+// The ratio is under 2, and would be 500 with a pass for each. Even processor time grows while a virtual machine is
+// held up, so each side is the least of several.
 TEST(RandomPlacing, PickupsInAClosedCityCostOnePassOverItsRoads) {
   const map::Map map = test::make_map(test::grid_network(150, 150, 40));
   const auto all_cut_off = [&] {
@@ -428,7 +508,12 @@ TEST(RandomPlacing, PickupsInAClosedCityCostOnePassOverItsRoads) {
     }
     return thread_ns() - start;
   };
-  EXPECT_LT(ns_for(500), 50 * ns_for(1));
+  const auto least_ns_for = [&](int pickups) {
+    int64_t least = INT64_MAX;
+    for (int trial = 0; trial < 5; ++trial) least = std::min(least, ns_for(pickups));
+    return least;
+  };
+  EXPECT_LT(least_ns_for(500), 50 * least_ns_for(1));
 }
 
 // What a thread remembers of one closure must not outlast it.
