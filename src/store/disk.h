@@ -46,6 +46,8 @@ class Disk {
     bool lost_writes = false;
     // Changes when the table's files are copied, and else never. A volume's snapshot keeps it.
     uint64_t place = 0;
+    // When the table was made, or last copied. 0 if the file system does not say.
+    int64_t placed_unix_ms = 0;
     std::vector<File> files;
   };
 

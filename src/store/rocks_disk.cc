@@ -168,7 +168,8 @@ class RocksDisk final : public Disk {
       status = status.ok() ? sync_folder(folder) : status;
     if (!status.ok()) return error(Code::kUnavailable, "{}", status.ToString());
 
-    Opened opened{.lost_writes = table->lost_writes(), .place = table->place()};
+    Opened opened{
+        .lost_writes = table->lost_writes(), .place = table->place(), .placed_unix_ms = table->placed_unix_ms()};
     for (const auto& file : listed) opened.files.push_back({file.name, file.size_bytes});
     table_ = std::move(table);
     return opened;

@@ -11,6 +11,7 @@
 #include <atomic>
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "net/loop_thread.h"
 #include "support/temp_dir.h"
@@ -254,6 +255,19 @@ TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {
   fs::rename(folder_ / "table", folder_ / "moved");
   fs::copy(folder_ / "moved", folder_ / "table");
   EXPECT_NE(value_or_fail(try_to_open()).place, place);
+}
+
+TEST_F(RocksDiskTest, SaysWhenItsFilesWereLastCopied) {
+  const int64_t made = value_or_fail(try_to_open()).placed_unix_ms;
+  if (made == 0) GTEST_SKIP() << "this file system keeps no times of birth";
+  EXPECT_NEAR(made, unix_now_ms(), to_ms(10min));
+  std::this_thread::sleep_for(50ms);
+  put("A");
+  EXPECT_EQ(value_or_fail(try_to_open()).placed_unix_ms, made);
+  disk_.reset();
+  fs::rename(folder_ / "table", folder_ / "moved");
+  fs::copy(folder_ / "moved", folder_ / "table");
+  EXPECT_GT(value_or_fail(try_to_open()).placed_unix_ms, made);
 }
 
 TEST_F(RocksDiskTest, SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded) {

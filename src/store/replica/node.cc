@@ -190,7 +190,7 @@ net::Task<std::optional<uint64_t>> Node::survey() {
   }
   roster_.merge(verdict.roster);
   // The calendar and the random part keep apart two starts that know nothing of each other. Neither has to be right.
-  const uint64_t calendar = static_cast<uint64_t>(std::max<int64_t>(scope_.loop().unix_ms(), 0)) << 16;
+  const uint64_t calendar = epoch_at(scope_.loop().unix_ms());
   co_return std::max({roster_.epoch(), verdict.remembered.epoch, calendar}) + 1 + random_.below(1 << 16);
 }
 

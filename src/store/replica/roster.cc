@@ -7,6 +7,12 @@ namespace {
 
 constexpr int kRememberedStarts = 6;
 
+bool is_copied(const pb::Roster& stored, const Disk::Opened& opened) {
+  if (stored.place() != 0) return stored.place() != opened.place;
+  // Releases up to 0.5.0 stored no place. Files that are younger than their last start have been copied since.
+  return epoch_at(opened.placed_unix_ms) > progress_in(stored, member_at(stored.url())).epoch;
+}
+
 }  // namespace
 
 Progress progress_in(const pb::Roster& roster, MemberId member) {
@@ -24,7 +30,7 @@ net::Task<> Roster::load(const Disk::Opened& opened) {
   if (!stored.ParseFromString(rows[0].value))
     co_return storage_.fail({Code::kDataLoss, "the list of members is malformed"});
 
-  const bool is_copy = stored.place() != 0 && stored.place() != place_;
+  const bool is_copy = is_copied(stored, opened);
   if (opened.lost_writes) spdlog::warn("store: the disk has lost writes that were synced");
   if (is_copy) spdlog::warn("store: the data folder is a copy, and may be an old one");
   if (opened.lost_writes || is_copy) {

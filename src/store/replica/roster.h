@@ -17,6 +17,9 @@ struct Progress {
   uint64_t sequence = 0;
 };
 
+// A start at this time takes a higher epoch.
+inline uint64_t epoch_at(int64_t unix_ms) { return static_cast<uint64_t>(std::max<int64_t>(unix_ms, 0)) << 16; }
+
 Progress progress_in(const pb::Roster& roster, MemberId member);
 
 // A restarted writer announces that it acknowledged nothing beyond `last` before its start `epoch`. `last` is settled.

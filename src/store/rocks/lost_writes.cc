@@ -38,6 +38,7 @@ Status SyncMark::open(const std::filesystem::path& path) {
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0)
     return Status::IOError(path.string(), std::generic_category().message(errno));
   place_ = mix64(mix64(mix64(facts.stx_ino) ^ facts.stx_btime.tv_sec) ^ facts.stx_btime.tv_nsec) | 1;
+  born_unix_ms_ = facts.stx_btime.tv_sec * 1000 + facts.stx_btime.tv_nsec / 1'000'000;
   return status;
 }
 

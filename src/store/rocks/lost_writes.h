@@ -22,11 +22,14 @@ class SyncMark {
   rocksdb::Status write(uint64_t sequence);
   // A hash of the file's inode number and time of birth, which no copy of it has. Never 0.
   uint64_t place() const { return place_; }
+  // 0 if the file system does not say.
+  int64_t born_unix_ms() const { return born_unix_ms_; }
 
  private:
   std::unique_ptr<rocksdb::RandomRWFile> file_;
   uint64_t sequence_ = 0;
   uint64_t place_ = 0;
+  int64_t born_unix_ms_ = 0;
 };
 
 // Every write adds a row, its link, to each column family and deletes the link before it. Where writes are missing, as

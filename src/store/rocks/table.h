@@ -21,6 +21,7 @@ class Table {
   // Whether synced writes are missing. It is said again at each opening, until the next write.
   bool lost_writes() const;
   uint64_t place() const { return mark_.place(); }
+  int64_t placed_unix_ms() const { return mark_.born_unix_ms(); }
 
   // After one has failed, all do.
   rocksdb::Status write(const std::vector<Disk::Change>& changes);

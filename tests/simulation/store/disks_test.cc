@@ -2,6 +2,7 @@
 #include "simulation/store/story.h"
 #include "store/admin.h"
 #include "store/cluster_finder.h"
+#include "store/replica/storage.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -196,6 +197,36 @@ TEST_F(DiskStory, ACopiedFolderWaitsForThePeerThatKnowsBetter) {
     wait(20s);
     EXPECT_FALSE(counts(kB) || counts(kC));
   }
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kB));
+  EXPECT_TRUE(cluster_->disk_holds(kB, receipt));
+}
+
+TEST_F(DiskStory, AFolderOfAnEarlierReleaseWaitsOnlyIfItIsACopy) {
+  const auto placed_at = [](FaultyDisk::Contents contents, int64_t unix_ms) {
+    store::pb::Roster roster = roster_on(contents);
+    roster.clear_place();
+    contents.table[store::keys::make(store::keys::kRoster)] =
+        std::make_shared<const std::string>(roster.SerializeAsString());
+    contents.placed_unix_ms = unix_ms;
+    return contents;
+  };
+  const int64_t made = machine(kA).unix_ms() - to_ms(1min);
+  wait(1s);
+  cut_all_power();
+  const FaultyDisk::Contents backup = placed_at(disk(kB), machine(kB).unix_ms());
+  for (const size_t node : {kA, kB, kC}) disk(node) = placed_at(disk(node), made);
+  machine(kA).start();
+  machine(kB).start();
+  ASSERT_TRUE(comes_to_serve(kB));
+  const Receipt receipt = append(kB);
+
+  cut_all_power();
+  cluster_->replace_disk(kB, backup);
+  machine(kB).start();
+  machine(kC).start();
+  wait(20s);
+  EXPECT_FALSE(counts(kB) || counts(kC));
   machine(kA).start();
   ASSERT_TRUE(comes_to_serve(kB));
   EXPECT_TRUE(cluster_->disk_holds(kB, receipt));

@@ -30,7 +30,8 @@ void FaultyDisk::open(bool afresh, Done<Opened> done) {
   table_queue_end_ = std::max(table_queue_end_, file_queue_end_);
   enqueue(table_queue_end_, std::move(done), [this, afresh]() -> Result<Opened> {
     if (afresh) contents_ = {.files = contents_.files};
-    Opened opened{.lost_writes = contents_.lost_writes, .place = contents_.place};
+    Opened opened{
+        .lost_writes = contents_.lost_writes, .place = contents_.place, .placed_unix_ms = contents_.placed_unix_ms};
     for (const auto& [name, bytes] : contents_.files) opened.files.push_back({name, bytes->size()});
     return opened;
   });

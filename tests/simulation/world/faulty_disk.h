@@ -22,6 +22,7 @@ class FaultyDisk final : public store::Disk {
     bool lost_writes = false;
     // Copying the files changes it, and a snapshot of the volume does not.
     uint64_t place = 1;
+    int64_t placed_unix_ms = 0;
   };
 
   explicit FaultyDisk(World& world) : world_(world) {}
