@@ -29,6 +29,17 @@ Result<> check_room(const pb::OverrideTable& table, std::string_view name) {
                kMaxOverrides);
 }
 
+// Removing names that nobody has set must leave room for new overrides.
+Result<> check_names(const pb::OverrideTable& table, const pb::Override& change) {
+  const size_t names = table.overrides_size();
+  const size_t most = kMaxOverrideNames - (snapshot::is_active(change) ? 0 : kMaxOverrides);
+  if (names < most || snapshot::find_override(table, change.about().name()) != nullptr) return {};
+  return tl::unexpected{Error{
+      Code::kResourceExhausted,
+      fmt::format("nothing is changed: {} names of overrides are in use or have lately ended; try again later", names),
+      20s}};
+}
+
 Result<> check_version(const pb::OverrideTable& table, const pb::Override& change) {
   if (change.version() <= table.refused_through()) {
     return error(Code::kFailedPrecondition,
@@ -149,7 +160,8 @@ net::Task<Result<>> OverrideDesk::number(pb::Override& change, const Request& re
   if (!version) co_return error_of(version);
   change.set_version(*version);
   change.set_request_hash(hash64(request.SerializeAsString()));
-  co_return check_version(book_.last_read()->overrides(), change);
+  const pb::OverrideTable& table = book_.last_read()->overrides();
+  co_return check_version(table, change).and_then([&] { return check_names(table, change); });
 }
 
 net::Task<Result<OrderBook::Orders>> OverrideDesk::store_within_limit(const pb::Order& change) {

@@ -12,6 +12,8 @@ namespace kestrel::ingest {
 
 // Each is listed in every manifest.
 constexpr size_t kMaxOverrides = 2'000;
+// So are the names of those that have lately ended or been removed. This counts both.
+constexpr size_t kMaxOverrideNames = 6'000;
 
 // Serves SetOverride, RemoveOverride and ListOverrides.
 //
