@@ -16,6 +16,8 @@ constexpr Duration kReadPause = 10ms;
 // Only a snapshot ends overrides and forgets names, so a read builds on earlier ones for no longer than this.
 constexpr Duration kKeepReadsFor = 30s;
 constexpr Duration kRefusalPeriod = 20s;
+// A voter that is back has entered by then what the others lacked.
+constexpr Duration kRescueTime = 3min;
 
 // Releases up to 0.5.0 stored no draws, so their versions stand only in the orders.
 uint64_t highest_version(const pb::Manifest& orders) {
@@ -147,15 +149,20 @@ void OrderBook::settle(const Result<Orders>& outcome, Instant asked_by) {
 }
 
 // The first step towards forgetting the names of overrides that have ended. The publisher takes the second.
+//
+// A voter that is away may be on the other side of a fork (override_rescue.h), and the two tables can be merged only as
+// far as neither has forgotten a name.
 net::Task<> OrderBook::refuse_old_versions() {
-  while (true) {
+  for (Instant incomplete_at = scope_.now();;) {
     co_await scope_.sleep(kRefusalPeriod);
+    if (!replica_.status()->hears_all) incomplete_at = scope_.now();
+    const size_t spared = scope_.now() - incomplete_at < kRescueTime ? kSparedNames : 0;
     const Result<snapshot::SnapshotPtr> known = newest_snapshot();
     const std::optional<snapshot::Calendar::Bounds> now = calendar_.bounds();
     if (!known || !now) continue;
     const pb::OverrideTable& table = (*known)->manifest.overrides();
     pb::Order notice;
-    notice.set_refused_through(snapshot::newest_stale_version(table, now->earliest_ms));
+    notice.set_refused_through(snapshot::newest_stale_version(table, now->earliest_ms, spared));
     if (notice.refused_through() > table.refused_through()) co_await append(notice);
   }
 }

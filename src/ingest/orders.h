@@ -14,6 +14,9 @@
 
 namespace kestrel::ingest {
 
+// How many names of ended overrides are kept while a voter is away.
+constexpr size_t kSparedNames = 1'000;
+
 // Of two orders, the one with the higher version wins, whichever arrives first. A version is drawn once, before its
 // order is sent anywhere, and a draw is itself stored on a majority. So it is above that of every order given before,
 // even of one that is still on its way. Serves DrawVersion.

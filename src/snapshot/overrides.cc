@@ -138,12 +138,13 @@ size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_nam
   return names.size() - names.count(but_for_name);
 }
 
-uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms) {
+uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms, size_t spared) {
   const int64_t stale_before = unix_ms - kKeepNamesMs;
-  uint64_t newest = 0;
+  std::vector<uint64_t> stale;
   for (const pb::Override& entry : table.overrides()) {
-    if (!is_active(entry) && entry.about().expires_unix_ms() < stale_before) newest = std::max(newest, entry.version());
+    if (!is_active(entry) && entry.about().expires_unix_ms() < stale_before) stale.push_back(entry.version());
   }
+  uint64_t newest = stale.size() > spared ? stale[stale.size() - spared - 1] : 0;
   for (const pb::OverrideClaim& claim : table.claims()) {
     if (claim.unix_ms() < stale_before) newest = std::max(newest, claim.version());
   }

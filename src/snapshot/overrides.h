@@ -59,7 +59,8 @@ size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_nam
 // Ends the overrides whose time is up. Their names are kept, to outvote earlier changes that come late.
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms);
 // The highest version among the names and claims that have been kept for long enough. 0 if there are none.
-uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms);
+// The newest `spared` of those names do not count.
+uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms, size_t spared = 0);
 // Forgets the names and claims up to a version, and passes over such changes from now on. Call it only once every one
 // that can ever be acknowledged has been entered.
 void void_versions(pb::OverrideTable& table, uint64_t through);

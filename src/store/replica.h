@@ -27,6 +27,8 @@ struct ReplicaStatus {
   // Tells this store from any other. 0 until the node knows its cluster.
   uint64_t cluster = 0;
   bool hears_majority = false;
+  // Every voter answers, and counts.
+  bool hears_all = false;
   // The ingest nodes' URLs, sorted. Empty until the node knows its cluster.
   std::vector<std::string> members;
   // Those of them that have a vote, in the old set or the new one during a change. Learners have none.

@@ -26,6 +26,7 @@ void History::check_order(const snapshot::Snapshot& snapshot) {
   const store::Manifest stored = snapshot::to_stored(snapshot.manifest);
   const auto held = manifests_.emplace(stored.id, stored).first;
   EXPECT_TRUE(held->second == stored) << "snapshot " << stored.id << " has two meanings";
+  if (may_fork_) return;
   EXPECT_TRUE(held == manifests_.begin() || stored.follows(std::prev(held)->second)) << stored.id;
   EXPECT_TRUE(std::next(held) == manifests_.end() || std::next(held)->second.follows(stored)) << stored.id;
 }
@@ -39,7 +40,7 @@ void History::check_ages(const snapshot::Snapshot& snapshot, const simulation::M
       EXPECT_LE(to_ms(heard_by.true_time_of(*fixes_as_of) - latest_fixes_), to_ms(kCalendarError))
           << "region " << region.value << " claims later fixes than were sent";
     }
-    if (!complete_as_of) continue;
+    if (!complete_as_of || may_fork_) continue;
     const store::Coverage coverage{snapshot.seal(region).coverage()};
     const auto is_missing = [&, complete = heard_by.true_time_of(*complete_as_of)](const Batch& batch) {
       return batch.acknowledged < complete && !coverage.covers(batch.receipt.stored);

@@ -17,6 +17,8 @@ class History {
   // Fixes bear the time at which they are sent, unless the feed is late.
   void note_sent(Instant fixes_taken) { latest_fixes_ = std::max(latest_fixes_, fixes_taken); }
   void note_snapshot(const snapshot::Snapshot& snapshot, const simulation::Machine& heard_by);
+  // From now on snapshots may lack batches, as a majority has gone back in time.
+  void allow_fork() { may_fork_ = true; }
 
   size_t acknowledged() const { return batches_.size(); }
   size_t snapshots() const { return manifests_.size(); }
@@ -36,6 +38,7 @@ class History {
   std::vector<Batch> batches_;
   Instant latest_fixes_ = Instant::min();
   std::map<SnapshotId, store::Manifest> manifests_;
+  bool may_fork_ = false;
 };
 
 }  // namespace kestrel::ingest

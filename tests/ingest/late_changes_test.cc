@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/methods.h"
+#include "ingest/orders.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
@@ -89,15 +90,48 @@ TEST_F(LateChanges, ARemovedOverrideStaysRemovedAfterItsNameIsForgotten) {
     cut_off(0);
     world_.run_for(10s);
     ASSERT_TRUE(call(1, client::kRemoveOverride, removal("works")));
+    // While a node is away, it takes that many later names to have one forgotten.
+    for (size_t other = 0; other < kSparedNames; ++other) {
+      net::call(*cluster_.query, cluster_.ingest[1]->url(), client::kRemoveOverride, removal(std::to_string(other)),
+                10s, [](const auto&) {});
+    }
     world_.run_for(4min);
-    ASSERT_THAT(table().overrides(), IsEmpty());
+    ASSERT_EQ(snapshot::find_override(table(), "works"), nullptr);
 
     world_.network().mend_all();
     world_.run_for(20s);
     EXPECT_THAT(call(2, client::kSetOverride, request).error().message, HasSubstr("too long ago"));
     world_.run_for(10s);
-    ASSERT_THAT(table().overrides(), IsEmpty());
+    ASSERT_EQ(snapshot::find_override(table(), "works"), nullptr);
   }
+  world_.run_for(4min);
+  EXPECT_THAT(table().overrides(), IsEmpty());
+}
+
+TEST_F(LateChanges, ThoseThatAVolumesSnapshotLacksComeBackAfterALongTime) {
+  for (const char* name : {"removed before", "removed after"})
+    ASSERT_TRUE(call(0, client::kSetOverride, closure(name)));
+  world_.run_for(10s);
+  cluster_.ingest[2]->cut_power();
+  const simulation::FaultyDisk::Contents volume = cluster_.disks[1].contents();
+  world_.run_for(10s);
+  ASSERT_TRUE(call(0, client::kRemoveOverride, removal("removed before")));
+  for (const char* name : {"works", "set before"}) ASSERT_TRUE(call(0, client::kSetOverride, closure(name)));
+  world_.run_for(10min);
+
+  cluster_.history.allow_fork();
+  for (const size_t node : {0, 1}) cluster_.ingest[node]->cut_power();
+  cluster_.disks[1].contents() = volume;
+  for (const size_t node : {1, 2}) cluster_.ingest[node]->start();
+  world_.run_for(30s);
+  for (const char* name : {"removed after", "set before"}) ASSERT_TRUE(call(1, client::kRemoveOverride, removal(name)));
+  world_.run_for(10min);
+
+  cluster_.ingest[0]->start();
+  world_.run_for(5min);
+  ASSERT_EQ(table().overrides_size(), 1);
+  EXPECT_EQ(table().overrides(0).about().name(), "works");
+  EXPECT_TRUE(is_closed());
 }
 
 // Its version is about to be given up, because a name with a later one is being forgotten.

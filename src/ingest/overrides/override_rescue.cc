@@ -43,7 +43,13 @@ net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
   if (!noted) co_return noted;
 
   for (const pb::Override& entry : manifest->overrides().overrides()) {
-    if (snapshot::is_outvoted((*present)->overrides(), entry)) continue;
+    if (snapshot::is_outvoted((*present)->overrides(), entry)) {
+      if (snapshot::is_active(entry) && !snapshot::find_override((*present)->overrides(), entry.about().name())) {
+        spdlog::error("override '{}' is not entered again, as a later removal may have been forgotten",
+                      entry.about().name());
+      }
+      continue;
+    }
     const Result<> ordered = co_await order_again(entry, manifest->map());
     if (!ordered) co_return ordered;
   }

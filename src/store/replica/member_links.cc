@@ -66,6 +66,11 @@ Instant MemberLinks::quorum_heard() const {
   });
 }
 
+bool MemberLinks::hears_all_voters() const {
+  return std::ranges::all_of(roster_.membership().all_voters(),
+                             [this](const Member& voter) { return is_up(voter.id) && view_of(voter.id).counts; });
+}
+
 Position MemberLinks::held_by_quorum(MemberId writer, uint64_t epoch) const {
   return roster_.membership().reached_by_quorum<Position>([&](MemberId member) {
     const Peer peer = view_of(member);

@@ -53,6 +53,7 @@ class MemberLinks {
   // The latest time since which a whole quorum has spoken.
   Instant quorum_heard() const;
   bool hears_quorum() const { return quorum_heard() > scope_.now() - kSilence; }
+  bool hears_all_voters() const;
   // The highest position in one epoch of a log that a quorum has synced. A copy that has moved on to a later epoch may
   // have left the end of this one out, so it is not counted.
   Position held_by_quorum(MemberId writer, uint64_t epoch) const;

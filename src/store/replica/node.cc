@@ -332,6 +332,7 @@ void Node::report_status() {
       .state = state(),
       .cluster = roster_.cluster(),
       .hears_majority = phase_ >= Phase::kJoining && peers_.hears_quorum(),
+      .hears_all = phase_ == Phase::kCounting && peers_.hears_all_voters(),
       .members = urls_of(roster_.membership().everyone()),
       .voters = urls_of(roster_.membership().all_voters()),
       .backlog = logs_.backlog(),
