@@ -153,6 +153,14 @@ class PythonTransport(unittest.TestCase):
         caller.join()
         self.assertEqual(os.waitpid(child, 0)[1], 0)
 
+    def test_a_slow_first_attempt_still_wins_after_the_next_has_begun(self):
+        slow, other = self.serve(), self.serve()
+        slow.all_here = other.all_here = threading.Barrier(2)
+        other.replies = [(401, "")]
+        reply = self.transport_to(slow, other).call("Matrix", {"together": True}, 8)
+        self.assertIn("port", reply)
+        self.assertEqual(len(slow.connections), 1)
+
     def test_the_timeout_ends_a_reply_that_trickles_in(self):
         with self.assertRaisesRegex(KestrelError, "^deadline_exceeded: "):
             self.transport_to(self.serve(Trickler)).call("Matrix", {}, 0.3)

@@ -4,9 +4,7 @@ import http.client
 import io
 import socket
 import ssl
-import threading
 import time
-from concurrent.futures import Future
 from typing import Any
 from urllib.parse import SplitResult
 
@@ -61,22 +59,7 @@ class Connection:
     """For one thread at a time. Close it after any exception."""
 
     def __init__(self, url: SplitResult, tls: ssl.SSLContext | None, deadline: float) -> None:
-        opened: Future[socket.socket] = Future()
-
-        def connect() -> None:
-            try:
-                opened.set_result(_connect(url, tls, deadline))
-            except OSError as failure:
-                opened.set_exception(failure)
-
-        # Looking a name up takes no timeout, so it can only be left behind.
-        thread = threading.Thread(target=connect, daemon=True)
-        thread.start()
-        thread.join(deadline - time.monotonic())
-        if not opened.done():
-            opened.add_done_callback(lambda late: None if late.exception() else late.result().close())
-            raise TimeoutError("timed out")
-        self._socket = opened.result()
+        self._socket = _connect(url, tls, deadline)
         self._host = url.netloc
 
     def post(

@@ -3,7 +3,9 @@
 import contextlib
 import http.client
 import json
+import math
 import os
+import queue
 import random
 import ssl
 import threading
@@ -53,6 +55,18 @@ class KestrelError(Exception):
 
 class _BrokenOff(KestrelError):
     """The request was sent, and no reply came."""
+
+
+Outcomes = queue.SimpleQueue[tuple[int, Json | KestrelError]]
+
+
+def _telling(cause: KestrelError, failures: list[KestrelError], writes: bool, is_awaited: bool) -> KestrelError:
+    """A refusal says nothing of a write's other attempts, unless every node would make it."""
+    doubts = [one for one in failures if isinstance(one, _BrokenOff) or one.code == "deadline_exceeded"]
+    if writes and (doubts or is_awaited) and cause.code != "invalid_argument":
+        reason = (doubts or [cause])[0].message
+        return KestrelError("deadline_exceeded", f"{reason}; the call may or may not have been carried out")
+    return KestrelError(cause.code, cause.message, cause.retry_after)
 
 
 def _parse_url(url: str) -> SplitResult:
@@ -108,36 +122,44 @@ class Transport:
         with LOCK:
             self._budget = min(MAX_BUDGET, self._budget + BUDGET_PER_CALL)
             order = self._order()
-        attempts, pause, doubt, refusal = 0, FIRST_PAUSE_S, None, None
-        while True:
-            node = order[attempts % len(order)]
-            left = max(deadline - time.monotonic(), 0.001)
-            # While there are other nodes to try, one gets half of the time left, in case it is frozen.
-            patience = left / 2 if attempts + 1 < len(order) else left
+        outcomes: Outcomes = queue.SimpleQueue()
+        untried, pause, due = order.copy(), FIRST_PAUSE_S, 0.0
+        awaited: list[int] = []
+        failures: list[KestrelError] = []
+        while (now := time.monotonic()) < deadline and (awaited or due < deadline):
+            if now >= due:
+                untried = untried or [node for node in order if node not in awaited]
+                if awaited or failures:
+                    self._preferred = untried[0]
+                awaited.append(untried.pop(0))
+                self._start(awaited[-1], method, body, deadline, outcomes)
+                # In case this node is frozen, the next is called too after half of the time left.
+                due = (now + deadline) / 2 if untried else math.inf
             try:
-                reply = self._attempt(node, method, body, patience)
-            except KestrelError as failure:
-                if writes and (isinstance(failure, _BrokenOff) or failure.code == "deadline_exceeded"):
-                    doubt = doubt or failure
-                attempts += 1
-                wait = 0.0
-                if attempts % len(order) == 0:
-                    wait, pause = max(pause * random.uniform(1, 1.5), failure.retry_after or 0), pause * 2
-                if failure.code in LOCAL_CODES:
-                    refusal = failure
-                may_retry = failure is refusal or self._may_retry(failure)
-                if not may_retry or (refusal and attempts >= len(order)) or time.monotonic() + wait >= deadline:
-                    if doubt and failure.code != "invalid_argument":
-                        message = f"{doubt.message}; the call may or may not have been carried out"
-                        raise KestrelError("deadline_exceeded", message) from failure
-                    cause = refusal if refusal and may_retry else failure
-                    raise KestrelError(cause.code, cause.message, cause.retry_after) from cause.__cause__
-                self._preferred = order[attempts % len(order)]
-                time.sleep(wait)
+                node, outcome = outcomes.get(timeout=min(due, deadline) - now)
+            except queue.Empty:
                 continue
-            if "snapshot" in reply:
-                self._preferred, self._lacks_lease = node, reply["snapshot"].get("noLease", False)
-            return reply
+            awaited.remove(node)
+            if not isinstance(outcome, KestrelError):
+                if "snapshot" in outcome:
+                    self._preferred, self._lacks_lease = node, outcome["snapshot"].get("noLease", False)
+                return outcome
+            failures.append(outcome)
+            if outcome.code not in RETRIED_CODES | LOCAL_CODES and outcome.retry_after is None:
+                raise _telling(outcome, failures, writes, bool(awaited)) from outcome.__cause__
+            is_refused = any(failure.code in LOCAL_CODES for failure in failures)
+            if (is_refused and not untried) or not self._may_retry(outcome):
+                due = math.inf
+            elif untried:
+                due = 0.0
+            else:
+                due = time.monotonic() + max(pause * random.uniform(1, 1.5), outcome.retry_after or 0)
+                pause *= 2
+        if awaited or not failures:
+            silent = self._nodes[(awaited or order)[0]].geturl()
+            failures.append(KestrelError("deadline_exceeded", f"no answer from {silent}: timed out"))
+        cause = next((failure for failure in failures if failure.code in LOCAL_CODES), failures[-1])
+        raise _telling(cause, failures, writes, bool(awaited)) from cause.__cause__
 
     def close(self) -> None:
         for node in range(len(self._nodes)):
@@ -161,7 +183,7 @@ class Transport:
 
     def _may_retry(self, failure: KestrelError) -> bool:
         if failure.retry_after is None:
-            return failure.code in RETRIED_CODES
+            return True
         with LOCK:
             allowed = self._budget >= 1
             self._budget -= allowed
@@ -177,8 +199,19 @@ class Transport:
                 return self._idle[node].pop()
         return Connection(self._nodes[node], self._tls, deadline)
 
-    def _attempt(self, node: int, method: str, body: bytes, patience: float) -> Json:
-        deadline = time.monotonic() + patience
+    def _start(self, node: int, method: str, body: bytes, deadline: float, outcomes: Outcomes) -> None:
+        """On a thread, so that a slow attempt can still win, and a look-up, which takes no timeout, be left behind."""
+
+        def attempt() -> None:
+            try:
+                outcomes.put((node, self._attempt(node, method, body, deadline)))
+            except KestrelError as failure:
+                outcomes.put((node, failure))
+
+        threading.Thread(target=attempt, daemon=True).start()
+
+    def _attempt(self, node: int, method: str, body: bytes, deadline: float) -> Json:
+        patience = deadline - time.monotonic()
         # The node is told to give up a little sooner, so that its reason arrives in time.
         headers = self._headers | {"Connect-Timeout-Ms": str(max(1, int(patience * 900)))}
         connection = None
