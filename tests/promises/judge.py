@@ -33,7 +33,10 @@ class State:
             if self.reaches_majority(q) or self.is_majority(self.reached(q, self.query), self.query)
         }
         self.majority = any(self.reaches_majority(node) for node in member_sets[0])
-        self.servable = {node for node in record.run.urls if self.can_serve(node)}
+        self.servable = {node for node in record.run.urls if self.can_serve(node, self.leased)}
+        # With no majority of ingest nodes, a call with no floor needs every voting query node.
+        self.sure = {q for q in self.leased if self.reaches_majority(q) or self.reached(q, self.query) == self.query}
+        self.servable_without_floor = {node for node in record.run.urls if self.can_serve(node, self.sure)}
 
     def linked(self, a, b):
         return not {a, b} & self.down and frozenset((a, b)) not in self.cuts
@@ -57,12 +60,12 @@ class State:
             for members in self.member_sets
         )
 
-    def can_serve(self, node):
+    def can_serve(self, node, leased):
         """Whether every region surely has a replica with a lease that n reaches, itself or by way of an ingest node."""
         relays = self.reached(node, self.member_sets[0]) if node in self.query else []
-        good = [q for q in self.leased - self.drained if self.linked(node, q) or any(self.linked(i, q) for i in relays)]
+        good = [q for q in leased - self.drained if self.linked(node, q) or any(self.linked(i, q) for i in relays)]
         enough = len(good) >= len(self.query) - 2 if self.several else bool(good)
-        return self.callable(node) and enough and (node in self.leased or node not in self.query)
+        return self.callable(node) and enough and (node in leased or node not in self.query)
 
 
 class Judge:
