@@ -14,6 +14,7 @@ constexpr Duration kHeartbeatTimeout = 1s;
 // With no answer straight from a fit leader for this long, a node tries every ingest node.
 constexpr Duration kDoubtAfter = 2 * timers::kHeartbeatPeriod + 50ms;
 constexpr Duration kRelayTimeout = 2s;
+constexpr Duration kAskPeerPeriod = 2s;
 
 tl::unexpected<Error> no_leader() {
   return tl::unexpected{
@@ -51,6 +52,7 @@ class Directory::Link {
       call.reply(wire);
     });
     scope_.every(timers::kHeartbeatPeriod, [this] { beat(); });
+    scope_.every(kAskPeerPeriod, [this] { ask_peer_for_ingest_nodes(); });
   }
 
   const DirectoryOptions& options() const { return options_; }
@@ -123,10 +125,25 @@ class Directory::Link {
     for (std::string& url : members_()) urls.insert(std::move(url));
     if (!is_sure) {  // The ingest nodes may have changed since this node started.
       for (std::string& url : views_.view()->urls_of(pb::INGEST)) urls.insert(std::move(url));
+      urls.insert(named_by_peer_.begin(), named_by_peer_.end());
     }
     if (allegiance_.term != 0) urls.insert(allegiance_.leader);
     urls.erase(options_.self.url());
     return urls;
+  }
+
+  // Every ingest node that this one knows may have been replaced while it was away.
+  void ask_peer_for_ingest_nodes() {
+    if (!allegiance_.is_orphaned(scope_.now())) return named_by_peer_.clear();
+    const ViewPtr known = views_.view();
+    if (known->nodes().empty()) return;
+    pb::GetViewRequest request;
+    request.set_known_layout_hash(known->layout_hash());
+    const std::string& url = known->node((start_ + ++peers_asked_) % known->nodes().size()).url();
+    scope_.call(url, kGetView, request, kHeartbeatTimeout, [this, known](Result<pb::View> wire) {
+      const Result<ClusterView> view = wire ? ClusterView::from(std::move(*wire), *known) : error_of(wire);
+      if (view && view->is_newer_than(*known)) named_by_peer_ = view->urls_of(pb::INGEST);
+    });
   }
 
   void follow(const std::string& source, pb::HeartbeatResponse response, const ClusterView& known) {
@@ -193,6 +210,8 @@ class Directory::Link {
   uint64_t start_;
   uint64_t sequence_ = 0;
   uint32_t missed_views_ = 0;
+  uint64_t peers_asked_ = 0;
+  std::vector<std::string> named_by_peer_;
   net::TimerId extra_beat_;
   Allegiance allegiance_;
   Instant heard_directly_;

@@ -61,6 +61,22 @@ TEST(Split, ALeaderThatCannotCallItsPeersStaysReplaced) {
   EXPECT_NE(cluster.call(name, kStatus, {}).value_or(pb::Status{}).controller(), name);
 }
 
+TEST(Split, ANodeThatWasAwayWhileEveryIngestNodeWasReplacedFindsTheNewOnes) {
+  Running cluster;
+  for (const int index : {3, 4, 5}) cluster.add_node(pb::INGEST, index);
+  cluster.cut_off({&cluster.machine("query-2"), &cluster.machine("traffic-1")});
+  cluster.world.run_for(10s);
+  for (const int index : {0, 1, 2}) cluster.machine(fmt::format("ingest-{}", index)).kill();
+  cluster.world.run_for(30s);
+  ASSERT_EQ(cluster.view().find("query-2"), nullptr);
+
+  cluster.world.network().mend_all();
+  cluster.world.run_for(20s);
+  EXPECT_NE(cluster.view().find("query-2"), nullptr);
+  EXPECT_NE(cluster.view().find("traffic-1"), nullptr);
+  EXPECT_NE(cluster.view_of("query-2")->find("ingest-3"), nullptr);
+}
+
 TEST(Status, NamesACutBetweenTwoIngestNodesWhileItLasts) {
   Running cluster;
   EXPECT_THAT(cluster.problems(), IsEmpty());
