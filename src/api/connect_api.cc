@@ -44,7 +44,7 @@ void serve_connect_api(net::Router& router, Front& front, const std::function<bo
   const auto forward = [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); };
   // A node or the client library tries the others itself, so no call goes round in a circle.
   const auto needs_help = [is_unfit](const net::Exchange& exchange) {
-    return !exchange.session().multiplexed && is_unfit();
+    return (!exchange.session().multiplexed || exchange.request().headers.find(client::kPassOnHeader)) && is_unfit();
   };
   const auto pass_on = [&](std::string_view path, net::Access access, const net::Router::Handler& handler) {
     router.handles("POST", path) ? router.divert(path, needs_help, handler) : router.handle_call(path, access, handler);

@@ -1,6 +1,7 @@
 // The three commands that give a running cluster a new map. Each orders a step, and then only watches the status.
 #include <thread>
 
+#include "cli/any_node.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
@@ -67,6 +68,7 @@ class Session {
   Status status() const {
     Status status = value_or_fail(call(cluster::kStatus, {}, BootClock::now()));
     if (status.maps().as_of() == 0) fail(Code::kUnavailable, "the cluster has no snapshot yet");
+    seen_before_ = status.maps().as_of();
     return status;
   }
 
@@ -97,7 +99,8 @@ class Session {
       Result<Status> reply = call(cluster::kStatus, {}, deadline);
       if (!reply) fail(reply.error().code, "the order is stored, but cannot be followed: {}", reply.error().message);
       Status& status = *reply;
-      if (is_ordered(status.maps())) {
+      // A leader that has just started may know an older snapshot, or none and only its own --map.
+      if (status.maps().as_of() >= seen_before_ && is_ordered(status.maps())) {
         if (is_done(status)) return status;
         ordered_as_of = status.maps().as_of();
         const std::string progress = progress_in(status, map_id);
@@ -120,7 +123,7 @@ class Session {
     for (const Instant deadline = std::max(until, BootClock::now() + kCallPatience);;
          std::this_thread::sleep_for(kPollPeriod)) {
       const Result<net::Response> response =
-          caller_.send(options_.any.url, net::encode_request(method.path, request), kCallPatience);
+          send_to_any(caller_, options_.any.url, net::encode_request(method.path, request), kCallPatience);
       has_answered_ = has_answered_ || response;
       Result<Out> reply = net::decode_response<Out>(response);
       const bool try_again = !reply && has_answered_ && is_transient(reply.error().code) && BootClock::now() < deadline;
@@ -131,6 +134,7 @@ class Session {
 
   const Options& options_;
   net::LoopThread caller_;
+  mutable SnapshotId seen_before_ = 0;
   // A wrong URL should fail at once.
   mutable bool has_answered_ = false;
   mutable bool has_tried_again_ = false;

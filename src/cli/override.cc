@@ -4,6 +4,7 @@
 
 #include "base/line_reader.h"
 #include "base/printable.h"
+#include "cli/any_node.h"
 #include "cli/arguments.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
@@ -36,9 +37,10 @@ int call(const Options& options, const net::Method<In, Out>& method, In request,
   constexpr bool kIsChange = requires { request.version(); };
   const net::LoopThread thread{"override", options.any.credentials.read()};
   if constexpr (kIsChange) {
-    request.set_version(value_or_fail(thread.call(options.any.url, client::kDrawVersion, {}, kPatience)).version());
+    request.set_version(
+        value_or_fail(call_any(thread, options.any.url, client::kDrawVersion, {}, kPatience)).version());
   }
-  Result<Out> outcome = thread.call(options.any.url, method, request, kPatience);
+  Result<Out> outcome = call_any(thread, options.any.url, method, request, kPatience);
   if (kIsChange && !outcome) client::note_open_outcome(outcome.error());
   const Out reply = value_or_fail(std::move(outcome));
   if (options.json) {

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "cli/any_node.h"
 #include "cli/cluster_options.h"
 #include "snapshot/service/switcher.h"
 
@@ -47,7 +48,7 @@ const Command kDeclareGone{"declare-gone", "Let snapshots move on without nodes 
 Result<> declare_gone(const net::LoopThread& caller, const std::string& url, snapshot::pb::DeclareGoneRequest request,
                       Instant deadline) {
   for (;; std::this_thread::sleep_for(kPollPeriod)) {
-    const auto reply = caller.call(url, snapshot::kDeclareGone, request, kCallTimeout);
+    const auto reply = call_any(caller, url, snapshot::kDeclareGone, request, kCallTimeout);
     if (reply && reply->saved()) return {};
     if (!reply && (!may_pass(reply.error()) || BootClock::now() > deadline)) return error_of(reply);
     if (BootClock::now() > deadline) {

@@ -29,6 +29,8 @@ constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetR
 
 // A response has this header if its snapshot has `no_lease`, so that a caller can tell without reading the body.
 constexpr std::string_view kNoLeaseHeader = "Kestrel-No-Lease";
+// On a request that carries Kestrel-Call: its caller will try no other node.
+constexpr std::string_view kPassOnHeader = "Kestrel-Pass-On";
 
 // Whether a call is too large to share a thread, or a deadline, with matching calls.
 bool is_bulk(const v1::MatrixRequest& request);

@@ -90,7 +90,8 @@ std::vector<Row> map_rows(const pb::Status& status) {
 
 std::string status_text(const pb::Status& status, size_t most_regions) {
   std::vector<Row> summary{
-      {"Map", fmt::format("{} (regions: {})", status.map(), status.regions_size())},
+      {"Map", status.maps().as_of() == 0 ? "not known until there is a snapshot"
+                                         : fmt::format("{} (regions: {})", status.map(), status.regions_size())},
       {"Snapshot", fmt::format("{} served, {} committed", number_or_dash(status.servable_snapshot()),
                                number_or_dash(status.committed_snapshot()))},
       {"Backlog", fmt::format("{} probes", status.backlog())},

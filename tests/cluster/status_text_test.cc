@@ -18,5 +18,13 @@ TEST(StatusText, NamesCannotCommandTheTerminal) {
   EXPECT_THAT(status_text(status, 1), testing::HasSubstr("a\\x1b[2J"));
 }
 
+TEST(StatusText, NamesNoMapUntilASnapshotDoes) {
+  pb::Status status;
+  status.set_map("of-the-leaders-own-file");
+  EXPECT_THAT(status_text(status, 1), testing::Not(testing::HasSubstr(status.map())));
+  status.mutable_maps()->set_as_of(1);
+  EXPECT_THAT(status_text(status, 1), testing::HasSubstr(status.map()));
+}
+
 }  // namespace
 }  // namespace kestrel::cluster

@@ -244,9 +244,12 @@ class Balancers(unittest.TestCase):
 
     def test_a_large_push_passes_a_frozen_node(self):
         urls = [url for via, url in self.start_both(self.direct) if via == "http"]
+        batch = self.batch(3000)
+        # So that the balancers have connections to every node.
+        for connection in [self.send(url, "PushProbes", batch) for url in urls * 6]:
+            self.assertEqual(connection.getresponse().status, 200)
         self.cluster.send(self.queries[:1], signal.SIGSTOP)
         self.addCleanup(self.cluster.send, self.queries[:1], signal.SIGCONT)
-        batch = self.batch(3000)
         by_haproxy, by_nginx = ([self.send(url, "PushProbes", batch) for _ in range(4)] for url in urls)
         self.assertEqual({connection.getresponse().status for connection in by_nginx}, {200})
         statuses = {connection.getresponse().status for connection in by_haproxy}

@@ -182,6 +182,36 @@ class WithTheOldMapLost(TwoMaps):
         self.wait_until_all_serve(self.new)
 
 
+class ThroughAPowerCut(TwoMaps):
+    def test_a_switch_does_not_take_the_leaders_own_file_for_the_map_in_service(self):
+        self.tool("map", "stage", self.next_map)
+        first, last = self.node("ingest-0"), self.node("query-0")
+        # So that the switch cannot end yet.
+        for node in self.nodes:
+            if node["name"].startswith("query"):
+                self.kill(node)
+        switch = subprocess.Popen(command("map", "switch", "--url", first["url"]))
+        self.addCleanup(stop, switch)
+        wait_for("the order", lambda: "Switching" in run("status", "--url", first["url"]).stdout)
+        for node in self.nodes:
+            if not node["name"].startswith("query"):
+                self.kill(node)
+
+        shutil.copy(self.next_map, self.map)
+        late = [self.node("ingest-1"), self.node("ingest-2")]
+        for node in self.nodes:
+            if node not in late:
+                self.start(node)
+        wait_for("a leader", lambda: "Leader" in run("status", "--url", first["url"]).stdout)
+        self.assertRaises(subprocess.TimeoutExpired, switch.wait, 5)
+        for node in late:
+            self.start(node)
+        self.assertEqual(switch.wait(PATIENCE_S), 0)
+        body = {"points": self.middles[:2]}
+        snapshot = wait_for("an answer", lambda: post(last["url"], "Route", body)[1].get("snapshot"))
+        self.assertEqual(snapshot["map"], self.new)
+
+
 class WithOneNodeUnfit(TwoMaps):
     def test_an_ingest_node_that_cannot_get_the_map_says_why_and_passes_pushes_on(self):
         unfit = self.node("ingest-2")
@@ -194,6 +224,7 @@ class WithOneNodeUnfit(TwoMaps):
         self.tool("map", "switch")
         wait_for("it to hear of the switch", lambda: get(unfit["url"] + "/ready")[0] == 503)
         self.wait_until_covered(self.push(unfit["url"]))
+        succeed("override", "speed", "slow", "--box=-180,-80,180,80", "--kmh", 9, "--for", "1s", "--url", unfit["url"])
 
         folder.unlink()
         self.wait_until_all_serve(self.new)
