@@ -122,7 +122,13 @@ void fetch_map(const std::filesystem::path& file, const std::string& map_id, con
   const std::string id = map_id.empty() ? first->layout().map() : map_id;
   // The caller may be able to reach no other nodes than those that it was given.
   const auto sources = [&] {
-    std::vector<std::string> all = holders_of(view_from(caller, urls).value_or(cluster::ClusterView{}), id, {});
+    const cluster::ClusterView view = view_from(caller, urls).value_or(cluster::ClusterView{});
+    // These keep the maps of old snapshots.
+    std::vector<std::string> ingest_urls;
+    for (const cluster::pb::Node& node : view.nodes()) {
+      if (node.role() == cluster::pb::INGEST) ingest_urls.push_back(node.url());
+    }
+    std::vector<std::string> all = holders_of(view, id, std::move(ingest_urls));
     all.insert(all.end(), urls.begin(), urls.end());
     return all;
   };

@@ -96,9 +96,14 @@ fs::path MapFolder::place_for(const std::string& map_id) const {
 }
 
 void MapFolder::add(const map::Map& map) {
-  const std::lock_guard lock{mutex_};
-  readers_[map.id()] = std::make_shared<ChunkReader>(file_of(map.id()));
+  open_reader(map.id());
   library_.add(map);
+}
+
+void MapFolder::open_reader(const std::string& map_id) {
+  const std::lock_guard lock{mutex_};
+  readers_[map_id] = std::make_shared<ChunkReader>(file_of(map_id));
+  last_named_.erase(map_id);  // One that arrives again gets as long to be staged as a new one.
 }
 
 void MapFolder::note_want(const NoRoom& want) {
@@ -113,7 +118,7 @@ uint64_t MapFolder::room_wanted() const {
 }
 
 bool MapFolder::reopen(const std::string& map_id) {
-  if (reader_of(map_id)) return true;
+  if (library_.find(map_id)) return true;
   if (!map::is_map_id(map_id) || !fs::exists(file_of(map_id))) return false;
   const std::optional<map::Map> map = open_or_remove(file_of(map_id));
   if (map) add(*map);
@@ -126,22 +131,29 @@ void MapFolder::reopen_newest() {
   if (!files.empty()) reopen(files.front().stem());
 }
 
-void MapFolder::keep_only(const std::set<std::string>& map_ids) {
-  const Instant now = BootClock::now();
+void MapFolder::keep_only(const std::set<std::string>& map_ids,
+                          const std::function<bool(const std::string&)>& has_snapshots) {
   for (const fs::path& file : files_in(folder_, ".map")) {
     const std::string id = file.stem();
-    if (map_ids.contains(id)) last_named_[id] = now;
-    const bool may_be_needed = last_named_.contains(id)
-                                   ? now - last_named_[id] < kTimeToRestage
-                                   : fs::file_time_type::clock::now() - fs::last_write_time(file) < kTimeToStage;
-    if (may_be_needed || id == library_.initial().id()) continue;
-    last_named_.erase(id);
+    const bool keeps_file = has_snapshots(id) && room_wanted() == 0;
+    if (keeps_file && !reader_of(id)) open_reader(id);
+    if (may_be_needed(id, map_ids.contains(id)) || id == library_.initial().id()) continue;
+    library_.remove(id);
+    if (keeps_file) continue;
     spdlog::info("removing {}, which the cluster no longer needs", file.string());
     fs::remove(file);
-    library_.remove(id);
     const std::lock_guard lock{mutex_};
+    last_named_.erase(id);
     readers_.erase(id);
   }
+}
+
+bool MapFolder::may_be_needed(const std::string& map_id, bool is_named) {
+  const Instant now = BootClock::now();
+  const std::lock_guard lock{mutex_};
+  if (is_named) last_named_[map_id] = now;
+  if (last_named_.contains(map_id)) return now - last_named_[map_id] < kTimeToRestage;
+  return fs::file_time_type::clock::now() - fs::last_write_time(file_of(map_id)) < kTimeToStage;
 }
 
 }  // namespace kestrel::node

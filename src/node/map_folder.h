@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -22,7 +23,7 @@ class MapFolder {
   static std::optional<std::filesystem::path> any_map_in(const std::filesystem::path& folder);
 
   const map::Library& library() const { return library_; }
-  // Null unless the library has the map.
+  // Null unless the library has the map, or its file is kept for old snapshots.
   std::shared_ptr<ChunkReader> reader_of(const std::string& map_id) const;
 
   // Where to write a map that is arriving. Pass it to add() once it is there.
@@ -36,16 +37,19 @@ class MapFolder {
   bool reopen(const std::string& map_id);
   void reopen_newest();
   // Removes all other maps, except the initial one, any that was named a moment ago, and any that was never named and
-  // has arrived so lately that it may be about to be staged. For one thread.
-  void keep_only(const std::set<std::string>& map_ids);
+  // has arrived so lately that it may be about to be staged. Of one that `has_snapshots`, the file stays unless room is
+  // wanted. For one thread.
+  void keep_only(const std::set<std::string>& map_ids, const std::function<bool(const std::string&)>& has_snapshots);
 
  private:
   std::filesystem::path file_of(const std::string& map_id) const { return folder_ / (map_id + ".map"); }
+  void open_reader(const std::string& map_id);
+  bool may_be_needed(const std::string& map_id, bool is_named);
 
   const std::filesystem::path folder_;
   map::Library library_;
-  std::map<std::string, Instant> last_named_;
   mutable std::mutex mutex_;
+  std::map<std::string, Instant> last_named_;
   std::map<std::string, std::shared_ptr<ChunkReader>> readers_;
   uint64_t room_wanted_ = 0;
   Instant wanted_until_;

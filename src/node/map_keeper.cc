@@ -24,10 +24,12 @@ cluster::pb::MapShape shape_of(const map::Map& map) {
 }  // namespace
 
 MapKeeper::MapKeeper(MapFolder& folder, const cluster::Directory& directory,
-                     std::function<snapshot::SnapshotPtr()> newest, const net::Credentials& credentials)
+                     std::function<snapshot::SnapshotPtr()> newest, HasSnapshots has_snapshots,
+                     const net::Credentials& credentials)
     : folder_(folder),
       directory_(directory),
       newest_(std::move(newest)),
+      has_snapshots_(std::move(has_snapshots)),
       caller_("map-fetch", credentials),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -97,7 +99,10 @@ Result<> MapKeeper::tend(const std::stop_token& stop) {
     spdlog::info("the cluster's map is {}, not that of --map; only `kestrel map stage` changes it", maps.committed());
   }
   const std::string served = directory_.view()->layout().map();
-  folder_.keep_only({maps.committed(), maps.wanted(), maps.staged(), maps.previous(), maps.rollback_to(), served});
+  const snapshot::SnapshotPtr newest = newest_();
+  folder_.keep_only(
+      {maps.committed(), maps.wanted(), maps.staged(), maps.previous(), maps.rollback_to(), served},
+      [&](const std::string& id) { return !newest || has_snapshots_(snapshot::stored_key(newest->manifest, id)); });
 
   Result<> outcome;
   for (const std::string& id : missing(maps)) {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/map_key.h"
 #include "cluster/directory.h"
 #include "net/loop_thread.h"
 #include "node/map_folder.h"
@@ -12,13 +13,16 @@
 
 namespace kestrel::node {
 
-// Sees to it that this node has the maps that the newest snapshot names, and no others, and tells the controller of
-// them. It fetches on a thread of its own. Borrows its arguments.
+// Sees to it that this node has the maps that the newest snapshot names, and tells the controller of them. Of others it
+// keeps only the files that its stored snapshots need. It fetches on a thread of its own. Borrows its arguments.
 class MapKeeper {
  public:
+  // Whether the node may store a snapshot of a map. Any thread may call it.
+  using HasSnapshots = std::function<bool(MapKey)>;
+
   // `newest` gives the newest snapshot that the node has heard of, or null, on any thread.
   MapKeeper(MapFolder& folder, const cluster::Directory& directory, std::function<snapshot::SnapshotPtr()> newest,
-            const net::Credentials& credentials);
+            HasSnapshots has_snapshots, const net::Credentials& credentials);
 
   // Call it after the role has added its part, so that no snapshot in the report is newer than its word on the maps.
   void add_to(cluster::pb::Report& report) const;
@@ -38,6 +42,7 @@ class MapKeeper {
   MapFolder& folder_;
   const cluster::Directory& directory_;
   const std::function<snapshot::SnapshotPtr()> newest_;
+  const HasSnapshots has_snapshots_;
   net::LoopThread caller_;
   bool has_heard_ = false;
   // What `shapes_` was made from.

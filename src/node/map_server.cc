@@ -33,7 +33,7 @@ Result<pb::MapChunk> MapServer::give(const pb::MapChunkRequest& request) {
 Result<pb::UploadMapResponse> MapServer::take(const pb::UploadMapRequest& request) {
   uploader_heard_ = scope_.now();
   try {
-    if (!folder_.reader_of(request.map())) append_to_upload(request);
+    if (!folder_.library().find(request.map())) append_to_upload(request);
   } catch (const NoRoom& want) {
     folder_.note_want(want);
     return error(want.code(), "{}", want.what());
@@ -43,7 +43,7 @@ Result<pb::UploadMapResponse> MapServer::take(const pb::UploadMapRequest& reques
     return error(Code::kFailedPrecondition, "{}", failure.what());
   }
   pb::UploadMapResponse response;
-  response.set_complete(folder_.reader_of(request.map()) != nullptr);
+  response.set_complete(folder_.library().find(request.map()).has_value());
   return response;
 }
 

@@ -47,12 +47,14 @@ class Retention(ClusterTest):
         self.assertNotIn(UNKEYED_HASH, self.push_one_fix())
 
     def test_maps_of_earlier_switches_are_let_go(self):
+        answered = []
         for seed in range(4):
             osm, built = self.folder / "next.osm.pbf", self.folder / "next.map"
             succeed("map", "revise", self.osm, "--share", 0.01, "--seed", seed, "--out", osm)
             succeed("map", "build", osm, "--out", built)
             succeed("map", "stage", built, "--url", self.url)
             succeed("map", "switch", "--url", self.url)
+            answered.append(self.call("Route", {"points": self.middles[:2]})["snapshot"]["id"])
 
         first = {json.loads(succeed("map", "info", self.map, "--json"))["id"]}
 
@@ -61,6 +63,9 @@ class Retention(ClusterTest):
             return max(len(set(re.findall(r"/maps/(\w+)\.", listing)) - first) for listing in listings)
 
         wait_for("only the served and the previous map to stay", lambda: most_mapped() == 2)
+        # Its map is long out of service, and its file was built over.
+        query = next(node for node in self.nodes if node["role"] == "query")
+        succeed("snapshot", "export", answered[0], "--url", query["url"], "--out", self.folder / "export")
 
 
 class DisksWipedInTurn(ClusterTest):

@@ -36,6 +36,22 @@ TEST_F(MapFolderTest, ServesTheFirstMapFromACopyThatOutlastsItsFile) {
   EXPECT_TRUE(restarted.reopen(first.id()));
 }
 
+TEST_F(MapFolderTest, GivesOutTheFileOfAMapWithSnapshotsUntilTheyAreGoneOrRoomIsWanted) {
+  const fs::path file = folder_.place_for(later_);
+  fs::last_write_time(file, fs::file_time_type::clock::now() - 1h);
+  fs::create_hard_link(file, data_ / "later.map");
+  for (const bool wants_room : {false, true}) {
+    folder_.keep_only({}, [](const std::string&) { return true; });
+    EXPECT_FALSE(folder_.library().find(later_));
+    ASSERT_NE(folder_.reader_of(later_), nullptr);
+    if (wants_room) folder_.note_want({"no room", 1});
+    folder_.keep_only({}, [&](const std::string&) { return wants_room; });
+    EXPECT_EQ(folder_.reader_of(later_), nullptr);
+    ASSERT_FALSE(fs::exists(file));
+    fs::create_hard_link(data_ / "later.map", file);
+  }
+}
+
 TEST_F(MapFolderTest, CopiesTheFirstMapAgainIfTheCopyIsDamaged) {
   const fs::path copy = MapFolder{data_ / "first.map", data_ / "other"}.place_for(folder_.library().initial().id());
   fs::resize_file(copy, 100);

@@ -81,6 +81,12 @@ std::vector<SnapshotId> Catalog::committed_ids() const {
   return ids;
 }
 
+std::set<MapKey> Catalog::maps() const {
+  std::set<MapKey> maps;
+  for (const auto& [key, held] : manifests_) maps.insert(held.manifest->map);
+  return maps;
+}
+
 pb::Summary Catalog::summary() const {
   pb::Summary summary;
   summary.set_oldest_wanted(oldest_wanted_);

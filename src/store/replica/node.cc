@@ -341,6 +341,7 @@ void Node::report_status() {
       .free_bytes = free_bytes_,
       .disk_warning = disk_warning(free_bytes_, options_.budgets),
       .oldest_snapshot = catalog_.oldest_id(),
+      .maps = catalog_.maps(),
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),
       .left_behind = forks_.left_behind(),
