@@ -14,6 +14,7 @@ using Hellos = std::vector<Result<pb::HelloReply>>;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kChangeTimeout = 30s;
+constexpr Duration kStartTimeout = 2min;
 
 // Fails unless every node is up, and calls itself by the URL at which it was reached.
 Result<> check_all_answered(const std::vector<std::string>& urls, const Hellos& hellos) {
@@ -167,7 +168,16 @@ net::Task<Result<std::vector<MemberState>>> list_members(net::Scope& scope, std:
 net::Task<Result<>> salvage(net::Scope& scope, std::string url) {
   const pb::Nothing nothing;
   const Result<pb::Nothing> done = co_await scope.call(url, wire::kSalvage, nothing, kCallTimeout);
-  co_return done.map([](const pb::Nothing&) {});
+  if (!done) co_return error_of(done);
+  const std::vector<std::string> urls{url};
+  for (const Instant deadline = scope.now() + kStartTimeout;; co_await scope.sleep(kRetryPause)) {
+    const Hellos hellos = co_await say_hello(scope, urls);
+    if (hellos[0] && hellos[0]->counts()) co_return Result<>{};
+    if (scope.now() > deadline) {
+      co_return error(Code::kDeadlineExceeded, "{} does not serve yet: {}; see `kestrel members list`", url,
+                      hellos[0] ? hellos[0]->state() : hellos[0].error().message);
+    }
+  }
 }
 
 }  // namespace kestrel::store

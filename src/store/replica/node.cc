@@ -117,6 +117,10 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies)) {
     co_return error(Code::kFailedPrecondition, "a majority of ingest nodes is up, so there is nothing to salvage");
   }
+  // A change of members that this node has missed must not outrank the salvage.
+  for (const Result<pb::HelloReply>& reply : replies) {
+    if (reply && reply->roster().cluster() == roster_.cluster()) roster_.raise_ballot(reply->roster().highest_ballot());
+  }
   const uint64_t ballot = member_change_.draw_ballot();
   roster_.raise_ballot(ballot);
   roster_.forget_cutoffs();

@@ -333,6 +333,21 @@ TEST_F(DiskStory, ANodeThatWaitsForSoundDisksCanBeSalvaged) {
   EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
 }
 
+TEST_F(DiskStory, ANodeThatMissedAChangeOfMembersCanBeSalvagedBesideOneThatDidNot) {
+  begin(3, 2);
+  cluster_->stop_watching_disks();
+  machine(kA).cut_power();
+  for (int changes = 0; changes < 2; ++changes) ASSERT_TRUE(change({kB}, {kA, kB, kC, 3, 4}));
+  for (const size_t node : {kB, kC, size_t{3}}) machine(node).cut_power();
+  cluster_->node(kA).seeds = cluster_->all_urls();
+  machine(kA).start();
+  wait(5s);
+  ASSERT_TRUE(salvage(kA));
+  wait(5s);
+  EXPECT_THAT(status(kA)->voters, ElementsAre(machine(kA).url()));
+  EXPECT_TRUE(counts(kA));
+}
+
 TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {
   machine(kC).cut_power();
   for (SnapshotId id = 1; id <= 40; ++id) {
