@@ -182,14 +182,18 @@ class OpeningHours::Parser {
     return day;
   }
 
-  // "sunset-22:00" is empty when the sun sets later, so a span by the sun passes midnight only from evening to morning.
+  // "sunset-22:00" is empty when the sun sets later, so a span by the sun passes midnight only from evening to morning,
+  // or from an event to the small hours.
   Span span() {
     const Moment start = moment(24);
     require(take("-"));
     Moment end = moment(48);
     const auto is_morning = [](Moment one) { return one.on({}) < kDayMinutes / 2; };
     const bool by_sun = start.event != nullptr || end.event != nullptr;
-    if (by_sun ? !is_morning(start) && is_morning(end) : end.minutes <= start.minutes) end.minutes += kDayMinutes;
+    const bool to_small_hours = start.event != nullptr && end.event == nullptr && end.minutes <= 3 * 60;
+    if (by_sun ? to_small_hours || (!is_morning(start) && is_morning(end)) : end.minutes <= start.minutes) {
+      end.minutes += kDayMinutes;
+    }
     return {start, end};
   }
 
