@@ -9,7 +9,8 @@ made way only for a map switch. And the C library kept the scratch of each new l
 
 **Fix.** Labels now make way for the second layouts too. A query node has the C library return blocks of 1 MB or more as they are
 freed, which needs no trimming that calls would wait for. With the first change alone the peak was 294, and still rising. With both
-it was 254.
+it was 254. Two later runs on three cores peaked at 298 and 290. The second had 24 waves of closures, whose median peak was 254 with no
+trend. The case allows 300, which is what a node is sized for besides its map.
 
 **Tests.** `Labelling.TheShelfCountsEachSecondLayoutThatNewBarriersNeed` and `Memory.LargeBlocksGoBackToTheSystemAtOnce`. The
 process's peak is measured only by the original case, which takes minutes.

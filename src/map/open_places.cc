@@ -13,13 +13,6 @@ namespace {
 // So far into a closed street, a phone's error alone may have put a car.
 constexpr uint32_t kMouthCm = 2500;
 
-// Leaves the snap alone, and returns false, if that would leave no position.
-bool drop_positions(Snap& snap, const auto& is_dropped) {
-  if (std::ranges::all_of(snap.positions(), is_dropped)) return false;
-  snap.count -= std::ranges::remove_if(std::span{snap.slots}.first(snap.count), is_dropped).size();
-  return true;
-}
-
 // How the versions before 3 find the positions at a place on a road. A street nearby may win.
 Snap snap_again(const Map& map, Coordinate place) { return snap(map, {.place = place, .rule = &kSecondSnapRule}); }
 
@@ -81,14 +74,14 @@ Snap junction_behind(const Map& map, const MapBarriers& barriers, Position car, 
 
 bool arrive_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin, Visit visit, Snap& snap) {
   const auto is_cut_off = [&](Position at) { return is_barred(map, barriers, at.segment, visit); };
-  if (!snap.placed() || drop_positions(snap, is_cut_off)) return false;
+  if (!snap.placed() || snap.drop_unless_all(is_cut_off)) return false;
 
   const Position open = nearest_open(map, barriers, pin.place, visit);
   if (!open.segment.valid()) return false;
   Snap on_road = both_ways_at(map, open);
   Snap there = pin.rule->version < 3 ? snap_again(map, on_road.place) : at_junction_if_near(map, on_road);
-  if (!drop_positions(there, is_cut_off)) {
-    drop_positions(on_road, [&](Position at) { return pin.rule->version < 3 ? at != open : is_cut_off(at); });
+  if (!there.drop_unless_all(is_cut_off)) {
+    on_road.drop_unless_all([&](Position at) { return pin.rule->version < 3 ? at != open : is_cut_off(at); });
     there = on_road;
   }
   measure_from(pin, there);
@@ -111,7 +104,12 @@ bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin,
   const auto is_inside = [&](Position at) {
     return is_stuck(map, barriers, at.segment) && !(keeps_ends && is_out(at));
   };
-  if (!snap.placed() || drop_positions(snap, is_inside)) return false;
+  // A way out that is nearer is no good if it never led anywhere, as over the map's edge.
+  const auto leads_nowhere = [&](Position at) {
+    return pin.rule->version >= 3 && map.segment(at.segment).has(Segment::kIsland) && !map.is_inbound(at.segment);
+  };
+  if (std::ranges::any_of(snap.positions(), is_inside)) snap.drop_unless_all(leads_nowhere);
+  if (!snap.placed() || snap.drop_unless_all(is_inside)) return false;
 
   const auto way_out_cm = [&](Position at) -> uint64_t {
     const Segment& segment = map.segment(at.segment);
@@ -121,7 +119,9 @@ bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin,
   Position best = snap.slots.front();
   for (const Position at : snap.positions()) {
     for (const Position way : {at, turned_round(map, at)}) {
-      if (way.segment.valid() && way_out_cm(way) < way_out_cm(best)) best = way;
+      if (way.segment.valid() &&
+          std::pair{leads_nowhere(way), way_out_cm(way)} < std::pair{leads_nowhere(best), way_out_cm(best)})
+        best = way;
     }
   }
   const Segment& segment = map.segment(best.segment);
@@ -130,7 +130,7 @@ bool start_clear_of(const Map& map, const MapBarriers& barriers, const Pin& pin,
     Snap mouth = pin.rule->version < 3
                      ? snap_again(map, map.junction(segment.tail))
                      : junction_behind(map, barriers, best, std::min<uint64_t>(kMouthCm, way_out_cm(best) - 1));
-    if (drop_positions(mouth, is_inside)) {
+    if (mouth.drop_unless_all(is_inside)) {
       measure_from(pin, mouth);
       return std::exchange(snap, mouth).place != mouth.place;
     }

@@ -2,6 +2,7 @@
 // places a point in the same way. All calls are safe from any thread.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -45,6 +46,12 @@ struct Snap {
   // Keeps the lowest segments and each one's lowest offset, so that the order of adding does not matter. Returns
   // whether the position is now the first.
   bool add(Position position);
+  // Changes nothing, and returns false, if that would leave no position.
+  bool drop_unless_all(const auto& is_dropped) {
+    if (std::ranges::all_of(positions(), is_dropped)) return false;
+    count -= std::ranges::remove_if(std::span{slots}.first(count), is_dropped).size();
+    return true;
+  }
 
   Coordinate place;
   float distance_m = 0;

@@ -5,6 +5,7 @@
 
 #include "map/geometry.h"
 #include "map/open_turns.h"
+#include "map/snap_junction.h"
 
 namespace kestrel::map {
 namespace {
@@ -72,7 +73,41 @@ Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& s
   return departures;
 }
 
+// Whether a car on `from` gets onto a segment only by a zone's copy of it.
+bool enters_zone(const Map& map, const MapBarriers& barriers, SegmentId from, SegmentId onto) {
+  const auto turns = open_turns(map, barriers, from);
+  return std::ranges::count(turns, onto) == 0 &&
+         std::ranges::any_of(turns, [&](SegmentId to) { return zone_copies_of(map, onto).contains(to); });
+}
+
+// Whether the segment has a turn that its zone's copies lack.
+bool leaves_zone(const Map& map, SegmentId id) {
+  const IdRange<SegmentId> copies = zone_copies_of(map, id);
+  return !copies.empty() && std::ranges::any_of(map.turns(id), [&](const Turn& turn) {
+    return std::ranges::none_of(map.turns(copies.first),
+                                [&](const Turn& own) { return map.original_of(own.to) == map.original_of(turn.to); });
+  });
+}
+
+// One that is always shut to through traffic, or is now by a timed rule.
+bool ends_at_shut_gate(const Map& map, const MapBarriers& barriers, SegmentId id) {
+  return map.segment(id).has(Segment::kGateAhead) ||
+         std::ranges::any_of(map.turns(id), [&](const Turn& turn) { return enters_zone(map, barriers, id, turn.to); });
+}
+
 }  // namespace
+
+Snap outside_gates(const Map& map, const MapBarriers& barriers, Snap snap) {
+  snap.drop_unless_all([&](Position at) {
+    const bool is_at_tail = at.offset == 0;
+    if ((!is_at_tail && at.offset != Position::kEnd) || zone_copies_of(map, at.segment).empty()) return false;
+    const std::vector<SegmentId> ways = ways_into(map, nearer_end(map, at));
+    const auto enters_here = [&](SegmentId from) { return enters_zone(map, barriers, from, at.segment); };
+    return std::ranges::any_of(ways, [&](SegmentId way) { return ends_at_shut_gate(map, barriers, way); }) &&
+           (is_at_tail ? std::ranges::any_of(ways, enters_here) : leaves_zone(map, at.segment));
+  });
+  return snap;
+}
 
 SegmentId segment_after_stop(const Map& map, SegmentId arrived) {
   return map.version() == 1 ? model_by_turns(map, arrived) : model_of(map, arrived);

@@ -12,6 +12,10 @@ namespace kestrel::map {
 // The segment on which a car goes on after it has stopped on `arrived`: the same one, unless that is a zone's copy.
 SegmentId segment_after_stop(const Map& map, SegmentId arrived);
 
+// A stop at a shut gate gives a car no business behind it. So this drops the positions on that side, unless there are
+// no others.
+Snap outside_gates(const Map& map, const MapBarriers& barriers, Snap snap);
+
 // One way to pass a place without turning round. All its positions are one place on one original and its copies.
 struct Pass {
   // Ascending.

@@ -63,9 +63,10 @@ void RouteJob::add_stops(const map::MapBarriers& barriers, int point, const map:
   if (point == 0 || point + 1 == request_.points_size() || !snap.placed()) {
     stops_.push_back({point, snap, snap});
   } else if (request_.continue_straight()) {
-    for (map::Pass& pass : map::passes_at(map_, snap)) stops_.push_back({point, snap, snap, std::move(pass)});
+    for (map::Pass& pass : map::passes_at(map_, map::outside_gates(map_, barriers, snap)))
+      stops_.push_back({point, snap, snap, std::move(pass)});
   } else {
-    for (const map::Halt& halt : map::halts_at(map_, barriers, snap))
+    for (const map::Halt& halt : map::halts_at(map_, barriers, map::outside_gates(map_, barriers, snap)))
       stops_.push_back({point, halt.arrivals, halt.departures});
   }
 }

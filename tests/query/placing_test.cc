@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <set>
 
 #include "base/random.h"
 #include "import/read_osm.h"
@@ -66,6 +67,7 @@ class Traffic {
     v1::RouteRequest& request = *call.mutable_route()->mutable_request();
     request.mutable_points()->Add(points.begin(), points.end());
     request.set_with_positions(true);
+    request.set_continue_straight(goes_straight);
     if (const auto answer = ask<RouteJob>(request, rule)) *call.mutable_route()->mutable_answer() = *answer;
     return call;
   }
@@ -92,6 +94,7 @@ class Traffic {
   }
 
   snapshot::Conditions conditions;
+  bool goes_straight = false;
 
  private:
   overlay::Costs costs_;
@@ -138,7 +141,9 @@ class Placing : public testing::Test {
     for (const auto& [spot, id] : nodes_) {
       const v1::Point place = at(spot.first, spot.second);
       file << fmt::format(R"(<node id="{}" lon="{:.7f}" lat="{:.7f}">{}</node>)", id, place.lon(), place.lat(),
-                          spot == bollard ? tag("barrier", "bollard") : "");
+                          spot == bollard        ? tag("barrier", "bollard")
+                          : gates.contains(spot) ? tag("barrier", "gate") + tag("access", "private")
+                                                 : "");
     }
     file << objects_ << "</osm>" << std::flush;
     return test::make_map(import::read_osm(folder / "roads.osm").network);
@@ -157,6 +162,7 @@ class Placing : public testing::Test {
   const v1::Point east_bank = at(1150, 0);
   static constexpr double kRoundM = 5000;
   std::optional<Spot> bollard;
+  std::set<Spot> gates;
 
  private:
   std::map<Spot, int> nodes_;
@@ -205,6 +211,22 @@ TEST_F(Placing, ABollardStopsDriversAndWaypointsButNoRider) {
     EXPECT_GT(traffic.metres({west_bank, at(496, 0, heading), east_bank}), kRoundM);
   }
   EXPECT_NEAR(traffic.metres({east_bank, at(496, 0)}), 650, 1);
+}
+
+TEST_F(Placing, AWaypointAtAPrivateGateLeadsNobodyThroughTheEstate) {
+  two_banks();
+  gates = {{200, 0}, {800, 0}};
+  way({{0, 0}, {200, 0}, {800, 0}, {1000, 0}});
+  Traffic traffic = closing({});
+  for (const bool goes_straight : {false, true}) {
+    traffic.goes_straight = goes_straight;
+    for (const std::optional<double> heading : {std::optional{kEast}, {kWest}, {}}) {
+      EXPECT_GT(traffic.metres({west_bank, at(196, 0, heading), east_bank}), kRoundM);
+      EXPECT_GT(traffic.metres({east_bank, at(196, 0, heading), west_bank}), kRoundM);
+    }
+    EXPECT_NEAR(traffic.metres({west_bank, at(196, 0), at(500, 0)}), 650, 1);
+    EXPECT_NEAR(traffic.metres({west_bank, at(500, 0), east_bank}), 1300, 1);
+  }
 }
 
 TEST_F(Placing, ADriverExactlyAtABollardIsOnOneSideOfIt) {
@@ -273,6 +295,18 @@ TEST_F(Placing, ADriverInAClosureTurnsRoundAtASideRoadThatLeadsNowhere) {
   Traffic traffic = closing({way({{0, 0}, {28, 0}}), way({{28, 0}, {1000, 0}})});
   EXPECT_GT(traffic.metres({at(15, 0, kEast), east_bank}), kRoundM);
   EXPECT_GT(traffic.metres({at(25, 0, kEast), east_bank}), kRoundM);
+}
+
+// A two-way link parts into the carriageways of a motorway, which end at the map's edge.
+TEST_F(Placing, ADriverOnAClosedRoadIsNotTurnedTowardsTheEdgeOfTheMap) {
+  grid({-400, 0}, 5, 5);
+  const int link = way({{0, 0}, {1000, 0}}, tag("oneway", "no"), "motorway_link");
+  way({{1000, 0}, {3000, -100}}, "", "motorway");
+  way({{3000, 100}, {1000, 0}}, "", "motorway");
+  Traffic traffic = closing({link});
+  for (const std::optional<double> heading : {std::optional{kWest}, {}}) {
+    EXPECT_NEAR(traffic.metres({at(900, 0, heading), at(-50, 0)}), 950, 1);
+  }
 }
 
 TEST_F(Placing, ADriverWhoComesToAJunctionByAPrivateRoadOrALoopMayTakeAnyTurn) {

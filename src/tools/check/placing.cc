@@ -40,7 +40,7 @@ Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::Sn
 
 std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                            const map::MapBarriers& barriers, bool goes_straight) {
-  const map::Snap snap = place(map, point, rule, barriers, map::waypoint_clear_of);
+  const map::Snap snap = map::outside_gates(map, barriers, place(map, point, rule, barriers, map::waypoint_clear_of));
   if (goes_straight) return straight_through(map, arrivals_of(map, snap));
   std::vector<Stop> stops;
   for (const map::Halt& halt : map::halts_at(map, barriers, snap)) {
