@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <span>
 #include <utility>
 
 #include "base/text.h"
@@ -141,7 +142,7 @@ bool TextTable::next() {
     refuse_header_within_row();
     // A separator too many would shift the cells after it into other columns.
     while (cells_.size() > header_.size() && cells_.back().empty()) cells_.pop_back();
-    if (!header_.empty() && cells_.size() > header_.size()) {
+    if (!header_.empty() && cells_.size() > header_.size() && !is_rest_a_comment()) {
       malformed_ = fmt::format("{} cells, but the header has {}", cells_.size(), header_.size());
     }
     // Two rows with no line end between them, as where files were joined.
@@ -177,6 +178,12 @@ void TextTable::refuse_header_within_row() const {
   const bool is_same = !header_.empty() && cells_.size() > header_.size() &&
                        std::equal(header_.rbegin(), header_.rend() - 1, cells_.rbegin());
   if (!is_same) throw Failure{fault("a header follows a row on the same line; put a line end between them").value()};
+}
+
+// From the header's last column on. A number there may be a shifted cell, or part of another row.
+bool TextTable::is_rest_a_comment() const {
+  const size_t last = header_.size() - 1;
+  return is_free_text(last) && std::ranges::none_of(std::span{cells_}.subspan(last), is_number);
 }
 
 bool TextTable::is_blank() const { return malformed_.empty() && std::ranges::all_of(cells_, &std::string::empty); }

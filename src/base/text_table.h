@@ -69,6 +69,7 @@ class TextTable {
   bool is_free_text(size_t place) const;
   bool is_ignored(size_t place) const;
   bool could_be_a_row(const std::vector<std::string_view>& cells) const;
+  bool is_rest_a_comment() const;
   bool is_blank() const;
   size_t required_columns() const;
   bool names_required_columns(bool skips_ignored) const;

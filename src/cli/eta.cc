@@ -19,11 +19,17 @@ void print(const Options& options, const v1::MatrixResponse& answer) {
         fmt::format("{} min {:02} s, {:.1f} km", seconds / 60, seconds % 60, answer.distances_m(row) / 1000);
     fmt::print("{}  {}\n", options.sources[row], answer.durations_ms(row) < 0 ? "no answer" : time);
   }
+  const auto note = [&](const auto& point, std::string_view text) {
+    fmt::print("{}: {}\n", point.side() == "source" ? options.sources[point.index()] : options.target, text);
+  };
+  for (const v1::Moved& point : answer.moved()) {
+    note(point, fmt::format("its road is closed, so it was moved {:.0f} m, to {:.6f},{:.6f}", point.distance_m(),
+                            point.lon(), point.lat()));
+  }
+  for (const v1::OffRoad& point : answer.off_road())
+    note(point, fmt::format("{:.0f} m from its road, which the times leave out", point.distance_m()));
   for (const auto* points : {&answer.unplaced(), &answer.unreachable()}) {
-    for (const v1::Unplaced& point : *points) {
-      fmt::print("{}: {}\n", point.side() == "source" ? options.sources[point.index()] : options.target,
-                 point.reason());
-    }
+    for (const v1::Unplaced& point : *points) note(point, point.reason());
   }
   if (answer.unplaced_size() > answer.durations_ms_size()) fmt::print("No point is on the map. Is longitude first?\n");
   const v1::Snapshot& snapshot = answer.snapshot();

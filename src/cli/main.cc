@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <csignal>
 #include <map>
+#include <regex>
 #include <sstream>
 
 #include "base/error.h"
@@ -27,6 +28,16 @@ CLI::App& subcommand(CLI::App& root, const std::string& words) {
     app = found.empty() ? app->add_subcommand(word) : found.front();
   }
   return *app;
+}
+
+// CLI11 takes a leading zero for octal, so a padded id would name another road.
+void read_integers_as_decimal(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
+    option->transform(
+        [](const std::string& text) { return std::regex_replace(text, std::regex{R"(^([-+]?)0+(?=\d))"}, "$1"); });
+  }
 }
 
 // In place of CLI11's "A subcommand is required", which hides both the mistyped word and the choices.
@@ -68,6 +79,7 @@ int run(int argc, char** argv) {
     CLI::App& app = subcommand(root, command->words);
     app.description(command->summary);
     actions[&app] = command->define(app);
+    read_integers_as_decimal(app);
   }
   try {
     root.parse(argc, argv);

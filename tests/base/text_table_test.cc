@@ -81,6 +81,11 @@ TEST(TextTable, ACommentCostsNoRow) {
   }
 }
 
+TEST(TextTable, UnderAHeaderACommentMayHoldSeparatorsButNoRow) {
+  EXPECT_EQ(speed_rows("from,to,kmh,comment\n1,2,30,works, until 5 pm\n2,3,0,x\n"), "1>2 2>3 ");
+  EXPECT_EQ(speed_rows("from,to,kmh,comment\n1,2,30,works2,3,0,x\n1,2,30,5,x\n"), "bad bad ");
+}
+
 TEST(TextTable, TwoStrayQuotesSwallowNoRow) {
   EXPECT_EQ(speed_rows("from,to,kmh,road\n1,2,30,\"Main\n2,3,0,x\n3,4,30,12\"\n"), "bad 2>3 3>4 ");
 }

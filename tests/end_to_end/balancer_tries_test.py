@@ -96,6 +96,10 @@ class Tries(unittest.TestCase):
         counts = self.count_tries(SERVICE + "PushProbes")
         self.assertGreater(min(counts.values()), 1, counts)
 
+    def test_a_table_is_not_taken_for_a_single_trip_by_a_question_mark_in_its_polyline(self):
+        counts = self.count_tries("/table/v1/car/polyline(ab?" + "cd" * 2000 + ")")
+        self.assertLess(max(counts.values()), 10, counts)
+
     def test_a_change_is_sent_only_once(self):
         for path in CHANGES:
             counts = self.count_tries(path)

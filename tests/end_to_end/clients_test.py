@@ -61,6 +61,15 @@ class Clients(ClusterTest):
         lost = {"driver": 17, "unix_ms": time.time() * 1000 + 0.5, "lon": 0, "lat": 0}
         self.assertRegex(self.python_client().push_probes([lost]).rejected[0], "no position")
 
+    def test_python_points_may_mix_those_with_and_without_a_heading(self):
+        client, driver = self.python_client(), (*self.places[0], 90)
+        padded = client.route([driver, (*self.places[1], float("nan"))])
+        self.assertEqual(client.route([driver, self.places[1]]).duration, padded.duration)
+
+    def test_python_takes_no_missing_coordinate_for_zero(self):
+        fix = {"driver": "d", "unix_ms": time.time() * 1000, "lon": None, "lat": self.places[0][1]}
+        self.assertRegex(self.python_client().push_probes([fix]).rejected[0], "lon nan")
+
     def test_a_file_after_the_url_is_not_taken_for_another_url(self):
         done = run("probes", "push", "--url", self.url, "missing.csv")
         self.assertNotEqual(done.returncode, 0)

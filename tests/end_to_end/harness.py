@@ -117,7 +117,7 @@ class ClusterTest(unittest.TestCase):
         cls.port = free_ports()
         size = ["--query", 4, "--traffic", cls.traffic_nodes]
         words = ["up", "--map", cls.map, "--data", data, *size, "--port", cls.port]
-        up = subprocess.Popen(command(*words, *(["--", *cls.node_flags] if cls.node_flags else [])))
+        cls.launcher = up = subprocess.Popen(command(*words, *(["--", *cls.node_flags] if cls.node_flags else [])))
         cls.addClassCleanup(stop, up)
         wait_for("the cluster", lambda: (data / "cluster.json").exists() or up.poll() is not None)
         cls.nodes = json.loads((data / "cluster.json").read_text())["nodes"]

@@ -68,6 +68,8 @@ class OverridesTest(ClusterTest):
         explained = json.loads(succeed("explain", pickup["snapshot"]["id"], "--archive", archive, *ends, "--json"))
         self.assertEqual(explained["durationMs"], pickup["durationMs"])
         self.assertIn("works: close", self.override("list"))
+        start, end = places.split(";")
+        self.assertIn("it was moved", succeed("eta", "--url", self.url, "--from", start, "--to", end))
         self.remove("works", detour)
 
     def test_an_empty_speed_file_replaces_the_last_one(self):
@@ -107,6 +109,7 @@ class OverridesTest(ClusterTest):
     def test_a_mistake_is_named_and_changes_nothing(self):
         for words, cause in [
             (["close", "x", "--way", 1, "--for", "1h"], "OSM way 1"),
+            (["close", "x", "--way", "0777777777777", "--for", "1h"], "OSM way 777777777777"),
             (["close", "x", "--at", "north", "--for", "1h"], "LON,LAT"),
             (["close", "x", "--way", 1, "--for", "30"], "unit"),
             (["load", "x", self.folder / "absent.csv", "--for", "1h"], "absent.csv"),

@@ -16,6 +16,8 @@ _WIRE_TYPES: dict[str, type] = {"driver": str, "unix_ms": int}
 
 
 def _points(name: str, points: npt.ArrayLike) -> list[Json]:
+    if isinstance(points, (list, tuple)) and {np.shape(point) for point in points} == {(2,), (3,)}:
+        points = [np.append(point, math.nan)[:3] for point in points]
     rows = np.atleast_2d(np.asarray(points, dtype=np.float64))
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
         raise ValueError(f"{name} must be rows of (lon, lat) or (lon, lat, heading), not of shape {rows.shape}")
@@ -28,11 +30,11 @@ def _points(name: str, points: npt.ArrayLike) -> list[Json]:
 
 def _probe(probe: Probe) -> Json:
     """Leaves out what is unknown, and leaves what is wrong for the cluster to reject, so that the rest is kept."""
-    fields: Json = {}
+    fields: Json = {"lon": "NaN", "lat": "NaN"}  # On the wire, none would mean 0.
     for name, given in probe.items():
         value: Any = given.item() if isinstance(given, np.generic) else given
         if isinstance(value, float) and not math.isfinite(value):
-            value = "NaN" if name in ("lon", "lat") else None
+            value = None
         if value is not None:
             fields[name] = _WIRE_TYPES[name](value) if name in _WIRE_TYPES else value
     return fields

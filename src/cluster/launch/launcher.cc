@@ -175,11 +175,20 @@ class Start {
   Result<> check_placement() {
     const Result<pb::Status> status = thread_.call(cluster_.nodes(0).url(), kStatus, {}, kCallTimeout);
     if (!status) return error_of(status);
+    const std::string& map = status->maps().committed();
+    const auto has_map = [&](const pb::NodeStatus& one) {
+      return std::ranges::count(one.report().maps_held(), map) != 0;
+    };
+    if (std::ranges::none_of(status->nodes(), has_map)) {
+      return error(Code::kUnavailable,
+                   "no node has map {}, which this folder's cluster serves. Give its file to `kestrel map stage`. If "
+                   "it is lost, stage another, and run `kestrel map switch --force`",
+                   map);
+    }
     if (status->regions().empty()) return error(Code::kUnavailable, "the leader has placed no regions yet");
     for (const auto& process : cluster_.nodes()) {
       const auto is_planned_for = [&](const pb::NodeStatus& one) {
-        return one.node().name() == process.name() && (one.node().team() != 0 || one.node().draining()) &&
-               std::ranges::count(one.report().maps_held(), status->maps().committed()) != 0;
+        return one.node().name() == process.name() && (one.node().team() != 0 || one.node().draining()) && has_map(one);
       };
       if (process.role() == "query" && std::ranges::none_of(status->nodes(), is_planned_for)) {
         return error(Code::kUnavailable, "{} has not joined", process.name());
