@@ -1,6 +1,6 @@
 # The C++ client failed every call while the query nodes were answering
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 With the ingest nodes cut from the query nodes, the leader's view named no query node, and 2,385 of 2,893 calls failed.
 Nodes that pass calls on failed alike. `NodeChooser` knew only the newest view and its seeds.

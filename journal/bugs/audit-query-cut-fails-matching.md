@@ -1,6 +1,6 @@
 # Calls failed for half a second when query nodes were cut from each other
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A node took the detour through an ingest node only after 500 ms of silence, and a matching call has 300 ms.
 

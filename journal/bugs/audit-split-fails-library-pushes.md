@@ -1,6 +1,6 @@
 # In a split, pushes failed though a majority was in reach
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 The minority's ingest node refused, and the client then chose among ingest nodes and its seeds alike. A query node on the
 minority's side kept the batch until the deadline. No second copy was sent, as the node that had refused was still heard.

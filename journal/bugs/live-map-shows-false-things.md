@@ -1,6 +1,6 @@
 # The live map showed things that were not so
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 | Seen | Cause | Fix |
 |---|---|---|

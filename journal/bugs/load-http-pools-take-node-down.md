@@ -1,6 +1,6 @@
 # Too many trips from HTTP/1.1 pools took a node down for every caller
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 At 1.5 times its capacity from 1,000 pools, a node served nothing, and `/live` and nearly all matching calls failed. A caller
 that timed out connected again. The thread then spent its time starting and closing connections whose callers had gone, so

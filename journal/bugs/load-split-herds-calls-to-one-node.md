@@ -1,6 +1,6 @@
 # In a split, the C++ client sent every call to the node that was cut off
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 The small side elects a leader with a higher term, and the client took its view, which named one query node.
 

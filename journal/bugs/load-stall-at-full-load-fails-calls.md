@@ -14,12 +14,15 @@ nodes are among the first three of more threads. Calls there wait about 150 ms w
 | Hold a call in the client for 285 ms, and not 250 | 36 |
 | Look beyond three teams while each has eight calls in flight | 5 to 28, over four seeds |
 | A least window of 128 | The simulation never ended |
+| Weigh each of the three teams by its recent delay, or by the cube of that | 3 to 106, over six seeds |
+| Look beyond teams whose delay is over 50 or 80 ms, with or without those weights | 65 to 401 |
 | Choose among eight teams | 0 |
 
 The last passes only because the test has eight nodes. It would also spread each client's calls over more connections in every
 overload, which is what homes exist to prevent, and that cost was not measured. So none was kept.
 
-`ManyCallers.CallersThatWaitForEachAnswerOutlastLongerStalls` is expected to fail.
+`ManyCallers.CallersThatWaitForEachAnswerOutlastLongerStalls` is expected to fail. With no change, five seeds fail 22 to 99
+calls. A sixth never ends: the client starts to refuse calls at once, the callers call again, and simulated time stands still.
 
 A node's own queue is as good as the order of calls allows. With the usual deadline, at 70% load, a stall of 250 ms costs no
 call. One of 300 ms costs only the calls of its first 35 ms, and none is refused. See `CallQueue.AStall*`.

@@ -1,6 +1,6 @@
 # An override's note could command the terminal
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** `override list` printed a note's escape codes and line breaks as they were.
 

@@ -1,6 +1,6 @@
 # Both client libraries stayed on a node that was cut off
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A node with no lease answers calls that carry a floor, and nothing in the answer said so. Clients stayed on its old snapshot.
 

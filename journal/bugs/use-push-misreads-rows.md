@@ -1,6 +1,6 @@
 # `probes push` stored a cut row, and read joined files by the first header
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** Half a last row was stored as a fix 4.6 km away. After `cat a.csv b.csv`, speed and heading were swapped.
 

@@ -1,6 +1,6 @@
 # `probes push` stayed up after giving up, and had no patience at its start
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** On a quiet stream the command hung after its patience ran out. With no cluster at its start it gave up after 5
 s.

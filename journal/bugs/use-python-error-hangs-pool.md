@@ -1,6 +1,6 @@
 # One failed call hung a multiprocessing pool
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 `KestrelError` could not be unpickled, so the pool's result thread died. It now has a `__reduce__`.
 

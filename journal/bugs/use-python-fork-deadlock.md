@@ -1,6 +1,6 @@
 # A forked Python process could hang in its first call
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 The child inherited a lock that another thread of its parent held. One lock now guards all clients' state, it is never
 held across I/O, and a fork waits for it. None of 6,409 children hung.

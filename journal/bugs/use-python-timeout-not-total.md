@@ -1,6 +1,6 @@
 # The Python client's timeout did not bound a call
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 The timeout was the socket's, and started again with each packet: a call of 0.3 s took 4 s. Each send and read now gets
 only the time that is left. Looking up a name takes no timeout, so an attempt runs on a thread that can be left behind.

@@ -1,6 +1,6 @@
 # A comment in a speed file swallowed rows
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** Two stray quotes made the rows between them one cell, and a closure was lost with exit code 0. Semicolons in
 the first comment were taken for the separator, and one stray quote failed the file.

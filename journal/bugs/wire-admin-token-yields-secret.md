@@ -1,6 +1,6 @@
 # The admin token could obtain the secret
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Ingest nodes called each URL that `members set` named with the secret, before anything showed that it was a node. `init` did
 the same on a blank node, and a node sent the secret to the demo's simulator too.

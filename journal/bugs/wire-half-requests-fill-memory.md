@@ -1,6 +1,6 @@
 # Half a request on each connection held 245 kB
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 3,000 connections with no token held 737 MB. A connection's read buffer doubled up to 256 KiB whenever a read filled it, and
 neither it nor an unfinished header was charged.

@@ -1,6 +1,6 @@
 # A health check of 16 kB froze a thread for a second
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A health check needs no token, and could inflate to 16 MiB. The unknown service's name was then quoted whole, as 96 MB of JSON.
 

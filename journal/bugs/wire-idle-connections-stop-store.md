@@ -1,6 +1,6 @@
 # Idle connections stopped the store
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A node accepted 32,768 connections whatever its limit on open files, so under Linux's default of 4,096 idle connections left
 the store none.

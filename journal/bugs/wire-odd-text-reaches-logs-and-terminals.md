@@ -1,6 +1,6 @@
 # Odd text reached logs and terminals
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Invalid UTF-8 in a protobuf body made protobuf write its own line to stderr, among the JSON lines, once for each request. Its
 messages now go through the log at the debug level. The caller still gets `invalid_argument`.

@@ -1,6 +1,6 @@
 # Other sites' pages could read a node
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 `Host` was checked only on loopback, so on a trusted network with no query token a site could point its own name at a node
 and read the live map. `--allow-origin` also opened `/metrics` and the status.

@@ -1,6 +1,6 @@
 # One caller's refusal was delivered to others
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A node passed on a call with its long query string, on a connection that other calls shared. The next node's parser failed
 before it had read the call's number, and answered 400 with none. The first node gave that to the oldest call that waited.

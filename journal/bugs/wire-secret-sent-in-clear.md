@@ -1,6 +1,6 @@
 # Nodes of a TLS cluster sent the secret in clear
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Only `--listen` and `--ingest` were checked. A URL with no scheme from `--advertise` or `members set` was called in plain HTTP,
 with the secret.

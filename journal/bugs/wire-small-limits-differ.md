@@ -1,6 +1,6 @@
 # Small differences from the manual
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 | Difference | Now | Test |
 |---|---|---|

@@ -1,6 +1,6 @@
 # One request with no token aborted any node
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 An empty chunked body that arrived as `0\r\n`, `\r`, `\n` ended the process. Beast 1.74 asserts that it has five bytes when
 it looks at the last chunk a second time, which is wrong when that chunk is also the first.

@@ -1,6 +1,6 @@
 # A stopping node cut off HTTP/2 answers
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A stop counted an answer as finished once the kernel had it. The caller's next window update then reached a closed socket,
 and the reset dropped the rest.

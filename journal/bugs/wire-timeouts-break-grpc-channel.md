@@ -1,6 +1,6 @@
 # 1,000 timeouts broke a gRPC channel
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A client resets each call that times out. By default nghttp2 ends a connection after a burst of 1,000 resets, and the channel's
 other calls then failed with `INTERNAL`.

@@ -1,6 +1,6 @@
 # Unread refusals filled a node's memory
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Responses on admin and node paths counted against no limit, whoever had asked. So a caller with no token could leave 9 MB
 of 401s unread on each connection.

@@ -1,6 +1,6 @@
 # The bodies of waiting calls counted against no limit
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A body was charged while it arrived, and to its connection. A call that then waited 10 s for a snapshot held it for nothing,
 and hanging up freed even a compressed call's charge.
