@@ -24,14 +24,6 @@ store::ReplicaOptions replica_options(const cluster::Directory& directory, const
   return replica;
 }
 
-// The store starts to give up history at three times its reserve.
-void warn_of_full_disk(uint64_t free_bytes, uint64_t reserve_bytes, cluster::pb::Report& report) {
-  if (free_bytes >= 3 * reserve_bytes) return;
-  report.set_warning(fmt::format("its disk has only {} MiB free{}. {}", free_bytes >> 20,
-                                 free_bytes < reserve_bytes ? ", so it refuses batches" : "",
-                                 report.warning().empty() ? "Free some space" : report.warning()));
-}
-
 }  // namespace
 
 struct IngestRole::Parts {
@@ -45,10 +37,7 @@ struct IngestRole::Parts {
         pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period, options.credentials.token,
                   options.voter}) {
-    directory.add_reporter([this](cluster::pb::Report& report) {
-      pipeline.add_to(report);
-      warn_of_full_disk(replica.status()->free_bytes, reserve_bytes, report);
-    });
+    directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.learn_members_from([this] { return replica.status()->voters; });
   }
   ~Parts() {

@@ -37,7 +37,8 @@ std::string warning_with_reserve(uint64_t reserve_bytes) {
 }
 
 TEST(FullDisk, IsReportedThoughNoHistoryCouldBeCut) {
-  EXPECT_THAT(warning_with_reserve(uint64_t{1} << 60), testing::HasSubstr("MiB free, so it refuses batches"));
+  EXPECT_THAT(warning_with_reserve(uint64_t{1} << 60),
+              testing::MatchesRegex("its disk has only [0-9]+ MiB free, so it refuses batches; free some space"));
   EXPECT_EQ(warning_with_reserve(1), "");
 }
 
