@@ -1,6 +1,7 @@
 #include "store/replica/catalog.h"
 
 #include <algorithm>
+#include <ranges>
 #include <unordered_set>
 
 #include "base/hash.h"
@@ -17,12 +18,18 @@ constexpr size_t kPageBytes = size_t{1} << 20;
 
 net::Task<> Catalog::load() {
   const Storage::Rows manifests = co_await storage_.scan_all(keys::kManifest);
+  std::map<Key, Duration> arrivals;
   for (const Disk::Row& row : manifests) {
     pb::StagedManifest stored;
     if (!stored.ParseFromString(row.value)) storage_.fail({Code::kDataLoss, "a stored manifest is malformed"});
     const auto manifest = std::make_shared<const Manifest>(Manifest::from(stored.manifest()));
-    manifests_[key_of(*manifest)] = {manifest, stored.stage(), scope_.now()};
+    const Key key = key_of(*manifest);
+    manifests_[key] = {manifest, stored.stage()};
+    arrivals[key] = std::chrono::milliseconds{stored.arrived_ms()};
   }
+  // No clock can be trusted to say how long the node was down, so the last arrival counts as now.
+  origin_ = scope_.now() - (arrivals.empty() ? Duration{} : std::ranges::max(arrivals | std::views::values));
+  for (auto& [key, held] : manifests_) held.arrived = origin_ + arrivals[key];
 }
 
 Result<> Catalog::may_accept(const Manifest& manifest) const {
@@ -46,6 +53,7 @@ void Catalog::add(Manifest manifest, pb::Stage stage, Duration age) {
   pb::StagedManifest stored;
   held.manifest->save(*stored.mutable_manifest());
   stored.set_stage(stage);
+  stored.set_arrived_ms(to_ms(held.arrived - origin_));
   storage_.put(keys::make(keys::kManifest, {key.id, key.hash}), stored.SerializeAsString());
   if (newest(pb::STAGE_PUBLISHED) == held.manifest) {
     storage_.after_sync([this, published = held.manifest] { on_published(published); });

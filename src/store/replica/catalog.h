@@ -86,6 +86,8 @@ class Catalog {
   Storage& storage_;
   const Budgets& budgets_;
   std::map<Key, Held> manifests_;
+  // Of the stored times of arrival.
+  Instant origin_;
   // Keeps peers from handing back what was trimmed.
   SnapshotId oldest_wanted_ = 0;
   // When the newest of the trimmed manifests had arrived.

@@ -348,6 +348,22 @@ TEST_F(DiskStory, ANodeThatMissedAChangeOfMembersCanBeSalvagedBesideOneThatDidNo
   EXPECT_TRUE(counts(kA));
 }
 
+TEST_F(DiskStory, SnapshotsKeepTheirAgesThroughPowerCuts) {
+  size_t most_kept = 0;
+  for (SnapshotId id = 1; id <= 60; ++id, wait(1min)) {
+    ASSERT_TRUE(commit(seal(id)));
+    most_kept = std::max(most_kept, value_or_fail(cluster_->run(client_->committed_ids())).size());
+    EXPECT_LE(status(kA)->oldest_snapshot, std::max<SnapshotId>(id, 15) - 14);
+    if (id % 10 != 0) continue;
+    cut_all_power();
+    for (StoreCluster::Node& node : cluster_->nodes()) {
+      node.machine->step_calendar(24h);
+      node.machine->start();
+    }
+  }
+  EXPECT_LE(most_kept, 16);
+}
+
 TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {
   machine(kC).cut_power();
   for (SnapshotId id = 1; id <= 40; ++id) {
