@@ -46,16 +46,33 @@ TEST_F(EndOfAVoter, IsNotProvedBySharingItsFolderWhileItRuns) {
   EXPECT_FALSE(has_ended(voter, ThisVoter{"q", "http://q:1", "http://0.0.0.0:2", data}.voter()));
 }
 
-TEST_F(EndOfAVoter, OnLoopbackElsewhereIsProvedOnlyByANodeOnLoopback) {
+class EndOfAVoterOnLoopback : public EndOfAVoter {
+ protected:
+  EndOfAVoterOnLoopback() { local.set_url("http://127.0.0.1:1"); }
+
+  bool is_proved_at(const std::string& url, bool started_together) const {
+    pb::Voter witness = ThisVoter{"i", url, url, folder.path() / "other"}.voter();
+    witness.mutable_process()->set_started_together(started_together);
+    return has_ended(local, witness);
+  }
+
   pb::Voter local = voter;
-  local.set_url("http://127.0.0.1:1");
-  const auto is_proved_at = [&](const std::string& url) {
-    return has_ended(local, ThisVoter{"i", url, url, folder.path() / "other"}.voter());
-  };
-  EXPECT_FALSE(is_proved_at("http://127.0.0.1:2"));
+};
+
+TEST_F(EndOfAVoterOnLoopback, IsProvedByTheWholeClusterStartingInAnotherNetwork) {
+  local.mutable_process()->set_started_together(true);
+  EXPECT_FALSE(is_proved_at("http://127.0.0.1:2", true));
   local.mutable_process()->set_network(1);
-  EXPECT_TRUE(is_proved_at("http://127.0.0.1:2"));
-  EXPECT_FALSE(is_proved_at("http://10.0.0.2:2"));
+  EXPECT_TRUE(is_proved_at("http://127.0.0.1:2", true));
+  EXPECT_FALSE(is_proved_at("http://10.0.0.2:2", true));
+}
+
+TEST_F(EndOfAVoterOnLoopback, IsNotProvedFromTheOtherEndOfATunnel) {
+  local.mutable_process()->set_network(1);
+  EXPECT_FALSE(is_proved_at("http://127.0.0.1:2", false));
+  EXPECT_FALSE(is_proved_at("http://127.0.0.1:2", true));
+  local.mutable_process()->set_started_together(true);
+  EXPECT_FALSE(is_proved_at("http://127.0.0.1:2", false));
 }
 
 TEST_F(EndOfAVoter, IsNotProvedByItself) { EXPECT_FALSE(has_ended(voter, voter)); }

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 #include <random>
 
@@ -31,9 +32,10 @@ std::string own_namespace(std::string_view kind) {
   return std::filesystem::read_symlink(fmt::format("/proc/self/ns/{}", kind), unreadable);
 }
 
-bool is_on_loopback(const pb::Voter& voter) {
+// A loopback address alone does not show that, as it may be the end of a tunnel.
+bool has_whole_cluster_in_its_network(const pb::Voter& voter) {
   const Result<net::Address> address = net::Address::parse(voter.url());
-  return address && address->is_loopback();
+  return voter.process().started_together() && address && address->is_loopback();
 }
 
 // The random number in the locked file, which is written if there is none. 0 if the disk fails.
@@ -61,6 +63,7 @@ ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std:
   process.set_pid_namespace(hash64(pids));
   process.set_pid(getpid());
   process.set_network(hash64(network, process.boot()));
+  process.set_started_together(std::getenv(kStartedTogether) != nullptr);
   process.add_claims(hash64(listening_at, process.network()));
 }
 
@@ -92,8 +95,11 @@ bool has_ended(const pb::Voter& voter, const pb::Voter& witness) {
   // An upgrade from 0.5.0 stops every node.
   if (theirs.claims().empty()) return true;
   if (ours.pid() == 0) return false;
-  // A cluster on loopback addresses lies in one network, so this one has moved since: it has booted, or been copied.
-  if (theirs.network() != ours.network() && is_on_loopback(voter) && is_on_loopback(witness)) return true;
+  // The cluster has moved since: its machine has booted, or its folder has been copied.
+  if (theirs.network() != ours.network() && has_whole_cluster_in_its_network(voter) &&
+      has_whole_cluster_in_its_network(witness)) {
+    return true;
+  }
   if (theirs.boot() != ours.boot() || theirs.pid_namespace() != ours.pid_namespace()) return false;
   if (kill(theirs.pid(), 0) != 0) return errno == ESRCH;
   return first_line(fmt::format("/proc/{}/stat", theirs.pid())).find(") Z ") != std::string::npos;

@@ -8,6 +8,10 @@
 
 namespace kestrel::snapshot {
 
+// A launcher that starts every node of a cluster on one machine sets this variable for them. It is no option, since a
+// node's command line may be copied to another machine.
+constexpr const char* kStartedTogether = "KESTREL_STARTED_TOGETHER";
+
 // This process as a voter. It locks the node's data folder while it lives, so that the next process to use that folder,
 // or to listen at the same address of the same machine, can prove that this one has ended.
 class ThisVoter {
