@@ -34,11 +34,12 @@ These were weighed on paper. Only the last was built.
 - **The ingest nodes name what to stage.** With each node staging the newest, slow nodes would never hold the same one.
 
 Two costs remain. A snapshot comes into service 1.5 s later than it could. And there is a window of about two round trips,
-between the roll call and the query nodes' consent, in which losing most query nodes leaves nobody to grant. No protocol
+between the roll call and the query nodes' consent, in which losing every query voter leaves nobody to grant. No protocol
 can close it for both groups: two sides of a cut cannot agree on whether a switch happened.
 
-Silence never takes most voters off the list, because they may be serving beyond a cut. A refused connection proves no more,
-since a firewall can refuse. A process id that is gone on the same machine does, and so does the operator's `drain`.
+Silence never makes a voter gone, because it may be serving beyond a cut. A refused connection proves no more, since a
+firewall can refuse, and [nor does a drain](bugs/service-removed-voter-still-grants.md). The results below are from 0.4.0,
+when a majority of the query voters gave a lease. It now takes [all of them](bugs/service-minority-loss-freezes-answers.md).
 
 ## Results
 

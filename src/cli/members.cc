@@ -101,11 +101,13 @@ int set(const Options& options) {
   Caller caller{options};
   const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
-  const std::vector<std::string> awaited = value_or_fail(await_hand_over(caller.thread, options.ingest, deadline));
-  if (!awaited.empty()) {
+  const auto hand_over = value_or_fail(await_hand_over(caller.thread, options.ingest, deadline));
+  if (!hand_over.awaited().empty()) {
     fmt::print(stderr,
                "No snapshot has come into service since, so {} may still give leases. Stop each with SIGTERM.\n",
-               fmt::join(awaited, ", "));
+               fmt::join(hand_over.awaited(), ", "));
+  } else if (hand_over.needs_old_members()) {
+    fmt::print(stderr, "No snapshot has come into service since, and the first needs most of the old members.\n");
   }
   if (options.json) {
     fmt::print("{}\n", ingest_json(options.ingest));

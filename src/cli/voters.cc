@@ -60,8 +60,8 @@ Result<> declare_gone(const net::LoopThread& caller, const std::string& url, sna
   }
 }
 
-Result<std::vector<std::string>> await_hand_over(const net::LoopThread& caller, const std::vector<std::string>& members,
-                                                 Instant deadline) {
+Result<snapshot::pb::HandOverResponse> await_hand_over(const net::LoopThread& caller,
+                                                       const std::vector<std::string>& members, Instant deadline) {
   snapshot::pb::HandOverRequest request;
   for (const std::string& url : members) request.add_members(value_or_fail(net::Address::parse(url)).url());
   // Query nodes take a moment to find members that are new.
@@ -69,8 +69,8 @@ Result<std::vector<std::string>> await_hand_over(const net::LoopThread& caller, 
   for (size_t turn = 0;; std::this_thread::sleep_for(kPollPeriod)) {
     const auto reply = caller.call(members[turn % members.size()], snapshot::kHandOver, request, kCallTimeout);
     const Instant now = BootClock::now();
-    if (reply && (reply->awaited().empty() || (!reply->can_switch() && now > found_by) || now > deadline)) {
-      return std::vector<std::string>{reply->awaited().begin(), reply->awaited().end()};
+    if (reply && (!reply->needs_old_members() || (!reply->can_switch() && now > found_by) || now > deadline)) {
+      return *reply;
     }
     if (reply) continue;
     if (!may_pass(reply.error()) || now > deadline) return error_of(reply);

@@ -13,9 +13,9 @@ namespace kestrel::cli {
 Result<> declare_gone(const net::LoopThread& caller, const std::string& url, snapshot::pb::DeclareGoneRequest request,
                       Instant deadline);
 
-// After a change of members, waits until leases no longer depend on the removed ingest nodes. Gives the names of those
-// that they still depend on, soon if no query node is there for a switch.
-Result<std::vector<std::string>> await_hand_over(const net::LoopThread& caller, const std::vector<std::string>& members,
-                                                 Instant deadline);
+// After a change of members, waits until leases depend only on the new ones. Gives what they still depend on, soon if
+// no query node is there for a switch.
+Result<snapshot::pb::HandOverResponse> await_hand_over(const net::LoopThread& caller,
+                                                       const std::vector<std::string>& members, Instant deadline);
 
 }  // namespace kestrel::cli

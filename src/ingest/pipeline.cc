@@ -65,12 +65,19 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
 }
 
 snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
+  const auto is_member = [this] {
+    const auto status = replica_.status();
+    return status->counts && status->hears_majority;
+  };
+  const auto is_up_to_date = [this, is_member] {
+    if (!is_member()) return false;
+    const store::ManifestPtr stored = replica_.newest_committed();
+    const snapshot::SnapshotPtr posted = bulletin_.newest();
+    return !stored || (posted && posted->id() >= stored->id);
+  };
   return {.members = [this] { return replica_.status()->voters; },
-          .is_member =
-              [this] {
-                const auto status = replica_.status();
-                return status->counts && status->hears_majority;
-              },
+          .is_member = is_member,
+          .is_up_to_date = is_up_to_date,
           .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
           .hurry = [this] { publisher_.hurry(); }};
 }

@@ -106,6 +106,13 @@ class VotersTest(unittest.TestCase):
         self.cluster.send(self.ingest, signal.SIGSTOP)
         self.wait_for_switches(self.queries[0])
 
+    def test_any_minority_may_fail_once_members_set_has_added_nodes(self):
+        self.bring_up(query=1)
+        grown = self.ingest + [self.add("ingest") for _ in range(2)]
+        self.command(self.ingest[0], "members", "set", "--ingest", self.cluster.urls(grown)).check_returncode()
+        self.cluster.send(self.ingest[1:], signal.SIGSTOP)
+        self.wait_for_switches(self.queries[0])
+
     def test_a_salvage_declares_the_other_ingest_nodes_gone(self):
         self.bring_up(query=1)
         self.cluster.send(self.ingest[1:], signal.SIGSTOP)

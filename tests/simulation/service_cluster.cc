@@ -30,9 +30,11 @@ std::vector<std::string> urls_of(const Machines& nodes) {
 struct ServiceCluster::IngestNode {
   IngestNode(Machine& machine, ServiceCluster& cluster)
       : voter(cluster.voter_on(machine)),
+        known(cluster.host(machine).on_disk),
         switcher(machine, machine.router(), voter, views,
                  {.members = [&] { return cluster.host(machine).members; },
                   .is_member = [this] { return is_member; },
+                  .is_up_to_date = [this] { return is_member; },
                   .committed = [this, &cluster](SnapshotId id) -> SnapshotPtr {
                     if (id == 0) id = known;
                     return id == 0 || id > known || id + kRecentSnapshots <= known ? nullptr
@@ -41,7 +43,7 @@ struct ServiceCluster::IngestNode {
                   .hurry = [this, &cluster] { cluster.is_hurried_ = cluster.is_hurried_ || is_member; }}) {}
 
   const snapshot::pb::Voter voter;
-  SnapshotId known = 0;
+  SnapshotId known;
   bool is_member = false;
   cluster::ViewSource views;
   snapshot::Switcher switcher;

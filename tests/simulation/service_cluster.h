@@ -34,6 +34,8 @@ class ServiceCluster {
     uint64_t folder = 0;
     // The ingest nodes, as it last heard of them.
     std::vector<std::string> members;
+    // The newest snapshot that an ingest node knows of from its start until it reaches a majority.
+    SnapshotId on_disk = 0;
     // If set, how long each snapshot takes to stage.
     std::optional<Duration> staging_time;
     // It fails to stage any snapshot up to this one.

@@ -163,8 +163,11 @@ class FaultRun {
     }
     cluster_.join(up);
     for (Machine* node : up) node->resume(), node->start();
+    // Until then the status may name nodes that have just come back, which an operator knows to be running.
+    const Instant status_is_current = world_.now() + 2 * timers::kLease;
     const auto needs_operator = [&] {
-      return !keeps_nodes_ && is_excused(up) && !ServiceCluster::named_as_lost(member).empty();
+      return !keeps_nodes_ && world_.now() > status_is_current && is_excused(up) &&
+             !ServiceCluster::named_as_lost(member).empty();
     };
     const SnapshotId before = cluster_.newest();
     for (const Instant deadline = world_.now() + kMovesOnWithin; world_.now() < deadline; world_.run_for(100ms)) {

@@ -97,7 +97,8 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
   } else if (is_committed && service.is_stalled) {
     response.set_snapshot_id(newest->id());
     response.set_not_in_service(true);
-  } else if (!is_in_touch() || (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
+  } else if (!is_in_touch() || scope_.now() >= service.sure_until ||
+             (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
     // Another node may have said that the batch is covered.
     return tl::unexpected{
         Error{Code::kUnavailable, "this ingest node cannot tell which snapshot is in service", 500ms}};

@@ -56,6 +56,7 @@ void succeed(pb::Electorate& electorate, const pb::Electorate& earlier, Snapshot
   for (const pb::VoterGroup& group : earlier.current()) add_former(electorate, group, id);
   for (const pb::VoterGroup& group : earlier.former()) add_former(electorate, group, group.last_snapshot());
   electorate.mutable_gone()->MergeFrom(earlier.gone());
+  electorate.mutable_left()->MergeFrom(earlier.left());
 }
 
 void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, SnapshotId id, SnapshotId in_service) {
@@ -73,14 +74,18 @@ void forget_spent(pb::Electorate& electorate, const VoterTest& is_spent) {
   erase_former(electorate, [&](const auto& group) { return deciding_instant(group, stops) == Instant::min(); });
 }
 
-void record_gone(pb::Electorate& electorate, const VoterTest& is_gone) {
-  std::set<uint64_t> lives;
-  for (const pb::VoterGroup* group : groups_of(electorate)) {
-    for (const pb::Voter& voter : group->voters()) {
-      if (std::ranges::count(electorate.gone(), voter.life()) > 0 || is_gone(voter)) lives.insert(voter.life());
+void record_gone(pb::Electorate& electorate, const VoterTest& is_gone, const VoterTest& has_left) {
+  const auto record = [&](google::protobuf::RepeatedField<uint64_t>& on_record, const VoterTest& test) {
+    std::set<uint64_t> lives;
+    for (const pb::VoterGroup* group : groups_of(electorate)) {
+      for (const pb::Voter& voter : group->voters()) {
+        if (std::ranges::count(on_record, voter.life()) > 0 || test(voter)) lives.insert(voter.life());
+      }
     }
-  }
-  electorate.mutable_gone()->Assign(lives.begin(), lives.end());
+    on_record.Assign(lives.begin(), lives.end());
+  };
+  record(*electorate.mutable_gone(), is_gone);
+  record(*electorate.mutable_left(), has_left);
 }
 
 bool counts_on(const pb::Electorate& electorate, uint64_t life) {

@@ -34,8 +34,8 @@ void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, S
 // Forgets the former groups that can give no lease, because of the voters that `is_spent` says have no grant left, and
 // will give none.
 void forget_spent(pb::Electorate& electorate, const VoterTest& is_spent);
-// Records which of the electorate's voters are gone, besides those that it has on record.
-void record_gone(pb::Electorate& electorate, const VoterTest& is_gone);
+// Records which of the electorate's voters are gone and which have left, besides those that it has on record.
+void record_gone(pb::Electorate& electorate, const VoterTest& is_gone, const VoterTest& has_left);
 // Whether it names that life as a voter, and not as gone.
 bool counts_on(const pb::Electorate& electorate, uint64_t life);
 

@@ -110,6 +110,7 @@ void Leases::begin(const pb::Switch& to, Instant now) {
 
 void Leases::note_gone(const pb::Electorate& electorate, Instant now) {
   for (const uint64_t life : electorate.gone()) departures_.add(life, now);
+  for (const uint64_t life : electorate.left()) departures_.add_left(life, now);
   settle(now);
 }
 

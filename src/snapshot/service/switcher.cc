@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kTick = 50ms;
 constexpr Duration kSilentAfter = kLease;
+// A request shows only that its sender had heard a reply kLately before.
+constexpr Duration kUnansweredAfter = kSilentAfter + kLately;
 // After a start, until every node that is up has sent a note.
 constexpr Duration kListenFirst = 2 * kRenewalPeriod;
 // Query nodes drop the last snapshot to stage the next, and pieces of calls may still be on their way under it.
@@ -100,8 +102,11 @@ void Switcher::choose_target(const Timetable& table) {
   SnapshotId target = table.target;
   const bool is_served = table.current.snapshot == target && (target == 0 || now > table.current.from + kAfterSwitch);
   const SnapshotPtr newest = hooks_.committed(0);
-  const bool gives_up = target == wait_.target() && wait_.is_in_vain(now) && hooks_.is_member();
-  if (newest && !query_nodes_.empty() && (is_served || gives_up)) target = std::max(target, newest->id());
+  const bool gives_up = target == wait_.target() && wait_.is_in_vain(now);
+  // After a full stop, the newest on one node's disk may be older than the last that was in service.
+  if (newest && !query_nodes_.empty() && (is_served || gives_up) && hooks_.is_up_to_date()) {
+    target = std::max(target, newest->id());
+  }
   leases_.raise_target(target);
   if (target != wait_.target()) roll_call_.reset();
   wait_.aim_at(target, now);
@@ -226,11 +231,14 @@ bool Switcher::is_silent(const pb::Voter& voter) const {
 
 bool Switcher::can_stop(const pb::VoterGroup& group, Instant since) const {
   const InstantOf stops = [&](const pb::Voter& voter) {
-    const bool will = voter.life() == 0 || leases_.is_gone(voter) ||
-                      (group.of_query_nodes() ? contacts_.answered(voter) : contacts_.answered_for(voter)) >= since;
-    return will ? Instant::min() : Instant::max();
+    return will_stop(voter, group, since) ? Instant::min() : Instant::max();
   };
   return deciding_instant(group, stops) == Instant::min();
+}
+
+bool Switcher::will_stop(const pb::Voter& voter, const pb::VoterGroup& group, Instant since) const {
+  return voter.life() == 0 || leases_.is_gone(voter) ||
+         (group.of_query_nodes() ? contacts_.answered(voter) : contacts_.answered_for(voter)) >= since;
 }
 
 void Switcher::update(pb::Electorate& electorate, SnapshotId id) const {
@@ -239,7 +247,7 @@ void Switcher::update(pb::Electorate& electorate, SnapshotId id) const {
   std::erase_if(groups, [](const pb::VoterGroup& group) { return group.voters().empty(); });
   renew(electorate, groups, id, leases_.timetable(scope_.now()).current.snapshot);
   forget_spent(electorate, [this](const pb::Voter& voter) { return leases_.is_spent(voter, scope_.now()); });
-  record_gone(electorate, [this](const pb::Voter& voter) { return leases_.is_gone(voter); });
+  record_gone(electorate, std::bind_front(&Leases::is_gone, &leases_), std::bind_front(&Leases::has_left, &leases_));
 }
 
 pb::VoterGroup Switcher::wanted_ingest_nodes(const pb::VoterGroup& before) const {
@@ -255,7 +263,7 @@ pb::VoterGroup Switcher::wanted_ingest_nodes(const pb::VoterGroup& before) const
   return group.voters().empty() ? before : group;
 }
 
-// A group with no node that is heard could only hold up switches, so none is ever formed.
+// A group with no node that answers could only hold up switches, so none is ever formed.
 pb::VoterGroup Switcher::wanted_query_nodes(const pb::VoterGroup& before) const {
   const cluster::ViewPtr view = views_.view();
   const VoterTest may_vote = [&](const pb::Voter& voter) {
@@ -263,8 +271,9 @@ pb::VoterGroup Switcher::wanted_query_nodes(const pb::VoterGroup& before) const 
     return !leases_.has_left(voter) && (seen == nullptr || !seen->draining()) &&
            std::ranges::count(view->layout().drained(), voter.name()) == 0;
   };
-  pb::VoterGroup group = query_nodes_.choose_voters(
-      before, [&](const pb::Voter& voter) { return may_vote(voter) && !leases_.is_gone(voter); });
+  pb::VoterGroup group = query_nodes_.choose_voters(before, [&](const pb::Voter& voter) {
+    return may_vote(voter) && !leases_.is_gone(voter) && contacts_.answered(voter) >= scope_.now() - kUnansweredAfter;
+  });
   if (group.voters().empty() || scope_.now() < started_ + kListenFirst) return before;
   for (const pb::Voter& voter : before.voters()) {
     if (group.voters_size() >= std::min(kLeastQueryVoters, before.voters_size())) break;
@@ -308,14 +317,20 @@ Result<pb::HandOverResponse> Switcher::hand_over(const pb::HandOverRequest& requ
   const SnapshotPtr newest = hooks_.committed(0);
   if (!newest || !hooks_.is_member()) return out_of_touch();
   const pb::Electorate& electorate = newest->manifest.electorate();
+  pb::HandOverResponse response;
+  const std::set<std::string> members{request.members().begin(), request.members().end()};
   std::set<std::string> awaited;
   for (const pb::VoterGroup* group : groups_of(electorate)) {
+    if (group->of_query_nodes()) continue;
+    std::set<std::string> urls;
     for (const pb::Voter& voter : group->voters()) {
-      const bool was_removed = !group->of_query_nodes() && std::ranges::count(request.members(), voter.url()) == 0;
-      if (was_removed && voter.life() != 0 && counts_on(electorate, voter.life())) awaited.insert(voter.name());
+      urls.insert(voter.url());
+      if (!members.contains(voter.url()) && voter.life() != 0 && counts_on(electorate, voter.life())) {
+        awaited.insert(voter.name());
+      }
     }
+    if (urls != members) response.set_needs_old_members(true);
   }
-  pb::HandOverResponse response;
   response.mutable_awaited()->Add(awaited.begin(), awaited.end());
   response.set_can_switch(!query_nodes_.empty());
   return response;
@@ -338,8 +353,9 @@ void Switcher::update_status() {
   next.problem.clear();
   if (!lost.empty()) {
     next.problem = fmt::format(
-        "answers are getting older, because silent voters may still be giving leases beyond a cut. Start them on their "
-        "old data folders, or if they have stopped for good, run `kestrel declare-gone {}`",
+        "answers are getting older, because voters that do not answer may still be giving leases beyond a cut. Mend "
+        "it, "
+        "start them on their old data folders, or if they have stopped for good, run `kestrel declare-gone {}`",
         fmt::join(lost, " "));
   } else if (now > progressed_ + kStalledAfter) {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";
@@ -348,16 +364,28 @@ void Switcher::update_status() {
   if (leases_.is_gone(leases_.self()) && !has_resigned_) {
     next.problem = "it was declared gone, and gives no leases until it is restarted";
   }
+  // A switch takes a lease, and most of the runs that vote on the snapshot in service hear of it as it begins.
+  const pb::VoterGroup witnesses = next.in_service && !next.is_stalled
+                                       ? current_group(next.in_service->manifest.electorate(), false)
+                                       : wanted_ingest_nodes({});
+  const bool is_behind = (newest ? newest->id() : 0) < id || witnesses.voters().empty();
+  next.sure_until = is_behind ? Instant::min() : majority_answered(witnesses) + kLease;
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);
 }
 
+Instant Switcher::majority_answered(const pb::VoterGroup& ingest_nodes) const {
+  const InstantOf answered = [this](const pb::Voter& voter) { return contacts_.answered(voter); };
+  return std::min(scope_.now(), deciding_instant(ingest_nodes, answered));
+}
+
 std::set<std::string> Switcher::lost_voters() const {
   std::set<std::string> lost;
+  const Instant since = scope_.now() - kUnansweredAfter;
   for (const pb::VoterGroup& group : known_groups()) {
-    if (can_stop(group, scope_.now() - kSilentAfter)) continue;
+    if (can_stop(group, since)) continue;
     for (const pb::Voter& voter : group.voters()) {
-      if (is_silent(voter) && !leases_.is_gone(voter)) lost.insert(voter.name());
+      if (!will_stop(voter, group, since)) lost.insert(voter.name());
     }
   }
   return lost;

@@ -28,6 +28,8 @@ class Switcher {
     std::function<std::vector<std::string>()> members;
     // Whether this node counts in the store, and hears a majority there.
     std::function<bool()> is_member;
+    // Whether it is a member, and `committed` has the newest snapshot that its store has.
+    std::function<bool()> is_up_to_date;
     // A committed snapshot, or for id 0 the newest. Null if it is not known.
     std::function<SnapshotPtr(SnapshotId)> committed;
     // Asks for the next snapshot early, because the electorate of the newest is out of date.
@@ -37,6 +39,8 @@ class Switcher {
   struct Status {
     // Null if there is none, no query node is heard, or this node has yet to hear of it.
     SnapshotPtr in_service;
+    // From this instant on, a newer snapshot may be in service without this node knowing.
+    Instant sure_until = Instant::min();
     // Whether newer snapshots will not be in service soon.
     bool is_stalled = false;
     // Why, or what else an operator should know.
@@ -70,6 +74,7 @@ class Switcher {
   bool is_silent(const pb::Voter& voter) const;
   // Whether enough of the group have answered since then, or are gone, for it to stop giving leases.
   bool can_stop(const pb::VoterGroup& group, Instant since) const;
+  bool will_stop(const pb::Voter& voter, const pb::VoterGroup& group, Instant since) const;
 
   void update(pb::Electorate& electorate, SnapshotId id) const;
   pb::VoterGroup wanted_ingest_nodes(const pb::VoterGroup& before) const;
@@ -78,7 +83,9 @@ class Switcher {
   Result<pb::DeclareGoneResponse> declare_gone(const pb::DeclareGoneRequest& request);
   Result<pb::HandOverResponse> hand_over(const pb::HandOverRequest& request) const;
   void update_status();
-  // The names of the silent voters without which no newer snapshot can come into service.
+  // The last instant after which most of these ingest nodes have answered.
+  Instant majority_answered(const pb::VoterGroup& ingest_nodes) const;
+  // The names of the voters that do not answer, and without which no newer snapshot can come into service.
   std::set<std::string> lost_voters() const;
 
   const cluster::ViewSource& views_;

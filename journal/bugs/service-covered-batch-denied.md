@@ -1,0 +1,25 @@
+# After a power cut or a pause, a covered batch was called not covered
+
+Status: fixed.
+
+Found by a tester (a model) while restarting and pausing ingest nodes.
+
+**How it showed.** One ingest node was down for 10 s, and then all nodes were killed. In 7 of 12 restarts, a snapshot from
+before that node's death came into service for 2 s. `status` named it, and `CheckReceipt` said "not yet" of a batch that it
+had confirmed. No call without a floor was answered from it, since no run that could give a lease on it was left.
+
+An ingest node that woke from a pause said the same for a moment, in 2 of 12 pauses. Three runs of random faults had 28 such
+replies in 176,000.
+
+**Cause.** A node posts the newest manifest on its own disk before it has caught up, and the first target is kept. And a
+node judged whether it was in touch by a status from before its pause.
+
+**Fix.** Only a node that counts in the store, hears a majority and has posted its store's newest snapshot names a target.
+A node says "not yet" only for one lease after most of the ingest voters of the snapshot in service have answered it. While
+snapshots are stalled, it goes by the members.
+
+**Cost.** Once most ingest nodes have restarted, `CheckReceipt` says `unavailable` in place of "not yet" until the next switch.
+
+**Tests.** `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
+`AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile` and
+`IngestNodesThatAreWellAreAlwaysSure`.
