@@ -1,6 +1,6 @@
 # An order that timed out replaced a later, acknowledged closure
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A speed was ordered across a cut link and given up after 2 s. A closure of the same name was acknowledged
 through another node. When the link healed, the speed replaced it.

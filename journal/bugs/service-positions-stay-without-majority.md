@@ -1,6 +1,6 @@
 # A node that waited for its peers kept drivers' positions
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 Files were purged only once a node had joined. They now are from the opening on, so a node that restarts alone is rid of
 the probes that its snapshots cover within seconds.

@@ -1,6 +1,6 @@
 # One reused address tied two clusters together
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Only the store checked a cluster's id. Heartbeats, views, snapshots and lease notes passed between clusters with one secret.
 

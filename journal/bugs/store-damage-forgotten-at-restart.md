@@ -1,6 +1,6 @@
 # A damaged disk was trusted after one more restart
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A node noticed that synced writes were missing, and waited. After a restart it served, and an override was lost.
 

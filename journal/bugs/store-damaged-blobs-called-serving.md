@@ -1,6 +1,6 @@
 # A node kept damaged blobs and said `serving`
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Disks that were zeroed one at a time lost an override, because a file counted as held by its name alone.
 

@@ -1,6 +1,6 @@
 # Old records in a write-ahead log aborted the node at every start
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A power cut on a file system with no journal can leave records of a deleted log at the end of a new one. RocksDB replayed
 them and failed an assertion.

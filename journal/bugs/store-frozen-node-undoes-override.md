@@ -1,6 +1,6 @@
 # A node that woke made a change whose caller had long gone
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A removal timed out at a frozen ingest node. The name was set anew elsewhere. The node woke and removed it.
 

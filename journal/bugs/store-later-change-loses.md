@@ -1,6 +1,6 @@
 # A change that followed an acknowledged one was acknowledged and ignored
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** In the simulation, with one clock 2 s ahead and a node down, or with a clock that had once been ahead.
 

@@ -1,6 +1,6 @@
 # A disk from a cluster of one took over a cluster of three
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Such a disk is its own majority, so it passed the survey before the real peers were up.
 

@@ -1,6 +1,6 @@
 # A start from an old copy of a disk lost acknowledged data
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 A restored node and a peer that had been down made a majority. The third node then threw its newer data away, and the
 receipt of a batch that was never read said covered.
@@ -15,7 +15,7 @@ appends the forgotten batches again, and `OverrideRescue` enters its last table 
 writer's cutoff fail with `data_loss`.
 
 Not brought back: probes that only the lost snapshots had read, orders about maps that they had entered, and an override
-whose version the newer snapshots have declared void. Nodes remember six starts of each peer.
+whose version the newer snapshots have [declared void](store-fork-rescue-gives-up.md). Nodes remember six starts of each peer.
 
 Tests: `DiskStory.ACopiedFolderWaitsForThePeerThatKnowsBetter`, `FoldersThatWereAllMovedStartOnceAllAnswer`,
 `AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten`, and `ingest_disks_test.py`, which also has the expected failure.

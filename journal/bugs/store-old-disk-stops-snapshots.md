@@ -1,6 +1,6 @@
 # After a start from an old disk, the third node stopped snapshots for good
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 The third node had trimmed its logs by a manifest that the others never saw. Every read from the newest manifest was then
 `skipped`, which publishers and owners take to mean that they are behind.

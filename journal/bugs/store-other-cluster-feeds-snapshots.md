@@ -1,6 +1,6 @@
 # After a failed `members set`, answers came from another cluster
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 The wrong URL stayed as a learner, and the pipeline listened to it. The pipeline now takes only voters as peers, and [every
 call names its cluster](service-two-clusters-entangle.md).

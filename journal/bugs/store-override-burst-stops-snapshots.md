@@ -1,6 +1,6 @@
 # A burst of overrides stopped snapshots for good
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** 20,000 overrides were acknowledged, against a limit of 2,000, and no snapshot followed. On slow disks 2,000
 were enough.

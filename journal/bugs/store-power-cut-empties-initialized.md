@@ -1,6 +1,6 @@
 # A power cut emptied the file `initialized`
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 `up` wrote it unsynced, and an empty file turned its check of the flags off for good. It is now synced. An empty one is
 written again once the cluster is up, if the store's members are the ones that the flags give.

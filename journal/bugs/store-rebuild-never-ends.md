@@ -1,6 +1,6 @@
 # With many overrides, a node with an empty disk never rebuilt
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Each witness sent all of its manifests in one reply, which could not arrive within the timeout, and nothing was kept.
 

@@ -1,6 +1,6 @@
 # A batch that was stored was reported as refused
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 One ingest node stored a batch or an override and answered `deadline_exceeded`. `Balancer` tried again, and each later
 `unavailable` replaced that error. The Python client did the same.

@@ -1,6 +1,6 @@
 # A removed override came back
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A copy of a change lay unacknowledged in the log of a node that was cut off. The override was removed. When
 the cut healed after 200 s, it was back.
@@ -16,4 +16,5 @@ sees the other. Clocks decide only when the notice is written.
 **Tests.** `LateChanges.ARemovedOverrideStaysRemovedAfterItsNameIsForgotten`, `AnOldOneTakesEffectIfItIsAcknowledged`
 and `AnAcknowledgedOneTakesEffectAfterALongOutage`.
 
-**Cost.** One read from a majority after each change. Names stay up to half a minute longer.
+**Cost.** One read from a majority after each change. Names stay up to half a minute longer, and
+[longer still](store-fork-rescue-gives-up.md) while a voter is away.

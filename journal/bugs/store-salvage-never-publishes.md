@@ -1,6 +1,6 @@
 # A salvaged node might never publish a snapshot
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** In 1 of 1,500 simulated salvages. A longer test then showed that after an ordinary salvage, too, ordering a
 switch of maps could stop all snapshots.

@@ -1,6 +1,6 @@
 # One wrong clock ended every override, if a third node was away
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** After a power cut two nodes of three came back, one a day ahead. Every override ended for good. With the clock
 a day behind, a closure that was set through that node never showed.

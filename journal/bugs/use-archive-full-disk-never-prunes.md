@@ -1,6 +1,6 @@
 # An archive on a full disk never applied `--keep-days`
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** Every start failed with "No space left on device", though expired days held the space. Killed programs left
 drafts for ever.

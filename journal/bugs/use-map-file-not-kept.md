@@ -1,6 +1,6 @@
 # Replacing the `--map` file killed nodes, or left a cluster that never started
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** `cp` over the file gave SIGBUS. A start on a rebuilt file waited for ever for the served map.
 

@@ -1,6 +1,6 @@
 # `probes push` exited 2 though rows were not stored
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A NUL byte or an endless line ended the command, and hid that earlier batches had failed.
 

@@ -1,6 +1,6 @@
 # Behind the shipped balancers, a call that had succeeded was carried out again
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A balancer sent a removal to a frozen query node, and after 35 s to another. The first woke, and removed the
 closure that had been confirmed since.
