@@ -11,10 +11,11 @@ first, and permissions the second. Sun times come from the map's position. Secon
 and lists of vehicles are read. Keeping the longest readable start of a rule was dropped on paper: of `Mo bis Fr` it
 keeps only Monday.
 
-**A bug of the fix.** Found by a tester (a model) while reading it: `sunrise-02:00` and `dawn-00:00` never held, as both
-ends lie in the morning. A span from an event of the sun to 03:00 or earlier now passes midnight.
+**Bugs of the fix.** Found by a tester (a model) while reading it. `sunrise-02:00` and `dawn-00:00` never held, as both
+ends lie in the morning. A span from an event of the sun to 03:00 or earlier now passes midnight. And of two nights in a
+row, each given by dates with times, the second cancelled the first from midnight on. The earlier hours are now kept.
 
-**Tests.** `OpeningHours.HoldAtTheTimesThatTheyName`,
+**Tests.** `OpeningHours.HoldAtTheTimesThatTheyName`, `TimedRules.OfSeveralNightsInARowAllHold`,
 `TimedRules.AreLimitedByThePartsThatCanBeRead`, `TimedRules.AreReadInTheirRarerSpellings`,
 `RulesInForce.FollowTheSunOfTheirPlace`. `OpeningHours.AreRefusedUnlessAllIsUnderstood` no longer lists
 `sunset-sunrise`, and lists two broken sun times instead.
