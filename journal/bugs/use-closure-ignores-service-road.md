@@ -17,7 +17,12 @@ zone meets the other streets at one junction. Otherwise through traffic would ge
 destination-only road, which is worse than the moved pickup. Avoiding that needs copies of the shut-in streets, and segments cannot
 be added to a map that is being served. Copying every street that some closure could shut in would double the map.
 
-**Tests.** `Hamlet.*`, `ZoneWay.*` and the `Reference` tests. `Hamlet.IsReachedByAZoneWithSeveralGates` is expected to fail.
+Nor is an entrance that a timed rule has shut to through traffic used when an override closes the open one. Where both have hours, 0.5.0
+did use it, because it [always did](use-shut-gate-beats-open-one.md), which was the commoner fault. The planner cannot lift that ban, as
+the map's timed rules do not say whether a turn is banned to all cars or only to through traffic.
+
+**Tests.** `Hamlet.*`, `ZoneWay.*` and the `Reference` tests. `Hamlet.IsReachedByAZoneWithSeveralGates` and
+`Placing.APickupIsReachedByAShutEntranceWhenTheOpenOneIsClosed` are expected to fail.
 
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
 turn round at the zone's junction.

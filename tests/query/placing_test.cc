@@ -9,6 +9,7 @@
 #include "map/barrier_planner.h"
 #include "map/geometry.h"
 #include "map/nearest_open.h"
+#include "map/timed_rules.h"
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
@@ -332,6 +333,28 @@ TEST_F(Placing, ADriverJustInsideAClosedRampStartsOnTheMotorway) {
     ASSERT_EQ(route.moved_size(), 1);
     EXPECT_NEAR(route.moved(0).distance_m(), 20.4, 0.1);
   }
+}
+
+TEST_F(Placing, APickupIsReachedByAShutEntranceWhenTheOpenOneIsClosed) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {500, 0}}, tag("access:conditional", "destination @ 2019"));
+  const int open = way({{0, 400}, {500, 400}, {500, 0}}, tag("access:conditional", "destination @ 2018"));
+  way({{500, 0}, {1000, 0}});
+  const map::Map map = build();
+  constexpr int64_t kJuly2019Ms = 1'562'000'000'000;
+  const std::vector<uint32_t> banned = map::rules_in_force(map, kJuly2019Ms).banned_turns;
+  std::vector<SegmentId> closed;
+  std::vector<map::TurnKey> ruled_out;
+  for (const SegmentId id : map.segments()) {
+    if (map.road(map.segment(id).road).osm_way == open) closed.push_back(id);
+    for (uint32_t turn = map.arrays().first_turn[id.value]; turn < map.arrays().first_turn[id.value + 1]; ++turn) {
+      if (std::ranges::binary_search(banned, turn)) ruled_out.push_back({map.arrays().turns[turn].to, id});
+    }
+  }
+  std::ranges::sort(ruled_out);
+  EXPECT_NEAR(Traffic(map, {}, ruled_out).metres({at(-50, 0, kEast), at(800, 0)}), 1650, 1);
+  test::expect_known_bug("use-closure-ignores-service-road",
+                         Traffic(map, closed, ruled_out).route({west_bank, at(800, 0)}).moved().empty());
 }
 
 TEST_F(Placing, APickupThatIsMovedOntoABridgeStaysOnIt) {
