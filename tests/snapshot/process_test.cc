@@ -42,6 +42,20 @@ TEST_F(EndOfAVoter, IsNotProvedByACopyOfItsFolder) {
   EXPECT_FALSE(has_ended(voter, ThisVoter{"q", "http://q:1", "http://0.0.0.0:2", folder.path() / "copy"}.voter()));
 }
 
+TEST_F(EndOfAVoter, IsProvedByACopyThatIsMadeAfterItHasStopped) {
+  for (int starts = 0; starts < 3; ++starts) first.emplace("q", "http://q:1", "http://0.0.0.0:1", data);
+  first.reset();
+  std::filesystem::copy(data, folder.path() / "copy");
+  EXPECT_TRUE(has_ended(voter, ThisVoter{"q", "http://q:1", "http://0.0.0.0:2", folder.path() / "copy"}.voter()));
+}
+
+TEST_F(EndOfAVoter, IsNotProvedByTheEndOfARunInACopyOfItsFolder) {
+  std::filesystem::copy(data, folder.path() / "copy");
+  for (int starts = 0; starts < 2; ++starts) {
+    EXPECT_FALSE(has_ended(voter, ThisVoter{"q", "http://q:1", "http://0.0.0.0:2", folder.path() / "copy"}.voter()));
+  }
+}
+
 TEST_F(EndOfAVoter, IsNotProvedBySharingItsFolderWhileItRuns) {
   EXPECT_FALSE(has_ended(voter, ThisVoter{"q", "http://q:1", "http://0.0.0.0:2", data}.voter()));
 }

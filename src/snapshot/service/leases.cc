@@ -12,6 +12,11 @@ constexpr int kDriftParts = 500;
 Duration at_least(Duration theirs) { return theirs - theirs / kDriftParts; }
 Duration at_most(Duration theirs) { return theirs + theirs / kDriftParts; }
 
+pb::Voter as_others_know(pb::Voter self) {
+  if (self.has_process()) self.mutable_process()->clear_ended_runs();
+  return self;
+}
+
 void write(pb::Clearance& into, SnapshotId id, Instant by, Instant now) {
   into.set_snapshot(id);
   into.set_within_ns((std::max(by, now) - now).count());
@@ -45,7 +50,10 @@ Instant Leases::Clearances::of(SnapshotId id) const {
 
 // The node's last life may have given a grant just before it ended.
 Leases::Leases(pb::Voter self, bool is_query_node, Instant now)
-    : self_(std::move(self)), is_query_node_(is_query_node), departures_(self_), older_until_(now + at_most(kLease)) {}
+    : self_(as_others_know(self)),
+      is_query_node_(is_query_node),
+      departures_(std::move(self)),
+      older_until_(now + at_most(kLease)) {}
 
 pb::Note Leases::request(Instant now) const {
   pb::Note note;

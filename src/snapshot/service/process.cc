@@ -12,12 +12,23 @@
 #include <cstdlib>
 #include <fstream>
 #include <random>
+#include <utility>
+#include <vector>
 
 #include "base/hash.h"
 #include "net/http.h"
 
 namespace kestrel::snapshot {
 namespace {
+
+// The lock file holds its mark, and then the last so many runs that ended in good order.
+constexpr size_t kMostEndedRuns = 64;
+constexpr size_t kNumberBytes = sizeof(uint64_t);
+
+uint64_t random_number() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>{1}(device);
+}
 
 std::string first_line(const std::string& path) {
   std::ifstream file{path};
@@ -42,9 +53,14 @@ bool has_whole_cluster_in_its_network(const pb::Voter& voter) {
 uint64_t mark_in(int file) {
   uint64_t mark = 0;
   if (pread(file, &mark, sizeof mark, 0) == sizeof mark && mark != 0) return mark;
-  std::random_device device;
-  mark = std::uniform_int_distribution<uint64_t>{1}(device);
+  mark = random_number();
   return pwrite(file, &mark, sizeof mark, 0) == sizeof mark && fsync(file) == 0 ? mark : 0;
+}
+
+std::vector<uint64_t> ended_runs_in(int file) {
+  std::vector<uint64_t> runs(kMostEndedRuns);
+  runs.resize(std::max<ssize_t>(0, pread(file, runs.data(), runs.size() * kNumberBytes, kNumberBytes)) / kNumberBytes);
+  return runs;
 }
 
 }  // namespace
@@ -67,7 +83,19 @@ ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std:
   process.add_claims(hash64(listening_at, process.network()));
 }
 
-ThisVoter::~ThisVoter() { close(lock_); }
+ThisVoter::~ThisVoter() {
+  if (voter_.process().run() != 0) record_end();
+  close(lock_);
+}
+
+void ThisVoter::record_end() const {
+  std::vector<uint64_t> runs{voter_.process().run()};
+  std::ranges::copy(voter_.process().ended_runs(), std::back_inserter(runs));
+  const size_t bytes = std::min(runs.size(), kMostEndedRuns) * kNumberBytes;
+  if (std::cmp_not_equal(pwrite(lock_, runs.data(), bytes, kNumberBytes), bytes) || fsync(lock_) != 0) {
+    spdlog::warn("the data folder cannot be written, so no copy of it will show that this node has ended");
+  }
+}
 
 // A copy of the folder has another inode. A clone of the whole disk has not, so on another machine or after a boot the
 // folder counts only together with the URL.
@@ -82,6 +110,8 @@ void ThisVoter::claim_folder(const std::filesystem::path& data, const std::strin
                         data.string());
   }
   pb::Process& process = *voter_.mutable_process();
+  process.set_run(random_number());
+  for (const uint64_t run : ended_runs_in(lock_)) process.add_ended_runs(run);
   process.add_claims(hash64(fmt::format("{} {} {}", mark, file.st_ino, voter_.url())));
   if (!boot.empty()) process.add_claims(hash64(fmt::format("{} {} {} {}", mark, file.st_ino, file.st_dev, boot)));
 }
@@ -91,6 +121,7 @@ bool has_ended(const pb::Voter& voter, const pb::Voter& witness) {
   const pb::Process& ours = witness.process();
   if (voter.life() == witness.life()) return false;
   if (std::ranges::find_first_of(theirs.claims(), ours.claims()) != theirs.claims().end()) return true;
+  if (theirs.run() != 0 && std::ranges::count(ours.ended_runs(), theirs.run()) > 0) return true;
   if (theirs.pid() <= 0) return false;
   // An upgrade from 0.5.0 stops every node.
   if (theirs.claims().empty()) return true;

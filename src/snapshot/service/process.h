@@ -13,7 +13,8 @@ namespace kestrel::snapshot {
 constexpr const char* kStartedTogether = "KESTREL_STARTED_TOGETHER";
 
 // This process as a voter. It locks the node's data folder while it lives, so that the next process to use that folder,
-// or to listen at the same address of the same machine, can prove that this one has ended.
+// or to listen at the same address of the same machine, can prove that this one has ended. Its
+// destructor writes there that it has, which holds in any copy of the folder too. So it must outlive all that grants.
 class ThisVoter {
  public:
   // The process must hold the address `listening_at` already, and for as long as it grants.
@@ -27,6 +28,7 @@ class ThisVoter {
 
  private:
   void claim_folder(const std::filesystem::path& data, const std::string& boot);
+  void record_end() const;
 
   pb::Voter voter_;
   int lock_ = -1;
