@@ -1,6 +1,6 @@
 # A burst of poor fixes was acknowledged, and stopped a region's seals for minutes
 
-Status: partly fixed.
+Status: fixed.
 
 **Seen.** Five million fixes at 45 µs each were all acknowledged, and waited up to 439 s.
 
@@ -12,13 +12,16 @@ between a sample of drivers' fixes, and promises one owner at most 12 s of such 
 Judging cost by a fix's accuracy was tried first and failed: fixes 70 s apart and 300 m off took 37 to 115 µs on a busy
 machine, whatever accuracy they claimed.
 
-A driver counts as sparse only from its fifth fix on one ingest node. With fewer, a 4 s feed that is spread over five
-nodes looks sparse too. So a burst from a million drivers with four poor fixes each is still admitted by its size alone,
-until the first seals report the speed.
+At first a driver counted as sparse only from its fifth fix on one ingest node, since a 4 s feed that is spread over five
+nodes has long gaps on each. A tester (a model) then sent 5 million fixes as four to a driver, and 49 of 111 batches waited
+over 120 s. Now the fewer gaps are known, the longer they must be. That alone failed for two fixes 55 s apart, so any gap
+of 16 s counts if its two ends come within 2 s.
 
 **Tests.** `end_to_end.costly_burst_test`, `SparseDrivers.AreToldFromOthersWhoseFixesGoToSeveralNodes`,
-`PromisedWork.IsLimitedForEachOwnerUntilASnapshotHasIt`. `SparseDrivers.AreToldFromTheirSecondFixOn` has the expected
-failure.
+`SparseDrivers.AreToldFromTheirSecondFixOn`, `PromisedWork.IsLimitedForEachOwnerUntilASnapshotHasIt`.
+
+**Limit.** By reading, a burst whose drivers each send only one fix to any ingest node is admitted by its size alone,
+until the first seals report the speed.
 
 **Cost.** By the sums, one owner takes at most about 70,000 fixes a second through each ingest node from drivers that
 report every 30 s, however fast it is. Intake keeps a table of 2 MB.

@@ -7,7 +7,6 @@
 #include "base/random.h"
 #include "ingest/intake/admission.h"
 #include "ingest/intake/receipt.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -178,13 +177,14 @@ TEST(Admission, TellsSendersToWaitOnlyForTheRegionThatIsTooFarBehind) {
   EXPECT_TRUE(admits({20, 20, 1}, 1));
 }
 
-double extra_work_for_each_fix_s(int gap_s, int ingest_nodes, int fixes = 50) {
+double extra_work_for_each_fix_s(int gap_s, int ingest_nodes, int fixes = 50, bool is_backlog = false) {
   std::vector<SparseDrivers> nodes(ingest_nodes);
   Random random{1};
   double seconds = 0;
   for (int64_t step = 0; step < fixes; ++step) {
     for (traffic::DriverHash driver = 0; driver < 6400; ++driver) {
-      seconds += nodes[random.below(ingest_nodes)].extra_work_s({driver, 1'800'000'000'000 + step * gap_s * 1000});
+      const int64_t unix_ms = 1'800'000'000'000 + step * gap_s * 1000;
+      seconds += nodes[random.below(ingest_nodes)].extra_work_s({driver, unix_ms}, is_backlog ? 0 : unix_ms);
     }
   }
   return seconds / (fixes * 6400);
@@ -198,7 +198,10 @@ TEST(SparseDrivers, AreToldFromOthersWhoseFixesGoToSeveralNodes) {
 }
 
 TEST(SparseDrivers, AreToldFromTheirSecondFixOn) {
-  test::expect_known_bug("traffic-costly-burst-outlasts-two-minutes", extra_work_for_each_fix_s(70, 1, 4) > 30e-6);
+  EXPECT_GT(extra_work_for_each_fix_s(70, 1, 4), 30e-6);
+  EXPECT_GT(extra_work_for_each_fix_s(70, 1, 2), 20e-6);
+  EXPECT_GT(extra_work_for_each_fix_s(30, 1, 2, /*is_backlog=*/true), 10e-6);
+  EXPECT_LT(extra_work_for_each_fix_s(4, 5, 20), 1e-6);
 }
 
 TEST(PromisedWork, IsLimitedForEachOwnerUntilASnapshotHasIt) {

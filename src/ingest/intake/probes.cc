@@ -137,7 +137,7 @@ class Packer {
       return {};
     }
     for (const RegionId region : near) traffic::pack_fix(*fix, now_unix_ms_, packed_[region]);
-    if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(*fix) : 0; seconds > 0) {
+    if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(*fix, now_unix_ms_) : 0; seconds > 0) {
       for (const RegionId region : near) extra_work_s_[region] += seconds;
     }
     return {};
