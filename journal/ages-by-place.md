@@ -33,7 +33,7 @@ burst, and then call the ordinary evening a collapse. Learning during a collapse
 Never learning would leave a town old for good after its fleet had shrunk. At first one starved minute in each hour counted,
 so the end of a shift was a collapse for 15 hours. Volume alone cannot tell the two apart, so the depth decides how long we doubt.
 Five minutes in a row at a fortieth or more become usual, which is after the alert and before `degraded`. A thinner feed
-becomes usual after an hour. The same hour of earlier days would be a better guide, but needs a day's history in each seal.
+becomes usual after four hours. The same hour of earlier days would be a better guide, but needs a day's history in each seal.
 
 One parked phone is its own square's usual volume, so volume alone does not discount it. A fix is therefore passed over
 if one of the square's last two drivers sent it from within about 130 m of where it last counted. Three standing cars do count, as
@@ -73,6 +73,6 @@ simulation the first complete snapshot is now fresh. Places that have heard noth
 
 ## Limits
 
-A matrix is judged by its points alone, as its search keeps no paths. A route also counts the busy places that it passes. A town with no probes within
+A route also counts the busy places that it passes, and a matrix [those that it could](bugs/traffic-matrix-through-dead-town-is-fresh.md). A town with no probes within
 6 to 9 km of a live one counts as its suburb.
 Fixes that fit no road still count as a feed, and raise an alert of their own.

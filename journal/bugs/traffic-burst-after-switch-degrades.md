@@ -9,7 +9,7 @@ Status: fixed.
 **Fix.** A place well inside its new region keeps its usual volume, so a collapse shows there too. At the edges, where
 the region hears another share, the old volume is the most that the first minute may teach. In a new cluster's first
 minute there is nothing to go by: a burst and then a usual feed give the same fixes as a usual feed and then a collapse,
-so that stays degraded.
+so that stays degraded. [The next minutes](traffic-second-minute-burst-becomes-usual.md) had a bug of their own.
 
 **Tests.** `PlacesTest.ABurstJustAfterASwitchOfMapsDoesNotBecomeUsual`,
 `PlacesTest.ACollapseJustAfterASwitchOfMapsShows`.

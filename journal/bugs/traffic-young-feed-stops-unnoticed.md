@@ -10,7 +10,7 @@ young feed under a twentieth of the busiest also counted as passers-by, however 
 end of a shift, which does not need it.
 
 **Fix.** Part of a first minute is sealed as one. Sixteen cars are too many to be passers-by. A collapse to under a
-fortieth becomes usual after four hours.
+fortieth becomes usual after four hours, or after one if the feed was under five minutes old.
 
 **Test.** `PlacesTest.AfterARestartOnlyThePlacesWithNewProbesAreDated` and
 `PlacesTest.ALastingFallBecomesUsualOnlyAfterHours`, in their old forms.

@@ -11,8 +11,8 @@ constexpr float kLeastShare = 0.1F;
 
 // How many fixes a place usually gets: the median of its last half hour of minutes in which it was not starved.
 // So it follows the evening down, and a burst does not become usual. A sudden fall to a feed that goes on, as at the
-// end of a shift, becomes usual before answers are degraded. A collapse to under a fortieth does after four hours.
-// Until then, and of silence, only one minute in each hour counts.
+// end of a shift, becomes usual before answers are degraded. A collapse to under a fortieth does after four hours,
+// or one if the feed was young. Until then, and of silence, only one minute in each hour counts.
 class UsualVolume {
  public:
   UsualVolume() = default;
@@ -47,6 +47,7 @@ class UsualVolume {
   static constexpr size_t kMinutes = 30;
   static constexpr size_t kFallMinutes = 5;
   static constexpr size_t kCollapseMinutes = 240;
+  static constexpr float kSteepRise = 3;
   static constexpr float kLeastShareAfterFall = 1.F / 40;
 
   static float median_of(std::vector<float> volumes) {
@@ -58,7 +59,7 @@ class UsualVolume {
     starved_.push_back(per_minute);
     if (starved_.size() < kFallMinutes) return;
     const std::vector<float> latest{starved_.end() - kFallMinutes, starved_.end()};
-    const bool is_long = starved_.size() == kCollapseMinutes;
+    const bool is_long = starved_.size() >= (past_.size() < kFallMinutes ? 60 : kCollapseMinutes);
     const bool is_usual =
         std::ranges::min(latest) >= kLeastShareAfterFall * usual_ || (is_long && median_of(latest) > 0);
     if (is_usual) past_ = latest;
@@ -69,7 +70,10 @@ class UsualVolume {
   void learn(float per_minute) {
     if (past_.size() == kMinutes) past_.erase(past_.begin());
     past_.push_back(per_minute);
-    usual_ = median_of(past_);
+    // However short the past, a steep rise must last for as long as a fall.
+    std::vector<float> padded = past_;
+    padded.resize(std::max(past_.size(), 2 * kFallMinutes - 1), past_.front());
+    usual_ = std::min(median_of(past_), kSteepRise * median_of(padded));
   }
 
   std::vector<float> past_;

@@ -262,6 +262,19 @@ TEST_F(PlacesTest, ABurstJustAfterASwitchOfMapsDoesNotBecomeUsual) {
   }
 }
 
+TEST_F(PlacesTest, NorDoesOneInTheNextMinutesOfAFeedOrAMap) {
+  for (const bool is_after_switch : {false, true}) {
+    if (is_after_switch) switch_maps(/*inside_region=*/false);
+    fleets_['A'] = {40};
+    run_for(75s);
+    fleets_['A'] = {8000};
+    run_for(2min);
+    fleets_['A'] = {40};
+    run_for(3min);
+    EXPECT_LT(age_s('A'), 6) << is_after_switch;
+  }
+}
+
 TEST_F(PlacesTest, ACollapseJustAfterASwitchOfMapsShows) {
   run_for(3min);
   switch_maps(/*inside_region=*/true);
