@@ -18,4 +18,5 @@ other side.
 
 **Left.** A tunnel in which cars stand, or take over 10 minutes, says nothing until they come out, and nor does one that
 leaves the road or the region. `BrokenFeed.ABlockedTunnelShows` is expected to fail. With a fix every 90 to 120 s a
-queue is overstated about twice.
+long queue is overstated about twice and outlasts its end by up to six minutes, and one of 100 m is mostly missed. Such a
+place is degraded after ten minutes. The fix first caused [jams after a jump of the clock](traffic-clock-jump-makes-jams.md).

@@ -17,5 +17,5 @@ forms again, and pass.
 
 **Left.** Cars that drive in and stand in line, with no probe passing for 100 s, give the very fixes of a blocked road,
 which must show within 120 s. No rule can answer both. A line of six where no probe has lately passed shows after 30 s,
-and on motorways and trunk roads there is no wait. `PlainJams.CarsAtAKerbThatNobodyPassesCostNothing` and the old
+and on motorways there is no wait. `PlainJams.CarsAtAKerbThatNobodyPassesCostNothing` and the old
 `Takeover.ARankIsNoJamThoughItsCarsAreAllNewToTheOwner`, whose 33 cars do just that, are expected to fail.

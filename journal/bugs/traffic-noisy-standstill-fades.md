@@ -1,6 +1,6 @@
 # A standstill faded under poor fixes that had no speed
 
-Status: fixed. Seen in replays as a flicker, and traced by a tester (a model) while trying standstills with other phones.
+Status: partly fixed. Seen in replays as a flicker, and traced by a tester (a model) while trying standstills with other phones.
 
 **How it showed.** Ten standing cars with 15 m of error were free flow after about ten minutes.
 
@@ -11,6 +11,10 @@ one car after another seemed to fall silent.
 
 **Test.** `PlainJams.AStandstillLastsUnderPoorFixesThatHaveNoSpeed`.
 
-**Limit.** Phones with no speed and over 20 m of error from the start still make no jam.
+**Left.** Phones with no speed whose error seems to be over 20 m from the start make no jam.
+`PlainJams.AStandstillShowsUnderEvenPoorerOnes` is expected to fail.
+
+**Failed attempt.** Reporting such a car once it has stayed within three errors for 70 s showed those standstills. But
+such phones are never sure to have passed, so cars at a kerb became a standstill of 1,400 s without end.
 
 **Cost.** None was measured.

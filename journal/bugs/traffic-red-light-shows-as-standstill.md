@@ -12,5 +12,5 @@ been held for longer, and most have not moved up, costs at most its longest wait
 **Test.** `PlainJams.ARedLightNeverCostsMoreThanItsRed`, and `PlainJams.AStandstillBeforeLightsShowsInTwoMinutes` for
 the other side.
 
-**Cost.** A standstill off the motorways and trunk roads shows after about 100 s, where it often took 30 to 60. A red of
+**Cost.** A standstill off the motorways shows after about 100 s, where it often took 30 to 60. A red of
 over 100 s still looks like one. [Bounds on the model](../measured-bounds.md) has the cost and what else was tried.

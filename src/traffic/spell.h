@@ -79,7 +79,7 @@ struct Spell {
   // Whether it has been fast since it was last heard, though not yet for long enough to have got away.
   bool is_pulling_away = false;
   bool got_away = false;
-  // Whether it was last heard further from the road than GPS error explains, as in a car park.
+  // Whether it was last heard further from the road than GPS error explains, as in a car park, or likely on a ramp.
   bool is_off_road = false;
   // The last is where the driver was last slow.
   boost::container::small_vector<Mark, 3> marks;

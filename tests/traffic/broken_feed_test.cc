@@ -58,6 +58,33 @@ TEST(BrokenFeed, WhereALoneDriverParkedIsForgottenAfterFiveMinutes) {
   EXPECT_EQ(street.estimate().spells.size(), 0);
 }
 
+TEST(BrokenFeed, AndAfterHalfAnHourIfTheWholeFeedHasStopped) {
+  Street street{kMain};
+  add_other_traffic(street, 0, 380, 1);
+  street.drive(street.queue(1100, 99, 0.0), 100, {}, 400);
+  street.run_until(720);
+  EXPECT_EQ(street.estimate().spells.size(), 1);
+  street.run_until(2200);
+  EXPECT_EQ(street.estimate().spells.size(), 0);
+}
+
+TEST(BrokenFeed, ANewOwnerKnowsTheCarsThatHadFallenSilent) {
+  Street ended{kMain};
+  add_other_traffic(ended, 0, 800, 1);
+  const auto sent = [](double second) { return second < 400 || second > 490 ? std::optional{second} : std::nullopt; };
+  for (int place = 0; place < 12; ++place)
+    ended.drive(ended.queue(1100 - 8 * place, 99, 0.0, 0, 470), 100 + 3 * place, {.sent = sent});
+  ended.run_until(460);
+  ended.take_over();
+  EXPECT_LT(ended.delays(590, 800).most_s, 30) << "they have been heard driving on";
+
+  Street alone{kMain};
+  for (const int start_s : {0, 260}) alone.drive(alone.queue(1000, 120, 1), start_s, {.driver = 77});
+  alone.run_until(250);
+  alone.take_over();
+  EXPECT_LT(alone.delays(255, 600).most_s, 30) << "one device makes no jam";
+}
+
 TEST(BrokenFeed, CarsThatStopWhileUnheardAreAStandstill) {
   for (const auto& [road, gap_s] : {std::pair{kMotorway, 80}, {kMain, 80}, {kMain, 300}, {kMotorway, 1000}}) {
     Street street{road};
@@ -70,10 +97,25 @@ TEST(BrokenFeed, CarsThatStopWhileUnheardAreAStandstill) {
 }
 
 TEST(BrokenFeed, CarsThatStopInTownDuringALongGapAreAStandstill) {
-  Street street{kMain};
-  const auto sent = [](double second) { return second < 190 || second > 1190 ? std::optional{second} : std::nullopt; };
-  for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
-  test::expect_known_bug("traffic-standstill-lost-after-outage", street.delays(1310, 1500).least_s > 700);
+  const auto least_delay_s = [](bool changes_owner) {
+    Street street{kMain};
+    const auto sent = [](double second) {
+      return second < 190 || second > 1190 ? std::optional{second} : std::nullopt;
+    };
+    for (int place = 0; place < 20; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+    street.run_until(700);
+    if (changes_owner) street.take_over();
+    return street.delays(1310, 1500).least_s;
+  };
+  EXPECT_GT(least_delay_s(false), 700);
+  test::expect_known_bug("traffic-standstill-lost-after-outage", least_delay_s(true) > 700);
+}
+
+TEST(BrokenFeed, PhonesThatComeOnInTheMorningAreStillParked) {
+  Street street{kSideStreet};
+  const auto sent = [](double second) { return second < 190 || second > 2200 ? std::optional{second} : std::nullopt; };
+  for (int place = 0; place < 8; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+  EXPECT_LT(street.delays(2200, 2900).most_s, 30);
 }
 
 TEST(BrokenFeed, ARedLightDoesNotLastForAsLongAsAnOutage) {

@@ -175,6 +175,18 @@ TEST(PlainJams, AStandstillLastsUnderPoorFixesThatHaveNoSpeed) {
   }
 }
 
+TEST(PlainJams, AStandstillShowsUnderEvenPoorerOnes) {
+  const Car phone{.error_m = 25, .has_sensors = false};
+  Street blocked{kMain};
+  Street kerb{kMain};
+  for (Street* street : {&blocked, &kerb}) {
+    for (int place = 0; place < 10; ++place) street->halt(place, 200 + 4 * place, phone);
+  }
+  kerb.drive_every(30, kerb.free_flow(), 0, 900, phone);
+  EXPECT_LT(kerb.delays(200, 900).most_s, 30);
+  test::expect_known_bug("traffic-noisy-standstill-fades", blocked.delays(330, 900).least_s > 200);
+}
+
 // As a taxi does in a bus lane.
 TEST(PlainJams, AQueueLastsThoughOneCarGetsByNowAndThen) {
   for (const int passer_gap_s : {90, 200, 250}) {

@@ -64,6 +64,8 @@ struct Hold {
   bool is_first = false;
   // Whether it is further from the road than GPS error explains.
   bool is_off_road = false;
+  // As in a Leg.
+  bool may_be_on_ramp = false;
 };
 
 // A driver is heard again after too long a time to follow its way, as after a tunnel.

@@ -81,6 +81,9 @@ constexpr float kLineM = 200;
 // A queue that moves is no rank for being passed this seldom, as by a taxi in a bus lane.
 constexpr int32_t kRarePasserS = 80;
 
+// A slow car that may be on a ramp is, if another has driven along the motorway within this time.
+constexpr int32_t kMotorwayFlowsS = 90;
+
 // A car that lags is believed over those who seem to have passed after it, once it has gone on reporting for this long
 // and nobody else has come.
 constexpr int32_t kOutlastsPassersS = 90;
@@ -466,7 +469,8 @@ void Spells::extend(Entry& entry, const Hold& hold) {
     spell.received = seconds_ago(hold.age_s - hold.late_s);
     spell.silent_s = std::min(hold.late_s, Spell::kStandsS - kLateStandsS);
     spell.volume = 0;
-    spell.is_off_road = hold.is_off_road;
+    const int32_t passed = gates_[segments_.index_of(hold.segment)].passers[0].entered;
+    spell.is_off_road = hold.is_off_road || (hold.may_be_on_ramp && passed > time - kMotorwayFlowsS);
     spell.is_pulling_away = false;
     if (has_gained_ground(spell, hold)) spell.moved = time;
     spell.error_m = static_cast<uint8_t>(std::min(hold.error_m, 255.F));
@@ -551,7 +555,7 @@ void Spells::count_overtakers(Spell& spell) const {
 }
 
 // A feed that has failed, wholly or mostly, says nothing of the cars that it no longer has.
-void Spells::count_silence(Spell& spell, const Places& places) const {
+void Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) const {
   float share = 1;
   if (spell.silent_s > kLongestRoundS && !spell.marks.empty()) {
     const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
@@ -560,6 +564,8 @@ void Spells::count_silence(Spell& spell, const Places& places) const {
     if (spell.volume >= SquareFeed::kSeveralCars)
       share = std::clamp(volume.lately_per_minute() / spell.volume / kHealthyShare, kLeastSilenceShare, 1.F);
     if (places.is_starved(square)) share = 0;
+    // But a driver's place is not kept all night for that.
+    if (!is_in_jam) share = std::max(share, Spell::kStandsS / kRememberedS);
   }
   const int32_t elapsed_s = std::clamp(now() - std::max(reviewed_s_, spell.received), 0, kLongestRoundS);
   spell.silent_s += share * static_cast<float>(elapsed_s);
@@ -603,11 +609,11 @@ bool Spells::review(Spell& spell, const Places& places, const WasJammed& was_jam
   spell.marks.erase(std::remove_if(spell.marks.begin(), spell.marks.end(), is_void), spell.marks.end());
   if (spell.got_away) return !spell.marks.empty() && !spell.is_aside();
 
-  const bool had_lapsed = spell.has_lapsed();
-  count_silence(spell, places);
+  const bool is_in_jam = spell.silent_s > kLongestRoundS && spell.drove_in && !spell.marks.empty() &&
+                         (spell.has_lapsed() || was_jammed(spell.marks.back().index));
+  count_silence(spell, places, is_in_jam);
   if (!spell.has_lapsed()) return true;
   // Where a driver has parked is not worth keeping.
-  const bool is_in_jam = spell.drove_in && !spell.marks.empty() && (had_lapsed || was_jammed(spell.marks.back().index));
   if (is_in_jam && spell.silent_s < kRememberedS) return true;
   if (spell.drove_in) ended_.emplace(spell.driver, EndedSpell{spell.driver, spell.since, spell.heard});
   return false;

@@ -93,7 +93,7 @@ class Spells {
   Crossing crossing_of(const Pass& pass) const;
   void let_through(const Crossing& crossing);
   void count_overtakers(Spell& spell) const;
-  void count_silence(Spell& spell, const Places& places) const;
+  void count_silence(Spell& spell, const Places& places, bool is_in_jam) const;
   void forget_few_overtakers();
   // Whether anything is left of it.
   bool review(Spell& spell, const Places& places, const WasJammed& was_jammed);

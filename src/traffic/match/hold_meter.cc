@@ -237,7 +237,8 @@ Hold HoldMeter::report(const Leg& leg) {
           .drove_in = counts_as_traffic(leg),
           .has_moved = has_moved,
           .is_first = !std::exchange(spell_.is_reported, true),
-          .is_off_road = leg.is_off_road && off_road_m_ < kMisplacedRoadM};
+          .is_off_road = leg.is_off_road && off_road_m_ < kMisplacedRoadM,
+          .may_be_on_ramp = leg.may_be_on_ramp};
 }
 
 }  // namespace kestrel::traffic

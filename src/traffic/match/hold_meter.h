@@ -11,6 +11,7 @@ class HoldMeter {
  public:
   void add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
 
+  bool is_in_spell() const { return spell_.is_on; }
   // Whether the car is surely moving at a crawl, as opposed to having stopped once.
   bool is_held_up() const { return spell_.is_crawling; }
   // Whether it has stood for longer than at a red light, and not moved up.

@@ -12,6 +12,8 @@ namespace {
 constexpr int64_t kLongestLegMs = 75'000;
 // After a longer one still, nor does the time between its ends say anything.
 constexpr int64_t kLongestGapMs = 600'000;
+// After this, nor does it matter that the car drove before.
+constexpr int64_t kLongestSilenceMs = 1'800'000;
 constexpr int kOldestParting = 4;
 // A car has driven during a gap if it is this far away after it, plus so many GPS errors.
 constexpr float kDrivenM = 40;
@@ -32,6 +34,9 @@ constexpr float kMovingSpeed = 1.5F;
 // A car is off the road if it is this far from it, and so many of the errors that its device claims.
 constexpr float kOffRoadM = 24;
 constexpr float kOffRoadErrors = 4;
+
+// It may be on a ramp if that is no less likely than this.
+constexpr float kRampDoubtCost = 4;
 
 constexpr float kRestingSpeed = 0.25F;
 constexpr float kLongestRestS = 6;
@@ -76,6 +81,16 @@ bool lies_beyond(const PieceGraph& graph, Spot spot, const Sighting& sighting, f
   return line.dot(line) > square(metres);
 }
 
+// A queue on a ramp lies within GPS error of the motorway beside it.
+bool may_be_on_ramp(const PieceGraph& graph, std::span<const Hypothesis> hypotheses) {
+  const auto is_on_ramp = [&](const Hypothesis& one) {
+    return graph.map().segment(graph[one.spot.piece].segment).has(map::Segment::kLink);
+  };
+  return graph[hypotheses[0].spot.piece].road_class == map::RoadClass::kMotorway && !is_on_ramp(hypotheses[0]) &&
+         std::ranges::any_of(hypotheses,
+                             [&](const Hypothesis& one) { return one.cost < kRampDoubtCost && is_on_ramp(one); });
+}
+
 }  // namespace
 
 void Track::note_time(int64_t unix_ms) {
@@ -105,7 +120,7 @@ void Matcher::age_partings() {
 std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, const Fix& fix) {
   std::optional<Parting> parting = parting_of(track);
   if (const auto dropped = partings_.extract(track.driver)) parting = dropped.mapped();
-  if (!parting || fix.unix_ms <= parting->unix_ms || fix.unix_ms > parting->unix_ms + kLongestGapMs)
+  if (!parting || fix.unix_ms <= parting->unix_ms || fix.unix_ms > parting->unix_ms + kLongestSilenceMs)
     return std::nullopt;
   return parting;
 }
@@ -147,7 +162,8 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
                 .late_s = late_s,
                 .driver = static_cast<DriverTag>(track.driver),
                 .is_off_road = lies_beyond(graph_, track.hypotheses[0].spot, sighting,
-                                           std::max(kOffRoadM, kOffRoadErrors * track.receiver.claimed_m()))};
+                                           std::max(kOffRoadM, kOffRoadErrors * track.receiver.claimed_m())),
+                .may_be_on_ramp = track.holds.is_in_spell() && may_be_on_ramp(graph_, track.hypotheses)};
   report(track, leg, use);
   if (parting) bridge(track, *parting, fix, sighting, leg, use);
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
@@ -180,7 +196,7 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   if (!parting.has_driven && !lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m))
     return;
   track.holds.resume();
-  if (use != Use::kEvidence || leg.is_off_road) return;
+  if (use != Use::kEvidence || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
   if (parting.was_alone) output_.unfollowed.push_back(fix.place);
   const float seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F;
   output_.observations.held.emplace_back(Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to),

@@ -140,7 +140,8 @@ void Shard::prefetch_for(size_t job) const {
 }
 
 void Shard::drop_silent_tracks() {
-  matcher_.age_partings();
+  // Cars that stop while the whole feed is away must not pass for parked ones when it is back.
+  if (std::ranges::count(was_heard_, true) != 0) matcher_.age_partings();
   size_t kept = 0;
   for (size_t track = 0; track < tracks_.size(); ++track) {
     if (was_heard_[track]) {
