@@ -10,7 +10,7 @@ RECOVERY = 20  # seconds after a fault, from which everything must work
 ONSET = 5  # seconds after a fault begins, in which a call that is never retried may have been on its way to the victim
 UNPRINTED = "t t0 t1 header p50Ms p99Ms p999Ms maxMs perSecond asked cells first sum least counts".split()
 # Promises that a slow machine can break by itself, beside those that are judged by `Judge.timely`.
-TIMED = "B5 B12 B13 L6 M3 N8 R2 R3 S8".split()
+TIMED = "B5 B12 B13 L6 N8".split()
 
 
 class State:
@@ -151,9 +151,9 @@ class Judge:
     def note(self, title, event, why="", misses=1):
         self.notes[title].append(self.case(event, why, misses))
 
-    def holds(self, id, ok, event, why="", cases=1, misses=1):
+    def holds(self, id, ok, event, why="", cases=1, misses=1, may_be_slowness=False):
         self.judged[id] += cases
-        if not ok and id in TIMED and not self.timed:
+        if not ok and (id in TIMED or may_be_slowness) and not self.timed:
             self.note("misses of a time limit", event, f"{id} {why}", misses)
         elif not ok:
             self.broken[id].append(self.case(event, why, misses))

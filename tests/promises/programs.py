@@ -9,7 +9,7 @@ from pathlib import Path
 PROJECT = Path(__file__).resolve().parents[2]
 KESTREL = os.path.abspath(os.environ.get("KESTREL", PROJECT / "build/release/kestrel"))
 DIJKSTRA = os.environ.get("AUDIT_DIJKSTRA", PROJECT / "build/release/audit_dijkstra")
-HAPROXY = PROJECT / "build/release/haproxy"
+HAPROXY = os.environ.get("HAPROXY", PROJECT / "build/release/haproxy")
 STARTED = time.time()
 
 
