@@ -63,6 +63,22 @@ TEST_F(LateChanges, OneThatWasGivenEarlierLosesThoughItArrivesLater) {
   EXPECT_TRUE(is_closed());
 }
 
+TEST_F(LateChanges, ANodeThatHasMissedOneGivesNoListWithoutIt) {
+  const auto lacks_closure = [&] {
+    const Result<v1::ListOverridesResponse> list = call(2, client::kListOverrides, {});
+    return list && list->overrides().empty();
+  };
+  ASSERT_TRUE(lacks_closure());
+  cut_off(2);
+  world_.network().cut(*cluster_.query, *cluster_.ingest[2]);
+  ASSERT_TRUE(call(0, client::kSetOverride, closure("works")));
+  world_.run_for(15s);
+  EXPECT_FALSE(lacks_closure());
+  world_.network().mend_all();
+  EXPECT_FALSE(lacks_closure());
+  EXPECT_EQ(value_or_fail(call(2, client::kListOverrides, {})).overrides_size(), 1);
+}
+
 TEST_F(LateChanges, ARepeatDoesNotMakeAnOverrideLastLonger) {
   const v1::SetOverrideRequest request = closure("works", draw(0));
   const int64_t end = value_or_fail(call(0, client::kSetOverride, request)).override().expires_unix_ms();

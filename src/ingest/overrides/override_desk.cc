@@ -18,9 +18,10 @@ constexpr size_t kClaimFrom = kMaxOverrides / 2;
 constexpr size_t kMostUnclaimed = 64;
 // An end is dated by the later of clocks that disagree, so it may come this much too late.
 constexpr int64_t kMostDoubtMs = to_ms(1min);
-// A node that has just started has read its peers' clocks by then.
-constexpr Duration kClocksPatience = 1s;
-constexpr Duration kClocksPause = 50ms;
+// A node that has just started has heard from its peers by then.
+constexpr Duration kPeersPatience = 1s;
+constexpr Duration kPeersPause = 50ms;
+constexpr Duration kListPatience = 2s;
 
 Result<> check_room(const pb::OverrideTable& table, std::string_view name) {
   const pb::Override* held = snapshot::find_override(table, name);
@@ -59,17 +60,19 @@ Result<> check_version(const pb::OverrideTable& table, const pb::Override& chang
 OverrideDesk::OverrideDesk(net::Loop& loop, net::Router& router, const map::Library& maps, OrderBook& book,
                            Workers& workers, ClosureGuard& closures, const snapshot::Calendar& calendar,
                            const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher)
-    : maps_(maps), book_(book), workers_(workers), closures_(closures), calendar_(calendar), scope_(loop) {
+    : maps_(maps),
+      book_(book),
+      workers_(workers),
+      closures_(closures),
+      calendar_(calendar),
+      bulletin_(bulletin),
+      switcher_(switcher),
+      scope_(loop) {
   scope_.serve(router, client::kSetOverride,
                [this](const auto& call) { scope_.spawn(answer(call, set(call.request(), call.exchange()))); });
   scope_.serve(router, client::kRemoveOverride,
                [this](const auto& call) { scope_.spawn(answer(call, remove(call.request(), call.exchange()))); });
-  scope_.serve(router, client::kListOverrides, [&bulletin, &switcher](const auto& call) {
-    const snapshot::SnapshotPtr in_service = switcher.status().in_service;
-    const snapshot::SnapshotPtr known = bulletin.newest();
-    if (!known) return call.reply(error(Code::kUnavailable, "this node has no snapshot yet"));
-    call.reply(snapshot::list_overrides(*known, in_service.get()));
-  });
+  scope_.serve(router, client::kListOverrides, [this](const auto& call) { scope_.spawn(answer(call, list())); });
 }
 
 template <typename In, typename Out>
@@ -135,14 +138,29 @@ net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::Rem
   co_return reply;
 }
 
+// A node that has been away hears no query node at first, and so takes no snapshot to be in service.
+net::Task<Result<v1::ListOverridesResponse>> OverrideDesk::list() {
+  for (const Instant until = scope_.now() + kListPatience;; co_await scope_.sleep(kPeersPause)) {
+    const snapshot::Switcher::Status service = switcher_.status();
+    const snapshot::SnapshotPtr known = bulletin_.newest();
+    if (!known) co_return error(Code::kUnavailable, "this node has no snapshot yet");
+    const bool is_last_try = scope_.now() >= until;
+    if (scope_.now() < service.sure_until && (service.in_service || is_last_try)) {
+      co_return snapshot::list_overrides(*known, service.in_service.get());
+    }
+    if (is_last_try)
+      co_return error(Code::kUnavailable, "this node does not hear most ingest nodes, so its list may be old");
+  }
+}
+
 Result<map::Map> OverrideDesk::served_map() const {
   return book_.newest_snapshot().and_then([this](const auto& known) { return maps_.find(known->manifest.map()); });
 }
 
 // Never before the true time, so that no override ends early.
 net::Task<Result<int64_t>> OverrideDesk::sure_time() {
-  for (const Instant until = scope_.now() + kClocksPatience; !calendar_.bounds() && scope_.now() < until;) {
-    co_await scope_.sleep(kClocksPause);
+  for (const Instant until = scope_.now() + kPeersPatience; !calendar_.bounds() && scope_.now() < until;) {
+    co_await scope_.sleep(kPeersPause);
   }
   const std::optional<snapshot::Calendar::Bounds> now = calendar_.bounds();
   if (!now) co_return error(Code::kUnavailable, "nothing is set: this node cannot reach a majority of ingest nodes");

@@ -28,6 +28,7 @@ class OverrideDesk {
   net::Task<Result<v1::SetOverrideResponse>> set(const v1::SetOverrideRequest& request, net::Exchange& exchange);
   net::Task<Result<v1::RemoveOverrideResponse>> remove(const v1::RemoveOverrideRequest& request,
                                                        net::Exchange& exchange);
+  net::Task<Result<v1::ListOverridesResponse>> list();
   template <typename In, typename Out>
   net::Task<> answer(net::Call<In, Out> call, net::Task<Result<Out>> work);
 
@@ -46,6 +47,8 @@ class OverrideDesk {
   Workers& workers_;
   ClosureGuard& closures_;
   const snapshot::Calendar& calendar_;
+  const snapshot::Bulletin& bulletin_;
+  const snapshot::Switcher& switcher_;
   int planning_ = 0;
   // The overrides that are being stored without a claim.
   size_t unclaimed_ = 0;
