@@ -15,4 +15,4 @@ make a majority with a clock that goes wrong later.
 **Tests.** `OneWrongClock.*` and `Chaos.TheLastAcknowledgedOrderWins`.
 
 **Cost.** While one node of three is away and another's clock is over a minute wrong, no override can be set. If that
-clock is behind, overrides end late. That node [still judges probes by its own clock](wrong-clock-of-two-rejects-probes.md).
+clock is behind, overrides end late. As the leader, that node [still goes by its own clock](wrong-clock-of-two-rejects-probes.md).

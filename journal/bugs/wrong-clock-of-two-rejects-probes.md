@@ -1,15 +1,21 @@
-# A wrong clock rejects probes until the third node starts
+# A wrong clock of two hides jams until the third node starts
 
-Status: open.
+Status: partly fixed. Found by a model while it tested its fix for wrong clocks.
 
-**Seen.** In the simulation. Two ingest nodes of three start, one with its clock a day ahead. That node rejects every
-probe as too old, and says so in its replies. By reading, as the leader it also applies timed rules by its clock.
+**Seen.** In the simulation. Two ingest nodes of three start, one with its clock a day ahead. That node rejected every
+probe as too old. As the leader, it also has all probes judged a day old, so no jam shows and answers are degraded. By
+reading, it then applies timed rules by its clock too.
 
 **Cause.** Between two clocks that disagree, a node goes by its own.
 
-**Why it stays.** The two cannot tell which is right. A node that is a day ahead, after an outage of a minute, sees
-just what a right one sees whose peer is a day behind, after an outage of a day. Taking the earlier or the later clock
-would make both nodes wrong half of the time, where now one is always right. Nothing that was acknowledged is lost, and
-it ends once a third clock has been read.
+**Fix.** If probes are rejected while another clock has as many votes, the node tries that clock, and takes the one that
+accepts more of the batch.
 
-**Test.** `OneWrongClock.ItsNodeStillTakesProbes/true` is expected to fail.
+**What stays.** The leader's clock. The two nodes cannot tell which is right. A node that is a day ahead, after an outage
+of a minute, sees just what a right one sees whose peer is a day behind, after an outage of a day. Letting probes set the
+calendar was rejected: one sender with a wrong clock would move every region's time by a day, to and fro. It ends once a
+third clock has been read.
+
+**Tests.** `OneWrongClock.ItsNodeStillTakesProbes`. `OneWrongClock.HidesNoJam/true` is expected to fail.
+
+**Cost.** While two clocks disagree, a batch with a bad probe is read twice.

@@ -11,12 +11,13 @@ constexpr Duration kAskEvery = 500ms;
 constexpr Duration kTimeout = 2s;
 constexpr Duration kAwayAfter = 5s;
 constexpr int64_t kAgreeWithinMs = to_ms(10s);
+constexpr int64_t kRivalFromMs = to_ms(1min);
 
 }  // namespace
 
 Calendar::Calendar(net::Loop& loop, net::Router& router, std::function<std::vector<std::string>()> peers)
     : peers_(std::move(peers)), scope_(loop) {
-  offset_ms_ = own_offset_ms();
+  rival_offset_ms_ = offset_ms_ = own_offset_ms();
   scope_.serve(router, kGetTime, [this](const auto& call) {
     pb::GetTimeReply reply;
     reply.set_unix_ms(scope_.loop().unix_ms());
@@ -53,7 +54,16 @@ std::vector<int64_t> Calendar::offsets_of(const std::vector<std::string>& peers)
 
 void Calendar::take_median() {
   const std::vector<int64_t> offsets = offsets_of(peers_());
-  offset_ms_ = std::clamp(own_offset_ms(), offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+  const int64_t lower = offsets[(offsets.size() - 1) / 2];
+  const int64_t upper = offsets[offsets.size() / 2];
+  offset_ms_ = std::clamp(own_offset_ms(), lower, upper);
+  rival_offset_ms_ = offset_ms_ - lower < upper - offset_ms_ ? upper : lower;
+}
+
+std::optional<int64_t> Calendar::rival_unix_ms() const {
+  const int64_t rival_ms = rival_offset_ms_;
+  if (std::abs(rival_ms - offset_ms_) <= kRivalFromMs) return std::nullopt;
+  return to_ms(scope_.now().time_since_epoch()) + rival_ms;
 }
 
 // The wrong clock of a node that has gone must not later make a majority with another that goes wrong.

@@ -13,7 +13,7 @@ namespace kestrel::snapshot {
 
 // The cluster's time of day: the median of the ingest nodes' clocks, so that a minority's may step or be wrong.
 //
-// Belongs to its loop, apart from the constructor and unix_ms().
+// Belongs to its loop, apart from the constructor, unix_ms() and rival_unix_ms().
 class Calendar {
  public:
   // `peers` gives the other ingest nodes' URLs.
@@ -31,6 +31,8 @@ class Calendar {
   bool is_alone() const { return peers_().empty(); }
   // The best guess. Between two clocks that disagree, it is this node's own.
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + offset_ms_; }
+  // What as many other clocks say, if that is over a minute off.
+  std::optional<int64_t> rival_unix_ms() const;
 
  private:
   struct Reading {
@@ -49,6 +51,7 @@ class Calendar {
   const std::function<std::vector<std::string>()> peers_;
   std::map<std::string, Reading> readings_;
   std::atomic<int64_t> offset_ms_{0};
+  std::atomic<int64_t> rival_offset_ms_{0};
   net::Scope scope_;
 };
 

@@ -61,13 +61,21 @@ void Intake::push(const net::ExchangePtr& exchange) {
   replica_.append(std::move(batch->entry), std::move(acknowledge));
 }
 
+// Between two clocks that disagree, the probes' own times decide.
 Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
+  Result<PackedBatch> batch = decode_and_pack(exchange, calendar_.unix_ms());
+  const std::optional<int64_t> rival = calendar_.rival_unix_ms();
+  if (!rival || !batch || batch->reply.rejected().empty()) return batch;
+  Result<PackedBatch> other = decode_and_pack(exchange, *rival);
+  return other && other->reply.accepted() > batch->reply.accepted() ? std::move(other) : std::move(batch);
+}
+
+Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange, int64_t unix_ms) {
   const Result<Packing> by = packing();
   if (!by) return error_of(by);
   const DriverHasher hasher{secret_, replica_.status()->cluster};
   if (!exchange.request().has_type(net::kJsonType)) {
-    return pack_encoded_batch(by->map, exchange.request().body, calendar_.unix_ms(), by->stored_key, hasher,
-                              &sparse_drivers_);
+    return pack_encoded_batch(by->map, exchange.request().body, unix_ms, by->stored_key, hasher, &sparse_drivers_);
   }
   // A message that is used again keeps its probes and their strings, so decoding an ordinary batch allocates nothing.
   constexpr size_t kMaxReusedBytes = 1 << 20;
@@ -76,7 +84,7 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
   request.Clear();
   return exchange.decode(request).and_then(
-      [&] { return pack_batch(by->map, request, calendar_.unix_ms(), by->stored_key, hasher, &sparse_drivers_); });
+      [&] { return pack_batch(by->map, request, unix_ms, by->stored_key, hasher, &sparse_drivers_); });
 }
 
 Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {

@@ -36,6 +36,7 @@ class Intake {
   Result<Packing> packing() const;
   void push(const net::ExchangePtr& exchange);
   Result<PackedBatch> decode_and_pack(net::Exchange& exchange);
+  Result<PackedBatch> decode_and_pack(net::Exchange& exchange, int64_t unix_ms);
   Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
   bool is_in_touch() const;
   bool is_up_to_date(const snapshot::SnapshotPtr& newest) const;
