@@ -38,6 +38,10 @@ TEST_F(HttpTest, AnswersJsonWithJson) {
               AllOf(StartsWith(kOk), HasSubstr("Content-Type: application/json"), EndsWith(kOne)));
 }
 
+TEST_F(HttpTest, IgnoresEmptyLinesBetweenRequests) {
+  EXPECT_THAT(answer_to("\r\n" + post(kOne) + "\r\n" + post(kTwo) + "\r\n"), AllOf(HasSubstr(kOne), EndsWith(kTwo)));
+}
+
 TEST_F(HttpTest, ReadsARequestThatComesByteByByte) {
   RawClient client{url};
   for (const char byte : post(kOne)) client.send({&byte, 1});

@@ -29,6 +29,8 @@ void append_status_line(std::string& out, int status) {
 size_t Http1Server::on_bytes(std::string_view bytes) {
   std::string_view rest = bytes;
   while (!connection_.is_closing() && connection_.wants_bytes()) {
+    // Some clients end a body with a line end that they do not count (RFC 9112, section 2.2).
+    if (!has_request_begun_) rest.remove_prefix(std::min(rest.find_first_not_of("\r\n"), rest.size()));
     if (!rest.empty() && !std::exchange(has_request_begun_, true)) last_request_began_ = connection_.last_read();
     const Result<bool> progressed = parser_->feed(rest);
     if (!progressed) refuse_malformed(progressed.error());
