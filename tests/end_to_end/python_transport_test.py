@@ -123,6 +123,11 @@ class PythonTransport(unittest.TestCase):
         with self.assertRaisesRegex(KestrelError, "^unauthenticated: "):
             self.transport_to(self.server, other).call("Matrix", {}, PATIENCE_S)
 
+    def test_a_request_over_the_nodes_limit_is_refused_unsent(self):
+        with self.assertRaisesRegex(KestrelError, "^invalid_argument: .*split the request"):
+            self.call(text="x" * (16 << 20))
+        self.assertEqual(self.server.connections, set())
+
     def test_an_error_can_be_passed_between_processes(self):
         self.server.replies = [(404, '{"code": "not_found", "message": "no route"}')]
         with self.assertRaises(KestrelError) as raised:

@@ -27,6 +27,8 @@ CODE_OF_STATUS |= dict.fromkeys((429, 502, 503, 504), "unavailable")
 RETRIED_CODES = {"unavailable", "deadline_exceeded", "aborted"}
 # These may come from one wrong server, or from a node whose tokens are being changed, so the others get a try.
 LOCAL_CODES = {"unauthenticated", "permission_denied", "unimplemented", "unknown", "internal"}
+# A node's limit. A balancer may hang up on a larger body before the node's refusal is read.
+MAX_BODY_BYTES = 16 << 20
 FIRST_PAUSE_S = 0.01
 # Retries after a refusal may add a tenth to the calls, so that they cannot keep an overload going.
 BUDGET_PER_CALL = 0.1
@@ -119,6 +121,9 @@ class Transport:
         """A call that `writes` fails with deadline_exceeded if any attempt may have been carried out."""
         deadline = time.monotonic() + timeout
         body = json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
+        if len(body) > MAX_BODY_BYTES:
+            message = f"a body of {len(body)} bytes is over the limit of {MAX_BODY_BYTES}; split the request"
+            raise KestrelError("invalid_argument", message)
         with LOCK:
             self._budget = min(MAX_BUDGET, self._budget + BUDGET_PER_CALL)
             order = self._order()
