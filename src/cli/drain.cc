@@ -26,9 +26,14 @@ int drain(const Options& options) {
   const auto is_handed_over = [&](const cluster::pb::DrainResponse& state) {
     return options.undo || state.regions_left() == 0;
   };
-  for (cluster::pb::DrainResponse state = value_or_fail(ask()); !state.saved() || !is_handed_over(state);) {
+  const cluster::pb::DrainResponse first = value_or_fail(ask());
+  // An earlier snapshot may agree with the order, and have been overruled where this leader could not hear it.
+  const auto is_saved = [&](const cluster::pb::DrainResponse& state) {
+    return state.saved() && state.as_of() > first.as_of();
+  };
+  for (cluster::pb::DrainResponse state = first; !is_saved(state) || !is_handed_over(state);) {
     if (BootClock::now() > deadline) {
-      if (!state.saved()) fail(Code::kUnavailable, "the change is not saved yet; is a majority of ingest nodes up?");
+      if (!is_saved(state)) fail(Code::kUnavailable, "the change is not saved yet; is a majority of ingest nodes up?");
       fail(Code::kAborted, "{} still holds {} regions, and goes on draining", options.node, state.regions_left());
     }
     std::this_thread::sleep_for(250ms);

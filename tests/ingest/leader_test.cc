@@ -94,6 +94,35 @@ TEST_P(Leader, TermsGoOnRisingThroughAPowerCutThatSetsEveryClockBack) {
   EXPECT_TRUE(world_.run_until([&] { return cluster_.newest() && cluster_.newest()->manifest.term() > term; }, 10s));
 }
 
+TEST_P(Leader, OneThatIsCutOffConfirmsNoDrainAndUndoesNoLaterOrder) {
+  Machine& old = cluster_.publisher();
+  cluster::pb::DrainRequest request;
+  request.set_node(cluster_.traffic[1]->url());
+  const auto comes_to_save = [&](const Machine& through, bool undo) {
+    request.set_undo(undo);
+    for (int tries = 0; tries < 60; ++tries, world_.run_for(250ms)) {
+      const auto reply = cluster_.call(through, cluster::kDrain, request);
+      if (reply && reply->saved()) return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(comes_to_save(old, /*undo=*/false));
+  for (const Machine* other : everyone()) {
+    if (other == &old) continue;
+    world_.network().block_calls(*other, old);
+    world_.network().block_calls(old, *other);
+  }
+  ASSERT_TRUE(is_replaced(old, 15s));
+  ASSERT_TRUE(comes_to_save(*cluster_.traffic[0], /*undo=*/true));
+  EXPECT_FALSE(comes_to_save(old, /*undo=*/false));
+
+  cluster_.publisher().cut_power();
+  world_.network().mend_all();
+  world_.run_for(30s);
+  ASSERT_TRUE(next_snapshot_comes());
+  EXPECT_THAT(cluster_.newest()->manifest.drained(), testing::IsEmpty());
+}
+
 TEST_P(Leader, ADrainOutlivesAPowerCutAndSoDoesItsUndoing) {
   Machine& drained = *cluster_.traffic[1];
   cluster::pb::DrainRequest request;

@@ -29,6 +29,8 @@ Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, cons
 }
 
 void Controller::tick(uint64_t term, Instant now) {
+  // Another leader has published since, and may have had later orders. A command that still waits repeats its own.
+  if (std::exchange(term_, term) != term) drains_.clear();
   const bool planning = is_ready_to_plan(now);
   if (planning) plan(now);
   is_minoritys_plan_ = !hears_majority_ || (is_minoritys_plan_ && !planning);
@@ -120,7 +122,9 @@ Result<pb::DrainResponse> Controller::drain(const pb::DrainRequest& request) {
   drains_[name] = !request.undo();
   pb::DrainResponse response;
   response.set_regions_left(view_.regions_of(name).size());
-  response.set_saved(roster_.saved_drained() && roster_.saved_drained()->contains(name) != request.undo());
+  const bool agrees = roster_.saved_drained() && roster_.saved_drained()->contains(name) != request.undo();
+  response.set_saved(agrees && hears_majority_ && !is_minoritys_plan_);
+  response.set_as_of(roster_.drained_as_of());
   return response;
 }
 

@@ -37,6 +37,8 @@ class Controller {
 
   const DirectoryOptions& options_;
   KnownNodes& roster_;
+  uint64_t term_ = 0;
+  // Of that term.
   Drains drains_;
   MapPlanner maps_;
   // The newest that any node has reported to be in service.

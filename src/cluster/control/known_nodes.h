@@ -66,6 +66,7 @@ class KnownNodes {
   // The drained nodes, according to the newest snapshot that an ingest node has reported. Empty if none has reported
   // one.
   const std::optional<std::set<std::string>>& saved_drained() const { return saved_drained_; }
+  SnapshotId drained_as_of() const { return drained_as_of_; }
   // When that snapshot was first reported.
   std::optional<Instant> last_commit() const { return last_commit_; }
   // The cluster's maps, according to the newest snapshot that any node has heard of.
