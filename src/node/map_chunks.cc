@@ -37,14 +37,15 @@ Result<pb::MapChunk> ChunkReader::read(uint64_t index) {
   return chunk;
 }
 
-ChunkWriter::ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes)
+ChunkWriter::ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes,
+                         uint64_t reserve_bytes)
     : draft_(file),
       out_(std::fopen(draft_.path().c_str(), "we"), std::fclose),
       map_id_(std::move(map_id)),
       file_bytes_(file_bytes) {
   if (!out_) draft_.fail_to_write();
   const uint64_t free_bytes = std::filesystem::space(draft_.path()).available;
-  const uint64_t spare_bytes = std::min(file_bytes, kSpareBytes);
+  const uint64_t spare_bytes = std::max(reserve_bytes, std::min(reserve_bytes + file_bytes, kSpareBytes));
   if (free_bytes < file_bytes || free_bytes - file_bytes < spare_bytes) {
     throw NoRoom{fmt::format("map {} needs {} MiB and {} to spare, but {} has too little free", map_id_,
                              file_bytes >> 20, spare_bytes >> 20, draft_.path().parent_path().string()),

@@ -42,8 +42,8 @@ struct NoRoom : Failure {
 // Puts a map together. The file appears only once it is whole, checked and synced. Throws Failures.
 class ChunkWriter {
  public:
-  // Claims the room for the file at once. Throws NoRoom unless some would be left for others.
-  ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes);
+  // Claims the room for the file at once. Throws NoRoom unless some would be left for others, above the reserve.
+  ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes, uint64_t reserve_bytes);
 
   const std::string& map_id() const { return map_id_; }
   uint64_t next_index() const { return next_index_; }

@@ -81,7 +81,7 @@ class Downloader {
       request_.set_index(writer_ ? writer_->next_index() : 0);
       const Result<pb::MapChunk> chunk = caller_.call(url, kMapChunk, request_, kChunkTimeout);
       if (!chunk) return error_of(chunk);
-      if (!writer_) writer_.emplace(download_.file, download_.map_id, chunk->file_bytes());
+      if (!writer_) writer_.emplace(download_.file, download_.map_id, chunk->file_bytes(), download_.reserve_bytes);
       if (const Result<> appended = writer_->append(*chunk); !appended) return appended;
       last_answer_ = BootClock::now();
     }

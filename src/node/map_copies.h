@@ -17,6 +17,8 @@ struct Download {
   std::function<std::vector<std::string>()> sources;
   // Hears the share that is done. If it returns false, the download ends with `canceled`.
   std::function<bool(double)> go_on = [](double) { return true; };
+  // As for ChunkWriter.
+  uint64_t reserve_bytes = 0;
 };
 
 // The file appears only once it is whole and checked. Fails with `not_found` if no source has the map.

@@ -46,21 +46,21 @@ std::optional<map::Map> open_or_remove(const fs::path& file) {
   return std::nullopt;
 }
 
-map::Map copy_map(const fs::path& from, const fs::path& to) {
+map::Map copy_map(const fs::path& from, const fs::path& to, uint64_t reserve_bytes) {
   fs::create_directories(to.parent_path());
   ChunkReader reader{from};
-  ChunkWriter writer{to, to.stem(), fs::file_size(from)};
+  ChunkWriter writer{to, to.stem(), fs::file_size(from), reserve_bytes};
   while (!writer.is_whole()) value_or_fail(writer.append(value_or_fail(reader.read(writer.next_index()))));
   return writer.finish();
 }
 
 // A node whose disk is full must still start.
-map::Map open_own_copy(const fs::path& initial, const fs::path& folder) {
+map::Map open_own_copy(const fs::path& initial, const fs::path& folder, uint64_t reserve_bytes) {
   for (const fs::path& draft : files_in(folder, ".partial")) fs::remove(draft);
   const fs::path own = folder / (map::read_map_id(initial) + ".map");
   try {
     const std::optional<map::Map> kept = fs::exists(own) ? open_or_remove(own) : std::nullopt;
-    return kept ? *kept : copy_map(initial, own);
+    return kept ? *kept : copy_map(initial, own, reserve_bytes);
   } catch (const std::runtime_error& problem) {
     map::Map map = map::Map::open(initial);
     spdlog::warn("keep {} unchanged, as this node has no copy of it: {}", initial.string(), problem.what());
@@ -68,10 +68,21 @@ map::Map open_own_copy(const fs::path& initial, const fs::path& folder) {
   }
 }
 
+map::Map open_first(const fs::path& initial, const fs::path& folder, uint64_t reserve_bytes) {
+  try {
+    return open_own_copy(initial, folder, reserve_bytes);
+  } catch (const Failure& failure) {
+    const std::optional<fs::path> kept = MapFolder::any_map_in(folder);
+    if (!kept) throw;
+    spdlog::warn("starting from {} instead: {}", kept->string(), failure.what());
+    return map::Map::open(*kept);
+  }
+}
+
 }  // namespace
 
-MapFolder::MapFolder(const fs::path& initial, fs::path folder)
-    : folder_(std::move(folder)), library_(open_own_copy(initial, folder_)) {
+MapFolder::MapFolder(const fs::path& initial, fs::path folder, uint64_t reserve_bytes)
+    : folder_(std::move(folder)), reserve_bytes_(reserve_bytes), library_(open_first(initial, folder_, reserve_bytes)) {
   const std::string& id = library_.initial().id();
   std::error_code unreadable;
   readers_[id] = std::make_shared<ChunkReader>(fs::exists(file_of(id), unreadable) ? file_of(id) : initial);

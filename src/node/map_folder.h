@@ -17,8 +17,9 @@ namespace kestrel::node {
 // Every method may be called from any thread.
 class MapFolder {
  public:
-  // Copies the initial map, so that its file may be replaced. Throws a Failure if the initial map is not sound.
-  MapFolder(const std::filesystem::path& initial, std::filesystem::path folder);
+  // Copies the initial map, so that its file may be replaced. If that file is not sound, it starts from a map that an
+  // earlier start has left, or else throws a Failure. No map is written into the last `reserve_bytes` of the disk.
+  MapFolder(const std::filesystem::path& initial, std::filesystem::path folder, uint64_t reserve_bytes = 0);
   // The newest sound map that an earlier start has left, to start from if the initial one is gone.
   static std::optional<std::filesystem::path> any_map_in(const std::filesystem::path& folder);
 
@@ -28,6 +29,7 @@ class MapFolder {
 
   // Where to write a map that is arriving. Pass it to add() once it is there.
   std::filesystem::path place_for(const std::string& map_id) const;
+  uint64_t reserve_bytes() const { return reserve_bytes_; }
   void add(const map::Map& map);
   // A map could not be written. The want lapses within seconds, unless it is noted again.
   void note_want(const NoRoom& want);
@@ -47,6 +49,7 @@ class MapFolder {
   bool may_be_needed(const std::string& map_id, bool is_named);
 
   const std::filesystem::path folder_;
+  const uint64_t reserve_bytes_;
   map::Library library_;
   mutable std::mutex mutex_;
   std::map<std::string, Instant> last_named_;

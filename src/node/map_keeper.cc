@@ -154,7 +154,7 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
     return !stop.stop_requested() && missing(maps) == missing_at_first;
   };
   try {
-    folder_.add(download_map(caller_, {folder_.place_for(map_id), map_id, sources, go_on}));
+    folder_.add(download_map(caller_, {folder_.place_for(map_id), map_id, sources, go_on, folder_.reserve_bytes()}));
     spdlog::info("map {} has been fetched", map_id);
   } catch (const NoRoom& want) {
     folder_.note_want(want);

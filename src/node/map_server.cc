@@ -49,7 +49,8 @@ Result<pb::UploadMapResponse> MapServer::take(const pb::UploadMapRequest& reques
 
 void MapServer::append_to_upload(const pb::UploadMapRequest& request) {
   if (request.index() == 0)
-    upload_.emplace(folder_.place_for(request.map()), request.map(), request.chunk().file_bytes());
+    upload_.emplace(folder_.place_for(request.map()), request.map(), request.chunk().file_bytes(),
+                    folder_.reserve_bytes());
   if (!upload_ || upload_->map_id() != request.map() || upload_->next_index() != request.index()) {
     fail(Code::kAborted, "the upload was interrupted by another, or by a restart of the node; start it again");
   }

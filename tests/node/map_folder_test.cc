@@ -59,6 +59,24 @@ TEST_F(MapFolderTest, CopiesTheFirstMapAgainIfTheCopyIsDamaged) {
   EXPECT_EQ(fs::file_size(copy), fs::file_size(data_ / "first.map"));
 }
 
+TEST_F(MapFolderTest, StartsFromItsOwnCopyIfTheFirstMapsFileIsDamaged) {
+  fs::remove(folder_.place_for(later_));
+  for (const uint64_t bytes : {fs::file_size(data_ / "first.map") - 1, uint64_t{0}}) {
+    fs::resize_file(data_ / "first.map", bytes);
+    const MapFolder restarted{data_ / "first.map", data_ / "maps"};
+    EXPECT_EQ(restarted.library().initial().id(), folder_.library().initial().id());
+    EXPECT_TRUE(restarted.reader_of(folder_.library().initial().id())->read(0));
+    EXPECT_THROW(MapFolder(data_ / "first.map", data_ / "blank"), Failure);
+  }
+}
+
+TEST_F(MapFolderTest, MakesNoCopyInTheReserve) {
+  const MapFolder tight{data_ / "first.map", data_ / "other", fs::space(data_.path()).capacity};
+  const std::string& id = tight.library().initial().id();
+  EXPECT_FALSE(fs::exists(tight.place_for(id)));
+  EXPECT_TRUE(tight.reader_of(id)->read(0));
+}
+
 TEST_F(MapFolderTest, RemovesADamagedMap) {
   fs::resize_file(folder_.place_for(later_), 100);
   EXPECT_FALSE(folder_.reopen(later_));
