@@ -3,6 +3,7 @@
 #include "store/admin.h"
 #include "store/cluster_finder.h"
 #include "store/replica/storage.h"
+#include "support/known_bug.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -200,6 +201,25 @@ TEST_F(DiskStory, ACopiedFolderWaitsForThePeerThatKnowsBetter) {
   machine(kA).start();
   ASSERT_TRUE(comes_to_serve(kB));
   EXPECT_TRUE(cluster_->disk_holds(kB, receipt));
+}
+
+TEST_F(DiskStory, ACopyThatStartsWithItsClockBehindIsNoFork) {
+  cut_all_power();
+  FaultyDisk::Contents backup = disk(kB);
+  ++backup.place;
+  wait(1s);
+  for (const size_t node : {kA, kB}) machine(node).start();
+  ASSERT_TRUE(comes_to_serve(kB));
+  const Receipt receipt = append(kB);
+  cut_all_power();
+  cluster_->replace_disk(kB, backup);
+  machine(kB).step_calendar(-1h);
+  for (const size_t node : {kB, kC}) machine(node).start();
+  wait(5s);
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kB) && comes_to_serve(kC));
+  EXPECT_TRUE(cluster_->disk_holds(kB, receipt) && cluster_->disk_holds(kC, receipt));
+  test::expect_known_bug("store-false-report-of-a-fork", status(kC)->fork_warning.empty());
 }
 
 TEST_F(DiskStory, AFolderOfAnEarlierReleaseWaitsOnlyIfItIsACopy) {
