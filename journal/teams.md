@@ -35,7 +35,8 @@ A team needs room for the map, and for half of its other members to copy the lar
 on every member. With regions of up to 6 M segments, it would have made a team of eleven 4 GiB nodes at 60 M, where the rule
 that shipped makes one of seven, and six would hold the map with no room to share a hot region.
 
-A copy is never dropped just because it is idle, which removed the timers for shrinking and the moves for balance. A team
+A copy is never dropped just because it is idle, which removed the timers for shrinking and the moves for balance.
+One timer has since come back, for [a region that has cooled](bugs/load-cooled-region-keeps-copies.md). A team
 that loses a node lends the rest to other teams, and they keep their regions, so it forms again with no move.
 
 I had expected teams to end all placement by load. They do for teams of one. In a larger team one member holds the downtown,

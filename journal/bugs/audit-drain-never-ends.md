@@ -1,6 +1,6 @@
 # A drain never ended without room for a third copy
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A draining node kept each region until three others served it, counting nodes and not room. It now waits for the nodes
 that hold the region, are loading it or will have room for it, up to three, and always for one.

@@ -1,6 +1,6 @@
 # Losing most query nodes during a switch stopped the rest from answering
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Two of three query nodes died just after a switch's roll call. The third refused every call with no
 floor, although all ingest nodes were up.

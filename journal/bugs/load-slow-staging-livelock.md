@@ -1,6 +1,6 @@
 # With slow staging, no new snapshot ever came into service
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Three query nodes took 8, 15 and 15 s to stage a snapshot. The quickest staged every target, and none
 came into service. Nodes that all took over 80 s never switched either.

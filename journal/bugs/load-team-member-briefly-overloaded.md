@@ -1,6 +1,6 @@
 # A member of a team carried up to 1.85 times the mean
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 In simulation, with 19 nodes in teams of four and five, one node could stay far above the mean for over a minute. The test
 had been changed to a mean over 10 s and ran one seed. It failed on others.

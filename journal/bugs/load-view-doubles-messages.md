@@ -1,6 +1,6 @@
 # A node of a large cluster sends twice the messages that it did
 
-Status: open.
+Status: open. Found by a tester (a model) while testing 0.5.0.
 
 Beyond 32 nodes, each heartbeat is followed by a call to another node for the view. That makes about 19 messages for each
 node and second, where the first test allowed 11. It is the price of keeping [the leader's traffic](../teams.md#the-leaders-traffic)

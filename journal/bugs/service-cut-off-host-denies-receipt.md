@@ -1,6 +1,6 @@
 # A cut-off host said that a covered batch was not covered
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** An ingest node and a query node were cut off together. `CheckReceipt` there said "not yet" of a batch
 that the other side had confirmed.

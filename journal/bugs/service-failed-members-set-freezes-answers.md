@@ -1,6 +1,6 @@
 # After a failed `members set`, losing one ingest node of three froze all answers
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Growing from three ingest nodes to five failed, and the two new ones were stopped. When one of the
 three died, batches were still acknowledged, but no snapshot came into service.

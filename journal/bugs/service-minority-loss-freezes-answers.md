@@ -1,6 +1,6 @@
 # Losing 5 of 12 query nodes stopped all answers from moving on
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Five of twelve query nodes died together. Every ingest node was up, but no snapshot came into service
 until an operator drained the dead.

@@ -1,6 +1,6 @@
 # If the ingest nodes could not dial most query nodes, answers stopped moving on
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A firewall dropped connections from the ingest nodes to two of three query nodes. Those still held
 leases and staged every snapshot, but no switch began.

@@ -1,6 +1,6 @@
 # After a full stop, a cluster with fewer than half of its query nodes answered nothing
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** After a power cut one query node of three came back, or `up --query 1` followed `up --query 3` in a
 new container. No call was answered.

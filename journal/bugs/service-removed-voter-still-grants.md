@@ -1,6 +1,6 @@
 # A partition just after `drain` or `members set` left two snapshots in service
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A live query node was drained, or five ingest nodes became three, and the network split a moment
 later. One side moved on while the other answered from the old snapshot.

@@ -1,6 +1,6 @@
 # Query nodes that were stopped cleanly and came back at other addresses froze all answers
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** All query nodes got SIGTERM, and new ones started elsewhere. Answers stayed on one snapshot.
 

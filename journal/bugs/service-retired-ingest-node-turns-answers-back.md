@@ -1,6 +1,6 @@
 # A removed ingest node that came back made answers go back at every switch
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** An ingest node was down while `members set` replaced all three. Once it had started again, 1% to 2% of
 one client's answers named an older snapshot than the one before.

@@ -1,6 +1,6 @@
 # A query node that was started at the URL of a cut-off one left two snapshots in service
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** The only query node was cut off, its address was moved, and a new one started there. The new one
 moved on, while the old one went on renewing its own lease.

@@ -1,6 +1,6 @@
 # The leader crashed when a query node's name came back with another role
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A query node was killed, and a traffic node started at once with its name and address. The leader died
 of SIGSEGV.

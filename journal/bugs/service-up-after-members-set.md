@@ -1,6 +1,6 @@
 # `kestrel up` waited for ingest nodes that had been removed
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 `up` waited for `/ready` of every process, which a removed member never passes. It now asks the store for its members,
 and skips the others. Members that are catching up are still awaited.

@@ -1,6 +1,6 @@
 # `kestrel up` waited for a third replica that could not come
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 `up` demanded three replicas of each region, counting drained nodes and ignoring memory, and after ten minutes ended a
 working cluster. The planner now says how many each region is due (`ReplicaSet::replicas_due`). `up` waits until every

@@ -1,6 +1,6 @@
 # After a receipt had named a snapshot, the same client was answered from an older one
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A client got a receipt's snapshot from one node. Its next call went to a node that was cut off, which
 answered from an older snapshot that lacked the batch.

@@ -144,13 +144,29 @@ TEST(Placement, NoMemberOfATeamIsFarAboveTheMeanEvenForAMoment) {
 
 TEST(Placement, ARegionThatHasCooledLosesItsExtraCopies) {
   constexpr int kNodes = 32;
-  Settled cluster{{.query = kNodes, .max_segments = kSmall}};
+  for (const uint64_t seed : simulation::seeds(2)) {
+    Settled cluster{{.query = kNodes, .max_segments = kSmall}, seed};
+    cluster.offer_load(0.6, 0.6, RegionId{5});
+    cluster.world.run_for(30s);
+    cluster.offer_load(0.6, 0.6, RegionId{20});
+    cluster.world.run_for(150s);
+    EXPECT_LE(cluster.view().replicas(RegionId{5}).size(), cluster.whole_teams().size() + kNodes / 8)
+        << "seed " << seed;
+    EXPECT_EQ(cluster.misrouted, 0);
+  }
+}
+
+TEST(Placement, AHotRegionKeepsItsCopiesThroughAnOverloadAndAQuietSpell) {
+  Settled cluster{{.query = 16, .max_segments = kSmall}};
   cluster.offer_load(0.6, 0.6, RegionId{5});
   cluster.world.run_for(30s);
-  cluster.offer_load(0.6, 0.6, RegionId{20});
-  cluster.world.run_for(150s);
-  test::expect_known_bug("load-cooled-region-keeps-copies",
-                         cluster.view().replicas(RegionId{5}).size() <= cluster.whole_teams().size() + kNodes / 8);
+  const size_t copies = cluster.view().replicas(RegionId{5}).size();
+  ASSERT_GT(copies, 2 * cluster.whole_teams().size());
+  for (const double load : {3.0, 0.6, 0.02}) {
+    cluster.offer_load(load, 0.6, RegionId{5});
+    cluster.world.run_for(90s);
+    EXPECT_GE(cluster.view().replicas(RegionId{5}).size(), copies) << "at a load of " << load;
+  }
 }
 
 TEST(Placement, ALeftOverNodeFillsAGapInATeam) {

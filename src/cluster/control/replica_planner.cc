@@ -20,6 +20,10 @@ constexpr double kCopyOverloaded = 1.05;
 constexpr double kCopyAtEase = 0.9;
 // A region with a lesser load, in threads, is not worth copying.
 constexpr double kLeastHelp = 0.02;
+// A region has cooled once its share of a team's load has been this far below its peak for this long. An overload or a
+// quiet night changes no shares.
+constexpr double kCooledTo = 0.25;
+constexpr Duration kCoolFor = 60s;
 
 // The decisions of one step.
 class Round {
@@ -125,6 +129,30 @@ class Round {
       has_given |= chosen != hottest.end() && hold(member, **chosen) == Hold::kCounts;
     }
     return has_given;
+  }
+
+  // Gives up the further copies that a team has of regions that have cooled.
+  void drop_cooled_copies(const Team& team) {
+    double total = 0;
+    for (const Member* member : team) total += stock(member).busy;
+    const bool is_busy = mean_load(team) > kBusy / 2;
+    for (ReplicaSet* set : largest_first_) {
+      const double share = is_busy ? load_in(team, *set) / total : 0;
+      for (const Member* member : team) {
+        if (hold(member, *set) != Hold::kCounts) continue;
+        Holder& holder = *set->find(member);
+        holder.peak_share = std::max(holder.peak_share, share);
+        const bool is_cool = is_busy && share < kCooledTo * holder.peak_share;
+        holder.cool_since = is_cool ? std::optional{holder.cool_since.value_or(now_)} : std::nullopt;
+        if (!is_cool || now_ - *holder.cool_since < kCoolFor) continue;
+        const auto others = static_cast<double>(copies_in(team, *set) - 1);
+        if (share * static_cast<double>(team.size()) < kCopyAtEase * others && is_surplus(member, *set)) {
+          release(*set, member);
+        } else {
+          holder.peak_share = share;  // The copy is needed even so.
+        }
+      }
+    }
   }
 
  private:
@@ -333,6 +361,7 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
     round.cover(team);
     if (team.size() < 2) continue;
     round.even_out_sizes(team);
+    round.drop_cooled_copies(team);
     if (!round.is_uneven(team)) continue;
     const Instant since = before.try_emplace(id, now).first->second;
     if (now - since < kUnevenFor || !round.share_load(team)) uneven_since_[id] = since;

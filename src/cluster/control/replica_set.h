@@ -29,6 +29,9 @@ struct Holder {
   // Its load on the region, averaged over the last few seconds, and when that was last done.
   double usual_load = 0;
   std::optional<Instant> weighed_at;
+  // The most of its team's load that the region has been meanwhile, and since when it has been far less.
+  double peak_share = 0;
+  std::optional<Instant> cool_since;
 };
 
 // One region's holders, and the rules by which each starts and stops getting calls.
