@@ -116,10 +116,15 @@ TEST_P(Leader, OneThatIsCutOffConfirmsNoDrainAndUndoesNoLaterOrder) {
   ASSERT_TRUE(comes_to_save(*cluster_.traffic[0], /*undo=*/true));
   EXPECT_FALSE(comes_to_save(old, /*undo=*/false));
 
-  cluster_.publisher().cut_power();
+  // It leads again, since the others have forgotten their leader.
+  std::vector<Machine*> others = everyone();
+  std::erase(others, &old);
+  for (Machine* other : others) other->cut_power();
   world_.network().mend_all();
+  for (Machine* other : others) other->start();
   world_.run_for(30s);
   ASSERT_TRUE(next_snapshot_comes());
+  EXPECT_EQ(&cluster_.publisher(), &old);
   EXPECT_THAT(cluster_.newest()->manifest.drained(), testing::IsEmpty());
 }
 
