@@ -99,8 +99,8 @@ int list(const Options& options) {
 
 int set(const Options& options) {
   Caller caller{options};
-  const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
+  const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   const auto hand_over = value_or_fail(await_hand_over(caller.thread, options.ingest, deadline));
   if (!hand_over.awaited().empty()) {
     fmt::print(stderr,

@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/process.h"
 #include "cli/cluster_maps.h"
 #include "snapshot/archive.h"
@@ -17,30 +19,63 @@ struct Options {
   bool json = false;
 };
 
-struct Totals {
+struct Progress {
   size_t snapshots = 0;
   size_t bytes = 0;
+  bool has_checked_maps = false;
 };
 
+// Only the maps of snapshots that the cluster still keeps can be fetched again.
+void mend_maps(const snapshot::Reader& reader, snapshot::ArchiveWriter& archive,
+               const snapshot::pb::SnapshotIds& kept) {
+  std::set<std::string> map_ids;
+  for (const SnapshotId id : kept.ids()) {
+    if (!archive.holds(id)) continue;
+    if (const Result<snapshot::SnapshotPtr> found = reader.find(id)) map_ids.insert((*found)->manifest.map());
+  }
+  for (const std::string& map_id : map_ids) {
+    if (const Result<map::Map> map = archive.keep_map(map_id); !map) {
+      spdlog::warn("the archive lacks map {}: {}", map_id, map.error().message);
+    }
+  }
+}
+
+// One that has expired since it was listed is no failure.
+Result<> check_expired(const snapshot::Reader& reader, const std::vector<SnapshotId>& missed) {
+  if (missed.empty()) return {};
+  return reader.kept_ids().and_then([&](const snapshot::pb::SnapshotIds& kept) -> Result<> {
+    const auto left = std::ranges::find_first_of(missed, kept.ids());
+    if (left == missed.end()) return {};
+    return error(Code::kUnavailable, "snapshot {} is still kept, but could not be copied", *left);
+  });
+}
+
+// Copies what it can, and fails if the archive may still lack a snapshot that the cluster keeps.
 Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapshot::ArchiveWriter& archive,
-                  StopSignals& stop, Totals& totals) {
-  const Result<std::vector<SnapshotId>> ids = reader.kept_ids();
-  if (!ids) return error_of(ids);
+                  StopSignals& stop, Progress& progress) {
+  const Result<snapshot::pb::SnapshotIds> kept = reader.kept_ids();
+  if (!kept) return error_of(kept);
   // First, since the disk may be full.
-  if (options.keep_days > 0 && !ids->empty()) archive.remove_old_days(ids->back(), unix_now_ms(), options.keep_days);
-  for (const SnapshotId id : *ids) {
+  if (options.keep_days > 0 && !kept->ids().empty())
+    archive.remove_old_days(*kept->ids().rbegin(), unix_now_ms(), options.keep_days);
+  std::vector<SnapshotId> missed;
+  for (const SnapshotId id : kept->ids()) {
     if (archive.holds(id) || stop.wait(0s)) continue;
     const Result<> copied =
-        reader.read(id).map([&](snapshot::WholeSnapshot whole) { totals.bytes += archive.add(std::move(whole)); });
+        reader.read(id).map([&](snapshot::WholeSnapshot whole) { progress.bytes += archive.add(std::move(whole)); });
     if (copied) {
-      ++totals.snapshots;
+      ++progress.snapshots;
     } else if (copied.error().code == Code::kNotFound) {
       spdlog::warn("snapshot {} is missed: {}", id, copied.error().message);
+      missed.push_back(id);
     } else {
       return copied;
     }
   }
-  return {};
+  if (!progress.has_checked_maps) mend_maps(reader, archive, *kept);
+  progress.has_checked_maps = true;
+  if (!kept->may_lack_some()) return check_expired(reader, missed);
+  return error(Code::kUnavailable, "snapshots may be missing, as the node cannot reach a majority of ingest nodes");
 }
 
 int follow(const Options& options) {
@@ -50,16 +85,19 @@ int follow(const Options& options) {
   const snapshot::Reader reader{std::bind_front(&snapshot::ArchiveWriter::keep_map, &archive), options.cluster.urls,
                                 options.cluster.credentials.read()};
   value_or_fail(reader.find(0));  // A wrong address or token ends the command now. Later faults are waited out.
-  Totals totals;
+  Progress progress;
   do {
-    const Result<> copied = copy_new(options, reader, archive, stop, totals);
-    if (options.once) value_or_fail(copied);
-    if (!copied) spdlog::warn("trying again: {}", copied.error().message);
+    try {
+      value_or_fail(copy_new(options, reader, archive, stop, progress));
+    } catch (const std::runtime_error& problem) {  // A full disk too.
+      if (options.once) throw;
+      spdlog::warn("trying again: {}", problem.what());
+    }
   } while (!options.once && !stop.wait(5s));
   if (options.json) {
-    fmt::print("{{\"snapshots\":{},\"bytes\":{}}}\n", totals.snapshots, totals.bytes);
+    fmt::print("{{\"snapshots\":{},\"bytes\":{}}}\n", progress.snapshots, progress.bytes);
   } else {
-    fmt::print("Archived {} snapshots in {:.1f} MB\n", totals.snapshots, static_cast<double>(totals.bytes) / 1e6);
+    fmt::print("Archived {} snapshots in {:.1f} MB\n", progress.snapshots, static_cast<double>(progress.bytes) / 1e6);
   }
   return kExitOk;
 }

@@ -1,6 +1,7 @@
 #include "snapshot/archive.h"
 
 #include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cstring>
@@ -34,6 +35,18 @@ fs::path snapshot_file(const fs::path& folder, SnapshotId id) {
 
 fs::path map_file_of(const fs::path& folder, const std::string& map_id) {
   return folder / kMapsFolder / (map_id + ".map");
+}
+
+std::optional<map::Map> open_if_sound(const fs::path& file, const std::string& map_id) {
+  if (!fs::exists(file)) return std::nullopt;
+  try {
+    map::Map map = map::Map::open(file);
+    if (map.id() == map_id) return map;
+    spdlog::warn("{} holds map {}", file.string(), map.id());
+  } catch (const map::UnsoundFile& unsound) {
+    spdlog::warn("{}", unsound.what());
+  }
+  return std::nullopt;
 }
 
 Conditions free_flow(const map::Map& map) {
@@ -122,10 +135,12 @@ ArchiveWriter::ArchiveWriter(fs::path folder, CopyMap copy_map)
 
 Result<map::Map> ArchiveWriter::keep_map(const std::string& map_id) {
   const fs::path file = map_file_of(folder_, map_id);
-  if (!fs::exists(file)) {
+  if (open_map_ && open_map_->id() == map_id && fs::exists(file)) return *open_map_;
+  open_map_ = open_if_sound(file, map_id);
+  if (!open_map_) {
     if (const Result<> copied = copy_map_(map_id, file); !copied) return error_of(copied);
+    open_map_ = map::Map::open(file);
   }
-  if (!open_map_ || open_map_->id() != map_id) open_map_ = map::Map::open(file);
   return *open_map_;
 }
 

@@ -21,7 +21,7 @@ class ArchiveWriter {
 
   ArchiveWriter(std::filesystem::path folder, CopyMap copy_map);
 
-  // Opens the archive's copy of a map, which is made if need be. Fails as `copy_map` does.
+  // Opens the archive's copy of a map, which is made if it is missing or damaged. Fails as `copy_map` does.
   Result<map::Map> keep_map(const std::string& map_id);
 
   bool holds(SnapshotId id) const;

@@ -103,11 +103,7 @@ void Feed::cancel() { parts_->canceled = true; }
 
 Result<SnapshotPtr> Feed::find(SnapshotId id) const { return parts_->wait_for(parts_->relay.snapshot(id)); }
 
-Result<std::vector<SnapshotId>> Feed::kept_ids() const {
-  const Result<pb::SnapshotIds> kept = parts_->wait_for(list(parts_->origin));
-  if (!kept) return error_of(kept);
-  return std::vector<SnapshotId>{kept->ids().begin(), kept->ids().end()};
-}
+Result<pb::SnapshotIds> Feed::kept_ids() const { return parts_->wait_for(list(parts_->origin)); }
 
 Result<RegionSpeeds> Feed::speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const {
   if (const Result<> same = check_map(snapshot.manifest, map.id()); !same) return error_of(same);

@@ -45,7 +45,7 @@ class Feed {
   // A snapshot more than a few minutes old comes with unknown ages.
   Result<SnapshotPtr> find(SnapshotId id) const;
   // Every snapshot that the cluster still keeps, ascending.
-  Result<std::vector<SnapshotId>> kept_ids() const;
+  Result<pb::SnapshotIds> kept_ids() const;
   // One for each of the region's segments, overrides included. Fails as check_map does.
   Result<RegionSpeeds> speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const;
   // Starts to fetch speeds that will be asked for within seconds, and returns at once.

@@ -29,7 +29,7 @@ class Reader {
   // Id 0 asks for the newest. These fail as Feed does, and `read` also as the source of maps does.
   Result<SnapshotPtr> find(SnapshotId id) const { return feed_.find(id); }
   Result<WholeSnapshot> read(SnapshotId id) const;
-  Result<std::vector<SnapshotId>> kept_ids() const { return feed_.kept_ids(); }
+  Result<pb::SnapshotIds> kept_ids() const { return feed_.kept_ids(); }
 
  private:
   MapSource maps_;

@@ -21,10 +21,11 @@ class StoreOrigin : public Origin {
   }
 
   net::Task<Result<pb::SnapshotIds>> ids() override {
-    const Result<std::vector<SnapshotId>> kept = co_await store_.committed_ids();
+    const Result<store::KeptIds> kept = co_await store_.committed_ids();
     if (!kept) co_return error_of(kept);
     pb::SnapshotIds reply;
-    reply.mutable_ids()->Add(kept->begin(), kept->end());
+    reply.mutable_ids()->Add(kept->ids.begin(), kept->ids.end());
+    reply.set_may_lack_some(kept->may_lack_some);
     co_return reply;
   }
 

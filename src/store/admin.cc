@@ -72,6 +72,17 @@ std::string role_in(const Membership& membership, const Member& member) {
   return std::ranges::count(membership.next_voters, member) > 0 ? "voter" : "leaving";
 }
 
+// Whether the members have fewer blobs left to copy than at the last look, or at the first look, any.
+net::Task<bool> is_copying(net::Scope& scope, std::string url, std::optional<uint64_t>& last_left) {
+  const std::vector<std::string> urls{std::move(url)};
+  const Result<std::vector<MemberState>> members = co_await list_members(scope, urls);
+  if (!members) co_return false;
+  uint64_t left = 0;
+  for (const MemberState& member : *members) left += member.blobs_to_copy;
+  const std::optional<uint64_t> before = std::exchange(last_left, left);
+  co_return before ? left < *before : left > 0;
+}
+
 }  // namespace
 
 net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout) {
@@ -124,7 +135,9 @@ net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> u
   };
 
   Error failure{Code::kUnavailable, "no ingest node that counts could be reached"};
-  for (const Instant deadline = scope.now() + timeout; scope.now() < deadline;) {
+  std::string leader_url = named.front();
+  std::optional<uint64_t> blobs_left;
+  for (Instant deadline = scope.now() + timeout; scope.now() < deadline;) {
     const Hellos hellos = co_await say_hello(scope, urls);
     for (size_t node = 0; node < named.size() && cluster == 0; ++node) {
       if (hellos[node] && hellos[node]->counts()) cluster = hellos[node]->roster().cluster();
@@ -134,8 +147,9 @@ net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> u
     add_new(urls, leader != hellos.end() ? urls_of(Membership::from((*leader)->roster().membership()).all_voters())
                                          : as_safe_as(named.front(), members));
     if (leader != hellos.end()) {
-      const std::string& url = urls[leader - hellos.begin()];
-      const Result<pb::Nothing> changed = co_await scope.call(url, wire::kChangeMembers, request, kChangeTimeout);
+      leader_url = urls[leader - hellos.begin()];
+      const Result<pb::Nothing> changed =
+          co_await scope.call(leader_url, wire::kChangeMembers, request, kChangeTimeout);
       if (changed) co_return Result<>{};
       failure = changed.error();
     } else if (!hellos[0] && !is_worth_retrying(hellos[0].error())) {
@@ -143,6 +157,9 @@ net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> u
     }
     if (!is_worth_retrying(failure) || failure.code == Code::kAborted) break;
     co_await scope.sleep(kRetryPause);
+    if (scope.now() < deadline) continue;
+    const bool goes_on = co_await is_copying(scope, leader_url, blobs_left);
+    if (goes_on) deadline = scope.now() + timeout;
   }
   co_return tl::unexpected{failure};
 }
@@ -160,7 +177,7 @@ net::Task<Result<std::vector<MemberState>>> list_members(net::Scope& scope, std:
   for (const Result<pb::HelloReply>& hello : hellos) {
     const Member& member = members[states.size()];
     states.push_back({member.url, role_in(membership, member), hello && hello->counts(),
-                      hello ? hello->state() : hello.error().message});
+                      hello ? hello->state() : hello.error().message, hello ? hello->blobs_to_copy() : 0});
   }
   co_return states;
 }

@@ -14,7 +14,8 @@ namespace kestrel::store {
 net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout);
 
 // Makes `members` the ingest nodes, under load, through any of the present ones at `urls`. It needs a majority of the
-// old and of the new, and every added node. If it is interrupted, run it again.
+// old and of the new, and every added node. If it is interrupted, run it again. The timeout starts again
+// for as long as they have fewer blobs left to copy.
 net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> urls, std::vector<std::string> members,
                                    Duration timeout);
 
@@ -24,6 +25,7 @@ struct MemberState {
   std::string role;
   bool counts = false;
   std::string state;
+  uint64_t blobs_to_copy = 0;
 };
 
 // The ingest nodes as the ones at `urls` know them, each with what it says of itself.

@@ -56,6 +56,10 @@ Verdict judge_read(const pb::ReadReply& reply) {
   return reply.data().size() < kCheapReadBytes ? Verdict::kAskAnother : Verdict::kTakeButAskAnotherNextTime;
 }
 
+Verdict judge_ids(const pb::ManifestNames& reply) {
+  return reply.may_lack_some() ? Verdict::kAskAnother : Verdict::kTake;
+}
+
 ManifestPtr share(const pb::Manifest& manifest) { return std::make_shared<const Manifest>(Manifest::from(manifest)); }
 
 }  // namespace
@@ -253,11 +257,11 @@ net::Task<Result<ManifestPtr>> StoreClient::committed(SnapshotId id, Duration ti
   co_return reply.map(share);
 }
 
-net::Task<Result<std::vector<SnapshotId>>> StoreClient::committed_ids(Duration timeout) {
+net::Task<Result<KeptIds>> StoreClient::committed_ids(Duration timeout) {
   const pb::Nothing nothing;
-  const Result<pb::ManifestNames> reply = co_await nodes_->call(wire::kCommittedIds, nothing, timeout);
+  const Result<pb::ManifestNames> reply = co_await nodes_->call(wire::kCommittedIds, nothing, timeout, judge_ids);
   if (!reply) co_return error_of(reply);
-  co_return std::vector<SnapshotId>(reply->ids().begin(), reply->ids().end());
+  co_return KeptIds{{reply->ids().begin(), reply->ids().end()}, reply->may_lack_some()};
 }
 
 }  // namespace kestrel::store

@@ -61,6 +61,13 @@ struct Accepted {
   ManifestPtr newest_committed;
 };
 
+struct KeptIds {
+  // Of committed manifests, ascending.
+  std::vector<SnapshotId> ids;
+  // No majority has confirmed the list.
+  bool may_lack_some = false;
+};
+
 // The store, from any node. Each call goes to one ingest node, and on to the others if that one fails. It stays with a
 // node that works. Calls end within `timeout`.
 //
@@ -95,8 +102,8 @@ class StoreClient {
   // A committed manifest, from any one node; for id 0, the newest that the first node to have any knows.
   // `not_found` if no node has it.
   net::Task<Result<ManifestPtr>> committed(SnapshotId id, Duration timeout = 5s);
-  // The ids of the committed manifests that one node keeps, ascending. It may have missed some while it was away.
-  net::Task<Result<std::vector<SnapshotId>>> committed_ids(Duration timeout = 5s);
+  // From a node that hears a majority, if there is one.
+  net::Task<Result<KeptIds>> committed_ids(Duration timeout = 5s);
 
  private:
   class Nodes;

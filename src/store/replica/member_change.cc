@@ -66,6 +66,11 @@ net::Task<Result<>> MemberChange::hand_over(uint64_t ballot) {
   const Membership final{.voters = roster_.membership().next_voters};
   pb::CatchUpRequest request;
   const auto caught_up = co_await peers_.poll(wire::kCatchUp, request, kCatchUpTimeout, peers_.quorum());
+  if (!caught_up && is_silence(caught_up.error().code) && peers_.hears_quorum()) {
+    co_return error(
+        Code::kUnavailable,
+        "enough ingest nodes are up, but some have not finished copying the stored data; see `kestrel members list`");
+  }
   if (!caught_up) co_return error_of(caught_up);
   co_return co_await step_to(ballot, final);
 }

@@ -92,6 +92,7 @@ net::Task<Result<pb::HelloReply>> Node::on_hello(pb::Nothing&) {
   reply.set_nonce(nonce_);
   reply.set_counts(check_reached(Phase::kCounting) && peers_.hears_quorum());
   reply.set_state(state());
+  reply.set_blobs_to_copy(snapshots_.blobs_to_copy());
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED))
     newest->covered_everywhere().save(*reply.mutable_covered());
   co_return reply;

@@ -1,9 +1,13 @@
 #include "store/replica/snapshots.h"
 
+#include <unordered_set>
+
 namespace kestrel::store {
 namespace {
 
 constexpr Duration kShareTimeout = 2s;
+// Ends before the client has given up on this node.
+constexpr Duration kListTimeout = 1s;
 // These may have to fetch blobs.
 constexpr Duration kVoteTimeout = 5s;
 constexpr Duration kFollowPeriod = 1s;
@@ -17,6 +21,15 @@ Snapshots::Snapshots(net::Scope& scope, Storage& storage, MemberLinks& peers, Ca
 void Snapshots::start() {
   scope_.spawn(follow_catalogs());
   scope_.spawn(fetch_named_blobs());
+}
+
+size_t Snapshots::blobs_to_copy() const {
+  if (holds_history()) return 0;
+  std::unordered_set<BlobHash> lacking;
+  for (const BlobHash blob : catalog_.named_blobs()) {
+    if (!blobs_.has(blob)) lacking.insert(blob);
+  }
+  return lacking.size();
 }
 
 net::Task<Result<pb::PeerReply>> Snapshots::on_hold(pb::HoldRequest& request) {
@@ -111,24 +124,32 @@ net::Task<Result<pb::Manifest>> Snapshots::on_committed(pb::ManifestName& name) 
 
 net::Task<Result<pb::ManifestNames>> Snapshots::on_committed_ids(pb::Nothing&) {
   pb::ManifestNames names;
+  const Result<SnapshotId> left_out = co_await learn_from_quorum(kListTimeout);
+  names.set_may_lack_some(!left_out || *left_out != 0);
   for (const SnapshotId id : catalog_.committed_ids()) names.add_ids(id);
   co_return names;
 }
 
 net::Task<Result<>> Snapshots::learn_newest() {
   while (true) {
-    pb::ShareRequest request;
-    *request.mutable_summary() = catalog_.summary();
-    const auto shared = co_await peers_.poll(wire::kShare, request, kShareTimeout, peers_.quorum());
-    if (!shared) co_return error_of(shared);
-    SnapshotId left_out = 0;
-    for (const pb::ShareReply& peer : *shared) {
-      catalog_.merge(peer.catalog());
-      left_out = std::max(left_out, peer.catalog().continues_at());
-    }
+    const Result<SnapshotId> left_out = co_await learn_from_quorum(kShareTimeout);
+    if (!left_out) co_return error_of(left_out);
     const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
-    if (left_out == 0 || (newest && newest->id > left_out)) co_return Result<>{};
+    if (*left_out == 0 || (newest && newest->id > *left_out)) co_return Result<>{};
   }
+}
+
+net::Task<Result<SnapshotId>> Snapshots::learn_from_quorum(Duration timeout) {
+  pb::ShareRequest request;
+  *request.mutable_summary() = catalog_.summary();
+  const auto shared = co_await peers_.poll(wire::kShare, request, timeout, peers_.quorum());
+  if (!shared) co_return error_of(shared);
+  SnapshotId left_out = 0;
+  for (const pb::ShareReply& peer : *shared) {
+    catalog_.merge(peer.catalog());
+    left_out = std::max(left_out, peer.catalog().continues_at());
+  }
+  co_return left_out;
 }
 
 net::Task<Result<pb::Nothing>> Snapshots::spread(const pb::Manifest& manifest, pb::Stage stage) {

@@ -15,6 +15,7 @@ class Snapshots {
   void start();
   // Whether this node has every blob of the kept manifests that any member has. At most a few seconds old.
   bool holds_history() const { return holds_history_ && !lacks_manifests_; }
+  size_t blobs_to_copy() const;
   // Takes from a quorum the manifests that the next must follow, and the newest published one.
   net::Task<Result<>> learn_newest();
 
@@ -30,6 +31,8 @@ class Snapshots {
   net::Task<Result<pb::ManifestNames>> on_committed_ids(pb::Nothing&);
 
  private:
+  // Takes one page of manifests from each of a quorum. Gives the newest id that a page left out, or 0.
+  net::Task<Result<SnapshotId>> learn_from_quorum(Duration timeout);
   // Has a quorum sync the manifest at this stage.
   net::Task<Result<pb::Nothing>> spread(const pb::Manifest& manifest, pb::Stage stage);
   net::Task<> follow_catalogs();

@@ -372,7 +372,7 @@ TEST_F(DiskStory, SnapshotsKeepTheirAgesThroughPowerCuts) {
   size_t most_kept = 0;
   for (SnapshotId id = 1; id <= 60; ++id, wait(1min)) {
     ASSERT_TRUE(commit(seal(id)));
-    most_kept = std::max(most_kept, value_or_fail(cluster_->run(client_->committed_ids())).size());
+    most_kept = std::max(most_kept, value_or_fail(cluster_->run(client_->committed_ids())).ids.size());
     EXPECT_LE(status(kA)->oldest_snapshot, std::max<SnapshotId>(id, 15) - 14);
     if (id % 10 != 0) continue;
     cut_all_power();

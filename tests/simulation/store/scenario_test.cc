@@ -202,7 +202,7 @@ TEST_F(StoreStory, SnapshotsKeepToTheirDiskBudget) {
   for (SnapshotId id = 1; id <= 8; ++id) ASSERT_TRUE(commit(seal(id)));
   wait(3s);
   EXPECT_EQ(cluster_->node(kA).replica().status()->oldest_snapshot, 4);
-  EXPECT_THAT(value_or_fail(cluster_->run(client_->committed_ids())), testing::ElementsAre(4, 5, 6, 7, 8));
+  EXPECT_THAT(value_or_fail(cluster_->run(client_->committed_ids())).ids, testing::ElementsAre(4, 5, 6, 7, 8));
   EXPECT_LT(cluster_->node(kA).replica().status()->history_cut_to.value(), 10s);
   wait(16min);
   EXPECT_FALSE(cluster_->node(kA).replica().status()->history_cut_to);
@@ -259,6 +259,89 @@ TEST_F(StoreStory, NewMembersCopyTheHistoryBeforeTheOldOnesLeave) {
   for (const size_t node : {kA, kB, kC}) machine(node).kill();
   client_->add_nodes(cluster_->urls({3, 4, 5}));
   EXPECT_TRUE(cluster_->run(client_->get_blob(first.blobs[0])));
+}
+
+class LongHistory : public StoreStory {
+ protected:
+  // It takes a minute to copy.
+  void SetUp() override {
+    begin(3, 2);
+    for (SnapshotId id = 1; id <= 60; ++id) {
+      Manifest manifest = seal(id);
+      manifest.blobs = {value_or_fail(cluster_->run(client_->put_blob(fmt::format("{:200000}", id))))};
+      ASSERT_TRUE(commit(manifest));
+    }
+    cluster_->world().network().set_bytes_per_s(2e5);
+  }
+  std::vector<std::string> wanted() { return cluster_->urls({kA, 3, 4}); }
+};
+
+TEST_F(LongHistory, AChangeOfMembersOutlastsItsTimeoutWhileItCopies) {
+  const Instant started = cluster_->world().now();
+  const Result<> changed = cluster_->run(store::change_members(cluster_->scope(), cluster_->urls({kA}), wanted(), 15s));
+  EXPECT_TRUE(changed) << changed.error().message;
+  EXPECT_GT(cluster_->world().now() - started, 45s);
+}
+
+TEST_F(LongHistory, AChangeOfMembersThatStopsCopyingEnds) {
+  cluster_->scope().after(20s, [this] {
+    for (const size_t node : {3, 4}) cluster_->node(node).disk.stall(30min);
+  });
+  const Instant started = cluster_->world().now();
+  const Result<> changed = cluster_->run(store::change_members(cluster_->scope(), cluster_->urls({kA}), wanted(), 15s));
+  EXPECT_FALSE(changed);
+  EXPECT_LT(cluster_->world().now() - started, 2min);
+}
+
+TEST_F(LongHistory, AStepThatRunsOutOfTimeSaysThatTheNodesAreCopying) {
+  store::pb::Members request;
+  for (const std::string& url : wanted()) request.add_urls(url);
+  const auto step = [&]() -> net::Task<Result<store::pb::Nothing>> {
+    co_return co_await cluster_->scope().call(machine(kA).url(), store::wire::kChangeMembers, request, 30s);
+  };
+  const auto first = cluster_->run(step());  // It may end while they are learners.
+  ASSERT_FALSE(first);
+  EXPECT_THAT(cluster_->run(step()).error().message, HasSubstr("have not finished copying"));
+}
+
+TEST_F(StoreStory, ANodeThatIsCutOffSaysThatItsListOfSnapshotsMayLackSome) {
+  ASSERT_TRUE(commit(seal(1)));
+  for (const size_t other : {kB, kC}) {
+    cluster_->world().network().block_calls(machine(kA), machine(other));
+    cluster_->world().network().block_calls(machine(other), machine(kA));
+  }
+  wait(3s);
+  ASSERT_TRUE(commit(seal(2)));
+  const auto list = [&] {
+    store::StoreClient first_asks_a{cluster_->operator_machine(), cluster_->all_urls()};
+    return value_or_fail(cluster_->run(first_asks_a.committed_ids()));
+  };
+  EXPECT_THAT(list().ids, testing::ElementsAre(1, 2));
+  EXPECT_FALSE(list().may_lack_some);
+  for (const size_t other : {kB, kC}) machine(other).kill();
+  EXPECT_THAT(list().ids, testing::ElementsAre(1));
+  EXPECT_TRUE(list().may_lack_some);
+}
+
+TEST_F(StoreStory, BackupsThatProveEachOtherOldWaitForASalvage) {
+  cluster_->stop_watching_disks();
+  std::vector<FaultyDisk::Contents> backups;
+  for (const size_t node : {kA, kB, kC}) {
+    machine(node).kill();
+    ++backups.emplace_back(cluster_->node(node).disk.contents()).place;
+    machine(node).start();
+    wait(5s);
+  }
+  for (const size_t node : {kA, kB, kC}) cluster_->replace_disk(node, backups[node]);
+  // A node learns that it is old only from a peer that answers as it starts.
+  for (const size_t node : {kC, kB, kA}) {
+    machine(node).start();
+    wait(1s);
+  }
+  wait(30s);
+  EXPECT_FALSE(counts(kA) || counts(kB) || counts(kC));
+  ASSERT_TRUE(cluster_->run(store::salvage(cluster_->scope(), machine(kC).url())));
+  EXPECT_TRUE(counts(kC));
 }
 
 TEST_F(StoreStory, AWipedNodeHoldsTheHistoryOnceItSaysServing) {

@@ -1,0 +1,53 @@
+"""`snapshot archive` with a damaged map, a folder that it cannot write to, and a cluster without its majority."""
+
+import os
+import signal
+import subprocess
+import time
+import unittest
+
+from harness import ClusterTest, command, run, stop, succeed, wait_for
+
+
+class ArchiveFaults(ClusterTest):
+    def archive(self, name, *more):
+        return "snapshot", "archive", "--url", self.url, "--out", self.folder / name, *more
+
+    def test_a_damaged_map_is_fetched_again(self):
+        succeed(*self.archive("damaged", "--once"))
+        (copy,) = self.folder.glob("damaged/maps/*.map")
+        os.truncate(copy, 1000)
+        succeed(*self.archive("damaged", "--once"))
+        self.assertEqual(copy.read_bytes(), self.map.read_bytes())
+
+    def test_it_goes_on_once_it_can_write_again(self):
+        (self.folder / "blocked").mkdir()
+        days = [self.folder / "blocked" / time.strftime("%F", time.gmtime(time.time() + s)) for s in (-86400, 0, 86400)]
+        for day in days:
+            day.write_text("no folder, so every write fails")
+        log = self.folder / "blocked.log"
+        with log.open("w") as out:
+            process = subprocess.Popen(command(*self.archive("blocked")), stdout=out, stderr=out)
+        self.addCleanup(stop, process)
+        wait_for("a failed write", lambda: "trying again" in log.read_text() or process.poll() is not None)
+        for day in days:
+            day.unlink()
+        wait_for("a snapshot", lambda: any(self.folder.glob("blocked/*/*.speeds")) or process.poll() is not None)
+        self.assertIsNone(process.poll(), log.read_text())
+
+    def test_without_a_majority_once_copies_what_it_can_and_fails(self):
+        succeed(*self.archive("whole", "--once"))
+        kept, *others = (node for node in self.nodes if node["name"].startswith("ingest"))
+        for node in others:
+            os.kill(node["pid"], signal.SIGSTOP)
+            self.addCleanup(os.kill, node["pid"], signal.SIGCONT)
+        done = run(
+            "snapshot", "archive", "--url", kept["url"], "--out", self.folder / "part", "--once", "--map", self.map
+        )
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn("snapshots may be missing", done.stderr)
+        self.assertTrue(any(self.folder.glob("part/*/*.speeds")))
+
+
+if __name__ == "__main__":
+    unittest.main()
