@@ -10,6 +10,10 @@ node that was cut from all.
 **Fix.** Over HTTP, both send a push to another node after a 503 or 504. They stop when the caller hangs up, so that their tries
 do not [add to its own](../push-collapse.md).
 
+That caused a new bug, which a second tester (a model) found. After 35 s with every ingest node frozen, on links of which the load
+needed 22%, HAProxy's three tries kept the links full for good. `retries 1` was no cure. With only 32 pushes at once given those
+tries, the last failure came 16 and 18 s after the thaw. `test_haproxy_repeats_only_a_few_pushes_while_all_time_out` holds that.
+
 **Still open.**
 
 - A gRPC error is an HTTP 200, which neither balancer can repeat. The cure is for the query node to pass the push through
@@ -22,5 +26,5 @@ do not [add to its own](../push-collapse.md).
 **Tests.** `test_pushes_pass_a_node_that_is_cut_from_the_ingest_nodes` and `test_a_large_push_passes_a_frozen_node` in
 `tests/end_to_end/balancers_test.py`. Their parts for gRPC and for HAProxy's buffer are expected to fail.
 
-**Cost.** A push that times out on every node is sent three times, over 30 s. A caller that half-closes after a push counts as
+**Cost.** Up to 32 pushes that time out on every node are sent three times, over 30 s. A caller that half-closes after a push counts as
 gone. HAProxy's file has a fifth list of nodes.

@@ -7,6 +7,7 @@ import contextlib
 import http.client
 import itertools
 import json
+import select
 import signal
 import subprocess
 import sys
@@ -241,6 +242,29 @@ class Balancers(unittest.TestCase):
             sent = [self.send(url, "PushProbes", self.batch(5)) for via, url in ways * 6 if via == "http"]
             self.assertEqual([connection.getresponse().status for connection in sent], [200] * 12)
             expect_known_bug("wire-balancers-lose-pushes", set(codes) == {grpc.StatusCode.OK}, always_shows=False)
+
+    def test_haproxy_repeats_only_a_few_pushes_while_all_time_out(self):
+        url = dict(self.start(start_haproxy, self.port, self.direct))["http"]
+        ingest = self.cluster.named("ingest")
+        self.cluster.send(ingest, signal.SIGSTOP)
+        self.addCleanup(self.cluster.send, ingest, signal.SIGCONT)
+        sockets = [self.send(url, "PushProbes", self.batch(1)).sock for _ in range(100)]
+        # A try takes 10 s, so three take 30.
+        time.sleep(25)
+        self.assertGreater(len(select.select(sockets, [], [], 0)[0]), 50)
+
+    def test_calls_with_a_floor_pass_when_no_node_is_ready(self):
+        urls = [url for via, url in self.start_both(self.direct) if via == "http"]
+        question = {"sources": [self.middle], "targets": [self.middle]}
+        question["minSnapshot"] = post(urls[0], "Matrix", question, headers=self.headers)[1]["snapshot"]["id"]
+        lost = self.cluster.named("ingest")[1:] + self.queries[2:]
+        self.cluster.stop(lost)
+        self.addCleanup(self.cluster.start, lost)
+        wait_for("no node to be ready", lambda: not any(map(self.cluster.is_ready, self.queries)))
+        # Two failed checks take a node out.
+        time.sleep(2)
+        for url in urls * 3:
+            self.assertEqual(self.send(url, "Matrix", question).getresponse().status, 200)
 
     def test_a_large_push_passes_a_frozen_node(self):
         urls = [url for via, url in self.start_both(self.direct) if via == "http"]
