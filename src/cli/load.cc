@@ -113,7 +113,7 @@ void add_mix_options(CLI::App& app, Options& options) {
   // for times only. Turn it on if your callers ask for distances. See journal/matching-call.md.
   app.add_flag("--with-distances", options.load.with_distances, "Matching calls ask for distances too");
   // Finds a cluster's capacity. Off, as callers that wait for answers hide latency. Turn it on to size a cluster. The
-  // gain is not measured. See journal/load-and-verify.md.
+  // gain is not measured. No journal entry covers the switch itself; the nearest is journal/load-and-verify.md.
   app.add_option("--saturate", options.load.in_flight,
                  "Keep this many calls in flight; the rates then only set the mix")
       ->check(between(1, 100'000));
@@ -147,13 +147,13 @@ void add_options(CLI::App& app, Options& options) {
   CLI::Option* via = add_client_options(app, options);
   add_session_options(app, options.session);
   // Lets `verify` check the answers. Off, as it writes a file. Turn it on when a run must show exactness too. The gain
-  // is not measured. See journal/load-and-verify.md.
+  // is not measured. No journal entry covers the switch itself; the nearest is journal/load-and-verify.md.
   CLI::Option* record = app.add_option("--record", options.record, "Write a sample of calls and answers for `verify`");
   app.add_option("--record-rate", options.load.recorded_per_second, "Calls recorded a second")
       ->check(between(0.001, kMostCallsPerSecond))
       ->capture_default_str();
-  // Measures what JSON costs: 14.5 µs of a server's CPU for a matching call, against 4.8. Off, as the library sends
-  // protobuf. Turn it on if your callers send JSON. See journal/transport.md.
+  // Measures what JSON costs: 14.5 µs of a server's CPU for a matching call's transport, against 4.8. Off, as the
+  // library sends protobuf. Turn it on if your callers send JSON. See journal/transport.md.
   app.add_flag("--send-json", options.send_json, "Send JSON in place of protobuf");
   // Sends the same load to OSRM's API. Off, as such answers cannot be recorded for `verify`. Turn it on to compare
   // with OSRM. The gain is not measured. See journal/load-and-verify.md.

@@ -39,12 +39,13 @@ void add_options(CLI::App& app, Options& options) {
       ->check(between(0.001, 1))
       ->needs(recording)
       ->capture_default_str();
-  // Shows what a change of owner costs: in one recorded run, false jams on other roads went from 3.4% to 5.1%. Off, as
-  // owners seldom change. Turn it on after changing what a seal keeps. See journal/queues.md.
+  // Shows what a change of owner costs: in one recorded run, false jams went from 0.1% to 1.5% where cars stand, and
+  // from 3.4% to 5.1% elsewhere. Off, as owners seldom change. Turn it on after changing what a seal keeps. See
+  // journal/queues.md.
   app.add_flag("--lose-nodes", options.score.lose_nodes, "Restart every region from its seal every 100 s")
       ->excludes(url);
-  // Names the jams behind a score. Off, as the list is long. Turn it on to trace a miss. The gain is not measured. See
-  // journal/traffic-judge.md.
+  // Names the jams behind a score. Off, as the list is long. Turn it on to trace a miss. The gain is not measured. No
+  // journal entry covers the switch itself; the nearest is journal/traffic-judge.md.
   app.add_flag("--cases", options.cases, "List every jam, every jam that is left out, and every false jam");
   add_population_options(app, options.score.population);
   app.add_option("--seed", options.score.seed, "Decides the world, the jams and the calls")->capture_default_str();

@@ -19,7 +19,7 @@ struct FileOption {
 
 // TLS and the tokens are off until their files are given, since a cluster on loopback should need no set-up. They keep
 // positions and the secret from others on the network, so turn them on for any node beyond loopback. That gain is not
-// measured. TLS took a matching call from 4.8 to 8.0 µs of a server's CPU. See journal/defaults.md and
+// measured. TLS took a matching call's transport from 4.8 to 8.0 µs of a server's CPU. See journal/defaults.md and
 // journal/transport.md.
 constexpr std::array<FileOption, 7> kFileOptions{{
     {"--secret-file", &SecurityOptions::secret_file, "The secret that all nodes share; needed beyond loopback"},
@@ -100,9 +100,9 @@ void SecurityOptions::add_to(CLI::App& app) {
       ->allow_extra_args(false)
       ->check(check_host, "NAME")
       ->group(kGroup);
-  // Saves the certificates, a query token and the CPU of TLS: a matching call costs a server 4.8 µs and not 8.0. Off,
-  // as positions and the secret then go in clear. Turn it on only where nobody else can reach or watch the network.
-  // See journal/defaults.md and journal/transport.md.
+  // Saves the certificates, a query token and the CPU of TLS: a matching call's transport costs a server 4.8 µs and
+  // not 8.0. Off, as positions and the secret then go in clear. Turn it on only where nobody else can reach or watch
+  // the network. See journal/defaults.md and journal/transport.md.
   app.add_flag("--trusted-network", trusted_network, "Beyond loopback, do without TLS or a query token")
       ->envname("KESTREL_TRUSTED_NETWORK")
       ->group(kGroup);

@@ -29,7 +29,8 @@ void add_options(CLI::App& app, Options& options) {
   options.cluster.add_to(app)->required();
   app.add_option("--record", options.verify.record, "What `load --record` wrote")->required();
   // Checks answers while their snapshots can still be exported. Off, as a finished record needs no waiting. Turn it on
-  // for a load that outlasts the history. The gain is not measured. See journal/load-and-verify.md.
+  // for a load that outlasts the history. The gain is not measured. No journal entry covers the switch itself; the
+  // nearest is journal/load-and-verify.md.
   app.add_flag("--follow", options.verify.follow, "Keep up with a load that is still running");
   app.add_option("--threads", options.verify.threads, "Searches at once")
       ->check(between(1, 256))

@@ -37,9 +37,9 @@ struct Options {
   Duration push_deadline = 10s;
   // Network threads.
   unsigned threads = 1;
-  // Send JSON in place of protobuf, which is only slower.
-  // It gains calls that can be read in a capture, which is not measured, so turn it on only to debug or to time JSON.
-  // Off, as a matching call then costs a server 14.5 µs and not 4.8. See journal/transport.md.
+  // Send JSON in place of protobuf, which is only slower. It gains calls that can be read in a capture, which is not
+  // measured, so turn it on only to debug or to time JSON. Off, as a matching call's transport then costs a server
+  // 14.5 µs and not 4.8. See journal/transport.md.
   bool json = false;
 };
 

@@ -30,6 +30,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="the history, with its faults.log")
     parser.add_argument("--degraded-after", type=float, default=600, help="as the nodes were given it")
+    # Judges the 300 ms too. Off, as a busy machine breaks that by itself. Turn it on where cores are idle. The gain is
+    # not measured. See journal/fault-testing.md.
     parser.add_argument("--timed", action="store_true", help="also hold matching calls to 300 ms")
     options = parser.parse_args()
     return 1 if report(options.folder, Conditions(options.degraded_after, options.timed)) else 0

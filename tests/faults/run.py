@@ -41,6 +41,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, default=50, help="recorded queries a second")
     parser.add_argument("--audited-share", type=float, default=0.1, help="the share of them that is recomputed")
     parser.add_argument("--degraded-after", type=float, default=20, help="short, so that faults outlast it")
+    # Judges the 300 ms too. Off, as a busy machine breaks that by itself. Turn it on where cores are idle. The gain is
+    # not measured. See journal/fault-testing.md.
     parser.add_argument("--timed", action="store_true", help="hold matching calls to 300 ms; needs an idle machine")
     parser.add_argument("--expect-broken", metavar="CHECK", help="succeed only if this check fails")
     return parser.parse_args()

@@ -97,9 +97,10 @@ Url::Url(const net::Request& request) {
   read_path(std::string_view{target}.substr(0, path_end));
   read_options(std::string_view{target}.substr(std::min(path_end + 1, target.size())));
   take_point_options();
-  // This, `steps` and `continue_straight` are off as in OSRM, so that its callers get the replies that they expect.
-  // Turn them on for a shorter reply, for directions, and for stops where a car cannot turn round. The gains are not
-  // measured. See journal/assumptions.md.
+  // This, `steps`, `annotations`, `continue_straight` and `fallback_speed` are off as in OSRM, so that its callers get
+  // the replies that they expect. Turn them on for a shorter reply, for directions, for each piece's figures, for
+  // stops where a car cannot turn round, and for a guess where a pair has no route. The gains are not measured. The
+  // nearest journal entry is journal/assumptions.md.
   skip_waypoints_ = take_flag("skip_waypoints");
   // Hints only save OSRM its snapping, and Kestrel snaps to any road that a car may use.
   take("hints");
