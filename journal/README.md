@@ -24,6 +24,7 @@ untuned study that came before this code.
 | [Map matching](map-matching.md), [speeds and jams](speeds-and-jams.md) | From fixes to roads; quick jams against false ones |
 | [Queues](queues.md), [ordinary speeds](ordinary-speeds.md), [ages by place](ages-by-place.md) | Jams that stop and go; waits at lights and quiet suburbs; when a town's traffic is old |
 | [A model of delay](delay-model.md) | A fitted model in place of the queue rules, its bounds, and what got worse |
+| [Bounds on the model](measured-bounds.md) | Holding a jam to what its cars measured, and what that cost |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |
 | **Cluster** | |
 | [Majority store](majority-store.md), [publishing](publishing.md) | Durable probes with no leader; who makes a snapshot, and how old it is |
