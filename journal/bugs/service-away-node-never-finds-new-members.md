@@ -12,3 +12,8 @@ were missing from `status`, and failed every push.
 **Test.** `Split.ANodeThatWasAwayWhileEveryIngestNodeWasReplacedFindsTheNewOnes`.
 
 **Cost.** One more call every 2 s from each node that has no leader.
+
+**If every query and traffic node was away,** no peer knew the new members, and answers stood still for good. A second tester (a model)
+found that while trying to break the fix. Ingest nodes now send their notes to a group of voters that is all silent. A query node with no
+lease from the ingest nodes reports to any member that calls it, and the others then learn from it. The test is
+`test_query_nodes_that_were_all_away_are_found_by_the_new_members` in `tests/end_to_end/voters_test.py`.

@@ -42,7 +42,7 @@ class Directory : public ViewSource {
   // `reporter` adds a role's part to each report. It runs on the directory's loop, must not block, and is never
   // removed.
   void add_reporter(std::function<void(pb::Report&)> reporter);
-  // On an ingest node: says who the store's members are, which `ingest_urls` may not. It runs on the directory's loop.
+  // Names members of the store, which `ingest_urls` may lack. It runs on the directory's loop.
   void learn_members_from(std::function<std::vector<std::string>()> members);
   // Sends a report without waiting for the next turn, as when a snapshot has just been staged.
   void report_now();

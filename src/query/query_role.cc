@@ -44,6 +44,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
             directory.report_now();
           },
           [this](SnapshotId id) { lease_.set_failed(id); }) {
+  directory.learn_members_from([this] { return lease_.calling_members(); });
   lease_.on_change([this, &directory, told = SnapshotId{0}](const snapshot::Timetable& timetable) mutable {
     shelf_.set_in_service(timetable.current.snapshot);
     stager_.follow(timetable);

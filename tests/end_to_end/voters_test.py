@@ -106,6 +106,15 @@ class VotersTest(unittest.TestCase):
         self.cluster.send(self.ingest, signal.SIGSTOP)
         self.wait_for_switches(self.queries[0])
 
+    def test_query_nodes_that_were_all_away_are_found_by_the_new_members(self):
+        self.bring_up(query=1)
+        new = [self.add("ingest") for _ in self.ingest]
+        self.cluster.send(self.queries, signal.SIGSTOP)
+        self.command(self.ingest[0], "members", "set", "--ingest", self.cluster.urls(new)).check_returncode()
+        self.cluster.stop(self.ingest)
+        self.cluster.send(self.queries, signal.SIGCONT)
+        self.wait_for_switches(self.queries[0])
+
     def test_any_minority_may_fail_once_members_set_has_added_nodes(self):
         self.bring_up(query=1)
         grown = self.ingest + [self.add("ingest") for _ in range(2)]

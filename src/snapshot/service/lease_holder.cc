@@ -30,6 +30,7 @@ LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& 
       scope_(loop) {
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
     call.reply(leases_.reply_to(call.request(), scope_.now()));
+    if (call.request().is_member()) called_[call.request().sender().url()] = scope_.now();
     if (!call.request().wants_grant()) publish();
   });
   scope_.every(kRenewalPeriod, [this] { renew(); });
@@ -38,6 +39,11 @@ LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& 
 Timetable LeaseHolder::timetable() const {
   const std::lock_guard lock{mutex_};
   return timetable_;
+}
+
+std::vector<std::string> LeaseHolder::calling_members() const {
+  const std::lock_guard lock{mutex_};
+  return calling_members_;
 }
 
 void LeaseHolder::set_staging(pb::Staging staging) {
@@ -73,6 +79,14 @@ void LeaseHolder::renew() {
   if (is_leaving_ && !needs_query_nodes) leases_.add_left(leases_.self().life(), now);
   has_left_ = now > counted_on_ + kLately;
   std::erase_if(replied_, [&](const auto& entry) { return entry.second < now - kLately; });
+  std::erase_if(called_, [&](const auto& entry) { return entry.second < now - 2 * kLease; });
+  {
+    const std::lock_guard lock{mutex_};
+    calling_members_.clear();
+    for (const auto& [url, when] : called_) {
+      if (needs_query_nodes) calling_members_.push_back(url);
+    }
+  }
 
   const std::vector<std::string> known = ingest_urls_();
   std::set<std::string> urls{known.begin(), known.end()};

@@ -50,6 +50,8 @@ class LeaseHolder {
   Timetable timetable() const;
   // Whether it votes on the snapshot in service, or that has voters enough.
   bool has_joined() const { return has_joined_; }
+  // While it has no lease from the ingest nodes, the URLs of the members that have lately called it.
+  std::vector<std::string> calling_members() const;
   // Tells the ingest nodes what it is ready to switch to.
   void set_staging(pb::Staging staging);
   // Tells them that it has tried to stage this snapshot, and could not.
@@ -73,6 +75,8 @@ class LeaseHolder {
   pb::Staging staging_;
   // When each node last replied.
   std::map<std::string, Instant> replied_;
+  // When each member of the store last called.
+  std::map<std::string, Instant> called_;
   bool is_leaving_ = false;
   // When it last had reason to think that a manifest names it as a voter, and not as gone.
   Instant counted_on_;
@@ -82,6 +86,7 @@ class LeaseHolder {
 
   mutable std::mutex mutex_;
   Timetable timetable_;
+  std::vector<std::string> calling_members_;
   alignas(64) std::atomic<uint64_t> generation_{0};
   net::Scope scope_;
 };

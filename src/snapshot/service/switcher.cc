@@ -175,7 +175,8 @@ void Switcher::look_around() {
   const std::vector<std::string> members = hooks_.members();
   std::set<std::string> urls{members.begin(), members.end()};
   for (const pb::VoterGroup& group : known_groups()) {
-    if (group.of_query_nodes() && !leases_.awaits_query_nodes()) continue;
+    // If a whole group is silent, its nodes may know only ingest nodes that have since been replaced.
+    if (group.of_query_nodes() && !leases_.awaits_query_nodes() && can_stop(group, now - kUnansweredAfter)) continue;
     for (const pb::Voter& voter : group.voters()) urls.insert(voter.url());
   }
   send_notes(urls);
