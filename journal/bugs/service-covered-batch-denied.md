@@ -18,8 +18,12 @@ node judged whether it was in touch by a status from before its pause.
 A node says "not yet" only for one lease after most of the ingest voters of the snapshot in service have answered it. While
 snapshots are stalled, it goes by the members.
 
+With only that, one more run had 12 denials, after a cut that healed during a switch. Notes name only the newest switch, so the
+node had missed the one before. A node that has been out of touch now stays unsure until the switch under way is over.
+
 **Cost.** Once most ingest nodes have restarted, `CheckReceipt` says `unavailable` in place of "not yet" until the next switch.
 
 **Tests.** `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
-`AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile` and
+`AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile`,
+`NorIfItsCutHealsWhileAnotherSwitchIsUnderWay` and
 `IngestNodesThatAreWellAreAlwaysSure`.

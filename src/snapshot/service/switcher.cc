@@ -369,7 +369,9 @@ void Switcher::update_status() {
   const pb::VoterGroup witnesses = next.in_service && !next.is_stalled
                                        ? current_group(next.in_service->manifest.electorate(), false)
                                        : wanted_ingest_nodes({});
-  const bool is_behind = (newest ? newest->id() : 0) < id || witnesses.voters().empty();
+  // Notes tell only of the newest switch, so a node that was out of touch may have missed the one before.
+  const bool may_have_missed_one = now >= next.sure_until && leases_.newest() > id && !next.is_stalled;
+  const bool is_behind = may_have_missed_one || (newest ? newest->id() : 0) < id || witnesses.voters().empty();
   next.sure_until = is_behind ? Instant::min() : majority_answered(witnesses) + kLease;
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);
