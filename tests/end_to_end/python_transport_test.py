@@ -7,6 +7,7 @@ import os
 import pickle
 import signal
 import socket
+import subprocess
 import sys
 import threading
 import time
@@ -17,7 +18,8 @@ from unittest import mock
 
 from harness import PATIENCE_S
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients/python"))
+CLIENT = Path(__file__).resolve().parents[2] / "clients/python"
+sys.path.insert(0, str(CLIENT))
 from kestrel_client.transport import KestrelError, Transport  # noqa: E402
 
 
@@ -165,6 +167,25 @@ class PythonTransport(unittest.TestCase):
         reply = self.transport_to(slow, other).call("Matrix", {"together": True}, 8)
         self.assertIn("port", reply)
         self.assertEqual(len(slow.connections), 1)
+
+    def test_a_program_that_can_start_no_thread_still_gets_past_a_frozen_node(self):
+        frozen = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        transport = self.transport_to(mock.Mock(server_port=frozen.getsockname()[1]), self.server)
+        with mock.patch("kestrel_client.transport.threading") as threads:
+            threads.Thread().start.side_effect = RuntimeError("can't create new thread at interpreter shutdown")
+            self.assertIn("port", transport.call("Matrix", {}, 8))
+
+    def test_a_destructor_can_call_while_the_program_ends(self):
+        program = f"""
+from kestrel_client.transport import Transport
+class Buffer:
+    transport = Transport(["127.0.0.1:{self.server.server_port}"], None, None)
+    def __del__(self):
+        print(self.transport.call("PushProbes", {{}}, {PATIENCE_S}, writes=True))
+buffer = Buffer()
+"""
+        out = subprocess.check_output([sys.executable, "-Bc", program], cwd=CLIENT, text=True, timeout=PATIENCE_S)
+        self.assertIn("port", out)
 
     def test_the_timeout_ends_a_reply_that_trickles_in(self):
         with self.assertRaisesRegex(KestrelError, "^deadline_exceeded: "):

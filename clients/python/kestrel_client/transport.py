@@ -8,6 +8,7 @@ import os
 import queue
 import random
 import ssl
+import sys
 import threading
 import time
 from collections.abc import Sequence
@@ -137,9 +138,9 @@ class Transport:
                 if awaited or failures:
                     self._preferred = untried[0]
                 awaited.append(untried.pop(0))
-                self._start(awaited[-1], method, body, deadline, outcomes)
                 # In case this node is frozen, the next is called too after half of the time left.
                 due = (now + deadline) / 2 if untried else math.inf
+                self._start(awaited[-1], method, body, deadline, due, outcomes)
             try:
                 node, outcome = outcomes.get(timeout=min(due, deadline) - now)
             except queue.Empty:
@@ -204,16 +205,20 @@ class Transport:
                 return self._idle[node].pop()
         return Connection(self._nodes[node], self._tls, deadline)
 
-    def _start(self, node: int, method: str, body: bytes, deadline: float, outcomes: Outcomes) -> None:
+    def _start(self, node: int, method: str, body: bytes, deadline: float, next_due: float, outcomes: Outcomes) -> None:
         """On a thread, so that a slow attempt can still win, and a look-up, which takes no timeout, be left behind."""
 
-        def attempt() -> None:
+        def attempt(until: float) -> None:
             try:
-                outcomes.put((node, self._attempt(node, method, body, deadline)))
+                outcomes.put((node, self._attempt(node, method, body, until)))
             except KestrelError as failure:
                 outcomes.put((node, failure))
 
-        threading.Thread(target=attempt, daemon=True).start()
+        # A program that is ending gets no thread. By its version, Python refuses one or waits for it for ever.
+        if not sys.is_finalizing():
+            with contextlib.suppress(RuntimeError):
+                return threading.Thread(target=attempt, args=[deadline], daemon=True).start()
+        attempt(min(next_due, deadline))
 
     def _attempt(self, node: int, method: str, body: bytes, deadline: float) -> Json:
         patience = deadline - time.monotonic()
