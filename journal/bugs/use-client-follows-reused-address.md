@@ -21,5 +21,5 @@ The Python client stayed for ever on a given URL that refused like that. It now 
 `Split.AStrangerAtALostNodesAddressFailsNoCall`, and `test_one_wrong_server_fails_no_call*` in `python_transport_test.py`.
 
 **Cost.** About 40 bytes a call. If a cluster is made anew at the same URLs, a running client's pushes are refused for up
-to 10 s from the old one's end. A client that has seen only a minority's view is not protected. Nor are other clients,
+to 20 s from the old one's end, as a call that has begun keeps naming the old one. A client that has seen only a minority's view is not protected. Nor are other clients,
 which call only the URLs that they are given.
