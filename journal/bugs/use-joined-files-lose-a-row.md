@@ -13,6 +13,12 @@ code 0, and the second file's first row, a closure, was lost. A probe file lost 
 and than the known columns is bad. A row that runs on from a speed file's rate or comment gives the same bytes as a comment
 with commas, so nothing can see it.
 
-**Tests.** `Overrides.RowsThatMatchNothingAreCountedWithTheirReason`, `ProbeReader.RefusesTwoRowsOnOneLineWithoutAHeaderToo`.
+A tester (a model) then found that a speed such as `30.0` took the next node as more decimals, and the closure was still
+lost. Such a row has a node for its rate and a number for its comment, and now fails the file. A probe file with no header
+whose very first line holds two rows still looks like one with more columns.
 
-**Cost.** A file that used a huge speed to mean "as fast as can be" is refused.
+**Tests.** `Overrides.RowsThatMatchNothingAreCountedWithTheirReason`, `Overrides.ARowThatRunsOnFromASpeedsDecimalsIsRefused`,
+`ProbeReader.RefusesTwoRowsOnOneLineWithoutAHeaderToo`.
+
+**Cost.** A file that used a huge speed to mean "as fast as can be" is refused. So is a true row that has decimals in
+its speed, a whole rate over 1,000 and a bare number as its comment.

@@ -152,6 +152,13 @@ TEST_F(Overrides, RowsThatMatchNothingAreCountedWithTheirReason) {
   EXPECT_THAT(refusal(speed_file("65,66,30" + std::string{"66,68,0\n"})), HasSubstr("is a line end missing?"));
 }
 
+TEST_F(Overrides, ARowThatRunsOnFromASpeedsDecimalsIsRefused) {
+  for (const std::string first : {"65,66,30.5", "65,66,30.0"})
+    EXPECT_THAT(refusal(speed_file(first + "1000000066,1000000068,0\n")), HasSubstr("is a line end missing?"));
+  for (const char* row : {"65,66,30.5,2000\n", "65,66,30.5,2000,rain\n", "65,66,30.5,8,17\n", "65,66,30.5,x,17\n"})
+    EXPECT_THAT(kmh(speed_file(row)), UnorderedElementsAre(Pair("AB", 30.5))) << row;
+}
+
 TEST(SpeedFile, ARowForOnePieceOfABentRoadAddsThatPiecesTimeToEveryCopy) {
   int roads_tried = 0;
   const map::Map map = test::random_map(3, 400);

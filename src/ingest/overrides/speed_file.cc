@@ -10,6 +10,7 @@ namespace {
 
 // Beyond it a cell is more likely a speed that has run into the next row's node, where files were joined.
 constexpr double kMostKmh = 1000;
+constexpr int64_t kMostRate = 1000;
 
 struct Row {
   int64_t from = 0;
@@ -22,7 +23,7 @@ struct Row {
 using Pieces = std::vector<std::optional<double>>;
 
 Result<std::vector<Row>> read_rows(std::string text) try {
-  enum { kFrom, kTo, kKmh };
+  enum { kFrom, kTo, kKmh, kRate, kComment };
   TextTable table{LineReader::of_text(std::move(text), "the speed file"),
                   {{.names = {"from_osm_node", "from_osm_id", "from_node", "from"}, .is_numeric = true},
                    {{"to_osm_node", "to_osm_id", "to_node", "to"}},
@@ -35,6 +36,11 @@ Result<std::vector<Row>> read_rows(std::string text) try {
                     value_or_fail(table.optional_number(kKmh)), table.line_number()});
     if (rows.back().kmh.value_or(0) < 0) return table.fault(kKmh, "is negative; 0 closes a road");
     if (rows.back().kmh.value_or(0) > kMostKmh) return table.fault(kKmh, "is too high; is a line end missing?");
+    // Decimals swallow the next row's first node. Its second then stands for the rate, and its speed for the comment.
+    const bool has_decimals = table.text(kKmh)->find_first_of(".,") != std::string_view::npos;
+    if (has_decimals && table.integer(kRate).value_or(0) > kMostRate && table.number(kComment)) {
+      return table.fault(kRate, "looks like another row's node; is a line end missing?");
+    }
   }
   return rows;
 } catch (const Failure& failure) {
