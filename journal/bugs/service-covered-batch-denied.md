@@ -1,6 +1,6 @@
 # After a power cut or a pause, a covered batch was called not covered
 
-Status: fixed.
+Status: partly fixed.
 
 Found by a tester (a model) while restarting and pausing ingest nodes.
 
@@ -22,6 +22,12 @@ With only that, one more run had 12 denials, after a cut that healed during a sw
 node had missed the one before. A node that has been out of touch now stays unsure until the switch under way is over.
 
 **Cost.** Once most ingest nodes have restarted, `CheckReceipt` says `unavailable` in place of "not yet" until the next switch.
+
+**Still open.** Each node knows the instant of a switch only as well as its notes were prompt, so one can say "not yet" for
+that long after another has confirmed. Two last runs of random faults had 3 denials in 91,000 replies, within 0.3 s of the
+confirmation and just after a cut had healed. They were not traced, but fit that. Asking again cures it. A fix would give
+ingest nodes a lease of their own and make receipts wait out the doubt, as calls do. That was not tried.
+`Service.IngestNodesAgreeOnTheSnapshotInServiceThoughNotesAreLate` is expected to fail.
 
 **Tests.** `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
 `AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile`,
