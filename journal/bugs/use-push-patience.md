@@ -13,6 +13,9 @@ the error is one of TLS or is not transient.
 A tester (a model) then found that `--patience 2` took 10.2 s with no majority, since each try had its own 10 s. A try now
 ends when the patience does, and that run takes 2.1 s.
 
+Another tester (a model) found that `--patience 1` then failed 4 of 12 times with one of three ingest nodes frozen. The
+call still had 10 s, and so turned to a second node only after 1.25 s. Its deadline is now at most the patience.
+
 **Tests.** `Pusher.TellsOfAFailureWhileTheSourceIsSilent`, `Pusher.NoTryOutlastsThePatience`, `end_to_end.push_test`.
 
 **Cost.** A mistyped port now takes `--patience` to fail, with a warning each second.

@@ -88,8 +88,12 @@ void connect(client::Client& client, Duration patience) {
 }
 
 void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
-  client::Client client{options.cluster.for_client()};
-  connect(client, from_seconds(options.patience_s));
+  const Duration patience = from_seconds(options.patience_s);
+  client::Options calls = options.cluster.for_client();
+  // A call turns from a silent node to the next after a share of its deadline, which must come within the patience.
+  if (patience > 0s) calls.push_deadline = std::min(calls.push_deadline, patience);
+  client::Client client{calls};
+  connect(client, patience);
   const std::string name = lines.name();
   // An endless stream never gets to its totals.
   std::atomic_flag has_warned;
@@ -109,7 +113,7 @@ void push_probes(LineReader lines, const Options& options, BadRows& bad_rows) {
   probes::Pusher pusher{
       send,
       [&](size_t line, std::string_view reason) { bad_rows.add(fmt::format("{} line {}: {}", name, line, reason)); },
-      {options.batch_probes, from_seconds(options.flush_s), from_seconds(options.patience_s), give_up}};
+      {options.batch_probes, from_seconds(options.flush_s), patience, give_up}};
   size_t last_line = 0;
   try {
     read_probes(std::move(lines), bad_rows,

@@ -1,7 +1,12 @@
 """`kestrel probes push` ends when it gives up, and says which rows are not stored."""
 
+import http.client
+import http.server
+import queue
+import re
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -71,6 +76,41 @@ class PushTest(unittest.TestCase):
         second.wait()
         self.assertEqual(push.communicate(self.row(), timeout=PATIENCE_S)[0], "")
         self.assertEqual(push.returncode, 3)
+
+    def test_a_calls_deadline_is_within_the_patience_so_that_its_hedge_is_too(self):
+        self.start_cluster()
+        real, timeouts = f"127.0.0.1:{self.port}", queue.SimpleQueue()
+        self.port = free_ports()
+        own = f"127.0.0.1:{self.port}"
+
+        class StandIn(http.server.BaseHTTPRequestHandler):
+            """Gives the cluster's view, with itself in place of every node."""
+
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                if self.path.endswith("/PushProbes"):
+                    return timeouts.put(int(self.headers["Connect-Timeout-Ms"]))
+                node = http.client.HTTPConnection(real)
+                node.request("POST", self.path, body, {"Content-Type": self.headers["Content-Type"]})
+                with node.getresponse() as reply:
+                    view = re.sub(rb"127\.0\.0\.1:\d{5}", own.encode(), reply.read())
+                node.close()
+                self.send_response_only(reply.status)
+                self.send_header("Content-Type", reply.headers["Content-Type"])
+                self.send_header("Kestrel-Call", self.headers["Kestrel-Call"])
+                self.send_header("Content-Length", len(view))
+                self.end_headers()
+                self.wfile.write(view)
+
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", self.port), StandIn))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        push = self.start_push(8)
+        push.stdin.write(self.row())
+        push.stdin.close()
+        self.assertLessEqual(timeouts.get(timeout=30), 8000)
 
     def test_a_bad_row_cannot_command_the_terminal(self):
         for text in "d,\x1b[2J,1,2\n", "driver,time,lon,lat,\x1b_lat\n":
