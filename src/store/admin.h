@@ -32,8 +32,8 @@ struct MemberState {
 net::Task<Result<std::vector<MemberState>>> list_members(net::Scope& scope, std::vector<std::string> urls);
 
 // The last resort when a majority of the disks is gone for good: makes the node at `url` the only ingest node, with
-// whatever it holds. Batches and snapshots that only the others held are lost. Refused while it hears a majority.
-// Returns once the node counts.
+// whatever it holds. Batches and snapshots that only the others held are lost. Refused while it hears a majority,
+// or a node with later snapshots. Returns once the node counts.
 net::Task<Result<>> salvage(net::Scope& scope, std::string url);
 
 // Blocks until the task has run on the scope's loop:

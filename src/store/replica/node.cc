@@ -118,6 +118,11 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies)) {
     co_return error(Code::kFailedPrecondition, "a majority of ingest nodes is up, so there is nothing to salvage");
   }
+  const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
+  if (const auto ahead = find_node_ahead(roster_, newest ? newest->covered_everywhere() : Coverage{}, replies)) {
+    co_return error(Code::kFailedPrecondition,
+                    "{} has later snapshots; salvage that node, or stop it first to give up what it holds", *ahead);
+  }
   // A change of members that this node has missed must not outrank the salvage.
   for (const Result<pb::HelloReply>& reply : replies) {
     if (reply && reply->roster().cluster() == roster_.cluster()) roster_.raise_ballot(reply->roster().highest_ballot());

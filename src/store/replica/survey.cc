@@ -92,4 +92,19 @@ bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>
   return false;
 }
 
+std::optional<std::string> find_node_ahead(const Roster& own, Coverage covered,
+                                           const std::vector<Result<pb::HelloReply>>& replies) {
+  std::optional<std::string> url;
+  for (const Result<pb::HelloReply>& reply : replies) {
+    if (!reply) continue;
+    const pb::Roster& roster = reply->roster();
+    if (roster.cluster() != own.cluster() || !(roster.trusted() || roster.copied())) continue;
+    Coverage theirs{reply->covered()};
+    if (!theirs.covers(covered) || covered.covers(theirs)) continue;
+    covered = std::move(theirs);
+    url = roster.url();
+  }
+  return url;
+}
+
 }  // namespace kestrel::store

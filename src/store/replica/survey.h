@@ -30,4 +30,8 @@ bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& 
 // Whether a cluster that this node is in, or that lists it, can work without an operator.
 bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
 
+// The URL of the node whose snapshots cover most, if that is more than `covered` and its disk is sound or a mere copy.
+std::optional<std::string> find_node_ahead(const Roster& own, Coverage covered,
+                                           const std::vector<Result<pb::HelloReply>>& replies);
+
 }  // namespace kestrel::store

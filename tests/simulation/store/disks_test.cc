@@ -384,6 +384,24 @@ TEST_F(DiskStory, SnapshotsKeepTheirAgesThroughPowerCuts) {
   EXPECT_LE(most_kept, 16);
 }
 
+TEST_F(DiskStory, ASalvageIsRefusedBesideANodeWithLaterSnapshots) {
+  begin(5);
+  cluster_->stop_watching_disks();
+  ASSERT_TRUE(commit(seal(1)));
+  machine(kA).cut_power();
+  append(kB);
+  ASSERT_TRUE(commit(seal(2)));
+  wait(2s);
+  for (const size_t node : {kC, size_t{3}, size_t{4}}) machine(node).cut_power();
+  machine(kA).start();
+  wait(5s);
+  const Result<> refused = salvage(kA);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr(machine(kB).url() + " has later snapshots"));
+  ASSERT_TRUE(salvage(kB));
+  EXPECT_EQ(cluster_->node(kB).replica().newest_committed()->id, 2);
+}
+
 TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {
   machine(kC).cut_power();
   for (SnapshotId id = 1; id <= 40; ++id) {
