@@ -253,6 +253,18 @@ class Balancers(unittest.TestCase):
         time.sleep(25)
         self.assertGreater(len(select.select(sockets, [], [], 0)[0]), 50)
 
+    def test_a_later_refusal_does_not_hide_that_a_batch_may_be_stored(self):
+        urls = [url for via, url in self.start_both(self.direct) if via == "http"]
+        links = frozenset(itertools.permutations(self.cluster.named("ingest"), 2))
+        self.cluster.links.cut(links)
+        self.addCleanup(self.cluster.links.mend, links)
+        sent = [self.send(url, "PushProbes", self.batch(1)) for url in [*urls, f"http://{self.direct[0]}"]]
+        *balanced, direct = [connection.getresponse().status for connection in sent]
+        self.assertLessEqual({*balanced, direct}, {503, 504})
+        # If the last was stored before its node noticed the cut, so were the others.
+        right = direct == 503 or set(balanced) == {504}
+        expect_known_bug("wire-balancers-hide-stored-batch", right, always_shows=False)
+
     def test_calls_with_a_floor_pass_when_no_node_is_ready(self):
         urls = [url for via, url in self.start_both(self.direct) if via == "http"]
         question = {"sources": [self.middle], "targets": [self.middle]}
