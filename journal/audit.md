@@ -440,3 +440,42 @@ is as strict, and that record then keeps the rule.
 | `ARankThatOthersHavePassedIsNoJamForTheNextOwner`, `ParkedCarsAndKerbStopsAreNoJam` | **Looser**, and the old ones fail. They skip the seconds in which the [delay model](delay-model.md) gives 1 to 2 km/h on a road of 54, for 10 to 15 s. The manual now says so |
 | `ShowSoonAfterTheThirdDriverAndSpareTheOtherDirection` | **Looser**, and the old one fails: a jam of 7.2 km/h is given 5. The road ahead must be under 27 km/h, and not 12 |
 | The judge leaves U-turns out of recorded sites | Sound, as the recording has no true time for one. But it lowers Porto's false jams from 0.69% to 0.20%, so compare models by one judge |
+
+## Checking the promises for 0.6.0
+
+[The check](../tests/promises/README.md) was run by testers (models) who wrote none of the code, with each node in a network of its own on one
+machine. Each seed ran once, for 360 s of faults unless its faults were chosen. No run showed a time that differed from Dijkstra, a lost batch, or
+an answer with no floor that went back.
+
+| Seed | Commit | Broken, by the rules of 0.5.0 | Broken, by today's |
+|---|---|---|---|
+| 1101 | d59228b | B13, B16, N8, L6 | Not judged |
+| 1102, 1103 | d59228b | None | Not judged |
+| 1104 | d59228b | B16, L7, O8 | Not judged |
+| 1201 | 70ac252 | B4 5, B10 3, L6 977 | L6 977 |
+| 1202 | 70ac252 | B4 4, B10 4 | None |
+| 1203 | 70ac252 | B4 16, B10 4 | None |
+| 1204 | 70ac252 | B4 2, B10 2, S5 5 | S5 5 |
+| 1205, with faults chosen to lose a majority and a voter | 70ac252 | L7 478, R5 4,742, L3 6, B4 1, B10 1, S5 1 | L3 6, S5 1 |
+| 1206, with wrong clocks | 70ac252 | B4 4, B10 2 | None |
+| 1207 | 6f203f6 | B4 1, B10 1, S5 1 | S5 1 |
+
+L6 was a burst in a feed's second minute, which is fixed. R5 led to [a fix for HAProxy](bugs/wire-haproxy-refuses-calls-with-floor.md). The six
+misses of L3 were trips that got `resource_exhausted` as a paused node woke. They did not recur in 12 tries, and are not traced.
+
+### Rules that changed
+
+A second tester checked the first two, and the third was made by one who did not write the traffic code.
+
+| Rule | Change | Why |
+|---|---|---|
+| B4, B10 | A marked batch shows from 5.5 times free flow, not 6 | The road beyond a queue's cars now counts for at most 170 s. In seven records a kept batch gave at least 288 s, and a street without one at most 74 s. The limit is 285 s |
+| L3, L7, R5 | With no ingest majority, a call with no floor is judged only where the node reaches every query node | That is the recorded cost of [letting any one voter pass a switch](bugs/service-minority-loss-freezes-answers.md) |
+| S5 | Lone cars drive streets that are in line with no planted jam | One beside a jam joins it by design, whether it is sent once or five times |
+
+### The fault tests' gaps
+
+`tests/faults` now excuses no failed call in calm, judges `seamless` without `--timed` too, and counts no outage against a batch. The audit does
+the last as well. A planted jam must show in 120 s, and calls across a cut between query nodes are judged from its first moment. A tester checked
+each change. `live` still needs only one success in 15 s, where the new check judges every call. CI sees that the planted bugs still fit the source,
+but runs neither script of them.

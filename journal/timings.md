@@ -294,3 +294,18 @@ The journal has every attempt with its numbers, under [the overlay](overlay.md) 
 | Calls through HTTP | The same cache misses, made worse by sharing caches with everything else. In a profile of the server thread at the baseline, the search was about four fifths of a matching call, snapping 9%, the kernel 4% and protobuf 1% | The search's, above; and for the rest see the journal on [transport](transport.md) and [snapping](snapping.md) |
 | 1,000 x 1,000 | Half is the 2,000 climbs, which write their times at every level | Targets in cell order; one product for all climbs in a cell |
 | Customization | Over a third is Bellman-Ford in the leaves, bound by loads and stores. The rest is spread over moving small matrices | Turns in groups of four and no masked stores, both shipped. Sweeps in both directions; half-width vectors |
+
+## What the fixes of 0.6.0 cost
+
+    bench/calls 20m.map --seconds 20 --in-flight 32 --kinds matching
+
+0.5.0 (`d59228b`) and `5d26fd3` ran in turn, three times each, on an otherwise idle VM with 32 threads of an EPYC. No answer differed from Dijkstra.
+
+| | 0.5.0 | `5d26fd3` |
+|---|---|---|
+| Calls a second | 11,780, 10,719, 11,235 | 9,579, 9,665, 8,901 |
+| Answering thread, µs a call | 85, 93, 89 | 104, 103, 112 |
+| Whole node, µs a call | 102, 110, 107 | 134, 123, 134 |
+| The whole run, which differs mostly in the cluster's first start, s | 111, 102, 102 | 131, 113, 122 |
+
+Which fixes cost this was not traced. A slower start would also slow the recovery from a power cut, which has not been timed again.

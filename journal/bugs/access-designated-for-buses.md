@@ -1,6 +1,6 @@
 # Cars used a road with `access=designated` and `bus=designated`
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A tiny map.
 

@@ -1,6 +1,6 @@
 # A batch that waited out an outage changed nothing
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Ten acknowledged jams were in no snapshot after 320 s without an ingest majority.
 

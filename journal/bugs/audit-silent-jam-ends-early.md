@@ -1,6 +1,6 @@
 # A silent jam ended early when another formed further along
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Jams whose cars had fallen silent went after 150 s in place of 300, once cars were held up 300 m
 further on.

@@ -1,6 +1,6 @@
 # Pickups in a closed city held a query thread past the deadline
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 With Porto closed, each target cost 10 ms, and a matrix of 10,000 had no answer in 45 s. `nearest_open` looked at every
 piece of road within 10 km for each.

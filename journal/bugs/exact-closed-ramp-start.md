@@ -1,6 +1,6 @@
 # A driver just inside a closed ramp was put on a street nearby
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A driver 20 m into a closed ramp started on a street that the motorway does not touch, 25 s from a pickup that was 628 s
 away. The junction behind was snapped again as an address, and addresses avoid motorways. A moved pickup could leave a

@@ -1,6 +1,6 @@
 # Closing a city's main roads kept its owner planning for minutes
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** On a metro of 1 M segments, closing the secondary and larger roads was not in effect after 130 s, and the
 region's traffic stood still meanwhile.

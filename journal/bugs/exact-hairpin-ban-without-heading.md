@@ -1,6 +1,6 @@
 # A driver with no heading may take a banned hairpin
 
-Status: open.
+Status: open. Found by a model while it fixed placing.
 
 **How it shows.** A source with no heading, 1 m before a junction, takes a banned turn of over 140 degrees. From 4 m it
 does not. It is what is left of [a driver who passed bans](use-driver-jumps-barrier.md).

@@ -1,6 +1,6 @@
 # One closure on an island ended every trip on it
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Closing the road between two towns of 728 segments, on an island, banned every turn there and moved its
 pickups over the sea.

@@ -1,6 +1,6 @@
 # A jam beside a shut-in town sent through traffic over the closed bridge
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** With a town let out over its closed bridge, and the mainland street between its bridges at 1 km/h, a trip
 between two mainland roads went through the town and over the closed bridge.

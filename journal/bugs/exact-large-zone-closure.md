@@ -1,6 +1,6 @@
 # Closures at a large zone stranded pickups and drivers
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Closing one street in a destination-only area of over 1,000 segments moved pickups out of it, and a driver on a
 closed lane beside it had no route.

@@ -1,6 +1,6 @@
 # A driver deep in a long closure was sent out by the far end
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A driver 3.4 km from one end of 20 km of closed road drove 16.6 km to the other.
 

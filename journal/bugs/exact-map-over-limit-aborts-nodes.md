@@ -1,6 +1,6 @@
 # A map that was built and staged aborted every query node
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A map with 600 roads at one junction built and staged. At the switch every query node ended, and again after
 each restart.

@@ -1,6 +1,6 @@
 # Navigate told a driver at the mouth of a closed road to carry on
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A driver 10 m onto a closed bridge got no problem and a time over the whole bridge. `NavigateJob::measure` checked only
 the turns after the driver's segment.

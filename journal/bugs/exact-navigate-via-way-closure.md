@@ -1,6 +1,6 @@
 # Navigate failed partway through a restriction when the road ahead closed
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 The best route started on the copy that binds the driver to the restriction. With the only lawful road closed, that copy
 led nowhere, and the call failed with `not_found`.

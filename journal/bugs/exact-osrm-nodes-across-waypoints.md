@@ -1,6 +1,6 @@
 # With waypoints=, OSRM's annotations repeated a node or jumped
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Legs that `waypoints=` joins were put end to end. A piece of road with such a point on it came twice, a leg of no length
 added a node that was never driven to, and the short road between two junctions that count as one was missing.

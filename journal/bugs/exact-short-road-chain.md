@@ -1,6 +1,6 @@
 # A road in pieces under 6 m became one junction
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A trip of 400 m along a road of 5 m pieces took 0 ms. Junctions joined by short roads counted as one, without a bound.
 

@@ -1,6 +1,6 @@
 # Closing a service lane inside a shut-in town took away the town's way out
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A town that was let out became `unreachable` when a lane a kilometre from its bridge was closed too.
 

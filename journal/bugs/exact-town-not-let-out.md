@@ -1,6 +1,6 @@
 # A town whose only bridge was closed outbound got no way out
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Of two mirror-image towns, one was let out over its closed bridge and the other was not.
 

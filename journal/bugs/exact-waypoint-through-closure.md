@@ -1,6 +1,6 @@
 # A waypoint let a route drive through a closure
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A route with a waypoint on a closed bridge took 89 s, where the only open way takes 1,927 s. The waypoint was placed
 twice: its arrival was moved to the closure's edge, and its departure stayed inside.

@@ -1,6 +1,6 @@
 # `Dec 28-03` held all year, and `2027 Dec 24,Dec 31` repeated every year
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** Unit trials of the parser.
 

@@ -1,6 +1,6 @@
 # Closing a district overloaded every query node that held it
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 With a square of 18 km closed, a trip to its centre took 4 ms, and over 80% of the trips failed under a quarter of the
 node's load. The cause, the fix and the tests are those of [pickups in a closed city](exact-closed-city-pickups.md).

@@ -1,6 +1,6 @@
 # A closure in a large region took up to 13 s to reach answers
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** In a region of 4.8 M segments, on nodes of two threads, a closure that came just after a round was in answers
 after 12.8 s. The promise is 10 s.

@@ -1,6 +1,6 @@
 # Closures took a query node past the memory that it was sized for
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** With a closure in every region every few seconds, a node went from 218 to 388 bytes a segment besides its map.
 

@@ -1,6 +1,6 @@
 # An overload from very many callers gets little served
 
-Status: open.
+Status: open. Found by a tester (a model) while testing 0.5.0.
 
 A call that has a packet to itself costs about half as much to read and refuse as to answer. Reading comes first, since matching
 calls may be among the unread. So at twice the capacity it takes nearly all of a thread's time.

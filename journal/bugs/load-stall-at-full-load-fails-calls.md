@@ -1,6 +1,6 @@
 # A stall of 150 ms at full load fails a few calls
 
-Status: open.
+Status: open. Found by a tester (a model) while testing 0.5.0.
 
 With 2,048 trips in flight, which keeps eight simulated nodes fully busy, a stall of all of them for 150 ms fails about 20
 calls. A stall of 100 ms fails none. No answer is wrong.

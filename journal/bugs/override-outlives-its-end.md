@@ -1,6 +1,6 @@
 # An override can outlive its end while disks are full
 
-Status: open.
+Status: open. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** In 5 of 6,754 looks during a run with a burst of probes and full disks, an override was still in answers over
 20 s after its end.

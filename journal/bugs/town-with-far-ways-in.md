@@ -1,6 +1,6 @@
 # A town with two ways in that lie far apart got no way out
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** With both of its roads closed outbound, such a town had no route out, even where no other trip would have gone
 through it.

@@ -1,6 +1,6 @@
 # Late or repeated fixes made a healthy feed stale
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** With old fixes at eight times the live volume, a town's age grew until it was degraded.
 

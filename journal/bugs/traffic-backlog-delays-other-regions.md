@@ -1,6 +1,6 @@
 # A backlog downtown held up every other region of its owner
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** Batches for six far towns waited 40 s or more.
 

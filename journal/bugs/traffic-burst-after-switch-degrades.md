@@ -1,6 +1,6 @@
 # A burst just after a map switch became the usual volume
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A town with a steady feed was degraded after a burst in the first minute on a new map.
 

@@ -1,6 +1,6 @@
 # A burst of poor fixes was acknowledged, and stopped a region's seals for minutes
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** Five million fixes at 45 µs each were all acknowledged, and waited up to 439 s.
 

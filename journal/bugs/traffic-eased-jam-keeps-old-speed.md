@@ -1,6 +1,6 @@
 # A jam that eased by up to 35% kept its old speed
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Half an hour after cars had gone from 2 to 2.6 m/s, the answer was 270 s in place of 231.
 

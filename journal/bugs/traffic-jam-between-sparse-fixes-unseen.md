@@ -1,6 +1,6 @@
 # A jam in a tunnel, or under fixes far apart, never showed
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A delay of 278 s was answered as 0, and as fresh, in a tunnel and with a fix every 90 s.
 

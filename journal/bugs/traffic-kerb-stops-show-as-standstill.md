@@ -1,6 +1,6 @@
 # Cars at a kerb or in a car park made a standstill
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Five or ten cars that pulled in added 340 to 1,016 s to a free road, for up to 110 s, and without end
 in a car park that nobody passed.

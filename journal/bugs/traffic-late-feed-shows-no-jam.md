@@ -1,6 +1,6 @@
 # A feed 5 to 10 minutes late showed no jam, and was not degraded
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** With every fix 330 or 480 s late, a delay of 278 s was answered as about 12 s.
 

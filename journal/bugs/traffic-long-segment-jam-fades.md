@@ -1,6 +1,6 @@
 # Inside a long segment, a queue's own cars disproved it
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A queue in a segment of 2.6 km fell to 4 to 109 s once its first cars reached the segment's end.
 

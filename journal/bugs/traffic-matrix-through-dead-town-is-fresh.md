@@ -1,6 +1,6 @@
 # A matrix through a town whose feed had stopped was marked fresh
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** 327 s of delay from a jam that was three minutes old, with an age of 5 s.
 

@@ -1,6 +1,6 @@
 # A new short queue was overstated 4 to 9 times
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Until its first car got away, a queue that cost 126 s was answered as up to 1,200 s.
 

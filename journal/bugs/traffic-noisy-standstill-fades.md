@@ -1,6 +1,7 @@
 # A standstill faded under poor fixes that had no speed
 
 Status: partly fixed. Seen in replays as a flicker, and shown on a cluster by a tester (a model) while trying standstills with other phones.
+Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Ten standing cars with 15 m of error were free flow after about ten minutes.
 

@@ -1,6 +1,6 @@
 # Cars that crawled to their spaces were a jam for ever
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Five cars that crawled for 60 m and parked still gave 691 s of delay after 12 hours.
 

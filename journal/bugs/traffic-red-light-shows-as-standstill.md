@@ -1,6 +1,6 @@
 # A long red light showed as a standstill in every cycle
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A red of 75 or 90 s on a busy road added up to 470 s.
 

@@ -1,6 +1,6 @@
 # Sending a batch again brought back a jam that had ended
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** After a restart of the owner, 55 s of repeated fixes raised an answer from 166 to 430 s for minutes.
 

@@ -1,6 +1,6 @@
 # A driver's position stays in the store's files for six minutes, in the seals
 
-Status: open.
+Status: open. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** 32 bits of a held-up driver's hash and its place were in a blob 350 s after its last fix.
 

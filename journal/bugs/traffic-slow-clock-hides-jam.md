@@ -1,6 +1,6 @@
 # Clocks that were minutes behind hid a standstill
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Three or four standing cars whose clocks were 90 to 180 s behind gave free flow.
 

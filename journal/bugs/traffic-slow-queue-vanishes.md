@@ -1,6 +1,6 @@
 # A slow queue vanished once its first cars got through
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** A lasting queue of 80 m at 0.5 m/s, which cost every car 160 s, was answered as 0 to 10 s on half of
 the roads.

@@ -1,6 +1,6 @@
 # After a gap in the feed, a standstill was free flow for good
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Twenty standing cars whose fixes stopped for 350 s, or for 80 s while they halted, were never a jam
 again.

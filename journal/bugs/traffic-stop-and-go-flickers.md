@@ -1,6 +1,6 @@
 # Stop and go was missed, or overstated fivefold
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Waves at a quarter to a fifth of free flow gave 20 to 1,226 s, where the truth was a steady 200 to
 450 s.

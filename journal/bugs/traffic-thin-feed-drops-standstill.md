@@ -1,6 +1,6 @@
 # A feed that had mostly failed ended a standstill
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** With 5% of the feed left, a standstill whose cars had fallen silent became free flow after about six
 minutes.

@@ -1,6 +1,6 @@
 # Two vehicles that got by erased a standstill for good
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Twenty standing cars were free flow for ever after two vehicles had passed on the shoulder.
 

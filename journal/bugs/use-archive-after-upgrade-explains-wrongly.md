@@ -1,6 +1,6 @@
 # After an upgrade from 0.3.0, explain gave other times than were answered
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 7 of 20 times differed when a later release archived snapshots that 0.3.0 had published. The rule for placing went by the
 version of the archive's file, and the writer always wrote its newest.

@@ -1,6 +1,6 @@
 # When a street closed, the service or destination-only road round it was not used
 
-Status: partly fixed.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Streets with one public way in and one through a zone counted as cut off when the public one closed. Their
 pickups were moved, and their drivers sent over the closed road.

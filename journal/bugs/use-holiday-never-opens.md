@@ -1,6 +1,6 @@
 # A rule that opens a road on public holidays never applied
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** `no @ (Mo-Fr; PH off)` kept a road closed on Christmas Day.
 

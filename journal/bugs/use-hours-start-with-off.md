@@ -1,6 +1,6 @@
 # Hours that begin with an `off` rule held at all other times
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** `no @ (PH off; Mo-Fr 07:00-09:00)` closed a road all weekend.
 

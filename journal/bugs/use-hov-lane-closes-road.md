@@ -1,6 +1,6 @@
 # A motorway with one carpool lane was closed to through traffic
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** `hov=designated` with `hov:lanes=designated|yes|yes` sent trips round.
 

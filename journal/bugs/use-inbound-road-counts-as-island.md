@@ -1,6 +1,6 @@
 # A driver on a motorway from beyond the map was put on another road
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 A road that comes in over the extract's edge cannot be reached, so it has the island mark, which cost a driver on it
 500 m of penalty. One mark served sources and targets alike.

@@ -1,6 +1,6 @@
 # Of two versions of an object, the older could win
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** Joined extracts served a road that had been closed, and their order changed the map.
 

@@ -1,6 +1,6 @@
 # An `off` rule had no effect across midnight
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A gate with `24/7; 22:00-06:00 off` opened at midnight.
 

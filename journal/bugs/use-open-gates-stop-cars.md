@@ -1,6 +1,6 @@
 # Gates and toll booths that cars can pass cut the road
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** `barrier=hampshire_gate`, `gate;cattle_grid`, an unstaffed toll booth and a kerb on a crossing with lights
 stopped cars.

@@ -1,6 +1,6 @@
 # A timed turn ban was dropped beside a ban on red
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** That, and `type=restriction:vehicle` was skipped, and `except=psv, motorcar` did not free cars.
 

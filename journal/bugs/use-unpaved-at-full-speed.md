@@ -1,6 +1,6 @@
 # Mud and other unpaved roads were driven at the full limit
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** 77 km/h on `surface=mud`.
 

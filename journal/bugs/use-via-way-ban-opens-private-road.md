@@ -1,6 +1,6 @@
 # A restriction via a way let through traffic into a private road
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** With a restriction from a private road via a public street, trips to that street cut through the private road.
 

@@ -1,6 +1,6 @@
 # The shipped balancers refused OSRM calls that the nodes accept
 
-Status: fixed.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** A table of 450 coordinates got HTTP 414 from nginx, and one of 800 got 400 from HAProxy.
 
