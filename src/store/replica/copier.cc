@@ -5,12 +5,19 @@ namespace {
 
 constexpr Duration kPushSilence = 200ms;
 constexpr Duration kRetryPause = 50ms;
-constexpr Duration kPullTimeout = 3s;
+constexpr Duration kSlowLinkTimeout = 3s;
 
 // Short for a heartbeat, so that a link that heals is soon used again, but long enough for a page on a slow one.
-Duration push_timeout(size_t bytes) {
+Duration push_timeout(const pb::PushRequest& request, const PagePace& pace) {
   constexpr double kSlowLinkBytesPerS = 2e6;
-  return 1s + from_seconds(bytes / kSlowLinkBytesPerS);
+  if (request.has_page() && pace.is_slow()) return kSlowLinkTimeout;
+  return std::clamp<Duration>(4 * pace.round_trip(), 1s, kSlowLinkTimeout) +
+         from_seconds(request.ByteSizeLong() / kSlowLinkBytesPerS);
+}
+
+// Pages come seldom over a full link, and a pull would only fetch the one that is on its way.
+Duration push_silence(const PagePace& to_writer) {
+  return std::clamp<Duration>(10 * to_writer.round_trip(), kPushSilence, kSlowLinkTimeout);
 }
 
 }  // namespace
@@ -52,20 +59,27 @@ net::Task<Result<pb::PeerReply>> Copier::on_push(pb::PushRequest& request) {
 
 net::Task<Result<pb::PullReply>> Copier::on_pull(pb::PullRequest& request) {
   pb::PullReply reply;
-  *reply.mutable_page() = co_await logs_.page_for_peer(MemberId{request.writer()}, wire::position_in(request.after()));
+  const size_t bytes = request.max_bytes() == 0 ? PagePace::kMostBytes : request.max_bytes();
+  *reply.mutable_page() =
+      co_await logs_.page_for_peer(MemberId{request.writer()}, wire::position_in(request.after()), bytes);
   co_return reply;
 }
 
 net::Task<> Copier::push_to(Member member) {
   const MemberId self = roster_.self().id;
   const auto their_end = [&] { return peers_.view_of(member.id).ends.of(self); };
+  PagePace& pace = paces_[member.id];
   bool answering = false;
   while (roster_.membership().lists(member.id)) {
     const Position from = their_end();
     pb::PushRequest request;
-    if (answering && from < logs_.of(self).end()) *request.mutable_page() = co_await logs_.page_for_peer(self, from);
-    const auto reply = co_await peers_.call(member, wire::kPush, request, push_timeout(request.ByteSizeLong()));
+    if (answering && from < logs_.of(self).end()) {
+      *request.mutable_page() = co_await logs_.page_for_peer(self, from, pace.bytes());
+    }
+    const Instant sent = scope_.now();
+    const auto reply = co_await peers_.call(member, wire::kPush, request, push_timeout(request, pace));
     answering = reply.has_value();
+    answering ? pace.note_answer(request.page().ByteSizeLong(), scope_.now() - sent) : pace.note_failure();
     if (!answering) peers_.mark_down(member.id);
     if (!answering || (request.has_page() && their_end() == from)) {
       co_await scope_.sleep(kRetryPause);
@@ -85,7 +99,10 @@ net::Task<> Copier::pull(MemberId writer) {
     pb::PullRequest request;
     request.set_writer(writer.value);
     wire::save(from, *request.mutable_after());
-    auto reply = co_await peers_.call(ahead[source.turn % ahead.size()], wire::kPull, request, kPullTimeout);
+    request.set_max_bytes(source.pace.bytes());
+    const Instant sent = scope_.now();
+    auto reply = co_await peers_.call(ahead[source.turn % ahead.size()], wire::kPull, request, kSlowLinkTimeout);
+    reply ? source.pace.note_answer(reply->page().ByteSizeLong(), scope_.now() - sent) : source.pace.note_failure();
     if (reply) logs_.take(*reply->mutable_page());
     if (logs_.of(writer).end() == from) {
       ++source.turn;
@@ -96,7 +113,7 @@ net::Task<> Copier::pull(MemberId writer) {
 }
 
 Members Copier::peers_to_pull_from(MemberId writer) {
-  if (sources_[writer].last_pushed > scope_.now() - kPushSilence) return {};
+  if (sources_[writer].last_pushed > scope_.now() - push_silence(paces_[writer])) return {};
   const auto end_at = [&](const Member& member) { return peers_.view_of(member.id).ends.of(writer); };
   Members ahead = peers_.others_up();
   uint64_t newest_epoch = 0;

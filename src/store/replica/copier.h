@@ -3,11 +3,12 @@
 #include <map>
 
 #include "store/replica/member_links.h"
+#include "store/replica/page_pace.h"
 
 namespace kestrel::store {
 
-// Spreads the logs. A writer pushes its own to each peer, one page at a time, so a slow peer gets larger pages and
-// costs no memory; an empty push is the heartbeat. A log that nobody is pushing is pulled from whoever has more of it.
+// Spreads the logs. A writer pushes its own to each peer, one page at a time, so a slow peer costs no memory. An empty
+// push is the heartbeat. A log that nobody is pushing is pulled from whoever has more of it.
 class Copier {
  public:
   Copier(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Logs& logs);
@@ -26,6 +27,7 @@ class Copier {
     bool pulling = false;
     // Picks another peer after a failure.
     size_t turn = 0;
+    PagePace pace;
   };
 
   net::Task<> push_to(Member member);
@@ -43,6 +45,8 @@ class Copier {
   std::map<MemberId, net::Future<std::monostate>> wakers_;
   bool waking_ = false;
   std::map<MemberId, Source> sources_;
+  // Of the pushes to each peer.
+  std::map<MemberId, PagePace> paces_;
 };
 
 }  // namespace kestrel::store

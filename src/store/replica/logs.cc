@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace kestrel::store {
-namespace {
-
-constexpr size_t kPeerPageBytes = size_t{2} << 20;
-
-}  // namespace
 
 net::Task<> Logs::load(Coverage unneeded) {
   const Storage::Rows rows = co_await storage_.scan_all(keys::kLogBounds);
@@ -54,9 +49,9 @@ uint64_t Logs::bytes() const {
   return bytes;
 }
 
-net::Task<pb::Page> Logs::page_for_peer(MemberId writer, Position after) {
+net::Task<pb::Page> Logs::page_for_peer(MemberId writer, Position after, size_t max_bytes) {
   Log& log = of(writer);
-  const Log::Page read = co_await log.read(std::max(after, covered_.of(writer)), log.end(), kPeerPageBytes);
+  const Log::Page read = co_await log.read(std::max(after, covered_.of(writer)), log.end(), max_bytes);
   pb::Page page;
   page.set_writer(writer.value);
   wire::save(read.after, *page.mutable_after());

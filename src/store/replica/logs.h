@@ -48,7 +48,7 @@ class Logs {
   uint64_t bytes() const;
 
   // The next page for a peer whose copy ends at `after`. A peer that is far behind skips what is already covered.
-  net::Task<pb::Page> page_for_peer(MemberId writer, Position after);
+  net::Task<pb::Page> page_for_peer(MemberId writer, Position after, size_t max_bytes);
   // Appends what is new, if the page joins on and the disk keeps up.
   void take(pb::Page& page);
 
