@@ -112,7 +112,7 @@ void Balancer::send(const Destination& destination, net::Request request, const 
   Gate& gate = *(call->gate = &gate_to(destination, now));
   ++gate.calls;
   let_waiting_through(gate);
-  gate.waiting.empty() && gate.throttle.admit(now) ? start(call) : hold_back(call);
+  gate.waiting.empty() && gate.admit(now) ? start(call) : hold_back(call);
 }
 
 void Balancer::close() {
@@ -132,7 +132,24 @@ Balancer::Gate& Balancer::gate_to(const Destination& destination, Instant now) {
   const uint64_t set = destination.role == cluster::pb::INGEST ? kIngestGate : peers_.replica_set(destination, now);
   if (const auto found = gates_.find(set); found != gates_.end()) return found->second;
   if (gates_.size() >= kMostIdleGates) std::erase_if(gates_, [](const auto& entry) { return entry.second.calls == 0; });
-  return gates_[set];
+  Gate& gate = gates_[set];
+  if (destination.role == cluster::pb::INGEST) gate.window.emplace();
+  return gate;
+}
+
+// Batches that have had to wait go out only as fast as they are taken.
+bool Balancer::Gate::admit(Instant now) {
+  if (window && (!waiting.empty() || window->has_overdue(now)) && window->is_full(now)) return false;
+  return throttle.admit(now);
+}
+
+Error Balancer::Gate::refusal(Instant waited_since) const {
+  if (!window) return {Code::kResourceExhausted, "the query nodes are overloaded; slow down or add query nodes", 1s};
+  // This sender may be cut off, and another may do better.
+  if (!window->has_moved_since(waited_since)) {
+    return {Code::kUnavailable, "the ingest nodes have not confirmed earlier batches, so this one was not sent", 1s};
+  }
+  return {Code::kResourceExhausted, "probes are being sent faster than the ingest nodes take them", 1s};
 }
 
 // Waiting rides out a burst, or a limit that a stall has caused. A call waits while an answer could still come in time.
@@ -143,11 +160,7 @@ void Balancer::hold_back(const CallPtr& call) {
   if (has_room) gate.waiting.push_back(call);
   call->timer = scope_.after(has_room ? call->time_allowed() * 5 / 6 : 0ms, [call] {
     --call->gate->calls;
-    const Error refusal{Code::kResourceExhausted,
-                        call->destination.role == cluster::pb::INGEST
-                            ? "probes are being sent faster than the ingest nodes take them"
-                            : "the query nodes are overloaded; slow down or add query nodes",
-                        1s};
+    const Error refusal = call->gate->refusal(call->made - BatchWindow::kOverdue);
     std::exchange(call->done, nullptr)(tl::unexpected{refusal});
   });
 }
@@ -155,14 +168,16 @@ void Balancer::hold_back(const CallPtr& call) {
 void Balancer::let_waiting_through(Gate& gate) {
   if (gate.waiting.empty()) return;
   const Instant now = scope_.now();
-  while (!gate.waiting.empty() && (!gate.waiting.front()->done || gate.throttle.admit(now))) {
+  while (!gate.waiting.empty() && (!gate.waiting.front()->done || gate.admit(now))) {
     const CallPtr call = std::move(gate.waiting.front());
     gate.waiting.pop_front();
     if (!call->done) continue;
     gate.shedder.note_served(now);
     start(call);
   }
-  gate.shedder.note_wait(gate.waiting.empty() ? 0s : now - gate.waiting.front()->made, now);
+  // An outage is no overload: batches wait it out for as long as they may.
+  const bool is_outage = gate.window && gate.window->is_stalled(now) && !gate.throttle.is_holding_back(now);
+  gate.shedder.note_wait(gate.waiting.empty() || is_outage ? 0s : now - gate.waiting.front()->made, now);
 }
 
 void Balancer::start(const CallPtr& call) {
@@ -171,6 +186,11 @@ void Balancer::start(const CallPtr& call) {
   call->hedge_delay = call->effort.lane == net::Lane::kQuick
                           ? std::clamp(4 * usual_latency_, kMinHedgeDelay, kMaxHedgeDelay)
                           : std::max((call->effort.deadline - call->started) / 8, kMaxHedgeDelay);
+  if (call->gate != nullptr && call->gate->window) {
+    call->gate->window->start(call->started);
+    // A batch that had to wait meets slow nodes, and a copy would only slow them more.
+    if (call->started - call->made > BatchWindow::kOverdue) call->hedge_delay = call->time_allowed() / 3;
+  }
   call->budget.earn();
   if (!attempt(call)) start_round_later(call, 0ms);
 }
@@ -335,6 +355,11 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
 // A call that was held back times out early, while it still waits at its node. It keeps its place for the usual time.
 void Balancer::leave_gate(const Call& call, const Result<net::Response>& result) {
   const auto outcome = result ? outcome_of(call.answer_delay, call.time_allowed()) : outcome_of(result.error());
+  if (std::optional<BatchWindow>& window = call.gate->window) {
+    window->end(call.started);
+    if (result) window->note_acknowledged(scope_.now());
+    if (outcome == Throttle::Outcome::kRefused) window->note_refused(scope_.now());
+  }
   const auto leave = [this, &gate = *call.gate, outcome, started = call.started] {
     gate.throttle.end(outcome, started, scope_.now());
     --gate.calls;
@@ -342,6 +367,7 @@ void Balancer::leave_gate(const Call& call, const Result<net::Response>& result)
   };
   if (result || outcome != Throttle::Outcome::kLate) return leave();
   scope_.after(call.started + call.time_allowed() - scope_.now(), leave);
+  if (call.gate->window) let_waiting_through(*call.gate);
 }
 
 void Balancer::finish(Call& call, Result<net::Response> result) {

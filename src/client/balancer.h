@@ -5,7 +5,9 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
+#include "client/batch_window.h"
 #include "client/budget.h"
 #include "client/node_chooser.h"
 #include "client/shedder.h"
@@ -72,7 +74,12 @@ class Balancer {
 
   // Where the calls that yield wait for one set of replicas.
   struct Gate {
+    bool admit(Instant now);
+    Error refusal(Instant waited_since) const;
+
     Throttle throttle;
+    // Only for the ingest nodes.
+    std::optional<BatchWindow> window;
     Shedder shedder;
     // Oldest first. Some may have ended.
     std::deque<CallPtr> waiting;

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/timers.h"
 #include "client/methods.h"
 #include "simulation/world/world.h"
 #include "support/views.h"
@@ -19,6 +20,8 @@ struct Node {
   Duration cost = 0ms;
   std::optional<Error> failure;
   Instant free_at;
+  // A call that takes longer costs as much, but fails, as a batch does that no majority has confirmed in time.
+  Duration patience = Duration::max();
   int calls = 0;
 };
 
@@ -39,7 +42,10 @@ class TroubledNodes : public testing::Test {
           ++node.calls;
           if (node.failure) return call.reply(tl::unexpected{*node.failure});
           node.free_at = std::max(node.free_at, world.now()) + node.cost;
-          machine.after(node.free_at - world.now(), [call] { call.reply(v1::MatrixResponse{}); });
+          const Duration wait = node.free_at - world.now();
+          machine.after(wait, [call, is_late = wait > node.patience] {
+            is_late ? call.reply(error(Code::kDeadlineExceeded, "not confirmed")) : call.reply(v1::MatrixResponse{});
+          });
         });
         return std::make_shared<int>();
       }));
@@ -67,6 +73,19 @@ class TroubledNodes : public testing::Test {
         for (int trip = 0; trip < trips_each_ms; ++trip) call(trips, true);
       });
     }
+  }
+  // Twenty batches a second.
+  void push_slowly(Tally& tally, Duration time) {
+    for (const Instant end = world.now() + time; world.now() < end; world.run_for(50ms)) {
+      client->program<Balancer>()->call(
+          Destination::ingest(), kMatrix, {}, Effort::push(client->now() + 10s),
+          [&tally](const auto& reply) { reply ? ++tally.answered : ++tally.failed[reply.error().code]; });
+    }
+  }
+  void freeze_while_pushing(Tally& tally, Duration time) {
+    for (Machine* machine : machines) machine->pause();
+    push_slowly(tally, time);
+    for (Machine* machine : machines) machine->resume();
   }
   void expect_full_service_within_a_deadline() {
     offer(kDeadline, 9);
@@ -174,6 +193,39 @@ TEST_F(TroubledNodes, BatchesThatTimeOutDoNotKeepTheIngestNodesOverloaded) {
   EXPECT_THAT(pushes.failed, testing::IsEmpty());
   EXPECT_NEAR(pushes.answered, 10'000, 500);
   EXPECT_LT(attempts() - attempts_before, 10'500);
+}
+
+TEST_F(TroubledNodes, AFreezeStartsNoCollapseWhereBatchesTakeHalfOfTheLinks) {
+  for (Node& node : nodes) node = {.cost = 75ms, .patience = 3s};
+  Tally pushes;
+  for (const Duration freeze : {5s, 10s, 35s}) {
+    push_slowly(pushes, 5s);
+    freeze_while_pushing(pushes, freeze);
+    push_slowly(pushes, timers::kRecoveredWithin);
+    pushes = {};
+    const int attempts_before = attempts();
+    push_slowly(pushes, 20s);
+    EXPECT_THAT(pushes.failed, testing::IsEmpty()) << to_seconds(freeze);
+    EXPECT_NEAR(attempts() - attempts_before, 400, 20) << to_seconds(freeze);
+  }
+}
+
+TEST_F(TroubledNodes, BatchesWaitOutAFreezeThatIsShorterThanTheirDeadline) {
+  for (Node& node : nodes) node.cost = 2ms;
+  Tally pushes;
+  push_slowly(pushes, 5s);
+  freeze_while_pushing(pushes, 8s);
+  push_slowly(pushes, 5s);
+  EXPECT_THAT(pushes.failed, testing::IsEmpty());
+  EXPECT_EQ(pushes.answered, 18 * 20);
+}
+
+// A load balancer tries another node after `unavailable`, but not after `resource_exhausted`.
+TEST_F(TroubledNodes, ASenderThatHearsNoIngestNodeDoesNotBlameTheLoad) {
+  Tally pushes;
+  freeze_while_pushing(pushes, 30s);
+  EXPECT_GT(pushes.failed[Code::kUnavailable], 300);
+  EXPECT_EQ(pushes.failed[Code::kResourceExhausted], 0);
 }
 
 TEST_F(TroubledNodes, NodesThatAreStartingGetLittleMoreThanTheLoadAndServeAtOnce) {
