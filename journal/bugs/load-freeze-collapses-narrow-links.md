@@ -1,6 +1,6 @@
 # Where pushes took half of the ingest nodes' links, a short freeze started a collapse that did not end
 
-Status: fixed. Found by a tester (a model) while freezing ingest nodes behind narrow links. It was in 0.5.0 too, and is the kind that
+Status: fixed, but for the case under "What is left". Found by a tester (a model) while freezing ingest nodes behind narrow links. It was in 0.5.0 too, and is the kind that
 [push-collapse.md](../push-collapse.md) describes.
 
 **Seen.** Gateways sent 20 batches a second of 60 kB to three query nodes, and never retried. Each ingest node's inbound link was held to
@@ -30,8 +30,10 @@ Each figure is one run with real processes under the load above, and says when t
 | The window and late hedges, with the old pages | | | 6 s; 16 s | |
 | All of it | None | 5 s | 4 s; 6 s | 12 s |
 
-**What is left.** Callers that push straight to the ingest nodes, each batch on a connection of its own, have no window. Those that waited
-out the whole freeze of 35 s brought 700 batches at once, and the last push failed after 19 s. That time grows with what such callers have queued.
+**What is left.** Callers that push straight to the ingest nodes, each batch on a connection of its own, have no window. If they wait
+out a long freeze, they bring all their batches at once. The last push failed 19 and 20 s after a freeze of 35 s, and 28 s after one of 55 s, which
+misses the promised 20 s. Through query nodes it was 17 s after 55 s. After such freezes some pushes still took 3 to 6 s when the watch ended, at 45 s.
+No fix was tried for this, and it has no test: the simulation has no links that messages share.
 
 **Tests.** `TroubledNodes.AFreezeStartsNoCollapseWhereBatchesTakeHalfOfTheLinks` and `StoreStory.ABacklogCrossesASlowLinkAboutOnce`.
 
