@@ -13,7 +13,8 @@ keeps only Monday.
 
 **Bugs of the fix.** Found by a tester (a model) while reading it. `sunrise-02:00` and `dawn-00:00` never held, as both
 ends lie in the morning. A span from an event of the sun to 03:00 or earlier now passes midnight. And of two nights in a
-row, each given by dates with times, the second cancelled the first from midnight on. The earlier hours are now kept.
+row, each given by dates with times, the second cancelled the first from midnight on. See
+[`use-dated-closures-cancel-each-other`](use-dated-closures-cancel-each-other.md).
 
 **Tests.** `OpeningHours.HoldAtTheTimesThatTheyName`, `TimedRules.OfSeveralNightsInARowAllHold`,
 `TimedRules.AreLimitedByThePartsThatCanBeRead`, `TimedRules.AreReadInTheirRarerSpellings`,

@@ -98,8 +98,8 @@ std::vector<std::string_view> clause_texts(std::string_view conditional) {
   std::vector<std::string_view> texts;
   for (const std::string_view part : split_outside_brackets(conditional, {";"})) {
     if (trimmed(part).empty()) continue;
-    const bool goes_on = !texts.empty() && (texts.back().find('@') == std::string_view::npos ||
-                                            map::OpeningHours::parse(part).has_value());
+    const bool goes_on =
+        !texts.empty() && (texts.back().find('@') == std::string_view::npos || read_hours(part).is_whole);
     if (goes_on) texts.back() = {texts.back().begin(), part.end()};
     if (!goes_on) texts.push_back(part);
   }

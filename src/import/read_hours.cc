@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <regex>
-#include <utility>
 #include <vector>
 
 #include "import/values.h"
@@ -17,23 +16,9 @@ constexpr size_t kLongestText = 1024;
 
 bool is_known(const std::string& hours) { return map::OpeningHours::parse(hours).has_value(); }
 
-// The same rule without seconds, and with times that belong to dates as exceptions on those days. Those must not
-// cancel an earlier rule of this kind that shares a day, so `edges` keeps the first and last days' hours to add again.
-std::string respelled(const std::string& rule, std::string& edges) {
+std::string without_seconds(const std::string& rule) {
   static const std::regex kSeconds{R"((\d:\d\d):\d\d)"};
-  static const std::string kMoment = R"(((?:\d{4} )?[A-Za-z]{3,} \d\d?|\d{4}-\d\d-\d\d)[ T](\d\d?:\d\d))";
-  static const std::regex kBetweenMoments{kMoment + " *- *" + kMoment};
-  if (is_known(rule)) return rule;
-  std::string text = std::regex_replace(rule, kSeconds, "$1");
-  std::smatch parts;
-  if (!std::regex_match(text, parts, kBetweenMoments)) return text;
-  const bool from_midnight = parts[2] == "00:00" || parts[2] == "0:00";
-  const std::string first_day = parts.format(parts[1] == parts[3] ? ", $1 $2-$4" : ", $1 $2-24:00");
-  const bool has_last_day = parts[1] != parts[3] && parts[4] != "00:00" && parts[4] != "0:00";
-  const std::string earlier =
-      std::exchange(edges, edges + first_day + (has_last_day ? parts.format(", $3 00:00-$4") : ""));
-  return parts.format("$1 - $3") + (from_midnight ? "" : parts.format("; $1 00:00-$2 off")) +
-         (parts[4] == "24:00" ? "" : parts.format("; $3 $4-24:00 off")) + earlier;
+  return is_known(rule) ? rule : std::regex_replace(rule, kSeconds, "$1");
 }
 
 }  // namespace
@@ -55,10 +40,9 @@ ReadHours read_hours(std::string_view text) {
   bool is_whole = true;
   bool is_bounded = true;
   bool ever_sure = false;
-  std::string edges;
   for (const std::string_view item : items_of(blanked)) {
     if (item.empty()) continue;
-    const std::string rule = respelled(std::string{item}, edges);
+    const std::string rule = without_seconds(std::string{item});
     const std::string plain = std::regex_replace(rule, kEmptyComment, "");
     const bool is_off = std::regex_search(std::regex_replace(std::string{item}, kEmptyComment, ""), kOff);
     const std::string widest = std::regex_replace(plain, kOpenEnd, kUntilMorning);

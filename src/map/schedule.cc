@@ -7,6 +7,7 @@
 #include <ranges>
 #include <span>
 #include <string>
+#include <tuple>
 
 #include "base/text.h"
 
@@ -38,6 +39,13 @@ std::vector<std::string> tokens_of(std::string_view text) {
     tokens.back() += static_cast<char>(std::tolower(static_cast<unsigned char>(text[at])));
   }
   return tokens;
+}
+
+// As yyyymmdd, or as mmdd if `like` has no year.
+int date_number(int64_t day, int like) {
+  const chrono::year_month_day civil{chrono::sys_days{chrono::days{day}}};
+  const auto of_year = static_cast<int>(unsigned{civil.month()} * kMonth + unsigned{civil.day()});
+  return like < kYear ? of_year : int{civil.year()} * kYear + of_year;
 }
 
 int iso_week(chrono::sys_days day) {
@@ -82,6 +90,41 @@ class OpeningHours::Parser {
 
   Rule rule() {
     const size_t start = at_;
+    Rule rule = starts_period() ? period() : days_and_times();
+    rule.off = take("off") || take("closed");
+    if (!rule.off) take("open");
+    require(at_ > start);
+    return rule;
+  }
+
+  bool starts_period() {
+    const std::pair before{at_, sound_};
+    const bool has_day = date().day != 0;
+    take("t");
+    const bool found = has_day && starts_number(0) && starts_time(0) && peek(3) == "-" && starts_date(4);
+    std::tie(at_, sound_) = before;
+    return found;
+  }
+
+  // One that ends on its first day, at an earlier hour, passes midnight as any span does.
+  Rule period() {
+    const auto [first, start] = date_and_time();
+    require(take("-"));
+    const auto [last, end] = date_and_time();
+    const Range days = range_of(first, last);
+    const bool passes_midnight = days.first == days.last && end < start;
+    return {.dates = {days}, .times = {{{start}, {end + (passes_midnight ? kDayMinutes : 0)}}}, .is_period = true};
+  }
+
+  std::pair<Date, int> date_and_time() {
+    const Date day = date();
+    require(day.day != 0);
+    take("t");
+    return {day, time(24)};
+  }
+
+  Rule days_and_times() {
+    const size_t start = at_;
     Rule rule;
     if (peek() == "24" && peek(1) == "/" && peek(2) == "7") at_ += 3;
     list(&Parser::starts_date, [&] { rule.dates.push_back(dates(rule.dates.empty() ? 0 : rule.dates.back().last)); });
@@ -91,9 +134,6 @@ class OpeningHours::Parser {
     list(&Parser::starts_weekday, [&] { add_weekdays(rule.weekdays); });
     if (at_ > start) take(":");
     list(&Parser::starts_time, [&] { rule.times.push_back(span()); });
-    rule.off = take("off") || take("closed");
-    if (!rule.off) take("open");
-    require(at_ > start);
     return rule;
   }
 
@@ -118,6 +158,10 @@ class OpeningHours::Parser {
     } else if (take("-")) {
       last = starts_date(0) ? date() : day_after(first, number(1, 31));
     }
+    return range_of(first, last);
+  }
+
+  Range range_of(Date first, Date last) {
     const int from = first.month * kMonth + first.day;
     const int to = (last.month != 0 ? last.month : 12) * kMonth + (last.day != 0 ? last.day : 31);
     if (first.year != 0 && last.year == 0) last.year = first.year + (to < from ? 1 : 0);
@@ -266,10 +310,7 @@ bool OpeningHours::Rule::has_day(int64_t day, Holidays holidays) const {
   const chrono::year_month_day civil{date};
   const auto of_month = static_cast<int>(unsigned{civil.day()});
   const auto days_left = static_cast<int>(unsigned{(civil.year() / civil.month() / chrono::last).day()}) - of_month;
-  const int of_year = static_cast<int>(unsigned{civil.month()}) * kMonth + of_month;
-  const auto is_date = [&](Range range) {
-    return range.contains(range.first < kYear ? of_year : int{civil.year()} * kYear + of_year);
-  };
+  const auto is_date = [&](Range range) { return range.contains(date_number(day, range.first)); };
   const auto is_week = [&](Range range) { return range.contains(iso_week(date)); };
   const auto is_weekday = [&](Weekdays some) {
     if (some.on_holidays && !is_among(holidays, date)) return false;
@@ -280,7 +321,12 @@ bool OpeningHours::Rule::has_day(int64_t day, Holidays holidays) const {
   return selects(dates, is_date) && selects(weeks, is_week) && selects(weekdays, is_weekday);
 }
 
-bool OpeningHours::Rule::has_minute(int minute, const SunTimes& sun) const {
+bool OpeningHours::Rule::has_minute(int64_t day, int minute, const SunTimes& sun) const {
+  if (is_period) {
+    const int date = date_number(day, dates[0].first);
+    return minute >= (date == dates[0].first ? times[0].start.minutes : 0) &&
+           minute < (date == dates[0].last ? times[0].end.minutes : kDayMinutes);
+  }
   const auto has_it = [&](Span span) { return span.start.on(sun) <= minute && minute < span.end.on(sun); };
   return times.empty() ? minute < kDayMinutes : std::ranges::any_of(times, has_it);
 }
@@ -292,21 +338,25 @@ bool OpeningHours::holds(LocalTime time, Holidays holidays) const {
   const auto minute = static_cast<int>(minutes.count() - day * kDayMinutes);
   // By the hours of today, and by those of yesterday that run past midnight.
   std::array<bool, 2> holds_by{std::ranges::all_of(rules_, &Rule::off), false};
+  bool is_in_period = false;
   for (const Rule& rule : rules_) {
     const bool replaces = !rule.adds && !(rule.dates.empty() && rule.weeks.empty() && rule.weekdays.empty());
     for (const int days_ago : {0, 1}) {
       if (!rule.has_day(day - days_ago, holidays)) continue;
-      const bool has_now = rule.has_minute(minute + days_ago * kDayMinutes, time.sun);
-      if (!rule.off) {
+      const bool has_now = rule.has_minute(day - days_ago, minute + days_ago * kDayMinutes, time.sun);
+      if (!rule.off && rule.is_period) {
+        is_in_period = is_in_period || has_now;
+      } else if (!rule.off) {
         holds_by[days_ago] = has_now || (holds_by[days_ago] && !replaces);
       } else if (has_now) {
         holds_by = {false, false};
+        is_in_period = false;
       } else if (rule.times.empty()) {
         holds_by[days_ago] = false;
       }
     }
   }
-  return holds_by[0] || holds_by[1];
+  return holds_by[0] || holds_by[1] || is_in_period;
 }
 
 std::optional<Schedule> Schedule::parse(std::string_view text) {

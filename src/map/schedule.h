@@ -19,7 +19,8 @@ struct LocalTime {
 
 // Such as "Mo-Fr 07:00-09:30,16:00-19:00; Aug off" or "2027 Mar 01-2027 Jun 30 22:00-06:00". It knows years, dates,
 // week numbers, weekdays (also as "Su[1]" or "Su[-1]") and times, also by the sun. No day is taken for a school holiday
-// (`SH`).
+// (`SH`). A rule may also be one period, such as "2027 Mar 01 22:00-2027 Mar 04 06:00". That replaces no other rule,
+// and only a later `off` takes from it.
 class OpeningHours {
  public:
   // Nothing if any of it is not understood, as "winter" or a comment.
@@ -55,13 +56,15 @@ class OpeningHours {
   };
   struct Rule {
     bool has_day(int64_t day, Holidays holidays) const;
-    bool has_minute(int minute, const SunTimes& sun) const;
+    bool has_minute(int64_t day, int minute, const SunTimes& sun) const;
 
     // An empty list stands for all.
     std::vector<Range> dates;  // As yyyymmdd, or as mmdd for every year.
     std::vector<Range> weeks;
     std::vector<Weekdays> weekdays;
     std::vector<Span> times;
+    // It has one range of dates and one span, which starts on the first date and ends on the last.
+    bool is_period = false;
     bool off = false;
     // It follows a comma, and so does not replace earlier rules for its days.
     bool adds = false;
