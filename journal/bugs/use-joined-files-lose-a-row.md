@@ -14,11 +14,16 @@ and than the known columns is bad. A row that runs on from a speed file's rate o
 with commas, so nothing can see it.
 
 A tester (a model) then found that a speed such as `30.0` took the next node as more decimals, and the closure was still
-lost. Such a row has a node for its rate and a number for its comment, and now fails the file. A probe file with no header
-whose very first line holds two rows still looks like one with more columns.
+lost. Such a row has a node for its rate and a number for its comment, and now fails the file.
+
+The same tester lost a row where the very first line of a probe file held two, which passed for one with more columns.
+A second time that is followed by two numbers now gives the row away. Beyond the known columns these may be true cells, so
+there the first line is bad only if the next is narrower, or if there is none. A header within the first line fails the file.
 
 **Tests.** `Overrides.RowsThatMatchNothingAreCountedWithTheirReason`, `Overrides.ARowThatRunsOnFromASpeedsDecimalsIsRefused`,
-`ProbeReader.RefusesTwoRowsOnOneLineWithoutAHeaderToo`.
+`ProbeReader.RefusesTwoRowsOnOneLineWithoutAHeaderToo`, `ProbeReader.RefusesTwoRowsOnTheFirstLine`,
+`ProbeReader.TakesFurtherColumnsWithATimeAndAPlaceForNoRow`.
 
 **Cost.** A file that used a huge speed to mean "as fast as can be" is refused. So is a true row that has decimals in
-its speed, a whole rate over 1,000 and a bare number as its comment.
+its speed, a whole rate over 1,000 and a bare number as its comment. In a probe file with no header whose further columns hold
+a time and two numbers, the first row waits for the second line, and is refused if it is the only one.

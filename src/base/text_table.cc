@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -15,6 +16,8 @@ namespace {
 // So that one stray quote cannot swallow an endless stream.
 constexpr size_t kMaxLinesInCell = 20;
 constexpr size_t kMaxTitleLines = 10;
+// That make a header, since one alone may be a value.
+constexpr size_t kFewestNames = 2;
 constexpr size_t kMaxBytesQuoted = 40;
 constexpr std::string_view kSeparators = "\t;|,";
 
@@ -126,12 +129,15 @@ void TextTable::take_header() {
 
 bool TextTable::next() {
   if (std::exchange(holds_first_row_, false)) {
-    cells_in_row_ = cells_in_first_row_ = cells_.size();
+    cells_in_row_ = cells_.size();
+    // Columns that are ignored may hold names, but hardly all. One name has run into the row's last cell.
+    refuse_header_within_row(std::max(kFewestNames, required_columns() - 1));
+    refuse_rows_run_together();
     return true;
   }
   while (read_row()) {
     if (is_blank()) continue;
-    if (names_required_columns(/*skips_ignored=*/false) && std::ranges::none_of(cells_, is_number)) {
+    if (required_columns_named(/*skips_ignored=*/false) >= kFewestNames && std::ranges::none_of(cells_, is_number)) {
       take_header();
       continue;
     }
@@ -139,33 +145,61 @@ bool TextTable::next() {
       fewest_cells_before_ = fewest_cells_before_ == 0 ? cells_in_row_ : std::min(fewest_cells_before_, cells_in_row_);
       cells_in_row_ = cells_.size();
     }
-    refuse_header_within_row();
+    refuse_header_within_row(kFewestNames);
     // A separator too many would shift the cells after it into other columns.
     while (cells_.size() > header_.size() && cells_.back().empty()) cells_.pop_back();
     if (!header_.empty() && cells_.size() > header_.size() && !is_rest_a_comment()) {
       malformed_ = fmt::format("{} cells, but the header has {}", cells_.size(), header_.size());
     }
-    // Two rows with no line end between them, as where files were joined.
-    if (header_.empty() && cells_.size() > std::max(columns_.size(), cells_in_first_row_) &&
-        !is_free_text(cells_.size() - 1)) {
-      malformed_ = fmt::format("{} cells, but the first row has {}", cells_.size(), cells_in_first_row_);
-    }
+    if (header_.empty()) refuse_rows_run_together();
     return true;
   }
   return false;
 }
 
-// Two names will do, since one alone may be a value.
-bool TextTable::names_required_columns(bool skips_ignored) const {
-  size_t first = kAbsent;
+// As where files were joined, and one had no last line end. The first sound row stands in for a header.
+void TextTable::refuse_rows_run_together() {
+  const bool is_first = cells_in_first_row_ == 0;
+  if (holds_second_row(columns_.size()) || (is_first && holds_second_row(cells_.size()) && is_next_row_narrower())) {
+    malformed_ = "another row starts within this one; is a line end missing?";
+  } else if (is_first) {
+    cells_in_first_row_ = cells_.size();
+  } else if (cells_.size() > std::max(columns_.size(), cells_in_first_row_) && !is_free_text(cells_.size() - 1)) {
+    malformed_ = fmt::format("{} cells, but the first row has {}", cells_.size(), cells_in_first_row_);
+  }
+}
+
+// Whether there is one whose telltale value comes before that place. Its first cell is joined to the first row's last.
+bool TextTable::holds_second_row(size_t before_place) const {
+  const auto telltale = std::ranges::find_if(columns_, &Column::is_telltale);
+  if (telltale == columns_.end()) return false;
+  const size_t own = telltale - columns_.begin();
+  const size_t required = required_columns();
+  for (size_t start = required - 1; start + required <= cells_.size() && start + own < before_place; ++start) {
+    const auto second = std::span{cells_}.subspan(start, required);
+    if (telltale->is_telltale(second[own]) && could_be_a_row({second.begin(), second.end()})) return true;
+  }
+  return false;
+}
+
+// True if there is none. It is left to be read.
+bool TextTable::is_next_row_narrower() {
+  std::vector<std::string> later_lines;
+  while (const std::optional<std::string_view> line = lines_.next()) {
+    if (!trimmed(later_lines.emplace_back(*line)).empty() || later_lines.size() == kMaxLinesInCell) break;
+  }
+  lines_.put_back(later_lines);
+  return later_lines.empty() || count_outside_quotes(later_lines.back(), separator_) + 1 < cells_.size();
+}
+
+size_t TextTable::required_columns_named(bool skips_ignored) const {
+  std::set<size_t> named;
   for (size_t place = 0; place < cells_.size(); ++place) {
     if (is_free_text(place) || is_number(cells_[place]) || (skips_ignored && is_ignored(place))) continue;
     const size_t column = column_named(cells_[place]);
-    if (column == kAbsent || !columns_[column].required) continue;
-    if (first != kAbsent && first != column) return true;
-    first = column;
+    if (column != kAbsent && columns_[column].required) named.insert(column);
   }
-  return false;
+  return named.size();
 }
 
 bool TextTable::is_ignored(size_t place) const {
@@ -173,8 +207,8 @@ bool TextTable::is_ignored(size_t place) const {
 }
 
 // Where a file with no last line end is joined to one with another header, the rows after it would be misread.
-void TextTable::refuse_header_within_row() const {
-  if (!names_required_columns(/*skips_ignored=*/true)) return;
+void TextTable::refuse_header_within_row(size_t fewest_names) const {
+  if (required_columns_named(/*skips_ignored=*/true) < fewest_names) return;
   const bool is_same = !header_.empty() && cells_.size() > header_.size() &&
                        std::equal(header_.rbegin(), header_.rend() - 1, cells_.rbegin());
   if (!is_same) throw Failure{fault("a header follows a row on the same line; put a line end between them").value()};

@@ -26,6 +26,8 @@ class TextTable {
     bool is_free_text = false;
     // Text that has no number here is not taken for a row, where it might be a comment.
     bool is_numeric = false;
+    // Knows a value that other columns hardly have. Further along a line, it gives away a second row.
+    bool (*is_telltale)(std::string_view cell) = nullptr;
   };
 
   // Without a header, `columns` are taken to come in this order, so the required ones must be first. Reads up to the
@@ -72,8 +74,11 @@ class TextTable {
   bool is_rest_a_comment() const;
   bool is_blank() const;
   size_t required_columns() const;
-  bool names_required_columns(bool skips_ignored) const;
-  void refuse_header_within_row() const;
+  size_t required_columns_named(bool skips_ignored) const;
+  void refuse_header_within_row(size_t fewest_names) const;
+  void refuse_rows_run_together();
+  bool holds_second_row(size_t before_place) const;
+  bool is_next_row_narrower();
   size_t column_named(std::string_view cell) const;
   void take_header();
 

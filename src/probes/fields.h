@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/text_table.h"
+#include "probes/timestamp.h"
 
 namespace kestrel::probes {
 
@@ -13,7 +14,8 @@ enum Field : uint8_t { kDriver, kTime, kLon, kLat, kHeading, kSpeed, kAccuracy, 
 // One for each Field, with the API's name first.
 inline std::vector<TextTable::Column> probe_columns() {
   return {{{"driver", "driver_id", "device", "device_id", "vehicle_id"}},
-          {{"unix_ms", "time", "timestamp"}},
+          {.names = {"unix_ms", "time", "timestamp"},
+           .is_telltale = [](std::string_view cell) { return parse_unix_ms(cell).has_value(); }},
           {.names = {"lon", "lng", "long", "longitude"}, .is_numeric = true},
           {.names = {"lat", "latitude"}, .is_numeric = true},
           {{"heading", "bearing", "course"}, false},

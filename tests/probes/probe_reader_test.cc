@@ -72,6 +72,25 @@ TEST(ProbeReader, RefusesTwoRowsOnOneLineWithoutAHeaderToo) {
   EXPECT_EQ(read(row + ",red\n" + row + ",blue,,\n"), std::vector(2, read(row).at(0)));
 }
 
+TEST(ProbeReader, RefusesTwoRowsOnTheFirstLine) {
+  const std::string start = "17,1800000000,1,2";
+  const std::string refusal = "another row starts within this one; is a line end missing?";
+  for (const char* rest : {"", ",90", ",90,10", ",90,10,4", ",90,10,4,car", ",90,10,4,", ",90,10,4,car,red"}) {
+    const std::string row = start + rest;
+    const std::string good = read(row).at(0);
+    EXPECT_EQ(read(row + row), std::vector{"p line 1: " + refusal}) << row;
+    EXPECT_EQ(read(fmt::format("{0}{0}\n\n{0}\n", row)), (std::vector{"p line 1: " + refusal, good})) << row;
+    EXPECT_TRUE(read(fmt::format("{0}{0}\n{0}\n{0}{0}\n", row)).at(2).starts_with("p line 3: ")) << row;
+  }
+  EXPECT_THROW(read(start + ",90,10,4,cardriver,time,lat,lon\n" + start), Failure);
+}
+
+TEST(ProbeReader, TakesFurtherColumnsWithATimeAndAPlaceForNoRow) {
+  const std::string row = "17,1800000000,1,2,90,10,4,car";
+  EXPECT_EQ(read(fmt::format("{0},1799999000,3,4\n{0},1799999000,3,4\n", row)), std::vector(2, read(row).at(0)));
+  EXPECT_EQ(read(row + ",1799999000,red,4\n"), read(row));
+}
+
 TEST(ProbeReader, TakesNoValueForAHeaderACommentOrARow) {
   for (const char* text : {
            "driver,time,lon,lat,role,source\na,1800000000,1,2,x,y\nb,1800000000,1,2,driver,device\n",
