@@ -20,7 +20,8 @@ enum class UnknownFields { kRefuse, kSkip };
 Result<> from_json(std::string_view json, google::protobuf::Message& message,
                    UnknownFields unknown = UnknownFields::kRefuse);
 
-// Appends `text` as a JSON string, with its quotes. If it is not UTF-8, bytes beyond ASCII become '?'.
+// Appends `text` as a JSON string, with its quotes and all control characters escaped. If it is not UTF-8, bytes beyond
+// ASCII become '?'.
 void append_json_string(std::string& out, std::string_view text);
 
 }  // namespace kestrel::net

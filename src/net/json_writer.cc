@@ -121,7 +121,10 @@ void append_json_string(std::string& out, std::string_view text) {
   for (const char c : text) {
     const auto byte = static_cast<uint8_t>(c);
     if (c == '"' || c == '\\') out += '\\';
-    if (byte < 0x20) {
+    // U+0080 to U+009F, which terminals obey too, are 0xC2 and their own number.
+    const bool is_high_control = byte >= 0x80 && byte < 0xA0 && out.back() == '\xC2';
+    if (is_high_control) out.pop_back();
+    if (byte < 0x20 || byte == 0x7F || is_high_control) {
       out += fmt::format("\\u{:04x}", byte);
     } else {
       out += byte < 0x80 || is_utf8 ? c : '?';

@@ -107,6 +107,13 @@ TEST(Json, NamesTheFieldThatIsWrong) {
   }
 }
 
+TEST(Json, SpellsOutEveryControlCharacter) {
+  const std::string text = "\x1b~\x7f\u0080\u009f\u00a0\u00c2\u0100\u20ac";
+  std::string json;
+  append_json_string(json, text);
+  EXPECT_EQ(json, "\"\\u001b~\\u007f\\u0080\\u009f\u00a0\u00c2\u0100\u20ac\"");
+}
+
 TEST(Json, WritesValidJsonForTextThatIsNotUtf8) {
   std::string json;
   append_json_string(json, "a\xff");
