@@ -8,6 +8,7 @@
 #include "net/json.h"
 #include "snapshot/overrides.h"
 #include "support/maps.h"
+#include "support/network_builder.h"
 #include "support/town.h"
 
 namespace kestrel::ingest {
@@ -157,6 +158,30 @@ TEST_F(Overrides, ARowThatRunsOnFromASpeedsDecimalsIsRefused) {
     EXPECT_THAT(refusal(speed_file(first + "1000000066,1000000068,0\n")), HasSubstr("is a line end missing?"));
   for (const char* row : {"65,66,30.5,2000\n", "65,66,30.5,2000,rain\n", "65,66,30.5,8,17\n", "65,66,30.5,x,17\n"})
     EXPECT_THAT(kmh(speed_file(row)), UnorderedElementsAre(Pair("AB", 30.5))) << row;
+}
+
+TEST(NodeFinder, TakesTheRoadThatCanBeDrivenFromTheOneNodeToTheOther) {
+  constexpr auto kOneWay = test::NetworkBuilder::Flow::kForward;
+  const auto at = [](double east, double north) { return Coordinate::from_degrees(10 + east / 1000, north / 1000); };
+  test::NetworkBuilder builder;
+  const JunctionId west = builder.add_junction(at(0, 0), 1);
+  const JunctionId east = builder.add_junction(at(2, 0), 2);
+  builder.add_road(east, west, kOneWay);
+  builder.add_road(west, east, kOneWay, {at(1, 1)});
+  builder.add_road(east, east, kOneWay, {at(3, 1), at(3, -1)});
+  const int64_t on_loop = builder.network().point_nodes.end()[-3] = 3;
+  const map::Map map = test::make_map(std::move(builder).finish());
+  const NodeFinder finder{map, std::vector<int64_t>{1, 2, on_loop}};
+  const auto ways = [&](int64_t from, int64_t to) {
+    std::vector<int64_t> found;
+    for (const Stretch& stretch : finder.between(from, to).value_or(std::vector<Stretch>{}))
+      found.push_back(map.road(stretch.along.road).osm_way);
+    return found;
+  };
+  EXPECT_THAT(ways(2, 1), UnorderedElementsAre(1));
+  EXPECT_THAT(ways(1, 2), UnorderedElementsAre(2));
+  EXPECT_THAT(ways(2, on_loop), UnorderedElementsAre(3));
+  EXPECT_THAT(ways(on_loop, 2), testing::IsEmpty());
 }
 
 TEST(SpeedFile, ARowForOnePieceOfABentRoadAddsThatPiecesTimeToEveryCopy) {

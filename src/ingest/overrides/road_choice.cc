@@ -152,9 +152,17 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const
   if (stretches.empty()) return no_match("no road joins the nodes without a junction between");
 
   const auto skips_points = [](const Stretch& stretch) { return stretch.last - stretch.first > 1; };
-  if (!std::ranges::all_of(stretches, skips_points)) std::erase_if(stretches, skips_points);
-  std::erase_if(stretches, [this](const Stretch& stretch) { return !drivable_[stretch.along.index()]; });
+  // Neighbours on a loop never mean the long way round it.
+  std::vector<RoadId> side_by_side;
+  for (const Stretch& stretch : stretches) {
+    if (!skips_points(stretch)) side_by_side.push_back(stretch.along.road);
+  }
+  std::erase_if(stretches, [&](const Stretch& stretch) {
+    return !drivable_[stretch.along.index()] ||
+           (skips_points(stretch) && std::ranges::count(side_by_side, stretch.along.road) > 0);
+  });
   if (stretches.empty()) return no_match("the road is one-way, the other way");
+  if (!std::ranges::all_of(stretches, skips_points)) std::erase_if(stretches, skips_points);
   return stretches;
 }
 

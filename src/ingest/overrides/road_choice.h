@@ -38,8 +38,8 @@ class NodeFinder {
  public:
   NodeFinder(const map::Map& map, std::span<const int64_t> nodes);
 
-  // Both nodes must have been given to the constructor. Where one road has them side by side, others that only share
-  // them do not count. An error's message is the bare reason, the same for any nodes.
+  // Both nodes must have been given to the constructor. Where one road leads straight from the one to the other, those
+  // that pass further nodes do not count. An error's message is the bare reason, the same for any nodes.
   Result<std::vector<Stretch>> between(int64_t from, int64_t to) const;
 
  private:
