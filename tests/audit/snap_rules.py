@@ -62,6 +62,12 @@ class Candidate(NamedTuple):
         return position.get("segment", 0) == self.segment and off_m <= self.doubt_along_m
 
 
+def arms_of(places, arms):
+    """Those by which the places' segments meet the junction."""
+    sides = {(each.segment, each.share > 0.5) for each in places}
+    return [arm for arm in arms if arm.is_first and (arm.segment, bool(arm.share)) in sides]
+
+
 def ways_out(arms, own, has_heading, as_near_m, hairpin_cosine):
     """The segments that a car can get onto within a junction, if it is on its `own` arms."""
     ways_in = {arm.segment: arm for arm in arms if arm.share and not arm.is_copy}
@@ -132,12 +138,30 @@ class Snap:
             arms = self._read(rows)
             slacks = [(JUNCTION_M - along_m, winner.doubt_along_m), (self._radius_m - arms[0].distance_m, DOUBT_M)]
             may_stay_on_road |= any(slack_m < doubt_m for slack_m, doubt_m in slacks)
-            if all(slack_m > -doubt_m for slack_m, doubt_m in slacks):
+            if all(slack_m > -doubt_m for slack_m, doubt_m in slacks) and not self._loses_tie(winner, arms):
                 for likely in self._likely_arms(arms):
                     for kept in [likely] if self.is_target else self._in_reach(likely, rows, winner):
                         yield list({arm.segment: arm for arm in sorted(kept, key=lambda arm: -arm.share)}.values())
         if may_stay_on_road:
             yield from self._outcomes_on_road(winner)
+
+    def ties_with(self, winner):
+        return [each for each in self.winners if abs(each.score_m - winner.score_m) < EXACT_TIE_M]
+
+    def _loses_tie(self, winner, arms):
+        """Whether a source at this junction must be on another road, however the thresholds in doubt turn out."""
+        if self.is_target:
+            return False
+        own = [rank for each in self.winners if each.road == winner.road for rank in self._ranks(each, arms)]
+        rivals = [list(self._ranks(each, arms)) for each in self.ties_with(winner) if each.road != winner.road]
+        return any(own and ranks and max(ranks) < min(own) for ranks in rivals)
+
+    def _ranks(self, winner, arms):
+        """Each rank that its road may have in a tie. The least wins: likely, then a way in, then the lowest segment."""
+        likely_m = min(arm.score_m for arm in arms) + LIKELY_ARM_M
+        for places, doubt_m in product(self._outcomes_on_road(winner), (-DOUBT_M, DOUBT_M)):
+            if own := arms_of(places, arms):
+                yield min((arm.score_m > likely_m + doubt_m, not arm.share, arm.segment) for arm in own)
 
     def _likely_arms(self, arms):
         least_m = min(arm.score_m for arm in arms)
@@ -152,13 +176,12 @@ class Snap:
             yield kept
 
     def _in_reach(self, likely, rows, winner):
-        """What a source keeps of a junction's likely arms. Of roads that tie, it is on one."""
+        """What a source keeps of a junction's likely arms, if it is on the winner's road."""
         arms, has_heading = [Candidate(*row) for row in rows], self.point.get("heading", -1) != -1
         same_road = [other for other in self.winners if other.road == winner.road]
         ties = [each for other in same_road for each in max(self._outcomes_on_road(other), key=len)]
         for places, doubt_m in product([*self._outcomes_on_road(winner), ties], (-DOUBT_M, DOUBT_M)):
-            sides = {(each.segment, each.share > 0.5) for each in places}
-            own = [arm for arm in arms if arm.is_first and (arm.segment, bool(arm.share)) in sides]
+            own = arms_of(places, arms)
             onto = ways_out(
                 arms, own, has_heading, winner.distance_m + AS_NEAR_M + doubt_m, HAIRPIN_COSINE + doubt_m / 100
             )
@@ -242,9 +265,8 @@ def points_get_all_their_positions(record, _):
         if snap.call.method == "Matrix" and snap.winners and len(snap.positions) < MOST_POSITIONS:
             has_all = False
             for winner in snap.winners:
-                ties = [each for each in snap.winners if abs(each.score_m - winner.score_m) < EXACT_TIE_M]
-                # At a junction, a source is on one of them.
-                ties = [winner] if not snap.is_target and snap.is_at_a_junction() else ties
+                # At a junction, only the road that wins the tie gives a source any outcome.
+                ties = [winner] if not snap.is_target and snap.is_at_a_junction() else snap.ties_with(winner)
                 roads = {each.road for each in ties}
                 has_all |= roads == {each.road for each in ties if snap.has_all_of(each)}
             yield case(has_all, snap.call.sent, *snap.evidence())

@@ -1,13 +1,13 @@
-"""`audit_snap` gives the scores of a map that is small enough to work out by hand."""
+"""`audit_snap` gives the scores of a map that is small enough to work out by hand, and the rules break ties."""
 
 import os
 import struct
 import tempfile
 import unittest
 
-from record import Call
+from record import Call, Record, Scores, Setup
 from resnap import score
-from snap_rules import Candidate
+from snap_rules import LAST_OFFSET, Candidate, points_get_all_their_positions, positions_are_on_a_road_that_scores_least
 
 UNITS_PER_M = 1e7 / 111_195
 AGAINST_POINTS, TUNNEL, BRIDGE, TINY_ISLAND = 1, 32, 64, 256
@@ -73,6 +73,40 @@ class SnapTest(unittest.TestCase):
             arm.segment: (arm.share, round(arm.score_m), round(arm.distance_m), round(arm.right_m)) for arm in arms
         }
         self.assertEqual(found, {0: (0, 0, 5, -4), 1: (1, 60, 5, 4)})
+
+
+def accepted_at_a_bollard(arms):
+    """The segments that the rules let a source have alone. An arm is a one-way road: (segment, leads in, penalty)."""
+    arms = [
+        Candidate(segment, segment, 0, False, False, 100, int(leads_in), penalty_m, 0, 0, original=segment)
+        for segment, leads_in, penalty_m in arms
+    ]
+    tied = [arm._replace(score_m=0, ends=((), arms) if arm.share else (arms, ())) for arm in arms]
+    # A way in has a turn that no other has, as onto a road that is too unlikely to be listed.
+    arms[:] = [arm._replace(turns=(100 + arm.segment,) * arm.share) for arm in arms]
+
+    def is_accepted(arm):
+        placed = {"positions": [{"segment": arm.segment, "offset": arm.share * LAST_OFFSET}]}
+        reply = {"sourcePositions": [placed], "targetPositions": []}
+        call = Call(0, "", "", "Matrix", {"sources": [{"lon": 0, "lat": 0}], "targets": []}, 0, 0, "ok", reply)
+        record = Record(Setup({}, 0), [call], [], [], [], [], scores=[Scores(0, False, [tied])])
+        rules = points_get_all_their_positions, positions_are_on_a_road_that_scores_least
+        (has_all,), (is_allowed,) = (list(rule(record, None)) for rule in rules)
+        return has_all.holds and is_allowed.holds
+
+    return [arm.segment for arm in arms if is_accepted(arm)]
+
+
+class TieTest(unittest.TestCase):
+    def test_a_source_is_on_a_likely_way_in_and_then_on_the_lowest_segment(self):
+        for arms, accepted in [
+            ([(1, False, 0), (2, True, 0)], [2]),
+            ([(3, True, 0), (2, True, 5)], [2]),
+            ([(1, True, 100), (2, True, 0)], [2]),
+            ([(1, True, 100), (2, False, 0), (3, False, 0)], [2]),
+        ]:
+            with self.subTest(arms=arms):
+                self.assertEqual(accepted_at_a_bollard(arms), accepted)
 
 
 if __name__ == "__main__":
