@@ -214,6 +214,19 @@ TEST_F(Placing, ABollardStopsDriversAndWaypointsButNoRider) {
   EXPECT_NEAR(traffic.metres({east_bank, at(496, 0)}), 650, 1);
 }
 
+TEST_F(Placing, NoRouteGoesOnFromAWaypointAtABollardOnAOneWayStreet) {
+  two_banks();
+  bollard = {500, 0};
+  way({{0, 0}, *bollard, {1000, 0}}, one_way);
+  Traffic traffic = closing({});
+  v1::Point stop = at(503, 0);
+  stop.set_radius_m(10);
+  // A rider is met on the near side, and a car that stands there is on the far side.
+  EXPECT_NEAR(traffic.metres({west_bank, stop}), 650, 1);
+  EXPECT_NEAR(traffic.metres({stop, east_bank}), 650, 1);
+  EXPECT_EQ(traffic.route({west_bank, stop, east_bank}).legs_size(), 0);
+}
+
 TEST_F(Placing, AWaypointAtAPrivateGateLeadsNobodyThroughTheEstate) {
   two_banks();
   gates = {{200, 0}, {800, 0}};
