@@ -1,7 +1,7 @@
 """The calls."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Sized
 from typing import Any
 
 import numpy as np
@@ -16,8 +16,8 @@ _WIRE_TYPES: dict[str, type] = {"driver": str, "unix_ms": int}
 
 
 def _points(name: str, points: npt.ArrayLike) -> list[Json]:
-    if isinstance(points, (list, tuple)) and {np.shape(point) for point in points} == {(2,), (3,)}:
-        points = [np.append(point, math.nan)[:3] for point in points]
+    if isinstance(points, (list, tuple)) and {isinstance(row, Sized) and len(row) for row in points} == {2, 3}:
+        points = [[*row, math.nan][:3] for row in points]
     rows = np.atleast_2d(np.asarray(points, dtype=np.float64))
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
         raise ValueError(f"{name} must be rows of (lon, lat) or (lon, lat, heading), not of shape {rows.shape}")
