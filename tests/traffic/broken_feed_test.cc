@@ -155,6 +155,25 @@ TEST(BrokenFeed, AJumpOfTheSendersClockMakesNoJam) {
   }
 }
 
+TEST(BrokenFeed, NorDoesAShortJumpOrOneWhileAnotherSenderIsHeard) {
+  double most_s = 0;
+  for (const Road& road : {kMotorway, kMain}) {
+    for (const int jump_s : {15, 30, 60, 200, 500}) {
+      for (const bool was_behind : {false, true}) {
+        for (const bool has_sensors : {false, true}) {
+          Street street{road};
+          street.drive_every(5, street.free_flow(), 0, 700, {.has_sensors = has_sensors});
+          for (auto& [at_s, fix] : street.uploads())
+            fix.unix_ms += int64_t{1000} * jump_s * ((at_s >= 400) - was_behind);
+          street.add({"LB", -600, {{0, 1400}}});
+          most_s = std::max(most_s, street.delays(380, 700).most_s);
+        }
+      }
+    }
+  }
+  test::expect_known_bug("traffic-clock-jump-still-makes-jams", most_s < 30);
+}
+
 TEST(BrokenFeed, AQueueOutlastsNewOwnersUnderFixesEveryHalfMinute) {
   Street street{kMain};
   const Speeds speeds = street.queue(900, 100, 0.5);
@@ -371,6 +390,27 @@ TEST(BrokenFeed, AQueueInATunnelShowsUntilItEnds) {
       EXPECT_LT(street.delays(1340, 1600).most_s, 40);
     }
   }
+}
+
+TEST(BrokenFeed, AQueueInATunnelShowsWhereProbesAreFew) {
+  double least_s = 1e9;
+  for (const int gap_s : {3, 10}) {
+    Street street{kMotorway};
+    // In another square, so that the region's feed is alive.
+    for (int second = 0; second < 900; second += 4)
+      street.upload({1, Scene::kStartUnixMs + second * 1000, Coordinate::from_degrees(20, 20)}, second);
+    const Speeds speeds = street.queue(900, 300, 1);
+    for (int car = 0; car < 5; ++car) {
+      const double start_s = 300 + gap_s * car;
+      const double enters_s = start_s + 800 / kMotorway.m_s();
+      const double leaves_s = start_s + 1400 / kMotorway.m_s() + street.true_delay_s(speeds, start_s);
+      street.drive(speeds, start_s, {.sent = [=](double second) {
+                     return second < enters_s || second > leaves_s ? std::optional{second} : std::nullopt;
+                   }});
+    }
+    least_s = std::min(least_s, street.delays(690, 720).least_s);
+  }
+  test::expect_known_bug("traffic-tunnel-queue-taken-for-feed-gap", least_s > 150);
 }
 
 TEST(BrokenFeed, ABlockedTunnelShows) {

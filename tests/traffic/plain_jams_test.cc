@@ -206,6 +206,29 @@ TEST(PlainJams, AQueueThatOthersOftenGetByLasts) {
   test::expect_known_bug("traffic-rare-passer-erases-queue", street.delays(420, 1200).least_s > 100);
 }
 
+double most_delay_beside_kerb_lane_s(double length_m, int passer_gap_s) {
+  Street street{kMain};
+  street.drive_every(15, street.queue(1050, length_m, 0.6), 0, 1200);
+  street.drive_every(passer_gap_s, street.free_flow(), 0, 1200);
+  return street.delays(420, 1200).most_s;
+}
+
+TEST(PlainJams, AShortKerbLaneThatCreepsLeavesItsRoadFree) {
+  test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_delay_beside_kerb_lane_s(60, 60) < 40);
+}
+
+TEST(PlainJams, AndSoDoesOneThatIsSeldomPassed) {
+  test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_delay_beside_kerb_lane_s(100, 90) < 40);
+}
+
+TEST(PlainJams, AQueueInALongSideLaneLeavesItsRoadFree) {
+  Street street{kMain};
+  const Car taxi{.north_m = [](double at_m) { return -std::clamp(std::min(at_m - 770, 1260 - at_m), 0.0, 30.0); }};
+  street.drive_every(20, street.queue(1100, 100, 0.5), 0, 1200, taxi);
+  street.drive_every(120, street.free_flow(), 0, 1200);
+  test::expect_known_bug("traffic-kerb-lane-jams-free-road", street.delays(420, 1200).most_s < 30);
+}
+
 TEST(PlainJams, ASlowQueueInWhichEveryCarIsAProbeLasts) {
   for (const Road& road : {kMotorway, kTrunk, kMain}) {
     Street street{road};

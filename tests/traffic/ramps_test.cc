@@ -74,5 +74,76 @@ TEST(Ramps, AQueueOnTheMotorwayShowsBesideThem) {
   }
 }
 
+// Its ramp leaves at B and joins again at C, and is made for lower speeds than its cars drive.
+class Bypassed : public Scene {
+ public:
+  Bypassed(double apart_m, double error_m)
+      : Scene(kDrawing, {.column_m = 100, .row_m = apart_m / 2, .kmh = 100, .edit = edit}), error_m_(error_m) {}
+
+  void add_flow(const std::string& route, int from_s, int until_s, int gap_s, double m_s) {
+    add_stream({route, static_cast<double>(from_s), {{m_s}}, 4, error_m_}, (until_s - from_s) / gap_s, gap_s);
+  }
+  // They stop on the motorway from 240 s on.
+  void add_standing(int cars) {
+    for (int car = 0; car < cars; ++car) add({"ABCD", 200.0 + 5 * car, {{25, 46 - 0.8 * car}, {0, 700}}, 4, error_m_});
+  }
+  // Of the estimates between two times, the share that give the motorway over a minute of delay.
+  double share_jammed(int from_s, int until_s) {
+    double jammed = 0;
+    for (int second = from_s; second < until_s; second += 5) {
+      run_until(second);
+      jammed += 800 * 3.6 / kmh("BC") > 29 + 60 ? 1 : 0;
+    }
+    return jammed * 5 / (until_s - from_s);
+  }
+
+ private:
+  static constexpr std::string_view kDrawing = R"(
+    A>>>>>B>>>>>>>C>>>>D
+           \     /
+            E>>>F)";
+
+  static void edit(std::string_view name, map::Segment& segment) {
+    segment.road_class = map::RoadClass::kMotorway;
+    if (name.find_first_of("EF") == std::string_view::npos) return;
+    segment.flags |= map::Segment::kLink;
+    segment.free_flow = map::Speed::from_kmh(45);
+  }
+
+  double error_m_;
+};
+
+constexpr std::array<std::pair<double, double>, 6> kApartAndErrorM{
+    {{7, 3}, {10, 4}, {10, 9}, {14, 4}, {14, 6}, {20, 6}}};
+
+TEST(Ramps, AFreeRampHidesNoStandstillOnItsMotorway) {
+  double least_share = 1;
+  for (const auto& [apart_m, error_m] : kApartAndErrorM) {
+    for (const int gap_s : {10, 30}) {
+      Bypassed road{apart_m, error_m};
+      road.add_flow("ABCD", 0, 200, 10, 27);
+      road.add_flow("ABEFCD", 0, 900, gap_s, 20);
+      road.add_standing(12);
+      least_share = std::min(least_share, road.share_jammed(360, 900));
+    }
+  }
+  test::expect_known_bug("traffic-free-ramp-hides-motorway-standstill", least_share == 1);
+}
+
+TEST(Ramps, CarsOnTheShoulderBesideOneAreNoJam) {
+  for (const auto& [apart_m, error_m] : kApartAndErrorM) {
+    for (const int cars : {2, 4}) {
+      for (const bool is_ramp_used : {false, true}) {
+        Bypassed road{apart_m, error_m};
+        road.add_flow("ABCD", 0, 900, 10, 27);
+        if (is_ramp_used) road.add_flow("ABEFCD", 0, 900, 20, 20);
+        road.add_standing(cars);
+        EXPECT_EQ(road.share_jammed(360, 900), 0)
+            << apart_m << " m apart, error " << error_m << " m, " << cars << " cars, ramp used " << is_ramp_used;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::traffic

@@ -1,0 +1,11 @@
+# A queue in a tunnel did not show where probes were few
+
+Status: open. Found by a tester (a model) while trying to break [the fix for clock jumps](traffic-clock-jump-makes-jams.md),
+which caused it. No release had it.
+
+**How it showed.** Five probes lost 385 s each in a tunnel, and answers gave 0 s. So they did for a lasting queue of 185 s
+with a probe every 120 to 190 s.
+
+**Cause.** When the only probes near were in the tunnel, the silence at its mouths passed for a gap in the whole feed.
+
+**Test.** `BrokenFeed.AQueueInATunnelShowsWhereProbesAreFew`.
