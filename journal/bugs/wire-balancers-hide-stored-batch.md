@@ -1,17 +1,28 @@
-# Behind the shipped balancers, a stored batch can be reported as refused
+# Behind the shipped balancers, a stored batch was reported as refused
 
-Status: open. Found by a tester (a model) while trying to break [the fix for lost pushes](wire-balancers-lose-pushes.md).
+Status: fixed. Found by a tester (a model) while trying to break [the fix for lost pushes](wire-balancers-lose-pushes.md).
 
 **Seen.** The ingest nodes were cut from each other, and a push was sent at once. HAProxy and nginx gave 503 `unavailable`
 after 28 s. After the heal, the batch's jam showed. A query node itself gave 504 "may or may not be stored", and so did
-HAProxy before that fix. Nothing is lost, and sending the batch again is harmless.
+HAProxy before that fix. Nothing was lost, and sending the batch again is harmless.
 
 **Cause.** Both repeat a push after a 504, and pass on only the last reply. Nodes and client libraries
-[remember the earlier one](store-refused-batch-is-stored.md).
+[remember the earlier one](store-refused-batch-is-stored.md). A try whose connection broke had always been hidden in the
+same way, also over gRPC.
 
-**Not tried.** HAProxy 2.6 could turn every refusal after a retry into a 504, but pushes would then never get `unavailable`
-in an outage. nginx can change a status only by dropping the node's reply. If query nodes passed pushes round a cut
-themselves, neither would have to repeat a 504.
+**Fix.** Both replace such a refusal by `deadline_exceeded`, unless it is a 400, which every node would give. Over HTTP their
+own 502 becomes a 504. The tries are as before, and a node's reply to a first try is untouched.
 
-**Test.** `test_a_later_refusal_does_not_hide_that_a_batch_may_be_stored` in `tests/end_to_end/balancers_test.py` is expected
-to fail.
+HAProxy knows only how often it has tried. nginx knows each try's status, but can replace a status only always or never. So it
+passes a push to itself, and the inner pass asks the outer one for the other reply with `X-Accel-Redirect`.
+
+**Failed attempt.** Rewriting `grpc-status` in nginx with `add_trailer` broke every gRPC error, as these have no trailers.
+
+**Tests.** `tests/end_to_end/balancer_refusals_test.py`, and `test_a_later_refusal_does_not_hide_that_a_batch_may_be_stored` in
+`balancers_test.py`.
+
+**Cost.** Behind HAProxy, an outage of the ingest nodes gives pushes 504 where it gave 503, with the node's reason in the
+message. A 429 to a repeated push can become a 504 with no `Retry-After`. nginx takes two more ports on 127.0.0.1, and
+handles each push twice. That was not timed.
+
+**Limit.** gRPC libraries read a balancer's own HTTP error as `UNAVAILABLE`, as they do any broken call.

@@ -67,7 +67,7 @@ class Tries(unittest.TestCase):
                 with contextlib.ExitStack() as stack:
                     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
                     port, tries = free_ports(), threading.Semaphore(0)
-                    ports = range(port + 2, port + 5)
+                    ports = range(port + 4, port + 7)
                     for node_port in ports[nodes_down:]:
                         node = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", node_port), MuteNode))
                         node.tries, node.hangs_up, node.daemon_threads = tries, hangs_up, True

@@ -135,7 +135,7 @@ class Balancers(unittest.TestCase):
             self.addCleanup(self.cluster.links.mend, links)
 
     def test_nodes_restart_in_turn_even_behind_stock_checks(self):
-        stock = self.start(start_haproxy, self.port + 3, self.direct, STOCK_HAPROXY)[:1]
+        stock = self.start(start_haproxy, self.port + 5, self.direct, STOCK_HAPROXY)[:1]
         with self.calls(self.start_both(self.direct) + stock):
             for name in self.queries:
                 self.cluster.stop([name], signal.SIGTERM)
@@ -262,8 +262,8 @@ class Balancers(unittest.TestCase):
         *balanced, direct = [connection.getresponse().status for connection in sent]
         self.assertLessEqual({*balanced, direct}, {503, 504})
         # If the last was stored before its node noticed the cut, so were the others.
-        right = direct == 503 or set(balanced) == {504}
-        expect_known_bug("wire-balancers-hide-stored-batch", right, always_shows=False)
+        if direct == 504:
+            self.assertEqual(balanced, [504, 504])
 
     def test_calls_with_a_floor_pass_when_no_node_is_ready(self):
         urls = [url for via, url in self.start_both(self.direct) if via == "http"]

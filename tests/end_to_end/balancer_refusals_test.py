@@ -1,0 +1,196 @@
+"""Behind the shipped settings, a push is called refused only if no try may have stored it. Nodes follow a script."""
+
+import contextlib
+import http.client
+import http.server
+import json
+import select
+import socket
+import socketserver
+import tempfile
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import grpc
+from balancers import DEPLOY, start_haproxy, start_nginx
+from harness import KESTREL, PATIENCE_S, free_ports, get, stop, wait_for
+
+PUSH = "/kestrel.v1.Kestrel/PushProbes"
+HANG_UP = None
+CODES = {
+    200: "",
+    400: "invalid_argument",
+    429: "resource_exhausted",
+    500: "internal",
+    503: "unavailable",
+    504: "deadline_exceeded",
+}
+REASON = 'the node\'s "reason"'
+BALANCERS = (start_haproxy, start_nginx)
+
+
+class Node(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.reply(200)
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        if (status := self.server.next_step()) is not HANG_UP:
+            self.reply(status)
+
+    def reply(self, status):
+        body = json.dumps({"code": CODES[status], "message": REASON}).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", len(body))
+        if status == 429:
+            self.send_header("Retry-After", 7)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def handle(self):
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
+    def log_message(self, *_):
+        pass
+
+
+class Relay(socketserver.ThreadingTCPServer):
+    """Stands before a gRPC server, which can neither pass a check over HTTP/1.1 nor hang up."""
+
+    allow_reuse_address = daemon_threads = True
+
+    def __init__(self, port, node_port):
+        super().__init__(("127.0.0.1", port), None)
+        self.node_port, self.callers = node_port, []
+
+    def finish_request(self, caller, _):
+        with contextlib.suppress(OSError):
+            first = caller.recv(65536)
+            if first.startswith(b"GET"):
+                return caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            self.callers.append(caller)
+            with socket.create_connection(("127.0.0.1", self.node_port)) as node:
+                node.sendall(first)
+                while data := (ready := select.select([caller, node], [], [])[0][0]).recv(65536):
+                    (node if ready is caller else caller).sendall(data)
+
+    def hang_up(self):
+        for caller in self.callers:
+            with contextlib.suppress(OSError):
+                caller.shutdown(socket.SHUT_RDWR)
+
+
+class Refusals(unittest.TestCase):
+    def setUp(self):
+        self.port = free_ports()
+        self.nodes = range(self.port + 4, self.port + 7)
+        self.script = []
+
+    def next_step(self):
+        """The last step is repeated."""
+        return self.script.pop(0) if len(self.script) > 1 else self.script[0]
+
+    def start_http_nodes(self, ports):
+        for port in ports:
+            node = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", port), Node))
+            node.next_step = self.next_step
+            threading.Thread(target=node.serve_forever, args=[0.02]).start()
+            self.addCleanup(node.shutdown)
+
+    @contextlib.contextmanager
+    def balancer(self, start, haproxy_setting_to_drop):
+        shipped = (DEPLOY / "haproxy/haproxy.cfg").read_text()
+        settings = [shipped.replace(haproxy_setting_to_drop, "")] if start is start_haproxy else []
+        addresses = [f"127.0.0.1:{port}" for port in self.nodes]
+        with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+            process, urls = start(Path(KESTREL).parent, Path(folder), self.port, addresses, *settings)
+            try:
+                wait_for("the balancer", lambda: process.poll() is not None or get(urls["http"] + "/ready")[0])
+                yield urls
+            finally:
+                stop(process)
+
+    def push(self, start, script, size=10):
+        """Gives the status, Retry-After and the body."""
+        self.script = list(script)
+        with self.balancer(start, "default-server proto h2") as urls:
+            address = urlsplit(urls["http"]).netloc
+            with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
+                connection.request("POST", PUSH, b" " * size)
+                reply = connection.getresponse()
+                return reply.status, reply.getheader("Retry-After"), reply.read()
+
+    def test_a_refusal_does_not_hide_an_earlier_try(self):
+        self.start_http_nodes(self.nodes)
+        for start in BALANCERS:
+            for script in ([504, 503], [504, 429], [503, 504, 503], [504, 500], [HANG_UP, 503], [HANG_UP, 429]):
+                with self.subTest(start=start.__name__, script=script):
+                    status, _, body = self.push(start, script)
+                    self.assertEqual((status, json.loads(body)["code"]), (504, "deadline_exceeded"))
+                    self.assertIn("may or may not", json.loads(body)["message"])
+
+    def test_haproxy_passes_on_the_last_reason(self):
+        self.start_http_nodes(self.nodes)
+        self.assertIn(REASON, json.loads(self.push(start_haproxy, [503])[2])["message"])
+
+    def test_a_push_that_was_broken_off_is_not_called_refused(self):
+        self.start_http_nodes(self.nodes)
+        for start in BALANCERS:
+            for size in (10, 200_000):
+                with self.subTest(start=start.__name__, size=size):
+                    self.assertEqual(self.push(start, [HANG_UP], size)[0], 504)
+
+    def test_other_replies_pass_unchanged(self):
+        self.start_http_nodes(self.nodes)
+        for start in BALANCERS:
+            for script in ([200], [429], [500], [504], [504, 200], [504, 503, 200], [504, 400]):
+                with self.subTest(start=start.__name__, script=script):
+                    status, retry_after, body = self.push(start, script)
+                    self.assertEqual((status, retry_after), (script[-1], "7" if script == [429] else None))
+                    self.assertEqual(json.loads(body), {"code": CODES[status], "message": REASON})
+
+    def test_nginx_keeps_a_refusal_if_no_try_may_have_stored_the_batch(self):
+        self.start_http_nodes(self.nodes[2:])
+        self.assertEqual(self.push(start_nginx, [429])[:2], (429, "7"))
+        self.start_http_nodes(self.nodes[:2])
+        self.assertEqual(self.push(start_nginx, [503])[0], 503)
+
+    def start_grpc_node(self, port):
+        def push(_, context):
+            step = self.next_step()
+            if step is HANG_UP:
+                relay.hang_up()
+            elif step != grpc.StatusCode.OK:
+                context.abort(step, REASON)
+            return b"receipt"
+
+        methods = {"PushProbes": grpc.unary_unary_rpc_method_handler(push)}
+        node = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("kestrel.v1.Kestrel", methods)])
+        relay = self.enterContext(Relay(port, node.add_insecure_port("127.0.0.1:0")))
+        threading.Thread(target=relay.serve_forever, args=[0.02]).start()
+        self.addCleanup(relay.shutdown)
+        node.start()
+        self.addCleanup(node.stop, None)
+
+    def test_grpc_callers_are_told_the_same(self):
+        for port in self.nodes:
+            self.start_grpc_node(port)
+        code = grpc.StatusCode
+        cases = [([each], each) for each in (code.OK, code.UNAVAILABLE, code.RESOURCE_EXHAUSTED)]
+        cases += [([HANG_UP, each], each) for each in (code.OK, code.INVALID_ARGUMENT)]
+        cases += [([HANG_UP, each], code.DEADLINE_EXCEEDED) for each in (code.UNAVAILABLE, code.RESOURCE_EXHAUSTED)]
+        for start in BALANCERS:
+            for script, expected in cases:
+                with self.subTest(start=start.__name__, script=script), self.balancer(start, "") as urls:
+                    self.script = list(script)
+                    with grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
+                        call = channel.unary_unary(PUSH).future(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
+                        self.assertEqual(call.code(), expected, call.details())
+
+
+if __name__ == "__main__":
+    unittest.main()
