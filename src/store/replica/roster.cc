@@ -13,6 +13,11 @@ bool is_copied(const pb::Roster& stored, const Disk::Opened& opened) {
   return epoch_at(opened.placed_unix_ms) > progress_in(stored, member_at(stored.url())).epoch;
 }
 
+Progress trusted_part_of(const pb::Progress& entry) {
+  const pb::Progress& part = entry.has_while_trusted() ? entry.while_trusted() : entry;
+  return {part.epoch(), part.sequence()};
+}
+
 }  // namespace
 
 Progress progress_in(const pb::Roster& roster, MemberId member) {
@@ -68,6 +73,10 @@ void Roster::describe(pb::Roster& roster) const {
     described.set_member(member.value);
     described.set_epoch(progress.epoch);
     described.set_sequence(progress.sequence);
+    if (const Progress trusted = seen_trusted(member); trusted != progress) {
+      described.mutable_while_trusted()->set_epoch(trusted.epoch);
+      described.mutable_while_trusted()->set_sequence(trusted.sequence);
+    }
     if (starts_.contains(member)) *described.mutable_starts() = starts_.at(member);
   }
   for (const auto& [writer, cutoff] : cutoffs_) {
@@ -82,6 +91,12 @@ Progress Roster::seen(MemberId member) const {
   const auto found = seen_.find(member);
   if (found == seen_.end()) return {};
   return member == self_.id ? Progress{found->second.epoch, storage_.sequence()} : found->second;
+}
+
+Progress Roster::seen_trusted(MemberId member) const {
+  if (member == self_.id) return trusted_ ? seen(member) : Progress{};
+  const auto found = seen_trusted_.find(member);
+  return found == seen_trusted_.end() ? Progress{} : found->second;
 }
 
 Cutoff Roster::cutoff(MemberId writer) const {
@@ -173,10 +188,16 @@ void Roster::merge(const pb::Roster& other) {
   for (const pb::Progress& entry : other.seen()) {
     const MemberId member{entry.member()};
     const Progress theirs{entry.epoch(), entry.sequence()};
-    if (member == self_.id || theirs <= seen(member)) continue;
+    if (member == self_.id) continue;
+    if (const Progress trusted = trusted_part_of(entry); trusted > seen_trusted(member)) {
+      must_save |= trusted.epoch > seen_trusted(member).epoch;
+      has_unsaved_sequences_ = true;
+      look_for_fork(entry);
+      seen_trusted_[member] = trusted;
+    }
+    if (theirs <= seen(member)) continue;
     must_save |= theirs.epoch > seen(member).epoch;
     has_unsaved_sequences_ = true;
-    look_for_fork(entry);
     seen_[member] = theirs;
     starts_[member] = entry.starts();
   }
@@ -196,6 +217,7 @@ void Roster::adopt(const pb::Roster& roster) {
   highest_ballot_ = roster.highest_ballot();
   for (const pb::Progress& entry : roster.seen()) {
     seen_[MemberId{entry.member()}] = {entry.epoch(), entry.sequence()};
+    seen_trusted_[MemberId{entry.member()}] = trusted_part_of(entry);
     starts_[MemberId{entry.member()}] = entry.starts();
   }
   merge_cutoffs(roster);
@@ -203,7 +225,7 @@ void Roster::adopt(const pb::Roster& roster) {
 
 void Roster::look_for_fork(const pb::Progress& theirs) {
   const MemberId member{theirs.member()};
-  const Progress remembered = seen(member);
+  const Progress remembered = seen_trusted(member);
   const auto fork = std::ranges::find_if(theirs.starts(), [&](const pb::Start& start) {
     return start.epoch() > remembered.epoch && start.has_from_epoch() &&
            Progress{start.from_epoch(), start.from_sequence()} < remembered;

@@ -90,6 +90,7 @@ class Roster {
 
  private:
   void adopt(const pb::Roster& roster);
+  Progress seen_trusted(MemberId member) const;
   void look_for_fork(const pb::Progress& theirs);
   // True if one was news.
   bool merge_cutoffs(const pb::Roster& other);
@@ -106,6 +107,8 @@ class Roster {
   Membership membership_;
   uint64_t highest_ballot_ = 0;
   std::map<MemberId, Progress> seen_;
+  // A node confirms nothing while it rebuilds, so only this progress can be lost in a fork.
+  std::map<MemberId, Progress> seen_trusted_;
   std::map<MemberId, google::protobuf::RepeatedPtrField<pb::Start>> starts_;
   std::map<MemberId, uint64_t> forks_;
   std::map<MemberId, Cutoff> cutoffs_;

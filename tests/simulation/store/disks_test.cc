@@ -3,7 +3,6 @@
 #include "store/admin.h"
 #include "store/cluster_finder.h"
 #include "store/replica/storage.h"
-#include "support/known_bug.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -219,7 +218,27 @@ TEST_F(DiskStory, ACopyThatStartsWithItsClockBehindIsNoFork) {
   machine(kA).start();
   ASSERT_TRUE(comes_to_serve(kB) && comes_to_serve(kC));
   EXPECT_TRUE(cluster_->disk_holds(kB, receipt) && cluster_->disk_holds(kC, receipt));
-  test::expect_known_bug("store-false-report-of-a-fork", status(kC)->fork_warning.empty());
+  EXPECT_EQ(status(kC)->fork_warning, "");
+}
+
+TEST_F(DiskStory, AForkIsNoticedThoughARebuildWasBegunBeforeIt) {
+  fork([&] {
+    ASSERT_TRUE(commit(seal(1)));
+    append(kB);
+    wait(1s);
+    FaultyDisk::Contents damaged = disk(kB);
+    damaged.lost_writes = true;
+    cluster_->replace_disk(kB, damaged);
+    machine(kB).start();
+    wait(5s);
+    ASSERT_FALSE(counts(kB));
+    machine(kA).cut_power();
+    machine(kA).start();
+  });
+  machine(kA).start();
+  wait(5s);
+  EXPECT_NE(status(kA)->fork_warning, "");
+  EXPECT_TRUE(status(kA)->left_behind);
 }
 
 TEST_F(DiskStory, AFolderOfAnEarlierReleaseWaitsOnlyIfItIsACopy) {
