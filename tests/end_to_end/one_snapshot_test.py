@@ -188,6 +188,37 @@ class OneSnapshotTest(unittest.TestCase):
                 status, reply = self.call(name, "CheckReceipt", receipt)
                 self.assertEqual(status, 503, reply)
 
+    def test_an_ingest_node_that_hears_no_query_node_lists_what_answers_use(self):
+        def in_effect(name):
+            """None if it gives no list."""
+            status, reply = self.call(name, "ListOverrides", {})
+            self.assertIn(status, (200, 503), reply)
+            return [each.get("inEffect", False) for each in reply.get("overrides", [])] if status == 200 else None
+
+        def check_list(expected):
+            lists = []
+            wait_for("a list", lambda: lists.append(in_effect(self.ingest[2])) or lists[-1] is not None)
+            self.assertEqual(lists[-1], expected)
+
+        slow = {"name": "works", "durationS": 600, "speedKmh": 20, "roads": {"points": self.middles[:1]}}
+        self.assertEqual(self.call(self.ingest[0], "SetOverride", slow)[0], 200)
+        self.addCleanup(self.call, self.ingest[0], "RemoveOverride", {"name": "works"})
+        wait_for("the override", lambda: in_effect(self.ingest[0]) == [True])
+        with self.cut(self.ingest[2:], self.queries):
+            self.wait_for_switches(self.queries[0], 3)
+            check_list([True])
+            self.cluster.stop(self.ingest[2:])
+            self.cluster.start(self.ingest[2:])
+            wait_for("its return", lambda: self.cluster.is_ready(self.ingest[2]))
+            check_list([True])
+        # No switch can follow, so answers go on using it.
+        with self.cut(self.ingest, self.queries):
+            time.sleep(4)
+            self.assertEqual(self.call(self.ingest[0], "RemoveOverride", {"name": "works"})[0], 200)
+            time.sleep(3)
+            check_list([True])
+        wait_for("the removal", lambda: in_effect(self.ingest[2]) == [])
+
     def test_a_floor_is_met_on_every_node_though_some_are_slower_to_stage(self):
         """Under load one node can be two snapshots ahead of another, and it does not hold every region."""
         floors, refusals, until = {1}, [], time.monotonic() + 25

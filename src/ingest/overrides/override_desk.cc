@@ -138,18 +138,24 @@ net::Task<Result<v1::RemoveOverrideResponse>> OverrideDesk::remove(const v1::Rem
   co_return reply;
 }
 
-// A node that has been away hears no query node at first, and so takes no snapshot to be in service.
+// A node that has been away hears no query node at first, and may have missed a switch until it has listened a while.
 net::Task<Result<v1::ListOverridesResponse>> OverrideDesk::list() {
+  bool was_always_sure = true;
   for (const Instant until = scope_.now() + kListPatience;; co_await scope_.sleep(kPeersPause)) {
     const snapshot::Switcher::Status service = switcher_.status();
     const snapshot::SnapshotPtr known = bulletin_.newest();
     if (!known) co_return error(Code::kUnavailable, "this node has no snapshot yet");
-    const bool is_last_try = scope_.now() >= until;
-    if (scope_.now() < service.sure_until && (service.in_service || is_last_try)) {
-      co_return snapshot::list_overrides(*known, service.in_service.get());
-    }
-    if (is_last_try)
+    const bool is_sure = scope_.now() < service.sure_until;
+    was_always_sure &= is_sure;
+    if (is_sure && service.in_service) co_return snapshot::list_overrides(*known, service.in_service.get());
+    if (scope_.now() < until) continue;
+    if (!is_sure) {
       co_return error(Code::kUnavailable, "this node does not hear most ingest nodes, so its list may be old");
+    }
+    if (!service.in_use || (*service.in_use && !was_always_sure)) {
+      co_return error(Code::kUnavailable, "this node cannot tell which overrides the query nodes use");
+    }
+    co_return snapshot::list_overrides(*known, service.in_use->get());
   }
 }
 

@@ -346,8 +346,10 @@ void Switcher::update_status() {
   if (!newest || newest->id() <= id || query_nodes_.empty()) progressed_ = now;
 
   Status next = status();
-  if (id != 0 && (!next.in_service || next.in_service->id() != id)) next.in_service = committed(id);
-  if (query_nodes_.empty()) next.in_service = nullptr;
+  if (id != 0 && (!last_served_ || last_served_->id() != id)) last_served_ = committed(id);
+  next.in_service = query_nodes_.empty() ? nullptr : last_served_;
+  next.in_use = last_served_ ? std::optional{last_served_} : std::nullopt;
+  if (is_unused(id)) next.in_use = nullptr;
   // A node that is cut off misses voters that are well, and must not ask an operator to declare them gone.
   const bool is_late = now > progressed_ + kVotersLostAfter && hooks_.is_member();
   const std::set<std::string> lost = is_late ? lost_voters() : std::set<std::string>{};
@@ -375,6 +377,21 @@ void Switcher::update_status() {
   next.sure_until = is_behind ? Instant::min() : majority_answered(witnesses) + kLease;
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);
+}
+
+// Silence is no proof: a query node may be answering beyond a cut.
+bool Switcher::is_unused(SnapshotId id) const {
+  std::vector<pb::VoterGroup> groups = known_groups();
+  std::erase_if(groups, [](const pb::VoterGroup& group) { return !group.of_query_nodes(); });
+  if (id == 0) {
+    // Those that answer would have told of a snapshot.
+    const Instant since = scope_.now() - kUnansweredAfter;
+    return std::ranges::all_of(groups, [&](const pb::VoterGroup& group) { return can_stop(group, since); });
+  }
+  const auto is_gone = [this](const pb::VoterGroup& group) {
+    return std::ranges::all_of(group.voters(), std::bind_front(&Leases::is_gone, &leases_));
+  };
+  return query_nodes_.empty() && !groups.empty() && std::ranges::all_of(groups, is_gone);
 }
 
 Instant Switcher::majority_answered(const pb::VoterGroup& ingest_nodes) const {

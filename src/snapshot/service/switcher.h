@@ -39,6 +39,8 @@ class Switcher {
   struct Status {
     // Null if there is none, no query node is heard, or this node has yet to hear of it.
     SnapshotPtr in_service;
+    // The same, but also for query nodes that only others hear. Null if there is none, and empty if it is not known.
+    std::optional<SnapshotPtr> in_use;
     // From this instant on, a newer snapshot may be in service without this node knowing.
     Instant sure_until = Instant::min();
     // Whether newer snapshots will not be in service soon.
@@ -83,6 +85,8 @@ class Switcher {
   Result<pb::DeclareGoneResponse> declare_gone(const pb::DeclareGoneRequest& request);
   Result<pb::HandOverResponse> hand_over(const pb::HandOverRequest& request) const;
   void update_status();
+  // Whether it is known that no query node answers, given the last snapshot to have come into service.
+  bool is_unused(SnapshotId id) const;
   // The last instant after which most of these ingest nodes have answered.
   Instant majority_answered(const pb::VoterGroup& ingest_nodes) const;
   // The names of the voters that do not answer, and without which no newer snapshot can come into service.
@@ -96,6 +100,7 @@ class Switcher {
   QueryNodes query_nodes_;
   StagingWait wait_;
   std::map<SnapshotId, SnapshotPtr> targets_;
+  SnapshotPtr last_served_;
   // When the voters were last asked whether they are there for a switch to the target.
   std::optional<Instant> roll_call_;
   // What the other voters were last told at once.
