@@ -1,0 +1,16 @@
+# A batch that needs over 3 s to cross a link stops its ingest node from storing any more
+
+Status: open. Found by a tester (a model) while trying to break the fix of
+[`load-freeze-collapses-narrow-links`](load-freeze-collapses-narrow-links.md). It is in 0.5.0 too.
+
+**Seen.** Two of three ingest nodes had inbound links of 6 Mbit/s. One batch of 100,000 probes, which is the most allowed, went to the third.
+It timed out, and every later push to that node failed for the 30 s watched. The links stayed full, and one
+carried 23 MB. The other nodes took pushes, and snapshots went on. With links of 12 Mbit/s the node recovered.
+
+**Cause.** A page holds at least one whole batch, here over 2 MB, however far `PagePace` shrinks it. A push or pull of it is given up after
+about 3 s, and starts again from its first byte. Later batches wait behind it in the log.
+
+**Fix.** None was tried. The time-out could grow while one batch keeps failing, or a page could hold part of a batch.
+
+**Test.** `promises.narrow_links.large_batch` is expected to fail. It needs root and real links: in the simulation, a call that has timed
+out still arrives.
