@@ -117,17 +117,16 @@ constexpr std::array<std::pair<double, double>, 6> kApartAndErrorM{
     {{7, 3}, {10, 4}, {10, 9}, {14, 4}, {14, 6}, {20, 6}}};
 
 TEST(Ramps, AFreeRampHidesNoStandstillOnItsMotorway) {
-  double least_share = 1;
   for (const auto& [apart_m, error_m] : kApartAndErrorM) {
     for (const int gap_s : {10, 30}) {
       Bypassed road{apart_m, error_m};
       road.add_flow("ABCD", 0, 200, 10, 27);
       road.add_flow("ABEFCD", 0, 900, gap_s, 20);
       road.add_standing(12);
-      least_share = std::min(least_share, road.share_jammed(360, 900));
+      EXPECT_EQ(road.share_jammed(360, 900), 1)
+          << apart_m << " m apart, error " << error_m << " m, gaps of " << gap_s << " s";
     }
   }
-  test::expect_known_bug("traffic-free-ramp-hides-motorway-standstill", least_share == 1);
 }
 
 TEST(Ramps, CarsOnTheShoulderBesideOneAreNoJam) {

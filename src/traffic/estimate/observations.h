@@ -106,6 +106,9 @@ struct Pass {
   float age_s = 0;
   // False where GPS is so poor that the driver may have been in the next street, or its track began on the segment.
   bool is_certain = true;
+  // How far to the left of the road its fixes were on average, and their error.
+  float left_m = 0;
+  float error_m = 1;
 };
 
 struct Observations {

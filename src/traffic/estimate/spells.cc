@@ -174,6 +174,7 @@ Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
       segments_(map.region(region).segments),
       corridors_(corridors),
       gates_(segments_.size()),
+      ramps_(map),
       index_(kSmallestIndex),
       now_s_(kClockStartS),
       reviewed_s_(now()) {}
@@ -231,8 +232,14 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
 }
 
 void Spells::add(const Observations& observations) {
-  for_each_in(segments_, observations.passes, gates_,
-              [this](const Pass& pass, Gate&) { let_through(crossing_of(pass)); });
+  for_each_in(segments_, observations.passes, gates_, [this](const Pass& pass, Gate&) {
+    const Crossing crossing = crossing_of(pass);
+    if (corridors_[crossing.index].halts == Corridors::kNever && ramps_.ramp_beside(pass.segment).valid()) {
+      doubted_.push_back({pass, crossing});
+    } else {
+      let_through(crossing);
+    }
+  });
   constexpr size_t kAhead = 8;
   const auto& held = observations.held;
   for (size_t i = 0; i < held.size(); ++i) {
@@ -283,6 +290,31 @@ void Spells::let_through(const Crossing& crossing) {
   Passer& slot = later.driver == crossing.passer.driver ? later : earlier;
   if ((crossing.is_certain || lead >= kLeadNeeded) && crossing.passer.entered > slot.entered) slot = crossing.passer;
   if (earlier.entered > later.entered) std::swap(later, earlier);
+}
+
+void Spells::weigh_doubted() {
+  if (doubted_.empty()) return;
+  std::vector<SegmentId> held;
+  for (const Entry& entry : entries_) {
+    const Spell& spell = entry.spell;
+    if (spell.got_away || spell.is_pulling_away || spell.marks.empty() || spell.is_parked() || spell.has_lapsed())
+      continue;
+    const SegmentId segment = segments_[spell.marks.back().index];
+    if (map_.segment(segment).road_class <= map::RoadClass::kTrunk || map_.segment(segment).has(map::Segment::kLink))
+      held.push_back(segment);
+  }
+  std::ranges::sort(held);
+  const auto held_on = [&](SegmentId segment) {
+    return static_cast<int>(std::ranges::equal_range(held, segment).size());
+  };
+  std::ranges::stable_sort(doubted_, {}, [](const Doubted& one) { return one.crossing.passer.entered; });
+  for (const auto& [pass, crossing] : doubted_) {
+    const SegmentId ramp = ramps_.ramp_beside(pass.segment);
+    const float passers = segments_.contains(ramp) ? gate(segments_.index_of(ramp)).lately : 0;
+    if (ramps_.weigh(pass, crossing.passer.entered, {held_on(pass.segment), held_on(ramp), passers}))
+      let_through(crossing);
+  }
+  doubted_.clear();
 }
 
 map::Position Spells::position_of(const Hold& hold) const {
@@ -626,6 +658,7 @@ std::vector<EndedSpell> Spells::ended() const {
 }
 
 std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jammed) {
+  weigh_doubted();
   forget_few_overtakers();
   constexpr size_t kAhead = 8;
   std::vector<Spell> spells;

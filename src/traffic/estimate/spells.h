@@ -9,6 +9,7 @@
 #include "map/map.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
+#include "traffic/estimate/ramps.h"
 #include "traffic/places.h"
 #include "traffic/spell.h"
 
@@ -58,6 +59,11 @@ class Spells {
     Passer passer;
     bool is_certain = true;
   };
+  // A pass that may have been on a ramp. It waits for the next review, when all who were held up meanwhile are known.
+  struct Doubted {
+    Pass pass;
+    Crossing crossing;
+  };
   struct Entry {
     Spell spell;
     // The driver, or its complement for a late upload of an earlier spell.
@@ -92,6 +98,7 @@ class Spells {
   void close(Entry& entry);
   Crossing crossing_of(const Pass& pass) const;
   void let_through(const Crossing& crossing);
+  void weigh_doubted();
   void count_overtakers(Spell& spell) const;
   void count_silence(Spell& spell, const Places& places, bool is_in_jam) const;
   void forget_few_overtakers();
@@ -102,6 +109,8 @@ class Spells {
   IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   HugeVector<Gate> gates_;
+  Ramps ramps_;
+  std::vector<Doubted> doubted_;
   std::vector<Entry> entries_;
   // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
   std::vector<uint64_t> index_;

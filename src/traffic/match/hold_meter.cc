@@ -1,6 +1,7 @@
 #include "traffic/match/hold_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace kestrel::traffic {
@@ -94,6 +95,7 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
   }
   entered_s_ += leg.elapsed_s;
   if (leg.path.from.piece != leg.path.to.piece) list_passes(graph, leg, driver, out);
+  note_side(leg);
 
   const Piece& piece = graph[leg.path.to.piece];
   const bool has_speeds = leg.has_speedometer() || goes_by_speeds(leg);
@@ -129,7 +131,9 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     const float ago_s = std::clamp(left_m * s_per_m, 0.F, leg.elapsed_s);
     if (piece.segment == entered_) {
       const bool is_certain = saw_entry_ && leg.error_m < kCertainErrorM;
-      const Pass pass{piece.segment, driver, entered_s_ - ago_s, leg.age_s + ago_s, is_certain};
+      const Pass pass{piece.segment,     driver,     entered_s_ - ago_s,
+                      leg.age_s + ago_s, is_certain, static_cast<float>(left_cm_) / 100,
+                      leg.error_m};
       if (spell_.is_reported) {
         out.held.emplace_back(pass);
       } else if (s_per_m * piece.free_flow_m_s() < kSlowPace) {
@@ -140,6 +144,12 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     entered_s_ = ago_s;
     saw_entry_ = true;
   }
+}
+
+void HoldMeter::note_side(const Leg& leg) {
+  const float share = leg.elapsed_s / std::max(entered_s_, leg.elapsed_s);
+  const float left_cm = std::lerp(static_cast<float>(left_cm_), 100 * leg.left_m, share);
+  left_cm_ = static_cast<int16_t>(std::clamp<float>(left_cm, INT16_MIN, INT16_MAX));
 }
 
 // With no speed at its end, a long leg in which a standing car sets off looks like a creep. The next leg tells.

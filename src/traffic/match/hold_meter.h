@@ -53,6 +53,7 @@ class HoldMeter {
   };
 
   void list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
+  void note_side(const Leg& leg);
   bool may_pull_away(const Leg& leg) const;
   bool counts_as_traffic(const Leg& leg) const;
   void add_slow(const Leg& leg);
@@ -67,9 +68,11 @@ class HoldMeter {
   // The segment that the car was last seen to enter, or was first found driving on, and how long ago.
   SegmentId entered_;
   float entered_s_ = 0;
-  bool saw_entry_ = false;
-  bool has_driven_ = false;
-  bool has_got_away_ = false;
+  // How far to the left of the road its fixes have been since then, on average.
+  int16_t left_cm_ = 0;
+  bool saw_entry_ : 1 = false;
+  bool has_driven_ : 1 = false;
+  bool has_got_away_ : 1 = false;
   // How much more of its latest fast driving was off the road than on it.
   uint8_t off_road_m_ = 0;
 };

@@ -38,6 +38,8 @@ struct Leg {
   // How old its end was when the cluster got it.
   float late_s = 0;
   DriverTag driver = 0;
+  // How far to the left of the road it ends.
+  float left_m = 0;
   // Whether it ends further from the road than GPS error explains.
   bool is_off_road = false;
   // Whether a slow car on a motorway may instead be on a ramp beside it.

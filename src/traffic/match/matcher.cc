@@ -81,6 +81,11 @@ bool lies_beyond(const PieceGraph& graph, Spot spot, const Sighting& sighting, f
   return line.dot(line) > square(metres);
 }
 
+float left_of(const PieceGraph& graph, Spot spot, const Sighting& sighting) {
+  const Piece& piece = graph[spot.piece];
+  return sighting.frame.to_metres(piece.start).dot({piece.direction().y, -piece.direction().x});
+}
+
 // A queue on a ramp lies within GPS error of the motorway beside it.
 bool may_be_on_ramp(const PieceGraph& graph, std::span<const Hypothesis> hypotheses) {
   const auto is_on_ramp = [&](const Hypothesis& one) {
@@ -161,6 +166,7 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
                 .age_s = static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms)) * 1e-3F,
                 .late_s = late_s,
                 .driver = static_cast<DriverTag>(track.driver),
+                .left_m = left_of(graph_, track.hypotheses[0].spot, sighting),
                 .is_off_road = lies_beyond(graph_, track.hypotheses[0].spot, sighting,
                                            std::max(kOffRoadM, kOffRoadErrors * track.receiver.claimed_m())),
                 .may_be_on_ramp = track.holds.is_in_spell() && may_be_on_ramp(graph_, track.hypotheses)};
