@@ -18,13 +18,15 @@ class HeardTimes {
   // Drops the times that are too old to raise a jam.
   void trim(int64_t now_unix_ms);
 
-  // Whether hardly anybody was heard at either end of a way during that time.
+  // Whether hardly anybody was heard at either end of a way during that time, though that is unusual there, or the
+  // whole region fell silent too.
   bool was_silent(Coordinate from, Coordinate to, int64_t since_unix_ms, int64_t until_unix_ms) const;
 
  private:
   bool has(Square square, int32_t slot) const;
 
   std::map<Square, boost::container::flat_set<int32_t>> slots_;
+  boost::container::flat_set<int32_t> anywhere_;
   // The latest additions, by the low bits of row, column and slot.
   std::vector<std::pair<Square, int32_t>> recent_ = decltype(recent_)(32 * 32 * 2);
 };

@@ -393,7 +393,6 @@ TEST(BrokenFeed, AQueueInATunnelShowsUntilItEnds) {
 }
 
 TEST(BrokenFeed, AQueueInATunnelShowsWhereProbesAreFew) {
-  double least_s = 1e9;
   for (const int gap_s : {3, 10}) {
     Street street{kMotorway};
     // In another square, so that the region's feed is alive.
@@ -408,9 +407,8 @@ TEST(BrokenFeed, AQueueInATunnelShowsWhereProbesAreFew) {
                      return second < enters_s || second > leaves_s ? std::optional{second} : std::nullopt;
                    }});
     }
-    least_s = std::min(least_s, street.delays(690, 720).least_s);
+    EXPECT_GT(street.delays(690, 720).least_s, 150) << gap_s;
   }
-  test::expect_known_bug("traffic-tunnel-queue-taken-for-feed-gap", least_s > 150);
 }
 
 TEST(BrokenFeed, ABlockedTunnelShows) {
