@@ -213,9 +213,7 @@ double most_delay_beside_kerb_lane_s(double length_m, int passer_gap_s) {
   return street.delays(420, 1200).most_s;
 }
 
-TEST(PlainJams, AShortKerbLaneThatCreepsLeavesItsRoadFree) {
-  test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_delay_beside_kerb_lane_s(60, 60) < 40);
-}
+TEST(PlainJams, AShortKerbLaneThatCreepsLeavesItsRoadFree) { EXPECT_LT(most_delay_beside_kerb_lane_s(60, 60), 40); }
 
 TEST(PlainJams, AndSoDoesOneThatIsSeldomPassed) {
   test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_delay_beside_kerb_lane_s(100, 90) < 40);
@@ -226,7 +224,7 @@ TEST(PlainJams, AQueueInALongSideLaneLeavesItsRoadFree) {
   const Car taxi{.north_m = [](double at_m) { return -std::clamp(std::min(at_m - 770, 1260 - at_m), 0.0, 30.0); }};
   street.drive_every(20, street.queue(1100, 100, 0.5), 0, 1200, taxi);
   street.drive_every(120, street.free_flow(), 0, 1200);
-  test::expect_known_bug("traffic-kerb-lane-jams-free-road", street.delays(420, 1200).most_s < 30);
+  EXPECT_LT(street.delays(420, 1200).most_s, 30);
 }
 
 TEST(PlainJams, ASlowQueueInWhichEveryCarIsAProbeLasts) {

@@ -83,7 +83,7 @@ bool has_got_through(const Spell& spell) {
 // What a queue's cars have done, in all.
 struct Cars {
   // Takes one trace of each spell.
-  void add(const Spell& spell, bool is_on_motorway);
+  void add(const Trace& trace, const Spells& spells);
   float speed_m_s() const { return gained_m / spent_s; }
   bool is_rank(float length_m, Corridors::Halts halts) const;
 
@@ -111,14 +111,16 @@ struct Cars {
   float gained_m = 0;
 };
 
-void Cars::add(const Spell& spell, bool is_on_motorway) {
+void Cars::add(const Trace& trace, const Spells& spells) {
+  const Spell& spell = *trace.spell;
   ++all;
-  not_waiting += is_on_motorway || !is_waiting(spell);
+  not_waiting += spells.is_motorway(trace.mark->index) || !is_waiting(spell);
   if (!is_traffic(spell)) {
     ++aside;
     return;
   }
-  if (spell.overtakers != 0 && !spell.outruns_a_rank()) {
+  // In a short lane, each car may be passed only once, however often passers come.
+  if (spell.overtakers != 0 && (!spell.outruns_a_rank() || spells.is_often_passed(trace.mark->index))) {
     ++passed_once;
     has_two_passers |= std::exchange(passer, spell.overtaker).value_or(spell.overtaker) != spell.overtaker;
   }
@@ -213,8 +215,7 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   int left_from_inside = 0;
   const Spell* previous = nullptr;
   for (const Trace& trace : traces) {
-    if (std::exchange(previous, trace.spell) != trace.spell)
-      cars.add(*trace.spell, spells.is_motorway(trace.mark->index));
+    if (std::exchange(previous, trace.spell) != trace.spell) cars.add(trace, spells);
     left_from_inside += trace.is_last() && has_got_through(*trace.spell) && trace.to_m < head_m_ - kHeadM;
   }
 

@@ -64,6 +64,8 @@ struct Hold {
   bool is_first = false;
   // Whether it is further from the road than GPS error explains.
   bool is_off_road = false;
+  // Whether it has driven so far like that, that the road may not be where the map has it.
+  bool drove_off_road = false;
   // As in a Leg.
   bool may_be_on_ramp = false;
 };
@@ -109,6 +111,8 @@ struct Pass {
   // How far to the left of the road its fixes were on average, and their error.
   float left_m = 0;
   float error_m = 1;
+  // Whether they show that the road is where the map has it.
+  bool kept_to_line = false;
 };
 
 struct Observations {

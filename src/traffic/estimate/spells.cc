@@ -81,6 +81,9 @@ constexpr float kLineM = 200;
 // A queue that moves is no rank for being passed this seldom, as by a taxi in a bus lane.
 constexpr int32_t kRarePasserS = 80;
 
+// A road is where the map has it for this long after a car has driven along its line.
+constexpr int32_t kOnLineS = 1800;
+
 // A slow car that may be on a ramp is, if another has driven along the motorway within this time.
 constexpr int32_t kMotorwayFlowsS = 90;
 
@@ -174,6 +177,7 @@ Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
       segments_(map.region(region).segments),
       corridors_(corridors),
       gates_(segments_.size()),
+      driven_on_line_(segments_.size()),
       ramps_(map),
       index_(kSmallestIndex),
       now_s_(kClockStartS),
@@ -190,6 +194,12 @@ float Spells::weight_of(const Spell& spell) const {
 }
 
 float Spells::lead_of_passers(uint32_t index) const { return static_cast<float>(gates_[index].lead) / kMostLead; }
+
+bool Spells::is_often_passed(uint32_t index) const {
+  const auto& [later, earlier] = gates_[index].passers;
+  return earlier.entered != Gate::kNever && later.entered - earlier.entered <= kRarePasserS &&
+         now() - later.entered - later.took_s <= kRarePasserS;
+}
 
 Gate Spells::gate(uint32_t index) const {
   Gate gate = gates_[index];
@@ -234,6 +244,7 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
 void Spells::add(const Observations& observations) {
   for_each_in(segments_, observations.passes, gates_, [this](const Pass& pass, Gate&) {
     const Crossing crossing = crossing_of(pass);
+    if (pass.kept_to_line) driven_on_line_[crossing.index] = now();
     if (corridors_[crossing.index].halts == Corridors::kNever && ramps_.ramp_beside(pass.segment).valid()) {
       doubted_.push_back({pass, crossing});
     } else {
@@ -486,6 +497,12 @@ bool Spells::has_gained_ground(const Spell& spell, const Hold& hold) const {
          link.end_m() - hold.to_head_m > corridors_.metres_at(last.index, last.to) + kSureErrors * hold.error_m;
 }
 
+bool Spells::is_off_road(const Hold& hold, int32_t time) const {
+  const uint32_t index = segments_.index_of(hold.segment);
+  if (hold.is_off_road && (!hold.drove_off_road || driven_on_line_[index] > now() - kOnLineS)) return true;
+  return hold.may_be_on_ramp && gates_[index].passers[0].entered > time - kMotorwayFlowsS;
+}
+
 void Spells::extend(Entry& entry, const Hold& hold) {
   Spell& spell = entry.spell;
   const int32_t time = seconds_ago(hold.age_s);
@@ -501,8 +518,7 @@ void Spells::extend(Entry& entry, const Hold& hold) {
     spell.received = seconds_ago(hold.age_s - hold.late_s);
     spell.silent_s = std::min(hold.late_s, Spell::kStandsS - kLateStandsS);
     spell.volume = 0;
-    const int32_t passed = gates_[segments_.index_of(hold.segment)].passers[0].entered;
-    spell.is_off_road = hold.is_off_road || (hold.may_be_on_ramp && passed > time - kMotorwayFlowsS);
+    spell.is_off_road = is_off_road(hold, time);
     spell.is_pulling_away = false;
     if (has_gained_ground(spell, hold)) spell.moved = time;
     spell.error_m = static_cast<uint8_t>(std::min(hold.error_m, 255.F));

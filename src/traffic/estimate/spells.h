@@ -36,6 +36,8 @@ class Spells {
   float weight_of(const Spell& spell) const;
   // From 0 to 1: how far those who got through a segment have lately outnumbered those held up there.
   float lead_of_passers(uint32_t index) const;
+  // Whether its latest two passers came in quick succession, and the next is not overdue.
+  bool is_often_passed(uint32_t index) const;
   // Nobody halts there of their own accord, or for a signal.
   bool is_motorway(uint32_t index) const;
   void load_ahead(uint32_t index) const { prefetch(&gates_[index]); }
@@ -93,6 +95,7 @@ class Spells {
   bool is_near(const Spell& spell, map::Position position) const;
   map::Position position_of(const Hold& hold) const;
   bool has_gained_ground(const Spell& spell, const Hold& hold) const;
+  bool is_off_road(const Hold& hold, int32_t time) const;
   void extend(Entry& entry, const Hold& hold);
   void place(Entry& entry, const Hold& hold, int32_t time);
   void close(Entry& entry);
@@ -109,6 +112,8 @@ class Spells {
   IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   HugeVector<Gate> gates_;
+  // When a passer last kept to each segment's line.
+  HugeVector<int32_t> driven_on_line_;
   Ramps ramps_;
   std::vector<Doubted> doubted_;
   std::vector<Entry> entries_;

@@ -34,8 +34,9 @@ constexpr float kRankErrors = 4;
 constexpr float kRollingErrors = 1.6F;
 constexpr uint8_t kRollingS = 11;
 
-// A car that has driven this far beside its road is in no car park. The road is not where the map has it.
+// A car that has driven this far beside its road is in no car park. One that stays this near has kept to its line.
 constexpr uint8_t kMisplacedRoadM = 200;
+constexpr float kOnLineM = 8;
 
 // With more error, a car may be in the next street. With more still, positions cannot tell a queue from driving.
 constexpr float kCertainErrorM = 16;
@@ -131,9 +132,10 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     const float ago_s = std::clamp(left_m * s_per_m, 0.F, leg.elapsed_s);
     if (piece.segment == entered_) {
       const bool is_certain = saw_entry_ && leg.error_m < kCertainErrorM;
-      const Pass pass{piece.segment,     driver,     entered_s_ - ago_s,
-                      leg.age_s + ago_s, is_certain, static_cast<float>(left_cm_) / 100,
-                      leg.error_m};
+      const float side_m = static_cast<float>(left_cm_) / 100;
+      const bool kept_to_line = is_certain && !has_strayed_ && std::abs(side_m) < kOnLineM;
+      const Pass pass{piece.segment, driver, entered_s_ - ago_s, leg.age_s + ago_s,
+                      is_certain,    side_m, leg.error_m,        kept_to_line};
       if (spell_.is_reported) {
         out.held.emplace_back(pass);
       } else if (s_per_m * piece.free_flow_m_s() < kSlowPace) {
@@ -143,6 +145,7 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     entered_ = graph[at].segment;
     entered_s_ = ago_s;
     saw_entry_ = true;
+    has_strayed_ = off_road_m_ != 0;
   }
 }
 
@@ -150,6 +153,7 @@ void HoldMeter::note_side(const Leg& leg) {
   const float share = leg.elapsed_s / std::max(entered_s_, leg.elapsed_s);
   const float left_cm = std::lerp(static_cast<float>(left_cm_), 100 * leg.left_m, share);
   left_cm_ = static_cast<int16_t>(std::clamp<float>(left_cm, INT16_MIN, INT16_MAX));
+  has_strayed_ |= leg.is_off_road;
 }
 
 // With no speed at its end, a long leg in which a standing car sets off looks like a creep. The next leg tells.
@@ -247,7 +251,8 @@ Hold HoldMeter::report(const Leg& leg) {
           .drove_in = counts_as_traffic(leg),
           .has_moved = has_moved,
           .is_first = !std::exchange(spell_.is_reported, true),
-          .is_off_road = leg.is_off_road && off_road_m_ < kMisplacedRoadM,
+          .is_off_road = leg.is_off_road,
+          .drove_off_road = off_road_m_ >= kMisplacedRoadM,
           .may_be_on_ramp = leg.may_be_on_ramp};
 }
 
