@@ -162,7 +162,7 @@ class RegionTraffic::Parts {
 
   void mark_if_blind(Gap& gap) const {
     const int64_t since_unix_ms = gap.until_unix_ms - std::llround(gap.seconds * 1000);
-    gap.is_blind =
+    gap.is_blind |=
         !gap.is_usual && heard_.was_silent(map::pose_at(map_, gap.from).place, map::pose_at(map_, gap.to).place,
                                            since_unix_ms, gap.until_unix_ms);
   }

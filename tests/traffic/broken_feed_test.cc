@@ -156,7 +156,6 @@ TEST(BrokenFeed, AJumpOfTheSendersClockMakesNoJam) {
 }
 
 TEST(BrokenFeed, NorDoesAShortJumpOrOneWhileAnotherSenderIsHeard) {
-  double most_s = 0;
   for (const Road& road : {kMotorway, kMain}) {
     for (const int jump_s : {15, 30, 60, 200, 500}) {
       for (const bool was_behind : {false, true}) {
@@ -166,12 +165,12 @@ TEST(BrokenFeed, NorDoesAShortJumpOrOneWhileAnotherSenderIsHeard) {
           for (auto& [at_s, fix] : street.uploads())
             fix.unix_ms += int64_t{1000} * jump_s * ((at_s >= 400) - was_behind);
           street.add({"LB", -600, {{0, 1400}}});
-          most_s = std::max(most_s, street.delays(380, 700).most_s);
+          EXPECT_LT(street.delays(380, 700).most_s, 30)
+              << road << ", " << jump_s << " s, was behind " << was_behind << ", sensors " << has_sensors;
         }
       }
     }
   }
-  test::expect_known_bug("traffic-clock-jump-still-makes-jams", most_s < 30);
 }
 
 TEST(BrokenFeed, AQueueOutlastsNewOwnersUnderFixesEveryHalfMinute) {

@@ -86,8 +86,8 @@ struct Gap {
   int64_t until_unix_ms = 0;
   // Whether a gap came before it too.
   bool is_usual = false;
-  // Whether the whole feed was silent there meanwhile. Then nobody could be heard to get past, and the time may be only
-  // a jump of the sender's clock.
+  // Whether the sender's clock has jumped, or the whole feed was silent there meanwhile. Then nobody could be heard to
+  // get past, and the time may not have passed at all.
   bool is_blind = false;
 };
 

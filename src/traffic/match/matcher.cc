@@ -136,14 +136,18 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
     ++output_.counts.stale;
     return;
   }
-  const bool goes_on = continues(track, fix);
-  const std::optional<Parting> parting = goes_on ? std::nullopt : parting_before(track, fix);
+  const int64_t elapsed_ms = track.seen_unix_ms == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.seen_unix_ms, 0);
+  const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F, late_s);
+  const bool goes_on = !has_jumped && continues(track, fix);
+  std::optional<Parting> parting = goes_on ? std::nullopt : parting_before(track, fix);
+  if (parting) parting->has_jumped = has_jumped;
   track.note_time(fix.unix_ms);
   if (!goes_on) {
     track = {.driver = track.driver,
              .seen_unix_ms = fix.unix_ms,
              .gap_from_unix_ms = track.gap_from_unix_ms,
-             .gap_until_unix_ms = track.gap_until_unix_ms};
+             .gap_until_unix_ms = track.gap_until_unix_ms,
+             .clock = track.clock};
   }
 
   track.receiver.hear(fix);
@@ -164,7 +168,7 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
                 .error_m = sighting.error_m,
                 .jitter_m = track.receiver.jitter_m(sighting.elapsed_s),
                 .age_s = static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms)) * 1e-3F,
-                .late_s = late_s,
+                .late_s = std::max(late_s, 0.F),
                 .driver = static_cast<DriverTag>(track.driver),
                 .left_m = left_of(graph_, track.hypotheses[0].spot, sighting),
                 .is_off_road = lies_beyond(graph_, track.hypotheses[0].spot, sighting,
@@ -205,9 +209,9 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   if (use != Use::kEvidence || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
   if (parting.was_alone) output_.unfollowed.push_back(fix.place);
   const float seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F;
-  output_.observations.held.emplace_back(Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to),
-                                             static_cast<uint32_t>(track.driver), seconds, leg.age_s, leg.late_s,
-                                             leg.error_m, leg.to_m_s, fix.unix_ms, parting.was_alone});
+  output_.observations.held.emplace_back(
+      Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to), static_cast<uint32_t>(track.driver),
+          seconds, leg.age_s, leg.late_s, leg.error_m, leg.to_m_s, fix.unix_ms, parting.was_alone, parting.has_jumped});
 }
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {

@@ -7,6 +7,7 @@
 #include "traffic/match/beam_search.h"
 #include "traffic/match/hold_meter.h"
 #include "traffic/match/motion.h"
+#include "traffic/match/sender_clock.h"
 #include "traffic/match/trip_meter.h"
 #include "traffic/region_traffic.h"
 
@@ -26,6 +27,8 @@ struct alignas(64) Track {
   // The latest long time without a fix, which may be all time before the first.
   int64_t gap_from_unix_ms = 0;
   int64_t gap_until_unix_ms = 0;
+  // The next two lie in its padding.
+  [[no_unique_address]] SenderClock clock;
   // Whether the latest fix fitted nothing that was known.
   bool was_wild = false;
   // How many fixes in a row have needed no search.
@@ -52,7 +55,7 @@ class Matcher {
 
   Matcher(const PieceGraph& graph, bool lists_matches) : graph_(graph), search_(graph), lists_matches_(lists_matches) {}
 
-  // `late_s` is how old the fix was when the cluster got it.
+  // `late_s` is how old the fix was when the cluster got it, which is negative under a clock that is ahead.
   void follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms);
 
   // Notes where a track that is to be dropped has ended, until the fourth call of `age_partings` from now.
@@ -70,6 +73,8 @@ class Matcher {
     bool has_driven = false;
     // Whether a gap came before it too.
     bool was_alone = false;
+    // Whether its sender's clock has jumped since.
+    bool has_jumped = false;
     int age = 0;
   };
 

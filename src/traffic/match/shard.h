@@ -14,7 +14,7 @@ class Shard {
   Shard(const PieceGraph& graph, bool lists_matches);
 
   void add(const Fix& fix, int64_t received_unix_ms, Use use) {
-    queue_.push_back({fix, static_cast<float>(std::max<int64_t>(0, received_unix_ms - fix.unix_ms)) * 1e-3F, use});
+    queue_.push_back({fix, static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F, use});
   }
   // Matches the queued fixes.
   void advance(int64_t now_unix_ms);
