@@ -13,7 +13,5 @@ slowness if the feed was silent there for three quarters of it, unless that driv
 
 **Test.** `BrokenFeed.AJumpOfTheSendersClockMakesNoJam`.
 
-**Cost.** A queue in a tunnel does not show if hardly any other probe is heard in the 3 km square of either mouth.
-
-**Not done.** Comparing each gap with the times at which the cluster got its ends was rejected on paper. A backlog that
-is sent in one piece looks the same.
+**Cost.** It [hid queues in tunnels where probes are few](traffic-tunnel-queue-taken-for-feed-gap.md), and
+[missed some jumps](traffic-clock-jump-still-makes-jams.md). Both are fixed.

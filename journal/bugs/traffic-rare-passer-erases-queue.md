@@ -15,4 +15,5 @@ probe got by every 90 to 250 s.
 **Left.** With a passer every 80 s or less, the road counts as free. Those are the very fixes of a queue in a turning lane
 beside a free one, and fixes do not tell lanes. `PlainJams.AQueueThatOthersOftenGetByLasts` is expected to fail.
 
-**Cost.** A turning lane's queue shows on the whole road if probes seldom use the other lane.
+**Cost.** A turning lane's queue [shows on the whole road](traffic-kerb-lane-jams-free-road.md) if probes seldom use the
+other lane.

@@ -13,4 +13,5 @@ Status: fixed. Found by a tester (a model) while trying to break
 
 **Failed attempt.** Going by a car's last fast leg alone failed `PlainJams.CarsInACarParkBesideTheRoadCostNothing`.
 
-**Cost.** A car park at the end of a long drive that the map lacks, beside a road, counts as that road.
+**Cost.** A car park at the end of a long drive that the map lacks, beside a road, counts as that road, unless
+[others drive on its line](traffic-kerb-lane-jams-free-road.md).
