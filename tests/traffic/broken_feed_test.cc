@@ -356,6 +356,43 @@ TEST(BrokenFeed, AQueueShowsUnderFixesThatAreFarApart) {
   }
 }
 
+int64_t age_ms_at(Street& street, int second) {
+  street.run_until(second);
+  return Scene::kStartUnixMs + int64_t{1000} * second - street.traffic().places().memory().newest_unix_ms;
+}
+
+TEST(BrokenFeed, FixesThatAreOfNoUseDoNotKeepAPlaceFresh) {
+  const auto age_ms_after = [](const std::function<void(Fix&)>& spoil) {
+    Street street{kMain};
+    street.drive_every(8, street.free_flow(), 0, 900);
+    for (auto& [at_s, fix] : street.uploads()) {
+      if (at_s >= 400) spoil(fix);
+    }
+    return age_ms_at(street, 800);
+  };
+  EXPECT_LT(age_ms_after([](Fix&) {}), 20'000);
+  const auto expect_old = [&](const std::function<void(Fix&)>& spoil) {
+    test::expect_known_bug("traffic-useless-fixes-keep-old-jam-fresh", age_ms_after(spoil) > 280'000);
+  };
+  expect_old([driver = DriverHash{10'000}](Fix& fix) mutable { fix.driver = ++driver; });
+  expect_old([](Fix& fix) { fix.driver = 1; });
+  expect_old([](Fix& fix) { fix.place = Plane{fix.place}.to_coordinate({0, -700}); });
+}
+
+TEST(BrokenFeed, AFeedThatGrewInItsFirstMinutesAndThenCollapsesIsOld) {
+  const auto age_ms = [](int grows_s) {
+    Street street{kMain};
+    street.drive_every(50, street.free_flow(), -150, 300,
+                       {.sent = [](double second) { return second > 0 ? std::optional{second} : std::nullopt; }});
+    street.drive_every(2, street.free_flow(), -150, 300, {.sent = [grows_s](double second) {
+                         return second > grows_s && second < 200 ? std::optional{second} : std::nullopt;
+                       }});
+    return age_ms_at(street, 240);
+  };
+  EXPECT_GT(age_ms(0), 30'000);
+  test::expect_known_bug("traffic-young-feed-collapse-passes-as-fresh", age_ms(65) > 30'000);
+}
+
 TEST(BrokenFeed, FixesThatAreFarApartDoNotKeepAPlaceFresh) {
   for (const bool are_others_heard : {false, true}) {
     Street street{kSideStreet};
@@ -408,6 +445,34 @@ TEST(BrokenFeed, AQueueInATunnelShowsWhereProbesAreFew) {
     }
     EXPECT_GT(street.delays(690, 720).least_s, 150) << gap_s;
   }
+}
+
+TEST(BrokenFeed, AQueueInATunnelOutlastsANewOwner) {
+  const auto least_delay_s = [](bool changes_owner) {
+    Street street{kMain};
+    const Speeds speeds = street.queue(900, 300, 1);
+    for (int start_s = 0; start_s < 1200; start_s += 15) drive_through_tunnel(street, speeds, start_s);
+    street.run_until(700);
+    if (changes_owner) street.take_over();
+    return street.delays(705, 1200).least_s;
+  };
+  EXPECT_GT(least_delay_s(false), 140);
+  test::expect_known_bug("traffic-new-owner-changes-verdicts", least_delay_s(true) > 140);
+}
+
+TEST(BrokenFeed, CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack) {
+  const auto most_delay_s = [](bool changes_owner) {
+    Street street{kMain};
+    const Car car{
+        .sent = [](double second) { return second < 400 || second > 520 ? std::optional{second} : std::nullopt; }};
+    for (int place = 0; place < 6; ++place) street.halt(place, 383 + 2 * place, car);
+    street.drive_every(40, street.free_flow(), 0, 900, car);
+    street.run_until(440);
+    if (changes_owner) street.take_over();
+    return street.delays(445, 800).most_s;
+  };
+  EXPECT_LT(most_delay_s(false), 30);
+  test::expect_known_bug("traffic-new-owner-changes-verdicts", most_delay_s(true) < 30);
 }
 
 TEST(BrokenFeed, ABlockedTunnelShows) {
