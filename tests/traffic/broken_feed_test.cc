@@ -379,6 +379,13 @@ TEST(BrokenFeed, FixesThatAreOfNoUseDoNotKeepAPlaceFresh) {
   expect_old([](Fix& fix) { fix.place = Plane{fix.place}.to_coordinate({0, -700}); });
 }
 
+TEST(BrokenFeed, NorDoTheyAgeAHealthyFeedBesideThem) {
+  Street street{kMain};
+  street.drive_every(8, street.free_flow(), 0, 900);
+  street.add_stream({.route = "ABCD", .start_s = 400, .north_m = [](double) { return -700; }}, 400, 1);
+  EXPECT_LT(age_ms_at(street, 800), 20'000);
+}
+
 TEST(BrokenFeed, AFeedThatGrewInItsFirstMinutesAndThenCollapsesIsOld) {
   const auto age_ms = [](int grows_s) {
     Street street{kMain};
