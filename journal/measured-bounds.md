@@ -45,3 +45,12 @@ These are from the first two SUMO seeds.
 | Five rules that end that bound sooner, by passers or by how briefly the remaining cars were held | At most one jam of 268 is gone sooner |
 | Waiting ends a jam too | 1 to 2 points more flicker, and no jam gone sooner |
 | A spell ends at a pace of 7, as before | Fewer false jams at Porto's ranks, 1 point fewer shown there, and [stop and go](bugs/traffic-stop-and-go-flickers.md) needs the 4 |
+
+## Later rules
+
+The fixes for [ramps](bugs/traffic-free-ramp-hides-motorway-standstill.md),
+[tunnels](bugs/traffic-tunnel-queue-taken-for-feed-gap.md), [kerb lanes](bugs/traffic-kerb-lane-jams-free-road.md) and
+[clocks](bugs/traffic-clock-jump-still-makes-jams.md) were scored together, before and after, on Porto and Malta. Our
+simulator ran seeds 8101 and 8102, and SUMO seed 8101 with 15% of cars as probes. In all six runs, the share of the 577 jams
+that showed within 120 s stayed the same, and so did false jams where cars stand. False jams on other roads moved by between
+−0.05 and +0.03 points.

@@ -25,6 +25,8 @@ misplaced for 30 minutes after a probe has kept to its line.
 [a real queue with a taxi in a bus lane](traffic-rare-passer-erases-queue.md), so no rule can answer both rightly. That fix
 is kept, as the old bug was worse: it hid a delay that most probes had, and this one shows a delay that most probes have.
 
+A lane of 60 m at 1 m/s with a passer every 40 s still adds 14 to 79 s, as before this fix. It was not traced.
+
 A new owner does not know who kept to a road's line, so a side lane's queue can show until the next probe passes.
 
 **No bug.** The tester also saw 58 s beside the side lane. Those taxis drove the whole road at 70% of free flow.
