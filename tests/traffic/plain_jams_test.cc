@@ -227,6 +227,17 @@ TEST(PlainJams, AQueueInALongSideLaneLeavesItsRoadFree) {
   EXPECT_LT(street.delays(420, 1200).most_s, 30);
 }
 
+TEST(PlainJams, AQueueOnADiversionBesideItsRoadShows) {
+  const auto least_delay_s = [](bool was_line_driven) {
+    Street street{kMain};
+    if (was_line_driven) street.drive(street.free_flow(), 0);
+    street.drive_every(12, street.queue(900, 200, 0.7, 240), 30, 900, {.north_m = [](double) { return -32.0; }});
+    return street.delays(660, 900).least_s;
+  };
+  EXPECT_GT(least_delay_s(false), 150);
+  test::expect_known_bug("traffic-one-car-on-line-hides-queue", least_delay_s(true) > 150);
+}
+
 TEST(PlainJams, ASlowQueueInWhichEveryCarIsAProbeLasts) {
   for (const Road& road : {kMotorway, kTrunk, kMain}) {
     Street street{road};

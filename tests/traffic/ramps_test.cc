@@ -144,5 +144,16 @@ TEST(Ramps, CarsOnTheShoulderBesideOneAreNoJam) {
   }
 }
 
+TEST(Ramps, NorAreTheyWherePassersAreFew) {
+  double most_share = 0;
+  for (const auto& [apart_m, error_m] : kApartAndErrorM) {
+    Bypassed road{apart_m, error_m};
+    road.add_flow("ABCD", 0, 900, 40, 27);
+    road.add_standing(4);
+    most_share = std::max(most_share, road.share_jammed(360, 900));
+  }
+  test::expect_known_bug("traffic-doubted-passers-jam-free-motorway", most_share == 0);
+}
+
 }  // namespace
 }  // namespace kestrel::traffic

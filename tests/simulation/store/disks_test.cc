@@ -3,6 +3,7 @@
 #include "store/admin.h"
 #include "store/cluster_finder.h"
 #include "store/replica/storage.h"
+#include "support/known_bug.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -239,6 +240,25 @@ TEST_F(DiskStory, AForkIsNoticedThoughARebuildWasBegunBeforeIt) {
   wait(5s);
   EXPECT_NE(status(kA)->fork_warning, "");
   EXPECT_TRUE(status(kA)->left_behind);
+}
+
+TEST_F(DiskStory, AForkIsNoticedThoughTheRestoredFolderIsEmptiedAfterIt) {
+  fork([&] {
+    ASSERT_TRUE(commit(seal(1)));
+    append(kB);
+  });
+  machine(kB).cut_power();
+  cluster_->replace_disk(kB, {});
+  Network& network = cluster_->world().network();
+  network.cut(machine(kA), machine(kC));
+  network.cut(machine(kC), machine(kA));
+  for (const size_t node : {kB, kA}) machine(node).start();
+  wait(10s);
+  network.mend(machine(kA), machine(kC));
+  network.mend(machine(kC), machine(kA));
+  ASSERT_TRUE(comes_to_serve(kA) && comes_to_serve(kB));
+  wait(5s);
+  test::expect_known_bug("store-emptied-folder-hides-fork", status(kA)->left_behind != nullptr);
 }
 
 TEST_F(DiskStory, AFolderOfAnEarlierReleaseWaitsOnlyIfItIsACopy) {
