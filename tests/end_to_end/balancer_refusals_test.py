@@ -5,10 +5,12 @@ import http.client
 import http.server
 import json
 import select
+import signal
 import socket
 import socketserver
 import tempfile
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,12 +19,14 @@ from urllib.parse import urlsplit
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
 from harness import KESTREL, PATIENCE_S, free_ports, get, stop, wait_for
+from known_bug import expect_known_bug
 
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
 HANG_UP = None
 CODES = {
     200: "",
     400: "invalid_argument",
+    401: "unauthenticated",
     429: "resource_exhausted",
     500: "internal",
     503: "unavailable",
@@ -110,6 +114,7 @@ class Refusals(unittest.TestCase):
             process, urls = start(Path(KESTREL).parent, Path(folder), self.port, addresses, *settings)
             try:
                 wait_for("the balancer", lambda: process.poll() is not None or get(urls["http"] + "/ready")[0])
+                self.process = process
                 yield urls
             finally:
                 stop(process)
@@ -158,6 +163,35 @@ class Refusals(unittest.TestCase):
         self.assertEqual(self.push(start_nginx, [429])[:2], (429, "7"))
         self.start_http_nodes(self.nodes[:2])
         self.assertEqual(self.push(start_nginx, [503])[0], 503)
+
+    def test_haproxy_passes_on_a_wrong_token_after_a_repeat(self):
+        self.start_http_nodes(self.nodes)
+        status = self.push(start_haproxy, [503, 401])[0]
+        self.assertIn(status, (401, 504))
+        expect_known_bug("wire-haproxy-hides-wrong-token", status == 401)
+
+    def test_a_reload_of_nginx_fails_no_push(self):
+        self.start_http_nodes(self.nodes)
+        self.script, statuses, done = [200], set(), threading.Event()
+
+        def keep_pushing(address):
+            while not done.is_set():
+                # An old worker may close a caller's connection before it has read the call.
+                connection = http.client.HTTPConnection(address, timeout=PATIENCE_S)
+                with contextlib.closing(connection), contextlib.suppress(ConnectionError):
+                    connection.request("POST", PUSH, b" ")
+                    statuses.add(connection.getresponse().status)
+
+        with self.balancer(start_nginx, "") as urls, ThreadPoolExecutor(4) as pool:
+            callers = [pool.submit(keep_pushing, urlsplit(urls["http"]).netloc) for _ in range(4)]
+            for _ in range(20):
+                self.process.send_signal(signal.SIGHUP)
+                time.sleep(0.15)
+            done.set()
+        for caller in callers:
+            caller.result()
+        self.assertIn(200, statuses)
+        expect_known_bug("wire-nginx-reload-fails-pushes", statuses == {200}, always_shows=False)
 
     def start_grpc_node(self, port):
         def push(_, context):
