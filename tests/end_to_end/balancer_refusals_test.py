@@ -19,7 +19,6 @@ from urllib.parse import urlsplit
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
 from harness import KESTREL, PATIENCE_S, free_ports, get, stop, wait_for
-from known_bug import expect_known_bug
 
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
 HANG_UP = None
@@ -166,9 +165,7 @@ class Refusals(unittest.TestCase):
 
     def test_haproxy_passes_on_a_wrong_token_after_a_repeat(self):
         self.start_http_nodes(self.nodes)
-        status = self.push(start_haproxy, [503, 401])[0]
-        self.assertIn(status, (401, 504))
-        expect_known_bug("wire-haproxy-hides-wrong-token", status == 401)
+        self.assertEqual(self.push(start_haproxy, [503, 401])[0], 401)
 
     def test_a_reload_of_nginx_fails_no_push(self):
         self.start_http_nodes(self.nodes)
@@ -190,8 +187,7 @@ class Refusals(unittest.TestCase):
             done.set()
         for caller in callers:
             caller.result()
-        self.assertIn(200, statuses)
-        expect_known_bug("wire-nginx-reload-fails-pushes", statuses == {200}, always_shows=False)
+        self.assertEqual(statuses, {200})
 
     def start_grpc_node(self, port):
         def push(_, context):
