@@ -444,7 +444,7 @@ is as strict, and that record then keeps the rule.
 ## Checking the promises for 0.6.0
 
 [The check](../tests/promises/README.md) was run by testers (models) who wrote none of the code, with each node in a network of its own on one
-machine. Each seed ran once, for 360 s of faults unless its faults were chosen. No run showed a time that differed from Dijkstra, a lost batch, or
+machine. Each seed ran once, for 360 s of faults, or 300 s from seed 1301 on, unless its faults were chosen. No run showed a time that differed from Dijkstra, a lost batch, or
 an answer with no floor that went back.
 
 | Seed | Commit | Broken, by the rules of 0.5.0 | Broken, by today's |
@@ -459,17 +459,23 @@ an answer with no floor that went back.
 | 1205, with faults chosen to lose a majority and a voter | 70ac252 | L7 478, R5 4,742, L3 6, B4 1, B10 1, S5 1 | L3 6, S5 1 |
 | 1206, with wrong clocks | 70ac252 | B4 4, B10 2 | None |
 | 1207 | 6f203f6 | B4 1, B10 1, S5 1 | S5 1 |
+| 1301 | 81f99ca | None | None |
+| 1302 | 81f99ca | L3 1 | L3 1 |
+| 1303 | 81f99ca | B12 541, B4 2, B10 2, B16 11 | B12 541 |
+| 1304 | 81f99ca | L3 2, L7 872, R5 359, B4 1, B10 1 | L3 2 |
 
-L6 was a burst in a feed's second minute, which is fixed. R5 led to [a fix for HAProxy](bugs/wire-haproxy-refuses-calls-with-floor.md). The six
-misses of L3 were trips that got `resource_exhausted` as a paused node woke. They did not recur in 12 tries, and are not traced.
+L6 was a burst in a feed's second minute, which is fixed. R5 led to [a fix for HAProxy](bugs/wire-haproxy-refuses-calls-with-floor.md). L3 in
+1205 and 1304 is [a node that wakes](bugs/audit-woken-node-refuses-trips.md), and in 1302 [a large call beside a cut](bugs/audit-large-call-slow-round-cut.md).
+In 1303 every query node was down for 135 s, and for 2 s after their return they answered from the old snapshot, marked degraded. S5 up to 1207 was
+judged before its rule changed. Since 81f99ca, only two settings of the balancers have changed in the product.
 
 ### Rules that changed
 
-A second tester checked the first two, and the third was made by one who did not write the traffic code.
+Each change was proposed by one tester and checked by another.
 
 | Rule | Change | Why |
 |---|---|---|
-| B4, B10 | A marked batch shows from 5.5 times free flow, not 6 | The road beyond a queue's cars now counts for at most 170 s. In seven records a kept batch gave at least 288 s, and a street without one at most 74 s. The limit is 285 s |
+| B4, B10, B16 | A marked batch shows from 5.5 times free flow, not 6 | The road beyond a queue's cars now counts for at most 170 s. In seven records a kept batch gave at least 288 s, and a street without one at most 74 s. The limit is 285 s |
 | L3, L7, R5 | With no ingest majority, a call with no floor is judged only where the node reaches every query node | That is the recorded cost of [letting any one voter pass a switch](bugs/service-minority-loss-freezes-answers.md) |
 | S5 | Lone cars drive streets that are in line with no planted jam | One beside a jam joins it by design, whether it is sent once or five times |
 

@@ -4,6 +4,7 @@
 #include "client/balancer.h"
 #include "client/methods.h"
 #include "simulation/world/world.h"
+#include "support/known_bug.h"
 #include "support/views.h"
 
 namespace kestrel::client {
@@ -278,6 +279,17 @@ TEST_F(Split, AQueryNodeGoesRoundACutFromItsFirstMoment) {
   cut_client_from({"q0", "q1", "q2", "q3"});
   repeat(300, 3ms, [&] { query(Destination::holder_of(RegionId{0})); });
   expect_all_answered(300);
+}
+
+TEST_F(Split, ALargeCallGoesRoundACutSoon) {
+  start_client({}, true);
+  cut_client_from({"q0", "q1", "q2", "q3"});
+  client->program<Balancer>()->call(Destination::holder_of(RegionId{0}), kMatrix, {}, Effort::bulk(client->now() + 30s),
+                                    count_outcome());
+  world.run_for(3s);
+  test::expect_known_bug("audit-large-call-slow-round-cut", answered == 1);
+  world.run_for(17s);
+  expect_all_answered(1);
 }
 
 TEST_F(Split, AQueryNodeTakesNoDetourRoundReplicasThatAreOnlyBusy) {
