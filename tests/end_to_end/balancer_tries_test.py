@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import socket
 import socketserver
 import tempfile
@@ -60,13 +61,19 @@ def call(via, url, path, body):
 
 
 class Tries(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        # One block will do for all, as each way needs seven ports.
+        first = free_ports()
+        cls.first_ports = itertools.cycle(range(first, first + 245, 7))
+
     def each_way(self, hangs_up, nodes_down=0):
         """Each has a balancer and nodes of its own, and a count of the tries that reach them."""
         for start in (start_haproxy, start_nginx):
             for via in ("http", "grpc"):
                 with contextlib.ExitStack() as stack:
                     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
-                    port, tries = free_ports(), threading.Semaphore(0)
+                    port, tries = next(self.first_ports), threading.Semaphore(0)
                     ports = range(port + 4, port + 7)
                     for node_port in ports[nodes_down:]:
                         node = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", node_port), MuteNode))

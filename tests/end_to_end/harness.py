@@ -1,6 +1,7 @@
 """Runs the program named by $KESTREL as a user would: a small map, `kestrel up`, and calls over HTTP."""
 
 import atexit
+import collections
 import contextlib
 import http.client
 import json
@@ -18,7 +19,8 @@ KESTREL = os.environ["KESTREL"]
 PORTS = 256
 # Only ends a test that hangs. Nothing here measures speed.
 PATIENCE_S = 180
-locks = []
+# All the tests that run at once share 47 blocks of ports. A class and one of its tests may each need one.
+locks = collections.deque(maxlen=2)
 # The nodes and commands of a test share a local secret that is not the user's own.
 state = tempfile.TemporaryDirectory(prefix="kestrel-state-")
 atexit.register(state.cleanup)
@@ -50,11 +52,14 @@ def wait_for(what, condition, within_s=PATIENCE_S):
 
 def free_ports():
     """The first of 255 free ports. As in tests/support, a block's first port is held as the lock on the rest."""
-    for block in random.sample(range(20000, 32000, PORTS), 40):
-        with contextlib.suppress(OSError):
-            locks.append(socket.create_server(("127.0.0.1", block)))
+    blocks = range(20000, 32000, PORTS)
+    for block in random.sample(blocks, len(blocks)):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", block)) as lock:
             for port in range(block + 1, block + PORTS):
                 socket.create_server(("127.0.0.1", port)).close()
+            if len(locks) == locks.maxlen:
+                locks.popleft().close()
+            locks.append(lock.dup())
             return block + 1
     raise AssertionError("no free ports")
 
