@@ -18,6 +18,7 @@ constexpr Duration kMaxHedgeDelay = 25ms;
 constexpr Duration kLostAfter = 120ms;
 // An answer that takes this much longer than the quickest shows a queue.
 constexpr Duration kSlowAfter = 10ms;
+constexpr Duration kIdlenessShownFor = 1s;
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
@@ -43,6 +44,12 @@ Health::Outcome health_after(const Result<net::Response>& reply) {
   return reply.error().code == Code::kDeadlineExceeded ? Health::Outcome::kTimedOut : Health::Outcome::kUnreachable;
 }
 
+// It has lately answered, and never late.
+bool is_idle(const Peer& peer, Instant now) {
+  return peer.health.was_heard_since(now - kIdlenessShownFor) && !peer.health.is_behind(now) &&
+         !peer.health.is_silent_since(now - kSlowAfter);
+}
+
 // Whether a reply may as well be from some other server, or from a cluster with other tokens.
 bool may_be_foreign(const net::Response& reply) {
   if (reply.status == 200) return !reply.headers.find("Content-Type").value_or("").starts_with("application/");
@@ -63,6 +70,8 @@ struct Balancer::Call : CallLink {
   Instant started;  // Later, if it was held back.
   Duration hedge_delay{};
   Duration pause = kFirstPause;
+  // For a large query: how often it looks whether its nodes are lost.
+  Duration look_period = Watcher::kPeriod;
   // In this round.
   boost::container::small_vector<Peer*, 4> tried;
   // Those that have yet to reply, of any round.
@@ -81,6 +90,10 @@ struct Balancer::Call : CallLink {
   Duration time_allowed() const { return effort.deadline - made; }
   // A node that has been silent since the call was sent is mute by the time of the hedge.
   Duration patience() const { return hedge_delay * 3 / 4; }
+  bool is_large_query() const { return effort.lane == net::Lane::kBulk && destination.role == cluster::pb::QUERY; }
+  bool is_stranded() const {
+    return std::ranges::all_of(awaited, [](const Peer* peer) { return peer->health.is_lost(); });
+  }
   // Its snapshot is gone, and only mute nodes have yet to say so.
   bool must_start_again(Instant now) const {
     const auto is_mute = [&](const Peer* peer) { return peer->health.is_mute(now, patience()); };
@@ -98,7 +111,7 @@ struct Balancer::Call : CallLink {
 };
 
 Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds)
-    : peers_(views, seeds, loop.now().time_since_epoch().count()), scope_(loop) {}
+    : peers_(views, seeds, loop.now().time_since_epoch().count()), watcher_(loop), scope_(loop) {}
 
 void Balancer::send(const Destination& destination, net::Request request, const Effort& effort,
                     Callback<void(Result<net::Response>)> done) {
@@ -155,6 +168,7 @@ Error Balancer::Gate::refusal(Instant waited_since) const {
 // Waiting rides out a burst, or a limit that a stall has caused. A call waits while an answer could still come in time.
 void Balancer::hold_back(const CallPtr& call) {
   Gate& gate = *call->gate;
+  if (!gate.window) peers_.note_overload(scope_.now());
   gate.shedder.set_long_wait(call->time_allowed() / 3);
   const bool has_room = gate.shedder.has_room_behind(gate.waiting.size());
   if (has_room) gate.waiting.push_back(call);
@@ -195,7 +209,7 @@ void Balancer::start(const CallPtr& call) {
   if (!attempt(call)) start_round_later(call, 0ms);
 }
 
-bool Balancer::attempt(const CallPtr& call) {
+bool Balancer::attempt(const CallPtr& call, Takers takers) {
   const Instant now = scope_.now();
   if (now >= call->effort.deadline) return false;
   const Past past{.tried = {call->tried.data(), call->tried.size()},
@@ -206,12 +220,13 @@ bool Balancer::attempt(const CallPtr& call) {
                   .awaited = {call->awaited.data(), call->awaited.size()},
                   .gives_way = gives_way(*call)};
   Peer* peer = peers_.choose(call->destination, past, now);
-  if (peer == nullptr) return false;
+  if (peer == nullptr || (takers == Takers::kIdleOnly && !is_idle(*peer, now))) return false;
   // Then the stall is everybody's, and second copies of all the trips would double what it leaves to catch up on.
   const bool is_silent =
       peer->in_flight > 0 && peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay));
   const bool is_trip = call->effort.yields && call->effort.lane == net::Lane::kQuick;
   if (is_trip && !call->awaited.empty() && is_silent) return false;
+  if (call->is_large_query() && !call->awaited.empty() && peer->in_flight > 0 && peer->health.is_lost()) return false;
   if (peers_.cluster() != 0 && !std::exchange(call->names_cluster, true)) {
     call->request.headers.add(net::kClusterHeader, fmt::format_int{peers_.cluster()}.c_str());
   }
@@ -220,6 +235,7 @@ bool Balancer::attempt(const CallPtr& call) {
   call->awaited.push_back(peer);
   ++peer->in_flight;
   peer->health.note_sent(now);
+  if (call->is_large_query()) watcher_.start(*peer);
   scope_.loop().send(peer->url, call->request, call->effort.deadline - now, call->effort.lane,
                      scope_.guard([this, call, peer, now](Result<net::Response> reply) {
                        on_reply(call, *peer, now, std::move(reply));
@@ -228,27 +244,41 @@ bool Balancer::attempt(const CallPtr& call) {
   return true;
 }
 
-void Balancer::hedge_later(const CallPtr& call) {
+void Balancer::hedge_later(const CallPtr& call) { hedge_at(call, scope_.now() + call->hedge_delay); }
+
+void Balancer::hedge_at(const CallPtr& call, Instant due) {
   scope_.cancel(call->timer);
-  call->timer = scope_.after(call->hedge_delay, [this, call] {
-    call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
-    if (call->must_start_again(scope_.now())) return finish(*call, tl::unexpected{*call->failure});
-    if (may_hedge(*call)) {
-      if (attempt(call)) {
-        call->budget.spend();
-        hedges_.fetch_add(1, std::memory_order_relaxed);
-        return;
-      }
-      // One node is silent and the others have refused. They may do better now, or the caller may have another way.
-      if (call->effort.lane == net::Lane::kQuick && call->tried.size() > call->awaited.size()) {
-        if (!call->effort.persist && call->failure_from_server) return finish(*call, tl::unexpected{*call->failure});
-        call->tried.clear();
-      } else if (call->effort.lane == net::Lane::kBulk && call->effort.persist) {
-        call->tried = call->awaited;
-      }
-    }
-    hedge_later(call);
+  const Duration wait = due - scope_.now();
+  if (!call->is_large_query() || wait <= call->look_period) {
+    call->timer = scope_.after(wait, [this, call] { hedge(call); });
+    return;
+  }
+  call->timer = scope_.after(call->look_period, [this, call, due] {
+    if (!call->is_stranded()) return hedge_at(call, due);
+    // The other nodes may have refused it, and must not get it ten times a second.
+    call->look_period *= 2;
+    hedge(call);
   });
+}
+
+void Balancer::hedge(const CallPtr& call) {
+  call->hedge_delay = std::min(2 * call->hedge_delay, std::max(call->hedge_delay, kLostAfter / 2));
+  if (call->must_start_again(scope_.now())) return finish(*call, tl::unexpected{*call->failure});
+  if (may_hedge(*call)) {
+    if (attempt(call)) {
+      call->budget.spend();
+      hedges_.fetch_add(1, std::memory_order_relaxed);
+      return;
+    }
+    // One node is silent and the others have refused. They may do better now, or the caller may have another way.
+    if (call->effort.lane == net::Lane::kQuick && call->tried.size() > call->awaited.size()) {
+      if (!call->effort.persist && call->failure_from_server) return finish(*call, tl::unexpected{*call->failure});
+      call->tried.clear();
+    } else if (call->effort.lane == net::Lane::kBulk && call->effort.persist) {
+      call->tried = call->awaited;
+    }
+  }
+  hedge_later(call);
 }
 
 bool Balancer::gives_way(const Call& call) const {
@@ -291,6 +321,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
     reply = error(Code::kUnavailable, "{} has left the cluster, and answers with HTTP {}", peer.url, reply->status);
   }
   --peer.in_flight;
+  if (call->is_large_query()) watcher_.end(peer);
   call->awaited.erase(std::ranges::find(call->awaited, &peer));
   const Instant now = scope_.now();
   peer.health.note(health_after(reply), now);
@@ -301,6 +332,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
     peer.health.note_behind(now);
   if (reply && reply->status == 200 && call->destination.role == cluster::pb::QUERY && !call->destination.holders_only)
     peers_.note_lease(peer, !reply->headers.find(kNoLeaseHeader), now);
+  if (reply && reply->status == 429 && call->destination.role == cluster::pb::QUERY) peers_.note_overload(now);
   if (!call->done) return;
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
@@ -324,7 +356,9 @@ void Balancer::on_failure(const CallPtr& call, const Error& failure, bool from_s
     return finish(*call, tl::unexpected{*call->failure});
   }
   const bool may_retry = !refused || (!gives_way(*call) && call->budget.spend());
-  if (may_retry && attempt(call)) {
+  // One node's overload is no reason to spare a node that has no queue.
+  const bool is_query = call->destination.role == cluster::pb::QUERY && call->effort.lane == net::Lane::kQuick;
+  if (may_retry ? attempt(call) : is_query && attempt(call, Takers::kIdleOnly)) {
     retries_.fetch_add(1, std::memory_order_relaxed);
     return;
   }

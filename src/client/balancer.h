@@ -12,13 +12,15 @@
 #include "client/node_chooser.h"
 #include "client/shedder.h"
 #include "client/throttle.h"
+#include "client/watcher.h"
 #include "net/scope.h"
 
 namespace kestrel::client {
 
 // How hard to try with one call. Every call must be safe to carry out twice in a row.
 struct Effort {
-  // Short calls are hedged after a few times their usual latency; others after a share of their deadline.
+  // Short calls are hedged after a few times their usual latency; others after a share of their deadline, or
+  // once their query nodes are lost.
   static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
   static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
   // Batches wait here while the ingest nodes are behind. In a connection they would be sent even after their deadline.
@@ -91,10 +93,13 @@ class Balancer {
   void hold_back(const CallPtr& call);
   void let_waiting_through(Gate& gate);
   void start(const CallPtr& call);
-  bool attempt(const CallPtr& call);
+  enum class Takers { kAny, kIdleOnly };
+  bool attempt(const CallPtr& call, Takers takers = Takers::kAny);
   void on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<net::Response> reply);
   void on_failure(const CallPtr& call, const Error& failure, bool from_server);
   void hedge_later(const CallPtr& call);
+  void hedge_at(const CallPtr& call, Instant due);
+  void hedge(const CallPtr& call);
   bool gives_way(const Call& call) const;
   bool may_hedge(const Call& call) const;
   void start_round_later(const CallPtr& call, Duration at_least);
@@ -102,6 +107,7 @@ class Balancer {
   void finish(Call& call, Result<net::Response> result);
 
   NodeChooser peers_;
+  Watcher watcher_;
   boost::intrusive::list<CallLink, boost::intrusive::constant_time_size<false>> calls_;
   bool is_closed_ = false;
   std::map<uint64_t, Gate> gates_;

@@ -25,11 +25,18 @@ class Health {
   void note(Outcome outcome, Instant now) {
     const bool was_heard = outcome == Outcome::kAnswered || outcome == Outcome::kSaidUnavailable;
     shunned_until_ = was_heard ? Instant{} : now + kShunTime;
-    if (was_heard) unanswered_since_ = Instant::max();
-    if (was_heard) last_heard_ = now;
+    if (was_heard) note_heard(now);
     // A time-out may be due to the caller's haste.
     if (outcome != Outcome::kTimedOut) failures_ = outcome == Outcome::kAnswered ? 0 : failures_ + 1;
   }
+
+  void note_heard(Instant now) {
+    unanswered_since_ = Instant::max();
+    last_heard_ = now;
+  }
+  // It was asked for a sign of life and gave none. Until it is heard, it is then mute to calls of any patience.
+  void note_lost() { unanswered_since_ = Instant::min(); }
+  bool is_lost() const { return unanswered_since_ == Instant::min(); }
 
   // It has refused work that any other node could do, and may be alone in that, as with a slow disk.
   void note_no_room(Instant now) { short_of_room_until_ = now + kShunTime; }

@@ -16,6 +16,7 @@ constexpr Duration kLeaseRetriedAfter = 2s;
 // However busy, a node answers or refuses some call in this time. It leaves a matching call time for a detour.
 constexpr Duration kCutAfter = 90ms;
 constexpr Duration kCutRemembered = 500ms;
+constexpr Duration kOverloadRemembered = 500ms;
 constexpr Duration kIngestNodeLostAfter = 5s;
 
 bool is_quiet(const Peer& peer, Instant now, Duration patience) {
@@ -153,6 +154,7 @@ bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now, Duratio
 
 // Marks last while no node has a lease, so that even a rare caller gets round to every node.
 void NodeChooser::note_lease(Peer& peer, bool has_lease, Instant now) {
+  if (now < leases_count_from_) return;
   if (!has_lease) {
     if (!std::exchange(peer.lacked_lease, now)) lacking_leases_.push_back(&peer);
     return;
@@ -163,6 +165,11 @@ void NodeChooser::note_lease(Peer& peer, bool has_lease, Instant now) {
     if (has_regained || now - *lacking->lacked_lease > kLeaseRetriedAfter) lacking->lacked_lease.reset();
     return !lacking->lacked_lease;
   });
+}
+
+void NodeChooser::note_overload(Instant now) {
+  leases_count_from_ = now + kOverloadRemembered;
+  for (Peer* peer : std::exchange(lacking_leases_, {})) peer->lacked_lease.reset();
 }
 
 Peer* NodeChooser::choose_directly(const Destination& destination, const Past& past, Instant now) {

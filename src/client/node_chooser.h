@@ -99,6 +99,8 @@ class NodeChooser {
   uint64_t cluster() const { return cluster_; }
   // Call it with each answer to a query.
   void note_lease(Peer& peer, bool has_lease, Instant now);
+  // Queries are being refused or held back. Any answer is then better than none, so for a moment leases do not count.
+  void note_overload(Instant now);
 
  private:
   using List = std::vector<Peer*>;
@@ -136,6 +138,7 @@ class NodeChooser {
   List query_seeds_;
   List ingest_seeds_;
   List lacking_leases_;
+  Instant leases_count_from_;
   // Until then, silent replicas most likely belong to a cut that other calls have met.
   Instant cut_until_;
 };

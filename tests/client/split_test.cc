@@ -4,7 +4,6 @@
 #include "client/balancer.h"
 #include "client/methods.h"
 #include "simulation/world/world.h"
-#include "support/known_bug.h"
 #include "support/views.h"
 
 namespace kestrel::client {
@@ -95,6 +94,10 @@ class Split : public testing::Test {
   }
   void query(const Destination& to = kRegion) {
     client->program<Balancer>()->call(to, kMatrix, {}, Effort::quick(client->now() + 300ms), count_outcome());
+  }
+  void large_query() {
+    client->program<Balancer>()->call(Destination::holder_of(RegionId{0}), kMatrix, {},
+                                      Effort::bulk(client->now() + 30s), count_outcome());
   }
   void push() {
     client->program<Balancer>()->call(Destination::ingest(), kPushProbes, {}, Effort::push(client->now() + 10s),
@@ -284,11 +287,55 @@ TEST_F(Split, AQueryNodeGoesRoundACutFromItsFirstMoment) {
 TEST_F(Split, ALargeCallGoesRoundACutSoon) {
   start_client({}, true);
   cut_client_from({"q0", "q1", "q2", "q3"});
-  client->program<Balancer>()->call(Destination::holder_of(RegionId{0}), kMatrix, {}, Effort::bulk(client->now() + 30s),
-                                    count_outcome());
+  large_query();
   world.run_for(3s);
-  test::expect_known_bug("audit-large-call-slow-round-cut", answered == 1);
+  EXPECT_EQ(answered, 1);
+  large_query();
+  world.run_for(1s);
+  EXPECT_EQ(answered, 2);
   world.run_for(17s);
+  expect_all_answered(2);
+}
+
+TEST_F(Split, ALargeCallLeavesAFrozenNodeSoonAndComesBackToIt) {
+  start_client({});
+  show({"q0", "q1"}, {"q2", "q3"});
+  for (const auto& [frozen, other] : {std::pair{"q0", "q1"}, {"q1", "q0"}, {"q0", "q1"}}) {
+    nodes[frozen].machine->pause();
+    answered = nodes[other].calls = 0;
+    large_query();
+    world.run_for(700ms);
+    EXPECT_EQ(answered, 1) << frozen;
+    EXPECT_EQ(nodes[other].calls, 1);
+    nodes[frozen].machine->resume();
+    world.run_for(1s);
+  }
+}
+
+TEST_F(Split, ALargeCallThatIsBeingWorkedOnGetsNoSecondCopyThoughEitherSideStalls) {
+  start_client({}, true);
+  for (auto& [name, node] : nodes) node.cost = 3500ms;
+  large_query();
+  for (const char* name : {"q0", "q1", "q2"}) {
+    nodes[name].machine->pause();
+    world.run_for(290ms);
+    nodes[name].machine->resume();
+    world.run_for(110ms);
+  }
+  repeat(4, 1ms, [&] { client->pause(), world.run_for(500ms), client->resume(); });
+  expect_all_answered(1);
+  EXPECT_EQ(client->program<Balancer>()->hedges(), 0);
+}
+
+TEST_F(Split, ALargeCallIsSeldomRepeatedToNodesThatRefuseItWhileAnotherIsLost) {
+  start_client({});
+  show({"q0", "q1"}, {"q2", "q3"});
+  nodes["q0"].machine->pause();
+  nodes["q1"].failure = kBusy;
+  large_query();
+  world.run_for(10s);
+  EXPECT_LE(nodes["q1"].calls, 5);
+  nodes["q1"].failure.reset();
   expect_all_answered(1);
 }
 
