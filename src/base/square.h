@@ -43,6 +43,13 @@ struct SquareFeed {
   static constexpr float kOneCar = 10;
   static constexpr float kSeveralCars = 120;
 
+  // A steep rise above the usual volume: to what, for how long, and how long ago it was last heard.
+  struct Rise {
+    float per_minute = 0;
+    float lasted_s = 0;
+    float ago_s = 0;
+  };
+
   Square square;
   // How far its time lies behind that of the region's newest square.
   int64_t lag_ms = 0;
@@ -51,6 +58,7 @@ struct SquareFeed {
   // Its usual volume in fixes, and the minutes that this was learned from.
   float usual_per_minute = 0;
   size_t minutes = 0;
+  Rise rise;
 };
 
 }  // namespace kestrel

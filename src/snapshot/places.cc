@@ -99,6 +99,11 @@ std::vector<SquareFeed> places_of(const pb::Seal& seal) {
     places[i] = {Square{key += stored.square_steps(i)}, int64_t{stored.lag_ds(i)} * 100, stored.undated(i),
                  std::exp2(static_cast<float>(stored.usual(i)) / 4) - 1, stored.minutes(i)};
   }
+  for (const pb::Places::Rise& rise : stored.rises()) {
+    if (rise.entry() >= places.size()) continue;
+    places[rise.entry()].rise = {static_cast<float>(rise.per_minute()), static_cast<float>(rise.lasted_s()),
+                                 static_cast<float>(rise.ago_s())};
+  }
   return places;
 }
 
@@ -112,6 +117,12 @@ void set_places(std::span<const SquareFeed> places, pb::Seal& seal) {
     stored.add_undated(place.undated);
     stored.add_usual(std::lround(4 * std::log2(1 + place.usual_per_minute)));
     stored.add_minutes(place.minutes);
+    if (place.rise.lasted_s == 0) continue;
+    pb::Places::Rise& rise = *stored.add_rises();
+    rise.set_entry(stored.minutes_size() - 1);
+    rise.set_per_minute(std::lround(place.rise.per_minute));
+    rise.set_lasted_s(std::lround(place.rise.lasted_s));
+    rise.set_ago_s(std::lround(place.rise.ago_s));
   }
 }
 
@@ -139,7 +150,9 @@ void inherit_places(std::span<const pb::Seal* const> sources, const std::functio
   for (const Candidate& one : all) {
     SquareFeed& place = places.emplace_back(one.place);
     if (one.as_of) place.lag_ms = std::max<int64_t>(to_ms(Instant{} - *one.as_of), 0);
-    if (one.silent_ms < to_ms(timers::kStarvedAfter) / 3 && !is_inside(place.square)) place.minutes = 0;
+    if (one.silent_ms >= to_ms(timers::kStarvedAfter) / 3 || is_inside(place.square)) continue;
+    place.minutes = 0;
+    place.rise = {};
   }
   set_places(places, start);
 }

@@ -12,7 +12,10 @@ namespace {
 constexpr float kFaint = 1.F / 16;
 // A feed that comes back at its usual volume has made up for any silence after kLeastShare of this.
 constexpr float kWaitMemoryS = 20;
-constexpr float kFollowedMemoryS = 120;
+// A sparse fix shows that a feed is alive as well as this many others do.
+constexpr float kSparseWeight = 10;
+// By then a car that can be followed has sent a second fix.
+constexpr int64_t kTrustedForMs = 80'000;
 // Later fixes are a backlog, which says nothing of the usual volume.
 constexpr int64_t kTimelyMs = 120'000;
 constexpr int64_t kPromptMs = 30'000;
@@ -21,6 +24,8 @@ constexpr int64_t kStarvedAfterMs = to_ms(timers::kStarvedAfter);
 constexpr int64_t kForgottenAfterMs = 24 * 3'600'000;
 // About 130 m from south to north.
 constexpr int32_t kParkedWithinUnits = 12'000;
+// In m/s. No phone that stands reports it.
+constexpr float kDrivingSpeed = 5;
 
 // How many columns are as wide as so many rows are high.
 int columns_across(Square square, int rows) {
@@ -43,20 +48,24 @@ void Places::restore(const Memory& memory, int64_t unix_ms) {
   newest_ms_ = std::min<int64_t>(memory.newest_unix_ms - unix_ms, 0);
   for (const SquareFeed& entry : memory.entries) {
     const int64_t time_ms = *newest_ms_ - entry.lag_ms;
+    const Gauge gauge{.waited_s = std::min(static_cast<float>(-time_ms) / 1000, kWaitMemoryS)};
     places_[entry.square] = {.usual = {entry.usual_per_minute, entry.minutes},
-                             .waited_s = std::min(static_cast<float>(-time_ms) / 1000, kWaitMemoryS),
+                             .surge = Surge{entry.rise},
+                             .life = gauge,
+                             .news = gauge,
                              .time_ms = time_ms,
                              .fed_ms = time_ms,
-                             .undated = entry.undated};
+                             .undated = entry.undated,
+                             .trusts_firsts = false};
   }
 }
 
 void Places::doubt_times() {
   awaits_fixes_ = newest_is_undated_ = true;
   for (auto& [square, place] : places_) {
-    place.undated = true;
+    place.undated = place.trusts_firsts = true;
     place.fed_ms.reset();
-    place.waited_s = 1;
+    place.life.waited_s = place.news.waited_s = 1;
   }
 }
 
@@ -66,7 +75,7 @@ bool Places::Source::repeats_a_loner(const Fix& fix) {
     return anchor.driver == fix.driver && std::abs(anchor.place.x - fix.place.x) < kParkedWithinUnits &&
            std::abs(anchor.place.y - fix.place.y) < kParkedWithinUnits;
   };
-  if (std::ranges::any_of(anchors, is_anchor)) return true;
+  if (fix.speed_m_s < kDrivingSpeed && std::ranges::any_of(anchors, is_anchor)) return true;
   if (anchors[0].driver != fix.driver) anchors[1] = anchors[0];
   anchors[0] = {fix.driver, fix.place};
   return false;
@@ -81,25 +90,28 @@ Places::Source& Places::source_at(Square square) {
   return sources_[recent.second];
 }
 
-void Places::add(std::span<const Fix> fixes, int64_t received_unix_ms) {
-  for (const Fix& fix : fixes) {
-    Source& source = source_at(Square::at(fix.place));
-    if (source.repeats_a_loner(fix)) continue;
-    const int64_t lateness_ms = std::clamp<int64_t>(received_unix_ms - fix.unix_ms, 0, kPackedTimeRangeMs);
-    const uint64_t seen = source.fixes++;
-    const uint64_t slot = seen < source.lateness_ms.size() ? seen : (mix64(seen + fix.driver) >> 32) * (seen + 1) >> 32;
-    if (slot < source.lateness_ms.size()) {
-      source.lateness_ms[slot] = static_cast<int32_t>(lateness_ms);
-      source.own_unix_ms[slot] = received_unix_ms - lateness_ms;
-    }
-    if (lateness_ms <= kPromptMs) source.prompt.add({1, static_cast<double>(received_unix_ms - lateness_ms)}, 1);
-    source.timely += lateness_ms <= kTimelyMs;
-    source.received_unix_ms = std::max(source.received_unix_ms, received_unix_ms);
+void Places::Sample::add(const Fix& fix, int64_t received_unix_ms) {
+  const int64_t late_ms = std::clamp<int64_t>(received_unix_ms - fix.unix_ms, 0, kPackedTimeRangeMs);
+  const uint64_t seen = fixes++;
+  const uint64_t slot = seen < lateness_ms.size() ? seen : (mix64(seen + fix.driver) >> 32) * (seen + 1) >> 32;
+  if (slot < lateness_ms.size()) {
+    lateness_ms[slot] = static_cast<int32_t>(late_ms);
+    own_unix_ms[slot] = received_unix_ms - late_ms;
   }
+  if (late_ms <= kPromptMs) prompt.add({1, static_cast<double>(received_unix_ms - late_ms)}, 1);
+  timely += late_ms <= kTimelyMs;
+  last_received_unix_ms = std::max(last_received_unix_ms, received_unix_ms);
 }
 
-void Places::note_unfollowed(std::span<const Coordinate> places) {
-  for (const Coordinate place : places) ++source_at(Square::at(place)).unfollowed;
+void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth) {
+  if (worth == Worth::kNone) return;
+  Source& source = source_at(Square::at(fix.place));
+  if (worth != Worth::kFirst && source.repeats_a_loner(fix)) return;
+  if (worth == Worth::kSparse) {
+    ++source.sparse;
+  } else {
+    (worth == Worth::kFirst ? source.firsts : source.followed).add(fix, received_unix_ms);
+  }
 }
 
 void Places::close_round(int64_t now_unix_ms) {
@@ -109,7 +121,8 @@ void Places::close_round(int64_t now_unix_ms) {
   awaits_fixes_ &= heard.empty();
   for (auto& [square, place] : places_) judge(place, heard[square], elapsed_s, now_unix_ms);
   for (auto& [square, fixes] : heard) {
-    if (!places_.contains(square) && has_roads(square)) judge(places_[square], fixes, 0, now_unix_ms);
+    if (fixes.followed.fixes + fixes.firsts.fixes > 0 && !places_.contains(square) && has_roads(square))
+      judge(places_[square], fixes, 0, now_unix_ms);
   }
   std::erase_if(places_, [this](const auto& entry) {
     const Place& place = entry.second;
@@ -117,34 +130,49 @@ void Places::close_round(int64_t now_unix_ms) {
   });
 }
 
+Places::Sum Places::Sum::of(Sample sample) {
+  if (sample.fixes == 0) return {};
+  const auto lateness = std::span{sample.lateness_ms}.first(std::min<size_t>(sample.fixes, sample.lateness_ms.size()));
+  const auto times = std::span{sample.own_unix_ms}.first(lateness.size());
+  std::ranges::sort(lateness);
+  std::ranges::sort(times, std::greater{});
+  const auto fixes = static_cast<float>(sample.fixes);
+  return {fixes,
+          static_cast<float>(sample.timely),
+          sample.prompt,
+          sample.last_received_unix_ms,
+          {{lateness[lateness.size() / 2], fixes}},
+          {{times[static_cast<size_t>(kLeastShare * static_cast<float>(times.size()))], fixes}}};
+}
+
+void Places::Sum::add(const Sum& more, float weight) {
+  fixes += weight * more.fixes;
+  timely += weight * more.timely;
+  prompt.add(more.prompt, weight);
+  received_unix_ms = std::max(received_unix_ms, more.received_unix_ms);
+  for (const auto& [value, count] : more.lateness_ms) lateness_ms.emplace_back(value, weight * count);
+  for (const auto& [value, count] : more.own_unix_ms) own_unix_ms.emplace_back(value, weight * count);
+}
+
 std::map<Square, Places::Heard> Places::spread_sources() {
   std::map<Square, Heard> all;
   for (const auto& [square, index] : source_of_) {
     Source& source = sources_[index];
-    if (source.fixes == 0) continue;
-    const auto sample = std::span{source.lateness_ms}.first(std::min<size_t>(source.fixes, source.lateness_ms.size()));
-    const auto times = std::span{source.own_unix_ms}.first(sample.size());
-    std::ranges::sort(sample);
-    std::ranges::sort(times, std::greater{});
-    const int64_t own_unix_ms = times[static_cast<size_t>(kLeastShare * static_cast<float>(times.size()))];
+    if (source.followed.fixes + source.firsts.fixes + source.sparse == 0) continue;
+    const Sum followed = Sum::of(source.followed);
+    const Sum firsts = Sum::of(source.firsts);
     const int near = columns_across(square, 1);
     const int far = columns_across(square, 2);
     for (int row = -2; row <= 2; ++row) {
       for (int column = -far; column <= far; ++column) {
         const float weight = std::abs(row) <= 1 && std::abs(column) <= near ? 1 : kFaint;
         Heard& heard = all[square.moved(row, column)];
-        heard.fixes += weight * static_cast<float>(source.fixes);
-        heard.unfollowed += weight * static_cast<float>(source.unfollowed);
-        heard.timely += weight * static_cast<float>(source.timely);
-        heard.prompt.add(source.prompt, weight);
-        heard.received_unix_ms = std::max(heard.received_unix_ms, source.received_unix_ms);
-        heard.own_unix_ms.emplace_back(own_unix_ms, weight * static_cast<float>(source.fixes));
-        heard.lateness_ms.emplace_back(sample[sample.size() / 2], weight * static_cast<float>(source.fixes));
+        heard.followed.add(followed, weight);
+        heard.firsts.add(firsts, weight);
+        heard.sparse += weight * static_cast<float>(source.sparse);
       }
     }
-    source.fixes = source.timely = source.unfollowed = 0;
-    source.received_unix_ms = 0;
-    source.prompt = {};
+    source = {source.anchors};
   }
   return all;
 }
@@ -158,21 +186,40 @@ bool Places::has_roads(Square square) {
 }
 
 // The round's last few fixes do not count, as they may be all that is left of a feed that stopped earlier in it.
-int64_t Places::Heard::time_unix_ms() {
+int64_t Places::Sum::time_unix_ms() {
   return std::min(received_unix_ms - value_at(lateness_ms, fixes / 2),
                   value_at(own_unix_ms, (1 - kLeastShare) * fixes));
 }
 
-void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms) {
+bool Places::Gauge::fills(float more_fixes, float elapsed_s, float per_minute) {
   const float kept = std::exp(-elapsed_s / kWaitMemoryS);
-  place.fixes = place.fixes * kept + heard.fixes;
-  place.waited_s = place.waited_s * kept + kWaitMemoryS * (1 - kept);
-  const bool is_fed = heard.fixes > 0 && place.fixes >= kLeastShare * place.usual.per_minute() / 60 * place.waited_s;
-  place.usual.add(heard.timely, elapsed_s);
-  place.followed_lead =
-      place.followed_lead * std::exp(-elapsed_s / kFollowedMemoryS) + heard.fixes - 2 * heard.unfollowed;
-  if (!is_fed) return;
+  fixes = fixes * kept + more_fixes;
+  waited_s = waited_s * kept + kWaitMemoryS * (1 - kept);
+  if (more_fixes == 0 || fixes < kLeastShare * per_minute / 60 * waited_s) return false;
+  *this = {};
+  return true;
+}
 
+void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms) {
+  const bool takes_firsts = place.trusts_firsts && heard.firsts.fixes > heard.followed.fixes;
+  Sum& counted = heard.followed;
+  if (place.trusts_firsts) counted.add(heard.firsts, 1);
+  const float usual = place.usual.per_minute();
+  if (place.life.fills(counted.fixes + kSparseWeight * heard.sparse, elapsed_s, usual)) place.fed_ms = clock_ms_;
+  const bool has_news = place.news.fills(counted.fixes, elapsed_s, std::max(usual, place.surge.per_minute()));
+  place.usual.add(counted.timely, elapsed_s);
+  place.surge.add(static_cast<float>(counted.prompt.fixes), elapsed_s, place.usual.per_minute());
+  if (has_news) {
+    date(place, counted, elapsed_s, now_unix_ms);
+    place.trusts_firsts = false;
+    place.trusted_ms = takes_firsts ? std::optional{clock_ms_} : std::nullopt;
+  } else if (place.trusted_ms && clock_ms_ > *place.trusted_ms + kTrustedForMs) {
+    place.undated = heard.firsts.fixes > 0;
+    place.trusted_ms.reset();
+  }
+}
+
+void Places::date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms) {
   // Old fixes that come beside a feed that goes on say nothing about it. A few prompt phones in a late feed are no such
   // feed, as the place's time then was not recent before, or they are too few.
   const bool goes_on = !place.undated && place.time_ms >= clock_ms_ - 2 * kPromptMs && place.usual.minutes() > 0 &&
@@ -181,10 +228,6 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   if (goes_on && heard.prompt.fixes < 2.0 / 3 * heard.fixes)
     own_unix_ms = std::max(own_unix_ms, heard.prompt.mean_unix_ms());
   const int64_t time_ms = clock_ms_ - std::max<int64_t>(now_unix_ms - own_unix_ms, 0);
-  place.fixes = place.waited_s = 0;
-  place.fed_ms = clock_ms_;
-  // Such a feed is alive, but says nothing of ordinary speeds.
-  if (place.followed_lead < 0 && place.time_ms) return;
   if (std::exchange(place.undated, false) || time_ms > place.time_ms) place.time_ms = time_ms;
   if (std::exchange(newest_is_undated_, false) || time_ms > newest_ms_) {
     newest_ms_ = time_ms;
@@ -213,7 +256,7 @@ Places::Memory Places::memory() const {
   Memory memory{newest_unix_ms_};
   for (const auto& [square, place] : places_) {
     memory.entries.push_back({square, std::max<int64_t>(*newest_ms_ - *place.time_ms, 0), place.undated,
-                              place.usual.per_minute(), place.usual.minutes_begun()});
+                              place.usual.per_minute(), place.usual.minutes_begun(), place.surge.rise()});
   }
   return memory;
 }

@@ -11,13 +11,25 @@
 #include "base/square.h"
 #include "map/map.h"
 #include "traffic/fix.h"
+#include "traffic/surge.h"
 #include "traffic/usual_volume.h"
 
 namespace kestrel::traffic {
 
+// What the matcher could make of a fix.
+enum class Worth : uint8_t {
+  // It is a repeat, fits no road or no way from the fix before, or is too vague.
+  kNone,
+  // It starts a track.
+  kFirst,
+  // Its driver's fixes keep coming too far apart to follow. They show jams, but no ordinary speeds.
+  kSparse,
+  kFollowed,
+};
+
 // A place is a Square. It hears the fixes in the squares beside it, and faintly those in the next ring, so a quiet
 // street is fed by its town. Its time moves up to theirs whenever it has heard a tenth of its usual volume since the
-// time last moved. So the time stands still when the feed stops or collapses.
+// time last moved. So the time stands still when the feed stops or collapses. Only fixes that were followed count.
 //
 // Use from one thread at a time. Keeps a copy of the map.
 class Places {
@@ -37,9 +49,8 @@ class Places {
   // Makes every place undated, and stops charging it for silence until the next fixes come.
   void doubt_times();
 
-  void add(std::span<const Fix> fixes, int64_t received_unix_ms);
-  // Takes where some of those were, which came too long after the one before to follow their cars.
-  void note_unfollowed(std::span<const Coordinate> places);
+  // Takes the fixes in the order in which they came.
+  void add(const Fix& fix, int64_t received_unix_ms, Worth worth);
   void pass_time(int64_t elapsed_ms) { clock_ms_ += std::max<int64_t>(elapsed_ms, 0); }
   // Judges what has been added since the last call, which should be some seconds ago.
   void close_round(int64_t now_unix_ms);
@@ -64,6 +75,19 @@ class Places {
     double sum_unix_ms = 0;
   };
 
+  // Some of a round's fixes in one square.
+  struct Sample {
+    void add(const Fix& fix, int64_t received_unix_ms);
+
+    uint32_t fixes = 0;
+    uint32_t timely = 0;
+    Prompt prompt;
+    int64_t last_received_unix_ms = 0;
+    // Of an even choice of them.
+    std::array<int32_t, 15> lateness_ms{};
+    std::array<int64_t, 15> own_unix_ms{};
+  };
+
   // The fixes in one square.
   struct Source {
     bool repeats_a_loner(const Fix& fix);
@@ -74,23 +98,20 @@ class Places {
     };
     // The last two drivers that counted, and where.
     std::array<Anchor, 2> anchors;
-    // The rest is of this round. The arrays are an even sample.
-    uint32_t fixes = 0;
-    uint32_t timely = 0;
-    uint32_t unfollowed = 0;
-    Prompt prompt;
-    int64_t received_unix_ms = 0;
-    std::array<int32_t, 15> lateness_ms{};
-    std::array<int64_t, 15> own_unix_ms{};
+    // The rest is of this round.
+    Sample followed;
+    Sample firsts;
+    uint32_t sparse = 0;
   };
 
-  // What one place has heard in a round.
-  struct Heard {
+  // Some samples together.
+  struct Sum {
+    static Sum of(Sample sample);
+    void add(const Sum& more, float weight);
     int64_t time_unix_ms();
 
     float fixes = 0;
     float timely = 0;
-    float unfollowed = 0;
     Prompt prompt;
     int64_t received_unix_ms = 0;
     // With each square's weight: its median lateness, and when all but its last few fixes had been taken.
@@ -98,23 +119,42 @@ class Places {
     std::vector<std::pair<int64_t, float>> own_unix_ms;
   };
 
-  struct Place {
-    UsualVolume usual;
-    // Since its time last moved, fading: the fixes that it has heard, and the seconds that it has waited.
+  // What one place has heard in a round.
+  struct Heard {
+    Sum followed;
+    Sum firsts;
+    float sparse = 0;
+  };
+
+  // Fills up with a tenth of a volume, and then starts again.
+  struct Gauge {
+    bool fills(float more_fixes, float elapsed_s, float per_minute);
+
+    // Both fade.
     float fixes = 0;
     float waited_s = 0;
-    // Fading: how many more of its fixes could be followed than could not.
-    float followed_lead = 0;
-    // Both on `clock_ms_`: the fixes' time, and when that last moved.
+  };
+
+  struct Place {
+    UsualVolume usual;
+    Surge surge;
+    Gauge life;
+    Gauge news;
+    // Both on `clock_ms_`: the fixes' time, which moves when `news` fills, and when `life` last filled.
     std::optional<int64_t> time_ms;
     std::optional<int64_t> fed_ms;
     bool undated = false;
+    // In a new place or after a restart no car has a track. So first fixes give it a time once, on trust.
+    bool trusts_firsts = true;
+    // When they did, until followed fixes bear that out.
+    std::optional<int64_t> trusted_ms;
   };
 
   Source& source_at(Square square);
   std::map<Square, Heard> spread_sources();
   bool has_roads(Square square);
   void judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms);
+  void date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms);
 
   map::Map map_;
   std::vector<Source> sources_;

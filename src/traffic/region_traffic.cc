@@ -76,12 +76,8 @@ class RegionTraffic::Parts {
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
-    queued_ += fixes.size();
     heard_.add(fixes);
-    if (use == Use::kEvidence) places_.add(fixes, received_unix_ms);
-    if (use == Use::kUndated) use = Use::kEvidence;
-    for (const Fix& fix : fixes)
-      shards_[(mix64(fix.driver) >> 32) * shards_.size() >> 32].add(fix, received_unix_ms, use);
+    for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
   }
 
   void advance(int64_t now_unix_ms) {
@@ -92,11 +88,12 @@ class RegionTraffic::Parts {
       shard.advance(now_unix_ms);
       if (drops_tracks) shard.drop_silent_tracks();
     };
-    if (std::exchange(queued_, 0) < kFixesWorthThreads) {
+    if (arrivals_.size() < kFixesWorthThreads) {
       std::ranges::for_each(shards_, advance_shard);
     } else {
       arena_.execute([&] { tbb::parallel_for_each(shards_, advance_shard); });
     }
+    hear_arrivals();
     for (Shard& shard : shards_) collect(shard.output());
   }
 
@@ -137,6 +134,18 @@ class RegionTraffic::Parts {
   }
 
  private:
+  uint8_t shard_of(DriverHash driver) const { return (mix64(driver) >> 32) * shards_.size() >> 32; }
+
+  void hear_arrivals() {
+    std::array<size_t, kMaxShards> taken{};
+    for (const uint8_t shard : arrivals_) {
+      const Shard::Queued& one = shards_[shard].queued(taken[shard]++);
+      if (one.use == Use::kEvidence) places_.add(one.fix, one.received_unix_ms, one.worth);
+    }
+    arrivals_.clear();
+    std::ranges::for_each(shards_, &Shard::clear_queue);
+  }
+
   // A jam's delay includes the standing at the lights, which stays a wait.
   void slow_down(const Jams::Jammed& jam, Estimate& estimate) const {
     const map::Segment& segment = map_.segment(segments_[jam.index]);
@@ -173,7 +182,6 @@ class RegionTraffic::Parts {
     }
     flow_.add(output.observations.passages);
     jams_.add(output.observations);
-    places_.note_unfollowed(output.unfollowed);
     for (const Match& match : output.matches) options_.on_match(match);
     counts_.fixes += output.counts.fixes;
     counts_.matched += output.counts.matched;
@@ -182,7 +190,6 @@ class RegionTraffic::Parts {
     output.counts = {};
     output.observations.clear();
     output.matches.clear();
-    output.unfollowed.clear();
   }
 
   map::Map map_;
@@ -201,7 +208,8 @@ class RegionTraffic::Parts {
 
   std::optional<int64_t> now_unix_ms_;
   int64_t since_drop_ms_ = 0;
-  size_t queued_ = 0;
+  // The shard of each queued fix.
+  std::vector<uint8_t> arrivals_;
 };
 
 RegionTraffic::RegionTraffic(const map::Map& map, RegionId region, Options options)

@@ -74,7 +74,7 @@ class PlacesTest : public testing::Test {
   }
   std::string famine() const { return index({seal_}).famine().describe(); }
 
-  const test::Town town_{"A----B---------------------C---------------------D-E", {.column_m = 1000}};
+  const test::Town town_{"A----B---------------------C---------------------D-E-F", {.column_m = 1000}};
   std::optional<Tracker> tracker_{std::in_place, town_.map(), RegionId{0}, 1, snapshot::pb::Seal{}};
   std::map<char, Fleet> fleets_{{'A', {400}}};
   snapshot::pb::Seal seal_;
@@ -272,6 +272,36 @@ TEST_F(PlacesTest, NorDoesOneInTheNextMinutesOfAFeedOrAMap) {
     fleets_['A'] = {40};
     run_for(3min);
     EXPECT_LT(age_s('A'), 6) << is_after_switch;
+  }
+}
+
+TEST_F(PlacesTest, ASenderThatOutlastsABurstAndFailsIsMissedForFiveMinutesWhoeverOwnsIt) {
+  for (const Duration before : {Duration{65s}, Duration{40min}}) {
+    fleets_['A'] = {20};
+    run_for(before);
+    fleets_['A'] = {2000};
+    run_for(90s);
+    take_over();
+    run_for(90s);
+    fleets_['A'] = {20};
+    run_for(2min);
+    take_over();
+    run_for(2min);
+    EXPECT_NEAR(age_s('A'), 240, 6);
+    run_for(75s);
+    EXPECT_LT(age_s('A'), 6) << "it may have been a crowd";
+  }
+}
+
+TEST_F(PlacesTest, BurstsThatKeepComingNeverAgeAHealthyFeed) {
+  fleets_['A'] = {40};
+  run_for(10min);
+  for (int burst = 0; burst < 4; ++burst) {
+    fleets_['A'] = {2000};
+    run_for(1min);
+    fleets_['A'] = {40};
+    run_for(1min);
+    EXPECT_LT(age_s('A'), 6);
   }
 }
 

@@ -356,61 +356,6 @@ TEST(BrokenFeed, AQueueShowsUnderFixesThatAreFarApart) {
   }
 }
 
-int64_t age_ms_at(Street& street, int second) {
-  street.run_until(second);
-  return Scene::kStartUnixMs + int64_t{1000} * second - street.traffic().places().memory().newest_unix_ms;
-}
-
-TEST(BrokenFeed, FixesThatAreOfNoUseDoNotKeepAPlaceFresh) {
-  const auto age_ms_after = [](const std::function<void(Fix&)>& spoil) {
-    Street street{kMain};
-    street.drive_every(8, street.free_flow(), 0, 900);
-    for (auto& [at_s, fix] : street.uploads()) {
-      if (at_s >= 400) spoil(fix);
-    }
-    return age_ms_at(street, 800);
-  };
-  EXPECT_LT(age_ms_after([](Fix&) {}), 20'000);
-  const auto expect_old = [&](const std::function<void(Fix&)>& spoil) {
-    test::expect_known_bug("traffic-useless-fixes-keep-old-jam-fresh", age_ms_after(spoil) > 280'000);
-  };
-  expect_old([driver = DriverHash{10'000}](Fix& fix) mutable { fix.driver = ++driver; });
-  expect_old([](Fix& fix) { fix.driver = 1; });
-  expect_old([](Fix& fix) { fix.place = Plane{fix.place}.to_coordinate({0, -700}); });
-}
-
-TEST(BrokenFeed, NorDoTheyAgeAHealthyFeedBesideThem) {
-  Street street{kMain};
-  street.drive_every(8, street.free_flow(), 0, 900);
-  street.add_stream({.route = "ABCD", .start_s = 400, .north_m = [](double) { return -700; }}, 400, 1);
-  EXPECT_LT(age_ms_at(street, 800), 20'000);
-}
-
-TEST(BrokenFeed, AFeedThatGrewInItsFirstMinutesAndThenCollapsesIsOld) {
-  const auto age_ms = [](int grows_s) {
-    Street street{kMain};
-    street.drive_every(50, street.free_flow(), -150, 300,
-                       {.sent = [](double second) { return second > 0 ? std::optional{second} : std::nullopt; }});
-    street.drive_every(2, street.free_flow(), -150, 300, {.sent = [grows_s](double second) {
-                         return second > grows_s && second < 200 ? std::optional{second} : std::nullopt;
-                       }});
-    return age_ms_at(street, 240);
-  };
-  EXPECT_GT(age_ms(0), 30'000);
-  test::expect_known_bug("traffic-young-feed-collapse-passes-as-fresh", age_ms(65) > 30'000);
-}
-
-TEST(BrokenFeed, FixesThatAreFarApartDoNotKeepAPlaceFresh) {
-  for (const bool are_others_heard : {false, true}) {
-    Street street{kSideStreet};
-    street.drive_every(5, street.queue(0, 2000, 2.5), 0, 1500, {.every_s = 90});
-    if (are_others_heard) street.drive_every(20, street.free_flow(), 0, 1500);
-    street.run_until(1500);
-    const int64_t age_ms = Scene::kStartUnixMs + 1'500'000 - street.traffic().places().memory().newest_unix_ms;
-    EXPECT_TRUE(are_others_heard ? age_ms < 20'000 : age_ms > 600'000) << age_ms;
-  }
-}
-
 // Drives a car that has no fixes from `from_m` to 1,250 m.
 void drive_through_tunnel(Street& street, const Speeds& speeds, double start_s, double from_m = 850) {
   const double enters_s = start_s + from_m / kMain.m_s();

@@ -44,6 +44,12 @@ constexpr float kRestErrors = 2;
 constexpr float kBlindRestErrors = 1;
 constexpr uint8_t kMostRests = 6;
 
+// With more error, a fix tells nothing of any one road.
+constexpr float kVagueErrorM = 100;
+// One jump of a car raises the first number of doubts.
+constexpr uint8_t kFewDoubts = 2;
+constexpr uint8_t kMostDoubts = 7;
+
 // A fix that a later one has overtaken adds nothing, as the path past it is known. A clock that is put right gives the
 // present time, which a repeat seldom does.
 bool is_stale(const Track& track, const Fix& fix, int64_t now_unix_ms) {
@@ -96,6 +102,19 @@ bool may_be_on_ramp(const PieceGraph& graph, std::span<const Hypothesis> hypothe
                              [&](const Hypothesis& one) { return one.cost < kRampDoubtCost && is_on_ramp(one); });
 }
 
+void doubt(Track& track) { track.doubts += track.doubts < kMostDoubts; }
+
+// Whether a leg is part of a car's way. Where many cars share an id, one now and then follows on by chance.
+bool bears_out(Track& track, const Leg& leg) {
+  const bool is_stuck = leg.step.dot(leg.step) == 0 && std::min(leg.from_m_s, leg.to_m_s) > kMovingSpeed;
+  if (!leg.path.is_known() || is_stuck) {
+    doubt(track);
+    return false;
+  }
+  track.doubts -= track.doubts != 0;
+  return track.doubts < kFewDoubts;
+}
+
 }  // namespace
 
 void Track::note_time(int64_t unix_ms) {
@@ -130,11 +149,11 @@ std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, cons
   return parting;
 }
 
-KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms) {
+KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms) {
   ++output_.counts.fixes;
   if (is_stale(track, fix, now_unix_ms)) {
     ++output_.counts.stale;
-    return;
+    return Worth::kNone;
   }
   const int64_t elapsed_ms = track.seen_unix_ms == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.seen_unix_ms, 0);
   const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F, late_s);
@@ -155,7 +174,11 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
   const bool rests = is_at_rest(track, fix, sighting);
   track.rests = rests ? track.rests + 1 : 0;
   if (!rests) {
-    if (!search(track, fix, sighting)) return list(fix, std::nullopt);
+    if (!search(track, fix, sighting)) {
+      doubt(track);
+      list(fix, std::nullopt);
+      return Worth::kNone;
+    }
     search_.finish(track.hypotheses);
   }
 
@@ -178,6 +201,9 @@ KESTREL_HOT_PATH void Matcher::follow(Track& track, const Fix& fix, float late_s
   if (parting) bridge(track, *parting, fix, sighting, leg, use);
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
   list(fix, leg.path.to);
+  if (leg.error_m > kVagueErrorM) return Worth::kNone;
+  if (!goes_on) return parting && parting->was_alone ? Worth::kSparse : Worth::kFirst;
+  return bears_out(track, leg) ? Worth::kFollowed : Worth::kNone;
 }
 
 bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
@@ -206,8 +232,7 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   if (!parting.has_driven && !lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m))
     return;
   track.holds.resume();
-  if (use != Use::kEvidence || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
-  if (parting.was_alone) output_.unfollowed.push_back(fix.place);
+  if (use == Use::kTracksOnly || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
   const float seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F;
   output_.observations.held.emplace_back(
       Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to), static_cast<uint32_t>(track.driver),
@@ -215,7 +240,7 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
 }
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {
-  Observations& out = use == Use::kEvidence ? output_.observations : unused_;
+  Observations& out = use == Use::kTracksOnly ? unused_ : output_.observations;
   track.holds.add(graph_, leg, static_cast<uint32_t>(track.driver), out);
   track.meter.add(graph_, leg, track.holds, out.passages);
   if (use == Use::kTracksOnly) unused_.clear();

@@ -32,7 +32,9 @@ struct alignas(64) Track {
   // Whether the latest fix fitted nothing that was known.
   bool was_wild = false;
   // How many fixes in a row have needed no search.
-  uint8_t rests = 0;
+  uint8_t rests : 4 = 0;
+  // How many more of its latest fixes have not followed on from the one before than have.
+  uint8_t doubts : 3 = 0;
   Receiver receiver;
   Motion motion;
   TripMeter meter;
@@ -48,15 +50,13 @@ class Matcher {
   struct Output {
     Observations observations;
     std::vector<Match> matches;
-    // Where cars were heard whose fixes keep coming too far apart to follow.
-    std::vector<Coordinate> unfollowed;
     Counts counts;
   };
 
   Matcher(const PieceGraph& graph, bool lists_matches) : graph_(graph), search_(graph), lists_matches_(lists_matches) {}
 
   // `late_s` is how old the fix was when the cluster got it, which is negative under a clock that is ahead.
-  void follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms);
+  Worth follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms);
 
   // Notes where a track that is to be dropped has ended, until the fourth call of `age_partings` from now.
   void part_from(const Track& track);

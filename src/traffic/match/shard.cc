@@ -38,16 +38,16 @@ void Shard::advance(int64_t now_unix_ms) {
   plan_jobs();
   for (size_t i = 0; i < jobs_.size(); ++i) {
     prefetch_for(i);
-    const auto& [fix, late_s, use] = queue_[jobs_[i].queued];
+    auto& [fix, received_unix_ms, use, worth] = queue_[jobs_[i].queued];
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
     if (use == Use::kTracksOnly && is_superseded(i)) {
       tracks_[track].note_time(fix.unix_ms);
     } else {
-      matcher_.follow(tracks_[track_for(fix, track)], fix, late_s, use, now_unix_ms);
+      const float late_s = static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F;
+      worth = matcher_.follow(tracks_[track_for(fix, track)], fix, late_s, use, now_unix_ms);
     }
   }
-  queue_.clear();
 }
 
 bool Shard::is_superseded(size_t job) const {

@@ -11,13 +11,22 @@ namespace kestrel::traffic {
 // nothing in common but the graph, which they borrow, so each can run on its own thread.
 class Shard {
  public:
+  struct Queued {
+    Fix fix;
+    int64_t received_unix_ms = 0;
+    Use use = Use::kEvidence;
+    // Known once it is matched.
+    Worth worth = Worth::kNone;
+  };
+
   Shard(const PieceGraph& graph, bool lists_matches);
 
-  void add(const Fix& fix, int64_t received_unix_ms, Use use) {
-    queue_.push_back({fix, static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F, use});
-  }
-  // Matches the queued fixes.
+  void add(const Fix& fix, int64_t received_unix_ms, Use use) { queue_.push_back({fix, received_unix_ms, use}); }
+  // Matches the queued fixes. They stay until the queue is cleared.
   void advance(int64_t now_unix_ms);
+  // In the order in which they were added.
+  const Queued& queued(size_t number) const { return queue_[number]; }
+  void clear_queue() { queue_.clear(); }
   // Drops the tracks that have had no fix since the last call.
   void drop_silent_tracks();
 
@@ -25,11 +34,6 @@ class Shard {
   Matcher::Output& output() { return matcher_.output(); }
 
  private:
-  struct Queued {
-    Fix fix;
-    float late_s = 0;
-    Use use = Use::kEvidence;
-  };
   // A queued fix and its track, ordered by track and then by arrival.
   struct Job {
     uint32_t track = 0;

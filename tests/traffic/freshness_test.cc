@@ -1,0 +1,119 @@
+// Which fixes make a place fresh.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "map/geometry.h"
+#include "traffic/street.h"
+
+namespace kestrel::traffic {
+namespace {
+
+int64_t age_ms_at(Street& street, int second) {
+  street.run_until(second);
+  return Scene::kStartUnixMs + int64_t{1000} * second - street.traffic().places().memory().newest_unix_ms;
+}
+
+using Spoil = std::function<void(Fix&)>;
+
+std::map<std::string, Spoil> spoilers() {
+  const auto hundredths = [](double degrees) { return std::round(degrees * 100) / 100; };
+  return {{"a new id for each fix", [driver = DriverHash{10'000}](Fix& fix) mutable { fix.driver = ++driver; }},
+          {"one id for all", [](Fix& fix) { fix.driver = 1; }},
+          {"off the roads", [](Fix& fix) { fix.place = Plane{fix.place}.to_coordinate({0, -700}); }},
+          {"rounded",
+           [=](Fix& fix) {
+             fix.place = Coordinate::from_degrees(hundredths(fix.place.lon()), hundredths(fix.place.lat()));
+           }},
+          {"cell towers", [random = Random{1}](Fix& fix) mutable {
+             fix = {fix.driver, fix.unix_ms,
+                    Plane{fix.place}.to_coordinate({300 * random.normal(), 300 * random.normal()})};
+             fix.accuracy_m = 500;
+           }}};
+}
+
+void spoil_between(Street& street, double from_s, double until_s, const Spoil& spoil) {
+  for (auto& [at_s, fix] : street.uploads()) {
+    if (at_s >= from_s && at_s < until_s) spoil(fix);
+  }
+}
+
+TEST(BrokenFeed, FixesThatAreOfNoUseDoNotKeepAPlaceFresh) {
+  for (const auto& [name, spoil] : spoilers()) {
+    for (const int gap_s : {2, 8, 20}) {
+      SCOPED_TRACE(testing::Message() << name << ", a car every " << gap_s << " s");
+      Street street{kMain};
+      street.drive_every(gap_s, street.free_flow(), 0, 900);
+      spoil_between(street, 400, 800, spoil);
+      EXPECT_LT(age_ms_at(street, 400), 20'000);
+      street.run_until(600);
+      street.take_over();
+      EXPECT_GT(age_ms_at(street, 800), 380'000);
+      EXPECT_LT(age_ms_at(street, 815), 20'000);
+    }
+  }
+}
+
+TEST(BrokenFeed, AFeedOfFirstFixesIsTrustedOnlyUntilSecondOnesAreDue) {
+  for (const bool is_spoiled : {false, true}) {
+    Street street{kMain};
+    street.drive_every(4, street.free_flow(), 0, 900, {.every_s = 60});
+    if (is_spoiled) spoil_between(street, 0, 900, spoilers().at("a new id for each fix"));
+    for (const int second : {60, 200}) {
+      street.run_until(second);
+      const std::vector<SquareFeed> places = street.traffic().places().memory().entries;
+      ASSERT_FALSE(places.empty());
+      EXPECT_EQ(std::ranges::count(places, true, &SquareFeed::undated),
+                is_spoiled && second == 200 ? places.size() : 0);
+    }
+  }
+}
+
+TEST(BrokenFeed, NoExtrasAgeAHealthyFeedWhileTheyComeOrAfterwards) {
+  std::map<std::string, Spoil> extras = spoilers();
+  extras["sparse"] = [](Fix&) {};
+  for (const auto& [name, spoil] : extras) {
+    Street street{kMain};
+    street.drive_every(name == "sparse" ? 0.1 : 0.5, street.queue(0, 2000, 6), 60, 700,
+                       {.every_s = name == "sparse" ? 90. : 4.});
+    spoil_between(street, 0, 2000, spoil);
+    street.drive_every(30, street.free_flow(), -200, 1500);
+    for (int second = 20; second < 1400; second += 5)
+      ASSERT_LT(age_ms_at(street, second), 20'000) << name << ", " << second;
+  }
+}
+
+TEST(BrokenFeed, NorDoTheyAgeAHealthyFeedBesideThem) {
+  Street street{kMain};
+  street.drive_every(8, street.free_flow(), 0, 900);
+  street.add_stream({.route = "ABCD", .start_s = 400, .north_m = [](double) { return -700; }}, 400, 1);
+  EXPECT_LT(age_ms_at(street, 800), 20'000);
+}
+
+TEST(BrokenFeed, AFeedThatGrewInItsFirstMinutesAndThenCollapsesIsOld) {
+  const auto age_ms = [](int grows_s) {
+    Street street{kMain};
+    street.drive_every(50, street.free_flow(), -150, 300,
+                       {.sent = [](double second) { return second > 0 ? std::optional{second} : std::nullopt; }});
+    street.drive_every(2, street.free_flow(), -150, 300, {.sent = [grows_s](double second) {
+                         return second > grows_s && second < 200 ? std::optional{second} : std::nullopt;
+                       }});
+    return age_ms_at(street, 240);
+  };
+  EXPECT_GT(age_ms(0), 30'000);
+  EXPECT_GT(age_ms(65), 30'000);
+}
+
+TEST(BrokenFeed, FixesThatAreFarApartDoNotKeepAPlaceFresh) {
+  for (const bool are_others_heard : {false, true}) {
+    Street street{kSideStreet};
+    street.drive_every(5, street.queue(0, 2000, 2.5), 0, 1500, {.every_s = 90});
+    if (are_others_heard) street.drive_every(20, street.free_flow(), 0, 1500);
+    street.run_until(1500);
+    const int64_t age_ms = Scene::kStartUnixMs + 1'500'000 - street.traffic().places().memory().newest_unix_ms;
+    EXPECT_TRUE(are_others_heard ? age_ms < 20'000 : age_ms > 600'000) << age_ms;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
