@@ -106,7 +106,7 @@ void Places::Sample::add(const Fix& fix, int64_t received_unix_ms) {
 void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth) {
   if (worth == Worth::kNone) return;
   Source& source = source_at(Square::at(fix.place));
-  if (worth != Worth::kFirst && source.repeats_a_loner(fix)) return;
+  if (source.repeats_a_loner(fix)) return;
   if (worth == Worth::kSparse) {
     ++source.sparse;
   } else {
@@ -205,7 +205,11 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   Sum& counted = heard.followed;
   if (place.trusts_firsts) counted.add(heard.firsts, 1);
   const float usual = place.usual.per_minute();
-  if (place.life.fills(counted.fixes + kSparseWeight * heard.sparse, elapsed_s, usual)) place.fed_ms = clock_ms_;
+  // A feed that is back after a silence begins with first fixes.
+  const float waking = place.heard_ms < clock_ms_ - kTrustedForMs ? heard.firsts.fixes : 0;
+  if (counted.fixes + heard.firsts.fixes > 0) place.heard_ms = clock_ms_;
+  if (place.life.fills(counted.fixes + waking + kSparseWeight * heard.sparse, elapsed_s, usual))
+    place.fed_ms = clock_ms_;
   const bool has_news = place.news.fills(counted.fixes, elapsed_s, std::max(usual, place.surge.per_minute()));
   place.usual.add(counted.timely, elapsed_s);
   place.surge.add(static_cast<float>(counted.prompt.fixes), elapsed_s, place.usual.per_minute());

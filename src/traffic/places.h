@@ -143,6 +143,8 @@ class Places {
     // Both on `clock_ms_`: the fixes' time, which moves when `news` fills, and when `life` last filled.
     std::optional<int64_t> time_ms;
     std::optional<int64_t> fed_ms;
+    // When it last heard a first fix, or a followed one.
+    int64_t heard_ms = 0;
     bool undated = false;
     // In a new place or after a restart no car has a track. So first fixes give it a time once, on trust.
     bool trusts_firsts = true;
