@@ -14,11 +14,19 @@ away. What can be done is in `forks.h`: each start says how far its disk had got
 appends the forgotten batches again, and `OverrideRescue` enters its last table of overrides again. Receipts beyond a
 writer's cutoff fail with `data_loss`.
 
-Not brought back: probes that only the lost snapshots had read, orders about maps that they had entered, and an override
-whose version the newer snapshots have [declared void](store-fork-rescue-gives-up.md). Nodes remember six starts of each peer.
+Orders about maps are given again too, through the same check of closures as a new one. A switch that would reopen a road
+which the other side has closed is left out and logged: both were acknowledged, and only one can hold.
+
+Two things cannot come back. One is an override whose version the newer snapshots have
+[declared void](store-fork-rescue-gives-up.md). The other is a batch that only the lost snapshots had read. Every node deletes a
+batch within a minute of a snapshot's covering it, as the limit on keeping positions demands, and at that time no node can know that a
+fork will follow. What is left are the lost side's speeds, which cannot be taken apart into probes. Batches that a node does still
+hold are now handed on: it used to let its peers skip all that the lost snapshots covered. The rest is
+[recorded as lost](store-receipt-covers-lost-batch.md), and `kestrel status` reports it.
 
 Tests: `DiskStory.ACopiedFolderWaitsForThePeerThatKnowsBetter`, `FoldersThatWereAllMovedStartOnceAllAnswer`,
-`AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten`, and `ingest_disks_test.py`, which also has the expected failure.
+`AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten`, `Forks.ASwitchOfMapsComesBack`,
+`ASwitchOfMapsComesBackOnlyIfItReopensNoClosedRoad`, and `ingest_disks_test.py`, which also has the expected failure.
 
 The widened simulation found two faults in 2,400 seeds. A copied folder was reported as a fork, though it had rebuilt. And
 the copies of both voters of an earlier time started as that cluster; they now wait for the other nodes of `--ingest`. If

@@ -9,8 +9,13 @@ the closure was gone, though the fifth node ran and held it.
 **Cause.** The manual asked for the best node, but nothing showed which that was, and the command did not compare them.
 
 **Fix.** A salvage is refused while a peer with a sound or copied disk answers whose newest snapshot covers more. The
-message names it. Changes that were in no snapshot yet are not compared.
+message names it.
 
-**Test.** `DiskStory.ASalvageIsRefusedBesideANodeWithLaterSnapshots`.
+That still lost a change that was in no snapshot yet, and an override whose manifest the node had but not its blob. The simulation
+showed both. Each survivor may be ahead in another log, so a refusal would not do: the node now copies those from all of them first.
 
-**Cost.** To salvage an older disk on purpose, stop the newer nodes first.
+**Tests.** `DiskStory.ASalvageIsRefusedBesideANodeWithLaterSnapshots` and
+`ASalvageTakesTheBatchesAndBlobsThatOnlyAnotherSurvivorHolds`.
+
+**Cost.** To salvage an older disk on purpose, stop the newer nodes first. There is a new call, `GetPage`, and `HelloReply` has a new
+field, so no batches are copied from a survivor that runs 0.6.0 or earlier.

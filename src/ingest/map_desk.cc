@@ -74,6 +74,16 @@ net::Task<Result<>> MapDesk::give(const Call& call) {
   co_return co_await append(order);
 }
 
+net::Task<Result<>> MapDesk::give_again(pb::MapOrder order) {
+  order.clear_proposals();
+  pb::MapOrder staging;
+  *staging.mutable_staged() = order.staged();
+  Result<> done = co_await append(staging);
+  if (done && !order.last_switch().forced()) done = co_await propose(order);
+  if (done) done = co_await append(order);
+  co_return done;
+}
+
 net::Task<Result<>> MapDesk::propose(pb::MapOrder& order) {
   const std::string outcome = ClosureGuard::outcome_of(order, *book_.last_read());
   if (outcome.empty()) co_return Result<>{};

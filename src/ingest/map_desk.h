@@ -11,6 +11,10 @@ class MapDesk {
  public:
   MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps, OrderBook& book, ClosureGuard& closures);
 
+  // Enters the orders of a manifest that a fork has left behind, under their old versions. Fails with
+  // `failed_precondition` if its switch would now reopen a closed road. The book must have been read.
+  net::Task<Result<>> give_again(snapshot::pb::MapOrder order);
+
  private:
   using Call = net::Call<snapshot::pb::OrderMapRequest, snapshot::pb::Empty>;
 

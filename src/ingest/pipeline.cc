@@ -50,10 +50,10 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, options.secret),
       orders_(loop, router, replica, store_, calendar_, bulletin_,
               std::bind_front(place_among_voters, std::cref(replica), options.self_url)),
-      rescue_(loop, replica, store_, bulletin_, orders_),
       closures_(loop, maps, store_, workers, bulletin_),
       overrides_(loop, router, maps, orders_, workers, closures_, calendar_, bulletin_, switcher_),
       map_orders_(loop, router, maps, orders_, closures_),
+      rescue_(loop, replica, store_, bulletin_, orders_, map_orders_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);

@@ -60,10 +60,10 @@ class Pipeline {
   Owners adopted_;
   Intake intake_;
   OrderBook orders_;
-  OverrideRescue rescue_;
   ClosureGuard closures_;
   OverrideDesk overrides_;
   MapDesk map_orders_;
+  OverrideRescue rescue_;
   // Only the one thread that reports uses these. A fleet may well be mostly bicycles.
   mutable LossWatch rejected_;
   mutable LossWatch ignored_{95};

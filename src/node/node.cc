@@ -105,7 +105,8 @@ Node::Node(NodeOptions options)
       [this] { return ingest_ ? ingest_->store_status()->cluster : 0; }, cluster_);
   const auto has_snapshots = [this](MapKey map) {
     const auto store = ingest_ ? ingest_->store_status() : nullptr;
-    return store && (!store->counts || store->maps.contains(map));
+    // A manifest that a fork has left behind may name any map.
+    return store && (!store->counts || store->left_behind || store->maps.contains(map));
   };
   map_keeper_.emplace(
       map_folder_, directory_, [this] { return newest_heard(); }, has_snapshots, options.server.credentials);

@@ -184,9 +184,12 @@ net::Task<Result<std::vector<MemberState>>> list_members(net::Scope& scope, std:
 
 net::Task<Result<>> salvage(net::Scope& scope, std::string url) {
   const pb::Nothing nothing;
-  const Result<pb::Nothing> done = co_await scope.call(url, wire::kSalvage, nothing, kCallTimeout);
-  if (!done) co_return error_of(done);
   const std::vector<std::string> urls{url};
+  // The salvage itself may have much to copy, so a silent node is found out first.
+  const Result<pb::HelloReply> hello = co_await scope.call(url, wire::kHello, nothing, kCallTimeout);
+  if (!hello) co_return error_of(hello);
+  const Result<pb::Nothing> done = co_await scope.call(url, wire::kSalvage, nothing, kStartTimeout);
+  if (!done) co_return error_of(done);
   for (const Instant deadline = scope.now() + kStartTimeout;; co_await scope.sleep(kRetryPause)) {
     const Hellos hellos = co_await say_hello(scope, urls);
     if (hellos[0] && hellos[0]->counts()) co_return Result<>{};

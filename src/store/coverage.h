@@ -43,15 +43,17 @@ struct Receipt {
   Position position;
 };
 
-// A stretch of one log in which its writer, at a later start, knew of no acknowledged batch.
+// A stretch of one log, without its two ends, that readers pass over. An acknowledged batch lies there only after a
+// fork or a salvage.
 struct Gap {
+  auto operator<=>(const Gap&) const = default;
   bool holds(const Receipt& receipt) const {
-    return receipt.writer == writer && receipt.position > after && receipt.position.epoch < before_epoch;
+    return receipt.writer == writer && receipt.position > after && receipt.position < before;
   }
 
-  MemberId writer;
+  Position before;
   Position after;
-  uint64_t before_epoch = 0;
+  MemberId writer;
 };
 
 // How far into each log someone has got: one position for each node that has ever been an ingest node.

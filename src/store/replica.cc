@@ -83,6 +83,7 @@ class Replica::Host final : public Node::Listener {
     route(router, wire::kRollCall, Phase::kSurveying, &Node::on_hello);
     route(router, wire::kInit, Phase::kSurveying, &Node::on_init);
     route(router, wire::kSalvage, Phase::kSurveying, &Node::on_salvage);
+    route(router, wire::kGetPage, Phase::kSurveying, &Survivors::on_get_page);
     route(router, wire::kGetBlob, Phase::kSurveying, &Snapshots::on_get_blob);
     route(router, wire::kCommitted, Phase::kJoining, &Snapshots::on_committed);
     route(router, wire::kCommittedIds, Phase::kJoining, &Snapshots::on_committed_ids);

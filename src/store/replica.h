@@ -49,7 +49,7 @@ struct ReplicaStatus {
 
   // The rest is for when a node has gone on from an old copy of its disk (replica/forks.h).
 
-  // A receipt in one of these names a batch that its writer has forgotten, whatever a coverage says.
+  // A receipt in one of these names a batch that the snapshots have passed over, whatever a coverage says.
   std::vector<Gap> gaps;
   // A manifest that the later ones may not have built on. Its blobs are kept until forget_left_behind().
   ManifestPtr left_behind;

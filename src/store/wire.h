@@ -19,6 +19,9 @@ constexpr Method<pb::HoldRequest, pb::PeerReply> kHold{"/kestrel.store.pb.Peer/H
 constexpr Method<pb::ProposeRequest, pb::PeerReply> kPropose{"/kestrel.store.pb.Peer/Propose"};
 constexpr Method<pb::CatchUpRequest, pb::PeerReply> kCatchUp{"/kestrel.store.pb.Peer/CatchUp"};
 
+// From a node that is being salvaged: the page of a log after this place.
+constexpr Method<pb::Receipt, pb::Page> kGetPage{"/kestrel.store.pb.Store/GetPage", Access::kNode, Lane::kBulk};
+
 // From Clients.
 constexpr Method<pb::ReadRequest, pb::ReadReply> kRead{"/kestrel.store.pb.Store/Read", Access::kNode, Lane::kBulk};
 constexpr Method<pb::Blob, pb::BlobName> kPutBlob{"/kestrel.store.pb.Store/PutBlob"};

@@ -93,9 +93,11 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
   const auto status = replica_.status();
   if (std::ranges::any_of(status->gaps, [&](const store::Gap& gap) { return gap.holds(receipt->stored); })) {
     return error(Code::kDataLoss,
-                 "the ingest node that took this batch went on from an old copy of its disk, so no snapshot may have "
-                 "it; send it again");
+                 "snapshots may lack this batch, as an ingest node went on from an old copy of its disk or was "
+                 "salvaged; send it again");
   }
+  // Until it has caught up, it may not have heard of a gap.
+  if (!status->counts) return tl::unexpected{Error{Code::kUnavailable, "this ingest node is " + status->state, 500ms}};
   const snapshot::SnapshotPtr newest = bulletin_.newest();
   const snapshot::Switcher::Status service = switcher_.status();
   const bool is_committed = newest && receipt->is_covered_by(*newest);

@@ -16,8 +16,8 @@ constexpr Duration kCheckPeriod = 500ms;
 }  // namespace
 
 OverrideRescue::OverrideRescue(net::Loop& loop, store::Replica& replica, store::StoreClient& store,
-                               const snapshot::Bulletin& bulletin, OrderBook& orders)
-    : replica_(replica), store_(store), bulletin_(bulletin), orders_(orders), scope_(loop) {
+                               const snapshot::Bulletin& bulletin, OrderBook& orders, MapDesk& maps)
+    : replica_(replica), store_(store), bulletin_(bulletin), orders_(orders), maps_(maps), scope_(loop) {
   scope_.spawn(run());
 }
 
@@ -31,11 +31,22 @@ net::Task<> OverrideRescue::run() {
   }
 }
 
+// For a moment this node's newest snapshot is still one from its own side of the fork, which lacks nothing.
+net::Task<Result<OrderBook::Orders>> OverrideRescue::read_orders_after(SnapshotId left_behind) {
+  const Result<store::Accepted> accepted = co_await store_.accepted();
+  if (!accepted) co_return error_of(accepted);
+  const SnapshotId needed = std::max(left_behind + 1, accepted->newest_committed ? accepted->newest_committed->id : 0);
+  Result<OrderBook::Orders> present = co_await orders_.read();
+  if (present && (*present)->id() < needed)
+    co_return error(Code::kUnavailable, "no snapshot since the fork is here yet");
+  co_return present;
+}
+
 // What an earlier attempt stored is not ordered again.
 net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
   const Result<pb::Manifest> manifest = snapshot::from_stored(stored);
   if (!manifest) co_return error_of(manifest);
-  const Result<OrderBook::Orders> present = co_await orders_.read();
+  const Result<OrderBook::Orders> present = co_await read_orders_after(stored.id);
   if (!present) co_return error_of(present);
   pb::Order drawn;
   drawn.set_drawn(manifest->overrides().drawn());
@@ -53,6 +64,16 @@ net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
     const Result<> ordered = co_await order_again(entry, manifest->map());
     if (!ordered) co_return ordered;
   }
+  co_return co_await rescue_maps(manifest->maps().order());
+}
+
+net::Task<Result<>> OverrideRescue::rescue_maps(const pb::MapOrder& order) {
+  const Result<> given = co_await maps_.give_again(order);
+  if (!given && given.error().code != Code::kFailedPrecondition) co_return given;
+  // This node keeps the map's file for the manifest that was left behind, until a snapshot names it.
+  if (bulletin_.newest()->manifest.maps().order().staged().version() < order.staged().version())
+    co_return error(Code::kUnavailable, "no snapshot names the staged map yet");
+  if (!given) spdlog::error("the last switch or roll-back of maps is not ordered again: {}", given.error().message);
   co_return Result<>{};
 }
 

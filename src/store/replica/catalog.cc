@@ -43,6 +43,10 @@ Result<> Catalog::may_accept(const Manifest& manifest) const {
 }
 
 void Catalog::add(Manifest manifest, pb::Stage stage, Duration age) {
+  if (const ManifestPtr last = newest(pb::STAGE_DECIDED);
+      stage >= pb::STAGE_DECIDED && last && manifest.id > last->id && !manifest.follows(*last)) {
+    on_fork();
+  }
   const Key key = key_of(manifest);
   const auto [place, is_new] = manifests_.try_emplace(key);
   Held& held = place->second;

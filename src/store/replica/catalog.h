@@ -31,6 +31,9 @@ class Catalog {
   // Runs when a newer published manifest has been synced.
   std::function<void(const ManifestPtr&)> on_published;
 
+  // Runs before a decided manifest is added that does not follow the newest one so far, as only after a fork.
+  std::function<void()> on_fork;
+
   net::Task<> load();
   bool empty() const { return manifests_.empty(); }
 

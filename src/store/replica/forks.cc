@@ -13,10 +13,16 @@ constexpr Duration kWarnFor = 1h;
 
 }  // namespace
 
-Forks::Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, const Catalog& catalog,
-             Snapshots& snapshots)
+Forks::Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, Catalog& catalog, Snapshots& snapshots)
     : scope_(scope), storage_(storage), roster_(roster), logs_(logs), catalog_(catalog), snapshots_(snapshots) {
   roster_.on_fork = [this](MemberId member) { note(member); };
+  catalog.on_fork = [this] {
+    warn(
+        "the newest snapshots have not built on this node's, as after a node went on from an old copy of its disk; "
+        "this "
+        "node gives again the orders that they lack");
+    keep_newest_manifest();
+  };
 }
 
 net::Task<> Forks::load() {
@@ -46,15 +52,20 @@ void Forks::note(MemberId member) {
   const auto found = std::ranges::find(members, member, &Member::id);
   warn(
       fmt::format("{} went on from an old copy of its disk while this node was away; this node stores again the "
-                  "overrides and the newest batches that it lacked",
+                  "orders and the newest batches that it lacked, and its log names any order that it cannot",
                   found == members.end() ? "an ingest node" : found->url));
-  if (const ManifestPtr newest = catalog_.newest(pb::STAGE_DECIDED); newest && !left_behind_) {
-    left_behind_ = newest;
-    pb::Manifest stored;
-    newest->save(stored);
-    storage_.put(keys::make(keys::kLeftBehind), stored.SerializeAsString());
-  }
+  keep_newest_manifest();
   scope_.spawn(put_by(member));
+}
+
+void Forks::keep_newest_manifest() {
+  logs_.uncover();
+  const ManifestPtr newest = catalog_.newest(pb::STAGE_DECIDED);
+  if (!newest || left_behind_) return;
+  left_behind_ = newest;
+  pb::Manifest stored;
+  newest->save(stored);
+  storage_.put(keys::make(keys::kLeftBehind), stored.SerializeAsString());
 }
 
 void Forks::warn(std::string words) {
@@ -68,7 +79,9 @@ net::Task<> Forks::put_by(MemberId writer) {
   while (roster_.cutoff(writer).epoch < epoch) co_await scope_.sleep(kCheckPeriod);
   const std::vector<Cutoff> cutoffs = roster_.recent_cutoffs(writer);
   Log& log = logs_.of(writer);
-  for (Position after = std::ranges::lower_bound(cutoffs, epoch, {}, &Cutoff::epoch)->last; after < log.end();) {
+  const Cutoff cutoff = *std::ranges::lower_bound(cutoffs, epoch, {}, &Cutoff::epoch);
+  roster_.note_loss({{cutoff.epoch, 0}, cutoff.last, writer});
+  for (Position after = cutoff.last; after < log.end();) {
     const Log::Page page = co_await log.read(after, log.end(), kPageBytes);
     for (const EntryPtr& entry : page.entries) {
       if (entry->part_count() == 0) continue;
@@ -125,7 +138,14 @@ net::Task<> Forks::write_off_floors() {
     warn(
         "the newest snapshots lack batches that an earlier one had, as after a start from an old copy of a disk; "
         "snapshots go on without them");
-    logs_.write_off(floors);
+    for (const auto& [writer, floor] : floors.ends()) {
+      if (floor > explained.of(writer))
+        roster_.note_loss({{floor.epoch, floor.index + 1}, explained.of(writer), writer});
+    }
+    // A snapshot that passes over the batches must find every node's status showing their loss.
+    const Result<> told = co_await snapshots_.learn_newest();
+    co_await scope_.sleep(kRetryPause);
+    if (told) logs_.write_off(floors);
   }
 }
 

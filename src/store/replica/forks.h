@@ -3,8 +3,12 @@
 // *fork*. Each start says how far its disk had got (roster.h), so one of those others notices when it is back:
 //
 //   - It puts by the entries that the restarted node has forgotten, and appends them again to its own log.
-//   - It keeps its newest manifest and the blobs, until the layer above has entered the overrides again.
+//   - It keeps its newest manifest and the blobs, until the layer above has given its orders again. Either
+//     side's manifests may have the higher ids, so any node does that when it is given one that does not follow its
+//     own.
 //   - Its logs may be trimmed beyond what the manifests since the fork cover. Readers are let past those floors.
+//
+// What the snapshots pass over is noted in the roster as a *loss*, so that no receipt is taken for covered.
 #pragma once
 
 #include "store/replica/snapshots.h"
@@ -17,7 +21,7 @@ class Forks {
  public:
   using Append = std::function<void(Entry, Writer::Done)>;
 
-  Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, const Catalog& catalog, Snapshots& snapshots);
+  Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, Catalog& catalog, Snapshots& snapshots);
 
   // Before the roster merges any other.
   net::Task<> load();
@@ -32,6 +36,7 @@ class Forks {
 
  private:
   void note(MemberId member);
+  void keep_newest_manifest();
   void warn(std::string words);
   net::Task<> put_by(MemberId writer);
   net::Task<> append_again(Append append);

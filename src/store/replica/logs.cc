@@ -27,9 +27,10 @@ Coverage Logs::floors() const {
 }
 
 std::vector<Gap> Logs::gaps() const {
-  std::vector<Gap> gaps;
+  std::vector<Gap> gaps{roster_.losses().begin(), roster_.losses().end()};
   for (const auto& [writer, log] : logs_) {
-    for (const Cutoff& cutoff : roster_.recent_cutoffs(writer)) gaps.push_back({writer, cutoff.last, cutoff.epoch});
+    for (const Cutoff& cutoff : roster_.recent_cutoffs(writer))
+      gaps.push_back({{cutoff.epoch, 0}, cutoff.last, writer});
   }
   return gaps;
 }

@@ -42,7 +42,7 @@ class Logs {
   Log& of(MemberId writer);
   Coverage synced_ends() const;
   Coverage floors() const;
-  // Those of each writer's last few starts.
+  // The known losses, and those of each writer's last few starts.
   std::vector<Gap> gaps() const;
   bool has_held_probes() const;
   uint64_t bytes() const;
@@ -54,6 +54,8 @@ class Logs {
 
   // Says which batches may be trimmed or skipped.
   void cover(ManifestPtr committed);
+  // Until the next cover(), none may: that manifest may be one that the later ones have not built on.
+  void uncover() { covered_ = {}; }
   // What that manifest has in all of its regions.
   const Coverage& covered() const { return covered_; }
   // For floors that only a lost manifest covered (forks.h). Nobody can read what lies below them any more.

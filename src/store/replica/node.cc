@@ -92,6 +92,7 @@ net::Task<Result<pb::HelloReply>> Node::on_hello(pb::Nothing&) {
   reply.set_nonce(nonce_);
   reply.set_counts(check_reached(Phase::kCounting) && peers_.hears_quorum());
   reply.set_state(state());
+  logs_.synced_ends().save(*reply.mutable_ends());
   reply.set_blobs_to_copy(snapshots_.blobs_to_copy());
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED))
     newest->covered_everywhere().save(*reply.mutable_covered());
@@ -113,6 +114,28 @@ net::Task<Result<pb::Nothing>> Node::on_init(pb::InitRequest& request) {
 
 net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   if (roster_.cluster() == 0) co_return error(Code::kFailedPrecondition, "{} holds no cluster's data", options_.url);
+  auto replies = co_await ask_for_salvage();
+  if (!replies) co_return error_of(replies);
+  const Result<> copied = co_await survivors_.copy_from(*replies);
+  if (!copied) co_return error_of(copied);
+  replies = co_await ask_for_salvage();  // A majority may have come back meanwhile.
+  if (!replies) co_return error_of(replies);
+  // A change of members that this node has missed must not outrank the salvage.
+  for (const Result<pb::HelloReply>& reply : *replies) {
+    if (reply && reply->roster().cluster() == roster_.cluster()) roster_.raise_ballot(reply->roster().highest_ballot());
+  }
+  const uint64_t ballot = member_change_.draw_ballot();
+  roster_.raise_ballot(ballot);
+  roster_.note_salvage();
+  confirmed_ = roster_.cluster();
+  for (const std::string& seed : options_.seeds) roster_.note_known(seed);
+  roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
+  co_await storage_.synced();
+  restart({.cause = "an operator made this the only ingest node"});
+  co_return pb::Nothing{};
+}
+
+net::Task<Result<std::vector<Result<pb::HelloReply>>>> Node::ask_for_salvage() {
   const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
   if (const Result<> running = check_reached(Phase::kSurveying); !running) co_return error_of(running);
   if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies)) {
@@ -123,19 +146,7 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
     co_return error(Code::kFailedPrecondition,
                     "{} has later snapshots; salvage that node, or stop it first to give up what it holds", *ahead);
   }
-  // A change of members that this node has missed must not outrank the salvage.
-  for (const Result<pb::HelloReply>& reply : replies) {
-    if (reply && reply->roster().cluster() == roster_.cluster()) roster_.raise_ballot(reply->roster().highest_ballot());
-  }
-  const uint64_t ballot = member_change_.draw_ballot();
-  roster_.raise_ballot(ballot);
-  roster_.forget_cutoffs();
-  confirmed_ = roster_.cluster();
-  for (const std::string& seed : options_.seeds) roster_.note_known(seed);
-  roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
-  co_await storage_.synced();
-  restart({.cause = "an operator made this the only ingest node"});
-  co_return pb::Nothing{};
+  co_return replies;
 }
 
 net::Task<> Node::run(Start start) {
@@ -317,6 +328,8 @@ void Node::tick() {
 }
 
 void Node::trim() {
+  // Twice, so that what one voter has told this node of its starts has reached the others.
+  if (std::exchange(heard_all_, peers_.hears_all_voters()) && heard_all_) roster_.note_heard_by_all();
   // Old snapshots go first: they grow until they fill a small disk, which must not cost a new owner its replay.
   const auto has_less_than = [this](uint64_t reserves) {
     return free_bytes_ < reserves * options_.budgets.reserve_bytes;

@@ -27,6 +27,7 @@
 #include "store/replica/reads.h"
 #include "store/replica/recovery.h"
 #include "store/replica/snapshots.h"
+#include "store/replica/survivors.h"
 #include "store/replica/writer.h"
 
 namespace kestrel::store {
@@ -80,7 +81,7 @@ class Node {
   template <typename Part>
   Part& part() {
     return std::get<Part&>(
-        std::tie(*this, scope_, peers_, copier_, reads_, snapshots_, recovery_, forks_, member_change_));
+        std::tie(*this, scope_, peers_, copier_, reads_, snapshots_, recovery_, forks_, survivors_, member_change_));
   }
 
  private:
@@ -90,6 +91,8 @@ class Node {
   net::Task<std::optional<uint64_t>> survey();
   // Asks the seeds and the members.
   net::Task<std::vector<Result<pb::HelloReply>>> ask_peers();
+  // Gives their replies, if they and this node allow it.
+  net::Task<Result<std::vector<Result<pb::HelloReply>>>> ask_for_salvage();
   net::Task<> stop_if_outvoted();
   // For as long as the node waits, drops what it has set aside as far as a peer's snapshot covers it.
   net::Task<> sift_old_tables();
@@ -116,6 +119,8 @@ class Node {
   uint64_t confirmed_ = 0;
   // A seed has called as a member of another cluster.
   bool is_claimed_ = false;
+  // Every voter was heard at the last trim.
+  bool heard_all_ = false;
   std::string state_;
   std::set<std::string> seeds_;
   // By the URL that was asked, at the last asking.
@@ -138,6 +143,7 @@ class Node {
   Snapshots snapshots_{scope_, storage_, peers_, catalog_, blobs_};
   Recovery recovery_{scope_, storage_, roster_, peers_, logs_, catalog_, blobs_};
   Forks forks_{scope_, storage_, roster_, logs_, catalog_, snapshots_};
+  Survivors survivors_{scope_, storage_, roster_, logs_, catalog_, blobs_};
   MemberChange member_change_{scope_, roster_, peers_, random_};
   net::Scope scope_;
 };

@@ -55,7 +55,8 @@ bool Recovery::are_enough_witnesses(const std::vector<const pb::Header*>& header
     if (!peers_.still_stands(*header)) continue;
     all.insert(sender_of(*header));
     if (header->roster().trusted()) trusted.insert(sender_of(*header));
-    if (header->roster().trusted() || header->roster().copied()) trusted_or_copied.insert(sender_of(*header));
+    if (header->roster().trusted() || roster_.is_unrefuted_copy(header->roster()))
+      trusted_or_copied.insert(sender_of(*header));
   }
   const Membership& membership = roster_.membership();
   if (roster_.trusted() ? membership.is_quorum(trusted) : membership.meets_every_quorum(trusted)) return true;

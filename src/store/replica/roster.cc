@@ -5,7 +5,8 @@
 namespace kestrel::store {
 namespace {
 
-constexpr int kRememberedStarts = 6;
+// Every message between members carries them.
+constexpr size_t kMostLosses = 64;
 
 bool is_copied(const pb::Roster& stored, const Disk::Opened& opened) {
   if (stored.place() != 0) return stored.place() != opened.place;
@@ -13,16 +14,22 @@ bool is_copied(const pb::Roster& stored, const Disk::Opened& opened) {
   return epoch_at(opened.placed_unix_ms) > progress_in(stored, member_at(stored.url())).epoch;
 }
 
+Progress progress_of(const pb::Progress& entry) { return {entry.epoch(), entry.sequence()}; }
+
+void save_progress(Progress progress, pb::Progress& entry) {
+  entry.set_epoch(progress.epoch);
+  entry.set_sequence(progress.sequence);
+}
+
 Progress trusted_part_of(const pb::Progress& entry) {
-  const pb::Progress& part = entry.has_while_trusted() ? entry.while_trusted() : entry;
-  return {part.epoch(), part.sequence()};
+  return progress_of(entry.has_while_trusted() ? entry.while_trusted() : entry);
 }
 
 }  // namespace
 
 Progress progress_in(const pb::Roster& roster, MemberId member) {
   for (const pb::Progress& seen : roster.seen()) {
-    if (seen.member() == member.value) return {seen.epoch(), seen.sequence()};
+    if (seen.member() == member.value) return progress_of(seen);
   }
   return {};
 }
@@ -39,6 +46,8 @@ net::Task<> Roster::load(const Disk::Opened& opened) {
   if (opened.lost_writes) spdlog::warn("store: the disk has lost writes that were synced");
   if (is_copy) spdlog::warn("store: the data folder is a copy, and may be an old one");
   if (opened.lost_writes || is_copy) {
+    if (stored.trusted())
+      save_progress({progress_in(stored, self_.id).epoch, storage_.sequence()}, *stored.mutable_copied_at());
     stored.set_copied(!opened.lost_writes && (stored.trusted() || stored.copied()));
     stored.set_trusted(false);
   }
@@ -65,19 +74,24 @@ void Roster::describe(pb::Roster& roster) const {
   roster.set_url(self_.url);
   roster.set_trusted(trusted_);
   roster.set_copied(copied_);
+  if (copied_ && copied_at_) save_progress(*copied_at_, *roster.mutable_copied_at());
   membership_.save(*roster.mutable_membership());
   roster.set_highest_ballot(highest_ballot_);
   for (const auto& [member, stored] : seen_) {
     const Progress progress = seen(member);
     pb::Progress& described = *roster.add_seen();
     described.set_member(member.value);
-    described.set_epoch(progress.epoch);
-    described.set_sequence(progress.sequence);
-    if (const Progress trusted = seen_trusted(member); trusted != progress) {
-      described.mutable_while_trusted()->set_epoch(trusted.epoch);
-      described.mutable_while_trusted()->set_sequence(trusted.sequence);
-    }
-    if (starts_.contains(member)) *described.mutable_starts() = starts_.at(member);
+    save_progress(progress, described);
+    if (const Progress trusted = seen_trusted(member); trusted != progress)
+      save_progress(trusted, *described.mutable_while_trusted());
+    if (starts_.contains(member)) starts_.at(member).describe(described);
+    if (salvaged_in_.contains(member)) described.set_salvaged_in(salvaged_in_.at(member));
+  }
+  for (const Gap& loss : losses_) {
+    pb::Loss& described = *roster.add_losses();
+    described.set_writer(loss.writer.value);
+    wire::save(loss.after, *described.mutable_after());
+    wire::save(loss.before, *described.mutable_before());
   }
   for (const auto& [writer, cutoff] : cutoffs_) {
     pb::Cutoff& described = *roster.add_cutoffs();
@@ -107,12 +121,7 @@ Cutoff Roster::cutoff(MemberId writer) const {
 std::vector<Cutoff> Roster::recent_cutoffs(MemberId writer) const {
   std::vector<Cutoff> recent;
   const Cutoff latest = cutoff(writer);
-  if (const auto starts = starts_.find(writer); starts != starts_.end()) {
-    for (const pb::Start& start : starts->second) {
-      if (start.has_last() && start.epoch() < latest.epoch)
-        recent.push_back({start.epoch(), wire::position_in(start.last())});
-    }
-  }
+  if (starts_.contains(writer)) recent = starts_.at(writer).cutoffs_before(latest.epoch);
   if (latest.epoch != 0) recent.push_back(latest);
   return recent;
 }
@@ -120,6 +129,12 @@ std::vector<Cutoff> Roster::recent_cutoffs(MemberId writer) const {
 Position Roster::cut_off(const Receipt& end) const {
   const Cutoff latest = cutoff(end.writer);
   return end.position.epoch < latest.epoch ? std::min(end.position, latest.last) : end.position;
+}
+
+bool Roster::is_unrefuted_copy(const pb::Roster& theirs) const {
+  const MemberId member = member_at(theirs.url());
+  if (member == self_.id) return copied_;
+  return theirs.copied() && (!theirs.has_copied_at() || seen_trusted(member) <= progress_of(theirs.copied_at()));
 }
 
 void Roster::distrust() {
@@ -138,27 +153,27 @@ void Roster::forget_fork(MemberId member) {
   save();
 }
 
+void Roster::note_loss(const Gap& loss) {
+  if (add_loss(loss)) save();
+}
+
 void Roster::begin_epoch(uint64_t epoch) {
-  auto& starts = starts_[self_.id];
-  if (starts.size() >= kRememberedStarts) starts.erase(starts.begin());
-  pb::Start& start = *starts.Add();
-  start.set_epoch(epoch);
-  if (trusted_) {
-    start.set_from_epoch(seen(self_.id).epoch);
-    start.set_from_sequence(storage_.sequence());
-  }
+  starts_[self_.id].begin(epoch, trusted_ ? std::optional{seen(self_.id)} : std::nullopt);
   seen_[self_.id].epoch = epoch;
   save();
 }
 
 void Roster::set_cutoff(Position last) {
-  cutoffs_[self_.id] = {epoch(), last};
-  wire::save(last, *starts_[self_.id].rbegin()->mutable_last());
+  starts_[self_.id].set_cutoff(cutoffs_[self_.id] = {epoch(), last});
+  const uint64_t salvaged_in = salvaged_in_[self_.id];
+  const auto is_since = [&](const Gap& loss) { return loss.writer == self_.id && loss.before.epoch > salvaged_in; };
+  if (salvaged_in != 0 && std::ranges::none_of(losses_, is_since)) add_loss({{epoch(), 0}, last, self_.id});
   save();
 }
 
-void Roster::forget_cutoffs() {
+void Roster::note_salvage() {
   cutoffs_.clear();
+  for (const auto& [member, progress] : seen_) salvaged_in_[member] = progress.epoch;
   save();
 }
 
@@ -185,23 +200,14 @@ void Roster::merge(const pb::Roster& other) {
     membership_ = Membership::from(other.membership());
     must_save = true;
   }
-  for (const pb::Progress& entry : other.seen()) {
-    const MemberId member{entry.member()};
-    const Progress theirs{entry.epoch(), entry.sequence()};
-    if (member == self_.id) continue;
-    if (const Progress trusted = trusted_part_of(entry); trusted > seen_trusted(member)) {
-      must_save |= trusted.epoch > seen_trusted(member).epoch;
-      has_unsaved_sequences_ = true;
-      look_for_fork(entry);
-      seen_trusted_[member] = trusted;
-    }
-    if (theirs <= seen(member)) continue;
-    must_save |= theirs.epoch > seen(member).epoch;
-    has_unsaved_sequences_ = true;
-    seen_[member] = theirs;
-    starts_[member] = entry.starts();
-  }
+  for (const pb::Progress& entry : other.seen()) must_save |= merge_member(entry);
   must_save |= merge_cutoffs(other);
+  must_save |= merge_losses(other);
+  if (is_refuted_by(other)) {
+    spdlog::warn("store: the disk is an old copy: {} knows that this node got further", other.url());
+    copied_ = false;
+    must_save = true;
+  }
   if (must_save) save();
 }
 
@@ -213,24 +219,58 @@ void Roster::adopt(const pb::Roster& roster) {
   cluster_ = roster.cluster();
   trusted_ = roster.trusted();
   copied_ = roster.copied();
+  if (roster.has_copied_at()) copied_at_ = progress_of(roster.copied_at());
   membership_ = Membership::from(roster.membership());
   highest_ballot_ = roster.highest_ballot();
   for (const pb::Progress& entry : roster.seen()) {
-    seen_[MemberId{entry.member()}] = {entry.epoch(), entry.sequence()};
-    seen_trusted_[MemberId{entry.member()}] = trusted_part_of(entry);
-    starts_[MemberId{entry.member()}] = entry.starts();
+    const MemberId member{entry.member()};
+    seen_[member] = progress_of(entry);
+    seen_trusted_[member] = trusted_part_of(entry);
+    starts_[member].merge(entry);
+    salvaged_in_[member] = entry.salvaged_in();
   }
   merge_cutoffs(roster);
+  merge_losses(roster);
 }
 
-void Roster::look_for_fork(const pb::Progress& theirs) {
-  const MemberId member{theirs.member()};
-  const Progress remembered = seen_trusted(member);
-  const auto fork = std::ranges::find_if(theirs.starts(), [&](const pb::Start& start) {
-    return start.epoch() > remembered.epoch && start.has_from_epoch() &&
-           Progress{start.from_epoch(), start.from_sequence()} < remembered;
-  });
-  if (fork != theirs.starts().end() && forks_.try_emplace(member, fork->epoch()).second) on_fork(member);
+// The survey hears only the peers that are up by then.
+bool Roster::is_refuted_by(const pb::Roster& other) const {
+  if (!copied_ || !copied_at_) return false;
+  const auto own = std::ranges::find(other.seen(), self_.id.value, &pb::Progress::member);
+  return own != other.seen().end() && trusted_part_of(*own) > *copied_at_;
+}
+
+// A node takes in its own starts too. Once its disk was emptied, it may be the only way by which they reach a peer.
+bool Roster::merge_member(const pb::Progress& entry) {
+  const MemberId member{entry.member()};
+  const Starts::News news = starts_[member].merge(entry, seen_trusted(member));
+  bool must_save = news.any || entry.salvaged_in() > salvaged_in_[member];
+  salvaged_in_[member] = std::max(salvaged_in_[member], entry.salvaged_in());
+  if (member == self_.id) return must_save;
+
+  if (news.fork && forks_.try_emplace(member, *news.fork).second) on_fork(member);
+  const auto raise = [&](std::map<MemberId, Progress>& all, Progress ours, Progress theirs) {
+    if (theirs <= ours) return;
+    must_save |= theirs.epoch > ours.epoch;
+    has_unsaved_sequences_ = true;
+    all[member] = theirs;
+  };
+  raise(seen_trusted_, seen_trusted(member), trusted_part_of(entry));
+  raise(seen_, seen(member), progress_of(entry));
+  return must_save;
+}
+
+bool Roster::merge_losses(const pb::Roster& other) {
+  bool has_news = false;
+  for (const pb::Loss& loss : other.losses())
+    has_news |= add_loss({wire::position_in(loss.before()), wire::position_in(loss.after()), MemberId{loss.writer()}});
+  return has_news;
+}
+
+bool Roster::add_loss(const Gap& loss) {
+  const bool is_new = losses_.insert(loss).second;
+  if (losses_.size() > kMostLosses) losses_.erase(losses_.begin());
+  return is_new && losses_.contains(loss);
 }
 
 bool Roster::merge_cutoffs(const pb::Roster& other) {

@@ -2,33 +2,19 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "store/membership.h"
+#include "store/replica/starts.h"
 #include "store/replica/storage.h"
 #include "store/wire.h"
 
 namespace kestrel::store {
 
-// How far a node's disk has got: the epoch of its latest start, and its count of synced writes.
-struct Progress {
-  auto operator<=>(const Progress&) const = default;
-
-  uint64_t epoch = 0;
-  uint64_t sequence = 0;
-};
-
 // A start at this time takes a higher epoch.
 inline uint64_t epoch_at(int64_t unix_ms) { return static_cast<uint64_t>(std::max<int64_t>(unix_ms, 0)) << 16; }
 
 Progress progress_in(const pb::Roster& roster, MemberId member);
-
-// A restarted writer announces that it acknowledged nothing beyond `last` before its start `epoch`. `last` is settled.
-// A node that knows the cutoff does not settle older epochs' entries beyond it, because the restarted writer decides
-// whether those are kept.
-struct Cutoff {
-  uint64_t epoch = 0;
-  Position last;
-};
 
 // What this node knows of its cluster: who belongs, how far each node has been seen to get, and each log's latest
 // cutoff. All of it only grows, so rosters merge in any order. Changes are on their way to the disk when a call
@@ -67,6 +53,8 @@ class Roster {
   bool trusted() const { return trusted_; }
   // Not trusted, but only because its files are copies.
   bool copied() const { return copied_; }
+  // Whether that node's disk is a copy which no roster so far has shown to be old.
+  bool is_unrefuted_copy(const pb::Roster& theirs) const;
   void distrust();
   void trust();
 
@@ -74,11 +62,16 @@ class Roster {
   const std::map<MemberId, uint64_t>& forks() const { return forks_; }
   void forget_fork(MemberId member);
 
+  // The newest stretches of the logs that a fork or a salvage has left unread.
+  const std::set<Gap>& losses() const { return losses_; }
+  void note_loss(const Gap& loss);
+
   void begin_epoch(uint64_t epoch);
+  void note_heard_by_all() { starts_[self_.id].note_heard_by_all(epoch()); }
   // Of this node's own log, for this start.
   void set_cutoff(Position last);
-  // For when the entries that they name may be lost.
-  void forget_cutoffs();
+  // Forgets the cutoffs, as the entries that they name may be lost. Each writer's next cutoff then counts as a loss.
+  void note_salvage();
   // From now on the node at `url` counts as a former member.
   void note_known(const std::string& url);
   void raise_ballot(uint64_t ballot);
@@ -91,9 +84,12 @@ class Roster {
  private:
   void adopt(const pb::Roster& roster);
   Progress seen_trusted(MemberId member) const;
-  void look_for_fork(const pb::Progress& theirs);
-  // True if one was news.
+  bool is_refuted_by(const pb::Roster& other) const;
+  // These are true if there was news that must be saved at once.
+  bool merge_member(const pb::Progress& entry);
   bool merge_cutoffs(const pb::Roster& other);
+  bool merge_losses(const pb::Roster& other);
+  bool add_loss(const Gap& loss);
   std::string serialize() const;
   void save();
 
@@ -103,13 +99,17 @@ class Roster {
   uint64_t cluster_ = 0;
   bool trusted_ = false;
   bool copied_ = false;
+  // Empty for a copy that a release up to 0.6.0 has found to be one.
+  std::optional<Progress> copied_at_;
   uint64_t place_ = 0;
   Membership membership_;
   uint64_t highest_ballot_ = 0;
   std::map<MemberId, Progress> seen_;
   // A node confirms nothing while it rebuilds, so only this progress can be lost in a fork.
   std::map<MemberId, Progress> seen_trusted_;
-  std::map<MemberId, google::protobuf::RepeatedPtrField<pb::Start>> starts_;
+  std::map<MemberId, Starts> starts_;
+  std::map<MemberId, uint64_t> salvaged_in_;
+  std::set<Gap> losses_;
   std::map<MemberId, uint64_t> forks_;
   std::map<MemberId, Cutoff> cutoffs_;
   bool has_unsaved_sequences_ = false;

@@ -3,7 +3,6 @@
 #include "store/admin.h"
 #include "store/cluster_finder.h"
 #include "store/replica/storage.h"
-#include "support/known_bug.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -258,7 +257,76 @@ TEST_F(DiskStory, AForkIsNoticedThoughTheRestoredFolderIsEmptiedAfterIt) {
   network.mend(machine(kC), machine(kA));
   ASSERT_TRUE(comes_to_serve(kA) && comes_to_serve(kB));
   wait(5s);
-  test::expect_known_bug("store-emptied-folder-hides-fork", status(kA)->left_behind != nullptr);
+  EXPECT_TRUE(status(kA)->left_behind);
+}
+
+TEST_F(DiskStory, AForkIsNoticedThoughTheLostSideHasTheHigherEpochs) {
+  for (const bool is_rebuild : {false, true}) {
+    begin(3);
+    fork([&] {
+      ASSERT_TRUE(commit(seal(1)));
+      append(kB);
+      wait(1s);
+      machine(kB).cut_power();
+      disk(kB).lost_writes = is_rebuild;
+      machine(kB).step_calendar(24h);
+      machine(kB).start();
+      wait(5s);
+      machine(kB).step_calendar(-24h);
+    });
+    const Receipt later = append(kB, kSouth);
+    Manifest after = seal(2);
+    for (store::Coverage& region : after.coverage) region.extend(later);
+    ASSERT_TRUE(commit(after));
+    machine(kA).start();
+    ASSERT_TRUE(comes_to_serve(kA));
+    wait(10s);
+    EXPECT_THAT(read_on(after.coverage[kNorth]), ElementsAre("0"));
+    ASSERT_TRUE(status(kA)->left_behind);
+    EXPECT_EQ(status(kA)->left_behind->id, 1);
+  }
+}
+
+TEST_F(DiskStory, BackupsOfDifferentTimesWaitInWhateverOrderTheyStart) {
+  std::array order{kA, kB, kC};
+  do {
+    SCOPED_TRACE(testing::PrintToString(order));
+    begin(3);
+    cluster_->stop_watching_disks();
+    std::vector<FaultyDisk::Contents> backups;
+    for (const size_t node : {kA, kB, kC}) {
+      ++backups.emplace_back(disk(node)).place;
+      append(kA);
+      wait(1s);
+    }
+    for (const size_t node : order) cluster_->replace_disk(node, backups[node]);
+    for (const size_t node : order) {
+      machine(node).start();
+      wait(5s);
+    }
+    wait(10s);
+    ASSERT_FALSE(counts(kA) || counts(kB) || counts(kC));
+    EXPECT_TRUE(salvage(kC));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(DiskStory, BackupsOfOneTimeStartInAnyOrderAndThroughRestarts) {
+  std::array order{kA, kB, kC};
+  do {
+    begin(3);
+    const Receipt receipt = append(kA);
+    cluster_->stop_watching_disks();
+    cut_all_power();
+    for (const size_t node : order) {
+      for (int copy = 0; copy < 2; ++copy) {
+        machine(node).cut_power();
+        ++disk(node).place;
+        machine(node).start();
+        wait(node == order.back() ? 5ms : 3s);
+      }
+    }
+    for (const size_t node : order) ASSERT_TRUE(comes_to_serve(node) && cluster_->disk_holds(node, receipt));
+  } while (std::ranges::next_permutation(order).found);
 }
 
 TEST_F(DiskStory, AFolderOfAnEarlierReleaseWaitsOnlyIfItIsACopy) {
@@ -439,6 +507,64 @@ TEST_F(DiskStory, ASalvageIsRefusedBesideANodeWithLaterSnapshots) {
   EXPECT_THAT(refused.error().message, HasSubstr(machine(kB).url() + " has later snapshots"));
   ASSERT_TRUE(salvage(kB));
   EXPECT_EQ(cluster_->node(kB).replica().newest_committed()->id, 2);
+}
+
+TEST_F(DiskStory, ASalvageTakesTheBatchesAndBlobsThatOnlyAnotherSurvivorHolds) {
+  for (const bool has_restarted : {false, true}) {
+    begin(5);
+    cluster_->stop_watching_disks();
+    const Manifest manifest = seal(1);
+    ASSERT_TRUE(commit(manifest));
+    wait(2s);
+    machine(kB).cut_power();
+    append(kC);
+    machine(kA).cut_power();
+    disk(kA).files.clear();
+    cluster_->world().network().cut(machine(kB), machine(kC));
+    machine(kB).start();
+    ASSERT_TRUE(comes_to_serve(kB));
+    append(3);
+    for (int batch = 0; batch < 4; ++batch) append(4, kSouth, 1'000'000);
+    const Receipt last = append(4);
+    wait(1s);
+    for (const size_t node : {kC, size_t{3}, size_t{4}}) machine(node).cut_power();
+    if (has_restarted) machine(kB).cut_power();
+    for (const size_t node : {kA, kB}) machine(node).start();
+    wait(5s);
+
+    ASSERT_TRUE(salvage(kA));
+    machine(kB).cut_power();
+    wait(1s);
+    client_.emplace(cluster_->operator_machine(), cluster_->urls({kA}));
+    EXPECT_TRUE(cluster_->disk_holds(kA, last));
+    EXPECT_THAT(read_on(manifest.coverage[kNorth]), testing::UnorderedElementsAre("0", "1", "6"));
+    EXPECT_TRUE(cluster_->run(client_->get_blob(manifest.blobs[0])));
+  }
+}
+
+TEST_F(DiskStory, WhatASalvageLostIsRememberedThroughManyStarts) {
+  cluster_->stop_watching_disks();
+  const Receipt kept = append(kB);
+  wait(1s);
+  machine(kA).cut_power();
+  const Receipt lost = append(kB);
+  for (const size_t node : {kB, kC}) cluster_->replace_disk(node, {});
+  machine(kA).start();
+  wait(5s);
+  ASSERT_TRUE(salvage(kA));
+  machine(kB).start();
+  ASSERT_TRUE(change({kA}, {kA, kB}));
+  for (int start = 0; start < 8; ++start) {
+    wait(6s);
+    machine(kB).kill();
+    machine(kB).start();
+  }
+  wait(6s);
+  const auto is_in_gap = [&](const Receipt& receipt) {
+    return std::ranges::any_of(status(kA)->gaps, [&](const store::Gap& gap) { return gap.holds(receipt); });
+  };
+  EXPECT_TRUE(is_in_gap(lost));
+  EXPECT_FALSE(is_in_gap(kept) || is_in_gap(append(kB)));
 }
 
 TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {

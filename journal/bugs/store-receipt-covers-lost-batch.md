@@ -1,0 +1,18 @@
+# After a fork, a receipt called a batch covered that no snapshot had read
+
+Status: fixed. Found by a model while reading the code, and then shown in the simulation.
+
+**Seen.** After [a fork](store-old-disk-loses-override.md), `CheckReceipt` named a snapshot for a batch that only the lost side had read.
+It did so at once for a batch of the node that returned, and after six more starts for one of the restored node.
+
+**Cause.** A coverage is one position for each log, so it includes what readers were let past. Only the gaps of each writer's last
+six starts were held against it.
+
+**Fix.** Rosters list such stretches as *losses*, the newest 64. A node tells a majority before it lets readers past. The first
+start of each writer after a salvage adds one too. A node that is still catching up may lack the list, so it confirms no receipt.
+
+**Tests.** `Forks.NoReceiptCallsABatchCoveredThatOnlyALostSnapshotRead`, `NorOneThatItsWriterForgotManyStartsAgo` and
+`DiskStory.WhatASalvageLostIsRememberedThroughManyStarts`.
+
+**Cost.** Rosters have two new fields, `losses` and `salvaged_in`. Each loss adds about 35 bytes to every message between members. A batch
+that did reach a snapshot by another way can get `data_loss` too. Readers wait 0.5 s longer after a fork.

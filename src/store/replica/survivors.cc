@@ -1,0 +1,70 @@
+#include "store/replica/survivors.h"
+
+#include "store/replica/page_pace.h"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kFetchTimeout = 20s;
+
+}  // namespace
+
+net::Task<Result<>> Survivors::copy_from(const std::vector<Result<pb::HelloReply>>& hellos) {
+  for (const Result<pb::HelloReply>& hello : hellos) {
+    if (!hello || hello->roster().cluster() != roster_.cluster()) continue;
+    Result<> copied = co_await copy_logs(*hello);
+    if (copied) copied = co_await copy_blobs(hello->roster().url());
+    if (copied) continue;
+    co_return error(Code::kUnavailable,
+                    "cannot copy what {} holds: {}; try again, or stop that node first to give up what it holds",
+                    hello->roster().url(), copied.error().message);
+  }
+  co_return Result<>{};
+}
+
+net::Task<Result<pb::Page>> Survivors::on_get_page(pb::Receipt& after) {
+  const Position position{after.epoch(), after.index()};
+  co_return co_await logs_.page_for_peer(MemberId{after.writer()}, position, PagePace::kMostBytes);
+}
+
+net::Task<Result<>> Survivors::copy_logs(const pb::HelloReply& peer) {
+  const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
+  const Coverage covered = newest ? newest->covered_everywhere() : Coverage{};
+  const Coverage ends{peer.ends()};
+  for (const Receipt& end : ends.ends()) {
+    const Log& log = logs_.of(end.writer);
+    while (log.end() < end.position) {
+      const Position from = log.end();
+      pb::Receipt after;
+      after.set_writer(end.writer.value);
+      after.set_epoch(from.epoch);
+      after.set_index(from.index);
+      Result<pb::Page> page = co_await scope_.call(peer.roster().url(), wire::kGetPage, after, kFetchTimeout);
+      if (!page) co_return error_of(page);
+      // Skipping ahead drops this node's own entries, which only its own snapshots make up for.
+      if (page->covered() && wire::position_in(page->after()) > covered.of(end.writer)) break;
+      logs_.take(*page);
+      co_await storage_.synced();
+      if (log.end() == from) break;
+    }
+  }
+  co_return Result<>{};
+}
+
+net::Task<Result<>> Survivors::copy_blobs(std::string url) {
+  const std::vector<BlobHash> live = catalog_.live_blobs();
+  for (const BlobHash hash : live) {
+    if (!blobs_.has(hash)) co_await blobs_.get(hash);  // Checks a file that is there.
+    if (blobs_.has(hash)) continue;
+    pb::BlobName name;
+    name.set_hash(hash);
+    Result<pb::Blob> blob = co_await scope_.call(url, wire::kGetBlob, name, kFetchTimeout);
+    if (!blob && blob.error().code == Code::kNotFound) continue;
+    if (!blob) co_return error_of(blob);
+    const Result<BlobHash> stored = co_await blobs_.put(std::move(*blob->mutable_data()));
+    if (!stored) co_return error_of(stored);
+  }
+  co_return Result<>{};
+}
+
+}  // namespace kestrel::store
