@@ -180,6 +180,7 @@ class RegionTraffic::Parts {
     for (auto& report : output.observations.held) {
       if (Gap* gap = std::get_if<Gap>(&report)) mark_if_blind(*gap);
     }
+    std::erase_if(output.observations.passages, [this](const Passage& passage) { return jams_.is_on_ramp(passage); });
     flow_.add(output.observations.passages);
     jams_.add(output.observations);
     for (const Match& match : output.matches) options_.on_match(match);

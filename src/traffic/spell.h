@@ -31,6 +31,10 @@ struct Spell {
   bool has_lapsed() const { return !got_away && silent_s > kStandsS; }
   // How far behind its fixes are, if they keep coming so: its sender is slow, or its clock is.
   int32_t lag_s() const { return received - first_received >= 20 && received - heard > 15 ? received - heard : 0; }
+  // When it was first slow on one of its marks. The first is made some time after that.
+  int32_t began(const Mark& mark) const {
+    return &mark == &marks.front() && mark.since - since <= 2 * kUnreportedS ? std::min(mark.since, since) : mark.since;
+  }
   void shift(int32_t seconds) {
     for (int32_t* time : {&since, &heard, &moved, &first_received, &received, &passable}) *time += seconds;
     if (overtakers != 0) overtaken += seconds;
@@ -44,6 +48,8 @@ struct Spell {
   static constexpr int32_t kStandsS = 300;
   // A longer stop is no wait at a light.
   static constexpr int32_t kLongestRedS = 100;
+  // A car may be held up for this long before it is reported.
+  static constexpr int32_t kUnreportedS = 8;
   // The taxis at a rank move up no faster, in m/s.
   static constexpr float kRankSpeed = 0.4F;
 

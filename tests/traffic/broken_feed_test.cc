@@ -190,7 +190,7 @@ TEST(BrokenFeed, ASlowQueueOutlastsAGapInWhichNewDriversJoinIt) {
   const auto sent = [](double second) { return second < 400 || second > 600 ? std::optional{second} : std::nullopt; };
   street.drive_every(40, speeds, 0, 1200, {.sent = sent});
   const double least_s = street.delays(400, 1200).least_s;
-  test::expect_known_bug("traffic-new-drivers-make-queue-a-rank", least_s > street.true_delay_s(speeds, 0) / 3);
+  EXPECT_GT(least_s, street.true_delay_s(speeds, 0) / 3);
 }
 
 TEST(BrokenFeed, TheWaitAtALightOutlastsNewOwners) {

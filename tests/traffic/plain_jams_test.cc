@@ -215,16 +215,38 @@ double most_delay_beside_kerb_lane_s(double length_m, int passer_gap_s) {
 
 TEST(PlainJams, AShortKerbLaneThatCreepsLeavesItsRoadFree) { EXPECT_LT(most_delay_beside_kerb_lane_s(60, 60), 40); }
 
+// Each car is passed once at most, and is gone before the next passer comes.
+TEST(PlainJams, AndSoDoesOneWhoseCarsSoonLeave) {
+  for (const Creep creep : {Creep{30, 0.6}, {60, 1}}) {
+    for (const int passer_gap_s : {30, 40, 60}) {
+      Street street{kMain};
+      street.drive_every(25, street.queue(1050, creep.length_m, creep.m_s), 0, 1200);
+      street.drive_every(passer_gap_s, street.free_flow(), 0, 1200);
+      EXPECT_LT(street.delays(420, 1200).most_s, 40) << creep << ", a passer every " << passer_gap_s << " s";
+    }
+  }
+}
+
+TEST(PlainJams, AQueueShowsOnceItsFreeLaneHasClosed) {
+  Street street{kMain};
+  const Speeds speeds = street.queue(1050, 120, 0.8);
+  street.drive_every(15, speeds, 0, 1200);
+  for (int second = 100; second <= 600; second += 25) street.pass_at(second);
+  EXPECT_GT(street.delays(720, 1200).least_s, street.true_delay_s(speeds, 0) / 2);
+}
+
 TEST(PlainJams, AndSoDoesOneThatIsSeldomPassed) {
   test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_delay_beside_kerb_lane_s(100, 90) < 40);
 }
 
 TEST(PlainJams, AQueueInALongSideLaneLeavesItsRoadFree) {
-  Street street{kMain};
-  const Car taxi{.north_m = [](double at_m) { return -std::clamp(std::min(at_m - 770, 1260 - at_m), 0.0, 30.0); }};
-  street.drive_every(20, street.queue(1100, 100, 0.5), 0, 1200, taxi);
-  street.drive_every(120, street.free_flow(), 0, 1200);
-  EXPECT_LT(street.delays(420, 1200).most_s, 30);
+  for (const int passer_gap_s : {20, 120, 250}) {
+    Street street{kMain};
+    const Car taxi{.north_m = [](double at_m) { return -std::clamp(std::min(at_m - 770, 1260 - at_m), 0.0, 30.0); }};
+    street.drive_every(20, street.queue(1100, 100, 0.5), 0, 1200, taxi);
+    street.drive_every(passer_gap_s, street.free_flow(), 0, 1200);
+    EXPECT_LT(street.delays(420, 1200).most_s, 30) << passer_gap_s;
+  }
 }
 
 TEST(PlainJams, AQueueOnADiversionBesideItsRoadShows) {
@@ -235,7 +257,14 @@ TEST(PlainJams, AQueueOnADiversionBesideItsRoadShows) {
     return street.delays(660, 900).least_s;
   };
   EXPECT_GT(least_delay_s(false), 150);
-  test::expect_known_bug("traffic-one-car-on-line-hides-queue", least_delay_s(true) > 150);
+  EXPECT_GT(least_delay_s(true), 150);
+}
+
+TEST(PlainJams, AndSoonIfTheLineWasBusyUntilThen) {
+  Street street{kMain};
+  street.drive_every(15, street.free_flow(), 0, 300);
+  street.drive_every(15, street.queue(900, 200, 0.7), 300, 900, {.north_m = [](double) { return -32.0; }});
+  EXPECT_GT(street.delays(500, 900).least_s, 130);
 }
 
 TEST(PlainJams, ASlowQueueInWhichEveryCarIsAProbeLasts) {
@@ -243,12 +272,7 @@ TEST(PlainJams, ASlowQueueInWhichEveryCarIsAProbeLasts) {
     Street street{road};
     const Speeds speeds = street.queue(900, 150, 0.3);
     street.drive_every(8 / 0.3, speeds, 0, 2000);
-    const bool lasts = street.delays(700, 2000).least_s > street.true_delay_s(speeds, 0) / 1.6;
-    if (road.road_class == kMain.road_class) {
-      test::expect_known_bug("traffic-dense-queue-taken-for-rank", lasts);
-    } else {
-      EXPECT_TRUE(lasts) << road;
-    }
+    EXPECT_GT(street.delays(700, 2000).least_s, street.true_delay_s(speeds, 0) / 1.6) << road;
   }
 }
 
@@ -349,6 +373,21 @@ TEST(PlainJams, AShortLineInTownIsBackAfterTwoVehiclesGetBy) {
   for (const int second : {390, 400}) street.pass_at(second);
   EXPECT_GT(street.delays(320, 380).least_s, 200);
   test::expect_known_bug("traffic-two-passers-erase-standstill", street.delays(520, 900).least_s > 200);
+}
+
+TEST(PlainJams, AShortLineIsBackOnceOthersDrawUpBehindIt) {
+  for (const int cars : {3, 5}) {
+    for (const int passers : {2, 5}) {
+      for (const int gap_s : {20, 60}) {
+        Street street{kMain};
+        for (int place = 0; place < cars; ++place) street.halt(place, 200 + 2 * place);
+        for (int passer = 0; passer < passers; ++passer) street.pass_at(400 + 10 * passer);
+        for (int late = 0; late < 3; ++late) street.halt(cars + late, 460 + gap_s * late);
+        EXPECT_GT(street.delays(460 + 2 * gap_s + 120, 1200).least_s, 500)
+            << cars << " cars, " << passers << " passers, gaps of " << gap_s << " s";
+      }
+    }
+  }
 }
 
 TEST(PlainJams, ALongLineAtAKerbStaysNoJamWhenItsPassersPause) {

@@ -1,7 +1,6 @@
 // A ramp runs beside its motorway, within GPS error of it.
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "traffic/scene.h"
 
 namespace kestrel::traffic {
@@ -61,7 +60,19 @@ TEST(Ramps, AQueueOnARampLeavesItsMotorwayFree) {
 TEST(Ramps, AndAlsoIfNoProbeDrivesTheMotorway) {
   Ramp ramp{10};
   ramp.add_queue("ABEFG", 1.5, 8);
-  test::expect_known_bug("traffic-ramp-jam-shows-on-motorway", ramp.share_jammed(0) < 0.05);
+  EXPECT_LT(ramp.share_jammed(0), 0.05);
+}
+
+TEST(Ramps, QueuesOnBothShowOnBoth) {
+  for (const double apart_m : {10, 14, 20}) {
+    for (const int gap_s : {8, 16}) {
+      Ramp ramp{apart_m};
+      ramp.add_queue("ABCD", 1, gap_s);
+      ramp.add_queue("ABEFG", 1, 8);
+      EXPECT_EQ(ramp.share_jammed(200), 1) << apart_m << " m apart, a car every " << gap_s << " s";
+      EXPECT_LT(ramp.kmh("EF"), 12);
+    }
+  }
 }
 
 TEST(Ramps, AQueueOnTheMotorwayShowsBesideThem) {
@@ -152,7 +163,18 @@ TEST(Ramps, NorAreTheyWherePassersAreFew) {
     road.add_standing(4);
     most_share = std::max(most_share, road.share_jammed(360, 900));
   }
-  test::expect_known_bug("traffic-doubted-passers-jam-free-motorway", most_share == 0);
+  EXPECT_EQ(most_share, 0);
+}
+
+// The matcher puts many of its cars on the motorway, as they came in too fast for the ramp.
+TEST(Ramps, NorIsAQueueOnOneThatWasEnteredAtSpeed) {
+  for (const auto& [apart_m, error_m] : kApartAndErrorM) {
+    Bypassed road{apart_m, error_m};
+    road.add_flow("ABCD", 0, 900, 40, 27);
+    road.add_stream({"ABEFCD", 0, {{20, 44}, {1, 250}, {20}}, 4, error_m}, 70, 12);
+    EXPECT_LT(road.share_jammed(200, 900), error_m < 0.8 * apart_m ? 0.05 : 0.2)
+        << apart_m << " m apart, error " << error_m << " m";
+  }
 }
 
 }  // namespace

@@ -21,8 +21,6 @@ constexpr float kWeightBeside = 0.6F;
 constexpr float kFewPassers = 0.3F;
 constexpr int kLongLine = 6;
 constexpr int32_t kLongLineS = 30;
-// A car may be held up for this long before it is reported.
-constexpr int32_t kUnreportedS = 8;
 
 // A queue surely moves between these speeds, and has stalled once two cars have been still for between these times.
 constexpr float kStandingSpeed = 0.15F;
@@ -56,7 +54,8 @@ constexpr float kTrailMemoryS = 90;
 
 // It is a rank if more than this share of its cars were passed, or never drove in.
 constexpr float kMostAsideShare = 0.15F;
-// So is a long and slow single file that leaves no room for any but probe cars, where cars may halt.
+// So is a long and slow single file that leaves no room for any but probe cars, where cars may halt. But a lasting jam
+// does not turn into one by growing, while it has no such car.
 constexpr int kRankCars = 15;
 constexpr float kShortestCarM = 5;
 constexpr float kLongestSlotM = 11;
@@ -67,7 +66,7 @@ int32_t lasted_s(const Spell& spell) { return spell.heard - spell.since; }
 bool is_waiting(const Spell& spell) {
   if (spell.creeping > kSureCreep || spell.moved_up > kSureMove) return false;
   const bool was_passed_early = spell.overtakers != 0 && spell.overtaken - spell.since < Spell::kLongestRedS;
-  const int32_t until = spell.is_pulling_away ? spell.heard : std::min(spell.heard + kUnreportedS, 0);
+  const int32_t until = spell.is_pulling_away ? spell.heard : std::min(spell.heard + Spell::kUnreportedS, 0);
   return spell.is_aside() || until - (was_passed_early ? spell.overtaken : spell.since) <= Spell::kLongestRedS;
 }
 
@@ -85,7 +84,7 @@ struct Cars {
   // Takes one trace of each spell.
   void add(const Trace& trace, const Spells& spells);
   float speed_m_s() const { return gained_m / spent_s; }
-  bool is_rank(float length_m, Corridors::Halts halts) const;
+  bool is_rank(float length_m, Corridors::Halts halts, bool is_lasting_jam) const;
 
   int all = 0;
   int not_waiting = 0;
@@ -142,9 +141,10 @@ void Cars::add(const Trace& trace, const Spells& spells) {
   stillest_s = std::max(stillest_s, spell.heard - spell.moved);
 }
 
-bool Cars::is_rank(float length_m, Corridors::Halts halts) const {
+bool Cars::is_rank(float length_m, Corridors::Halts halts, bool is_lasting_jam) const {
   const int passed = aside + (has_two_passers ? passed_once : 0);
   if (static_cast<float>(passed) > kMostAsideShare * static_cast<float>(all)) return true;
+  if (is_lasting_jam && aside + passed_once == 0) return false;
   if (halts == Corridors::kNever || held < kRankCars || speed_m_s() > Spell::kRankSpeed) return false;
   const float slot_m = length_m / static_cast<float>(held);
   return slot_m > kShortestCarM && slot_m < kLongestSlotM;
@@ -180,8 +180,7 @@ float seconds_on(const Trace& trace) {
   const Spell& spell = *trace.spell;
   const Spell::Mark& mark = *trace.mark;
   const int32_t until = trace.is_last() ? mark.until : std::max(mark.until, std::next(&mark)->since);
-  const bool is_first = &mark == &spell.marks.front() && mark.since - spell.since <= 2 * kUnreportedS;
-  return static_cast<float>(until - (is_first ? std::min(mark.since, spell.since) : mark.since));
+  return static_cast<float>(until - spell.began(mark));
 }
 
 float end_m(const CellDelay& cell) { return cell.from_m + cell.length_m; }
@@ -206,7 +205,8 @@ void add_trail(const Trace& trace, std::span<const CellDelay> cells, std::span<L
 
 }  // namespace
 
-Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside)
+Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside,
+               bool is_lasting_jam)
     : traces_(traces) {
   const Trace& head = *std::ranges::max_element(traces, {}, &Trace::to_m);
   head_m_ = head.to_m;
@@ -219,6 +219,10 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
     left_from_inside += trace.is_last() && has_got_through(*trace.spell) && trace.to_m < head_m_ - kHeadM;
   }
 
+  has_free_lane_ =
+      std::ranges::all_of(
+          traces, [&](const Trace& trace) { return !trace.is_last() || spells.has_free_lane(trace.mark->index); }) &&
+      spells.has_free_lane(head.mark->index);
   const bool is_at_lights = corridors[head.mark->index].halts == Corridors::kForLights;
   const bool is_long_line =
       !is_at_lights && cars.held_a_while >= kLongLine && spells.gate(head.mark->index).earlier < kFewPassers;
@@ -232,13 +236,14 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   const auto outflow_age_s = static_cast<float>(cars.outflow_age_s);
   if (cars.through >= 2) {
     const float ratio =
-        static_cast<float>(cars.longest_held_s) / static_cast<float>(cars.longest_through_s + kUnreportedS);
+        static_cast<float>(cars.longest_held_s) / static_cast<float>(cars.longest_through_s + Spell::kUnreportedS);
     steady_ = flowing * (1 - ramp(outflow_age_s, kFreshOutflowS, kStaleOutflowS)) *
               (1 - ramp(ratio, kSameRatio, kWorseRatio));
   }
   has_outflow_ = cars.through != 0;
   const bool has_dissolved = cars.held == 0 && (left_from_inside >= 2 || outflow_age_s > kFreshOutflowS);
-  is_proven_ = has_outflow_ && !has_dissolved && !cars.is_rank(head_m_ - tail_m_, corridors[head.mark->index].halts);
+  is_proven_ = has_outflow_ && !has_dissolved &&
+               !cars.is_rank(head_m_ - tail_m_, corridors[head.mark->index].halts, is_lasting_jam);
 }
 
 void Bounds::apply(std::span<CellDelay> cells) const {

@@ -21,10 +21,14 @@ struct CellDelay {
 // The bounds of one queue. Borrows the traces.
 class Bounds {
  public:
-  Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside);
+  // `is_lasting_jam` is whether the estimates have had a jam there for a minute.
+  Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside,
+         bool is_lasting_jam);
 
   // Whether its cars have done nothing that they would not do at a kerb or a red light.
   bool only_waits() const { return only_waits_; }
+  // Whether others keep getting past all of it.
+  bool has_free_lane() const { return has_free_lane_; }
   // Whether cars have lately queued through it, and it is no rank.
   bool is_proven() const { return is_proven_; }
 
@@ -50,6 +54,7 @@ class Bounds {
   bool only_waits_ = false;
   bool has_outflow_ = false;
   bool is_proven_ = false;
+  bool has_free_lane_ = false;
 };
 
 }  // namespace kestrel::traffic

@@ -51,6 +51,10 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
   const auto was_jammed = [this](uint32_t index) {
     return std::ranges::binary_search(last_, index, {}, &Jammed::index);
   };
+  const auto has_lasted = [this](uint32_t index) {
+    const auto last = std::ranges::lower_bound(last_, index, {}, &Jammed::index);
+    return last != last_.end() && last->index == index && last->lasted_s >= kEstablishedS / 2;
+  };
   memory.spells = spells_.review(places, was_jammed);
   memory.ended = spells_.ended();
   survey_.take(memory.spells);
@@ -63,9 +67,12 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
     for (const Survey::Cell& cell : cells) {
       if (gates.empty() || gates.back().index != cell.index) gates.push_back({cell.index, spells_.gate(cell.index)});
     }
-    const Bounds bounds{corridors_, spells_, survey_.traces(queue), survey_.weight_beside(queue)};
+    const bool was_jam = std::ranges::any_of(cells, was_jammed, &Survey::Cell::index);
+    const Bounds bounds{corridors_, spells_, survey_.traces(queue), survey_.weight_beside(queue),
+                        std::ranges::any_of(cells, has_lasted, &Survey::Cell::index)};
+    if (bounds.has_free_lane()) continue;
     // Waiting starts no jam, but nor does it end one.
-    if (bounds.only_waits() && std::ranges::none_of(cells, was_jammed, &Survey::Cell::index)) continue;
+    if (bounds.only_waits() && !was_jam) continue;
     // Most queues are no jam, which shows where their cars are.
     const auto is_slow = [&](const Survey::Cell& cell) {
       return cell.has_car && pace_of(cell, survey_.describe(cell)) >= kSuspectPace;
@@ -86,11 +93,13 @@ void Jams::ease_off(std::vector<Jammed>& jammed) const {
   const auto found = std::ssize(jammed);
   const auto elapsed_s = static_cast<float>(spells_.now() - last_s_);
   for (Jammed last : last_) {
-    const float kept = faded(elapsed_s / (kEaseShare * last.lasted_s + 1) + spells_.gate(last.index).just_now);
+    const auto now = std::ranges::lower_bound(jammed.begin(), jammed.begin() + found, last.index, {}, &Jammed::index);
+    const bool goes_on = now != jammed.begin() + found && now->index == last.index;
+    const float fading_s = goes_on && spells_.awaits_joiners(last.index) ? 0 : elapsed_s;
+    const float kept = faded(fading_s / (kEaseShare * last.lasted_s + 1) + spells_.gate(last.index).just_now);
     last.delay_s *= kept;
     last.worst_pace *= kept;
-    const auto now = std::ranges::lower_bound(jammed.begin(), jammed.begin() + found, last.index, {}, &Jammed::index);
-    if (now != jammed.begin() + found && now->index == last.index) {
+    if (goes_on) {
       now->delay_s = std::max(now->delay_s, last.delay_s);
       now->worst_pace = std::max(now->worst_pace, last.worst_pace);
       now->lasted_s = std::min(last.lasted_s + elapsed_s, kEstablishedS);

@@ -38,6 +38,8 @@ class Jams {
 
   // Takes observations on any segments, and keeps the region's.
   void add(const Observations& observations) { spells_.add(observations); }
+  // Whether its driver is taken to queue on a ramp beside that road.
+  bool is_on_ramp(const Passage& passage) const { return spells_.is_on_ramp(passage); }
   void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }
 
   // Goes on from an earlier estimate. Call it first.

@@ -66,8 +66,9 @@ struct Hold {
   bool is_off_road = false;
   // Whether it has driven so far like that, that the road may not be where the map has it.
   bool drove_off_road = false;
-  // As in a Leg.
+  // These are as in a Leg.
   bool may_be_on_ramp = false;
+  float left_m = 0;
 };
 
 // A driver is heard again after too long a time to follow its way, as after a tunnel.

@@ -17,49 +17,108 @@ constexpr float kFarthestM = 30;
 constexpr float kParallel = 0.9F;
 constexpr size_t kRoadsLookedAt = 8;
 
-// These are logs of the odds that cars were on the road and not the ramp. One car's count for at most the first, which
-// needs no others. Else the latest passers must together outweigh the cars that are held up, up to a most.
+// Odds are logs of the odds that cars were on the road and not the ramp. One car's count for at most these, which need
+// no others.
 constexpr float kSureOdds = 5;
+
+// Else the passers since cars were first held up must together outweigh those cars, up to a most. Less will do for one
+// that keeps to this share of the road's speed, which is so many times the ramp's.
 constexpr float kOddsPerHeldCar = 0.5F;
 constexpr float kMostHeldOdds = 6;
-constexpr float kMemoryS = 90;
+constexpr float kRoadSpeedOdds = 1;
+constexpr float kRoadSpeedShare = 0.85F;
+constexpr float kAboveRampSpeed = 1.3F;
+// A passer with lower odds than these never counts.
+constexpr float kLeastOdds = -2;
+// If the road is open, it has about this share of the passers that are matched to it.
+constexpr float kPassersShare = 0.7F;
+// Their evidence fades, and is bounded so that a few passers can turn it.
+constexpr float kMemoryS = 600;
+constexpr float kLeastEvidence = -4;
+constexpr float kMostEvidence = 8;
+
+// A held car's fixes have a new error after the first time, and its odds fade over the second.
+constexpr float kErrorLastsS = 60;
+constexpr float kSideMemoryS = 200;
+// A line is on the ramp if its odds of having even this share on the road are below the second number. That does not
+// hold for a car whose own odds reach the third.
+constexpr float kHeldShare = 0.1F;
+constexpr float kRampLineOdds = -0.05F;
+constexpr float kOwnOdds = 3;
+
+// That a fix was taken on the line from which both distances count, and not on the one beside it.
+float odds_against_beside(float beside_left_m, float left_m, float error_m) {
+  return beside_left_m * (beside_left_m / 2 - left_m) / square(error_m);
+}
+
+// That the road has a share of the cars and not none, given one car's odds of being on it.
+float odds_of_share(float odds, float share) { return std::log(std::lerp(1.F, std::exp(odds), share)); }
 
 }  // namespace
 
 SegmentId Ramps::ramp_beside(SegmentId road) {
   const auto [found, is_new] = besides_.try_emplace(road);
-  if (is_new) found->second = find_beside(road);
-  return found->second.ramp;
+  if (is_new) found->second = find_beside({road, map::Position::kEnd / 2});
+  return found->second.position.segment;
 }
 
-Ramps::Beside Ramps::find_beside(SegmentId road) const {
-  const map::Pose middle = map::pose_at(map_, {road, map::Position::kEnd / 2});
-  const double east = std::sin(middle.heading * kRadiansPerDegree);
-  const double north = std::cos(middle.heading * kRadiansPerDegree);
+Ramps::Beside Ramps::find_beside(map::Position from) const {
+  const bool is_from_ramp = map_.segment(from.segment).has(map::Segment::kLink);
+  const map::Pose pose = map::pose_at(map_, from);
+  const double east = std::sin(pose.heading * kRadiansPerDegree);
+  const double north = std::cos(pose.heading * kRadiansPerDegree);
   std::array<map::NearRoad, kRoadsLookedAt> nearest;
-  for (const map::NearRoad& near : map::roads_near(map_, middle.place, kFarthestM, nearest)) {
+  for (const map::NearRoad& near : map::roads_near(map_, pose.place, kFarthestM, nearest)) {
     const double cosine = near.east * east + near.north * north;
     const map::Position position = cosine > 0 ? near.forward_position() : near.backward_position();
     if (std::abs(cosine) < kParallel || !position.segment.valid()) continue;
-    if (!map_.segment(position.segment).has(map::Segment::kLink)) continue;
-    const Metres way = Plane{middle.place}.to_metres(map::pose_at(map_, position).place);
+    const map::Segment& segment = map_.segment(position.segment);
+    if (segment.has(map::Segment::kLink) == is_from_ramp) continue;
+    if (is_from_ramp && segment.road_class > map::RoadClass::kTrunk) continue;
+    const Metres way = Plane{pose.place}.to_metres(map::pose_at(map_, position).place);
     const auto left_m = static_cast<float>(way.north * east - way.east * north);
-    if (std::abs(left_m) >= std::max(kNearestM, kParallel * near.distance_m)) return {position.segment, left_m};
+    if (std::abs(left_m) >= std::max(kNearestM, kParallel * near.distance_m)) return {position, left_m};
   }
   return {};
 }
 
+void Ramps::note_side(const Hold& hold, map::Position position, Side& side) const {
+  const map::Segment& segment = map_.segment(position.segment);
+  const Beside beside = segment.road_class <= map::RoadClass::kTrunk ? find_beside(position) : Beside{};
+  if (!beside.position.segment.valid()) {
+    side = {};
+    return;
+  }
+  const bool is_on_link = segment.has(map::Segment::kLink);
+  const float odds = odds_against_beside(beside.left_m, hold.left_m, hold.error_m) * (is_on_link ? -1.F : 1.F);
+  side.odds = side.odds * faded(hold.seconds / kSideMemoryS) + odds * std::min(hold.seconds / kErrorLastsS, 1.F);
+  side.on_road = is_on_link ? beside.position : position;
+}
+
+float Ramps::Side::odds_of_line() const { return odds_of_share(std::min(odds, kSureOdds), kHeldShare); }
+
+bool Ramps::Side::is_on_ramp(float line_odds) const { return odds < kOwnOdds && line_odds < kRampLineOdds; }
+
 // Where the two roads differ, the passers are more likely on the one that has fewer cars held up.
 bool Ramps::weigh(const Pass& pass, int32_t time, const Cars& cars) {
   Beside& beside = besides_.at(pass.segment);
-  const float odds =
-      std::clamp(beside.left_m * (beside.left_m / 2 - pass.left_m) / square(pass.error_m), -kSureOdds, kSureOdds);
-  beside.evidence = beside.evidence * faded(static_cast<float>(std::max(time - beside.weighed, 0)) / kMemoryS) + odds;
-  beside.weighed = std::max(beside.weighed, time);
   const int more_held = cars.held_on_road - cars.held_on_ramp;
-  if (more_held < 2 || odds == kSureOdds) return true;
-  const float needed = std::min(kOddsPerHeldCar * static_cast<float>(more_held - 1), kMostHeldOdds);
-  return odds > 0 && beside.evidence - cars.passers_on_ramp > needed;
+  if (more_held < 2) {
+    beside.evidence = 0;
+    return true;
+  }
+  const float odds = std::clamp(odds_against_beside(beside.left_m, pass.left_m, pass.error_m), -kSureOdds, kSureOdds);
+  const float kept = faded(static_cast<float>(std::max(time - beside.weighed, 0)) / kMemoryS);
+  beside.evidence =
+      std::clamp(beside.evidence * kept + odds_of_share(odds, kPassersShare), kLeastEvidence, kMostEvidence);
+  beside.weighed = std::max(beside.weighed, time);
+  const map::Segment& road = map_.segment(pass.segment);
+  const float m_s = static_cast<float>(road.length_cm) / 100 / std::max(pass.seconds, 1.F);
+  const bool outruns_ramp = m_s > kRoadSpeedShare * metres_per_second(road.free_flow) &&
+                            m_s > kAboveRampSpeed * metres_per_second(map_.segment(beside.position.segment).free_flow);
+  const float needed = std::min(kOddsPerHeldCar * static_cast<float>(more_held - 1), kMostHeldOdds) -
+                       (outruns_ramp ? kRoadSpeedOdds : 0);
+  return odds == kSureOdds || (odds > kLeastOdds && beside.evidence - cars.passers_on_ramp > needed);
 }
 
 }  // namespace kestrel::traffic

@@ -8,7 +8,7 @@
 namespace kestrel::traffic {
 
 // The ramps that run within GPS error of a motorway or trunk road. The matcher puts many of their cars on that road, so
-// these weigh on which of the two its passers have been. Borrows the map.
+// these weigh on which of the two its passers and its held cars are. Borrows the map.
 class Ramps {
  public:
   // What is known of a road and the ramp beside it, other than the road's passes.
@@ -18,23 +18,39 @@ class Ramps {
     float passers_on_ramp = 0;
   };
 
+  // What a held car's fixes say of whether it is on a road or on the ramp beside it, whichever they are matched to.
+  struct Side {
+    // The log of the odds that the road has a share of the cars of its line, against none, by this car alone.
+    float odds_of_line() const;
+    // Takes the sum of that over its line.
+    bool is_on_ramp(float line_odds) const;
+
+    // Where it is along the road. Not valid unless the two run side by side there.
+    map::Position on_road;
+    // The log of the odds for the road, in a sum that fades.
+    float odds = 0;
+  };
+
   explicit Ramps(const map::Map& map) : map_(map) {}
 
   // Not valid if no ramp runs the same way beside the segment's middle.
   SegmentId ramp_beside(SegmentId road);
   // Whether a pass of a segment that has a ramp beside it is to be believed. Takes each pass once.
   bool weigh(const Pass& pass, int32_t time, const Cars& cars);
+  // Adds a report of a car that is matched to `position`.
+  void note_side(const Hold& hold, map::Position position, Side& side) const;
 
  private:
   struct Beside {
-    SegmentId ramp;
+    map::Position position;
     float left_m = 0;
-    // The log of the odds that its latest passers were on the road, in a sum that fades, and the time of the last.
+    // The log of the odds that the road has had passers while cars were held up on it, and the time of the last.
     float evidence = 0;
     int32_t weighed = 0;
   };
 
-  Beside find_beside(SegmentId road) const;
+  // Finds the ramp beside a road, or the road beside a ramp.
+  Beside find_beside(map::Position from) const;
 
   const map::Map& map_;
   // By road.

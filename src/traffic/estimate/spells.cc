@@ -77,12 +77,8 @@ constexpr int kFewOvertakers = 4;
 constexpr int32_t kFewQuietGaps = 4;
 constexpr ptrdiff_t kLongLine = 8;
 constexpr float kLineM = 200;
-
-// A queue that moves is no rank for being passed this seldom, as by a taxi in a bus lane.
-constexpr int32_t kRarePasserS = 80;
-
-// A road is where the map has it for this long after a car has driven along its line.
-constexpr int32_t kOnLineS = 1800;
+// However many got by, the road is shut once so many later cars have drawn up behind, and nobody gets past those.
+constexpr ptrdiff_t kJoiners = 2;
 
 // A slow car that may be on a ramp is, if another has driven along the motorway within this time.
 constexpr int32_t kMotorwayFlowsS = 90;
@@ -97,13 +93,14 @@ constexpr float kFreeGapPace = 1.5F;
 constexpr float kSamePlaceM = 30;
 constexpr float kLongestGapM = 5000;
 constexpr float kStandingSpeed = 0.25F;
+constexpr float kHeadingSpeed = 1.5F;
 // A track that repeats a spell may report it up to this much later.
 constexpr int32_t kRepeatSlackS = 8;
 
 // A new track that is slow again this soon, with no word of a getaway, is in the same spell.
 constexpr int32_t kSameSpellS = 30;
 
-// A new owner has had a fix of every car that it can follow after this long.
+// A new owner, or a feed that is back, has had a fix of every car that it can follow after this long.
 constexpr int32_t kUnseenS = 75;
 
 // The clock starts here, so that no time is negative.
@@ -116,6 +113,24 @@ constexpr float kNearM = 120;
 
 float metres_between(const map::Map& map, map::Position a, map::Position b) {
   return static_cast<float>(distance_m(map::pose_at(map, a).place, map::pose_at(map, b).place));
+}
+
+// A corridor, and the metres along it.
+using Place = std::pair<uint32_t, float>;
+
+Place place_of(const Corridors& corridors, const Spell& spell) {
+  const Spell::Mark& mark = spell.marks.back();
+  return {corridors[mark.index].corridor, corridors.metres_at(mark.index, mark.to)};
+}
+
+// Takes cars in order of their places, and gives those that are in one line with a place.
+template <typename Car>
+auto in_line(const std::vector<std::pair<Place, Car>>& cars, Place place) {
+  const auto from = [&](float ahead_m) {
+    return std::ranges::lower_bound(cars, Place{place.first, place.second + ahead_m}, {},
+                                    &std::pair<Place, Car>::first);
+  };
+  return std::ranges::subrange(from(-kLineM), from(kLineM));
 }
 
 // Marks stay in order of time, with one for each segment.
@@ -139,6 +154,11 @@ bool has_lane_filled(const Spell& spell) {
 bool have_overtakers_ceased(const Spell& spell) {
   return spell.is_aside() && !spell.got_away && spell.moved <= spell.overtaken - spell.overtaking_s &&
          spell.heard - spell.overtaken > kLaneFillsS + kFewQuietGaps * spell.overtaking_s / (spell.overtakers - 1);
+}
+
+bool stands_unpassed(const Spell& spell) {
+  return spell.drove_in && !spell.got_away && !spell.is_off_road && spell.overtakers == 0 &&
+         spell.heard - spell.moved > Spell::kLongestRedS;
 }
 
 void forget_overtakers(Spell& spell) {
@@ -177,7 +197,7 @@ Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
       segments_(map.region(region).segments),
       corridors_(corridors),
       gates_(segments_.size()),
-      driven_on_line_(segments_.size()),
+      lanes_(segments_.size()),
       ramps_(map),
       index_(kSmallestIndex),
       now_s_(kClockStartS),
@@ -197,8 +217,21 @@ float Spells::lead_of_passers(uint32_t index) const { return static_cast<float>(
 
 bool Spells::is_often_passed(uint32_t index) const {
   const auto& [later, earlier] = gates_[index].passers;
-  return earlier.entered != Gate::kNever && later.entered - earlier.entered <= kRarePasserS &&
-         now() - later.entered - later.took_s <= kRarePasserS;
+  return earlier.entered != Gate::kNever && later.entered - earlier.entered <= Lanes::kRarePasserS &&
+         now() - later.entered - later.took_s <= Lanes::kRarePasserS;
+}
+
+bool Spells::has_free_lane(uint32_t index) const {
+  return lanes_.has_run_of_overtakers(index) && is_often_passed(index);
+}
+
+bool Spells::awaits_joiners(uint32_t index) const {
+  const auto unheard = unheard_jams_.find(index);
+  return unheard != unheard_jams_.end() && now() < unheard->second + kUnseenS;
+}
+
+bool Spells::is_on_ramp(const Passage& passage) const {
+  return std::ranges::binary_search(on_ramps_, std::pair{passage.segment, passage.driver});
 }
 
 Gate Spells::gate(uint32_t index) const {
@@ -244,7 +277,7 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
 void Spells::add(const Observations& observations) {
   for_each_in(segments_, observations.passes, gates_, [this](const Pass& pass, Gate&) {
     const Crossing crossing = crossing_of(pass);
-    if (pass.kept_to_line) driven_on_line_[crossing.index] = now();
+    if (pass.kept_to_line) lanes_.note_on_line(crossing.index, now());
     if (corridors_[crossing.index].halts == Corridors::kNever && ramps_.ramp_beside(pass.segment).valid()) {
       doubted_.push_back({pass, crossing});
     } else {
@@ -303,12 +336,36 @@ void Spells::let_through(const Crossing& crossing) {
   if (earlier.entered > later.entered) std::swap(later, earlier);
 }
 
+// One car's fixes seldom tell a road from its ramp, but those of a line of cars do.
+void Spells::find_ramp_queues() {
+  std::vector<std::pair<Place, Entry*>> cars;
+  for (Entry& entry : entries_) {
+    const auto [road, offset] = entry.side.on_road;
+    if (!segments_.contains(road) || entry.spell.got_away || entry.spell.marks.empty()) continue;
+    const uint32_t index = segments_.index_of(road);
+    cars.emplace_back(Place{corridors_[index].corridor, corridors_.metres_at(index, offset)}, &entry);
+  }
+  std::ranges::sort(cars);
+  on_ramps_.clear();
+  for (const auto& [place, entry] : cars) {
+    if (corridors_[entry->spell.marks.back().index].halts != Corridors::kNever) continue;
+    float odds = 0;
+    for (const auto& other : in_line(cars, place)) odds += other.second->side.odds_of_line();
+    entry->is_on_ramp = entry->side.is_on_ramp(odds);
+    if (!entry->is_on_ramp) continue;
+    entry->spell.is_off_road = true;
+    on_ramps_.emplace_back(segments_[entry->spell.marks.back().index], static_cast<DriverTag>(entry->spell.driver));
+  }
+  std::ranges::sort(on_ramps_);
+}
+
 void Spells::weigh_doubted() {
   if (doubted_.empty()) return;
   std::vector<SegmentId> held;
   for (const Entry& entry : entries_) {
     const Spell& spell = entry.spell;
-    if (spell.got_away || spell.is_pulling_away || spell.marks.empty() || spell.is_parked() || spell.has_lapsed())
+    if (spell.got_away || spell.is_pulling_away || spell.marks.empty() || spell.is_parked() || spell.has_lapsed() ||
+        entry.is_on_ramp)
       continue;
     const SegmentId segment = segments_[spell.marks.back().index];
     if (map_.segment(segment).road_class <= map::RoadClass::kTrunk || map_.segment(segment).has(map::Segment::kLink))
@@ -367,9 +424,8 @@ void Spells::add(const Hold& hold) {
     // A car that did not drive in is parked until it moves up, unless it is where nobody parks.
     const bool cannot_park = !hold.drove_in && is_motorway(segments_.index_of(hold.segment));
     if (!hold.drove_in && hold.moved_up == 0 && !cannot_park) return;
-    // A new owner has not seen the latest cars drive into a jam.
-    const bool came_unseen = since < static_cast<int32_t>(kClockStartS) + kUnseenS &&
-                             std::ranges::binary_search(inherited_jams_, segments_.index_of(hold.segment));
+    const auto unheard = unheard_jams_.find(segments_.index_of(hold.segment));
+    const bool came_unseen = unheard != unheard_jams_.end() && since < unheard->second + kUnseenS;
     entry = &open(key, {.driver = hold.driver,
                         .since = since,
                         .heard = since,
@@ -400,8 +456,15 @@ float Spells::free_flow_s(const Spell::Mark& mark) const {
 }
 
 // A car that is heard again further along the same road is taken to have kept to it.
-void Spells::add(const Gap& gap) {
+void Spells::add(Gap gap) {
   if (!segments_.contains(gap.from.segment) || !segments_.contains(gap.to.segment)) return;
+  if (gap.is_blind) blind_.push_back(segments_.index_of(gap.from.segment));
+  // One fix does not tell which way a car that creeps is facing.
+  if (gap.to_m_s < kHeadingSpeed && way_across(gap).empty()) {
+    Gap turned = gap;
+    turned.to = map::turned_round(map_, gap.to);
+    if (segments_.contains(turned.to.segment) && !way_across(turned).empty()) gap = turned;
+  }
   const uint32_t last = segments_.index_of(gap.to.segment);
   Hold hold{.segment = gap.to.segment,
             .to_head_m = corridors_[last].end_m() - corridors_.metres_at(last, gap.to.offset),
@@ -499,7 +562,7 @@ bool Spells::has_gained_ground(const Spell& spell, const Hold& hold) const {
 
 bool Spells::is_off_road(const Hold& hold, int32_t time) const {
   const uint32_t index = segments_.index_of(hold.segment);
-  if (hold.is_off_road && (!hold.drove_off_road || driven_on_line_[index] > now() - kOnLineS)) return true;
+  if (hold.is_off_road && (!hold.drove_off_road || lanes_.is_line_in_use(index, now()))) return true;
   return hold.may_be_on_ramp && gates_[index].passers[0].entered > time - kMotorwayFlowsS;
 }
 
@@ -530,11 +593,19 @@ void Spells::extend(Entry& entry, const Hold& hold) {
   }
 
   place(entry, hold, time);
+  note_side(entry, hold);
   if (!spell.drove_in || spell.is_aside()) return;
   if (const float weight = weight_of(spell); weight > 0) {
     uint8_t& lead = gates_[spell.marks.back().index].lead;
     lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * hold.seconds));
   }
+}
+
+void Spells::note_side(Entry& entry, const Hold& hold) const {
+  ramps_.note_side(hold, position_of(hold), entry.side);
+  entry.is_on_ramp &=
+      entry.side.on_road.segment.valid() && corridors_[entry.spell.marks.back().index].halts == Corridors::kNever;
+  entry.spell.is_off_road |= entry.is_on_ramp;
 }
 
 // The matcher cannot tell which way a standing car faces, nor under poor GPS in which street it stands.
@@ -582,17 +653,18 @@ void Spells::close(Entry& entry) {
 }
 
 // Under a clock that is behind, those who went by before the car stopped seem to have come after.
-void Spells::count_overtakers(Spell& spell) const {
+void Spells::count_overtakers(Spell& spell) {
   for (const Spell::Mark& mark : spell.marks) {
     for (const Passer& passer : gates_[mark.index].passers | std::views::reverse) {
       if (spell.lag_s() != 0 && passer.entered > spell.heard)
         spell.passable = std::max(spell.passable, spell.first_received);
-      const int32_t since = std::max(mark.since, spell.passable);
+      const int32_t since = std::max(spell.began(mark), spell.passable);
       const bool got_past = passer.entered > since && passer.entered + passer.took_s < mark.until;
       if (!got_past ||
           (spell.overtakers != 0 && (passer.entered <= spell.overtaken || passer.driver == spell.overtaker)))
         continue;
-      if (spell.overtakers == 1 && passer.entered - spell.overtaken > kRarePasserS && spell.outruns_a_rank())
+      if (spell.outruns_a_rank()) lanes_.note_overtaker(mark.index, passer);
+      if (spell.overtakers == 1 && passer.entered - spell.overtaken > Lanes::kRarePasserS && spell.outruns_a_rank())
         spell.overtakers = 0;
       if (spell.overtakers++ != 0) spell.overtaking_s += passer.entered - spell.overtaken;
       spell.overtaker = passer.driver;
@@ -603,7 +675,7 @@ void Spells::count_overtakers(Spell& spell) const {
 }
 
 // A feed that has failed, wholly or mostly, says nothing of the cars that it no longer has.
-void Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) const {
+bool Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) const {
   float share = 1;
   if (spell.silent_s > kLongestRoundS && !spell.marks.empty()) {
     const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
@@ -617,29 +689,40 @@ void Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) c
   }
   const int32_t elapsed_s = std::clamp(now() - std::max(reviewed_s_, spell.received), 0, kLongestRoundS);
   spell.silent_s += share * static_cast<float>(elapsed_s);
+  return share < 1;
 }
 
 void Spells::forget_few_overtakers() {
-  using Place = std::pair<uint32_t, float>;
   std::vector<std::pair<Place, Spell*>> passed;
-  std::vector<Place> stood_long;
+  std::vector<std::pair<Place, const Spell*>> stood_long;
+  std::vector<std::pair<Place, const Spell*>> unpassed;
   for (Entry& entry : entries_) {
     Spell& spell = entry.spell;
-    if (!have_overtakers_ceased(spell) || spell.marks.empty()) continue;
-    const Spell::Mark& mark = spell.marks.back();
-    if (is_motorway(mark.index)) {
+    if (spell.marks.empty()) continue;
+    if (stands_unpassed(spell)) unpassed.emplace_back(place_of(corridors_, spell), &spell);
+    if (!have_overtakers_ceased(spell)) continue;
+    if (is_motorway(spell.marks.back().index)) {
       forget_overtakers(spell);
-    } else if (spell.overtakers <= kFewOvertakers) {
-      const Place place{corridors_[mark.index].corridor, corridors_.metres_at(mark.index, mark.to)};
-      passed.emplace_back(place, &spell);
-      if (spell.overtaken - spell.overtaking_s - spell.since > Spell::kLongestRedS) stood_long.push_back(place);
+      continue;
     }
+    passed.emplace_back(place_of(corridors_, spell), &spell);
+    if (spell.overtakers <= kFewOvertakers && spell.overtaken - spell.overtaking_s - spell.since > Spell::kLongestRedS)
+      stood_long.emplace_back(passed.back());
   }
   std::ranges::sort(stood_long);
+  std::ranges::sort(unpassed);
   for (const auto& [place, spell] : passed) {
-    const auto first = std::ranges::lower_bound(stood_long, Place{place.first, place.second - kLineM});
-    const auto end = std::ranges::lower_bound(stood_long, Place{place.first, place.second + kLineM});
-    if (end - first >= kLongLine) forget_overtakers(*spell);
+    const auto has_joined = [&](const auto& car) { return car.second->since > spell->overtaken && car.first < place; };
+    if (std::ranges::count_if(in_line(unpassed, place), has_joined) >= kJoiners ||
+        (spell->overtakers <= kFewOvertakers && std::ssize(in_line(stood_long, place)) >= kLongLine))
+      forget_overtakers(*spell);
+  }
+}
+
+// The jam's tail may have no probe car on it yet.
+void Spells::note_unheard_jam(uint32_t index, const WasJammed& was_jammed) {
+  for (; index != Corridors::kEnd && was_jammed(index); index = corridors_[index].next[Corridors::kBehind]) {
+    if (std::exchange(unheard_jams_[index], now()) == now()) return;
   }
 }
 
@@ -659,7 +742,8 @@ bool Spells::review(Spell& spell, const Places& places, const WasJammed& was_jam
 
   const bool is_in_jam = spell.silent_s > kLongestRoundS && spell.drove_in && !spell.marks.empty() &&
                          (spell.has_lapsed() || was_jammed(spell.marks.back().index));
-  count_silence(spell, places, is_in_jam);
+  if (count_silence(spell, places, is_in_jam) && is_in_jam && !spell.has_lapsed())
+    note_unheard_jam(spell.marks.back().index, was_jammed);
   if (!spell.has_lapsed()) return true;
   // Where a driver has parked is not worth keeping.
   if (is_in_jam && spell.silent_s < kRememberedS) return true;
@@ -674,6 +758,8 @@ std::vector<EndedSpell> Spells::ended() const {
 }
 
 std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jammed) {
+  for (const uint32_t index : std::exchange(blind_, {})) note_unheard_jam(index, was_jammed);
+  find_ramp_queues();
   weigh_doubted();
   forget_few_overtakers();
   constexpr size_t kAhead = 8;
@@ -693,6 +779,8 @@ std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jam
   entries_.resize(spells.size());
   rebuild_index();
   std::erase_if(ended_, [this](const auto& ended) { return ended.second.until < now() - kOverdueS; });
+  std::erase_if(unheard_jams_, [this](const auto& jam) { return jam.second < now() - Spell::kStandsS; });
+  lanes_.forget_old_overtakers(now());
   reviewed_s_ = now();
   return spells;
 }

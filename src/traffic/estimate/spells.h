@@ -8,6 +8,7 @@
 
 #include "map/map.h"
 #include "traffic/estimate/corridors.h"
+#include "traffic/estimate/lanes.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/ramps.h"
 #include "traffic/places.h"
@@ -38,6 +39,12 @@ class Spells {
   float lead_of_passers(uint32_t index) const;
   // Whether its latest two passers came in quick succession, and the next is not overdue.
   bool is_often_passed(uint32_t index) const;
+  // Whether drivers keep getting past its moving cars.
+  bool has_free_lane(uint32_t index) const;
+  // Whether cars may have joined its jam unheard, and have yet to show that they are traffic.
+  bool awaits_joiners(uint32_t index) const;
+  // Whether a driver who is matched to that segment is taken to queue on the ramp beside it.
+  bool is_on_ramp(const Passage& passage) const;
   // Nobody halts there of their own accord, or for a signal.
   bool is_motorway(uint32_t index) const;
   void load_ahead(uint32_t index) const { prefetch(&gates_[index]); }
@@ -46,8 +53,8 @@ class Spells {
 
   // Takes the fading count of a segment's ordinary passages. Call it first.
   void presume_passers(uint32_t index, float passages);
-  // Takes a segment that is in a jam. Call it in order of the segments.
-  void presume_queue(uint32_t index) { inherited_jams_.push_back(index); }
+  // Takes a segment that is in a jam.
+  void presume_queue(uint32_t index) { unheard_jams_[index] = now(); }
   // Takes a gate whose times count from the present. Call it next.
   void restore(const SavedGate& saved);
   // Takes a spell whose times count from the present. Call it last.
@@ -72,6 +79,9 @@ class Spells {
     uint32_t key = 0;
     // The segments crossed since the car was last slow. They are part of the queue if it slows again.
     boost::container::small_vector<Crossing, 2> run;
+    Ramps::Side side;
+    // Whether it is matched to a road, but its line of cars lies on the ramp beside that.
+    bool is_on_ramp = false;
   };
 
   int32_t seconds_ago(float age_s) const;
@@ -85,7 +95,7 @@ class Spells {
   void add(const Hold& hold);
   void add(const Pass& pass);
   void add(const Getaway& getaway);
-  void add(const Gap& gap);
+  void add(Gap gap);
   void leave_out(const Gap& gap);
   void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s);
   float free_flow_s(const Spell::Mark& mark) const;
@@ -98,12 +108,16 @@ class Spells {
   bool is_off_road(const Hold& hold, int32_t time) const;
   void extend(Entry& entry, const Hold& hold);
   void place(Entry& entry, const Hold& hold, int32_t time);
+  void note_side(Entry& entry, const Hold& hold) const;
   void close(Entry& entry);
   Crossing crossing_of(const Pass& pass) const;
   void let_through(const Crossing& crossing);
+  void find_ramp_queues();
   void weigh_doubted();
-  void count_overtakers(Spell& spell) const;
-  void count_silence(Spell& spell, const Places& places, bool is_in_jam) const;
+  void count_overtakers(Spell& spell);
+  // Returns whether the feed is failing there.
+  bool count_silence(Spell& spell, const Places& places, bool is_in_jam) const;
+  void note_unheard_jam(uint32_t index, const WasJammed& was_jammed);
   void forget_few_overtakers();
   // Whether anything is left of it.
   bool review(Spell& spell, const Places& places, const WasJammed& was_jammed);
@@ -112,16 +126,20 @@ class Spells {
   IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   HugeVector<Gate> gates_;
-  // When a passer last kept to each segment's line.
-  HugeVector<int32_t> driven_on_line_;
+  Lanes lanes_;
   Ramps ramps_;
+  // The segments and drivers of the entries that are on a ramp, in order.
+  std::vector<std::pair<SegmentId, DriverTag>> on_ramps_;
   std::vector<Doubted> doubted_;
   std::vector<Entry> entries_;
   // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
   std::vector<uint64_t> index_;
   // By driver.
   std::unordered_multimap<uint32_t, EndedSpell> ended_;
-  std::vector<uint32_t> inherited_jams_;
+  // By segment: the last time at which cars could join its jam unheard, as the feed was failing or had another owner.
+  std::unordered_map<uint32_t, int32_t> unheard_jams_;
+  // Where the blind gaps since the last review began.
+  std::vector<uint32_t> blind_;
   double now_s_;
   int32_t reviewed_s_;
 };

@@ -253,7 +253,8 @@ Hold HoldMeter::report(const Leg& leg) {
           .is_first = !std::exchange(spell_.is_reported, true),
           .is_off_road = leg.is_off_road,
           .drove_off_road = off_road_m_ >= kMisplacedRoadM,
-          .may_be_on_ramp = leg.may_be_on_ramp};
+          .may_be_on_ramp = leg.may_be_on_ramp,
+          .left_m = leg.left_m};
 }
 
 }  // namespace kestrel::traffic
