@@ -14,17 +14,29 @@ That caused a new bug, which a second tester (a model) found. After 35 s with ev
 needed 22%, HAProxy's three tries kept the links full for good. `retries 1` was no cure. With only 32 pushes at once given those
 tries, the last failure came 16 and 18 s after the thaw. `test_haproxy_repeats_only_a_few_pushes_while_all_time_out` holds that.
 
+The other pushes still got three tries after a 503, from the backend that they fell back on. They now have a backend that repeats only a push
+that got no reply: `test_haproxy_repeats_only_a_few_pushes_while_all_are_refused`.
+
+A gRPC error is an HTTP 200, which neither balancer can repeat. So a query node to which most ingest nodes are mute now relays a push through
+another query node. That one tries once and never lets it wait, so two nodes cannot fill each other's windows. Waiting 5 s for silence, as the
+client does before it uses a seed, spent the budget for hedges at 200 batches a second. With the relays, the frozen ingest nodes above
+had their last failure within 5 s of the thaw. With no balancer and links of half that width it was within 15 s. Each is one run.
+
+nginx did not repeat a large matrix that a cut-off node refused, as counting 503s would take every node out when callers refuse degraded
+answers. It now counts them in a step of their own, and falls back on one that does not.
+
 **Still open.**
 
-- A gRPC error is an HTTP 200, which neither balancer can repeat. The cure is for the query node to pass the push through
-  another query node. That was not tried.
-- HAProxy can repeat only what fits its buffer of 72 KiB, so a larger push or matrix that meets a frozen node fails after 35 s. A
-  buffer for the nodes' 16 MiB would be taken for every call.
-- nginx does not repeat a large matrix that a cut-off node refuses. Counting its 503s as failures would take every node out
-  when callers refuse degraded answers.
+- HAProxy can repeat only what fits its buffer of 72 KiB, so a larger push or matrix that meets a frozen node fails after 35 s. Its buffers
+  all have one size, and it takes one for the copy of each call that it may repeat, so 16 MiB was not tried. Ending the calls of a node that
+  fails its check would only fail them sooner, and would also end those of a node that is stopping.
+- A gRPC push or large query fails if its node is cut from every other node but not from the balancer. HAProxy stops using that node
+  within seconds, as it is not ready. nginx checks no health, and goes on. There is no test of this.
 
-**Tests.** `test_pushes_pass_a_node_that_is_cut_from_the_ingest_nodes` and `test_a_large_push_passes_a_frozen_node` in
-`tests/end_to_end/balancers_test.py`. Their parts for gRPC and for HAProxy's buffer are expected to fail.
+**Tests.** `test_pushes_pass_a_node_that_is_cut_from_the_ingest_nodes` in `tests/end_to_end/balancers_test.py`, `Split/Relays.*` and the four tests
+after it, and `test_a_large_query_passes_a_node_that_refuses_it` in `balancer_refusals_test.py`. There, HAProxy's part of
+`test_a_large_call_passes_a_node_that_gives_no_reply` is expected to fail.
 
 **Cost.** Up to 32 pushes that time out on every node are sent three times, over 30 s. A caller that half-closes after a push counts as
-gone. HAProxy's file has a fifth list of nodes.
+gone. HAProxy's file has two more lists of nodes. While every ingest node is frozen, relays add up to as much again to the query nodes' inbound traffic.
+Relayed calls carry a new header, `Kestrel-Relayed`.

@@ -36,10 +36,27 @@ Instant ingest_deadline(const net::Exchange& exchange) {
   return std::min(exchange.deadline(), exchange.arrived() + kIngestPatience);
 }
 
+net::Request copy_of(const net::Request& original) {
+  net::Request request{.target = std::string{original.path()}, .body = original.body};
+  for (const std::string_view name : {"Content-Type", "Content-Encoding"}) {
+    if (const auto value = original.headers.find(name)) request.headers.add(name, *value);
+  }
+  return request;
+}
+
+auto pass_back_to(const net::ExchangePtr& exchange) {
+  return [exchange](Result<net::Response> response) {
+    if (!response) return exchange->fail(response.error());
+    const std::string_view type = response->headers.find("Content-Type").value_or(net::kProtoType);
+    exchange->respond(net::make_response(200, type, std::move(response->body)));
+  };
+}
+
 }  // namespace
 
 Front::PerLoop::PerLoop(net::Loop& loop, const cluster::Directory& directory, const query::QueryRole* queries)
-    : balancer(loop, directory, client::Seeds{.ingest = directory.ingest_urls(), .detours = queries != nullptr}),
+    : balancer(loop, directory, client::Seeds{.detours = queries != nullptr}),
+      to_ingest(loop, directory, client::Seeds{.ingest = directory.ingest_urls()}),
       scope(loop) {
   if (queries != nullptr) lease.emplace(queries->lease());
 }
@@ -130,9 +147,19 @@ template void Front::answer(decltype(client::kNavigate)&, const net::Exchange&, 
                             query::Done<v1::NavigateResponse>);
 
 void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
-  const auto effort =
-      exchange->request().path() == client::kPushProbes.path ? client::Effort::push : client::Effort::bulk;
-  forward(exchange, client::Destination::ingest(), effort(ingest_deadline(*exchange)));
+  const net::Request& original = exchange->request();
+  const Instant deadline = ingest_deadline(*exchange);
+  client::Effort effort =
+      original.path() == client::kPushProbes.path ? client::Effort::push(deadline) : client::Effort::bulk(deadline);
+  effort.persist = !original.headers.find(client::kRelayedHeader);
+  // A node or the client library tries the others itself, so no call goes round in a circle.
+  const bool relays =
+      queries_ != nullptr && (!exchange->session().multiplexed || original.headers.find(client::kPassOnHeader));
+  net::Request request = copy_of(original);
+  if (relays) request.headers.add(client::kRelayedHeader, "1");
+  per_loop_.at(&exchange->loop())
+      .to_ingest.send(relays ? client::Destination::ingest_or_relay() : client::Destination::ingest(),
+                      std::move(request), effort, pass_back_to(exchange));
 }
 
 template <typename In, typename Out>
@@ -144,23 +171,23 @@ void Front::forward_change(const net::Method<In, Out>& method, const net::Exchan
   const auto send = [this, &method, call](const Result<>& waits) {
     waits ? send_change(method, call) : call.reply(error_of(waits));
   };
-  own.balancer.call(client::Destination::ingest(), client::kDrawVersion, v1::DrawVersionRequest{},
-                    client::Effort::bulk(ingest_deadline(*exchange)),
-                    [call, send = own.scope.guard(send)](const Result<v1::DrawVersionResponse>& drawn) {
-                      if (!drawn) return call.reply(error_of(drawn));
-                      call.request().set_version(drawn->version());
-                      call.exchange().confirm_caller(send);
-                    });
+  own.to_ingest.call(client::Destination::ingest(), client::kDrawVersion, v1::DrawVersionRequest{},
+                     client::Effort::bulk(ingest_deadline(*exchange)),
+                     [call, send = own.scope.guard(send)](const Result<v1::DrawVersionResponse>& drawn) {
+                       if (!drawn) return call.reply(error_of(drawn));
+                       call.request().set_version(drawn->version());
+                       call.exchange().confirm_caller(send);
+                     });
 }
 
 template <typename In, typename Out>
 void Front::send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call) {
   per_loop_.at(&call.loop())
-      .balancer.call(client::Destination::ingest(), method, call.request(),
-                     client::Effort::unhedged(ingest_deadline(call.exchange())), [call](Result<Out> reply) {
-                       if (!reply) client::note_open_outcome(reply.error());
-                       call.reply(reply);
-                     });
+      .to_ingest.call(client::Destination::ingest(), method, call.request(),
+                      client::Effort::unhedged(ingest_deadline(call.exchange())), [call](Result<Out> reply) {
+                        if (!reply) client::note_open_outcome(reply.error());
+                        call.reply(reply);
+                      });
 }
 
 template void Front::forward_change(decltype(client::kSetOverride)&, const net::ExchangePtr&);
@@ -170,22 +197,9 @@ template void Front::forward_change(decltype(snapshot::kOrderMap)&, const net::E
 void Front::forward_piece(const net::ExchangePtr& exchange) {
   const Result<client::Destination> holders = query::holders_of_piece(exchange->request());
   if (!holders) return exchange->fail(holders.error());
-  forward(exchange, *holders,
-          {.deadline = exchange->deadline(), .lane = query::lane_of_piece(exchange->request()), .persist = false});
-}
-
-void Front::forward(const net::ExchangePtr& exchange, const client::Destination& to, const client::Effort& effort) {
-  const net::Request& original = exchange->request();
-  net::Request request{.target = std::string{original.path()}, .body = original.body};
-  for (const std::string_view name : {"Content-Type", "Content-Encoding"}) {
-    if (const auto value = original.headers.find(name)) request.headers.add(name, *value);
-  }
-  const auto pass_back = [exchange](Result<net::Response> response) {
-    if (!response) return exchange->fail(response.error());
-    const std::string_view type = response->headers.find("Content-Type").value_or(net::kProtoType);
-    exchange->respond(net::make_response(200, type, std::move(response->body)));
-  };
-  per_loop_.at(&exchange->loop()).balancer.send(to, std::move(request), effort, pass_back);
+  const client::Effort effort{
+      .deadline = exchange->deadline(), .lane = query::lane_of_piece(exchange->request()), .persist = false};
+  per_loop_.at(&exchange->loop()).balancer.send(*holders, copy_of(exchange->request()), effort, pass_back_to(exchange));
 }
 
 }  // namespace kestrel::api

@@ -28,7 +28,8 @@ class Front {
   void answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
               std::type_identity_t<query::Done<Out>> done);
 
-  // Passes a request on to an ingest node as it is, and its response back.
+  // Passes a request on to an ingest node as it is, and its response back. A query node that is cut from the ingest
+  // nodes goes through another.
   void forward_to_ingest(const net::ExchangePtr& exchange);
   // Passes on a change to overrides or maps. One that has no version gets it here, so that every try carries the same.
   template <typename In, typename Out>
@@ -54,6 +55,8 @@ class Front {
     PerLoop(net::Loop& loop, const cluster::Directory& directory, const query::QueryRole* queries);
 
     client::Balancer balancer;
+    // Apart, or a query node that holds a relayed batch would seem to be silent to queries too.
+    client::Balancer to_ingest;
     std::optional<Served> served;
     std::optional<snapshot::LeaseHolder::Reader> lease;
     net::Scope scope;
@@ -67,7 +70,6 @@ class Front {
                const query::Terms& terms, query::Done<Out> done);
   template <typename In, typename Out>
   void send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call);
-  void forward(const net::ExchangePtr& exchange, const client::Destination& to, const client::Effort& effort);
   std::string served_id(const cluster::ClusterView& view) const;
   // Takes no lock unless the view has changed since this loop last asked.
   const Served& served_now(PerLoop& own) const;

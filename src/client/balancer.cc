@@ -170,7 +170,7 @@ void Balancer::hold_back(const CallPtr& call) {
   Gate& gate = *call->gate;
   if (!gate.window) peers_.note_overload(scope_.now());
   gate.shedder.set_long_wait(call->time_allowed() / 3);
-  const bool has_room = gate.shedder.has_room_behind(gate.waiting.size());
+  const bool has_room = call->effort.persist && gate.shedder.has_room_behind(gate.waiting.size());
   if (has_room) gate.waiting.push_back(call);
   call->timer = scope_.after(has_room ? call->time_allowed() * 5 / 6 : 0ms, [call] {
     --call->gate->calls;

@@ -33,7 +33,7 @@ struct Effort {
 
   Instant deadline;
   net::Lane lane;
-  // Whether to go round again once every candidate has failed.
+  // Whether to go round again once every candidate has failed, and to wait if it is held back.
   bool persist;
   bool hedge = true;
   // Whether it may wait, and fail unsent, while its nodes are overloaded.

@@ -31,6 +31,8 @@ constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetR
 constexpr std::string_view kNoLeaseHeader = "Kestrel-No-Lease";
 // On a request that carries Kestrel-Call: its caller will try no other node.
 constexpr std::string_view kPassOnHeader = "Kestrel-Pass-On";
+// On a call that a query node passes on. If another query node gets it, that one tries once, and does not let it wait.
+constexpr std::string_view kRelayedHeader = "Kestrel-Relayed";
 
 // Whether a call is too large to share a thread, or a deadline, with matching calls.
 bool is_bulk(const v1::MatrixRequest& request);

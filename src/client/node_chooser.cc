@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 namespace kestrel::client {
 
@@ -18,6 +19,8 @@ constexpr Duration kCutAfter = 90ms;
 constexpr Duration kCutRemembered = 500ms;
 constexpr Duration kOverloadRemembered = 500ms;
 constexpr Duration kIngestNodeLostAfter = 5s;
+// In one round of a call.
+constexpr int kMostRelays = 2;
 
 bool is_quiet(const Peer& peer, Instant now, Duration patience) {
   return peer.health.is_silent_since(now - std::max(patience, kCutAfter));
@@ -128,13 +131,16 @@ uint64_t NodeChooser::replica_set(const Destination& destination, Instant now) {
 
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
   Peer* chosen = choose_directly(destination, past, now);
-  if (!detours_ || destination.role != cluster::pb::QUERY) return chosen;
-  const auto is_only_busy = [&](const Peer* peer) { return peer->health.was_heard_since(now - kCutAfter); };
-  if (past.met_overload || std::ranges::any_of(past.awaited, is_only_busy)) return chosen;
   // A mute node still gets one call at a time, which shows when it is back.
   const auto is_passed_over = [&](const Peer* peer) {
     return peer != nullptr && peer->health.is_mute(now, past.patience) && (peer->in_flight > 0 || past.was_sent);
   };
+  if (destination.relays && (past.was_sent || chosen == nullptr || is_passed_over(chosen))) {
+    if (Peer* relay = choose_relay(past, now)) return relay;
+  }
+  if (!detours_ || destination.role != cluster::pb::QUERY) return chosen;
+  const auto is_only_busy = [&](const Peer* peer) { return peer->health.was_heard_since(now - kCutAfter); };
+  if (past.met_overload || std::ranges::any_of(past.awaited, is_only_busy)) return chosen;
   // One silent node may only be stalled, and the next may answer.
   const bool is_cut = is_cut_from(past.tried, now, past.patience) &&
                       (past.tried.size() > 1 || chosen == nullptr || is_quiet(*chosen, now, past.patience));
@@ -142,6 +148,24 @@ Peer* NodeChooser::choose(const Destination& destination, const Past& past, Inst
   if (is_cut && is_quiet(*past.tried.front(), now, past.patience)) cut_until_ = now + kCutRemembered;
   Peer* detour = best_of_two(ingest_nodes_, past, now);
   return detour == nullptr || (detour->health.is_mute(now, past.patience) && detour->in_flight > 0) ? chosen : detour;
+}
+
+// Refusals and slow answers would be the same through any node, so only silence and failed connections count.
+Peer* NodeChooser::choose_relay(const Past& past, Instant now) {
+  const auto is_relay = [](const Peer* peer) { return peer->role == cluster::pb::QUERY; };
+  if (std::ranges::count_if(past.tried, is_relay) >= kMostRelays) return nullptr;
+  std::set<const Peer*> known{ingest_nodes_.begin(), ingest_nodes_.end()};
+  known.insert(absent_ingest_nodes_.begin(), absent_ingest_nodes_.end());
+  const auto is_out_of_reach = [&](const Peer* peer) {
+    return peer->health.is_shunned(now) || peer->health.is_mute(now, past.patience);
+  };
+  if (2 * std::ranges::count_if(known, is_out_of_reach) <= std::ssize(known)) return nullptr;
+
+  List others = query_nodes_;
+  others.insert(others.end(), absent_query_nodes_.begin(), absent_query_nodes_.end());
+  std::erase(others, self_);
+  Peer* relay = best_of_two(others, past, now);
+  return is_usable(standing_of(relay, past, now)) ? relay : nullptr;
 }
 
 bool NodeChooser::is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const {

@@ -17,6 +17,9 @@ namespace kestrel::client {
 // Which nodes can take a call.
 struct Destination {
   static Destination ingest() { return {cluster::pb::INGEST, {}, false}; }
+  // The same, or another query node while most ingest nodes are out of reach. For a query node whose caller will not
+  // try another itself.
+  static Destination ingest_or_relay() { return {.role = cluster::pb::INGEST, .relays = true}; }
   // The region's replicas, best those that hold `also` too; or any query node if it has none or is not valid.
   static Destination near(RegionId region, RegionId also = {}) { return {cluster::pb::QUERY, region, false, also}; }
   // The region's replicas only.
@@ -29,6 +32,7 @@ struct Destination {
   bool holders_only;
   RegionId also;
   MapKey map;
+  bool relays = false;
 };
 
 // What one thread has seen of one node.
@@ -109,6 +113,7 @@ class NodeChooser {
   void follow_layout(const cluster::ClusterView& view);
   List absent_peers(cluster::pb::Role role);
   Peer* choose_directly(const Destination& destination, const Past& past, Instant now);
+  Peer* choose_relay(const Past& past, Instant now);
   Peer* fall_back(Peer* choice, const List& named, bool ingest, const Past& past, Instant now);
   void add_replicas(const cluster::ClusterView& view, MapKey map);
   // The regions of all the maps that are placed are numbered in one row. Not valid for any other.

@@ -34,7 +34,7 @@ const Destination kRegion = Destination::near(RegionId{0});
 class Split : public testing::Test {
  protected:
   Split() {
-    for (const std::string& name : all) {
+    for (const std::string& name : with_spares()) {
       Node& node = nodes[name];
       node.machine = &world.add_machine(url_of(name), [this, &node](Machine& machine) {
         machine.router().handle(kMatrix, [this, &node](const auto& call) { serve(node, call); });
@@ -48,6 +48,11 @@ class Split : public testing::Test {
   }
   ~Split() override { world.shut_down(); }
 
+  Names with_spares() const {
+    Names names = all;
+    names.insert(names.end(), spares.begin(), spares.end());
+    return names;
+  }
   static std::string url_of(const std::string& name) { return "http://" + name + ":1"; }
 
   template <typename In, typename Out>
@@ -99,9 +104,8 @@ class Split : public testing::Test {
     client->program<Balancer>()->call(Destination::holder_of(RegionId{0}), kMatrix, {},
                                       Effort::bulk(client->now() + 30s), count_outcome());
   }
-  void push() {
-    client->program<Balancer>()->call(Destination::ingest(), kPushProbes, {}, Effort::push(client->now() + 10s),
-                                      count_outcome());
+  void push(const Destination& to = Destination::ingest()) {
+    client->program<Balancer>()->call(to, kPushProbes, {}, Effort::push(client->now() + 10s), count_outcome());
   }
   void repeat(int times, Duration pause, const std::function<void()>& call) {
     for (int i = 0; i < times; ++i, world.run_for(pause)) call();
@@ -112,7 +116,10 @@ class Split : public testing::Test {
     EXPECT_EQ(answered, calls);
   }
 
+  int relayed() { return nodes["q0"].calls + nodes["q1"].calls + nodes["q2"].calls + nodes["q3"].calls; }
+
   const Names all{"i0", "i1", "i2", "q0", "q1", "q2", "q3"};
+  const Names spares{"i3", "i4"};
   std::map<std::string, Node> nodes;
   cluster::ViewSource views;
   int answered = 0;
@@ -218,6 +225,70 @@ TEST_F(Split, BatchesGoThroughAQueryNodeIfThatIsAllThatTheSenderReaches) {
   cut_client_from({"i0", "i1", "i2"});
   repeat(600, 100ms, [&] { push(); });
   expect_all_answered(600);
+}
+
+// By the number of ingest nodes, and the pause between batches.
+class Relays : public Split, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(Relays, AQueryNodeThatIsCutFromTheIngestNodesPushesThroughAnotherUntilTheCutHeals) {
+  const Duration pause = std::get<1>(GetParam()) * 1ms;
+  show(std::get<0>(GetParam()) == 5 ? with_spares() : all);
+  start_client({});
+  int sent = 0;
+  const auto push_for = [&](Duration time) {
+    repeat(static_cast<int>(time / pause), pause, [&] { ++sent, push(Destination::ingest_or_relay()); });
+  };
+  push_for(5s);
+  EXPECT_EQ(relayed(), 0);
+  cut_client_from({"i0", "i1", "i2", "i3", "i4"});
+  push_for(40s);
+  world.network().mend_all();
+  push_for(15s);
+  const int before = relayed();
+  push_for(5s);
+  EXPECT_EQ(relayed(), before);
+  expect_all_answered(sent);
+}
+
+INSTANTIATE_TEST_SUITE_P(Split, Relays, testing::Combine(testing::Values(3, 5), testing::Values(5, 100, 2'500)));
+
+TEST_F(Split, AQueryNodeThatReachesOnlyAMinorityPushesThroughAnother) {
+  start_client({});
+  nodes["i0"].failure = kNoMajority;
+  cut_client_from({"i1", "i2"});
+  repeat(300, 100ms, [&] { push(Destination::ingest_or_relay()); });
+  expect_all_answered(300);
+}
+
+TEST_F(Split, NoBatchIsRelayedToIngestNodesThatRefuseOrAreSlowOrHaveLostAMinority) {
+  start_client({});
+  nodes["i0"].machine->pause();
+  for (const std::optional<Error>& failure : std::vector<std::optional<Error>>{{}, kNoMajority, kBusy}) {
+    for (const char* name : {"i1", "i2"}) nodes[name].failure = failure, nodes[name].cost = 400ms;
+    repeat(200, 100ms, [&] { push(Destination::ingest_or_relay()); });
+  }
+  world.run_for(11s);
+  EXPECT_EQ(relayed(), 0);
+}
+
+TEST_F(Split, WithEveryIngestNodeFrozenFewBatchesAreRelayed) {
+  start_client({});
+  for (auto& [name, node] : nodes) name[0] == 'i' ? node.machine->pause() : void(node.failure = kNoMajority);
+  repeat(3'000, 10ms, [&] { push(Destination::ingest_or_relay()); });
+  world.run_for(11s);
+  EXPECT_LT(relayed(), 1'000) << "most should be copies of the first second's";
+}
+
+TEST_F(Split, ARelayedBatchDoesNotWaitBehindOthers) {
+  start_client({});
+  cut_client_from({"i0", "i1", "i2"});
+  repeat(20, 100ms, [&] { push(); });
+  Effort once = Effort::push(client->now() + 10s);
+  once.persist = false;
+  client->program<Balancer>()->call(Destination::ingest(), kPushProbes, {}, once, count_outcome());
+  world.run_for(10ms);
+  EXPECT_THAT(failed, testing::ElementsAre(std::pair{Code::kUnavailable, 1}));
+  world.run_for(11s);
 }
 
 // The majority takes one and a third times the load, but not for the first 15 s. It does every call that reaches it.

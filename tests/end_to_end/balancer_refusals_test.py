@@ -19,8 +19,10 @@ from urllib.parse import urlsplit
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
 from harness import KESTREL, PATIENCE_S, free_ports, get, stop, wait_for
+from known_bug import expect_known_bug
 
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
+MATRIX = "/kestrel.v1.Kestrel/Matrix"
 HANG_UP = None
 CODES = {
     200: "",
@@ -87,6 +89,15 @@ class Relay(socketserver.ThreadingTCPServer):
                 caller.shutdown(socket.SHUT_RDWR)
 
 
+def send(urls, path, size):
+    """Gives the status, Retry-After and the body."""
+    address = urlsplit(urls["http"]).netloc
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
+        connection.request("POST", path, b" " * size)
+        reply = connection.getresponse()
+        return reply.status, reply.getheader("Retry-After"), reply.read()
+
+
 class Refusals(unittest.TestCase):
     def setUp(self):
         self.port = free_ports()
@@ -118,15 +129,10 @@ class Refusals(unittest.TestCase):
             finally:
                 stop(process)
 
-    def push(self, start, script, size=10):
-        """Gives the status, Retry-After and the body."""
+    def push(self, start, script, size=10, path=PUSH):
         self.script = list(script)
         with self.balancer(start, "default-server proto h2") as urls:
-            address = urlsplit(urls["http"]).netloc
-            with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
-                connection.request("POST", PUSH, b" " * size)
-                reply = connection.getresponse()
-                return reply.status, reply.getheader("Retry-After"), reply.read()
+            return send(urls, path, size)
 
     def test_a_refusal_does_not_hide_an_earlier_try(self):
         self.start_http_nodes(self.nodes)
@@ -147,6 +153,49 @@ class Refusals(unittest.TestCase):
             for size in (10, 200_000):
                 with self.subTest(start=start.__name__, size=size):
                     self.assertEqual(self.push(start, [HANG_UP], size)[0], 504)
+
+    def test_a_large_call_passes_a_node_that_gives_no_reply(self):
+        self.start_http_nodes(self.nodes)
+        for path in (PUSH, MATRIX):
+            self.assertEqual(self.push(start_nginx, [HANG_UP, 200], 200_000, path)[0], 200)
+            self.assertEqual(self.push(start_haproxy, [HANG_UP, 200], 50_000, path)[0], 200)
+            status = self.push(start_haproxy, [HANG_UP, 200], 200_000, path)[0]
+            self.assertIn(status, (200, 502, 504))
+            expect_known_bug("wire-balancers-lose-pushes", status == 200)
+
+    def test_a_large_query_passes_a_node_that_refuses_it(self):
+        self.start_http_nodes(self.nodes)
+        for start in BALANCERS:
+            self.assertEqual(self.push(start, [503, 200], 50_000, MATRIX)[0], 200, start.__name__)
+
+    def test_large_queries_that_every_node_refuses_keep_no_other_from_a_node(self):
+        self.start_http_nodes(self.nodes)
+        with self.balancer(start_nginx, "") as urls:
+            for status in (503, 200):
+                self.script = [status]
+                replies = [send(urls, MATRIX, 50_000) for _ in range(40)]
+                self.assertEqual({(each[0], json.loads(each[2])["message"]) for each in replies}, {(status, REASON)})
+
+    def test_haproxy_repeats_only_a_few_pushes_while_all_are_refused(self):
+        pushes, tries, arrivals, all_have_come = 100, [], threading.Semaphore(0), threading.Event()
+
+        def refuse_once_all_have_come():
+            tries.append(None)
+            arrivals.release()
+            if len(tries) >= pushes:
+                all_have_come.set()
+            all_have_come.wait(PATIENCE_S)
+            return 503
+
+        self.next_step = refuse_once_all_have_come
+        self.start_http_nodes(self.nodes)
+        with self.balancer(start_haproxy, "default-server proto h2") as urls, ThreadPoolExecutor(pushes) as pool:
+            sent = []
+            while len(sent) < pushes:
+                sent.append(pool.submit(send, urls, PUSH, 10))
+                self.assertTrue(arrivals.acquire(timeout=PATIENCE_S))
+            self.assertLessEqual({each.result()[0] for each in sent}, {503, 504})
+        self.assertLessEqual(len(tries), pushes + 2 * 32)
 
     def test_other_replies_pass_unchanged(self):
         self.start_http_nodes(self.nodes)
