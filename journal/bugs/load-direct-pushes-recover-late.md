@@ -1,6 +1,6 @@
-# After a long freeze, callers that push straight to the ingest nodes keep narrow links full for over 20 s
+# After a long freeze, callers that push straight to the ingest nodes kept narrow links full for over 20 s
 
-Status: open. It is what the fix of [`load-freeze-collapses-narrow-links`](load-freeze-collapses-narrow-links.md) left, and was found while
+Status: partly fixed. It is what the fix of [`load-freeze-collapses-narrow-links`](load-freeze-collapses-narrow-links.md) left, and was found while
 measuring that fix.
 
 **Seen.** Plain HTTP callers send 20 batches a second of 400 probes, each on a connection of its own. With their replication, these take
@@ -14,7 +14,14 @@ A repeat of the first case, at 12 Mbit/s and frozen for 55 s, had its last failu
 64 MiB of waiting batches. A log is copied in order, so each new batch waits behind that backlog, and times out after 3 s. It stays
 in the log all the same, so the backlog shrinks only by what the link has to spare.
 
-**Fix.** None was tried. A node could refuse batches while its oldest unconfirmed one is seconds old, and not only by their size.
+**Fix.** A node writes to its log only while its unconfirmed bytes are fewer than 128 KiB more than a majority confirmed in the last second
+(`store::WriteWindow`). Batches that have timed out count too. Others are held for up to 2 s, and then refused unwritten. A limit on age alone would
+not do, as the whole backlog is written within milliseconds. Refusing at once would fail bursts that a fast link carries.
 
-**Test.** `promises.narrow_links.backlog` is expected to fail. It needs root and real links, as messages in the simulation share none.
-It passes also if the bug does not show, since a busy machine sends a smaller backlog.
+**Still open.** With that, pushes still failed after 20 s in 3 of 7 runs. A node that lags pulls the pages that are being pushed to it, which keeps its link full.
+
+**Test.** `StoreStory.ABurstThatSlowLinksCannotCarryIsRefusedAndHoldsUpNoLaterBatch`, and `ABurstThatTheLinksCanCarryIsStoredWholeAndSoon` for the
+opposite case. `promises.narrow_links.backlog` has the real links, and is expected to fail.
+
+**Cost.** A burst after a quiet second needs a round trip for each doubling, and each can wait 50 ms for the copier's next turn. In simulation 20 MB
+took 0.2 s. A batch can take 5 s to time out, not 3. If a majority stalls for 2 to 3 s, held batches are refused that would have got through.

@@ -4,6 +4,7 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kQuorumTimeout = 3s;
+constexpr Duration kLongestHold = 2s;
 constexpr uint64_t kMaxWaitingBytes = uint64_t{64} << 20;
 
 }  // namespace
@@ -14,23 +15,49 @@ Writer::Writer(net::Scope& scope, Storage& storage, const Roster& roster, const 
 void Writer::begin() { write(Entry{std::span<const Part>{}}); }
 
 void Writer::append(Entry batch, Done done) {
-  const size_t bytes = batch.bytes().size();
-  waiting_bytes_ += bytes;
-  waiting_.push_back({write(std::move(batch)), scope_.now() + kQuorumTimeout, bytes, std::move(done)});
-  storage_.after_sync([this] { acknowledge(); });
+  held_bytes_ += batch.bytes().size();
+  held_.push_back({std::move(batch), scope_.now() + kLongestHold, std::move(done)});
+  write_held();
 }
 
-bool Writer::is_congested() const { return waiting_bytes_ > kMaxWaitingBytes; }
+void Writer::write_held() {
+  const Instant now = scope_.now();
+  while (!held_.empty() && window_.has_room(now)) {
+    Held next = take_oldest_held();
+    const size_t bytes = next.batch.bytes().size();
+    const Position position = write(std::move(next.batch));
+    window_.note_written(position, bytes);
+    waiting_.push_back({position, now + kQuorumTimeout, std::move(next.done)});
+    storage_.after_sync([this] { acknowledge(); });
+  }
+}
+
+Writer::Held Writer::take_oldest_held() {
+  Held oldest = std::move(held_.front());
+  held_.pop_front();
+  held_bytes_ -= oldest.batch.bytes().size();
+  return oldest;
+}
+
+bool Writer::is_congested() const { return held_bytes_ + window_.unconfirmed_bytes() > kMaxWaitingBytes; }
 
 void Writer::acknowledge() {
-  if (waiting_.empty()) return;
+  if (window_.is_empty()) return;
   const MemberId self = roster_.self().id;
   const Position held = peers_.held_by_quorum(self, roster_.epoch());
+  window_.note_confirmed(held, scope_.now());
   while (!waiting_.empty() && waiting_.front().position <= held)
     finish_oldest(Receipt{self, waiting_.front().position});
+  write_held();
 }
 
 void Writer::give_up(Instant deadline) {
+  while (!held_.empty() && held_.front().deadline <= deadline) {
+    const bool is_slow = deadline != Instant::max() && peers_.hears_quorum();
+    take_oldest_held().done(tl::unexpected{
+        Error{is_slow ? Code::kResourceExhausted : Code::kUnavailable,
+              "a majority of ingest nodes has not confirmed earlier batches, so this one was not stored", 500ms}});
+  }
   while (!waiting_.empty() && waiting_.front().deadline <= deadline) {
     finish_oldest(error(Code::kDeadlineExceeded,
                         "a majority of ingest nodes did not confirm the batch in time, so it may or may not be stored; "
@@ -49,7 +76,6 @@ Position Writer::write(Entry entry) {
 void Writer::finish_oldest(const Result<Receipt>& outcome) {
   const Waiting oldest = std::move(waiting_.front());
   waiting_.pop_front();
-  waiting_bytes_ -= oldest.bytes;
   oldest.done(outcome);
 }
 

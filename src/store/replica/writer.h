@@ -3,10 +3,15 @@
 #include <deque>
 
 #include "store/replica/member_links.h"
+#include "store/replica/write_window.h"
 
 namespace kestrel::store {
 
 // Writes this node's own log, and acknowledges each batch once any quorum has synced it.
+//
+// A log is copied in order, so all that is in it delays later batches, even once its senders have been told of a
+// time-out. It therefore runs ahead of the quorum by only about what that confirms in a second. Further batches are
+// held until there is room, or are refused.
 class Writer {
  public:
   using Done = Callback<void(Result<Receipt>)>;
@@ -22,18 +27,25 @@ class Writer {
 
   // Call it when a copy may have grown.
   void acknowledge();
-  // Tells the senders of batches that have waited until `deadline` that the outcome is unknown.
+  // Refuses the batches that have been held until `deadline`, and tells the senders of those that have waited for a
+  // quorum until then that the outcome is unknown.
   void give_up(Instant deadline);
 
  private:
+  struct Held {
+    Entry batch;
+    Instant deadline;
+    Done done;
+  };
   struct Waiting {
     Position position;
     Instant deadline;
-    size_t bytes = 0;
     Done done;
   };
 
   Position write(Entry entry);
+  void write_held();
+  Held take_oldest_held();
   void finish_oldest(const Result<Receipt>& outcome);
 
   net::Scope& scope_;
@@ -42,8 +54,10 @@ class Writer {
   const MemberLinks& peers_;
   Logs& logs_;
   uint64_t next_index_ = 0;
+  std::deque<Held> held_;
+  uint64_t held_bytes_ = 0;
   std::deque<Waiting> waiting_;
-  uint64_t waiting_bytes_ = 0;
+  WriteWindow window_;
 };
 
 }  // namespace kestrel::store

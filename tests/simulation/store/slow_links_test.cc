@@ -22,5 +22,29 @@ TEST_F(StoreStory, ABacklogCrossesASlowLinkAboutOnce) {
   EXPECT_LT(network.bytes() - before, 2 * kBatches * kBatchBytes);
 }
 
+// As when a node wakes, and finds the batches that its kernel has taken meanwhile.
+TEST_F(StoreStory, ABurstThatSlowLinksCannotCarryIsRefusedAndHoldsUpNoLaterBatch) {
+  append(kA);
+  cluster_->world().network().set_bytes_per_s(100'000);
+  for (size_t batch = 0; batch < 400; ++batch) cluster_->send_batch(kA, {kNorth}, 10'000);
+  const Result<Receipt> last = cluster_->append(kA);
+  ASSERT_FALSE(last);
+  EXPECT_EQ(last.error().code, Code::kResourceExhausted);
+  wait(5s);
+  EXPECT_TRUE(cluster_->append(kA, {kNorth}, 10'000));
+}
+
+TEST_F(StoreStory, ABurstThatTheLinksCanCarryIsStoredWholeAndSoon) {
+  for (const size_t members : {3, 5}) {
+    begin(members);
+    cluster_->world().network().set_weather({.least_delay = 2ms, .most_delay = 10ms});
+    wait(5s);
+    const Instant start = cluster_->world().now();
+    for (size_t batch = 0; batch < 1'000; ++batch) cluster_->send_batch(kA, {kNorth}, 20'000);
+    EXPECT_TRUE(cluster_->append(kA));
+    EXPECT_LT(cluster_->world().now() - start, 1s);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::simulation
