@@ -176,15 +176,17 @@ TEST(PlainJams, AStandstillLastsUnderPoorFixesThatHaveNoSpeed) {
 }
 
 TEST(PlainJams, AStandstillShowsUnderEvenPoorerOnes) {
-  const Car phone{.error_m = 25, .has_sensors = false};
-  Street blocked{kMain};
-  Street kerb{kMain};
-  for (Street* street : {&blocked, &kerb}) {
-    for (int place = 0; place < 10; ++place) street->halt(place, 200 + 4 * place, phone);
+  for (const double error_m : {18, 25, 35}) {
+    const Car phone{.error_m = error_m, .has_sensors = false};
+    Street blocked{kMain};
+    Street kerb{kMain};
+    for (Street* street : {&blocked, &kerb}) {
+      for (int place = 0; place < 10; ++place) street->halt(place, 200 + 4 * place, phone);
+    }
+    kerb.drive_every(30, kerb.free_flow(), 0, 900, phone);
+    EXPECT_LT(kerb.delays(200, 900).most_s, 30) << error_m;
+    EXPECT_GT(blocked.delays(error_m < 30 ? 330 : 360, 900).least_s, 200) << error_m;
   }
-  kerb.drive_every(30, kerb.free_flow(), 0, 900, phone);
-  EXPECT_LT(kerb.delays(200, 900).most_s, 30);
-  test::expect_known_bug("traffic-noisy-standstill-fades", blocked.delays(330, 900).least_s > 200);
 }
 
 // As a taxi does in a bus lane.

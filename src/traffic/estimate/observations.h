@@ -62,6 +62,8 @@ struct Hold {
   bool has_moved = false;
   // Whether this is the first report since it slowed.
   bool is_first = false;
+  // Whether its fixes have no speed, and are too poor to show more than that it stays where it is.
+  bool is_blind = false;
   // Whether it is further from the road than GPS error explains.
   bool is_off_road = false;
   // Whether it has driven so far like that, that the road may not be where the map has it.

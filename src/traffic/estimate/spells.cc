@@ -594,7 +594,8 @@ void Spells::extend(Entry& entry, const Hold& hold) {
 
   place(entry, hold, time);
   note_side(entry, hold);
-  if (!spell.drove_in || spell.is_aside()) return;
+  // A blind phone's place is no surer than a doubtful passer's.
+  if (!spell.drove_in || spell.is_aside() || hold.is_blind) return;
   if (const float weight = weight_of(spell); weight > 0) {
     uint8_t& lead = gates_[spell.marks.back().index].lead;
     lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * hold.seconds));

@@ -41,6 +41,10 @@ constexpr float kOnLineM = 8;
 // With more error, a car may be in the next street. With more still, positions cannot tell a queue from driving.
 constexpr float kCertainErrorM = 16;
 constexpr float kBlindErrorM = 20;
+// Such a car stands once it has stayed within so many errors for this long. It may have arrived for all but the last.
+constexpr float kStayErrors = 3.5F;
+constexpr float kStayS = 25;
+constexpr float kStoodOfStayS = 10;
 constexpr float kShortLegS = 10;
 constexpr float kLongLegS = 8;
 
@@ -72,6 +76,8 @@ bool goes_by_speeds(const Leg& leg) {
   return leg.error_m >= kCertainErrorM && leg.from_m_s >= 0 && leg.to_m_s >= 0 && leg.elapsed_s <= kShortLegS;
 }
 
+bool is_blind(const Leg& leg) { return leg.to_m_s < 0 && leg.error_m > kBlindErrorM; }
+
 float gain_m(const Leg& leg) {
   if (!goes_by_speeds(leg)) return leg.path.length_m;
   const float speed_m_s = (leg.from_m_s + leg.to_m_s) / 2;
@@ -82,7 +88,8 @@ float gain_m(const Leg& leg) {
 }  // namespace
 
 void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
-  if (spell_.is_on) spell_.shift = spell_.shift + leg.step;
+  spell_.shift = spell_.shift + leg.step;
+  if (!spell_.is_on) note_stay(leg);
   if (!leg.path.is_known()) {
     // A new track, such as a new owner's, begins part of the way along a segment.
     const Piece& piece = graph[leg.path.to.piece];
@@ -104,7 +111,7 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
       std::max(leg.to_m_s - leg.speed_error_m_s, has_speeds ? 0 : (leg.path.length_m - leg.jitter_m) / leg.elapsed_s);
   if (surely_m_s * kSlowPace > piece.free_flow_m_s()) return add_fast(piece, leg, driver, out);
   // Such a phone cannot tell a queue from ordinary driving, but it does show that a car is still where it was.
-  if (leg.to_m_s < 0 && leg.error_m > kBlindErrorM && !spell_.is_settled) return;
+  if (is_blind(leg) && !stands_blindly(leg)) return;
   if (may_pull_away(leg)) return add_fast(piece, leg, driver, out);
 
   add_slow(leg);
@@ -154,6 +161,29 @@ void HoldMeter::note_side(const Leg& leg) {
   const float left_cm = std::lerp(static_cast<float>(left_cm_), 100 * leg.left_m, share);
   left_cm_ = static_cast<int16_t>(std::clamp<float>(left_cm, INT16_MIN, INT16_MAX));
   has_strayed_ |= leg.is_off_road;
+}
+
+bool HoldMeter::stays(const Leg& leg) const { return spell_.shift.length() < kStayErrors * leg.error_m; }
+
+// Outside a spell, its first fields tell how long a blind phone has kept to one place.
+void HoldMeter::note_stay(const Leg& leg) {
+  if (is_blind(leg) && stays(leg)) {
+    spell_.lasted_s += leg.elapsed_s;
+  } else {
+    spell_.lasted_s = 0;
+    spell_.shift = {};
+  }
+}
+
+// Begins a spell if so.
+bool HoldMeter::stands_blindly(const Leg& leg) {
+  if (!stays(leg)) return false;
+  if (spell_.is_on) return true;
+  if (spell_.lasted_s < kStayS) return false;
+  spell_.is_on = true;
+  spell_.lasted_s = kStoodOfStayS;
+  run_s_ = run_m_ = 0;
+  return true;
 }
 
 // With no speed at its end, a long leg in which a standing car sets off looks like a creep. The next leg tells.
@@ -231,10 +261,10 @@ void HoldMeter::get_away(const Leg& leg, uint32_t driver, Observations& out) {
 Hold HoldMeter::report(const Leg& leg) {
   const float by_speeds = square(ramp(spell_.creep / std::sqrt(spell_.samples + 2), kCreepFrom, kCreepTo));
   const float by_places =
-      spell_.samples > 0 ? 0 : ramp((spell_.slow_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
+      spell_.samples > 0 || is_blind(leg) ? 0 : ramp((spell_.slow_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
   // Errors add up in the gain of a car that stands for long, but not in the straight line.
   const float progress_m = goes_by_speeds(leg) ? spell_.gained_m : std::min(spell_.gained_m, spell_.shift.length());
-  const float moved_up = ramp((progress_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
+  const float moved_up = is_blind(leg) ? 0 : ramp((progress_m - kOneStopM) / leg.error_m, kMovedFrom, kMovedTo);
   const float creeping = std::max(by_speeds, by_places) * ramp(spell_.slow_s, 0, kCreepLegs * leg.elapsed_s);
   spell_.is_crawling = creeping > 0.5F;
   spell_.is_settled = spell_.lasted_s > kSettledS && moved_up == 0 && creeping < kSettledCreep;
@@ -251,6 +281,7 @@ Hold HoldMeter::report(const Leg& leg) {
           .drove_in = counts_as_traffic(leg),
           .has_moved = has_moved,
           .is_first = !std::exchange(spell_.is_reported, true),
+          .is_blind = is_blind(leg),
           .is_off_road = leg.is_off_road,
           .drove_off_road = off_road_m_ >= kMisplacedRoadM,
           .may_be_on_ramp = leg.may_be_on_ramp,

@@ -54,6 +54,9 @@ class HoldMeter {
 
   void list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
   void note_side(const Leg& leg);
+  bool stays(const Leg& leg) const;
+  void note_stay(const Leg& leg);
+  bool stands_blindly(const Leg& leg);
   bool may_pull_away(const Leg& leg) const;
   bool counts_as_traffic(const Leg& leg) const;
   void add_slow(const Leg& leg);
