@@ -1,6 +1,6 @@
 # After a power cut or a pause, a covered batch was called not covered
 
-Status: partly fixed.
+Status: fixed.
 
 Found by a tester (a model) while restarting and pausing ingest nodes.
 
@@ -23,13 +23,13 @@ node had missed the one before. A node that has been out of touch now stays unsu
 
 **Cost.** Once most ingest nodes have restarted, `CheckReceipt` says `unavailable` in place of "not yet" until the next switch.
 
-**Still open.** Each node knows the instant of a switch only as well as its notes were prompt, so one can say "not yet" for
-that long after another has confirmed. Two last runs of random faults had 3 denials in 91,000 replies, within 0.3 s of the
-confirmation and just after a cut had healed. They were not traced, but fit that. Asking again cures it. A fix would give
-ingest nodes a lease of their own and make receipts wait out the doubt, as calls do. That was not tried.
-`Service.IngestNodesAgreeOnTheSnapshotInServiceThoughNotesAreLate` is expected to fail.
+**A second cause.** Each node knows the instant of a switch only as well as its notes were prompt, so one could say "not yet" for
+that long after another had confirmed. Two runs of random faults had 3 denials in 91,000 replies, within 0.3 s of the confirmation.
+
+No switch ends sooner than a lease after a majority last answered without news of it. From that instant on, a node now holds a call whose
+batch the new snapshot may cover, until it sees the switch end. That takes under 0.5 s when all is well. After 1 s it says `unavailable`.
 
 **Tests.** `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
 `AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile`,
-`NorIfItsCutHealsWhileAnotherSwitchIsUnderWay` and
-`IngestNodesThatAreWellAreAlwaysSure`.
+`NorIfItsCutHealsWhileAnotherSwitchIsUnderWay`, `IngestNodesThatAreWellAreAlwaysSure`, `ReceiptsWaitOnlyBrieflyForTheEndOfASwitch` and
+`Service.IngestNodesAgreeOnTheSnapshotInServiceThoughNotesAreLate`.

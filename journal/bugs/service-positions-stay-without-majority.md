@@ -1,6 +1,6 @@
 # A node that waited for its peers kept drivers' positions
 
-Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 Files were purged only once a node had joined. They now are from the opening on, so a node that restarts alone is rid of
 the probes that its snapshots cover within seconds.
@@ -9,8 +9,13 @@ A damaged table stayed whole in `set-aside/` until the node had rebuilt. RocksDB
 copy of a probe. A waiting node now asks its peers for their newest manifest, looks for the keys of entries in the bytes of
 each log and blob file, and deletes the files in which that manifest covers every one.
 
-What remains: with no peer running there is no manifest to go by, so the files stay. A file with one uncovered batch keeps
-its other batches too, which are about two seconds' worth. Deleting either could lose a batch's last copy.
+With no peer running there was no manifest to go by. So a node now notes what its snapshots cover in a small file beside the
+table, `table/NOTE`, which is set aside with it. It sifts by that as soon as it has opened.
 
-Tests: the two `test_a_position_leaves_*` in `ingest_disks_test.py`, of which the second has the expected failure, and
+A file with one uncovered batch keeps its other batches too, which are about two seconds' worth, since it may hold a batch's last copy. A
+table whose note is damaged too, or that 0.6.0 or earlier wrote, waits for a peer.
+
+Tests: the two `test_a_position_leaves_*` and `test_a_peer_says_what_may_go_*` in `ingest_disks_test.py`, and
 `RocksDiskTest.SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded`.
+
+Cost: one unsynced write of about 100 bytes for each snapshot.

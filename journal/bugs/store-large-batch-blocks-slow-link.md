@@ -1,6 +1,6 @@
 # A batch that needs over 3 s to cross a link stops its ingest node from storing any more
 
-Status: open. Found by a tester (a model) while trying to break the fix of
+Status: fixed. Found by a tester (a model) while trying to break the fix of
 [`load-freeze-collapses-narrow-links`](load-freeze-collapses-narrow-links.md). It is in 0.5.0 too.
 
 **Seen.** Two of three ingest nodes had inbound links of 6 Mbit/s. One batch of 100,000 probes, which is the most allowed, went to the third.
@@ -10,7 +10,10 @@ carried 23 MB. The other nodes took pushes, and snapshots went on. With links of
 **Cause.** A page holds at least one whole batch, here over 2 MB, however far `PagePace` shrinks it. A push or pull of it is given up after
 about 3 s, and starts again from its first byte. Later batches wait behind it in the log.
 
-**Fix.** None was tried. The time-out could grow while one batch keeps failing, or a page could hold part of a batch.
+**Fix.** A batch that is larger than a page goes in pieces (`pieces.h`). The receiver keeps those that have arrived, and says how far
+it has got. A longer time-out was rejected: no heartbeat passes while a page is on its way, and the peer would pull the same batch meanwhile.
 
-**Test.** `promises.narrow_links.large_batch` is expected to fail. It needs root and real links: in the simulation, a call that has timed
-out still arrives.
+**Tests.** `StoreStory.ALargeBatchCrossesASlowLinkAboutOnce`, and `promises.narrow_links.large_batch`, which needs root.
+
+**Cost.** A batch of over 2 MB takes one more round trip for each further 2 MB. `Page`, `PeerReply` and `PullRequest` have a new field each.
+Nodes of 0.6.0 or earlier still get whole batches.

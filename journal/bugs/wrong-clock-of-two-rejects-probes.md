@@ -1,6 +1,6 @@
 # A wrong clock of two hides jams until the third node starts
 
-Status: partly fixed. Found by a model while it tested its fix for wrong clocks.
+Status: fixed. Found by a model while it tested its fix for wrong clocks.
 
 **Seen.** In the simulation. Two ingest nodes of three start, one with its clock a day ahead. That node rejected every
 probe as too old. As the leader, it also has all probes judged a day old, so no jam shows and answers are degraded. By
@@ -11,11 +11,14 @@ reading, it then applies timed rules by its clock too.
 **Fix.** If probes are rejected while another clock has as many votes, the node tries that clock, and takes the one that
 accepts more of the batch.
 
-**What stays.** The leader's clock. The two nodes cannot tell which is right. A node that is a day ahead, after an outage
-of a minute, sees just what a right one sees whose peer is a day behind, after an outage of a day. Letting probes set the
-calendar was rejected: one sender with a wrong clock would move every region's time by a day, to and fro. It ends once a
-third clock has been read.
+The two nodes alone cannot tell which is right, so the senders are the third clock. While two clocks tie, each node counts the
+probes that lie within 30 s of either, and passes the balance on with its time. The calendar follows the sum. Probes only choose between
+the two, so one sender with a wrong clock moves nothing. Overrides still end only by a majority of the nodes' clocks.
 
-**Tests.** `OneWrongClock.ItsNodeStillTakesProbes`. `OneWrongClock.HidesNoJam/true` is expected to fail.
+**What stays.** With no probes within 30 s of either clock, a node goes by its own. Most probes being wrong or late by just what the
+wrong clock is would make that one win.
 
-**Cost.** While two clocks disagree, a batch with a bad probe is read twice.
+**Tests.** `OneWrongClock.ItsNodeStillTakesProbes`, `HidesNoJam` and `NorDoesOneThatIsOnlyMinutesAheadOnANodeThatGetsNoProbes`.
+`GainsNothingFromOneSenderThatSharesIt` and `IsNotTakenForRightBecauseTheFeedIsLate` hold the opposite cases.
+
+**Cost.** While two clocks tie, every batch is read twice. `GetTimeReply` has a new field.

@@ -66,6 +66,13 @@ net::Task<Result<>> MapDesk::give(const Call& call) {
   if (!sound) co_return sound;
   const Result<uint64_t> version = co_await book_.version_for(request.version(), call.exchange());
   if (!version) co_return error_of(version);
+  // The caller has the map from a status, which may be an old one. An order that has already lost changes nothing.
+  const pb::MapOrder& given = book_.last_read()->maps().order();
+  if (request.has_switch_to() && request.switch_to() != given.staged().map() &&
+      *version > given.last_switch().version()) {
+    co_return error(Code::kFailedPrecondition, "map {} is not the one that was staged last; see `kestrel status`",
+                    request.switch_to());
+  }
   pb::MapOrder order = plan(request, *version, *book_.last_read());
   if (!order.has_staged() && !request.force()) {
     const Result<> held = co_await propose(order);

@@ -63,9 +63,13 @@ cluster::pb::Maps MapKeeper::known_maps() const {
   return maps;
 }
 
-// The previous map is fetched only once it is wanted again.
+// The previous map is fetched only once it is wanted again. But an ingest node needs it to check a roll-back against
+// the closures.
 std::vector<std::string> MapKeeper::missing(const cluster::pb::Maps& maps) const {
   std::vector<std::string> ids{maps.committed(), maps.wanted(), maps.staged()};
+  if (directory_.self().role() == cluster::pb::INGEST &&
+      !holders_of(*directory_.view(), maps.rollback_to(), {}).empty())
+    ids.push_back(maps.rollback_to());
   std::erase_if(ids, [this](const std::string& id) { return id.empty() || folder_.library().find(id); });
   return ids;
 }

@@ -8,6 +8,9 @@ namespace kestrel::snapshot {
 namespace {
 
 constexpr Duration kAskEvery = 500ms;
+constexpr Duration kAskSoonAfter = 50ms;
+// At each asking a lean loses one part in so many, so about the last 20 s count.
+constexpr int64_t kLeanParts = 40;
 constexpr Duration kTimeout = 2s;
 constexpr Duration kAwayAfter = 5s;
 constexpr int64_t kAgreeWithinMs = to_ms(10s);
@@ -21,14 +24,21 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::function<std::vect
   scope_.serve(router, kGetTime, [this](const auto& call) {
     pb::GetTimeReply reply;
     reply.set_unix_ms(scope_.loop().unix_ms());
+    reply.set_lean(lean_);
     call.reply(reply);
   });
   scope_.every(kAskEvery, [this] { ask_all(); });
+  scope_.every(kAskSoonAfter, [this] {
+    // Once, as soon as the store has named the peers.
+    if (!has_asked_ && !peers_().empty()) ask_all();
+  });
 }
 
 void Calendar::ask_all() {
   const std::vector<std::string> urls = peers_();
   std::erase_if(readings_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
+  has_asked_ = !urls.empty();
+  lean_ -= lean_ / kLeanParts;
   forget_outvoted();
   take_median();
   for (const std::string& url : urls) {
@@ -36,7 +46,7 @@ void Calendar::ask_all() {
       // A reply that waited, as in a paused node's socket, does not say when the clock was read.
       const Duration round_trip = scope_.now() - sent;
       if (!reply || round_trip >= kTimeout) return;
-      readings_[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent};
+      readings_[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent, reply->lean()};
       take_median();
     };
     scope_.call(url, kGetTime, pb::Empty{}, kTimeout, note);
@@ -56,8 +66,16 @@ void Calendar::take_median() {
   const std::vector<int64_t> offsets = offsets_of(peers_());
   const int64_t lower = offsets[(offsets.size() - 1) / 2];
   const int64_t upper = offsets[offsets.size() / 2];
-  offset_ms_ = std::clamp(own_offset_ms(), lower, upper);
+  int64_t lean = lean_;
+  for (const auto& [url, reading] : readings_) lean += scope_.now() < reading.taken + kAwayAfter ? reading.lean : 0;
+  if (upper - lower <= kRivalFromMs) {
+    lean_ = verdict_ = 0;
+  } else if (lean != 0) {
+    verdict_ = lean;
+  }
+  offset_ms_ = verdict_ == 0 ? std::clamp(own_offset_ms(), lower, upper) : verdict_ > 0 ? upper : lower;
   rival_offset_ms_ = offset_ms_ - lower < upper - offset_ms_ ? upper : lower;
+  clocks_read_ = offsets.size();
 }
 
 std::optional<int64_t> Calendar::rival_unix_ms() const {

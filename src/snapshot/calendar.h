@@ -13,7 +13,7 @@ namespace kestrel::snapshot {
 
 // The cluster's time of day: the median of the ingest nodes' clocks, so that a minority's may step or be wrong.
 //
-// Belongs to its loop, apart from the constructor, unix_ms() and rival_unix_ms().
+// Belongs to its loop, apart from the constructor, unix_ms(), rival_unix_ms(), clocks_read() and lean().
 class Calendar {
  public:
   // `peers` gives the other ingest nodes' URLs.
@@ -29,16 +29,21 @@ class Calendar {
   std::optional<Bounds> bounds() const;
   // Whether this is the only ingest node.
   bool is_alone() const { return peers_().empty(); }
-  // The best guess. Between two clocks that disagree, it is this node's own.
+  // The best guess. Between two clocks that disagree, it is the one that most probes bear out, or else this node's own.
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + offset_ms_; }
   // What as many other clocks say, if that is over a minute off.
   std::optional<int64_t> rival_unix_ms() const;
+  // With this node's own.
+  size_t clocks_read() const { return clocks_read_; }
+  // While there is a rival: so many more probes have borne out the later clock than the earlier.
+  void lean(int64_t probes) { lean_ += probes; }
 
  private:
   struct Reading {
     // The peer's calendar less our BootClock, which stays true while it is away.
     int64_t offset_ms = 0;
     Instant taken;
+    int64_t lean = 0;
   };
 
   int64_t own_offset_ms() const { return scope_.loop().unix_ms() - to_ms(scope_.now().time_since_epoch()); }
@@ -52,6 +57,11 @@ class Calendar {
   std::map<std::string, Reading> readings_;
   std::atomic<int64_t> offset_ms_{0};
   std::atomic<int64_t> rival_offset_ms_{0};
+  std::atomic<size_t> clocks_read_{1};
+  std::atomic<int64_t> lean_{0};
+  // The last sum of all nodes' leans that was not 0, for as long as the tie lasts.
+  int64_t verdict_ = 0;
+  bool has_asked_ = false;
   net::Scope scope_;
 };
 

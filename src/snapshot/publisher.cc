@@ -25,6 +25,9 @@ constexpr Duration kOrdersTime = 1s;
 constexpr Duration kOrdersPatience = 3s;
 constexpr Duration kReadPause = 20ms;
 
+// More ids than 12 days take at one a second, and 17 minutes of the calendar.
+constexpr SnapshotId kLostIds = SnapshotId{1} << (20 + kPublisherBits);
+
 void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   const auto names = cluster::with_drains({manifest.drained().begin(), manifest.drained().end()}, mandate.drains);
   manifest.mutable_drained()->Assign(names.begin(), names.end());
@@ -34,7 +37,7 @@ void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
 
 Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const Calendar& calendar,
                      const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
-                     OwnPlace own_place, FitOverrides fit_overrides, Duration period)
+                     OwnPlace own_place, HighestNamed highest_named, FitOverrides fit_overrides, Duration period)
     : store_(store),
       bulletin_(bulletin),
       calendar_(calendar),
@@ -42,6 +45,7 @@ Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulle
       leadership_(leadership),
       maps_(maps),
       own_place_(std::move(own_place)),
+      highest_named_(std::move(highest_named)),
       fit_overrides_(std::move(fit_overrides)),
       period_(period),
       bridge_(maps),
@@ -106,6 +110,7 @@ net::Task<> Publisher::publish_on_schedule(const cluster::Mandate& mandate) {
 net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kind) {
   const std::optional<size_t> own_place = own_place_();
   if (!own_place) co_return error(Code::kUnavailable, "this node is not a member of the store yet");
+  const SnapshotId named = highest_named_();
   const Result<store::Accepted> accepted = co_await store_.accepted();
   if (!accepted) co_return error_of(accepted);
   if (accepted->newest_committed) note_committed(accepted->newest_committed);
@@ -114,8 +119,14 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   stored_term_ = std::max(stored_term_.load(), basis->last_term());
   if (basis->last_term() > mandate.term) co_return error(Code::kAborted, "a leader with a later term has published");
 
+  // The id is drawn first, so that a round that is paused from here on loses to any that began later. The calendar
+  // lifts it above ids that the store has lost, unless those were ahead of the calendar.
+  const SnapshotId last = basis->last_id();
+  const bool has_lost_some = named > last || (last != 0 && last <= accepted->salvaged_after);
+  const SnapshotId id =
+      next_id(std::max(last, named), calendar_.unix_ms(), *own_place) + (has_lost_some ? kLostIds : 0);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
-  pb::Manifest manifest = begin_manifest(round.basis, mandate, *own_place);
+  pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
   const Result<> entered = co_await enter_orders(round.basis, manifest);
   if (!entered) co_return entered;
   if (kind == Kind::kRegular) co_return co_await seal_and_commit(round, manifest);
@@ -125,10 +136,9 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   co_return co_await commit_seals(round, manifest);
 }
 
-// The id is drawn first, so that a round that is paused from here on loses to any that began later.
-pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandate& mandate, size_t own_place) const {
+pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandate& mandate, SnapshotId id) const {
   pb::Manifest manifest = basis.committed();
-  manifest.set_id(next_id(basis.last_id(), calendar_.unix_ms(), own_place));
+  manifest.set_id(id);
   manifest.set_version(kManifestVersion);
   manifest.set_term(mandate.term);
   enter_drains(manifest, mandate);

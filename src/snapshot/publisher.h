@@ -24,10 +24,12 @@ class Publisher {
  public:
   // This node's place among the store's members, which keeps its snapshot ids apart from theirs. Empty if it has none.
   using OwnPlace = std::function<std::optional<size_t>()>;
+  // The highest id that any node has been told to put into service.
+  using HighestNamed = std::function<SnapshotId()>;
 
   Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const Calendar& calendar,
             const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
-            OwnPlace own_place, FitOverrides fit_overrides, Duration period);
+            OwnPlace own_place, HighestNamed highest_named, FitOverrides fit_overrides, Duration period);
 
   // Tells it of a commit that the local replica has learned of.
   void note_committed(const store::ManifestPtr& stored);
@@ -47,7 +49,7 @@ class Publisher {
   void share_verdicts();
   net::Task<> publish_on_schedule(const cluster::Mandate& mandate);
   net::Task<Result<>> publish(const cluster::Mandate& mandate, Kind kind);
-  pb::Manifest begin_manifest(const Basis& basis, const cluster::Mandate& mandate, size_t own_place) const;
+  pb::Manifest begin_manifest(const Basis& basis, const cluster::Mandate& mandate, SnapshotId id) const;
   net::Task<Result<>> enter_orders(const Basis& basis, pb::Manifest& manifest);
   net::Task<Result<OrdersRead>> read_orders(const Basis& basis, pb::Manifest& manifest);
   void forget_names(pb::OverrideTable& table, const OrdersRead& read);
@@ -62,6 +64,7 @@ class Publisher {
   const cluster::Leadership& leadership_;
   const map::Library& maps_;
   const OwnPlace own_place_;
+  const HighestNamed highest_named_;
   const FitOverrides fit_overrides_;
   const Duration period_;
   MapBridge bridge_;

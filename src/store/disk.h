@@ -23,6 +23,9 @@ class Disk {
   template <typename T = void>
   using Done = Callback<void(Result<T>)>;
 
+  // An old table cannot be opened, so this gets the bytes from each place where a bulk key may start, on any thread.
+  using IsNeeded = std::function<bool(std::string_view)>;
+
   // Keys start with a letter. Those that start with this hold large values, which are written and erased in order and
   // not kept for long.
   static constexpr char kBulkPrefix = 'L';
@@ -58,9 +61,13 @@ class Disk {
   virtual void open(bool afresh, Done<Opened> done) = 0;
   // Frees the space of whatever open() has moved aside.
   virtual void discard_old_tables() = 0;
-  // Deletes, in the background, each file of those tables' bulk rows in which no key is needed. The tables cannot be
-  // opened, so `is_needed` gets the bytes from each place where a bulk key may start. It runs on any thread.
-  virtual void sift_old_tables(std::function<bool(std::string_view)> /*is_needed*/) {}
+  // Deletes, in the background, each file of those tables' bulk rows in which no key is needed.
+  virtual void sift_old_tables(IsNeeded /*is_needed*/) {}
+  // Replaces the table's note, which is moved aside with it and can be read however damaged the table is. It may be
+  // lost.
+  virtual void leave_note(std::string /*note*/) {}
+  // Sifts each old table that has a note by what `read_note` makes of that, on any thread.
+  virtual void sift_by_notes(std::function<IsNeeded(const std::string&)> /*read_note*/) {}
 
   // Applies all of the changes or none, and syncs them. Writes take effect and finish in the order of the calls.
   virtual void write(std::vector<Change> changes, Done<> done) = 0;

@@ -10,6 +10,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "base/hash.h"
 #include "store/rocks/table.h"
 
 namespace kestrel::store {
@@ -29,7 +30,7 @@ Status sync_folder(const fs::path& folder) {
 }
 
 // Keys stand in both kinds of file as they are, except that a log has a header at the start of each block.
-bool holds_only_unneeded_rows(const fs::path& file, const std::function<bool(std::string_view)>& is_needed) {
+bool holds_only_unneeded_rows(const fs::path& file, const Disk::IsNeeded& is_needed) {
   constexpr size_t kLogBlockBytes = 32 << 10;
   constexpr size_t kLogHeaderBytes = 7;
   const bool is_log = file.extension() == ".log";
@@ -45,6 +46,24 @@ bool holds_only_unneeded_rows(const fs::path& file, const std::function<bool(std
     if (is_needed(std::string_view{bytes}.substr(at))) return false;
   }
   return true;
+}
+
+void sift(const fs::path& folder, const Disk::IsNeeded& is_needed) {
+  std::error_code failure;  // What stays goes with discard_old_tables().
+  for (fs::recursive_directory_iterator file{folder, failure}; !failure && file != fs::end(file);
+       file.increment(failure)) {
+    if (holds_only_unneeded_rows(*file, is_needed)) env().DeleteFile(file->path()).PermitUncheckedError();
+  }
+}
+
+std::string with_checksum(const std::string& note) { return fmt::format("{:016x}{}", hash64(note), note); }
+
+std::optional<std::string> note_in(const fs::path& table) {
+  constexpr size_t kChecksumBytes = 16;
+  std::string bytes;
+  if (!rocksdb::ReadFileToString(&env(), table / "NOTE", &bytes).ok()) return std::nullopt;
+  std::string note = bytes.substr(std::min(kChecksumBytes, bytes.size()));
+  return with_checksum(note) == bytes ? std::optional{std::move(note)} : std::nullopt;
 }
 
 class RocksDisk final : public Disk {
@@ -65,12 +84,23 @@ class RocksDisk final : public Disk {
     });
   }
 
-  void sift_old_tables(std::function<bool(std::string_view)> is_needed) override {
-    boost::asio::post(cleaner_, [this, is_needed = std::move(is_needed)] {
-      std::error_code failure;  // What stays goes with discard_old_tables().
-      for (fs::recursive_directory_iterator file{old_tables(), failure}; !failure && file != fs::end(file);
-           file.increment(failure)) {
-        if (holds_only_unneeded_rows(*file, is_needed)) env().DeleteFile(file->path()).PermitUncheckedError();
+  void sift_old_tables(IsNeeded is_needed) override {
+    boost::asio::post(cleaner_, [this, is_needed = std::move(is_needed)] { sift(old_tables(), is_needed); });
+  }
+
+  void leave_note(std::string note) override {
+    boost::asio::post(file_writer_, [this, note = std::move(note)] {
+      const std::shared_lock lock{table_mutex_};
+      rocksdb::WriteStringToFile(&env(), with_checksum(note), table_folder() / "NOTE").PermitUncheckedError();
+    });
+  }
+
+  void sift_by_notes(std::function<IsNeeded(const std::string&)> read_note) override {
+    boost::asio::post(cleaner_, [this, read_note = std::move(read_note)] {
+      std::error_code failure;
+      for (fs::directory_iterator table{old_tables(), failure}; !failure && table != fs::end(table);
+           table.increment(failure)) {
+        if (const std::optional<std::string> note = note_in(*table)) sift(*table, read_note(*note));
       }
     });
   }

@@ -237,7 +237,7 @@ net::Task<Result<Accepted>> StoreClient::accepted(Duration timeout) {
   const pb::Nothing nothing;
   const Result<pb::AcceptedReply> reply = co_await nodes_->call(wire::kAccepted, nothing, timeout);
   if (!reply) co_return error_of(reply);
-  Accepted accepted;
+  Accepted accepted{.salvaged_after = reply->salvaged_after()};
   for (const pb::Manifest& manifest : reply->furthest()) accepted.furthest.push_back(share(manifest));
   if (reply->has_newest_committed()) accepted.newest_committed = share(reply->newest_committed());
   co_return accepted;

@@ -59,6 +59,8 @@ struct Accepted {
   std::vector<ManifestPtr> furthest;
   // May be null.
   ManifestPtr newest_committed;
+  // Unless it is 0, the last salvage may have lost manifests that came after this one.
+  SnapshotId salvaged_after = 0;
 };
 
 struct KeptIds {

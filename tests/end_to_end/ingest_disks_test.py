@@ -136,18 +136,25 @@ class Disks(Nodes):
         self.await_start("i0")
         wait_for("the position to go", lambda: fix not in self.stored("i0"))
 
-    def test_a_position_leaves_a_table_that_is_set_aside_while_a_peer_is_down(self):
+    def set_aside_a_table(self, *lost):
+        """Leaves only i0 running, and returns a covered fix that its table holds."""
         self.found(("i0", "i1", "i2"), "q0")
         fix = self.store_a_covered_fix("i0")
         self.kill("i0", "i1", "i2")
-        for manifest in (self.folder / "i0/store/table").glob("MANIFEST*"):
-            manifest.unlink()
+        for file in [file for pattern in lost for file in (self.folder / "i0/store/table").glob(pattern)]:
+            file.unlink()
         self.start("i0")
         wait_for("the table to be set aside", (self.folder / "i0/store/set-aside").exists)
+        return fix
+
+    def test_a_position_leaves_a_table_that_is_set_aside_while_no_peer_runs(self):
+        fix = self.set_aside_a_table("MANIFEST*")
         promised = time.monotonic() + 60
         wait_for("a minute at most", lambda: fix not in self.stored("i0") or time.monotonic() > promised)
-        # With no peer, nothing says which probes a snapshot covers.
-        expect_known_bug("service-positions-stay-without-majority", fix not in self.stored("i0"))
+        self.assertFalse(fix in self.stored("i0"))
+
+    def test_a_peer_says_what_may_go_if_the_table_has_lost_its_own_note_too(self):
+        fix = self.set_aside_a_table("MANIFEST*", "NOTE")
         self.start("i2")
         wait_for("the position to go", lambda: fix not in self.stored("i0"))
 

@@ -167,6 +167,24 @@ class ThroughLosses(TwoMaps):
         self.wait_until_all_serve(self.old)
 
 
+class WithEveryIngestDiskReplaced(TwoMaps):
+    def test_a_roll_back_is_checked_against_the_closures(self):
+        self.tool("map", "stage", self.next_map)
+        self.tool("map", "switch")
+        lon, lat = self.middles[0]["lon"], self.middles[0]["lat"]
+        box = f"--box={lon - 0.002},{lat - 0.002},{lon + 0.002},{lat + 0.002}"
+        self.tool("override", "close", "works", box, "--for", "1h")
+        for name in ("ingest-0", "ingest-1", "ingest-2"):
+            node = self.node(name)
+            self.kill(node)
+            shutil.rmtree(node["data"])
+            node["argv"] = [str(self.next_map) if word == str(self.map) else word for word in node["argv"]]
+            self.start(node)
+            wait_for(name, lambda: run("members", "list", "--url", node["url"]).stdout.count("serving") == 3)
+        self.tool("map", "rollback", "--timeout", PATIENCE_S)
+        self.wait_until_all_serve(self.old)
+
+
 class WithTheOldMapLost(TwoMaps):
     def test_a_forced_switch_gets_out(self):
         everyone = self.nodes

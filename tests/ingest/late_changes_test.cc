@@ -179,6 +179,30 @@ TEST_F(LateChanges, AnAcknowledgedOneTakesEffectAfterALongOutage) {
   EXPECT_TRUE(is_closed());
 }
 
+// The command takes the map from a status, which a node that is cut off gives from an old snapshot.
+TEST_F(LateChanges, ASwitchToAMapThatIsNoLongerTheStagedOneIsRefused) {
+  OrderMapRequest staging;
+  staging.set_stage(SimulatedCluster::next_map().id());
+  ASSERT_TRUE(call(0, snapshot::kOrderMap, staging));
+  world_.run_for(10s);
+  OrderMapRequest stale;
+  stale.set_switch_to(SimulatedCluster::map().id());
+  EXPECT_FALSE(call(1, snapshot::kOrderMap, stale));
+
+  OrderMapRequest request;
+  request.set_switch_to(staging.stage());
+  request.set_version(draw(0));
+  ASSERT_TRUE(call(0, snapshot::kOrderMap, request));
+  cluster_.place_both_maps(true);
+  ASSERT_TRUE(world_.run_until([&] { return cluster_.newest_map().id() == staging.stage(); }, 1min));
+  EXPECT_FALSE(call(1, snapshot::kOrderMap, stale));
+  staging.set_stage(SimulatedCluster::shorter_map().id());
+  ASSERT_TRUE(call(0, snapshot::kOrderMap, staging));
+  EXPECT_TRUE(call(2, snapshot::kOrderMap, request)) << "a repeat under its version";
+  world_.run_for(15s);
+  EXPECT_EQ(cluster_.newest_map().id(), request.switch_to());
+}
+
 TEST_F(LateChanges, ALateSwitchDoesNotUndoARollBack) {
   const std::string first = SimulatedCluster::map().id();
   OrderMapRequest request;

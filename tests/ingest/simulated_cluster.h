@@ -45,6 +45,8 @@ class SimulatedCluster {
   // From now on, places both maps and says whether the query nodes are ready for the one that is not served.
   void place_both_maps(bool ready);
 
+  void cut_sender_from(const simulation::Machine& node) { world.network().block_calls(*sender_, node); }
+
   // What the query node has.
   snapshot::SnapshotPtr newest() const;
   const map::Map& newest_map() const;

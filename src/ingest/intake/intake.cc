@@ -5,10 +5,21 @@
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
+namespace {
+
+constexpr Duration kSwitchPatience = 1s;
+constexpr Duration kSwitchPause = 10ms;
+
+// Another node may have said that the batch is covered.
+tl::unexpected<Error> cannot_tell() {
+  return tl::unexpected{Error{Code::kUnavailable, "this ingest node cannot tell which snapshot is in service", 500ms}};
+}
+
+}  // namespace
 
 Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-               const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin,
-               const snapshot::Switcher& switcher, std::string secret)
+               snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher,
+               std::string secret)
     : maps_(maps),
       replica_(replica),
       calendar_(calendar),
@@ -19,7 +30,10 @@ Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, s
   router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
                      [this](const auto& exchange) { push(exchange); });
   router.pace(client::kPushProbes.path);
-  router.handle(client::kCheckReceipt, [this](const auto& call) { call.reply(check(call.request())); });
+  router.handle(client::kCheckReceipt, [this](const auto& call) {
+    if (const auto reply = check(call.request())) return call.reply(*reply);
+    scope_.post([this, call] { scope_.spawn(answer(call)); });
+  });
   scope_.every(250ms, [this] { refresh(); });
 }
 
@@ -61,13 +75,23 @@ void Intake::push(const net::ExchangePtr& exchange) {
   replica_.append(std::move(batch->entry), std::move(acknowledge));
 }
 
-// Between two clocks that disagree, the probes' own times decide.
+// Between two clocks that disagree, the probes' own times decide. No sender repeats a probe that was rejected, so a
+// clock that neither they nor other nodes bear out rejects none.
 Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
-  Result<PackedBatch> batch = decode_and_pack(exchange, calendar_.unix_ms());
+  const bool has_read_most = 2 * calendar_.clocks_read() > replica_.status()->voters.size();
+  const int64_t unix_ms = calendar_.unix_ms();
   const std::optional<int64_t> rival = calendar_.rival_unix_ms();
-  if (!rival || !batch || batch->reply.rejected().empty()) return batch;
+  Result<PackedBatch> batch = decode_and_pack(exchange, unix_ms);
+  if (!batch) return batch;
+  if (!has_read_most && 2 * batch->timely < batch->reply.accepted() + batch->reply.rejected_size())
+    return tl::unexpected{Error{Code::kUnavailable, "this ingest node has yet to read the others' clocks", 200ms}};
+  if (!rival) return batch;
   Result<PackedBatch> other = decode_and_pack(exchange, *rival);
-  return other && other->reply.accepted() > batch->reply.accepted() ? std::move(other) : std::move(batch);
+  if (!other) return batch;
+  const int64_t margin = int64_t{other->timely} - batch->timely;
+  calendar_.lean(*rival > unix_ms ? margin : -margin);
+  const auto rank = [](const PackedBatch& packed) { return std::pair{packed.reply.accepted(), packed.timely}; };
+  return rank(*other) > rank(*batch) ? std::move(other) : std::move(batch);
 }
 
 Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange, int64_t unix_ms) {
@@ -87,7 +111,15 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange, int64_t uni
       [&] { return pack_batch(by->map, request, unix_ms, by->stored_key, hasher, &sparse_drivers_); });
 }
 
-Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& request) const {
+net::Task<> Intake::answer(net::Call<v1::CheckReceiptRequest, v1::CheckReceiptResponse> call) {
+  for (const Instant until = scope_.now() + kSwitchPatience; scope_.now() < until;) {
+    co_await scope_.sleep(kSwitchPause);
+    if (const auto reply = check(call.request())) co_return call.reply(*reply);
+  }
+  call.reply(cannot_tell());
+}
+
+std::optional<Result<v1::CheckReceiptResponse>> Intake::check(const v1::CheckReceiptRequest& request) const {
   const Result<BatchReceipt> receipt = BatchReceipt::parse(request.receipt());
   if (!receipt) return error_of(receipt);
   const auto status = replica_.status();
@@ -109,9 +141,10 @@ Result<v1::CheckReceiptResponse> Intake::check(const v1::CheckReceiptRequest& re
     response.set_not_in_service(true);
   } else if (!is_in_touch() || scope_.now() >= service.sure_until ||
              (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
-    // Another node may have said that the batch is covered.
-    return tl::unexpected{
-        Error{Code::kUnavailable, "this ingest node cannot tell which snapshot is in service", 500ms}};
+    return cannot_tell();
+  } else if (scope_.now() >= service.unswitched_until &&
+             (is_committed || !newest || newest->id() < service.switching_to)) {
+    return std::nullopt;
   }
   return response;
 }

@@ -18,7 +18,7 @@ namespace kestrel::ingest {
 class Intake {
  public:
   Intake(net::Loop& loop, net::Router& router, const map::Library& maps, store::Replica& replica,
-         const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher,
+         snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, const snapshot::Switcher& switcher,
          std::string secret);
 
   // Whether it knows and has the map to pack batches by. Any thread.
@@ -37,7 +37,9 @@ class Intake {
   void push(const net::ExchangePtr& exchange);
   Result<PackedBatch> decode_and_pack(net::Exchange& exchange);
   Result<PackedBatch> decode_and_pack(net::Exchange& exchange, int64_t unix_ms);
-  Result<v1::CheckReceiptResponse> check(const v1::CheckReceiptRequest& request) const;
+  net::Task<> answer(net::Call<v1::CheckReceiptRequest, v1::CheckReceiptResponse> call);
+  // Empty while another node may have seen the end of a switch to a snapshot that covers the batch.
+  std::optional<Result<v1::CheckReceiptResponse>> check(const v1::CheckReceiptRequest& request) const;
   bool is_in_touch() const;
   bool is_up_to_date(const snapshot::SnapshotPtr& newest) const;
   Result<> admit(const PackedBatch& batch);
@@ -46,7 +48,7 @@ class Intake {
 
   const map::Library& maps_;
   store::Replica& replica_;
-  const snapshot::Calendar& calendar_;
+  snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
   const std::string secret_;
   const snapshot::Switcher& switcher_;

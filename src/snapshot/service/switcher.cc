@@ -375,6 +375,9 @@ void Switcher::update_status() {
   const bool may_have_missed_one = now >= next.sure_until && leases_.newest() > id && !next.is_stalled;
   const bool is_behind = may_have_missed_one || (newest ? newest->id() : 0) < id || witnesses.voters().empty();
   next.sure_until = is_behind ? Instant::min() : majority_answered(witnesses) + kLease;
+  next.switching_to = table.switching_to;
+  next.target = table.target;
+  next.unswitched_until = table.switching_to > id ? std::min(next.unswitched_until, next.sure_until) : next.sure_until;
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);
 }

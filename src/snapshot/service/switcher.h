@@ -43,6 +43,12 @@ class Switcher {
     std::optional<SnapshotPtr> in_use;
     // From this instant on, a newer snapshot may be in service without this node knowing.
     Instant sure_until = Instant::min();
+    // The snapshot of the newest switch that has begun, and the one to stage for the next.
+    SnapshotId switching_to = 0;
+    SnapshotId target = 0;
+    // Each node knows the instant of a switch only as well as its notes were prompt. From this instant on, another may
+    // take the one under way to be over. With none under way, it is `sure_until`.
+    Instant unswitched_until = Instant::min();
     // Whether newer snapshots will not be in service soon.
     bool is_stalled = false;
     // Why, or what else an operator should know.

@@ -51,10 +51,12 @@ void Copier::push_now() {
 net::Task<Result<pb::PeerReply>> Copier::on_push(pb::PushRequest& request) {
   if (request.has_page()) {
     sources_[sender_of(request.header())].last_pushed = scope_.now();
-    logs_.take(*request.mutable_page());
+    take(*request.mutable_page());
   }
   co_await storage_.synced();
-  co_return pb::PeerReply{};
+  pb::PeerReply reply;
+  *reply.mutable_held() = sources_[sender_of(request.header())].pieces.held();
+  co_return reply;
 }
 
 net::Task<Result<pb::PullReply>> Copier::on_pull(pb::PullRequest& request) {
@@ -62,7 +64,13 @@ net::Task<Result<pb::PullReply>> Copier::on_pull(pb::PullRequest& request) {
   const size_t bytes = request.max_bytes() == 0 ? PagePace::kMostBytes : request.max_bytes();
   *reply.mutable_page() =
       co_await logs_.page_for_peer(MemberId{request.writer()}, wire::position_in(request.after()), bytes);
+  if (request.has_held()) cut_to_size(*reply.mutable_page(), bytes, request.held());
   co_return reply;
+}
+
+void Copier::take(pb::Page& page) {
+  sources_[MemberId{page.writer()}].pieces.join(page);
+  logs_.take(page);
 }
 
 net::Task<> Copier::push_to(Member member) {
@@ -70,18 +78,22 @@ net::Task<> Copier::push_to(Member member) {
   const auto their_end = [&] { return peers_.view_of(member.id).ends.of(self); };
   PagePace& pace = paces_[member.id];
   bool answering = false;
+  std::optional<pb::Piece> held;
   while (roster_.membership().lists(member.id)) {
     const Position from = their_end();
     pb::PushRequest request;
     if (answering && from < logs_.of(self).end()) {
       *request.mutable_page() = co_await logs_.page_for_peer(self, from, pace.bytes());
+      if (held) cut_to_size(*request.mutable_page(), pace.bytes(), *held);
     }
     const Instant sent = scope_.now();
     const auto reply = co_await peers_.call(member, wire::kPush, request, push_timeout(request, pace));
     answering = reply.has_value();
     answering ? pace.note_answer(request.page().ByteSizeLong(), scope_.now() - sent) : pace.note_failure();
     if (!answering) peers_.mark_down(member.id);
-    if (!answering || (request.has_page() && their_end() == from)) {
+    held = answering && reply->has_held() ? std::optional{reply->held()} : std::nullopt;
+    const bool took_piece = held && request.page().has_piece() && held->offset() > request.page().piece().offset();
+    if (!answering || (request.has_page() && their_end() == from && !took_piece)) {
       co_await scope_.sleep(kRetryPause);
     } else if (their_end() >= logs_.of(self).end()) {
       const net::Future<std::monostate> woken;
@@ -100,11 +112,12 @@ net::Task<> Copier::pull(MemberId writer) {
     request.set_writer(writer.value);
     wire::save(from, *request.mutable_after());
     request.set_max_bytes(source.pace.bytes());
+    *request.mutable_held() = source.pieces.held();
     const Instant sent = scope_.now();
     auto reply = co_await peers_.call(ahead[source.turn % ahead.size()], wire::kPull, request, kSlowLinkTimeout);
     reply ? source.pace.note_answer(reply->page().ByteSizeLong(), scope_.now() - sent) : source.pace.note_failure();
-    if (reply) logs_.take(*reply->mutable_page());
-    if (logs_.of(writer).end() == from) {
+    if (reply) take(*reply->mutable_page());
+    if (logs_.of(writer).end() == from && source.pieces.held().offset() <= request.held().offset()) {
       ++source.turn;
       break;
     }

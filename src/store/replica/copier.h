@@ -4,6 +4,7 @@
 
 #include "store/replica/member_links.h"
 #include "store/replica/page_pace.h"
+#include "store/replica/pieces.h"
 
 namespace kestrel::store {
 
@@ -28,8 +29,10 @@ class Copier {
     // Picks another peer after a failure.
     size_t turn = 0;
     PagePace pace;
+    Pieces pieces;
   };
 
+  void take(pb::Page& page);
   net::Task<> push_to(Member member);
   net::Task<> pull(MemberId writer);
   // The peers that are up and have more of this log, unless its writer is pushing it. Only peers whose copy has reached

@@ -27,13 +27,25 @@ std::string disk_warning(uint64_t free_bytes, const Budgets& budgets) {
                      free_bytes < budgets.reserve_bytes ? ", so it refuses batches" : "");
 }
 
-// Whether the bytes start with the key of an entry that a member of `roster` wrote, and that is not covered.
-bool is_uncovered_entry(const pb::Roster& roster, const Coverage& covered, std::string_view key) {
+// The same, but with a place before every entry for each other writer that the roster knows.
+Coverage with_all_writers(Coverage covered, const pb::Roster& roster) {
+  for (const pb::Progress& member : roster.seen()) covered.extend(Receipt{MemberId{member.member()}, {.index = 1}});
+  return covered;
+}
+
+// Whether the bytes start with the key of an entry by one of the coverage's writers that it does not cover.
+bool is_uncovered_entry(const Coverage& covered, std::string_view key) {
   const uint64_t writer = keys::number_in(key, 0);
   const MemberId member{static_cast<uint32_t>(writer)};
-  if (writer >> 33 != 0 || progress_in(roster, member).epoch == 0) return false;
+  if (writer >> 33 != 0 || covered.of(member) == Position{}) return false;
   const bool is_put_by = writer != member.value;
   return is_put_by || !covered.covers(Receipt{member, {keys::number_in(key, 1), keys::number_in(key, 2)}});
+}
+
+Disk::IsNeeded read_note(const std::string& note) {
+  pb::Coverage covered;
+  if (!covered.ParseFromString(note)) return [](std::string_view) { return true; };
+  return std::bind_front(is_uncovered_entry, Coverage{covered});
 }
 
 Node::Start start_after(const Error& failure) {
@@ -57,6 +69,7 @@ Node::Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& r
   peers_.on_superseded = [this] { restart({.cause = "a peer remembers a later start of this node"}); };
   catalog_.on_published = [this](const ManifestPtr& manifest) {
     logs_.cover(manifest);
+    leave_note();
     listener_.on_published(manifest);
   };
   scope_.spawn(run(std::move(start)));
@@ -126,7 +139,8 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   }
   const uint64_t ballot = member_change_.draw_ballot();
   roster_.raise_ballot(ballot);
-  roster_.note_salvage();
+  const ManifestPtr newest = catalog_.newest(pb::STAGE_ACCEPTED);
+  roster_.note_salvage(newest ? newest->id : 0);
   confirmed_ = roster_.cluster();
   for (const std::string& seed : options_.seeds) roster_.note_known(seed);
   roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
@@ -171,6 +185,7 @@ net::Task<> Node::open(const Start& start) {
   co_await forks_.load();
   co_await storage_.synced();
   phase_ = Phase::kSurveying;
+  disk_.sift_by_notes(read_note);
   scope_.spawn(sift_old_tables());
   scope_.every(kTrimPeriod, [this] { storage_.after_sync([this] { disk_.purge(); }); });
 }
@@ -255,7 +270,7 @@ net::Task<> Node::sift_old_tables() {
       const Coverage covered{hello->covered()};
       if (sifted.covers(covered)) continue;
       sifted.extend(covered);
-      disk_.sift_old_tables(std::bind_front(is_uncovered_entry, hello->roster(), covered));
+      disk_.sift_old_tables(std::bind_front(is_uncovered_entry, with_all_writers(covered, hello->roster())));
     }
   }
 }
@@ -346,8 +361,21 @@ void Node::trim() {
   blobs_.trim(named);
 }
 
+void Node::leave_note() {
+  pb::Roster roster;
+  roster_.describe(roster);
+  const Coverage covered = with_all_writers(logs_.covered(), roster);
+  if (std::exchange(noted_, covered) == covered) return;
+  pb::Coverage note;
+  covered.save(note);
+  disk_.leave_note(note.SerializeAsString());
+}
+
 void Node::report_status() {
-  if (phase_ >= Phase::kJoining) roster_.save_sequences();
+  if (phase_ >= Phase::kJoining) {
+    roster_.save_sequences();
+    leave_note();
+  }
   uncovered_bytes_ = logs_.uncovered_bytes();
   free_bytes_ = disk_.free_bytes();
   status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{

@@ -103,6 +103,8 @@ class Node {
 
   void tick();
   void trim();
+  // So that the probes in snapshots can leave the table even if it is damaged, and no peer runs.
+  void leave_note();
   void report_status();
   void set_state(std::string state);
   std::string state() const;
@@ -127,6 +129,7 @@ class Node {
   std::map<std::string, pb::Roster> answers_;
   // As of the last status.
   std::shared_ptr<const ReplicaStatus> status_;
+  Coverage noted_;
   uint64_t uncovered_bytes_ = 0;
   uint64_t free_bytes_ = 0;
 
@@ -140,7 +143,7 @@ class Node {
   Writer writer_{scope_, storage_, roster_, peers_, logs_};
   Copier copier_{scope_, storage_, roster_, peers_, logs_};
   Reads reads_{scope_, roster_, peers_, logs_};
-  Snapshots snapshots_{scope_, storage_, peers_, catalog_, blobs_};
+  Snapshots snapshots_{scope_, storage_, roster_, peers_, catalog_, blobs_};
   Recovery recovery_{scope_, storage_, roster_, peers_, logs_, catalog_, blobs_};
   Forks forks_{scope_, storage_, roster_, logs_, catalog_, snapshots_};
   Survivors survivors_{scope_, storage_, roster_, logs_, catalog_, blobs_};

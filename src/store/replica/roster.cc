@@ -87,6 +87,7 @@ void Roster::describe(pb::Roster& roster) const {
     if (starts_.contains(member)) starts_.at(member).describe(described);
     if (salvaged_in_.contains(member)) described.set_salvaged_in(salvaged_in_.at(member));
   }
+  roster.set_salvaged_after(salvaged_after_);
   for (const Gap& loss : losses_) {
     pb::Loss& described = *roster.add_losses();
     described.set_writer(loss.writer.value);
@@ -171,7 +172,8 @@ void Roster::set_cutoff(Position last) {
   save();
 }
 
-void Roster::note_salvage() {
+void Roster::note_salvage(SnapshotId newest) {
+  salvaged_after_ = std::max(salvaged_after_, newest);
   cutoffs_.clear();
   for (const auto& [member, progress] : seen_) salvaged_in_[member] = progress.epoch;
   save();
@@ -261,7 +263,8 @@ bool Roster::merge_member(const pb::Progress& entry) {
 }
 
 bool Roster::merge_losses(const pb::Roster& other) {
-  bool has_news = false;
+  bool has_news = other.salvaged_after() > salvaged_after_;
+  salvaged_after_ = std::max(salvaged_after_, other.salvaged_after());
   for (const pb::Loss& loss : other.losses())
     has_news |= add_loss({wire::position_in(loss.before()), wire::position_in(loss.after()), MemberId{loss.writer()}});
   return has_news;

@@ -71,7 +71,9 @@ class Roster {
   // Of this node's own log, for this start.
   void set_cutoff(Position last);
   // Forgets the cutoffs, as the entries that they name may be lost. Each writer's next cutoff then counts as a loss.
-  void note_salvage();
+  void note_salvage(SnapshotId newest);
+  // 0 if there has been no salvage.
+  SnapshotId salvaged_after() const { return salvaged_after_; }
   // From now on the node at `url` counts as a former member.
   void note_known(const std::string& url);
   void raise_ballot(uint64_t ballot);
@@ -109,6 +111,7 @@ class Roster {
   std::map<MemberId, Progress> seen_trusted_;
   std::map<MemberId, Starts> starts_;
   std::map<MemberId, uint64_t> salvaged_in_;
+  SnapshotId salvaged_after_ = 0;
   std::set<Gap> losses_;
   std::map<MemberId, uint64_t> forks_;
   std::map<MemberId, Cutoff> cutoffs_;

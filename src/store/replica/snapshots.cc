@@ -15,8 +15,9 @@ constexpr Duration kBackfillPeriod = 3s;
 
 }  // namespace
 
-Snapshots::Snapshots(net::Scope& scope, Storage& storage, MemberLinks& peers, Catalog& catalog, Blobs& blobs)
-    : scope_(scope), storage_(storage), peers_(peers), catalog_(catalog), blobs_(blobs) {}
+Snapshots::Snapshots(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Catalog& catalog,
+                     Blobs& blobs)
+    : scope_(scope), storage_(storage), roster_(roster), peers_(peers), catalog_(catalog), blobs_(blobs) {}
 
 void Snapshots::start() {
   scope_.spawn(follow_catalogs());
@@ -93,6 +94,7 @@ net::Task<Result<pb::AcceptedReply>> Snapshots::on_accepted(pb::Nothing&) {
   if (!learnt) co_return error_of(learnt);
 
   pb::AcceptedReply reply;
+  reply.set_salvaged_after(roster_.salvaged_after());
   for (const ManifestPtr& manifest : catalog_.furthest()) manifest->save(*reply.add_furthest());
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) newest->save(*reply.mutable_newest_committed());
   co_return reply;

@@ -9,7 +9,8 @@ namespace kestrel::store {
 // client. Any node gathers them, and any number at once.
 class Snapshots {
  public:
-  Snapshots(net::Scope& scope, Storage& storage, MemberLinks& peers, Catalog& catalog, Blobs& blobs);
+  Snapshots(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Catalog& catalog,
+            Blobs& blobs);
 
   // Starts fetching, in the background, whatever this node has missed.
   void start();
@@ -40,6 +41,7 @@ class Snapshots {
 
   net::Scope& scope_;
   Storage& storage_;
+  const Roster& roster_;
   MemberLinks& peers_;
   Catalog& catalog_;
   Blobs& blobs_;
