@@ -86,7 +86,7 @@ class RegionTraffic::Parts {
     if (drops_tracks) since_drop_ms_ = 0;
     const auto advance_shard = [&](Shard& shard) {
       shard.advance(now_unix_ms);
-      if (drops_tracks) shard.drop_silent_tracks();
+      if (drops_tracks) shard.drop_silent_tracks(now_unix_ms);
     };
     if (arrivals_.size() < kFixesWorthThreads) {
       std::ranges::for_each(shards_, advance_shard);

@@ -11,6 +11,10 @@ constexpr std::string_view kDrawing = R"(
     L M N O P Q R S T
     | | | | | | | | |
   A-B-C-D-E-F-G-H-I-J-K)";
+constexpr std::string_view kDrawingWithTunnel = R"(
+    L M N O   Q R S T
+    | | | |   | | | |
+  A-B-C-D-E-F-G-H-I-J-K)";
 constexpr std::string_view kRoute = "ABCDEFGHIJK";
 constexpr double kStepS = 0.5;
 constexpr double kCarM = 8;
@@ -23,6 +27,7 @@ test::TownOptions options_of(const Road& road, const Layout& layout) {
     const bool is_side_street = std::ranges::max(name) > kRoute.back();
     segment.road_class = is_side_street ? map::RoadClass::kResidential : road.road_class;
     if (layout.has_lights && name == "FG") segment.flags |= map::Segment::kSignal;
+    if (layout.has_tunnel && (name == "EF" || name == "FG")) segment.flags |= map::Segment::kTunnel;
   };
   return options;
 }
@@ -36,7 +41,9 @@ test::TownOptions Road::options() const {
 }
 
 Street::Street(const Road& road, const Layout& layout)
-    : Scene(kDrawing, options_of(road, layout)), road_(road), block_m_(layout.block_m) {}
+    : Scene(layout.has_tunnel ? kDrawingWithTunnel : kDrawing, options_of(road, layout)),
+      road_(road),
+      block_m_(layout.block_m) {}
 
 Speeds Street::free_flow() const {
   return [m_s = road_.m_s()](double, double) { return m_s; };

@@ -32,6 +32,8 @@ struct Layout {
   double block_m = 200;
   // Whether the sixth ends at traffic lights.
   bool has_lights = false;
+  // Whether the map has the fifth and sixth in a tunnel, with no side street between them.
+  bool has_tunnel = false;
 };
 
 class Street : public Scene {

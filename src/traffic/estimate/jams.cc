@@ -26,7 +26,8 @@ Jams::Jams(const map::Map& map, RegionId region)
       segments_(map.region(region).segments),
       corridors_(map, region),
       spells_(map, region, corridors_),
-      survey_(map, region, corridors_, spells_) {}
+      survey_(map, region, corridors_, spells_),
+      tunnels_(map, region, corridors_, spells_) {}
 
 void Jams::restore(const Estimate& estimate) {
   for (uint32_t index = 0; index < estimate.evidence.size(); ++index) {
@@ -79,12 +80,23 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
     };
     if (bounds.is_proven() || std::ranges::any_of(cells, is_slow)) add_delays(cells, bounds, jammed);
   }
+  add_blocked_tunnels(jammed);
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed);
   last_ = jammed;
   std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();
   return jammed;
+}
+
+void Jams::add_blocked_tunnels(std::vector<Jammed>& jammed) {
+  for (const auto [index, delay_s] : tunnels_.review()) {
+    auto jam = std::ranges::find(jammed, index, &Jammed::index);
+    if (jam == jammed.end()) jam = jammed.insert(jam, {index});
+    jam->delay_s = std::max(jam->delay_s, delay_s);
+    const float pace = 1 + delay_s * free_m_s(index) / std::max(corridors_[index].length_m, 0.1F);
+    jam->worst_pace = std::max(jam->worst_pace, pace);
+  }
 }
 
 // One estimate's doubt must not make a lasting jam flicker. So its delay fades, unless somebody has just got through.

@@ -5,6 +5,7 @@
 
 #include "traffic/estimate/bounds.h"
 #include "traffic/estimate/survey.h"
+#include "traffic/estimate/tunnels.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
@@ -37,7 +38,10 @@ class Jams {
   Jams(const map::Map& map, RegionId region);
 
   // Takes observations on any segments, and keeps the region's.
-  void add(const Observations& observations) { spells_.add(observations); }
+  void add(const Observations& observations) {
+    spells_.add(observations);
+    tunnels_.add(observations);
+  }
   // Whether its driver is taken to queue on a ramp beside that road.
   bool is_on_ramp(const Passage& passage) const { return spells_.is_on_ramp(passage); }
   void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }
@@ -49,6 +53,7 @@ class Jams {
   std::vector<Jammed> find(const Places& places, Memory& memory);
 
  private:
+  void add_blocked_tunnels(std::vector<Jammed>& jammed);
   void ease_off(std::vector<Jammed>& jammed) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
@@ -60,6 +65,7 @@ class Jams {
   Corridors corridors_;
   Spells spells_;
   Survey survey_;
+  Tunnels tunnels_;
   // What `find` last returned, by index, and when.
   std::vector<Jammed> last_;
   int32_t last_s_ = 0;

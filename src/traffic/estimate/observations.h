@@ -94,6 +94,14 @@ struct Gap {
   bool is_blind = false;
 };
 
+// A driver who was under way has not been heard for minutes.
+struct Vanished {
+  map::Position position;
+  uint32_t driver = 0;
+  // Of its last fix.
+  float age_s = 0;
+};
+
 // A driver who was going slowly has speeded up.
 struct Getaway {
   uint32_t driver = 0;
@@ -123,6 +131,7 @@ struct Observations {
     passages.clear();
     passes.clear();
     held.clear();
+    vanished.clear();
   }
 
   std::vector<Passage> passages;
@@ -130,6 +139,7 @@ struct Observations {
   std::vector<Pass> passes;
   // Of those who have slowed, until they get away. Each driver's are in order.
   std::vector<std::variant<Hold, Pass, Getaway, Gap>> held;
+  std::vector<Vanished> vanished;
 };
 
 // Calls visit(observation, its segment's record) for the observations on `segments`, loading the records ahead.

@@ -61,6 +61,8 @@ class Matcher {
   // Notes where a track that is to be dropped has ended, until the fourth call of `age_partings` from now.
   void part_from(const Track& track);
   void age_partings();
+  // Reports a track that is to be dropped, if its car was under way.
+  void report_vanished(const Track& track, int64_t now_unix_ms);
 
   // The caller takes from it what it has used.
   Output& output() { return output_; }

@@ -139,7 +139,7 @@ void Shard::prefetch_for(size_t job) const {
   }
 }
 
-void Shard::drop_silent_tracks() {
+void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   // Cars that stop while the whole feed is away must not pass for parked ones when it is back.
   if (std::ranges::count(was_heard_, true) != 0) matcher_.age_partings();
   size_t kept = 0;
@@ -147,6 +147,7 @@ void Shard::drop_silent_tracks() {
     if (was_heard_[track]) {
       std::swap(tracks_[kept++], tracks_[track]);
     } else {
+      matcher_.report_vanished(tracks_[track], now_unix_ms);
       matcher_.part_from(tracks_[track]);
     }
   }

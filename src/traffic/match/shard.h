@@ -28,7 +28,7 @@ class Shard {
   const Queued& queued(size_t number) const { return queue_[number]; }
   void clear_queue() { queue_.clear(); }
   // Drops the tracks that have had no fix since the last call.
-  void drop_silent_tracks();
+  void drop_silent_tracks(int64_t now_unix_ms);
 
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }

@@ -1,0 +1,100 @@
+#include "traffic/estimate/tunnels.h"
+
+#include <algorithm>
+
+#include "traffic/arithmetic.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// A car's last fix may lie this much driving before the mouth.
+constexpr float kApproachS = 15;
+// A car is overdue at this pace, and counts until it has been silent for this long.
+constexpr float kOverduePace = 3;
+constexpr int32_t kAwaitedS = 600;
+// A tunnel is blocked once so many are overdue. They must have entered over a longer time than it takes to approach and
+// cross it, by this much, as all who are in it when their feed fails fall silent together.
+constexpr ptrdiff_t kOverdueCars = 3;
+constexpr float kSpreadS = 20;
+// Its fading count of passers must show that cars do come out of it.
+constexpr float kLeastPassers = 0.001F;
+
+}  // namespace
+
+Tunnels::Tunnels(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells)
+    : map_(map), segments_(map.region(region).segments), corridors_(corridors), spells_(spells) {}
+
+bool Tunnels::is_tunnel(uint32_t index) const {
+  return index != Corridors::kEnd && map_.segment(segments_[index]).has(map::Segment::kTunnel);
+}
+
+float Tunnels::free_flow_s(uint32_t index) const {
+  return corridors_[index].length_m / metres_per_second(map_.segment(segments_[index]).free_flow);
+}
+
+uint32_t Tunnels::tunnel_at(map::Position position) const {
+  if (!segments_.contains(position.segment)) return Corridors::kEnd;
+  uint32_t index = segments_.index_of(position.segment);
+  // A ring has been cut, so both walks end.
+  float ahead_s = -free_flow_s(index) * static_cast<float>(position.offset) / map::Position::kEnd;
+  for (; !is_tunnel(index); index = corridors_[index].next[Corridors::kAhead]) {
+    if (index == Corridors::kEnd) return index;
+    ahead_s += free_flow_s(index);
+    if (ahead_s > kApproachS) return Corridors::kEnd;
+  }
+  while (is_tunnel(corridors_[index].next[Corridors::kBehind])) index = corridors_[index].next[Corridors::kBehind];
+  return index;
+}
+
+std::vector<uint32_t> Tunnels::way_through(uint32_t first) const {
+  std::vector<uint32_t> way;
+  for (uint32_t index = first; is_tunnel(index);) {
+    way.push_back(index);
+    const uint32_t next = corridors_[index].next[Corridors::kAhead];
+    if (next == Corridors::kEnd || (is_tunnel(next) && corridors_[index].side_roads != 0)) return {};
+    index = next;
+  }
+  return way;
+}
+
+void Tunnels::add(const Observations& observations) {
+  for (const Vanished& car : observations.vanished) {
+    if (const uint32_t first = tunnel_at(car.position); first != Corridors::kEnd)
+      inside_[first].push_back({car.driver, spells_.now() - static_cast<int32_t>(car.age_s)});
+  }
+  if (inside_.empty()) return;
+  for (const auto& report : observations.held) {
+    const Gap* const gap = std::get_if<Gap>(&report);
+    const auto found = gap != nullptr ? inside_.find(tunnel_at(gap->from)) : inside_.end();
+    if (found == inside_.end()) continue;
+    // One that has come out leaves nobody ahead of it.
+    const int32_t heard = spells_.now() - static_cast<int32_t>(gap->age_s + gap->seconds);
+    std::erase_if(found->second, [&](const Car& car) { return car.driver == gap->driver || car.heard < heard; });
+  }
+}
+
+std::vector<Tunnels::Delay> Tunnels::review() {
+  const int32_t now = spells_.now();
+  std::vector<Delay> delays;
+  for (auto& [first, cars] : inside_) {
+    const Gate gate = spells_.gate(first);
+    const int32_t oldest = now + std::max(gate.passers[0].entered, -kAwaitedS);
+    std::erase_if(cars, [oldest](const Car& car) { return car.heard < oldest; });
+    const std::vector<uint32_t> way = way_through(first);
+    if (way.empty() || gate.earlier < kLeastPassers) continue;
+
+    float free_s = 0;
+    for (const uint32_t index : way) free_s += free_flow_s(index);
+    std::vector<float> silent_s;
+    for (const Car& car : cars) silent_s.push_back(static_cast<float>(now - car.heard));
+    std::erase_if(silent_s, [free_s](float seconds) { return seconds < kOverduePace * free_s; });
+    if (std::ssize(silent_s) < kOverdueCars) continue;
+    const auto [least_s, most_s] = std::ranges::minmax(silent_s);
+    if (most_s - least_s < kApproachS + free_s + kSpreadS) continue;
+    for (const uint32_t index : way) delays.push_back({index, (most_s / free_s - 1) * free_flow_s(index)});
+  }
+  std::erase_if(inside_, [](const auto& tunnel) { return tunnel.second.empty(); });
+  return delays;
+}
+
+}  // namespace kestrel::traffic

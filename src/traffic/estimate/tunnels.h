@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "traffic/estimate/corridors.h"
+#include "traffic/estimate/spells.h"
+
+namespace kestrel::traffic {
+
+// The cars that have driven into a mapped tunnel and have not come out. They send no fixes, so only their being overdue
+// can show that it is blocked. Borrows its arguments.
+class Tunnels {
+ public:
+  struct Delay {
+    // Counted from the region's first segment.
+    uint32_t index = 0;
+    float seconds = 0;
+  };
+
+  Tunnels(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells);
+
+  // Takes observations on any segments, and keeps the region's.
+  void add(const Observations& observations);
+  // Drops the cars that others have since got past. Returns what the rest have lost so far, on each blocked segment.
+  std::vector<Delay> review();
+
+ private:
+  struct Car {
+    uint32_t driver = 0;
+    // When it was last heard, on the clock of `spells_`.
+    int32_t heard = 0;
+  };
+
+  bool is_tunnel(uint32_t index) const;
+  float free_flow_s(uint32_t index) const;
+  // The first segment of the tunnel that a car is in or about to enter, or Corridors::kEnd.
+  uint32_t tunnel_at(map::Position position) const;
+  // Its segments. Empty if a car may leave it unheard: by a turn underground, or into another region.
+  std::vector<uint32_t> way_through(uint32_t first) const;
+
+  const map::Map& map_;
+  IdRange<SegmentId> segments_;
+  const Corridors& corridors_;
+  const Spells& spells_;
+  // By the tunnel's first segment.
+  std::map<uint32_t, std::vector<Car>> inside_;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,70 @@
+// Cars send no fixes in a tunnel that the map has, from 800 to 1,200 m.
+#include <gtest/gtest.h>
+
+#include "traffic/street.h"
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr double kForEverS = 1e9;
+
+class Tunnel : public Street {
+ public:
+  explicit Tunnel(const Road& road) : Street(road, {.has_tunnel = true}), m_s_(road.m_s()) {}
+
+  // The car is heard again as it comes out, unless its feed has failed by then.
+  void drive_through(const Speeds& speeds, double start_s, double fails_s = kForEverS) {
+    const double enters_s = start_s + 800 / m_s_;
+    const double leaves_s = start_s + 1200 / m_s_ + true_delay_s(speeds, start_s);
+    drive(speeds, start_s, {.sent = [=](double second) {
+            return (second < enters_s || second > leaves_s) && second < fails_s ? std::optional{second} : std::nullopt;
+          }});
+  }
+  // The driver switches off at its mouth.
+  void vanish(double start_s) { drive_through(free_flow(), start_s, start_s + 800 / m_s_); }
+
+ private:
+  double m_s_;
+};
+
+TEST(Tunnels, OneThatIsBlockedShowsUntilCarsGetThrough) {
+  for (const Road& road : {kMotorway, kMain}) {
+    for (const int gap_s : {6, 15, 60}) {
+      SCOPED_TRACE(testing::Message() << road << ", a car every " << gap_s << " s");
+      Tunnel tunnel{road};
+      const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300, 1500);
+      for (int start_s = 0; start_s < 1900; start_s += gap_s) tunnel.drive_through(speeds, start_s);
+      EXPECT_LT(tunnel.delays(5, 300).most_s, 30);
+      EXPECT_GT(tunnel.delays(610, 1500).least_s, 200);
+      EXPECT_LT(tunnel.delays(1740, 1900).most_s, 30);
+    }
+  }
+}
+
+TEST(Tunnels, AFeedThatFailsBlocksNone) {
+  for (const int fails_s : {300, 350, 400}) {
+    Tunnel tunnel{kMain};
+    for (int start_s = 0; start_s < 900; start_s += 4) tunnel.drive_through(tunnel.free_flow(), start_s, fails_s);
+    tunnel.halt(100, 100);
+    EXPECT_LT(tunnel.delays(5, 1200).most_s, 30) << fails_s;
+  }
+}
+
+TEST(Tunnels, NorDoDriversWhoSwitchOffWhileOthersGetThrough) {
+  for (const int passer_gap_s : {30, 100}) {
+    Tunnel tunnel{kMain};
+    for (int start_s = 0; start_s < 1200; start_s += 20) tunnel.vanish(start_s + 5);
+    for (int start_s = 0; start_s < 1200; start_s += passer_gap_s) tunnel.drive_through(tunnel.free_flow(), start_s);
+    EXPECT_LT(tunnel.delays(5, 1200).most_s, 30) << passer_gap_s;
+  }
+}
+
+// As where it leads to a car park that the map lacks.
+TEST(Tunnels, NorIsOneBlockedThatNobodyEverLeft) {
+  Tunnel tunnel{kMain};
+  for (int start_s = 0; start_s < 1200; start_s += 20) tunnel.vanish(start_s);
+  EXPECT_LT(tunnel.delays(5, 1200).most_s, 30);
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
