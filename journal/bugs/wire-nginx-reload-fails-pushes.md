@@ -10,7 +10,12 @@ With the earlier settings nothing failed.
 
 **Fix.** Without `keepalive` in `push_tries` and `grpc_push_tries`, nothing failed in 30 reloads.
 
-**Test.** `test_a_reload_of_nginx_fails_no_push` in `tests/end_to_end/balancer_refusals_test.py`. It is a race, and
-showed in 4 of 4 runs without the fix.
+A second tester (a model) still saw about one gRPC push in 10,000 get `INTERNAL`, as the inner pass closed under its reply. gRPC pushes now take no
+second pass: only a repeated one has its status replaced, in a trailer. On crowded cores, in 240 reloads under 800 pushes a second, 1,192 got `INTERNAL`
+before and none after.
 
-**Cost.** nginx opens a local connection for each push, which was not measured under load.
+**Test.** `test_a_reload_of_nginx_fails_no_push` in `tests/end_to_end/balancer_refusals_test.py`. It is a race, and
+showed in 4 of 4 runs without the fix. For gRPC the race is too rare, so `test_nginx_takes_a_grpc_push_straight_to_its_node` tests for its cause.
+
+**Cost.** nginx opens a local connection for each HTTP push, which was not measured under load. A repeated gRPC push may meet the
+same node again.

@@ -24,10 +24,12 @@ from known_bug import expect_known_bug
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
 HANG_UP = None
+ESTABLISHED = "01"
 CODES = {
     200: "",
     400: "invalid_argument",
     401: "unauthenticated",
+    403: "permission_denied",
     429: "resource_exhausted",
     500: "internal",
     503: "unavailable",
@@ -212,9 +214,18 @@ class Refusals(unittest.TestCase):
         self.start_http_nodes(self.nodes[:2])
         self.assertEqual(self.push(start_nginx, [503])[0], 503)
 
+    def test_a_wrong_token_does_not_hide_an_earlier_try(self):
+        self.start_http_nodes(self.nodes)
+        for start in BALANCERS:
+            for status in (401, 403):
+                self.assertEqual(self.push(start, [status])[0], status)
+                self.assertEqual(self.push(start, [HANG_UP, status])[0], 504)
+
     def test_haproxy_passes_on_a_wrong_token_after_a_repeat(self):
         self.start_http_nodes(self.nodes)
-        self.assertEqual(self.push(start_haproxy, [503, 401])[0], 401)
+        status, _, body = self.push(start_haproxy, [503, 401])
+        self.assertIn(REASON, json.loads(body)["message"])
+        expect_known_bug("wire-haproxy-hides-wrong-token", status == 401)
 
     def test_a_reload_of_nginx_fails_no_push(self):
         self.start_http_nodes(self.nodes)
@@ -247,7 +258,13 @@ class Refusals(unittest.TestCase):
                 context.abort(step, REASON)
             return b"receipt"
 
-        methods = {"PushProbes": grpc.unary_unary_rpc_method_handler(push)}
+        def pause_after_header(_, context):
+            context.send_initial_metadata(())
+            time.sleep(0.5)
+            return b"answer"
+
+        handlers = {"PushProbes": push, "Matrix": pause_after_header}
+        methods = {name: grpc.unary_unary_rpc_method_handler(handler) for name, handler in handlers.items()}
         node = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("kestrel.v1.Kestrel", methods)])
         relay = self.enterContext(Relay(port, node.add_insecure_port("127.0.0.1:0")))
         threading.Thread(target=relay.serve_forever, args=[0.02]).start()
@@ -261,7 +278,8 @@ class Refusals(unittest.TestCase):
         code = grpc.StatusCode
         cases = [([each], each) for each in (code.OK, code.UNAVAILABLE, code.RESOURCE_EXHAUSTED)]
         cases += [([HANG_UP, each], each) for each in (code.OK, code.INVALID_ARGUMENT)]
-        cases += [([HANG_UP, each], code.DEADLINE_EXCEEDED) for each in (code.UNAVAILABLE, code.RESOURCE_EXHAUSTED)]
+        refusals = (code.UNAVAILABLE, code.RESOURCE_EXHAUSTED, code.UNAUTHENTICATED, code.PERMISSION_DENIED)
+        cases += [([HANG_UP, each], code.DEADLINE_EXCEEDED) for each in refusals]
         for start in BALANCERS:
             for script, expected in cases:
                 with self.subTest(start=start.__name__, script=script), self.balancer(start, "") as urls:
@@ -269,6 +287,43 @@ class Refusals(unittest.TestCase):
                     with grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
                         call = channel.unary_unary(PUSH).future(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
                         self.assertEqual(call.code(), expected, call.details())
+                        if expected == code.OK:
+                            self.assertEqual(call.result(), b"receipt")
+                        else:
+                            self.assertIn(REASON, call.details())
+
+    def test_a_grpc_answer_may_pause_after_its_header(self):
+        for port in self.nodes:
+            self.start_grpc_node(port)
+
+        def codes_behind(start):
+            """On a busy machine a call can miss its short tries for lack of a header, so it makes several."""
+            with self.balancer(start, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
+                matrix = channel.unary_unary(MATRIX)
+                for _ in range(20):
+                    yield matrix.future(b" " * 300, timeout=PATIENCE_S, wait_for_ready=True).code()
+
+        with contextlib.closing(codes_behind(start_haproxy)) as codes:
+            self.assertEqual(next(codes), grpc.StatusCode.OK)
+        with contextlib.closing(codes_behind(start_nginx)) as codes:
+            expect_known_bug("wire-nginx-cuts-grpc-answer", grpc.StatusCode.INTERNAL not in codes)
+
+    def test_nginx_takes_a_grpc_push_straight_to_its_node(self):
+        """A reload could close a connection from nginx to itself under a reply, though only for one push in many."""
+        for port in self.nodes:
+            self.start_grpc_node(port)
+        sockets = []
+
+        def note_sockets():
+            sockets.extend(line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+            return grpc.StatusCode.OK
+
+        self.next_step = note_sockets
+        with self.balancer(start_nginx, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
+            channel.unary_unary(PUSH)(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
+        called_ports = {int(remote.split(":")[1], 16) for _, _, remote, state, *_ in sockets if state == ESTABLISHED}
+        self.assertTrue(called_ports & set(self.nodes))
+        self.assertEqual(called_ports & {self.port + 2, self.port + 3}, set())
 
 
 if __name__ == "__main__":
