@@ -31,6 +31,8 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
   }
   lasting_.insert(lasting_.end(), estimate.lasting.begin(), estimate.lasting.end());
   ended_.insert(ended_.end(), estimate.ended.begin(), estimate.ended.end());
+  drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
+  heard_.insert(heard_.end(), estimate.heard.begin(), estimate.heard.end());
   for (const Spell& spell : estimate.spells) carry(spell, segments);
 }
 
@@ -99,6 +101,8 @@ Estimate CarryOver::estimate() const {
   Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_,
                     std::vector<map::Wait>(known_.size()), lasting_};
   estimate.ended = ended_;
+  estimate.drivers = drivers_;
+  estimate.heard = heard_;
   for (const SegmentId id : segments_) {
     const Known& known = known_[segments_.index_of(to_.original_of(id))];
     const map::Speed free_flow = to_.segment(id).free_flow;

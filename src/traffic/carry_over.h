@@ -53,6 +53,8 @@ class CarryOver {
   std::vector<LastingPace> lasting_;
   std::vector<Spell> spells_;
   std::vector<EndedSpell> ended_;
+  std::vector<KnownDriver> drivers_;
+  std::vector<HeardTimes::Slots> heard_;
 };
 
 }  // namespace kestrel::traffic

@@ -14,19 +14,33 @@ namespace kestrel::traffic {
 // of which the feed says nothing, because its fixes were lost or the clock that stamps them jumped.
 class HeardTimes {
  public:
-  void add(std::span<const Fix> fixes);
+  // The times of one square, or with no square those of the whole region, in ascending slots of 10 s.
+  struct Slots {
+    bool operator==(const Slots&) const = default;
+
+    Square square;
+    std::vector<int32_t> slots;
+  };
+
+  // A phone that stands shows only that the region has a feed, and not that a passer would have been heard.
+  void add(const Fix& fix, bool is_under_way);
   // Drops the times that are too old to raise a jam.
   void trim(int64_t now_unix_ms);
 
-  // Whether hardly anybody was heard at either end of a way during that time, though that is unusual there, or the
-  // whole region fell silent too.
-  bool was_silent(Coordinate from, Coordinate to, int64_t since_unix_ms, int64_t until_unix_ms) const;
+  // Whether hardly anybody was heard at either end of a way during that time, and no tunnel explains that. One
+  // may if it is often quiet there, and the rest of the region was heard.
+  bool was_silent(Coordinate from, Coordinate to, int64_t since_unix_ms, int64_t until_unix_ms,
+                  bool may_be_tunnel) const;
+
+  std::vector<Slots> memory() const;
+  void restore(std::span<const Slots> memory);
 
  private:
-  bool has(Square square, int32_t slot) const;
+  boost::container::flat_set<int32_t> slots_near(Coordinate from, Coordinate to) const;
 
   std::map<Square, boost::container::flat_set<int32_t>> slots_;
   boost::container::flat_set<int32_t> anywhere_;
+  int32_t latest_ = 0;
   // The latest additions, by the low bits of row, column and slot.
   std::vector<std::pair<Square, int32_t>> recent_ = decltype(recent_)(32 * 32 * 2);
 };

@@ -24,6 +24,8 @@ enum class Worth : uint8_t {
   kFirst,
   // Its driver's fixes keep coming too far apart to follow. They show jams, but no ordinary speeds.
   kSparse,
+  // It follows on from the fix before, but its car is parked or has long stood.
+  kStill,
   kFollowed,
 };
 

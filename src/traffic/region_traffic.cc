@@ -12,7 +12,6 @@
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/held_jams.h"
 #include "traffic/estimate/jams.h"
-#include "traffic/heard_times.h"
 #include "traffic/match/shard.h"
 
 namespace kestrel::traffic {
@@ -66,6 +65,8 @@ class RegionTraffic::Parts {
     flow_.restore(estimate);
     jams_.restore(estimate);
     held_jams_.restore(estimate);
+    heard_.restore(estimate.heard);
+    for (const KnownDriver& known : estimate.drivers) shards_[shard_of(known.driver)].restore(known);
     return {};
   }
 
@@ -76,7 +77,6 @@ class RegionTraffic::Parts {
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
-    heard_.add(fixes);
     for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
   }
 
@@ -114,6 +114,8 @@ class RegionTraffic::Parts {
     estimate.spells = std::move(memory.spells);
     estimate.gates = std::move(memory.gates);
     estimate.ended = std::move(memory.ended);
+    estimate.heard = heard_.memory();
+    for (const Shard& shard : shards_) shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
     for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
     held_jams_.apply(places_, estimate);
     held_jams_.remember(estimate);
@@ -134,12 +136,16 @@ class RegionTraffic::Parts {
   }
 
  private:
-  uint8_t shard_of(DriverHash driver) const { return (mix64(driver) >> 32) * shards_.size() >> 32; }
+  // By the low bits, which a driver's spare tracks share.
+  uint8_t shard_of(DriverHash driver) const {
+    return (mix64(static_cast<uint32_t>(driver)) >> 32) * shards_.size() >> 32;
+  }
 
   void hear_arrivals() {
     std::array<size_t, kMaxShards> taken{};
     for (const uint8_t shard : arrivals_) {
       const Shard::Queued& one = shards_[shard].queued(taken[shard]++);
+      heard_.add(one.fix, one.worth == Worth::kFollowed || one.worth == Worth::kSparse);
       if (one.use == Use::kEvidence) places_.add(one.fix, one.received_unix_ms, one.worth);
     }
     arrivals_.clear();
@@ -171,9 +177,9 @@ class RegionTraffic::Parts {
 
   void mark_if_blind(Gap& gap) const {
     const int64_t since_unix_ms = gap.until_unix_ms - std::llround(gap.seconds * 1000);
-    gap.is_blind |=
-        !gap.is_usual && heard_.was_silent(map::pose_at(map_, gap.from).place, map::pose_at(map_, gap.to).place,
-                                           since_unix_ms, gap.until_unix_ms);
+    const Coordinate to = map::pose_at(map_, gap.to).place;
+    const Coordinate from = gap.from.segment.valid() ? map::pose_at(map_, gap.from).place : to;
+    gap.is_blind |= !gap.is_usual && heard_.was_silent(from, to, since_unix_ms, gap.until_unix_ms, !gap.stood);
   }
 
   void collect(Matcher::Output& output) {

@@ -17,6 +17,8 @@
 #include "base/error.h"
 #include "map/map.h"
 #include "traffic/fix.h"
+#include "traffic/heard_times.h"
+#include "traffic/known_driver.h"
 #include "traffic/lasting_pace.h"
 #include "traffic/places.h"
 #include "traffic/spell.h"
@@ -53,6 +55,9 @@ struct Estimate {
   // Of the segments in and around queues.
   std::vector<SavedGate> gates;
   std::vector<EndedSpell> ended;
+  // Who has been heard lately, and apart from that, in which squares anybody was.
+  std::vector<KnownDriver> drivers;
+  std::vector<HeardTimes::Slots> heard;
 };
 
 // Totals since construction.

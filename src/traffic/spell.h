@@ -87,6 +87,8 @@ struct Spell {
   bool got_away = false;
   // Whether it was last heard further from the road than GPS error explains, as in a car park, or likely on a ramp.
   bool is_off_road = false;
+  // Whether part of it was a way on which its car could not be heard.
+  bool crossed_gap = false;
   // The last is where the driver was last slow.
   boost::container::small_vector<Mark, 3> marks;
 };

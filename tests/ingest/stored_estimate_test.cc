@@ -47,7 +47,7 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .drove_in = true,
                        .is_pulling_away = true,
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
-                      {.driver = 2, .is_off_road = true},
+                      {.driver = 2, .is_off_road = true, .crossed_gap = true},
                       {.driver = 3, .got_away = true, .marks = {{.index = 1}}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().spells, estimate_.spells);
 }
@@ -55,6 +55,21 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
 TEST_F(StoredEstimateTest, KeepsTheSpellsThatHaveEnded) {
   estimate_.ended = {{4'000'000'000, -500, -200}, {7, -90, -1}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().ended, estimate_.ended);
+}
+
+TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
+  estimate_.drivers = {{3, {kMadeMs - 400, 0, kMadeMs - 9000}, 0, true, false},
+                       {4, {kMadeMs + 3'600'000}, 4, false, true},
+                       {(uint64_t{1} << 40) - 1, {kMadeMs - 2000, kMadeMs - 90'000, kMadeMs - 2000}, 1, true, true}};
+  estimate_.heard = {{Square{}, {180'000'000, 180'000'001}}, {Square::at(town_.place('A')), {179'999'990}}};
+  const traffic::Estimate opened = open(encode_evidence(estimate_)).value();
+  EXPECT_EQ(opened.drivers, estimate_.drivers);
+  EXPECT_EQ(opened.heard, estimate_.heard);
+
+  pb::Evidence damaged;
+  ASSERT_TRUE(damaged.ParseFromString(encode_evidence(estimate_).substr(4)));
+  damaged.mutable_drivers()->mutable_gap_ended()->RemoveLast();
+  EXPECT_EQ(open("KEV4" + damaged.SerializeAsString()).error().code, Code::kDataLoss);
 }
 
 TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
@@ -78,6 +93,9 @@ TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
   }
   pb::Evidence third;
   ASSERT_TRUE(third.ParseFromString(encode_evidence(estimate_).substr(4)));
+  third.clear_drivers();
+  third.clear_heard();
+  EXPECT_EQ(open("KEV4" + third.SerializeAsString()).value().spells, estimate_.spells) << "as 0.6.0 wrote it";
   third.clear_ended();
   third.mutable_spells()->clear_first_received();
   third.mutable_spells()->clear_received();

@@ -108,7 +108,7 @@ TEST(BrokenFeed, CarsThatStopInTownDuringALongGapAreAStandstill) {
     return street.delays(1310, 1500).least_s;
   };
   EXPECT_GT(least_delay_s(false), 700);
-  test::expect_known_bug("traffic-standstill-lost-after-outage", least_delay_s(true) > 700);
+  EXPECT_GT(least_delay_s(true), 700);
 }
 
 TEST(BrokenFeed, PhonesThatComeOnInTheMorningAreStillParked) {
@@ -327,7 +327,7 @@ TEST(BrokenFeed, OrdinaryTrafficThatIsSentAgainToANewOwnerChangesNothing) {
     return std::pair{street.delay_s(), street.estimate().evidence};
   };
   EXPECT_NEAR(outcome(true).first, outcome(false).first, 20);
-  test::expect_known_bug("traffic-repeated-batch-revives-jam", outcome(true) == outcome(false));
+  EXPECT_EQ(outcome(true), outcome(false));
 }
 
 TEST(BrokenFeed, ClocksThatAreBehindHideNoStandstill) {
@@ -409,7 +409,46 @@ TEST(BrokenFeed, AQueueInATunnelOutlastsANewOwner) {
     return street.delays(705, 1200).least_s;
   };
   EXPECT_GT(least_delay_s(false), 140);
-  test::expect_known_bug("traffic-new-owner-changes-verdicts", least_delay_s(true) > 140);
+  EXPECT_GT(least_delay_s(true), 140);
+}
+
+TEST(BrokenFeed, AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner) {
+  const auto delay_s = [](bool changes_owner) {
+    Street street{kMain};
+    const Speeds speeds = street.queue(900, 300, 1);
+    for (int start_s = 0; start_s < 600; start_s += 15) drive_through_tunnel(street, speeds, start_s);
+    street.run_until(250);
+    if (changes_owner) street.take_over();
+    return street.delays(450, 450).least_s;
+  };
+  EXPECT_GT(delay_s(false), 140);
+  test::expect_known_bug("traffic-new-owner-changes-verdicts", delay_s(true) > 140);
+}
+
+TEST(BrokenFeed, CarsAtAKerbAreNoJamAfterAGapInOneSendersFeed) {
+  enum Past : uint8_t { kSteady, kYoung, kFlapping };
+  for (const Past past : {kSteady, kYoung, kFlapping}) {
+    for (const bool drive_on : {false, true}) {
+      for (const bool is_parked_here : {false, true}) {
+        Street street{kMain};
+        const Car car{.sent = [past](double second) {
+          const bool is_lost = (second > 600 && second < 720) || (past == kYoung && second < 400) ||
+                               (past == kFlapping && second > 350 && second < 480);
+          return is_lost ? std::nullopt : std::optional{second};
+        }};
+        for (int place = 0; place < 6; ++place) {
+          const Speeds stop = street.queue(1100 - 8 * place, 49, 0.0, 0, drive_on ? 700 : 1e9);
+          street.drive(stop, 505 + 2 * place, car);
+        }
+        street.drive_every(45, street.free_flow(), 0, 1000, car);
+        if (is_parked_here) street.add({"FG", 0, {{0, 1000}}});
+        for (int second = 0; second < 1000; second += 4)
+          street.upload({1, Scene::kStartUnixMs + second * 1000, Coordinate::from_degrees(20, 20)}, second);
+        EXPECT_LT(street.delays(580, 950).most_s, 30)
+            << "past " << +past << ", driving on " << drive_on << ", a parked phone " << is_parked_here;
+      }
+    }
+  }
 }
 
 TEST(BrokenFeed, CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack) {
@@ -424,7 +463,7 @@ TEST(BrokenFeed, CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack) {
     return street.delays(445, 800).most_s;
   };
   EXPECT_LT(most_delay_s(false), 30);
-  test::expect_known_bug("traffic-new-owner-changes-verdicts", most_delay_s(true) < 30);
+  EXPECT_LT(most_delay_s(true), 30);
 }
 
 TEST(BrokenFeed, ABlockedTunnelShows) {

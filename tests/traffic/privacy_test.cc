@@ -2,7 +2,7 @@
 
 #include "support/known_bug.h"
 #include "support/town.h"
-#include "traffic/region_traffic.h"
+#include "traffic/street.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -25,6 +25,42 @@ TEST(Privacy, AnEstimateNamesNoDriverWhoHasBeenSilentForAMinute) {
   ASSERT_TRUE(names_a_driver());
   traffic.advance(now_ms + 65'000);
   test::expect_known_bug("traffic-seals-keep-positions", !names_a_driver());
+}
+
+TEST(Privacy, ASealDoesNotTellWhereADriverWasWhoWasNotHeldUp) {
+  const auto drivers = [](const std::string& route) {
+    Street street{kMain};
+    street.add({.route = route, .phases = {{15, 50}}, .driver = 17});
+    street.run_until(130);
+    Estimate named = street.estimate();
+    EXPECT_EQ(named.drivers.size(), 1);
+    EXPECT_TRUE(named.spells.empty() && named.gates.empty() && named.ended.empty());
+    return named.drivers;
+  };
+  EXPECT_EQ(drivers("ABCDEF"), drivers("KJIHGF"));
+}
+
+// Why no seal can keep that promise for those who were. Two pasts differ only in which drivers stood in which of two
+// jams. The same fixes after a power cut must end one jam or the other, so what is stored tells who stood where.
+TEST(Privacy, TheRightVerdictDependsOnWhereSilentDriversStood) {
+  for (const bool are_swapped : {false, true}) {
+    Street street{kMain};
+    for (int place = 0; place < 4; ++place) {
+      for (const bool is_east : {false, true}) {
+        const auto driver = static_cast<DriverHash>(10 + 2 * place + (is_east != are_swapped));
+        street.drive(street.queue((is_east ? 1700 : 500) - 8 * place, 99, 0.0), 3 * place, {.driver = driver}, 300);
+      }
+      street.add({.route = "OEDCBA",
+                  .start_s = 390. + place,
+                  .phases = {{15}},
+                  .driver = static_cast<DriverHash>(10 + 2 * place)});
+    }
+    street.run_until(385);
+    street.take_over();
+    street.run_until(540);
+    EXPECT_EQ(street.kmh("CD") > 30, !are_swapped) << street.kmh("CD");
+    EXPECT_EQ(street.kmh("IJ") > 30, are_swapped) << street.kmh("IJ");
+  }
 }
 
 }  // namespace

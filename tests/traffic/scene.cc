@@ -94,13 +94,14 @@ void Scene::run_until(int second) {
     traffic_.advance(kStartUnixMs + second_ * 1000);
     if (second_ % 5 != 0) continue;
     estimate_ = traffic_.estimate();
-    for (size_t i = 0; i < lowest_kmh_.size(); ++i) lowest_kmh_[i] = std::min(lowest_kmh_[i], kmh(SegmentId{i}));
+    for (size_t i = 0; i < lowest_kmh_.size(); ++i)
+      lowest_kmh_[i] = std::min(lowest_kmh_[i], kmh(SegmentId{i}, estimate_));
   }
 }
 
-double Scene::kmh(SegmentId id) const {
-  const double moving_kmh = estimate_.speeds[id.value].kmh();
-  const double wait_s = estimate_.waits[id.value].seconds;
+double Scene::kmh(SegmentId id, const Estimate& estimate) const {
+  const double moving_kmh = estimate.speeds[id.value].kmh();
+  const double wait_s = estimate.waits[id.value].seconds;
   return wait_s == 0 ? moving_kmh : 1 / (1 / moving_kmh + wait_s / 3600 / (town_.map().segment(id).length_cm / 1e5));
 }
 

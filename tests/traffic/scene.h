@@ -59,7 +59,8 @@ class Scene {
   void take_over();
 
   // Over the whole segment, with the wait at its end.
-  double kmh(std::string_view segment) const { return kmh(town_.segment(segment)); }
+  double kmh(std::string_view segment) const { return kmh(segment, estimate_); }
+  double kmh(std::string_view segment, const Estimate& estimate) const { return kmh(town_.segment(segment), estimate); }
   double wait_s(std::string_view segment) const { return estimate_.waits[town_.segment(segment).value].seconds; }
   double moving_kmh(std::string_view segment) const { return estimate_.speeds[town_.segment(segment).value].kmh(); }
   // The lowest speed that any estimate so far gave the segment.
@@ -74,7 +75,7 @@ class Scene {
  private:
   RegionTraffic make_traffic();
   void receive_next_second();
-  double kmh(SegmentId id) const;
+  double kmh(SegmentId id, const Estimate& estimate) const;
   void judge(const Match& match);
 
   test::Town town_;

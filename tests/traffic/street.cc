@@ -106,9 +106,9 @@ double Street::true_delay_s(const Speeds& speeds, double start_s) const {
   return seconds;
 }
 
-double Street::delay_s() const {
+double Street::delay_s(const Estimate& estimate) const {
   double seconds = -10 * block_m_ / road_.m_s();
-  for (size_t block = 0; block < 10; ++block) seconds += block_m_ * 3.6 / kmh(kRoute.substr(block, 2));
+  for (size_t block = 0; block < 10; ++block) seconds += block_m_ * 3.6 / kmh(kRoute.substr(block, 2), estimate);
   return seconds;
 }
 

@@ -64,7 +64,8 @@ class Street : public Scene {
   // What a car that starts at that time loses on the whole road.
   double true_delay_s(const Speeds& speeds, double start_s) const;
   // By the latest estimate.
-  double delay_s() const;
+  double delay_s() const { return delay_s(estimate()); }
+  double delay_s(const Estimate& estimate) const;
   // Runs until the later time, and gives the delays of the estimates from the earlier on.
   Range delays(int from_s, int until_s);
 

@@ -18,7 +18,11 @@ constexpr std::string_view kThirdMagic = "KEV3";
 constexpr std::string_view kSecondMagic = "KEV2";
 constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
-enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8 };
+enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8, kCrossedGap = 16 };
+enum DriverFlag : uint32_t { kHasDriven = 1, kStood = 2, kHasGap = 4, kAgeUnit = 8 };
+constexpr int64_t kMsPerTenth = 100;
+// Fixes that fill an older gap are too late to raise a jam.
+constexpr int64_t kOldestGapMs = 600'000;
 
 void encode(const Spell& spell, pb::Spells& out) {
   out.add_driver(spell.driver);
@@ -29,7 +33,7 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_creeping(std::lround(spell.creeping * kHundredths));
   out.add_moved_up(std::lround(spell.moved_up * kHundredths));
   out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway | spell.is_pulling_away * kIsPullingAway |
-                spell.is_off_road * kIsOffRoad);
+                spell.is_off_road * kIsOffRoad | spell.crossed_gap * kCrossedGap);
   out.add_moved(-spell.moved);
   out.add_first_received(-spell.first_received);
   out.add_received(-spell.received);
@@ -89,7 +93,8 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
                       .is_pulling_away = (in.flags(i) & kIsPullingAway) != 0,
                       .got_away = (in.flags(i) & kGotAway) != 0,
-                      .is_off_road = (in.flags(i) & kIsOffRoad) != 0});
+                      .is_off_road = (in.flags(i) & kIsOffRoad) != 0,
+                      .crossed_gap = (in.flags(i) & kCrossedGap) != 0});
     for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
       spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),
                                      static_cast<uint16_t>(in.mark_to(mark)), -in.mark_since(mark),
@@ -203,6 +208,71 @@ std::vector<traffic::LastingPace> decode(const pb::LastingPaces& in) {
   return all;
 }
 
+void encode(std::vector<traffic::KnownDriver> all, pb::KnownDrivers& out) {
+  if (all.empty()) return;
+  std::ranges::sort(all, {}, &traffic::KnownDriver::driver);
+  // Most drivers were last heard within seconds of the same time. Any one of them may have a wrong clock.
+  std::vector<int64_t> seen_ms;
+  seen_ms.reserve(all.size());
+  for (const traffic::KnownDriver& known : all) seen_ms.push_back(known.times.seen_unix_ms);
+  const auto middle = seen_ms.begin() + std::ssize(seen_ms) / 2;
+  std::ranges::nth_element(seen_ms, middle);
+  out.set_seen_unix_ds(*middle / kMsPerTenth);
+  traffic::DriverHash last = 0;
+  for (const auto& [driver, times, age, has_driven, stood] : all) {
+    const bool has_gap = times.gap_until_unix_ms > times.seen_unix_ms - kOldestGapMs;
+    out.add_driver_steps(driver - std::exchange(last, driver));
+    out.add_flags(has_driven * kHasDriven | stood * kStood | has_gap * kHasGap | age * kAgeUnit);
+    out.add_seen(out.seen_unix_ds() - times.seen_unix_ms / kMsPerTenth);
+    if (!has_gap) continue;
+    out.add_gap_ended((times.seen_unix_ms - times.gap_until_unix_ms) / kMsPerTenth);
+    out.add_gap_lasted(times.gap_from_unix_ms == 0 ? 0
+                                                   : (times.gap_until_unix_ms - times.gap_from_unix_ms) / kMsPerTenth);
+  }
+}
+
+bool is_whole(const pb::KnownDrivers& in) {
+  const auto gaps = std::ranges::count_if(in.flags(), [](uint32_t flags) { return (flags & kHasGap) != 0; });
+  return all_have(in.driver_steps_size(), in.flags(), in.seen()) && all_have(gaps, in.gap_ended(), in.gap_lasted());
+}
+
+std::vector<traffic::KnownDriver> decode(const pb::KnownDrivers& in) {
+  const auto before = [](int64_t unix_ms, uint64_t tenths) {
+    return static_cast<int64_t>(unix_ms - tenths * kMsPerTenth);
+  };
+  const int64_t seen_unix_ms = before(0, -static_cast<uint64_t>(in.seen_unix_ds()));
+  std::vector<traffic::KnownDriver> all;
+  traffic::DriverHash driver = 0;
+  for (int i = 0, gap = 0; i < in.driver_steps_size(); ++i) {
+    const uint32_t flags = in.flags(i);
+    traffic::FixTimes times{before(seen_unix_ms, in.seen(i))};
+    if ((flags & kHasGap) != 0) {
+      times.gap_until_unix_ms = before(times.seen_unix_ms, in.gap_ended(gap));
+      times.gap_from_unix_ms = in.gap_lasted(gap) == 0 ? 0 : before(times.gap_until_unix_ms, in.gap_lasted(gap));
+      ++gap;
+    }
+    all.push_back({driver += in.driver_steps(i), times, static_cast<uint8_t>(flags / kAgeUnit),
+                   (flags & kHasDriven) != 0, (flags & kStood) != 0});
+  }
+  return all;
+}
+
+void encode(const traffic::HeardTimes::Slots& heard, pb::HeardSquare& out) {
+  out.set_square(heard.square.key);
+  int32_t last = 0;
+  for (const int32_t slot : heard.slots) out.add_slot_steps(slot - std::exchange(last, slot));
+}
+
+std::vector<traffic::HeardTimes::Slots> decode(const google::protobuf::RepeatedPtrField<pb::HeardSquare>& in) {
+  std::vector<traffic::HeardTimes::Slots> all;
+  for (const pb::HeardSquare& heard : in) {
+    std::vector<int32_t>& slots = all.emplace_back(Square{heard.square()}).slots;
+    uint32_t slot = 0;
+    for (const int32_t step : heard.slot_steps()) slots.push_back(static_cast<int32_t>(slot += step));
+  }
+  return all;
+}
+
 Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
   pb::Evidence held;
   const bool is_second_format = blob.starts_with(kSecondMagic);
@@ -214,7 +284,8 @@ Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
   const bool is_parsed = held.ParseFromString(blob.substr(kMagic.size()));
   if (is_second_format) upgrade_second_format(*held.mutable_spells());
   if (is_older_format) upgrade_third_format(*held.mutable_spells());
-  if (is_parsed && is_whole(held.ended()) && is_whole(held.spells(), segments) && is_whole(held.gates(), segments))
+  if (is_parsed && is_whole(held.drivers()) && is_whole(held.ended()) && is_whole(held.spells(), segments) &&
+      is_whole(held.gates(), segments))
     return held;
   return error(Code::kDataLoss, "a {} blob is damaged", blob.substr(0, kMagic.size()));
 }
@@ -228,6 +299,8 @@ std::string encode_evidence(const traffic::Estimate& estimate) {
   encode(estimate.lasting, *evidence.mutable_lasting());
   encode(estimate.gates, *evidence.mutable_gates());
   encode(estimate.ended, *evidence.mutable_ended());
+  encode(estimate.drivers, *evidence.mutable_drivers());
+  for (const traffic::HeardTimes::Slots& heard : estimate.heard) encode(heard, *evidence.add_heard());
   return std::string{kMagic} + evidence.SerializeAsString();
 }
 
@@ -240,7 +313,7 @@ Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstim
   if (!evidence) return error_of(evidence);
   return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence),    decode(held->spells()),
                            std::move(speeds->waits),  decode(held->lasting()), decode(held->gates()),
-                           decode(held->ended())};
+                           decode(held->ended()),     decode(held->drivers()), decode(held->heard())};
 }
 
 }  // namespace kestrel::ingest

@@ -75,6 +75,7 @@ struct Hold {
 
 // A driver is heard again after too long a time to follow its way, as after a tunnel.
 struct Gap {
+  // The segment is not valid if another owner last heard the driver.
   map::Position from;
   map::Position to;
   uint32_t driver = 0;
@@ -92,6 +93,8 @@ struct Gap {
   // Whether the sender's clock has jumped, or the whole feed was silent there meanwhile. Then nobody could be heard to
   // get past, and the time may not have passed at all.
   bool is_blind = false;
+  // Whether the car stood at either end, and so was not driving into a tunnel or out of one.
+  bool stood = false;
 };
 
 // A driver who was under way has not been heard for minutes.

@@ -73,7 +73,7 @@ void Queues::list_traces(std::span<const Spell> reviewed) {
 // Takes the traces that lie within the margins, and keeps each driver's heaviest spell.
 Queues::Candidate Queues::candidate_of(std::span<Trace> traces, float from_m, float to_m) const {
   Candidate candidate{{.first = traces.front().mark->index, .from_m = from_m, .to_m = to_m}, to_m, from_m};
-  std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.weight, t.mark}; });
+  std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.weight, t.spell, t.mark}; });
   size_t kept = 0;
   for (const Trace trace : traces) {
     if (kept == 0 || trace.spell->driver != traces[kept - 1].spell->driver) {

@@ -455,9 +455,33 @@ float Spells::free_flow_s(const Spell::Mark& mark) const {
   return corridors_.metres_of(mark) / metres_per_second(map_.segment(segments_[mark.index]).free_flow);
 }
 
+// A seal has only the places of cars that were held up. Any other is taken to have gone the way of those who came out
+// of a gap at the same place, as out of a tunnel.
+map::Position Spells::inherited_start(const Gap& gap) {
+  const int32_t since = seconds_ago(gap.age_s + gap.seconds);
+  uint32_t key = gap.driver;
+  const Entry* const entry = find(key, since);
+  if (entry != nullptr && !entry->spell.marks.empty() && entry->spell.heard >= since - kSameSpellS)
+    return {segments_[entry->spell.marks.back().index], entry->spell.marks.back().to};
+  for (const map::Position end : {gap.to, gap.to_m_s < kHeadingSpeed ? map::turned_round(map_, gap.to) : gap.to}) {
+    if (!segments_.contains(end.segment)) continue;
+    const uint32_t index = segments_.index_of(end.segment);
+    const Place place{corridors_[index].corridor, corridors_.metres_at(index, end.offset)};
+    for (const auto& [first, last] : inherited_gaps_) {
+      if (corridors_[first.index].corridor == place.first && corridors_[last.index].corridor == place.first &&
+          place.second > corridors_.metres_at(first.index, first.from) &&
+          place.second < corridors_.metres_at(last.index, last.to) + kNearM)
+        return {segments_[first.index], first.from};
+    }
+  }
+  return {};
+}
+
 // A car that is heard again further along the same road is taken to have kept to it.
 void Spells::add(Gap gap) {
-  if (!segments_.contains(gap.from.segment) || !segments_.contains(gap.to.segment)) return;
+  if (!segments_.contains(gap.to.segment)) return;
+  if (!gap.from.segment.valid()) gap.from = inherited_start(gap);
+  if (!segments_.contains(gap.from.segment)) return;
   if (gap.is_blind) blind_.push_back(segments_.index_of(gap.from.segment));
   // One fix does not tell which way a car that creeps is facing.
   if (gap.to_m_s < kHeadingSpeed && way_across(gap).empty()) {
@@ -492,10 +516,12 @@ void Spells::add(Gap gap) {
   uint32_t key = gap.driver;
   Entry* const entry = find(key, since);
   if (is_slow && gap.is_blind && !is_fast) return;
+  // A car that had long stood, and now drives, has spent the time where it stood.
+  const bool has_set_off = is_fast && entry != nullptr && entry->spell.heard - entry->spell.moved > Spell::kLongestRedS;
   if (is_slow && entry == nullptr && stands) {
     hold.seconds = hold.lasted_s = gap.seconds - free_s;
     add(hold);
-  } else if (is_slow && !gap.is_blind) {
+  } else if (is_slow && !gap.is_blind && !has_set_off) {
     add_slow(hold, way, free_s);
     if (is_fast) add(Getaway{gap.driver, gap.age_s});
   } else if (entry != nullptr && entry->spell.heard <= since + 1) {
@@ -539,6 +565,7 @@ void Spells::add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s)
   if (entry == nullptr || entry->spell.heard != time) return;
   entry->spell.marks = std::move(marks);
   entry->spell.passable = time;
+  entry->spell.crossed_gap = true;
   for (const Spell::Mark& mark : way) {
     const auto took_s = static_cast<int32_t>(hold.seconds * free_flow_s(mark) / free_s);
     auto& all = entry->spell.marks;
@@ -803,6 +830,7 @@ void Spells::restore(const SavedGate& saved) {
 void Spells::restore(Spell spell) {
   spell.shift(now());
   if (!spell.got_away && !spell.marks.empty()) gates_[spell.marks.back().index].lead = spell.lead;
+  if (spell.crossed_gap && !spell.marks.empty()) inherited_gaps_.emplace_back(spell.marks.front(), spell.marks.back());
   // Of a driver's two spells, the present one comes first.
   uint32_t key = spell.driver;
   if (find(key, INT32_MAX) != nullptr) key = ~key;

@@ -96,6 +96,8 @@ class Spells {
   void add(const Pass& pass);
   void add(const Getaway& getaway);
   void add(Gap gap);
+  // Its segment is not valid if nothing tells.
+  map::Position inherited_start(const Gap& gap);
   void leave_out(const Gap& gap);
   void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s);
   float free_flow_s(const Spell::Mark& mark) const;
@@ -140,6 +142,8 @@ class Spells {
   std::unordered_map<uint32_t, int32_t> unheard_jams_;
   // Where the blind gaps since the last review began.
   std::vector<uint32_t> blind_;
+  // The first and last marks of the restored spells that crossed a gap.
+  std::vector<std::pair<Spell::Mark, Spell::Mark>> inherited_gaps_;
   double now_s_;
   int32_t reviewed_s_;
 };

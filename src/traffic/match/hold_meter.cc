@@ -97,6 +97,10 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
     entered_s_ = 0;
     saw_entry_ = false;
     has_driven_ |= leg.to_m_s < 0 && leg.step.length() > kSkippedErrors * leg.error_m;
+    // So fast a car may not be followed at once. It has left any spell that an earlier track was in.
+    const bool has_left =
+        !leg.is_standstill(leg.to_m_s) && leg.step.length() > std::max(kGetawayM / 2, kSkippedErrors * leg.error_m);
+    if (has_left && !has_got_away_ && !spell_.is_reported) get_away(leg, driver, out);
     float& clock_s = run_s_ > 0 || !spell_.is_on ? run_s_ : spell_.lasted_s;
     clock_s += leg.elapsed_s;
     return;
@@ -205,7 +209,7 @@ void HoldMeter::add_slow(const Leg& leg) {
         rolls ? static_cast<uint8_t>(std::min<float>(spell_.rolled_s + leg.elapsed_s + 0.5F, kRollingS)) : 0;
   }
   // A car may be slow when it is first heard.
-  if (!has_driven_ && run_s_ == 0) spell_.is_on = true;
+  if (run_s_ == 0) spell_.is_on = true;
   // The leg in which a car slows is no part of a new spell, though without speeds half of its time is.
   const bool was_slow = spell_.is_on && run_s_ == 0;
   if (spell_.is_on) {

@@ -18,10 +18,11 @@ class HoldMeter {
   bool is_settled() const { return spell_.is_settled; }
   // False for a car that has been slow ever since it was first heard.
   bool has_driven() const { return has_driven_; }
-  // Call it after the first leg of a new track, if the car has driven before. It may have queued where it now is.
-  void resume() {
+  // Call it after the first leg of a new track, if the car has driven before. In a gap it may have queued where it now
+  // is.
+  void resume(bool after_gap) {
     has_driven_ = true;
-    entered_ = {};
+    if (after_gap) entered_ = {};
   }
 
  private:

@@ -14,12 +14,11 @@ constexpr int64_t kLongestLegMs = 75'000;
 constexpr int64_t kLongestGapMs = 600'000;
 // After this, nor does it matter that the car drove before.
 constexpr int64_t kLongestSilenceMs = 1'800'000;
-constexpr int kOldestParting = 4;
+constexpr int kOldestParting = 5;
+constexpr size_t kFewDrivers = 1000;
 // A car has driven during a gap if it is this far away after it, plus so many GPS errors.
 constexpr float kDrivenM = 40;
 constexpr float kDrivenErrors = 4;
-// One leg tells too little of a longer gap to make the fixes in it needless, should they come late.
-constexpr int64_t kGapMs = 20'000;
 // A clock this far ahead is wrong, and may be put right at any time.
 constexpr int64_t kClockAheadMs = 5'000;
 
@@ -52,11 +51,11 @@ constexpr uint8_t kMostDoubts = 7;
 
 // A fix that a later one has overtaken adds nothing, as the path past it is known. A clock that is put right gives the
 // present time, which a repeat seldom does.
-bool is_stale(const Track& track, const Fix& fix, int64_t now_unix_ms) {
+bool is_stale(const FixTimes& times, const Fix& fix, int64_t now_unix_ms) {
   const bool clock_was_put_back =
-      track.seen_unix_ms > now_unix_ms + kClockAheadMs &&
-      fix.unix_ms < std::min(track.seen_unix_ms - kLongestLegMs, now_unix_ms + kClockAheadMs);
-  return fix.unix_ms <= track.seen_unix_ms && !clock_was_put_back;
+      times.seen_unix_ms > now_unix_ms + kClockAheadMs &&
+      fix.unix_ms < std::min(times.seen_unix_ms - kLongestLegMs, now_unix_ms + kClockAheadMs);
+  return fix.unix_ms <= times.seen_unix_ms && !clock_was_put_back;
 }
 
 bool continues(const Track& track, const Fix& fix) {
@@ -117,23 +116,46 @@ bool bears_out(Track& track, const Leg& leg) {
 
 }  // namespace
 
-void Track::note_time(int64_t unix_ms) {
-  if (unix_ms - seen_unix_ms > kGapMs) {
-    gap_from_unix_ms = seen_unix_ms;
-    gap_until_unix_ms = unix_ms;
-  }
-  seen_unix_ms = std::max(seen_unix_ms, unix_ms);
+bool Matcher::Parting::was_alone() const {
+  return unix_ms == known.times.gap_until_unix_ms && unix_ms - known.times.gap_from_unix_ms > kLongestLegMs;
+}
+
+KnownDriver Matcher::known_of(const Track& track) {
+  const float m_s = track.motion.reported_m_s();
+  const bool stood = m_s >= 0 ? m_s < kRestingSpeed : track.holds.is_in_spell() && !track.holds.is_held_up();
+  return {.driver = track.driver, .times = track.times, .has_driven = track.holds.has_driven(), .stood = stood};
 }
 
 std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) {
   if (track.hypotheses.empty()) return std::nullopt;
-  const bool was_alone = track.motion.unix_ms() == track.gap_until_unix_ms &&
-                         track.gap_until_unix_ms - track.gap_from_unix_ms > kLongestLegMs;
-  return Parting{track.hypotheses[0].spot, track.motion.unix_ms(), track.holds.has_driven(), was_alone};
+  return Parting{known_of(track), track.hypotheses[0].spot, track.motion.unix_ms()};
 }
 
-void Matcher::part_from(const Track& track) {
-  if (const std::optional<Parting> parting = parting_of(track)) partings_[track.driver] = *parting;
+const FixTimes& Matcher::times_of(const Track& track, Use use) const {
+  if (track.has_recalled || use == Use::kTracksOnly) return track.times;
+  const auto found = partings_.find(track.driver);
+  const bool knows_more =
+      found != partings_.end() && found->second.known.times.seen_unix_ms >= track.times.seen_unix_ms;
+  return knows_more ? found->second.known.times : track.times;
+}
+
+// A replay may have rebuilt the track, though not back to where the car drove. Or it had only repeats of older fixes.
+void Matcher::recall(Track& track) {
+  const FixTimes times = times_of(track, Use::kEvidence);
+  if (track.times.seen_unix_ms < times.seen_unix_ms) track = {.driver = track.driver};
+  track.times = times;
+  track.has_recalled = true;
+  if (track.hypotheses.empty()) return;
+  const auto replaced = partings_.extract(track.driver);
+  if (replaced && replaced.mapped().known.has_driven) track.holds.resume(false);
+}
+
+void Matcher::part_from(Track& track) {
+  if (!track.has_recalled) recall(track);
+  std::optional<Parting> parting = parting_of(track);
+  if (!parting) return;
+  parting->known.age = 1;
+  partings_[track.driver] = *parting;
 }
 
 void Matcher::report_vanished(const Track& track, int64_t now_unix_ms) {
@@ -144,13 +166,38 @@ void Matcher::report_vanished(const Track& track, int64_t now_unix_ms) {
 }
 
 void Matcher::age_partings() {
-  for (auto& [driver, parting] : partings_) ++parting.age;
-  std::erase_if(partings_, [](const auto& entry) { return entry.second.age == kOldestParting; });
+  for (auto& [driver, parting] : partings_) ++parting.known.age;
+  std::erase_if(partings_, [](const auto& entry) { return entry.second.known.age >= kOldestParting; });
+}
+
+// A broken feed may have a new driver for each fix. Such drivers have made no evidence, and are then left out.
+void Matcher::list_drivers(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
+  const size_t first = out.size();
+  std::vector<KnownDriver> heard_once;
+  const auto add = [&](const KnownDriver& known) {
+    const FixTimes& times = known.times;
+    (times.gap_from_unix_ms == 0 && times.gap_until_unix_ms == times.seen_unix_ms ? heard_once : out).push_back(known);
+  };
+  for (const Track& track : tracks) {
+    if (!track.hypotheses.empty() && (track.has_recalled || !partings_.contains(track.driver))) add(known_of(track));
+  }
+  for (const auto& [driver, parting] : partings_) {
+    if (parting.unix_ms > now_unix_ms - kLongestSilenceMs - kLongestGapMs) add(parting.known);
+  }
+  if (heard_once.size() <= out.size() - first + kFewDrivers)
+    out.insert(out.end(), heard_once.begin(), heard_once.end());
+}
+
+// After a switch of maps, several regions may have known the driver.
+void Matcher::restore(const KnownDriver& known) {
+  Parting& parting = partings_[known.driver];
+  if (known.times.seen_unix_ms > parting.unix_ms) parting = {.known = known, .unix_ms = known.times.seen_unix_ms};
 }
 
 std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, const Fix& fix) {
   std::optional<Parting> parting = parting_of(track);
-  if (const auto dropped = partings_.extract(track.driver)) parting = dropped.mapped();
+  if (const auto dropped = partings_.find(track.driver); track.has_recalled && dropped != partings_.end())
+    parting = partings_.extract(dropped).mapped();
   if (!parting || fix.unix_ms <= parting->unix_ms || fix.unix_ms > parting->unix_ms + kLongestSilenceMs)
     return std::nullopt;
   return parting;
@@ -158,22 +205,20 @@ std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, cons
 
 KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms) {
   ++output_.counts.fixes;
-  if (is_stale(track, fix, now_unix_ms)) {
+  if (is_stale(times_of(track, use), fix, now_unix_ms)) {
     ++output_.counts.stale;
     return Worth::kNone;
   }
-  const int64_t elapsed_ms = track.seen_unix_ms == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.seen_unix_ms, 0);
+  if (!track.has_recalled && use != Use::kTracksOnly) recall(track);
+  const int64_t elapsed_ms =
+      track.receiver.claimed_m() == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.times.seen_unix_ms, 0);
   const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F, late_s);
   const bool goes_on = !has_jumped && continues(track, fix);
   std::optional<Parting> parting = goes_on ? std::nullopt : parting_before(track, fix);
   if (parting) parting->has_jumped = has_jumped;
-  track.note_time(fix.unix_ms);
+  track.times.note(fix.unix_ms);
   if (!goes_on) {
-    track = {.driver = track.driver,
-             .seen_unix_ms = fix.unix_ms,
-             .gap_from_unix_ms = track.gap_from_unix_ms,
-             .gap_until_unix_ms = track.gap_until_unix_ms,
-             .clock = track.clock};
+    track = {.driver = track.driver, .times = track.times, .clock = track.clock, .has_recalled = track.has_recalled};
   }
 
   track.receiver.hear(fix);
@@ -209,8 +254,9 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
   list(fix, leg.path.to);
   if (leg.error_m > kVagueErrorM) return Worth::kNone;
-  if (!goes_on) return parting && parting->was_alone ? Worth::kSparse : Worth::kFirst;
-  return bears_out(track, leg) ? Worth::kFollowed : Worth::kNone;
+  if (!goes_on) return parting && parting->was_alone() ? Worth::kSparse : Worth::kFirst;
+  if (!bears_out(track, leg)) return Worth::kNone;
+  return track.holds.has_driven() && !track.holds.is_settled() ? Worth::kFollowed : Worth::kStill;
 }
 
 bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
@@ -236,14 +282,26 @@ bool Matcher::search(Track& track, const Fix& fix, const Sighting& sighting) {
 
 void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const Sighting& sighting, const Leg& leg,
                      Use use) {
-  if (!parting.has_driven && !lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m))
-    return;
-  track.holds.resume();
-  if (use == Use::kTracksOnly || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
-  const float seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F;
-  output_.observations.held.emplace_back(
-      Gap{graph_.position_of(parting.spot), graph_.position_of(leg.path.to), static_cast<uint32_t>(track.driver),
-          seconds, leg.age_s, leg.late_s, leg.error_m, leg.to_m_s, fix.unix_ms, parting.was_alone, parting.has_jumped});
+  const bool knows_spot = parting.spot.piece.valid();
+  const bool has_moved =
+      knows_spot && lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m);
+  if (!parting.known.has_driven && !has_moved) return;
+  // A new owner's first fix of a car follows no gap.
+  const bool is_gap = parting.has_jumped || fix.unix_ms > parting.unix_ms + kLongestLegMs;
+  track.holds.resume(is_gap);
+  if (!is_gap || use == Use::kTracksOnly || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
+  output_.observations.held.emplace_back(Gap{.from = knows_spot ? graph_.position_of(parting.spot) : map::Position{},
+                                             .to = graph_.position_of(leg.path.to),
+                                             .driver = static_cast<uint32_t>(track.driver),
+                                             .seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F,
+                                             .age_s = leg.age_s,
+                                             .late_s = leg.late_s,
+                                             .error_m = leg.error_m,
+                                             .to_m_s = leg.to_m_s,
+                                             .until_unix_ms = fix.unix_ms,
+                                             .is_usual = parting.was_alone(),
+                                             .is_blind = parting.has_jumped,
+                                             .stood = parting.known.stood || leg.is_standstill(leg.to_m_s)});
 }
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {

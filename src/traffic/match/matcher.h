@@ -15,18 +15,10 @@ namespace kestrel::traffic {
 
 // All that is known of one driver.
 struct alignas(64) Track {
-  // Whether a fix that later ones have overtaken tells of a time of which nothing is known.
-  bool lacks(int64_t unix_ms) const { return unix_ms > gap_from_unix_ms && unix_ms < gap_until_unix_ms; }
-  void note_time(int64_t unix_ms);
-
   // Best first. Empty while the driver is on no known road.
   std::vector<Hypothesis> hypotheses;
   DriverHash driver = 0;
-  // Of the latest fix, matched or not.
-  int64_t seen_unix_ms = 0;
-  // The latest long time without a fix, which may be all time before the first.
-  int64_t gap_from_unix_ms = 0;
-  int64_t gap_until_unix_ms = 0;
+  FixTimes times;
   // The next two lie in its padding.
   [[no_unique_address]] SenderClock clock;
   // Whether the latest fix fitted nothing that was known.
@@ -35,6 +27,8 @@ struct alignas(64) Track {
   uint8_t rests : 4 = 0;
   // How many more of its latest fixes have not followed on from the one before than have.
   uint8_t doubts : 3 = 0;
+  // Whether it has taken up what was known of its driver.
+  bool has_recalled : 1 = false;
   Receiver receiver;
   Motion motion;
   TripMeter meter;
@@ -58,11 +52,18 @@ class Matcher {
   // `late_s` is how old the fix was when the cluster got it, which is negative under a clock that is ahead.
   Worth follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms);
 
+  // What a fix is compared with: a new track has yet to take up its driver's past, and a replay goes over that again.
+  const FixTimes& times_of(const Track& track, Use use) const;
   // Notes where a track that is to be dropped has ended, until the fourth call of `age_partings` from now.
-  void part_from(const Track& track);
+  void part_from(Track& track);
   void age_partings();
   // Reports a track that is to be dropped, if its car was under way.
   void report_vanished(const Track& track, int64_t now_unix_ms);
+
+  // Adds the drivers of these tracks, and those who have none and could still come back.
+  void list_drivers(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<KnownDriver>& out) const;
+  // Takes one that an earlier owner listed.
+  void restore(const KnownDriver& known);
 
   // The caller takes from it what it has used.
   Output& output() { return output_; }
@@ -70,16 +71,20 @@ class Matcher {
  private:
   // Where a car was last heard.
   struct Parting {
+    // Whether a gap came before it too.
+    bool was_alone() const;
+
+    KnownDriver known;
+    // The piece is not valid if it was on no road, or another owner heard it.
     Spot spot;
     int64_t unix_ms = 0;
-    bool has_driven = false;
-    // Whether a gap came before it too.
-    bool was_alone = false;
     // Whether its sender's clock has jumped since.
     bool has_jumped = false;
-    int age = 0;
   };
 
+  // Gives a track what is known of its driver from before, at the first fix that is news.
+  void recall(Track& track);
+  static KnownDriver known_of(const Track& track);
   static std::optional<Parting> parting_of(const Track& track);
   // Where the car was before a fix that its track cannot reach, if that is known and not long ago.
   std::optional<Parting> parting_before(const Track& track, const Fix& fix);

@@ -16,8 +16,10 @@ constexpr size_t kSmallestIndex = 64;
 // How many fixes lie between one step of prefetching and the next.
 constexpr size_t kStride = 4;
 constexpr size_t kDrivingOn = 3;
-// Rebuilding a track takes only its last few fixes. For a slow car they must reach back to where it drove in, or else
-// to the start of a spell that the seal holds.
+// So many are matched in about 20 ms. A whole replay also knows where each passer entered its segment.
+constexpr size_t kFewFixes = 20'000;
+// Of more, rebuilding a track takes only its last few fixes. For a slow car they must reach back to where it drove in,
+// or else to the start of a spell that the seal holds.
 constexpr size_t kFixesToRebuild = 2;
 constexpr size_t kSlowFixesToRebuild = 5;
 constexpr float kFastSpeed = 8;
@@ -41,11 +43,11 @@ void Shard::advance(int64_t now_unix_ms) {
     auto& [fix, received_unix_ms, use, worth] = queue_[jobs_[i].queued];
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
-    if (use == Use::kTracksOnly && is_superseded(i)) {
-      tracks_[track].note_time(fix.unix_ms);
+    if (use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
+      tracks_[track].times.note(fix.unix_ms);
     } else {
       const float late_s = static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F;
-      worth = matcher_.follow(tracks_[track_for(fix, track)], fix, late_s, use, now_unix_ms);
+      worth = matcher_.follow(tracks_[track_for(fix, track, use)], fix, late_s, use, now_unix_ms);
     }
   }
 }
@@ -59,8 +61,9 @@ bool Shard::is_superseded(size_t job) const {
 }
 
 // Fixes that come late, into a gap in a driver's track, are followed on a spare track. That may have a gap of its own.
-uint32_t Shard::track_for(const Fix& fix, uint32_t track) {
-  for (DriverHash spare = 1; spare <= kSpareTracks && tracks_[track].lacks(fix.unix_ms); ++spare) {
+uint32_t Shard::track_for(const Fix& fix, uint32_t track, Use use) {
+  for (DriverHash spare = 1; spare <= kSpareTracks && matcher_.times_of(tracks_[track], use).lacks(fix.unix_ms);
+       ++spare) {
     // Observations name a driver by the low 32 bits.
     track = find_or_add(fix.driver ^ spare << 32);
     was_heard_[track] = true;
@@ -118,6 +121,12 @@ void Shard::plan_jobs() {
     if (last - first > 1) std::ranges::sort(first, last, {}, by_time);
     first = last;
   }
+  // A repeat in a replay would take the place of one of the few fixes that are matched.
+  const auto repeats = std::ranges::unique(jobs_, [&](const Job& one, const Job& next) {
+    return one.track == next.track && queue_[one.queued].use == Use::kTracksOnly &&
+           queue_[one.queued].fix.unix_ms == queue_[next.queued].fix.unix_ms;
+  });
+  jobs_.erase(repeats.begin(), repeats.end());
 }
 
 // A fix needs its track, the track's hypotheses, their pieces and the pieces after those. Each address is known only

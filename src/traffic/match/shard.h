@@ -30,6 +30,11 @@ class Shard {
   // Drops the tracks that have had no fix since the last call.
   void drop_silent_tracks(int64_t now_unix_ms);
 
+  void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
+    matcher_.list_drivers(tracks_, now_unix_ms, out);
+  }
+  void restore(const KnownDriver& known) { matcher_.restore(known); }
+
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }
 
@@ -43,7 +48,7 @@ class Shard {
   size_t home_of(DriverHash driver) const;
   uint32_t find_or_add(DriverHash driver);
   bool is_superseded(size_t job) const;
-  uint32_t track_for(const Fix& fix, uint32_t track);
+  uint32_t track_for(const Fix& fix, uint32_t track, Use use);
   void rebuild_index(size_t capacity);
   void plan_jobs();
   void prefetch_for(size_t job) const;

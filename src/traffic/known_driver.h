@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "traffic/fix.h"
+
+namespace kestrel::traffic {
+
+// Which times a driver's fixes have covered, by its own clock.
+struct FixTimes {
+  // One leg tells too little of a longer gap to make the fixes in it needless, should they come late.
+  static constexpr int64_t kGapMs = 20'000;
+  bool operator==(const FixTimes&) const = default;
+
+  // Whether a fix that later ones have overtaken tells of a time of which nothing is known.
+  bool lacks(int64_t unix_ms) const { return unix_ms > gap_from_unix_ms && unix_ms < gap_until_unix_ms; }
+  void note(int64_t unix_ms) {
+    if (unix_ms - seen_unix_ms > kGapMs) {
+      gap_from_unix_ms = seen_unix_ms;
+      gap_until_unix_ms = unix_ms;
+    }
+    if (unix_ms > seen_unix_ms) seen_unix_ms = unix_ms;
+  }
+
+  // Of the latest fix, matched or not.
+  int64_t seen_unix_ms = 0;
+  // The latest long time without a fix, which may be all time before the first.
+  int64_t gap_from_unix_ms = 0;
+  int64_t gap_until_unix_ms = 0;
+};
+
+// What outlasts a driver's track, also in a seal. So it must not tell where the driver was.
+struct KnownDriver {
+  bool operator==(const KnownDriver&) const = default;
+
+  DriverHash driver = 0;
+  FixTimes times;
+  // For how many sweeps of silent tracks it has had no track.
+  uint8_t age = 0;
+  // False for a car that has been slow ever since it was first heard.
+  bool has_driven = false;
+  // Whether it stood when it was last heard.
+  bool stood = false;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,221 @@
+// Random streets give the same answers whoever owns them, and however often a batch is sent. The owners are real
+// Trackers, which start from stored seals and replay what those ask for.
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "ingest/owner/evidence_format.h"
+#include "ingest/owner/tracker.h"
+#include "snapshot/format.h"
+#include "traffic/street.h"
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr int kSeconds = 900;
+constexpr int kRoundS = 5;
+constexpr uint64_t kSeeds = 240;
+
+class RandomStreet {
+ public:
+  explicit RandomStreet(uint64_t seed)
+      : random_(seed),
+        kind_(static_cast<Kind>(seed % kKinds)),
+        road_(kRoads[pick({0, 1, 1, 2})]),
+        street_(road_, {.has_lights = kind_ == kSignal}) {
+    car_ = {.every_s = pick({2., 4., 4., 8., kind_ == kTunnel ? 4. : 15.}), .has_sensors = random_.chance(0.8)};
+    add_cars();
+    const int gap_s = pick({0, 0, 40, 65, 120, 250}) * (kind_ != kTunnel);
+    const double lost_s = random_.uniform(250, 550);
+    std::erase_if(street_.uploads(), [&](const auto& one) { return one.first > lost_s && one.first < lost_s + gap_s; });
+    about_ =
+        fmt::format("seed {}: kind {}, {} km/h, every {} s, sensors {}, since {:.0f} s, {} s lost from {:.0f} s", seed,
+                    static_cast<int>(kind_), road_.kmh, car_.every_s, car_.has_sensors, since_s_, gap_s, lost_s);
+  }
+
+  const std::string& about() const { return about_; }
+  Street& street() { return street_; }
+  // In a tunnel, only once cars have come out of its queue.
+  int some_round() { return kRoundS * static_cast<int>(random_.uniform(kind_ == kTunnel ? 500 : 150, 750) / kRoundS); }
+  template <typename T>
+  T pick(std::initializer_list<T> all) {
+    return std::data(all)[static_cast<size_t>(random_.uniform(0, static_cast<double>(all.size())))];
+  }
+
+ private:
+  enum Kind : uint8_t { kSlowFlow, kQueue, kStandstill, kKerb, kSignal, kTunnel, kKinds };
+
+  void add_cars() {
+    since_s_ = random_.uniform(150, 450);
+    const double until_s = since_s_ + pick({200, 350, 1000});
+    const double gap_s = pick({8, 15, 30});
+    const Speeds queue = street_.queue(900, pick({100, 300}), pick({0.7, 1., 2.}), since_s_, until_s);
+    switch (kind_) {
+      case kSlowFlow:
+        return street_.drive_every(gap_s, street_.queue(0, 2000, road_.m_s() * pick({0.5, 1.})), 0, kSeconds, car_);
+      case kQueue:
+        return street_.drive_every(gap_s, queue, 0, kSeconds, car_);
+      case kSignal:
+        return street_.drive_past_signal(pick({30, 60, 90}), 35, static_cast<int>(gap_s), kSeconds, car_);
+      case kTunnel:
+        return add_tunnel(street_.queue(900, 300, pick({1., 2.}), 0, until_s), gap_s);
+      default:
+        break;
+    }
+    for (int place = pick({3, 5, 11}); place >= 0; --place) street_.halt(place, since_s_ + 3 * place, car_);
+    const double passed_until_s = kind_ == kKerb ? kSeconds : since_s_ - 1200 / road_.m_s();
+    street_.drive_every(pick({10, 20, 40}), street_.free_flow(), 0, passed_until_s, car_);
+  }
+
+  void add_tunnel(const Speeds& speeds, double gap_s) {
+    for (double start_s = 0; start_s < kSeconds; start_s += gap_s) {
+      Car car = car_;
+      const double leaves_s = start_s + 1250 / road_.m_s() + street_.true_delay_s(speeds, start_s);
+      car.sent = [&](double second) {
+        return second < start_s + 850 / road_.m_s() || second > leaves_s ? std::optional{second} : std::nullopt;
+      };
+      street_.drive(speeds, start_s, car);
+    }
+  }
+
+  Random random_;
+  Kind kind_;
+  Road road_;
+  Street street_;
+  Car car_;
+  double since_s_ = 0;
+  std::string about_;
+};
+
+struct Events {
+  // When an owner is lost, and for how long there is none.
+  std::map<int, int> changes;
+  // When the batch of an earlier second is sent again.
+  std::multimap<int, int> repeats;
+};
+
+// One batch a second, in one log.
+class Replica {
+ public:
+  Replica(Street& street, const Events& events) : map_(street.town().map()), events_(events) {
+    std::vector<std::vector<Fix>> sent(kSeconds + 1);
+    for (const auto& [at_s, fix] : street.uploads()) {
+      if (at_s < kSeconds) sent[static_cast<size_t>(at_s) + 1].push_back(fix);
+    }
+    for (int second = 0; second <= kSeconds; ++second) {
+      std::string& part = log_.emplace_back();
+      for (const Fix& fix : sent[second]) pack_fix(fix, unix_ms(second), part);
+      for (auto [again, end] = events.repeats.equal_range(second); again != end; ++again) {
+        for (const Fix& fix : sent[again->second]) pack_fix(fix, unix_ms(second), part);
+      }
+    }
+  }
+
+  // By the second of each seal.
+  std::map<int, Estimate> run() {
+    std::map<int, Estimate> all;
+    for (int second = 1; second <= kSeconds; ++second) {
+      read_until(second);
+      if (second % kRoundS != 0) continue;
+      const ingest::Draft draft = tracker_->draft(unix_ms(second));
+      all[second] = draft.estimate;
+      const auto change = events_.changes.find(second);
+      if (change == events_.changes.end()) continue;
+      second += change->second;
+      take_over(draft, second);
+    }
+    return all;
+  }
+
+ private:
+  static int64_t unix_ms(int second) { return Scene::kStartUnixMs + int64_t{1000} * second; }
+
+  void read_until(int second) {
+    store::RegionRead read;
+    for (; read_ < second; ++read_) {
+      const store::Receipt receipt{kWriter, {1, static_cast<uint64_t>(read_ + 1)}};
+      if (!log_[read_ + 1].empty()) read.items.push_back({receipt, log_[read_ + 1]});
+      read.coverage.extend(receipt);
+    }
+    tracker_->take({&read, 1}, unix_ms(second));
+  }
+
+  void take_over(const ingest::Draft& last, int second) {
+    const std::string speeds = snapshot::encode_speeds(map_, RegionId{0}, last.estimate.speeds, last.estimate.waits);
+    const snapshot::pb::Seal start = ingest::start_at(last.seal, unix_ms(second));
+    tracker_.emplace(map_, RegionId{0}, 1, start);
+    value_or_fail(tracker_->restore(
+        value_or_fail(ingest::decode_estimate(map_, {RegionId{0}, speeds, ingest::encode_evidence(last.estimate)}))));
+    read_ = static_cast<int>(store::Coverage{start.replay_from()}.of(kWriter).index);
+  }
+
+  static constexpr store::MemberId kWriter{1};
+  map::Map map_;
+  Events events_;
+  std::vector<std::string> log_;
+  int read_ = 0;
+  std::optional<ingest::Tracker> tracker_{std::in_place, map_, RegionId{0}, 1, snapshot::pb::Seal{}};
+};
+
+std::map<int, double> delays_of(Street& street, const Events& events) {
+  std::map<int, double> delays;
+  for (const auto& [second, estimate] : Replica{street, events}.run()) delays[second] = street.delay_s(estimate);
+  return delays;
+}
+
+Events some_changes(RandomStreet& scene) {
+  Events events;
+  for (int count = scene.pick({1, 1, 3}); count > 0; --count)
+    events.changes[scene.some_round()] = scene.pick({0, 5, 30});
+  return events;
+}
+
+void add_repeats(RandomStreet& scene, Events& events) {
+  for (int run = 0; run < 3; ++run) {
+    const int again = scene.some_round();
+    const int first = std::max(again - scene.pick({60, 120, 300, 540}), 0);
+    for (int second = first; second < first + 55; ++second) events.repeats.emplace(again, second);
+  }
+}
+
+// A delay may come or go half a minute sooner or later. It may be twice as large, as a metre of GPS error decides
+// whether a standstill fills one more cell.
+TEST(Handover, ANewOwnerChangesNoVerdict) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    RandomStreet scene{seed};
+    Events events = some_changes(scene);
+    add_repeats(scene, events);
+    const std::map<int, double> steady = delays_of(scene.street(), {});
+    std::string wrong;
+    for (const auto& [second, delay_s] : delays_of(scene.street(), events)) {
+      const auto near = std::ranges::subrange(steady.lower_bound(second - 30), steady.upper_bound(second + 30));
+      const auto [least_s, most_s] = std::ranges::minmax(near | std::views::values);
+      if (delay_s < least_s / 2 - 30 || delay_s > most_s * 2 + 45)
+        wrong += fmt::format(" {}: {:.0f} for {:.0f};", second, delay_s, steady.at(second));
+    }
+    EXPECT_TRUE(wrong.empty()) << scene.about() << ", changes " << testing::PrintToString(events.changes) << wrong;
+  }
+}
+
+TEST(Handover, BatchesThatAreSentAgainChangeNothing) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    RandomStreet scene{seed};
+    Events events = seed % 5 == 0 ? Events{} : some_changes(scene);
+    const std::map<int, Estimate> once = Replica{scene.street(), events}.run();
+    add_repeats(scene, events);
+    // A new owner finds the cars by the latest batches, and a repeat among those shows it a little more of them.
+    std::erase_if(events.repeats, [&](const auto& repeat) {
+      return events.changes.lower_bound(repeat.first) != events.changes.upper_bound(repeat.first + 70);
+    });
+    for (const auto& [second, estimate] : Replica{scene.street(), events}.run()) {
+      const Estimate& expected = once.at(second);
+      if (estimate.speeds == expected.speeds && estimate.evidence == expected.evidence) continue;
+      ADD_FAILURE() << scene.about() << ", changes " << testing::PrintToString(events.changes) << ": at " << second
+                    << " s";
+      break;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
