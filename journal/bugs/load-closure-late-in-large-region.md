@@ -1,21 +1,26 @@
 # A closure in a large region took up to 13 s to reach answers
 
-Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** In a region of 4.8 M segments, on nodes of two threads, a closure that came just after a round was in answers
 after 12.8 s. The promise is 10 s.
 
 **Cause.** Four waits in a row: up to 5 s for the next round, a new layout on the owner, the same on each query node, and the leases.
 
-**Fix.** The leader reads the orders twice a second, and starts a round as soon as they hold a closure that the newest snapshot lacks
-(`snapshot/closure_watch.h`). It does so at most once in two periods, so a stream of closures adds at most half as many snapshots
-again, and nothing to a burst's backlog.
+**First fix.** The leader reads the orders twice a second, and starts a round as soon as they hold a closure that the newest snapshot lacks
+(`snapshot/closure_watch.h`). It did so at most once in two periods. A closure that closely followed another was still late, as the
+layouts queued.
 
-**What is left.** A closure that comes within two periods of the last early round still waits for the next regular one. More early
-rounds would not help: laying such a region out on the owner and then on the query nodes takes longer than the gap between them, so
-they would queue. That needs a layout that can be changed in place.
+**Second fix.** Barriers change only the turns within leaves. So a new layout now takes the last whole one's cells, and makes forks
+only for the leaves that differ (`overlay/cells/patched_tree.cc`). The two share a heap, so customization keeps every unit whose
+speeds and turns are unchanged. A query node no longer makes a region's new labels before it stages the snapshot. A quiet time saves up
+four early rounds.
 
-**Tests.** `PipelineTest.AClosureDoesNotWaitForTheNextRound` and `AStreamOfClosuresMakesFewMoreSnapshots`.
-`PipelineTest.ASecondClosureDoesNotWaitEither` is expected to fail.
+**Measured.** The first case's map, with 100,000 cars and all nodes on three cores. Ten closures in a row, each just after a snapshot,
+took 13.1 to 19.9 s before. With the new layouts, and no more early rounds than before, they took 4.8 to 8.3 s. Set speeds took 6.4 to 6.9 s.
 
-**Cost.** Two reads of the store a second on the leader.
+**Tests.** `Customize.AfterAnyClosuresEqualsAFreshLayoutAndSharesTheRest`, `PipelineTest.AClosureDoesNotWaitForTheNextRound`,
+`ASecondClosureDoesNotWaitEither` and `AStreamOfClosuresMakesFewMoreSnapshots`.
+
+**Cost.** Two reads of the store a second on the leader. A layout keeps its leaves' entries, and a changed one has a second copy of its
+cells and of the forks that differ. After closures change, a region's calls take about twice the CPU until its labels are made.

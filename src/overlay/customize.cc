@@ -262,8 +262,9 @@ class Updater {
   void update(const Unit& unit) const {
     const uint64_t source = unit.has_units() ? update_children(unit) : source_.hash(weights_of(unit));
     std::shared_ptr<const UnitCosts>& costs = costs_of(unit);
-    if (costs && costs->source == source) return place_cells(unit, *costs);
-    costs = make(unit, source, costs.get());
+    const bool has_same_turns = costs && costs->barriers == unit.barriers;
+    if (has_same_turns && costs->source == source) return place_cells(unit, *costs);
+    costs = make(unit, source, has_same_turns ? costs.get() : nullptr);
   }
 
  private:
@@ -298,7 +299,8 @@ class Updater {
   }
 
   std::shared_ptr<const UnitCosts> make(const Unit& unit, uint64_t source, const UnitCosts* earlier) const {
-    UnitCosts costs{parts_.heap->take(unit.words * sizeof(uint32_t)), source};
+    UnitCosts costs{
+        .memory = parts_.heap->take(unit.words * sizeof(uint32_t)), .source = source, .barriers = unit.barriers};
     place_cells(unit, costs);
     const Cell& cell = cells_[unit.cells.first];
     Arena& arena = thread_arena();

@@ -11,7 +11,13 @@ RegionLayout::RegionLayout(map::Map map, RegionId region, std::shared_ptr<const 
     : map_(std::move(map)),
       region_(region),
       barriers_(std::move(barriers)),
-      tree_(CellTree::of_region(map_, region, barriers_.get(), leaf_segments)) {}
+      tree_(CellTree::of_region(map_, region, barriers_, leaf_segments)) {}
+
+RegionLayout::RegionLayout(const RegionLayout& earlier, std::shared_ptr<const map::Barriers> barriers)
+    : map_(earlier.map_),
+      region_(earlier.region_),
+      barriers_(std::move(barriers)),
+      tree_(CellTree::with_barriers(map_, earlier.tree_, barriers_)) {}
 
 size_t RegionLayout::bytes() const { return tree_->bytes; }
 

@@ -1,5 +1,5 @@
 // The part of the overlay that follows from the roads alone. Keep it from one snapshot to the next, until the
-// map or the barriers change.
+// map changes.
 #pragma once
 
 #include <cstddef>
@@ -21,6 +21,9 @@ class RegionLayout {
   // differently.
   RegionLayout(map::Map map, RegionId region, std::shared_ptr<const map::Barriers> barriers = nullptr,
                uint32_t leaf_segments = kLeafSegments);
+  // The same region with other barriers. It lays out only the leaves that those change, and customize() can share
+  // cells between the snapshots of the two.
+  RegionLayout(const RegionLayout& earlier, std::shared_ptr<const map::Barriers> barriers);
 
   const map::Map& map() const { return map_; }
   RegionId region() const { return region_; }

@@ -38,6 +38,8 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
   costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
   tbb::parallel_for_each(chosen_, [&](RegionId id) {
     if (last == nullptr || last->labels.empty() || !last->labels[id]) return;
+    // New barriers need labels made from nothing, which a closure should not wait for.
+    if (&last->regions[id]->layout() != &costs.regions[id]->layout()) return;
     costs.labels[id] = last->labels[id];
     if (last->regions[id] != costs.regions[id]) label_region(costs, id, last->labels[id].get());
   });

@@ -26,9 +26,11 @@ std::shared_ptr<const overlay::RegionLayout> Layouts::region(const map::Map& map
                                                              const std::shared_ptr<const map::Barriers>& barriers) {
   std::unique_lock lock{mutex_};
   const auto& kept = maps_[map.id()].regions;
-  if (kept.contains(id) && kept.at(id)->barriers() == barriers) return kept.at(id);
+  const auto earlier = kept.contains(id) ? kept.at(id) : nullptr;
+  if (earlier && earlier->barriers() == barriers) return kept.at(id);
   lock.unlock();
-  const auto layout = std::make_shared<const overlay::RegionLayout>(map, id, barriers);
+  const auto layout = earlier ? std::make_shared<const overlay::RegionLayout>(*earlier, barriers)
+                              : std::make_shared<const overlay::RegionLayout>(map, id, barriers);
   lock.lock();
   return maps_[map.id()].regions[id] = layout;
 }

@@ -1,5 +1,6 @@
 #include "snapshot/closure_watch.h"
 
+#include <algorithm>
 #include <set>
 
 #include "snapshot/override_log.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kLookPeriod = 500ms;
 // With a shorter period, the next round comes as soon.
 constexpr Duration kShortestPeriod = 2s;
+// Early rounds that a quiet time saves up.
+constexpr int kMostInRow = 4;
 
 std::set<std::pair<std::string, uint64_t>> closures_in(const pb::OverrideTable& table) {
   std::set<std::pair<std::string, uint64_t>> closures;
@@ -31,7 +34,8 @@ ClosureWatch::ClosureWatch(net::Loop& loop, store::StoreClient& store, const Bul
 bool ClosureWatch::take_early_round() {
   const SnapshotPtr newest = bulletin_.newest();
   if (!newest || lacking_ != newest->id() || scope_.now() < not_before_) return false;
-  not_before_ = scope_.now() + 2 * period_;
+  const Duration gap = 2 * period_;
+  not_before_ = std::max(not_before_, scope_.now() - (kMostInRow - 1) * gap) + gap;
   return true;
 }
 

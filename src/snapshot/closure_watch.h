@@ -6,8 +6,8 @@
 
 namespace kestrel::snapshot {
 
-// Looks out between rounds for closures that the newest snapshot lacks. A closure has its region laid out again on the
-// owner and then on the query nodes, which leaves no time to wait for the next round too.
+// Looks out between rounds for closures that the newest snapshot lacks. A closure has its region planned again, which
+// in a large one leaves little time to wait for the next round too.
 //
 // Belongs to its loop, and borrows its arguments.
 class ClosureWatch {
@@ -15,7 +15,7 @@ class ClosureWatch {
   ClosureWatch(net::Loop& loop, store::StoreClient& store, const Bulletin& bulletin,
                const cluster::Leadership& leadership, Duration period);
 
-  // Whether to start a round now. It says so at most once in two periods, whatever the stream of closures.
+  // Whether to start a round now. It says so a few times in a row, and then once in two periods.
   bool take_early_round();
 
  private:
@@ -30,7 +30,7 @@ class ClosureWatch {
   pb::Manifest skimmed_;
   // The snapshot that was last found to lack a closure.
   std::optional<SnapshotId> lacking_;
-  Instant not_before_;
+  Instant not_before_ = Instant::min();
   net::Scope scope_;
 };
 

@@ -2,6 +2,7 @@
 #include <tbb/task_arena.h>
 
 #include "base/random.h"
+#include "map/barrier_planner.h"
 #include "overlay/all_costs.h"
 #include "overlay/cells/cell_tree.h"
 #include "overlay/labels/region_labels.h"
@@ -98,6 +99,34 @@ size_t shared_cells(const RegionCosts& a, const RegionCosts& b) {
   for (size_t i = 0; i < a.layout().tree().cell_count; ++i)
     count += a.words() + a.cells()[i].first_word == b.words() + b.cells()[i].first_word ? 1 : 0;
   return count;
+}
+
+TEST(Customize, AfterAnyClosuresEqualsAFreshLayoutAndSharesTheRest) {
+  const map::Map map = test::make_map(test::grid_network(110, 110), {.region_segments = 30'000});
+  const RegionId region{0};
+  auto layout = std::make_shared<const RegionLayout>(map, region);
+  std::vector<map::Speed> open_speeds(layout->segments().size(), map::Speed::from_kmh(30));
+  auto costs = customize(layout, std::span<const map::Speed>{open_speeds});
+  Random random{4};
+  const auto any_segment = [&] { return layout->segments()[random.below(open_speeds.size())]; };
+  for (int step = 0; step < 40; ++step) {
+    std::vector<SegmentId> closed;
+    std::vector<map::TurnKey> ruled_out;
+    if (random.chance(0.5)) closed.push_back(any_segment());
+    if (const SegmentId from = any_segment(); random.chance(0.5)) ruled_out.push_back({map.turns(from)[0].to, from});
+    if (random.chance(0.5)) open_speeds[random.below(open_speeds.size())] = map::Speed::from_kmh(5);
+    std::vector<map::Speed> speeds = open_speeds;
+    for (const SegmentId id : closed) speeds[layout->segments().index_of(id)] = map::Speed::closed();
+    auto barriers = std::make_shared<const map::Barriers>(map::plan_barriers(map, region, closed, ruled_out).barriers);
+    if (*barriers == map::Barriers{}) barriers = nullptr;
+
+    layout = std::make_shared<const RegionLayout>(*layout, barriers);
+    const auto next = customize(layout, speeds, {}, costs);
+    const auto fresh = customize(std::make_shared<const RegionLayout>(map, region, barriers), speeds, {});
+    ASSERT_TRUE(contents(*next) == contents(*fresh)) << "step " << step;
+    EXPECT_GT(shared_cells(*next, *costs), layout->tree().cell_count / 2) << "step " << step;
+    costs = next;
+  }
 }
 
 TEST(Customize, SharesUnchangedCellsAndKeepsAnyNumberOfSnapshotsWhole) {

@@ -49,8 +49,10 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
 std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits) {
   // With no way in or no way out, nothing passes through.
   if (!has_border()) return overlay::BorderCosts{}.to_bytes();
-  if (!layout_ || layout_->barriers() != keeper_.barriers()) {
+  if (!layout_) {
     layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, keeper_.barriers());
+  } else if (layout_->barriers() != keeper_.barriers()) {
+    layout_ = std::make_shared<const overlay::RegionLayout>(*layout_, keeper_.barriers());
   }
   costs_ = overlay::customize(layout_, speeds, waits, std::move(costs_));
   return overlay::border_costs(*costs_).to_bytes();

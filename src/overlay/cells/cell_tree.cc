@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "overlay/cells/leaf_forks.h"
 
 namespace kestrel::overlay {
@@ -42,8 +43,9 @@ std::vector<Link> links_of(const map::Map& map, std::span<const SegmentId> ids) 
 // Builds a tree bottom-up: each cell's boundaries follow from its children's.
 class TreeBuilder {
  public:
-  TreeBuilder(const map::Map& map, RegionId region, const map::Barriers* barriers, uint32_t leaf_segments)
-      : map_(map), region_(region), barriers_(barriers), leaf_segments_(leaf_segments) {}
+  TreeBuilder(const map::Map& map, RegionId region, std::shared_ptr<const map::Barriers> barriers,
+              uint32_t leaf_segments)
+      : map_(map), region_(region), barriers_(std::move(barriers)), leaf_segments_(leaf_segments) {}
 
   std::shared_ptr<const CellTree> build() {
     const CellId root = region_.valid() ? map_.region(region_).cell : CellId{0};
@@ -214,7 +216,8 @@ class TreeBuilder {
   }
 
   LeafForks forks_of(const Draft& leaf) const {
-    return {map_, barriers_, leaf.junctions, std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size)};
+    return {map_, barriers_.get(), leaf.junctions,
+            std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size)};
   }
 
   std::shared_ptr<const CellTree> finish() const {
@@ -226,6 +229,8 @@ class TreeBuilder {
         .forks = allocate_pages<Fork>(fork_count_),
         .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + fork_count_ * sizeof(Fork),
         .units = units_,
+        .barriers = barriers_,
+        .leaf_entries = leaf_entry_ids_,
     });
     std::ranges::copy(places_, tree->places.get());
     tbb::parallel_for(size_t{0}, drafts_.size(), [&](size_t index) {
@@ -238,16 +243,23 @@ class TreeBuilder {
       if (cell.kind == Cell::kLeaf) forks_of(draft).write(forks, places + cell.boundary[kExits]);
     });
     if (!region_.valid()) return tree;
+    tree->hash_barriers();
+    tree->leaves.reserve(drafts_.size() / 2 + 1);
+    for (uint32_t index = 0; index < drafts_.size(); ++index) {
+      const Draft& draft = drafts_[index];
+      if (draft.cell.kind == Cell::kLeaf) tree->leaves.push_back({index, draft.junctions, draft.entries.first});
+    }
+    tree->bytes += std::span{tree->leaves}.size_bytes() + std::span{tree->leaf_entries}.size_bytes();
     tree->snapshot_bytes = Heap::room_for(tree->own_bytes());
     for (const Unit& unit : units_) tree->snapshot_bytes += Heap::room_for(unit.words * sizeof(uint32_t));
     checked<int32_t>(tree->snapshot_bytes / sizeof(uint32_t), "times in one region", drafts_.front().junctions);
-    tree->heaps = std::make_unique<HeapSource>(tree->snapshot_bytes);
+    tree->heaps = std::make_shared<HeapSource>(tree->snapshot_bytes);
     return tree;
   }
 
   const map::Map& map_;
   RegionId region_;
-  const map::Barriers* barriers_;
+  std::shared_ptr<const map::Barriers> barriers_;
   uint32_t leaf_segments_;
   std::unordered_map<CellId, RegionId> region_at_;
   // The entries of all leaves, leaf by leaf.
@@ -264,13 +276,32 @@ class TreeBuilder {
 
 }  // namespace
 
-std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region, const map::Barriers* barriers,
+std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region,
+                                                    std::shared_ptr<const map::Barriers> barriers,
                                                     uint32_t leaf_segments) {
-  return TreeBuilder{map, region, barriers, leaf_segments}.build();
+  return TreeBuilder{map, region, std::move(barriers), leaf_segments}.build();
 }
 
 std::shared_ptr<const CellTree> CellTree::above_regions(const map::Map& map) {
   return TreeBuilder{map, RegionId{}, nullptr, 0}.build();
+}
+
+// A closed segment is stuck, and its weight differs by whether its region has barriers at all.
+void CellTree::hash_barriers() {
+  const auto hash_of = [](auto values) {
+    return hash64({reinterpret_cast<const char*>(values.data()), values.size_bytes()});
+  };
+  for (Unit& unit : units) {
+    if (unit.has_units()) continue;
+    const IdRange<SegmentId> own = cells[unit.cells.first].segments;
+    const auto stuck_from = [&](SegmentId id) {
+      return std::ranges::lower_bound(barriers->stuck, id, {}, &map::Barriers::Stuck::segment);
+    };
+    const bool has_stuck = barriers && stuck_from(own.first) != stuck_from(own.last);
+    const TurnChanges changes{barriers.get(), own};
+    const std::array<uint64_t, 3> parts{hash_of(changes.banned), hash_of(changes.added), has_stuck ? 1U : 0U};
+    unit.barriers = hash_of(std::span{parts});
+  }
 }
 
 std::vector<SegmentId> ordered_entries(const map::Map& map, RegionId region) {

@@ -209,6 +209,8 @@ struct Unit {
   // Its cells' matrices come first, and then the entry-to-exit times.
   uint32_t first_through = 0;
   uint32_t words = 0;
+  // Of one with no units: a hash of what barriers do to it.
+  uint64_t barriers = 0;
 };
 
 struct UnitCosts {
@@ -218,6 +220,8 @@ struct UnitCosts {
   // Hashes of what it was made from, and of its entry-to-exit times.
   uint64_t source = 0;
   uint64_t through = 0;
+  // As in its Unit.
+  uint64_t barriers = 0;
 };
 
 struct RegionCosts::Parts {
@@ -228,11 +232,23 @@ struct RegionCosts::Parts {
 };
 
 struct CellTree {
-  // Both throw a Failure if a cell has more than 65,535 rows or columns.
-  static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region, const map::Barriers* barriers,
+  struct Leaf {
+    uint32_t cell = 0;
+    IdRange<JunctionId> junctions;
+    // In `leaf_entries`.
+    uint32_t first_entry = 0;
+  };
+
+  // All throw a Failure if a cell has more than 65,535 rows or columns.
+  static std::shared_ptr<const CellTree> of_region(const map::Map& map, RegionId region,
+                                                   std::shared_ptr<const map::Barriers> barriers,
                                                    uint32_t leaf_segments);
   static std::shared_ptr<const CellTree> above_regions(const map::Map& map);
+  // Of the same region as `earlier`. The two share their heaps, and so their snapshots can share units.
+  static std::shared_ptr<const CellTree> with_barriers(const map::Map& map, std::shared_ptr<const CellTree> earlier,
+                                                       std::shared_ptr<const map::Barriers> barriers);
 
+  void hash_barriers();
   const Cell& root() const { return cells[0]; }
   // Of RegionCosts::Parts::own.
   size_t weight_words() const { return whole_lines(root().segments.size()); }
@@ -246,7 +262,13 @@ struct CellTree {
   std::vector<Unit> units;
   // Of a region's snapshot that shares nothing.
   size_t snapshot_bytes = 0;
-  std::unique_ptr<HeapSource> heaps;
+  std::shared_ptr<HeapSource> heaps;
+  std::shared_ptr<const map::Barriers> barriers;
+  // The tree that was built whole, and holds the places and forks that are as they were. Null if it is this one.
+  std::shared_ptr<const CellTree> base;
+  // Only of such a tree.
+  std::vector<Leaf> leaves;
+  std::vector<SegmentId> leaf_entries;
 };
 
 // A unit's entry-to-exit times, with a row for each entry.

@@ -40,26 +40,32 @@ bool add_turn(Fork& fork, uint32_t to, uint32_t cost_ms) {
 
 }  // namespace
 
-LeafForks::LeafForks(const map::Map& map, const map::Barriers* barriers, IdRange<JunctionId> junctions,
-                     std::span<const SegmentId> entries)
-    : map_(map), junctions_(junctions), segments_(map.leaving(junctions)), entries_(entries) {
+TurnChanges::TurnChanges(const map::Barriers* barriers, IdRange<SegmentId> onto) {
   if (barriers == nullptr) return;
   const auto own_of = [&](std::span<const map::TurnKey> turns) {
-    return std::span{std::ranges::lower_bound(turns, segments_.first, {}, &map::TurnKey::to),
-                     std::ranges::lower_bound(turns, segments_.last, {}, &map::TurnKey::to)};
+    return std::span{std::ranges::lower_bound(turns, onto.first, {}, &map::TurnKey::to),
+                     std::ranges::lower_bound(turns, onto.last, {}, &map::TurnKey::to)};
   };
-  banned_ = own_of(barriers->banned);
-  added_ = own_of(barriers->added);
+  banned = own_of(barriers->banned);
+  added = own_of(barriers->added);
 }
+
+LeafForks::LeafForks(const map::Map& map, const map::Barriers* barriers, IdRange<JunctionId> junctions,
+                     std::span<const SegmentId> entries)
+    : map_(map),
+      junctions_(junctions),
+      segments_(map.leaving(junctions)),
+      entries_(entries),
+      changes_(barriers, segments_) {}
 
 void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
   const SegmentId id = vertex < segments_.size() ? segments_[vertex] : entries_[vertex - segments_.size()];
   if (!junctions_.contains(map_.segment(id).head)) return;
   // Turns are grouped before any is banned, so that no closure takes a map past the limit on forks.
   const auto use_unbanned = [&](Fork fork) {
-    for (uint32_t way = 0; way < Fork::kWays && !banned_.empty(); ++way) {
+    for (uint32_t way = 0; way < Fork::kWays && !changes_.banned.empty(); ++way) {
       const map::TurnKey turn{SegmentId{segments_.first.value + fork.first_to + way}, id};
-      if (std::ranges::binary_search(banned_, turn)) fork.extra_ms[way] = Fork::kBanned;
+      if (std::ranges::binary_search(changes_.banned, turn)) fork.extra_ms[way] = Fork::kBanned;
     }
     if (fork.extra_ms != Fork{}.extra_ms) use(fork);
   };
@@ -74,7 +80,7 @@ void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
     add_turn(*fork, to, turn.cost_ms);
   };
   for (const map::Turn& turn : map_.turns(id)) take(turn);
-  for (const auto [to, from] : added_) {
+  for (const auto [to, from] : changes_.added) {
     if (from == id) take({to, map::turn_cost_ms(map_, from, to).value()});
   }
   if (fork) use_unbanned(*fork);

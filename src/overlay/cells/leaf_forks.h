@@ -1,10 +1,22 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "overlay/cells/cell_tree.h"
 
 namespace kestrel::overlay {
+
+// The turns that barriers ban or add onto a range of segments. Borrows the barriers, which may be null.
+struct TurnChanges {
+  TurnChanges(const map::Barriers* barriers, IdRange<SegmentId> onto);
+  bool operator==(const TurnChanges& other) const {
+    return std::ranges::equal(banned, other.banned) && std::ranges::equal(added, other.added);
+  }
+
+  std::span<const map::TurnKey> banned;
+  std::span<const map::TurnKey> added;
+};
 
 // The turns at a leaf's junctions: those of its entries, and of its segments that end inside it.
 class LeafForks {
@@ -35,8 +47,7 @@ class LeafForks {
   IdRange<JunctionId> junctions_;
   IdRange<SegmentId> segments_;
   std::span<const SegmentId> entries_;
-  std::span<const map::TurnKey> banned_;
-  std::span<const map::TurnKey> added_;
+  TurnChanges changes_;
 };
 
 }  // namespace kestrel::overlay

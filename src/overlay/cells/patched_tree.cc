@@ -1,0 +1,67 @@
+// Barriers change only the turns within leaves. So a tree for other barriers has the same cells and matrices, and needs
+// new forks only in the leaves where they differ.
+#include <tbb/parallel_for.h>
+
+#include "base/error.h"
+#include "overlay/cells/cell_tree.h"
+#include "overlay/cells/leaf_forks.h"
+
+namespace kestrel::overlay {
+namespace {
+
+struct Patch {
+  uint32_t cell = 0;
+  LeafForks forks;
+  size_t first_place = 0;
+  size_t first_fork = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<const CellTree> CellTree::with_barriers(const map::Map& map, std::shared_ptr<const CellTree> earlier,
+                                                        std::shared_ptr<const map::Barriers> barriers) {
+  const std::shared_ptr<const CellTree> base = earlier->base ? earlier->base : std::move(earlier);
+  auto tree = std::make_shared<CellTree>(CellTree{.cells = allocate_pages<Cell>(base->cell_count),
+                                                  .cell_count = base->cell_count,
+                                                  .units = base->units,
+                                                  .snapshot_bytes = base->snapshot_bytes,
+                                                  .heaps = base->heaps,
+                                                  .barriers = std::move(barriers),
+                                                  .base = base});
+  std::uninitialized_copy_n(base->cells.get(), base->cell_count, tree->cells.get());
+  tree->hash_barriers();
+
+  std::vector<Patch> patches;
+  size_t places = 0, forks = 0;
+  for (const Leaf& leaf : base->leaves) {
+    Cell& cell = tree->cells[leaf.cell];
+    if (TurnChanges{tree->barriers.get(), cell.segments} == TurnChanges{base->barriers.get(), cell.segments}) continue;
+    const std::span entries = std::span{base->leaf_entries}.subspan(leaf.first_entry, cell.boundary[kEntries]);
+    const LeafForks own{map, tree->barriers.get(), leaf.junctions, entries};
+    const LeafForks::Counts counts = own.count();
+    if (counts.forks > UINT16_MAX)
+      fail(Code::kOutOfRange, "closures add too many turns near segment {}", cell.segments.first.value);
+    cell.fork_count = counts.forks;
+    cell.swept_forks = counts.swept;
+    patches.push_back({leaf.cell, own, places, forks});
+    places += cell.boundary[kExits] + counts.swept;
+    forks += counts.forks;
+  }
+
+  // Kernels read whole vectors, so the places end in spare room.
+  tree->places = allocate_pages<uint16_t>(places + kLineWords);
+  tree->forks = allocate_pages<Fork>(forks + 1);
+  tree->bytes = base->bytes + tree->cell_count * sizeof(Cell) + places * sizeof(uint16_t) + forks * sizeof(Fork);
+  tbb::parallel_for(size_t{0}, patches.size(), [&](size_t index) {
+    const Patch& patch = patches[index];
+    Cell& cell = tree->cells[patch.cell];
+    uint16_t* const own_places = tree->places.get() + patch.first_place;
+    Fork* const own_forks = tree->forks.get() + patch.first_fork;
+    patch.forks.write(own_forks, std::ranges::copy(cell.exit_vertices(), own_places).out);
+    cell.places = own_places;
+    cell.forks = own_forks;
+  });
+  return tree;
+}
+
+}  // namespace kestrel::overlay
