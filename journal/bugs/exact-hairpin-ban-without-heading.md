@@ -1,6 +1,6 @@
 # A driver with no heading may take a banned hairpin
 
-Status: open. Found by a model while it fixed placing.
+Status: fixed. Found by a model while it fixed placing.
 
 **How it shows.** A source with no heading, 1 m before a junction, takes a banned turn of over 140 degrees. From 4 m it
 does not. It is what is left of [a driver who passed bans](use-driver-jumps-barrier.md).
@@ -19,6 +19,17 @@ heading moves by 3 m.
 | The same up to 170 degrees | 0.115% | 0.072% |
 | The same up to 140 degrees, which was kept | 0.088% | 0.072% |
 
-Telling a restriction from a want of room needs a new section in the map file.
+**Fix.** The importer flags each segment on which a restriction starts with a sharp turn, whether it holds always, at times or via ways.
+From such a road, a missing hairpin counts as banned. That alone gave 0.115% on Porto: the changes were real bans. A point on the
+junction itself may be on any way in, and now takes one without the flag, which gives 0.083% and 0.072%.
 
-**Test.** `Placing.ADriverWithNoHeadingAtTheStopLineObeysABanOnAHairpin` is expected to fail. A heading avoids the bug.
+Older maps lack the flag and answer as before, so the version of placing stays. The map's format goes to 3, so that no older node
+serves a flagged map by the old rule.
+
+**Measured.** Of 400,000 trips on each map, half of them from within 3 m of a junction, 95 changed on Porto, 87 on Malta and 117 on
+Monaco. None lost its route, and none changed on the maps of 0.6.0.
+
+**Tests.** `Placing.ADriverWithNoHeadingAtTheStopLineObeysABanOnAHairpin` and
+`Placing.ADriverWithNoHeadingObeysABanOnAHairpinThatHasHoursOrGoesViaAWay`.
+
+**Cost.** Maps must be built again, and 0.6.0 cannot open the new ones.

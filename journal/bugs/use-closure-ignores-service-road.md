@@ -12,17 +12,30 @@ barriers could only take turns away.
 from its copies onto those streets (`map/spare_turns.h`, `map/zone_ways.h`). The layout, the export, the checker and `Navigate`
 all know them. The map does not change, so it holds for maps that are built already.
 
-**What is left.** The turns are open to everybody. So they are added only if no open street leads into the shut-in ones, and the
-zone meets the other streets at one junction. Otherwise through traffic would get round the closure by a private or
-destination-only road, which is worse than the moved pickup. Avoiding that needs copies of the shut-in streets, and segments cannot
-be added to a map that is being served. Copying every street that some closure could shut in would double the map.
+The turns are open to everybody. So the first fix added them only if no open street led into the shut-in ones, and the zone met the
+other streets at one junction. That left zones with several gates, closures in one direction, and entrances that hours shut.
 
-Nor is an entrance that a timed rule has shut to through traffic used when an override closes the open one. Where both have hours, 0.5.0
-did use it, because it [always did](use-shut-gate-beats-open-one.md), which was the commoner fault. The planner cannot lift that ban, as
-the map's timed rules do not say whether a turn is banned to all cars or only to through traffic.
+**Second fix.** The planner lists every other turn that would serve such streets, as a *detour* (`map/detours.h`). Each seal opens
+those under which every passage between ordinary streets is slower than the way by open roads (`map/detour_choice.h`). A timed ban may
+be lifted in that way if it is only for through traffic. Maps now mark such a ban by giving it an exception, if need be one that never
+holds. In older maps only the bans that had one are lifted, which are those where both entrances have hours.
 
-**Tests.** `Hamlet.*`, `ZoneWay.*` and the `Reference` tests. `Hamlet.IsReachedByAZoneWithSeveralGates` and
-`Placing.APickupIsReachedByAShutEntranceWhenTheOpenOneIsClosed` are expected to fail.
+**What is left, and cannot be fixed on a map in service.** While a jam or a long way round would make the passage a short cut, the
+drivers still leave by the zone where they can, but pickups are moved. A street that cars can both reach and leave is a way through,
+in any graph that has its segments only once. So either pickups move, or others drive through a private road. Avoiding both needs
+copies of every street that some closure could shut in, which would double the map.
+
+Detours also stay shut across a region's border, as regions share no speeds, in a region with a shut-in town, whose exits are judged
+without them, and beyond a million steps of work. Those limits could be lifted, and no attempt was made. A trip that starts or ends in
+a zone beside a detour may use it though its own gate is open, as it would if the closure were in the map.
+
+**Measured.** With 2% of the ways closed and a pickup on every segment, 5,359 were moved on Porto, against 5,422 before the second fix.
+Malta and Monaco did not change.
+
+**Tests.** `Hamlet.*`, `ZoneWay.*`, `Placing.APickupIsReachedByAShutEntrance*`, `Placing.NoClosureLiftsATimedBanOnATurn` and the
+`Reference` tests, which agreed on 1,200 seeds. `Hamlet.IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough` has the expected failure.
+`Hamlet.IsNoWayThroughForOthers` used to demand that 300 segments with no other way in stayed cut off, which was this bug. They are
+now part of a town that is a network of its own.
 
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
-turn round at the zone's junction.
+turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts.

@@ -195,6 +195,12 @@ bool Restrictions::allow(std::span<const SegmentId> driven, SegmentId next) cons
   return !contains(bans(driven, next), std::string{});
 }
 
+std::vector<SegmentId> Restrictions::starts() const {
+  std::vector<SegmentId> starts;
+  for (const auto& [path, choices] : choices_after_) starts.push_back(path.front());
+  return starts;
+}
+
 std::vector<Path> Restrictions::approaches() const {
   std::vector<Path> paths;
   for (const auto& [path, choices] : choices_after_) {

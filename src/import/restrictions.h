@@ -28,6 +28,9 @@ class Restrictions {
   // A car that has just driven one has fewer choices than others on the same segment.
   std::vector<Path> approaches() const;
 
+  // The segments on which they begin. They may repeat.
+  std::vector<SegmentId> starts() const;
+
  private:
   struct Choices {
     std::vector<SegmentId> banned;

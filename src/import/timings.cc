@@ -45,6 +45,10 @@ void add_timings(map::RoadNetwork& network, const Timings& timings, const TimedB
                             .of_gate_ahead = of_gate_ahead,
                             .any_of = std::bind_front(&Schedules::index_of_any, &schedules),
                             .closings = closings});
+  // These rules are only for through traffic, which an exception says, even one that never holds.
+  for (map::TimedRule& rule : network.timed_rules) {
+    if (rule.unless == kNever) rule.unless = schedules.index_of("-");
+  }
 
   for (const SegmentId id : network.segments.ids()) {
     for (const std::string& closed : timing_of(id).closed) {

@@ -23,6 +23,8 @@ constexpr double kSignalS = 4;
 constexpr double kBoardFerryS = 600;
 // A sharper turn from one carriageway onto another is a U-turn.
 constexpr double kHairpinDegrees = 140;
+// Placing measures a turn over less of its roads, and may take one that is sharper than this for a hairpin.
+constexpr double kSharpDegrees = 100;
 // Junctions that are closer than this are parts of one crossing, such as the two sides of a median.
 constexpr uint32_t kWithinCrossingCm = 3000;
 
@@ -65,6 +67,18 @@ class TurnRules {
       if (has_room || !is_fast(arriving) || !is_fast(network_.segments[to])) visit(to, move);
     }
     if (back.valid() && (has_room || may_turn_at_junction(arriving))) visit(back, move);
+  }
+
+  // Whether a restriction forbids a sharp turn from it onto another road, or one of `approaches` starts with such a
+  // turn.
+  bool has_hairpin_ban(SegmentId from, std::span<const Path> approaches) const {
+    const Segment& arriving = network_.segments[from];
+    return std::ranges::any_of(leaving(arriving.head), [&](SegmentId to) {
+      const bool is_restricted =
+          !restrictions_.bans({&from, 1}, to).empty() || std::ranges::binary_search(approaches, Path{from, to});
+      return is_restricted && !turns_back(arriving, network_.segments[to]) &&
+             std::abs(turn_degrees(arriving_heading(network_, from), leaving_headings_[to])) > kSharpDegrees;
+    });
   }
 
   uint32_t cost_ms(SegmentId from_id, double arriving_heading, SegmentId to_id, Move move) const {
@@ -174,6 +188,11 @@ void add_turns(RoadNetwork& network, const JunctionKinds& kinds, const Restricti
       network.turns[slot++] = Turn{to, rules.cost_ms(from, heading, to, move)};
     });
   });
+
+  const std::vector<Path> approaches = restrictions.approaches();
+  for (const SegmentId from : restrictions.starts()) {
+    if (rules.has_hairpin_ban(from, approaches)) network.segments[from].flags |= Segment::kHairpinBan;
+  }
 }
 
 }  // namespace kestrel::import

@@ -23,7 +23,7 @@ std::vector<TurnKey> list_banned(OpenGround& ground, RegionId region, SegmentTab
   std::vector<TurnKey> banned;
   const auto add_from = [&](SegmentId from) {
     for (const Turn& turn : map.turns(from)) {
-      if (!segments.contains(turn.to) || ground.is_open({turn.to, from})) continue;
+      if (!segments.contains(turn.to) || ground.is_open({turn.to, from}) || ground.is_detour({turn.to, from})) continue;
       if (!ground.is_stuck(from) || ways_out[from].next != turn.to) banned.push_back({turn.to, from});
     }
   };
@@ -36,7 +36,9 @@ std::vector<TurnKey> list_banned(OpenGround& ground, RegionId region, SegmentTab
 std::vector<TurnKey> list_added(OpenGround& ground, RegionId region) {
   std::vector<TurnKey> added;
   for (const SegmentId id : ground.map().region(region).segments) {
-    for (const SegmentId from : ground.added_onto(id)) added.push_back({id, from});
+    for (const SegmentId from : ground.added_onto(id)) {
+      if (std::ranges::count(ground.map().turns(from), id, &Turn::to) == 0) added.push_back({id, from});
+    }
   }
   std::ranges::sort(added);
   added.erase(std::ranges::unique(added).begin(), added.end());
@@ -72,22 +74,34 @@ std::vector<SegmentId> list_cut_off(OpenGround& ground, RegionId region) {
   return cut_off;
 }
 
+Barriers list_all(OpenGround& ground, RegionId region, SegmentTable<WayOut>& ways_out) {
+  return {.banned = list_banned(ground, region, ways_out),
+          .stuck = list_stuck(ground, region, ways_out),
+          .cut_off = list_cut_off(ground, region),
+          .added = list_added(ground, region)};
+}
+
 }  // namespace
 
 BarrierPlan plan_barriers(const Map& map, RegionId region, std::span<const SegmentId> closed,
-                          std::span<const TurnKey> ruled_out) {
+                          std::span<const TurnKey> ruled_out, std::span<const TurnKey> liftable) {
   OpenGround ground{map, closed, ruled_out};
   BarrierPlan plan;
   if (!is_unaffected(ground, region)) {
     SegmentTable<WayOut> ways_out = find_ways_out(ground, region);
-    plan.barriers = {.banned = list_banned(ground, region, ways_out),
-                     .stuck = list_stuck(ground, region, ways_out),
-                     .cut_off = list_cut_off(ground, region),
-                     .added = list_added(ground, region)};
+    plan.barriers = list_all(ground, region, ways_out);
     plan.towns = find_shut_in_towns(ground, region, ways_out);
+    if (plan.towns.empty()) plan.detours = find_detours(ground, region, plan.barriers, liftable);
   }
   plan.runs_read = ground.runs_read();
   return plan;
+}
+
+Barriers plan_with_detours(const Map& map, RegionId region, std::span<const SegmentId> closed,
+                           std::span<const TurnKey> ruled_out, std::span<const Detour> open) {
+  OpenGround ground{map, closed, ruled_out, open};
+  SegmentTable<WayOut> ways_out = find_ways_out(ground, region);
+  return list_all(ground, region, ways_out);
 }
 
 }  // namespace kestrel::map

@@ -21,7 +21,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'R', 'M', 'A', 'P'};
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 constexpr uint32_t kDrivesOnLeft = 1;
 constexpr size_t kSectionCount = 21;
 // Version 1 lacks the last sections, and their entries in the header.

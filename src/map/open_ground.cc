@@ -22,7 +22,8 @@ Reach::Rule to_goal(Reach::Steps steps, std::function<bool(SegmentId)> is_goal) 
 
 }  // namespace
 
-OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::span<const TurnKey> ruled_out)
+OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::span<const TurnKey> ruled_out,
+                       std::span<const Detour> open_detours)
     : map_(map),
       ruled_out_(ruled_out),
       marks_(map),
@@ -56,6 +57,11 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
                             })) {
   for (const SegmentId id : closed) marks_[id] |= kClosed;
   for (const TurnKey turn : ruled_out) marks_[turn.to] |= kEndsRuledTurn;
+  for (const Detour& detour : open_detours) {
+    detours_.push_back(detour.turn);
+    for (const SegmentId id : detour.streets) marks_[id] |= detour.leads_out ? kFreed : 0;
+  }
+  std::ranges::sort(detours_);
 }
 
 bool OpenGround::is_ruled_out(TurnKey turn) {
@@ -64,7 +70,10 @@ bool OpenGround::is_ruled_out(TurnKey turn) {
 
 std::vector<SegmentId> OpenGround::added_onto(SegmentId id) {
   std::vector<SegmentId> sources = zone_ways_.ways_onto(id);
-  std::erase_if(sources, [&](SegmentId copy) { return is_stuck(id) || is_stuck(copy); });
+  // A detour was judged without the turns onto its streets.
+  const auto was_stuck = [&](SegmentId one) { return is_stuck(one) || has(one, kFreed); };
+  std::erase_if(sources, [&](SegmentId copy) { return was_stuck(id) || was_stuck(copy); });
+  for (const TurnKey turn : std::ranges::equal_range(detours_, id, {}, &TurnKey::to)) sources.push_back(turn.from);
   for (const SegmentId copy : zone_copies_of(map_, id)) {
     std::ranges::copy_if(predecessors(copy), std::back_inserter(sources),
                          [&](SegmentId from) { return std::ranges::count(zone_ways_.ways_on_from(from), id) > 0; });

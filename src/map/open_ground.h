@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "map/barriers.h"
+#include "map/detours.h"
 #include "map/main_network.h"
 #include "map/reach.h"
 #include "map/zone_ways.h"
@@ -20,7 +21,8 @@ class OpenGround {
  public:
   static constexpr uint32_t kRunSegments = 4096;
 
-  OpenGround(const Map& map, std::span<const SegmentId> closed, std::span<const TurnKey> ruled_out);
+  OpenGround(const Map& map, std::span<const SegmentId> closed, std::span<const TurnKey> ruled_out,
+             std::span<const Detour> open_detours = {});
   OpenGround(const OpenGround&) = delete;
   OpenGround& operator=(const OpenGround&) = delete;
 
@@ -33,9 +35,10 @@ class OpenGround {
   bool is_ruled_out(TurnKey turn);
   bool is_lawful(TurnKey turn) { return !is_closed(turn.to) && !is_ruled_out(turn); }
   // A car on it can get to a network, and can do so with no spare turn.
-  bool leaves(SegmentId id) { return leaves_by_map(id) || to_zone_way_.is_joined(id); }
+  bool leaves(SegmentId id) { return leaves_by_map(id) || to_zone_way_.is_joined(id) || has(id, kFreed); }
   bool leaves_by_map(SegmentId id) { return to_large_.is_joined(id) || to_small_.is_joined(id); }
   bool usually_leaves(SegmentId id);
+  bool is_trapped(SegmentId id) { return !leaves(id) && usually_leaves(id); }
   // A car from a network can get to it by open turns.
   bool is_reached(SegmentId id);
   bool is_usually_reached(SegmentId id);
@@ -43,7 +46,8 @@ class OpenGround {
   bool is_stuck(SegmentId id);
   // Anybody may make the turn.
   bool is_open(TurnKey turn) { return is_lawful(turn) && !is_stuck(turn.to); }
-  // The segments from which a spare turn is added onto this one. They may repeat.
+  bool is_detour(TurnKey turn) const { return std::ranges::binary_search(detours_, turn); }
+  // The segments from which a spare turn or a detour leads onto this one. They may repeat.
   std::vector<SegmentId> added_onto(SegmentId id);
 
   // For each run of kRunSegments, whether any answer so far rests on what is barred there.
@@ -77,13 +81,13 @@ class OpenGround {
     kLargestUsualPiece = 1 << 5,
     kPieceKnown = 1 << 6,
     kLargestPiece = 1 << 7,
+    kFreed = 1 << 8,
   };
 
   bool has(SegmentId id, Mark mark) {
     runs_read_[id.value / kRunSegments] = true;
     return (marks_[id] & mark) != 0;
   }
-  bool is_trapped(SegmentId id) { return !leaves(id) && usually_leaves(id); }
   bool is_in_small_usual_network(SegmentId id);
   bool is_in_small_network(SegmentId id);
   void mark_largest(std::span<const SegmentId> candidates, Reach& pieces, Mark mark);
@@ -91,6 +95,7 @@ class OpenGround {
 
   const Map& map_;
   const std::span<const TurnKey> ruled_out_;
+  std::vector<TurnKey> detours_;
   SegmentTable<uint16_t> marks_;
   std::vector<bool> runs_read_;
   Predecessors predecessors_;

@@ -53,6 +53,8 @@ struct Segment {
     kNoStopping = 1 << 12,  // A motorway, a road with its rules (`motorroad`, `expressway`), a link of one, or a ferry.
     kGateAhead = 1 << 13,   // Ends at a gate that only trips to or from the place behind it may pass.
     kTimed = 1 << 14,       // Closed, or closed to through traffic, at some times. See timed_rules.h.
+    // Nor have files of version 2 this one.
+    kHairpinBan = 1 << 15,  // A restriction that starts here, at any hours, turns sharply back at its head.
   };
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
@@ -81,7 +83,7 @@ struct TimedRule {
   SegmentId segment;
   // Which of the segment's turns, counting from 0; kNone closes the segment itself.
   uint32_t turn = kNone;
-  // Indexes of schedules.
+  // Indexes of schedules. A ban that has an `unless` is only for through traffic, and a closure may lift it.
   uint32_t when = 0;
   uint32_t unless = kNone;
 };

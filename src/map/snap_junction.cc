@@ -103,6 +103,7 @@ class Arms {
   bool is_likely(const Arm& arm) const { return arm.penalty_m <= least_penalty_m_ + kLikelyArmM; }
   bool is_short(const Segment& segment) const { return segment.length_cm < 100 * pin_.rule->junction_m; }
   auto member(JunctionId junction) const { return std::ranges::find(junctions_, junction, &Member::junction); }
+  bool has_hairpin_ban(const Arm& arm) const { return map_.segment(arm.position.segment).has(Segment::kHairpinBan); }
   auto turns_from(SegmentId id) const { return open_turns(map_, *pin_.starts_under, id); }
   // Whether a segment lies within what counts as one junction.
   bool is_link(SegmentId id) const {
@@ -123,8 +124,9 @@ class Arms {
     Few<Arm> own;
     std::ranges::copy_if(arms_, std::back_inserter(own), [&](const Arm& arm) { return is_own(snap, arm); });
     if (own.empty()) return own;
-    const Arm chosen = std::ranges::min(
-        own, {}, [&](const Arm& arm) { return std::tuple{!is_likely(arm), arm.leaves(), arm.position.segment}; });
+    const Arm chosen = std::ranges::min(own, {}, [&](const Arm& arm) {
+      return std::tuple{!is_likely(arm), arm.leaves(), !pin_.heading && has_hairpin_ban(arm), arm.position.segment};
+    });
     const auto road_of = [&](const Arm& arm) { return map_.segment(arm.position.segment).road; };
     own.erase(std::remove_if(own.begin(), own.end(), [&](const Arm& arm) { return road_of(arm) != road_of(chosen); }),
               own.end());
@@ -189,7 +191,7 @@ class Arms {
   }
 
   // The ways out that a car's own road leads towards and has no turn onto. A hairpin is mostly missing for want of
-  // room.
+  // room, so it counts only where the map says that it is banned.
   Few<SegmentId> banned_to(const Few<Arm>& own, const Few<SegmentId>& ways_out) const {
     Few<SegmentId> banned;
     for (const Arm& in : own) {
@@ -198,7 +200,7 @@ class Arms {
         if (in.leaves() || !out.leaves() || out.junction != in.junction || std::ranges::any_of(ways_out, leads_there))
           continue;
         const double cosine = in.direction.east * out.direction.east + in.direction.north * out.direction.north;
-        if (cosine > kHairpinCosine) banned.push_back(out.position.segment);
+        if (cosine > kHairpinCosine || has_hairpin_ban(in)) banned.push_back(out.position.segment);
       }
     }
     return banned;

@@ -67,7 +67,7 @@ constexpr float kPrivateArmM = 100;
 
 // A car with no heading may be on any way into its junction that is at most this much further off than its road.
 constexpr float kAsNearM = 2;
-// It gains no turn by that which its own road lacks, except one of over 140 degrees.
+// It gains no turn by that which its own road lacks, except one of over 140 degrees that no restriction bans.
 constexpr float kHairpinCosine = -0.766;
 
 // A pin this close to a road's centre line is on neither kerb.

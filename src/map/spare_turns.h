@@ -25,6 +25,11 @@ inline IdRange<SegmentId> zone_copies_of(const Map& map, SegmentId model) {
   return {model.next(), end};
 }
 
+// Whether it is a zone's copy, or has one.
+inline bool is_zoned(const Map& map, SegmentId id) {
+  return map.segment(id).has(Segment::kZoneCopy) || !zone_copies_of(map, id).empty();
+}
+
 // Of one of the map's turns, or else of the one that a spare turn is made from. Nothing if it is neither.
 inline std::optional<uint32_t> turn_cost_ms(const Map& map, SegmentId from, SegmentId to) {
   const std::span<const Turn> turns = map.turns(from);

@@ -68,15 +68,19 @@ class Judge {
 InForce rules_in_force(const Map& map, int64_t unix_ms) {
   Judge judge{map, unix_ms / 1000};
   InForce in_force;
+  std::vector<uint32_t> banned_to_all;
   for (const TimedRule& rule : map.arrays().timed_rules) {
     const bool closes = rule.turn == TimedRule::kNone;
     if (!judge.is_in_force(rule)) continue;
     if (closes) in_force.closed.push_back(rule.segment);
-    if (!closes) in_force.banned_turns.push_back(map.arrays().first_turn[rule.segment.value] + rule.turn);
+    if (closes) continue;
+    in_force.banned_turns.push_back(map.arrays().first_turn[rule.segment.value] + rule.turn);
+    if (rule.unless == TimedRule::kNone) banned_to_all.push_back(in_force.banned_turns.back());
   }
   // Several rules may say the same.
   in_force.closed.erase(std::ranges::unique(in_force.closed).begin(), in_force.closed.end());
   in_force.banned_turns.erase(std::ranges::unique(in_force.banned_turns).begin(), in_force.banned_turns.end());
+  std::ranges::set_difference(in_force.banned_turns, banned_to_all, std::back_inserter(in_force.liftable_turns));
   return in_force;
 }
 

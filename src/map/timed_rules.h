@@ -12,7 +12,7 @@
 
 namespace kestrel::map {
 
-// Both ascending, with copies included.
+// All ascending, with copies included.
 struct InForce {
   bool operator==(const InForce&) const = default;
 
@@ -20,6 +20,8 @@ struct InForce {
   std::vector<SegmentId> closed;
   // Indexes into Map::Arrays::turns.
   std::vector<uint32_t> banned_turns;
+  // Those of them that are banned only to through traffic.
+  std::vector<uint32_t> liftable_turns;
 };
 
 // Depends on the map's bytes alone, which hold its time zone's offsets, so every node gets the same. Rules start and

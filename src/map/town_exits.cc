@@ -1,7 +1,6 @@
 #include "map/town_exits.h"
 
 #include <map>
-#include <queue>
 #include <ranges>
 #include <unordered_map>
 
@@ -11,55 +10,8 @@ namespace {
 // These bound the work of each seal. An exit that is not shown to be safe in so many steps stays shut.
 constexpr size_t kMostStepsForTown = 400'000;
 constexpr size_t kMostStepsForRegion = 1'000'000;
-constexpr int64_t kNever = INT64_MAX / 4;
+constexpr int64_t kNever = LazyTimes::kNever;
 constexpr Speed kTopSpeed{UINT8_MAX};
-
-// Dijkstra's search from the head of a segment, which goes only as far as it is asked to.
-class Times {
- public:
-  struct Rule {
-    std::function<bool(TurnKey)> passes;
-    // Or kNever.
-    std::function<int64_t(SegmentId)> ms_along;
-  };
-
-  Times(const Map& map, const Rule& rule, SegmentId start, size_t& steps_left)
-      : map_(map), rule_(rule), steps_left_(steps_left) {
-    offer_turns(start, 0);
-  }
-
-  // The time to the tail of `id` if that is less than `limit_ms` and found in time, and otherwise a lower bound.
-  int64_t at_least(SegmentId id, int64_t limit_ms = kNever) {
-    while (!times_.contains(id) && !queue_.empty() && queue_.top().first < limit_ms && steps_left_ > 0) {
-      --steps_left_;
-      const auto [ms, next] = queue_.top();
-      queue_.pop();
-      if (times_.emplace(next, ms).second) offer_turns(next, ms + rule_.ms_along(next));
-    }
-    return times_.contains(id) ? times_.at(id) : queue_.empty() ? kNever : queue_.top().first;
-  }
-  // The same, and otherwise kNever.
-  int64_t at_most(SegmentId id, int64_t limit_ms = kNever) {
-    const int64_t ms = at_least(id, limit_ms);
-    return times_.contains(id) ? ms : kNever;
-  }
-
- private:
-  using Label = std::pair<int64_t, SegmentId>;
-
-  void offer_turns(SegmentId from, int64_t ms) {
-    if (ms >= kNever) return;
-    for (const Turn& turn : map_.turns(from)) {
-      if (!times_.contains(turn.to) && rule_.passes({turn.to, from})) queue_.emplace(ms + turn.cost_ms, turn.to);
-    }
-  }
-
-  const Map& map_;
-  const Rule& rule_;
-  size_t& steps_left_;
-  std::unordered_map<SegmentId, int64_t> times_;
-  std::priority_queue<Label, std::vector<Label>, std::greater<>> queue_;
-};
 
 // Compares the most that a trip by open roads can take with the least that it can take over an exit.
 class Judge {
@@ -105,11 +57,11 @@ class Judge {
 
  private:
   struct Searches {
-    Times::Rule rule;
-    std::map<SegmentId, Times> by_start;
+    LazyTimes::Rule rule;
+    std::map<SegmentId, LazyTimes> by_start;
   };
 
-  Times& times_from(Searches& searches, SegmentId start) {
+  LazyTimes& times_from(Searches& searches, SegmentId start) {
     return searches.by_start.try_emplace(start, map_, searches.rule, start, steps_left_).first->second;
   }
 

@@ -1,15 +1,12 @@
 // Lets shut-in towns out over closed roads, wherever that is of no use to a trip that has a way by open roads.
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "map/barrier_planner.h"
+#include "map/lazy_times.h"
 
 namespace kestrel::map {
-
-// The weight of one of the region's own segments, in the snapshot that the barriers are for.
-using WeightOf = std::function<Weight(SegmentId)>;
 
 // For each of the plan's towns, the shortest exit that is safe under these weights, if any is. Other regions are sealed
 // at other times, so it must be safe whatever their speeds.

@@ -6,6 +6,7 @@
 #include <queue>
 
 #include "import/no_through.h"
+#include "map/detour_choice.h"
 #include "map/town_exits.h"
 #include "snapshot/barrier_format.h"
 #include "support/maps.h"
@@ -86,24 +87,30 @@ struct Planned {
   using Speeds = std::map<SegmentId, map::Speed>;
 
   Planned(const map::Map& map, const std::vector<SegmentId>& closed, const Speeds& speeds = {},
-          const std::vector<map::TurnKey>& ruled_out = {})
+          const std::vector<map::TurnKey>& ruled_out = {}, const std::vector<map::TurnKey>& liftable = {})
       : map(map) {
     for (const SegmentId id : map.segments()) weights.add(map.weight(id, map.segment(id).free_flow));
     for (const auto& [id, speed] : speeds) weights[id] = map.weight(id, speed);
     for (const SegmentId id : closed) weights[id] = map.weight(id, map::Speed::closed());
     for (const RegionId region : map.regions()) {
-      const map::BarrierPlan plan = map::plan_barriers(map, region, closed, ruled_out);
-      const auto chosen = map::choose_exits(map, region, plan, [&](SegmentId id) {
+      const map::BarrierPlan plan = map::plan_barriers(map, region, closed, ruled_out, liftable);
+      const auto weight_of = [&](SegmentId id) {
         KESTREL_CHECK(map.region_of(id) == region);
         return weights[id];
-      });
-      const std::string blob = snapshot::encode_barriers(map::with_exits(map, region, plan.barriers, chosen));
+      };
+      const auto chosen = map::choose_exits(map, region, plan, weight_of);
+      const auto open = map::choose_detours(map, region, plan.barriers, plan.detours, weight_of);
+      const map::Barriers own =
+          open.empty() ? plan.barriers : map::plan_with_detours(map, region, closed, ruled_out, open);
+      const std::string blob = snapshot::encode_barriers(map::with_exits(map, region, own, chosen));
+      std::ranges::transform(open, std::back_inserter(detours), &map::Detour::turn);
+      shut_detours += plan.detours.size() - open.size();
       barriers.set(region, value_or_fail(snapshot::decode_barriers(map, blob)));
       std::ranges::copy(chosen, std::back_inserter(exits));
-      std::ranges::copy(plan.barriers.banned, std::back_inserter(without_exits.banned));
-      std::ranges::copy(plan.barriers.stuck, std::back_inserter(without_exits.stuck));
-      std::ranges::copy(plan.barriers.cut_off, std::back_inserter(without_exits.cut_off));
-      std::ranges::copy(plan.barriers.added, std::back_inserter(without_exits.added));
+      std::ranges::copy(own.banned, std::back_inserter(without_exits.banned));
+      std::ranges::copy(own.stuck, std::back_inserter(without_exits.stuck));
+      std::ranges::copy(own.cut_off, std::back_inserter(without_exits.cut_off));
+      std::ranges::copy(own.added, std::back_inserter(without_exits.added));
     }
   }
 
@@ -146,6 +153,8 @@ struct Planned {
   map::MapBarriers barriers;
   map::Barriers without_exits;
   std::vector<map::ShutInTown::Exit> exits;
+  std::vector<map::TurnKey> detours;
+  size_t shut_detours = 0;
 };
 
 }  // namespace kestrel::test

@@ -63,7 +63,9 @@ inline std::vector<uint32_t> components_of(const Graph& graph) {
 
 class Reference {
  public:
-  Reference(const map::Map& map, const std::vector<SegmentId>& closed, const std::vector<map::TurnKey>& ruled_out)
+  // Which `detours` are open depends on the speeds, so it is told.
+  Reference(const map::Map& map, const std::vector<SegmentId>& closed, const std::vector<map::TurnKey>& ruled_out,
+            const std::vector<map::TurnKey>& detours = {})
       : map_(map), count_(map.segments().size()), closed_(count_), ruled_out_(ruled_out.begin(), ruled_out.end()) {
     for (const SegmentId id : closed) closed_[id.value] = true;
     const Graph all = graph_of([](uint32_t, uint32_t) { return true; });
@@ -74,9 +76,12 @@ class Reference {
     const Flags networks = find_networks(all, lawful, usual_networks);
     leaves_ = flood(reversed(lawful), networks);
     const auto ways_back = add_zone_ways(lawful);
+    const Flags left_before = leaves_;
+    add_detours(lawful, detours);
     find_stuck(reversed(all));
+    const auto was_stuck = [&](SegmentId id) { return stuck_[id.value] || leaves_[id.value] != left_before[id.value]; };
     std::ranges::copy_if(ways_back, std::inserter(added_, added_.end()),
-                         [&](map::TurnKey turn) { return !stuck_[turn.from.value] && !stuck_[turn.to.value]; });
+                         [&](map::TurnKey turn) { return !was_stuck(turn.from) && !was_stuck(turn.to); });
     reached_ =
         flood(graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); }), networks);
     find_ways_out();
@@ -85,6 +90,8 @@ class Reference {
   bool is_stuck(uint32_t id) const { return stuck_[id]; }
   bool is_open(uint32_t from, uint32_t to) const { return is_lawful(from, to) && !stuck_[to]; }
   bool leaves(uint32_t id) const { return leaves_[id]; }
+  // A public street that a car can get to, with no zone on the way.
+  bool is_ordinary(uint32_t id) const { return reached_[id] && !stuck_[id] && !is_zone_copy(id) && !is_zoned(id); }
   bool usually_leaves(uint32_t id) const { return usually_leaves_[id]; }
 
   // Of the whole map, with no town let out.
@@ -275,6 +282,16 @@ class Reference {
     return ways_back;
   }
 
+  void add_detours(const Graph& lawful, const std::vector<map::TurnKey>& detours) {
+    Graph ways = lawful;
+    for (const map::TurnKey turn : detours) {
+      ruled_out_.erase(turn);
+      if (std::ranges::count(map_.turns(turn.from), turn.to, &map::Turn::to) == 0) added_.insert(turn);
+      if (usually_leaves_[turn.from.value]) ways[turn.from.value].push_back(turn.to.value);
+    }
+    leaves_ = flood(reversed(ways), leaves_);
+  }
+
   void find_stuck(const Graph& back) {
     const auto is_trapped = [&](uint32_t id) { return usually_leaves_[id] && !leaves_[id]; };
     stuck_ = where([&](uint32_t id) {
@@ -306,7 +323,7 @@ class Reference {
   const map::Map& map_;
   const uint32_t count_;
   Flags closed_;
-  const std::set<map::TurnKey> ruled_out_;
+  std::set<map::TurnKey> ruled_out_;
   Flags usually_leaves_, usually_reached_, leaves_, reached_, stuck_;
   std::set<map::TurnKey> added_;
   std::vector<Way> ways_;

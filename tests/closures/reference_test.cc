@@ -19,6 +19,8 @@ uint64_t setting(const char* name, uint64_t usual) {
 uint64_t seed_count(uint64_t usual) { return setting("KESTREL_SEEDS", usual); }
 uint64_t first_seed() { return setting("KESTREL_FIRST_SEED", 1); }
 
+bool is_liftable(map::TurnKey turn) { return (turn.from.value + turn.to.value) % 3 == 0; }
+
 // Towns in a row, around the size of a network, with zones in them and a few bridges between neighbours.
 class RandomCountry {
  public:
@@ -31,6 +33,7 @@ class RandomCountry {
       }
     }
     std::ranges::sort(ruled_out);
+    std::ranges::copy_if(ruled_out, std::back_inserter(liftable), is_liftable);
   }
 
   // Copies have the speed of their original.
@@ -132,6 +135,7 @@ class RandomCountry {
   const map::Map map;
   std::vector<SegmentId> closed;
   std::vector<map::TurnKey> ruled_out;
+  std::vector<map::TurnKey> liftable;
 };
 
 void expect_same(const map::Barriers& planned, const map::Barriers& reference) {
@@ -168,8 +172,34 @@ void expect_no_use_of_closed_roads(const Planned& planned, const Reference& refe
   }
 }
 
+// Each detour is a turn that a car may make at need. None is on a fastest way between ordinary streets, or ties with
+// one.
+void expect_no_passages(const Planned& planned, const Reference& without, const std::vector<map::TurnKey>& ruled_out,
+                        uint64_t seed) {
+  const map::Map& map = planned.map;
+  const std::set<map::TurnKey> detours{planned.detours.begin(), planned.detours.end()};
+  std::set<SegmentId> starts;
+  for (const map::TurnKey turn : detours) {
+    ASSERT_TRUE(is_liftable(turn) || !std::ranges::binary_search(ruled_out, turn));
+    ASSERT_FALSE(planned.weights[turn.to].closed());
+    const Coordinate place = map.junction(map.segment(turn.to).tail);
+    for (const SegmentId id : map.segments()) {
+      const bool is_near = distance_m(place, map.junction(map.segment(id).head)) < 600;
+      if (without.is_ordinary(id.value) && Random{seed, id.value}.chance(is_near ? 0.2 : 0.002)) starts.insert(id);
+    }
+  }
+  for (const SegmentId start : starts) {
+    const auto by_streets = planned.times_from(
+        start, [&](map::TurnKey turn) { return detours.contains(turn) ? std::nullopt : std::optional{0}; });
+    const auto by_any = planned.times_from(start, [&](map::TurnKey turn) { return detours.contains(turn) ? -1 : 0; });
+    for (const SegmentId id : map.segments()) {
+      ASSERT_TRUE(!without.is_ordinary(id.value) || by_any[id] == by_streets[id]) << start.value << " to " << id.value;
+    }
+  }
+}
+
 TEST(Reference, AgreesOnCountries) {
-  size_t exits = 0, added = 0;
+  size_t exits = 0, added = 0, detours = 0, shut_detours = 0;
   std::vector<uint64_t> seeds(seed_count(150));
   std::iota(seeds.begin(), seeds.end(), first_seed());
   seeds.push_back(459);  // A zone's road is reached only by way of shut-in streets.
@@ -179,8 +209,13 @@ TEST(Reference, AgreesOnCountries) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomCountry country{seed};
     const map::Map& map = country.map;
-    const Reference reference{map, country.closed, country.ruled_out};
-    const Planned planned{map, country.closed, country.speeds(), country.ruled_out};
+    const Planned planned{map, country.closed, country.speeds(), country.ruled_out, country.liftable};
+    const Reference reference{map, country.closed, country.ruled_out, planned.detours};
+    if (!planned.detours.empty()) {
+      expect_no_passages(planned, {map, country.closed, country.ruled_out}, country.ruled_out, seed);
+    }
+    detours += planned.detours.size();
+    shut_detours += planned.shut_detours;
     expect_same(planned.without_exits, reference.barriers());
     expect_all_get_out(planned, reference);
     added += planned.without_exits.added.size();
@@ -196,7 +231,10 @@ TEST(Reference, AgreesOnCountries) {
   }
   EXPECT_GT(exits, 0);
   EXPECT_GT(added, 0);
-  std::cout << exits << " exits were opened, and " << added << " turns added\n";
+  EXPECT_GT(detours, 0);
+  EXPECT_GT(shut_detours, 0);
+  fmt::print("{} exits and {} detours were opened, {} detours stayed shut, and {} turns were added\n", exits, detours,
+             shut_detours, added);
 }
 
 TEST(Reference, AgreesOnNastyTowns) {

@@ -134,24 +134,59 @@ TEST_F(Hamlet, IsReachedAndLeftByTheZoneOnlyWhileItsPublicRoadIsClosed) {
   }
 }
 
+// The closure parts the town. Its north is a network of its own, or has a long way round.
 TEST_F(Hamlet, IsNoWayThroughForOthers) {
   drawing.road({{0, 200}, {1000, 200}}, kZone);
   drawing.road({{0, 1900}, {1100, 1900}, {1100, 200}}, kZone);
-  const map::Map map = std::move(drawing).finish();
-  std::vector<SegmentId> closed = both_ways(map, public_road);
-  for (int east = -2000; east <= 0; east += 100) closed = closed + along(map, {{east, 1500}, {east, 1600}});
-  const Planned planned{map, closed};
-  EXPECT_FALSE(is_cut_off(planned, in_hamlet));
-  const auto times = planned.times_from(along(map, in_town).front());
-  EXPECT_EQ(times[along(map, {{0, 1900}, {-100, 1900}}).front()], -1);
+  for (const bool has_way_round : {false, true}) {
+    Drawing whole = drawing;
+    whole.grid({-2000, 2000}, 21, 20);
+    whole.road({{0, 1900}, {0, 2000}});
+    if (has_way_round) whole.road({{-2000, 0}, {-9000, 0}, {-2000, 1900}});
+    const map::Map map = std::move(whole).finish();
+    std::vector<SegmentId> closed;
+    for (int east = -2000; east <= 0; east += 100) closed = closed + both_ways(map, {{east, 1500}, {east, 1600}});
+    const std::vector<Spot> in_north{{0, 1900}, {-100, 1900}};
+    const Planned planned{map, closed + both_ways(map, public_road)};
+    EXPECT_FALSE(is_cut_off(planned, in_hamlet));
+    EXPECT_EQ(planned.seconds(in_town, in_north), Planned(map, closed).seconds(in_town, in_north));
+    EXPECT_EQ(planned.seconds(in_town, in_north).has_value(), has_way_round);
+  }
 }
 
-// A zone with two gates to the town would become a way through, unless the hamlet's streets had copies too.
 TEST_F(Hamlet, IsReachedByAZoneWithSeveralGates) {
   drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
   drawing.road({{0, 400}, {500, 200}}, kZone);
   const map::Map map = std::move(drawing).finish();
-  expect_known_bug("use-closure-ignores-service-road", !is_cut_off({map, both_ways(map, public_road)}, in_hamlet));
+  const Planned planned{map, both_ways(map, public_road)};
+  EXPECT_FALSE(is_cut_off(planned, in_hamlet));
+  EXPECT_THAT(planned.seconds(in_town, in_hamlet), Optional(100));
+  EXPECT_THAT(planned.seconds({in_hamlet[1], in_hamlet[0]}, {in_town[1], in_town[0]}), Optional(100));
+  EXPECT_FALSE(planned.allows(along(map, {{1100, 0}, {1000, 0}})[0], along(map, {{1000, 0}, {0, 0}})[0]));
+}
+
+TEST_F(Hamlet, TakesTheZoneWhenItsPublicRoadIsClosedOneWay) {
+  drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
+  const map::Map map = std::move(drawing).finish();
+  EXPECT_THAT(Planned(map, along(map, public_road)).seconds(in_town, in_hamlet), Optional(100));
+  const Planned planned{map, along(map, {public_road[1], public_road[0]})};
+  EXPECT_THAT(planned.seconds({in_hamlet[1], in_hamlet[0]}, {in_town[1], in_town[0]}), Optional(100));
+  EXPECT_THAT(planned.seconds(in_town, in_hamlet), Optional(140));
+}
+
+// All roads across the town are jammed, so the way between the zone's gates would be quickest by the hamlet.
+TEST_F(Hamlet, IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough) {
+  drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
+  drawing.road({{0, 400}, {500, 200}}, kZone);
+  const map::Map map = std::move(drawing).finish();
+  Planned::Speeds jam;
+  for (int east = -2000; east <= 0; east += 100) {
+    for (const SegmentId id : both_ways(map, {{east, 300}, {east, 400}})) jam[id] = map::Speed::from_kmh(1);
+  }
+  const Planned planned{map, both_ways(map, public_road), jam};
+  EXPECT_THAT(planned.seconds(in_town, {{0, 400}, {0, 500}}), Optional(370));
+  EXPECT_THAT(planned.seconds({in_hamlet[1], in_hamlet[0]}, {in_town[1], in_town[0]}), Optional(100));
+  expect_known_bug("use-closure-ignores-service-road", !is_cut_off(planned, in_hamlet));
 }
 
 // A mainland that ends 500 m west of a town of 1,520 segments.

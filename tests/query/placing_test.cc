@@ -6,14 +6,13 @@
 
 #include "base/random.h"
 #include "import/read_osm.h"
+#include "ingest/owner/barrier_keeper.h"
 #include "map/barrier_planner.h"
 #include "map/geometry.h"
 #include "map/nearest_open.h"
-#include "map/timed_rules.h"
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/check/answers.h"
@@ -44,17 +43,24 @@ class Traffic {
   explicit Traffic(const map::Map& map, const std::vector<SegmentId>& closed = {},
                    const std::vector<map::TurnKey>& ruled_out = {})
       : conditions{map} {
-    test::Weights weights;
-    for (const SegmentId id : map.segments()) {
-      conditions.speeds.add(std::ranges::binary_search(closed, id) ? map::Speed::closed() : map.segment(id).free_flow);
-      weights.add(conditions.weight(id));
-    }
     for (const RegionId region : map.regions()) {
       if (closed.empty() && ruled_out.empty()) break;
       conditions.barriers.set(
           region, std::make_shared<map::Barriers>(map::plan_barriers(map, region, closed, ruled_out).barriers));
     }
-    costs_ = test::all_costs(map, weights, overlay::RegionLayout::kLeafSegments, conditions.barriers);
+    customize(closed);
+  }
+  // With the map's timed rules, as the regions' owners would seal it.
+  Traffic(const map::Map& map, const std::vector<SegmentId>& closed, int64_t unix_ms) : conditions{map} {
+    const auto speeds = std::make_shared<std::vector<snapshot::SetSpeed>>();
+    for (const SegmentId id : closed) speeds->push_back({id, map::Speed::closed()});
+    for (const RegionId region : map.regions()) {
+      ingest::BarrierKeeper keeper{map, region};
+      keeper.update({speeds}, unix_ms);
+      keeper.settle([&](SegmentId id) { return map.weight(id, map.segment(id).free_flow); });
+      conditions.barriers.set(region, keeper.barriers());
+    }
+    customize(closed);
   }
 
   template <Job J>
@@ -98,6 +104,16 @@ class Traffic {
   bool goes_straight = false;
 
  private:
+  void customize(const std::vector<SegmentId>& closed) {
+    const map::Map& map = conditions.map;
+    test::Weights weights;
+    for (const SegmentId id : map.segments()) {
+      conditions.speeds.add(std::ranges::binary_search(closed, id) ? map::Speed::closed() : map.segment(id).free_flow);
+      weights.add(conditions.weight(id));
+    }
+    costs_ = test::all_costs(map, weights, overlay::RegionLayout::kLeafSegments, conditions.barriers);
+  }
+
   overlay::Costs costs_;
   overlay::Search search_;
 };
@@ -122,11 +138,14 @@ class Placing : public testing::Test {
       }
     }
   }
-  void ban(int from, std::string_view via_type, int via, int to) {
-    objects_ += fmt::format(
-        R"(<relation id="{}"><member type="way" ref="{}" role="from"/>)"
-        R"(<member type="{}" ref="{}" role="via"/><member type="way" ref="{}" role="to"/>{}</relation>)",
-        ++ways_, from, via_type, via, to, tag("type", "restriction") + tag("restriction", "no_straight_on"));
+  void ban(int from, std::string_view via_type, int via, int to, std::string_view hours = "") {
+    objects_ +=
+        fmt::format(R"(<relation id="{}"><member type="way" ref="{}" role="from"/>)"
+                    R"(<member type="{}" ref="{}" role="via"/><member type="way" ref="{}" role="to"/>{}</relation>)",
+                    ++ways_, from, via_type, via, to,
+                    tag("type", "restriction") +
+                        (hours.empty() ? tag("restriction", "no_straight_on")
+                                       : tag("restriction:conditional", fmt::format("no_straight_on @ {}", hours))));
   }
   // They end at (0, 0) and (1000, 0). With no bridge there, the way from one to the other is over 5 km.
   void two_banks() {
@@ -155,12 +174,13 @@ class Placing : public testing::Test {
     for (const SegmentId id : map.segments()) {
       if (std::ranges::count(ways, map.road(map.segment(id).road).osm_way) > 0) closed.push_back(id);
     }
-    return Traffic{map, closed};
+    return Traffic{map, closed, kJuly2019Ms};
   }
 
   const std::string one_way = tag("oneway", "yes");
   const v1::Point west_bank = at(-150, 0, kEast);
   const v1::Point east_bank = at(1150, 0);
+  static constexpr int64_t kJuly2019Ms = 1'562'000'000'000;
   static constexpr double kRoundM = 5000;
   std::optional<Spot> bollard;
   std::set<Spot> gates;
@@ -293,7 +313,24 @@ TEST_F(Placing, ADriverWithNoHeadingAtTheStopLineObeysABanOnAHairpin) {
   ban(from, "node", node({500, 0}), to);
   Traffic traffic = closing({});
   EXPECT_GT(traffic.metres({at(496, 0), at(400, -25)}), 500);
-  test::expect_known_bug("exact-hairpin-ban-without-heading", traffic.metres({at(499, 0), at(400, -25)}) > 500);
+  EXPECT_GT(traffic.metres({at(499, 0), at(400, -25)}), 500);
+}
+
+TEST_F(Placing, ADriverWithNoHeadingObeysABanOnAHairpinThatHasHoursOrGoesViaAWay) {
+  grid({-400, 0}, 5, 5);
+  const int from = way({{0, 0}, {500, 0}}), hairpin = way({{500, 0}, {300, -50}}, one_way);
+  const int beyond = way({{300, -50}, {100, -100}}, one_way);
+  way({{300, -50}, {300, -900}, {0, -900}, {0, -100}});
+  way({{500, 0}, {500, 400}, {0, 400}});
+  way({{500, 0}, {1000, 0}});
+  way({{100, -100}, {0, -100}, {0, 0}});
+  const std::vector trip{at(499, 0), at(200, -75)};
+  ban(from, "node", node({500, 0}), hairpin, "2018");
+  EXPECT_NEAR(closing({}).metres(trip), 309, 1);
+  ban(from, "way", hairpin, beyond);
+  EXPECT_GT(closing({}).metres(trip), 500);
+  ban(from, "node", node({500, 0}), hairpin, "2019");
+  EXPECT_GT(closing({}).metres({at(499, 0), at(400, -25)}), 500);
 }
 
 TEST_F(Placing, ADriverAtTheEndOfAClosedRoadMayTakeAnyTurn) {
@@ -353,21 +390,30 @@ TEST_F(Placing, APickupIsReachedByAShutEntranceWhenTheOpenOneIsClosed) {
   way({{0, 0}, {500, 0}}, tag("access:conditional", "destination @ 2019"));
   const int open = way({{0, 400}, {500, 400}, {500, 0}}, tag("access:conditional", "destination @ 2018"));
   way({{500, 0}, {1000, 0}});
-  const map::Map map = build();
-  constexpr int64_t kJuly2019Ms = 1'562'000'000'000;
-  const std::vector<uint32_t> banned = map::rules_in_force(map, kJuly2019Ms).banned_turns;
-  std::vector<SegmentId> closed;
-  std::vector<map::TurnKey> ruled_out;
-  for (const SegmentId id : map.segments()) {
-    if (map.road(map.segment(id).road).osm_way == open) closed.push_back(id);
-    for (uint32_t turn = map.arrays().first_turn[id.value]; turn < map.arrays().first_turn[id.value + 1]; ++turn) {
-      if (std::ranges::binary_search(banned, turn)) ruled_out.push_back({map.arrays().turns[turn].to, id});
-    }
-  }
-  std::ranges::sort(ruled_out);
-  EXPECT_NEAR(Traffic(map, {}, ruled_out).metres({at(-50, 0, kEast), at(800, 0)}), 1650, 1);
-  test::expect_known_bug("use-closure-ignores-service-road",
-                         Traffic(map, closed, ruled_out).route({west_bank, at(800, 0)}).moved().empty());
+  EXPECT_NEAR(closing({}).metres({at(-50, 0, kEast), at(800, 0)}), 1650, 1);
+  Traffic traffic = closing({open});
+  EXPECT_TRUE(traffic.route({west_bank, at(800, 0)}).moved().empty());
+  EXPECT_NEAR(traffic.metres({west_bank, at(800, 0)}), 950, 1);
+  EXPECT_NEAR(traffic.metres({at(800, 0, kWest), at(-50, 400)}), 1250, 1);
+}
+
+TEST_F(Placing, APickupIsReachedByAShutEntranceWhenTheOneWithoutHoursIsClosed) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {500, 0}}, tag("access:conditional", "destination @ 2019"));
+  const int open = way({{0, 400}, {500, 400}, {500, 0}});
+  way({{500, 0}, {1000, 0}});
+  Traffic traffic = closing({open});
+  EXPECT_NEAR(traffic.metres({west_bank, at(800, 0)}), 950, 1);
+  EXPECT_NEAR(traffic.metres({at(800, 0, kWest), at(-50, 400)}), 1250, 1);
+}
+
+TEST_F(Placing, NoClosureLiftsATimedBanOnATurn) {
+  grid({-400, 0}, 5, 5);
+  const int near = way({{0, 0}, {500, 0}}), far = way({{500, 0}, {700, 0}});
+  const int open = way({{0, 400}, {700, 400}, {700, 0}});
+  way({{700, 0}, {1000, 0}});
+  ban(near, "node", node({500, 0}), far, "2019");
+  EXPECT_EQ(closing({open}).route({west_bank, at(800, 0)}).moved_size(), 1);
 }
 
 TEST_F(Placing, APickupThatIsMovedOntoABridgeStaysOnIt) {

@@ -5,6 +5,9 @@
 namespace kestrel::ingest {
 namespace {
 
+// Each change of detours costs a new plan and layout, so one that is shut is not tried again at every seal.
+constexpr int kSealsBetweenRetries = 6;
+
 std::vector<SegmentId> closed_by(const std::vector<OverrideSpeeds>& overrides, const map::InForce& in_force) {
   std::vector<SegmentId> closed = in_force.closed;
   for (const OverrideSpeeds& speeds : overrides) {
@@ -32,8 +35,9 @@ std::vector<map::TurnKey> keys_of(const map::Map& map, const std::vector<uint32_
 BarrierKeeper::Barred BarrierKeeper::Barred::relevant_to(const map::BarrierPlan& plan) const {
   Barred some;
   std::ranges::copy_if(closed, std::back_inserter(some.closed), [&](SegmentId id) { return plan.depends_on(id); });
-  std::ranges::copy_if(turns, std::back_inserter(some.turns),
-                       [&](map::TurnKey key) { return plan.depends_on(key.to); });
+  const auto matters = [&](map::TurnKey key) { return plan.depends_on(key.to); };
+  std::ranges::copy_if(turns, std::back_inserter(some.turns), matters);
+  std::ranges::copy_if(liftable, std::back_inserter(some.liftable), matters);
   std::ranges::sort(some.closed);
   some.closed.erase(std::ranges::unique(some.closed).begin(), some.closed.end());
   return some;
@@ -44,20 +48,34 @@ void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t
   if (in_force == in_force_ && overrides == overrides_) return;
   overrides_ = overrides;
   in_force_ = std::move(in_force);
-  const Barred barred{closed_by(overrides, in_force_), keys_of(map_, in_force_.banned_turns)};
+  const Barred barred{closed_by(overrides, in_force_), keys_of(map_, in_force_.banned_turns),
+                      keys_of(map_, in_force_.liftable_turns)};
   if ((plan_ ? barred.relevant_to(*plan_) : barred) == barred_) return;
 
-  plan_ = map::plan_barriers(map_, region_, barred.closed, barred.turns);
+  plan_ = map::plan_barriers(map_, region_, barred.closed, barred.turns, barred.liftable);
   barred_ = barred.relevant_to(*plan_);
   is_plan_new_ = true;
+}
+
+bool BarrierKeeper::settle_detours(const map::WeightOf& weight_of) {
+  const bool tries_all = is_plan_new_ || --seals_until_retry_ <= 0;
+  std::vector<map::Detour> chosen =
+      map::choose_detours(map_, region_, plan_->barriers, tries_all ? plan_->detours : detours_, weight_of);
+  if (tries_all) seals_until_retry_ = kSealsBetweenRetries;
+  if (chosen == detours_) return false;
+  detours_ = std::move(chosen);
+  return true;
 }
 
 void BarrierKeeper::settle(const map::WeightOf& weight_of) {
   if (!plan_) return;
   std::vector<map::ShutInTown::Exit> exits = map::choose_exits(map_, region_, *plan_, weight_of);
-  if (!std::exchange(is_plan_new_, false) && exits == exits_) return;
+  const bool has_other_detours = settle_detours(weight_of);
+  if (!std::exchange(is_plan_new_, false) && exits == exits_ && !has_other_detours) return;
   exits_ = std::move(exits);
-  map::Barriers planned = map::with_exits(map_, region_, plan_->barriers, exits_);
+  map::Barriers planned = detours_.empty()
+                              ? map::with_exits(map_, region_, plan_->barriers, exits_)
+                              : map::plan_with_detours(map_, region_, barred_.closed, barred_.turns, detours_);
   // A new object would have the region's layout built again.
   if (barriers_ && planned == *barriers_) return;
   barriers_ = planned == map::Barriers{} ? nullptr : std::make_shared<const map::Barriers>(std::move(planned));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "map/barrier_planner.h"
+#include "map/detour_choice.h"
 #include "map/timed_rules.h"
 #include "map/town_exits.h"
 #include "snapshot/overrides.h"
@@ -38,7 +39,11 @@ class BarrierKeeper {
 
     std::vector<SegmentId> closed;
     std::vector<map::TurnKey> turns;
+    std::vector<map::TurnKey> liftable;
   };
+
+  // Returns whether that has changed which are open.
+  bool settle_detours(const map::WeightOf& weight_of);
 
   const map::Map map_;
   const RegionId region_;
@@ -49,6 +54,8 @@ class BarrierKeeper {
   Barred barred_;
   bool is_plan_new_ = false;
   std::vector<map::ShutInTown::Exit> exits_;
+  std::vector<map::Detour> detours_;
+  int seals_until_retry_ = 0;
   std::shared_ptr<const map::Barriers> barriers_;
   std::string blob_;
 };

@@ -1,0 +1,264 @@
+#include "map/detours.h"
+
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "map/open_ground.h"
+
+namespace kestrel::map {
+namespace {
+
+// These bound the work. Streets that would need more get no detour.
+constexpr size_t kMostInSpread = 20'000;
+constexpr size_t kMostSteps = 1'000'000;
+// Of detours one after another.
+constexpr int kMostInRow = 3;
+
+using Segments = std::unordered_set<SegmentId>;
+using Links = std::unordered_multimap<SegmentId, SegmentId>;
+
+class Finder {
+ public:
+  Finder(OpenGround& ground, RegionId region, const Barriers& barriers, std::span<const TurnKey> liftable)
+      : ground_(ground),
+        map_(ground.map()),
+        own_(map_.region(region).segments),
+        barriers_(barriers),
+        liftable_(liftable) {}
+
+  std::vector<Detour> find() && {
+    add_rounds(&Finder::turns_out, &Finder::way_out);
+    if (!find_regained()) return {};
+    add_rounds(&Finder::turns_in, &Finder::way_in);
+    for (const TurnKey turn : barriers_.added) link(turn);
+    for (const Detour& detour : detours_) link(detour.turn);
+    std::vector<Detour> kept;
+    for (Detour& detour : detours_) {
+      if (list_passages(detour)) kept.push_back(std::move(detour));
+    }
+    // In and out at one junction is the least likely pair to make a short cut.
+    std::ranges::stable_sort(kept, {}, [&](const Detour& detour) { return map_.segment(detour.turn.to).tail; });
+    return kept;
+  }
+
+ private:
+  bool is_copy(SegmentId id, Segment::Flag kind) const {
+    return map_.segments().contains(id) && map_.segment(id).has(kind);
+  }
+  bool is_liftable(TurnKey turn) const { return may_lift_ && std::ranges::binary_search(liftable_, turn); }
+  bool is_lawful_at_need(TurnKey turn) {
+    return !ground_.is_closed(turn.to) && (!ground_.is_ruled_out(turn) || is_liftable(turn));
+  }
+  bool is_lawful(TurnKey turn) { return !ground_.is_closed(turn.from) && ground_.is_lawful(turn); }
+  // These count the detours that have been found.
+  bool is_stuck(SegmentId id) { return ground_.is_stuck(id) && !freed_.contains(id); }
+  bool is_open(TurnKey turn) { return !is_stuck(turn.from) && ground_.is_lawful(turn) && !is_stuck(turn.to); }
+  bool is_reached(SegmentId id) { return !is_stuck(id) && (is_served(id) || ground_.is_reached(id)); }
+  bool is_served(SegmentId id) const { return entered_.contains(id) || regained_.contains(id); }
+
+  // `starts`, and what steps lead to from them by way of those that `passes` accepts. Nothing if that is too much.
+  std::optional<std::vector<SegmentId>> spread(std::vector<SegmentId> starts, const Reach::Steps& steps,
+                                               const auto& passes) {
+    Segments found{starts.begin(), starts.end()};
+    std::vector<SegmentId> next;
+    for (size_t at = 0; at < starts.size(); ++at) {
+      if (at == kMostInSpread || ++steps_ > kMostSteps) return std::nullopt;
+      next.clear();
+      steps(starts[at], next);
+      for (const SegmentId id : next) {
+        if (!found.contains(id) && passes(id)) starts.push_back(*found.insert(id).first);
+      }
+    }
+    std::ranges::sort(starts);
+    return starts;
+  }
+
+  // A shut entrance is the last resort.
+  void add_rounds(std::set<TurnKey> (Finder::*turns)(), std::optional<Detour> (Finder::*detour_by)(TurnKey)) {
+    for (const bool may_lift : {false, true}) {
+      may_lift_ = may_lift;
+      for (int round = 0; round < kMostInRow; ++round) {
+        if (!add_all((this->*turns)(), detour_by)) break;
+      }
+    }
+  }
+
+  bool add_all(const std::set<TurnKey>& turns, std::optional<Detour> (Finder::*detour_by)(TurnKey)) {
+    const size_t before = detours_.size();
+    for (const TurnKey turn : turns) {
+      std::optional<Detour> detour = (this->*detour_by)(turn);
+      if (detour && own_.contains(turn.to) && is_regions_own(detour->streets)) detours_.push_back(std::move(*detour));
+    }
+    for (const Detour& detour : std::span{detours_}.subspan(before)) {
+      (detour.leads_out ? freed_ : entered_).insert(detour.streets.begin(), detour.streets.end());
+    }
+    return detours_.size() > before;
+  }
+
+  // Whether no other region's plan would change if they were open.
+  bool is_regions_own(const std::vector<SegmentId>& streets) {
+    const auto is_own = [&](SegmentId id) { return own_.contains(id); };
+    const auto leads_abroad = [&](SegmentId id) { return !std::ranges::all_of(map_.turns(id), is_own, &Turn::to); };
+    const auto behind = spread(streets, ground_.backward([](TurnKey) { return true; }),
+                               [&](SegmentId id) { return ground_.is_stuck(id); });
+    return behind && std::ranges::all_of(*behind, is_own) && std::ranges::none_of(streets, leads_abroad);
+  }
+
+  std::set<TurnKey> turns_out() {
+    std::set<TurnKey> turns;
+    for (const auto [from, way_out] : barriers_.stuck) {
+      if (ground_.is_closed(from) || freed_.contains(from) || is_copy(from, Segment::kZoneCopy)) continue;
+      for (const Turn& turn : map_.turns(from)) {
+        const SegmentId to = model_of(map_, turn.to);
+        const bool is_spare = std::ranges::count(map_.turns(from), to, &Turn::to) == 0;
+        if ((is_spare || to == turn.to) && is_lawful_at_need({turn.to, from}) &&
+            (ground_.leaves(to) || freed_.contains(to))) {
+          turns.insert({to, from});
+        }
+      }
+    }
+    return turns;
+  }
+
+  std::optional<Detour> way_out(TurnKey turn) {
+    auto streets = spread({turn.from}, ground_.backward([this](TurnKey one) { return is_lawful(one); }),
+                          [&](SegmentId id) { return ground_.is_trapped(id); });
+    if (!streets) return std::nullopt;
+    Detour detour{.turn = turn, .leads_out = true, .streets = std::move(*streets)};
+    for (const SegmentId to : detour.streets) {
+      for (const SegmentId from : ground_.predecessors(to)) {
+        if (is_lawful({to, from})) detour.reopened.push_back({to, from});
+      }
+    }
+    std::ranges::sort(detour.reopened);
+    return detour;
+  }
+
+  // Streets that lacked only a way out are then entered as usual. Returns whether all are known.
+  bool find_regained() {
+    std::vector<SegmentId> open;
+    for (const SegmentId to : freed_) {
+      const auto leads_in = [&](SegmentId from) { return is_open({to, from}) && ground_.is_reached(from); };
+      if (std::ranges::any_of(ground_.predecessors(to), leads_in)) open.push_back(to);
+    }
+    const auto found = spread(open, ground_.forward([this](TurnKey one) { return is_open(one); }),
+                              [&](SegmentId id) { return !ground_.is_reached(id); });
+    if (found) regained_ = {found->begin(), found->end()};
+    return found.has_value();
+  }
+
+  // The segments of the roads that are still cut off, and those that no car gets to and that lead to them.
+  std::vector<SegmentId> wanted() {
+    std::vector<SegmentId> wanted;
+    for (const SegmentId original : barriers_.cut_off) {
+      std::vector<SegmentId> group{original};
+      while (is_copy(group.back().next(), Segment::kCopy)) group.push_back(group.back().next());
+      if (std::ranges::any_of(group, [&](SegmentId id) { return is_served(id); })) continue;
+      std::ranges::copy_if(group, std::back_inserter(wanted), [&](SegmentId id) { return !is_stuck(id); });
+    }
+    Segments found{wanted.begin(), wanted.end()};
+    // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
+    for (size_t at = 0; at < wanted.size(); ++at) {
+      const SegmentId to = wanted[at];
+      for (const SegmentId from : ground_.predecessors(to)) {
+        if (!own_.contains(from) || is_stuck(from) || is_reached(from) || !is_lawful_at_need({to, from})) continue;
+        if (found.insert(from).second) wanted.push_back(from);
+      }
+    }
+    return wanted;
+  }
+
+  std::set<TurnKey> turns_in() {
+    std::set<TurnKey> turns;
+    for (const SegmentId to : wanted()) {
+      const auto is_alike = [&](const Turn& turn) { return model_of(map_, turn.to) == model_of(map_, to); };
+      for (const SegmentId from : ground_.predecessors(to)) {
+        if (!is_lawful_at_need({to, from})) continue;
+        // A copy does not lead out again, so it is the better way in.
+        const auto is_better = [&](const Turn& turn) { return is_alike(turn) && turn.to > to; };
+        if (is_liftable({to, from}) && is_reached(from) && std::ranges::none_of(map_.turns(from), is_better)) {
+          turns.insert({to, from});
+        }
+        if (is_copy(to, Segment::kZoneCopy)) continue;
+        for (const SegmentId copy : zone_copies_of(map_, from)) {
+          if (is_reached(copy) && std::ranges::none_of(map_.turns(copy), is_alike)) turns.insert({to, copy});
+        }
+      }
+    }
+    return turns;
+  }
+
+  std::optional<Detour> way_in(TurnKey turn) {
+    auto streets = spread({turn.to}, ground_.forward([this](TurnKey one) { return is_open(one); }),
+                          [&](SegmentId id) { return !ground_.is_reached(id); });
+    if (!streets) return std::nullopt;
+    return Detour{.turn = turn, .streets = std::move(*streets)};
+  }
+
+  void link(TurnKey turn) {
+    ahead_.emplace(turn.from, turn.to);
+    behind_.emplace(turn.to, turn.from);
+  }
+
+  // The ordinary streets at which a search from `start` ends. Nothing if it cannot be made within the region.
+  // It adds the segments on the way to `inner`.
+  std::optional<std::vector<SegmentId>> ends_from(SegmentId start, const Reach::Steps& steps, const Links& links,
+                                                  std::vector<SegmentId>& inner) {
+    const auto is_inner = [&](SegmentId id) {
+      return is_zoned(map_, id) || freed_.contains(id) || entered_.contains(id);
+    };
+    const auto inner_steps = [&](SegmentId id, std::vector<SegmentId>& next) {
+      if (!is_inner(id)) return;
+      steps(id, next);
+      for (auto [link, end] = links.equal_range(id); link != end; ++link) next.push_back(link->second);
+    };
+    auto found = spread({start}, inner_steps, [](SegmentId) { return true; });
+    if (!found || std::ranges::any_of(*found, [&](SegmentId id) { return is_inner(id) && !own_.contains(id); })) {
+      return std::nullopt;
+    }
+    std::ranges::copy_if(*found, std::back_inserter(inner), is_inner);
+    std::erase_if(*found, is_inner);
+    return found;
+  }
+
+  bool list_passages(Detour& detour) {
+    const auto open = [this](TurnKey turn) { return is_open(turn); };
+    auto landings = ends_from(detour.turn.to, ground_.forward(open), ahead_, detour.inner);
+    // It would draw trips off the usual way in.
+    if (!detour.leads_out && std::ranges::any_of(detour.inner, [&](SegmentId id) { return regained_.contains(id); })) {
+      return false;
+    }
+    auto approaches = ends_from(detour.turn.from, ground_.backward(open), behind_, detour.inner);
+    if (!approaches || !landings) return false;
+    std::ranges::sort(detour.inner);
+    detour.approaches = std::move(*approaches);
+    detour.landings = std::move(*landings);
+    return std::ranges::all_of(detour.landings, [&](SegmentId id) { return own_.contains(id); });
+  }
+
+  OpenGround& ground_;
+  const Map& map_;
+  const IdRange<SegmentId> own_;
+  const Barriers& barriers_;
+  const std::span<const TurnKey> liftable_;
+  std::vector<Detour> detours_;
+  // The streets of those that lead out, and of those that lead in.
+  Segments freed_;
+  Segments entered_;
+  Segments regained_;
+  bool may_lift_ = false;
+  // All detours and spare turns, along them and against them.
+  Links ahead_;
+  Links behind_;
+  size_t steps_ = 0;
+};
+
+}  // namespace
+
+std::vector<Detour> find_detours(OpenGround& ground, RegionId region, const Barriers& barriers,
+                                 std::span<const TurnKey> liftable) {
+  return Finder{ground, region, barriers, liftable}.find();
+}
+
+}  // namespace kestrel::map

@@ -1,0 +1,40 @@
+// Ways by zones and shut entrances, for streets that closures have left with no other way in or out.
+//
+// A turn is open to everybody, so one that serves such streets may also give others a way through. A *passage* is such
+// a way: from an ordinary street, over nothing but zones and the streets that detours serve, to an ordinary street.
+// Whether anybody would take one depends on the speeds, so detour_choice.h decides that for each snapshot.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "map/barriers.h"
+
+namespace kestrel::map {
+
+class OpenGround;
+
+// Every list ascends.
+struct Detour {
+  bool operator==(const Detour&) const = default;
+
+  // A spare turn, or one that a timed rule bans only to through traffic.
+  TurnKey turn;
+  // Whether it gives its streets a way out, or else a way in.
+  bool leads_out = false;
+  std::vector<SegmentId> streets;
+  // Of one that leads out: the turns onto its streets, which are banned while those are stuck.
+  std::vector<TurnKey> reopened;
+  // What a passage over it may use, and where it may start and end, if all detours are open.
+  std::vector<SegmentId> inner;
+  std::vector<SegmentId> approaches;
+  std::vector<SegmentId> landings;
+};
+
+// In the order in which to try them. Other regions know nothing of them, so each lies wholly within the region, with
+// its passages and the closed roads that lead to it. `barriers` are those of `ground`. `liftable` ascends, and names
+// the turns that are ruled out only to through traffic.
+std::vector<Detour> find_detours(OpenGround& ground, RegionId region, const Barriers& barriers,
+                                 std::span<const TurnKey> liftable);
+
+}  // namespace kestrel::map
