@@ -1,6 +1,8 @@
 #include "query/navigate_job.h"
 
+#include <cmath>
 #include <limits>
+#include <numbers>
 
 #include "map/geometry.h"
 #include "map/open_places.h"
@@ -10,6 +12,10 @@ namespace kestrel::query {
 namespace {
 
 constexpr float kOnRouteWithinM = 35;
+// Two places on a route are different passes if the way between them is longer than this.
+constexpr float kOtherPassM = 2 * kOnRouteWithinM;
+// A fix that fits one pass so much better than another may still be a GPS error.
+constexpr float kAlikeM = 3;
 constexpr uint32_t kMinSavingMs = 30'000;
 constexpr uint32_t kMinSavingShare = 20;
 
@@ -44,6 +50,13 @@ std::vector<map::NearPosition> candidates(const map::Map& map, const map::Pin& p
   for (const map::Position position : snap.positions()) found.push_back({position, kBeforeAllM});
   std::ranges::copy(map::positions_near(map, pin, kOnRouteWithinM), std::back_inserter(found));
   return found;
+}
+
+// How badly a place fits a driver, whatever the kind of its road.
+double misfit_m(const map::Map& map, const map::Pin& driver, map::Position position) {
+  const map::Pose pose = map::pose_at(map, position);
+  const double degrees = driver.heading ? *driver.heading - pose.heading : 0;
+  return distance_m(driver.place, pose.place) + map::kCrosswiseM * (1 - std::cos(degrees * std::numbers::pi / 180));
 }
 
 // The part of a route that lies ahead of a driver on its segment `at`. One who has just passed its end has arrived.
@@ -112,11 +125,14 @@ void NavigateJob::find_driver(const map::Path& route) {
   driver.starts_under = &costs_.barriers;
   float nearest_m = std::numeric_limits<float>::max();
   passed_ = segments_.size();
+  std::vector<map::Path> possible;
   for (const auto& [position, distance_m] : candidates(map_, driver)) {
+    bool is_first = true;
     for (size_t at = 0; at < originals.size(); ++at) {
       if (originals[at] != position.segment) continue;
       const std::optional<map::Path> ahead = ahead_of(map_, route, at, position);
       if (!ahead) continue;
+      if (std::exchange(is_first, false)) possible.push_back(*ahead);
       passed_ = std::min(passed_, at);
       if (distance_m > nearest_m) continue;
       if (remainder_.segments.empty() || ahead->segments.size() < least_remainder_.segments.size())
@@ -125,6 +141,21 @@ void NavigateJob::find_driver(const map::Path& route) {
       nearest_m = distance_m;
     }
   }
+  if (!possible.empty()) prefer_earlier_pass(driver, possible);
+}
+
+// Snapping favours a street over a tunnel or a ferry, and would let the driver skip all that lies between the two.
+void NavigateJob::prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible) {
+  const auto misfit_of = [&](const map::Path& ahead) {
+    return misfit_m(map_, driver, {ahead.segments.front(), ahead.start_offset});
+  };
+  const double most_m = misfit_of(remainder_) + kAlikeM;
+  std::optional<map::Path> earliest;
+  for (const map::Path& ahead : possible) {
+    if (ahead.segments.size() > earliest.value_or(remainder_).segments.size() && misfit_of(ahead) <= most_m)
+      earliest = ahead;
+  }
+  if (earliest && earliest->length_cm(map_) > remainder_.length_cm(map_) + 100 * kOtherPassM) remainder_ = *earliest;
 }
 
 bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {

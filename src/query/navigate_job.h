@@ -32,6 +32,8 @@ class NavigateJob {
   // Takes the best route's answer, and makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
   void find_driver(const map::Path& route);
+  // `possible` has what would be left of the route at each place where the driver may be.
+  void prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible);
   // Whether a trip from there would set off forwards, and not turn round or start at a junction behind.
   bool is_sent_on_from(map::Position at) const;
   // If the driver is following a way out of a closure: the index of an earlier segment from which it is the one given.

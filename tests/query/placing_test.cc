@@ -500,6 +500,23 @@ TEST_F(Placing, NavigateTurnsBackADriverWhoHasPassedAShortFirstPieceOfAClosure) 
   }
 }
 
+// The route starts in a tunnel, goes round a block, and ends on the street above that tunnel.
+TEST_F(Placing, NavigateDoesNotTakeADriverForArrivedWhereTheRoutePassesItsEnd) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {600, 0}}, one_way + tag("tunnel", "yes"));
+  const int round = way({{600, 0}, {600, -300}, {200, -300}, {200, 2}}, one_way);
+  way({{200, 2}, {500, 2}, {500, 400}, {0, 400}}, one_way);
+  way({{600, 0}, {600, 600}, {-100, 600}, {-100, 400}}, one_way);
+  const v1::Point goal = at(400, 2);
+  Traffic open = closing({});
+  v1::RouteResponse route = open.route({west_bank, goal});
+  EXPECT_EQ(closing({round}).navigate(route, at(405, 0, kEast), goal).current().problem(), "closed");
+  EXPECT_NEAR(open.navigate(route, at(405, 0, kEast), goal).current().distance_m(), 1397, 2);
+  const uint32_t passed = open.navigate(route, at(400, -300, kWest), goal).current().segments_passed();
+  route.mutable_segments()->erase(route.segments().begin(), route.segments().begin() + passed);
+  EXPECT_EQ(open.navigate(route, at(405, 2, kEast), goal).current().distance_m(), 0);
+}
+
 // A car that has come along the first 200 m may not turn south at 400 m.
 class PlacingOnAViaWay : public Placing {
  protected:
