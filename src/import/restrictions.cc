@@ -197,6 +197,7 @@ bool Restrictions::allow(std::span<const SegmentId> driven, SegmentId next) cons
 
 std::vector<SegmentId> Restrictions::starts() const {
   std::vector<SegmentId> starts;
+  starts.reserve(choices_after_.size());
   for (const auto& [path, choices] : choices_after_) starts.push_back(path.front());
   return starts;
 }

@@ -245,7 +245,8 @@ struct CellTree {
                                                    uint32_t leaf_segments);
   static std::shared_ptr<const CellTree> above_regions(const map::Map& map);
   // Of the same region as `earlier`. The two share their heaps, and so their snapshots can share units.
-  static std::shared_ptr<const CellTree> with_barriers(const map::Map& map, std::shared_ptr<const CellTree> earlier,
+  static std::shared_ptr<const CellTree> with_barriers(const map::Map& map,
+                                                       const std::shared_ptr<const CellTree>& earlier,
                                                        std::shared_ptr<const map::Barriers> barriers);
 
   void hash_barriers();

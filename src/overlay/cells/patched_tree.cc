@@ -18,9 +18,10 @@ struct Patch {
 
 }  // namespace
 
-std::shared_ptr<const CellTree> CellTree::with_barriers(const map::Map& map, std::shared_ptr<const CellTree> earlier,
+std::shared_ptr<const CellTree> CellTree::with_barriers(const map::Map& map,
+                                                        const std::shared_ptr<const CellTree>& earlier,
                                                         std::shared_ptr<const map::Barriers> barriers) {
-  const std::shared_ptr<const CellTree> base = earlier->base ? earlier->base : std::move(earlier);
+  const std::shared_ptr<const CellTree> base = earlier->base ? earlier->base : earlier;
   auto tree = std::make_shared<CellTree>(CellTree{.cells = allocate_pages<Cell>(base->cell_count),
                                                   .cell_count = base->cell_count,
                                                   .units = base->units,
