@@ -41,6 +41,20 @@ TEST(PlainJams, ALastingQueueCostsWhatItsCarsLose) {
   }
 }
 
+TEST(PlainJams, SoDoesOneThatIsTooSlowForASpeedometer) {
+  for (const double m_s : {0.15, 0.2, 0.24}) {
+    for (const double slot_m : {8, 20}) {
+      SCOPED_TRACE(testing::Message() << m_s << " m/s, a car every " << slot_m << " m");
+      Street street{kMain};
+      const Speeds speeds = street.queue(900, 150, m_s);
+      street.drive_every(slot_m / m_s, speeds, 0, 2500);
+      for (auto& [second, fix] : street.uploads()) fix.speed_m_s = std::round(2 * fix.speed_m_s) / 2;
+      const double true_s = street.true_delay_s(speeds, 0);
+      expect_about(street.delays(static_cast<int>(true_s) / 5 * 5 + 400, 2500), true_s, 2);
+    }
+  }
+}
+
 // As at a checkpoint, where each car is let through after 15 s.
 TEST(PlainJams, AQueueThatMovesUpCarByCarCostsWhatItsCarsLose) {
   for (const Road& road : kThreeRoads) {

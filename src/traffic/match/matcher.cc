@@ -86,6 +86,12 @@ bool lies_beyond(const PieceGraph& graph, Spot spot, const Sighting& sighting, f
   return line.dot(line) > square(metres);
 }
 
+// A speedometer shows no creep that is slow enough.
+bool has_crept_on(const PieceGraph& graph, Spot spot, const Sighting& sighting) {
+  const Piece& piece = graph[spot.piece];
+  return -sighting.frame.to_metres(piece.start).dot(piece.direction()) > spot.along_m + sighting.error_m;
+}
+
 float left_of(const PieceGraph& graph, Spot spot, const Sighting& sighting) {
   const Piece& piece = graph[spot.piece];
   return sighting.frame.to_metres(piece.start).dot({piece.direction().y, -piece.direction().x});
@@ -223,7 +229,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
 
   track.receiver.hear(fix);
   const Sighting sighting = track.motion.sight(fix, track.receiver);
-  const bool rests = is_at_rest(track, fix, sighting);
+  const bool rests = is_at_rest(track, fix, sighting) && !has_crept_on(graph_, track.hypotheses[0].spot, sighting);
   track.rests = rests ? track.rests + 1 : 0;
   if (!rests) {
     if (!search(track, fix, sighting)) {
