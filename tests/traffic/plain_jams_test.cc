@@ -276,6 +276,13 @@ TEST(PlainJams, AQueueOnADiversionBesideItsRoadShows) {
   EXPECT_GT(least_delay_s(true), 150);
 }
 
+TEST(PlainJams, AndAlsoIfTheCarOnTheLineIsHeardLate) {
+  Street street{kMain};
+  street.drive(street.free_flow(), 0, {.upload_delay_s = 500});
+  street.drive_every(12, street.queue(900, 200, 0.7, 240), 30, 900, {.north_m = [](double) { return -32.0; }});
+  EXPECT_GT(street.delays(500, 900).least_s, 150);
+}
+
 TEST(PlainJams, AndSoonIfTheLineWasBusyUntilThen) {
   Street street{kMain};
   street.drive_every(15, street.free_flow(), 0, 300);

@@ -19,15 +19,16 @@ constexpr int kRunOfOvertakers = 3;
 
 }  // namespace
 
-void Lanes::note_on_line(uint32_t index, int32_t now) {
+void Lanes::note_on_line(uint32_t index, int32_t time) {
   auto& [latest, gap_s] = on_line_[index];
-  const auto since_s = static_cast<float>(now - std::exchange(latest, now));
+  if (time < latest) return;
+  const auto since_s = static_cast<float>(time - std::exchange(latest, time));
   gap_s = since_s > kLatestOverdueS ? kPresumedGapS : std::max(since_s, kGapKept * gap_s);
 }
 
-bool Lanes::is_line_in_use(uint32_t index, int32_t now) const {
+bool Lanes::is_line_in_use(uint32_t index, int32_t time) const {
   const auto& [latest, gap_s] = on_line_[index];
-  return static_cast<float>(now - latest) < std::clamp(kOverdueGaps * gap_s, kSoonestOverdueS, kLatestOverdueS);
+  return static_cast<float>(time - latest) < std::clamp(kOverdueGaps * gap_s, kSoonestOverdueS, kLatestOverdueS);
 }
 
 void Lanes::note_overtaker(uint32_t index, const Gate::Passer& passer) {

@@ -18,9 +18,9 @@ class Lanes {
   explicit Lanes(size_t segments) : on_line_(segments) {}
 
   // A passer has kept to the segment's mapped line.
-  void note_on_line(uint32_t index, int32_t now);
+  void note_on_line(uint32_t index, int32_t time);
   // Whether such passers keep coming. Cars that drive beside the line are then not on the road.
-  bool is_line_in_use(uint32_t index, int32_t now) const;
+  bool is_line_in_use(uint32_t index, int32_t time) const;
 
   // A passer has got past a car that moves. Repeats do no harm.
   void note_overtaker(uint32_t index, const Gate::Passer& passer);
