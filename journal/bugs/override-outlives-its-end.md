@@ -13,4 +13,9 @@ seeds of the simulation. So that alone is not the cause, and the run's own delay
 full it shows at once. Query nodes cannot end the override themselves: a snapshot does not hold the speeds beneath it,
 and one snapshot would give two answers.
 
+**Why it cannot be fixed there.** An id stands for one set of weights for ever, so the weights without the override need a new id. That id
+must be on a majority of disks before an answer names it, or a power cut could give it to other weights. Disks that take no write cannot hold
+it. Committing it ahead of time does not help: every later snapshot needs a higher id, so each would have to come with a twin for every end of
+an override that lies ahead, sealed and stored in full. What is left is to refuse calls, which is worse than a road that stays closed.
+
 **Tests.** `OverrideEnd.ComesOnTimeWithAMinorityOfDisksFull` passes. `ComesOnTimeWithEveryDiskFull` is expected to fail.

@@ -187,6 +187,22 @@ std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId 
   return blobs;
 }
 
+void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
+  pb::OverrideTable& table = *manifest.mutable_overrides();
+  std::unordered_set<uint64_t> unlisted;
+  for (const pb::Seal& seal : manifest.seals()) unlisted.insert(seal.overrides().begin(), seal.overrides().end());
+  for (const pb::Override& entry : table.overrides()) unlisted.erase(entry.blob());
+  table.clear_lingering();
+  for (const auto* entries : {&before.overrides(), &before.lingering()}) {
+    for (const pb::Override& entry : *entries) {
+      if (!unlisted.contains(entry.blob())) continue;
+      pb::Override& lingering = *table.add_lingering();
+      *lingering.mutable_about() = entry.about();
+      lingering.set_blob(entry.blob());
+    }
+  }
+}
+
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
   v1::ListOverridesResponse list;
   list.set_snapshot_id(snapshot.id());
@@ -199,6 +215,10 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
     v1::Override& listed = *list.add_overrides() = entry.about();
     listed.set_in_effect(!entry.regions().empty() && std::ranges::all_of(entry.regions(), sealed_in));
     list_missing_roads(entry, snapshot.manifest.map(), listed);
+  }
+  for (const pb::Override& entry : snapshot.manifest.overrides().lingering()) {
+    if (std::ranges::count(list.overrides(), entry.about().name(), &v1::Override::name) > 0) continue;
+    (*list.add_overrides() = entry.about()).set_in_effect(true);
   }
   return list;
 }

@@ -70,6 +70,9 @@ std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId reg
 // The blobs of the other overrides that may close a road.
 std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId region);
 
+// Call it once the manifest has its seals. `before` is the table of the one that it builds on.
+void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest);
+
 // The active overrides, as users see them.
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot);
 // The same for an operator: an override is in effect only if the snapshot in service has it, and stays listed until

@@ -123,8 +123,8 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   // lifts it above ids that the store has lost, unless those were ahead of the calendar.
   const SnapshotId last = basis->last_id();
   const bool has_lost_some = named > last || (last != 0 && last <= accepted->salvaged_after);
-  const SnapshotId id =
-      next_id(std::max(last, named), calendar_.unix_ms(), *own_place) + (has_lost_some ? kLostIds : 0);
+  const int64_t unix_ms = last == 0 ? calendar_.unix_ms() : calendar_.passed_unix_ms();
+  const SnapshotId id = next_id(std::max(last, named), unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
   const Result<> entered = co_await enter_orders(round.basis, manifest);
@@ -217,6 +217,7 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
 }
 
 net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
+  note_lingering(round.basis.committed().overrides(), snapshot.manifest);
   store::Manifest stored = to_stored(snapshot.manifest);
   // One that was accepted during the round may name voters that this one lacks.
   stored.seen_below = round.basis.last_id() + 1;

@@ -32,6 +32,7 @@ Result<RegionRead> unpack(const pb::RegionRead& read, RegionId region, const Byt
                     .more = read.more(),
                     .unread_bytes = read.unread_bytes(),
                     .skipped = read.skipped(),
+                    .skipped_to = Coverage{read.skipped_to()},
                     .storage = data};
   for (const pb::Run& run : read.runs()) {
     uint64_t offset = run.offset();

@@ -48,6 +48,8 @@ struct RegionRead {
   uint64_t unread_bytes = 0;
   // Some batches after the cursor have been trimmed. A committed snapshot covers them.
   bool skipped = false;
+  // How far, in the logs that it concerns.
+  Coverage skipped_to;
   // Keeps the items' bytes alive.
   Bytes storage;
 };

@@ -111,15 +111,16 @@ class Fork {
 
 // Wrong clocks give the lost side the higher epochs, or the higher snapshot ids too.
 void run_with_a_clock_ahead(Fork& fork) {
-  Machine& wrong = fork.world.random().chance(0.5) ? fork.returning : fork.restored;
-  wrong.step_calendar(24h);
+  std::vector wrong{&fork.restored};
+  if (fork.world.random().chance(0.5)) wrong.push_back(&fork.returning);
+  for (Machine* machine : wrong) machine->step_calendar(3h);
   fork.returning.cut_power();
   fork.restored.cut_power();
   if (fork.world.random().chance(0.3)) fork.disk.contents().lost_writes = true;
   fork.returning.start();
   fork.restored.start();
   fork.world.run_for(fork.world.between(1s, 20s));
-  wrong.step_calendar(-24h);
+  for (Machine* machine : wrong) machine->step_calendar(-3h);
 }
 
 TEST(Forks, LoseNoChangeOfEitherSide) {

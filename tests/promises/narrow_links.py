@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Open bugs that show only where the ingest nodes have narrow links. Neither has to show on a busy machine."""
+"""What shows only where the ingest nodes have narrow links."""
 
 import argparse
 import collections
@@ -97,7 +97,8 @@ def large_batch(nodes, place):
     reply = push(nodes, writer, place, MOST_PROBES)
     assert reply.status != 400, reply.body
     time.sleep(RECOVERED_WITHIN_S)
-    expect_known_refusals("store-large-batch-blocks-slow-link", [push(nodes, writer, place)])
+    reply = push(nodes, writer, place)
+    assert reply.status not in BUSY, f"{RECOVERED_WITHIN_S} s later: {reply.status} {reply.body}"
     widen(peers)
 
 

@@ -26,6 +26,18 @@ net::Task<> put_blob(store::StoreClient& store, std::string blob, net::Future<Re
   done.set(std::move(stored));
 }
 
+// A request can wait for minutes in the socket of a paused node, and its seal's blobs are then gone without being lost.
+net::Task<Result<>> check_is_newest(store::StoreClient& store, const pb::Seal& seal) {
+  const Result<store::Accepted> accepted = co_await store.accepted();
+  if (!accepted) co_return error_of(accepted);
+  const store::ManifestPtr& newest = accepted->newest_committed;
+  const auto is_named = [&](store::BlobHash blob) {
+    return blob == 0 || std::ranges::count(newest->blobs, blob) + std::ranges::count(newest->recent_blobs, blob) > 0;
+  };
+  if (!newest || (is_named(seal.speeds()) && is_named(seal.evidence()))) co_return Result<>{};
+  co_return error(Code::kAborted, "the seal to go on from has been replaced");
+}
+
 int64_t calendar_offset_ms(const SealCall& call) {
   return call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
 }
@@ -103,6 +115,10 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
   if (!from) co_return error_of(from);
   Result<std::vector<StoredEstimate>> stored = co_await fetch_estimates(shop_.store, sources_for(first));
   if (!stored && (inherits || is_silence(stored.error().code))) co_return error_of(stored);
+  if (!stored) {
+    const Result<> is_newest = co_await check_is_newest(shop_.store, first.previous());
+    if (!is_newest) co_return is_newest;
+  }
   // A region's age is unknown until it has got as far as the logs reached at its first read. After an outage they grow
   // fast, so that read does not wait for the restore.
   const Result<> reading = co_await reader_.read(true);

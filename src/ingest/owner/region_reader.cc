@@ -33,7 +33,8 @@ net::Task<Result<>> RegionReader::read(bool urgent) {
     co_await scope_.sleep(kRetryPause);
     co_return Result<>{};
   }
-  if (read->skipped && cursor_.covers(sealed_)) {
+  // Only a replay can do without some.
+  if (read->skipped && (cursor_.covers(sealed_) || !sealed_.covers(read->skipped_to))) {
     co_return error(Code::kAborted, "another owner has got further, and the probes in between are trimmed");
   }
   keep_logs_in_step(*read, cursor_);

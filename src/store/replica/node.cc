@@ -21,6 +21,10 @@ tl::unexpected<Error> refusal(Code code, std::chrono::milliseconds retry_after, 
   return tl::unexpected{Error{code, fmt::format(format, std::forward<Args>(args)...), retry_after}};
 }
 
+tl::unexpected<Error> unavailable(const std::string& url, const std::string& state) {
+  return refusal(Code::kUnavailable, 500ms, "the ingest node {} is {}", url, state);
+}
+
 std::string disk_warning(uint64_t free_bytes, const Budgets& budgets) {
   if (free_bytes >= 3 * budgets.reserve_bytes) return "";
   return fmt::format("its disk has only {} MiB free{}; free some space", free_bytes >> 20,
@@ -85,7 +89,11 @@ void Node::append(Entry batch, Writer::Done done) {
 Result<> Node::check_reached(Phase phase) const {
   const bool removed = phase == Phase::kCounting && !roster_.membership().lists(roster_.self().id);
   if (phase_ >= phase && !removed) return {};
-  return refusal(Code::kUnavailable, 500ms, "the ingest node {} is {}", options_.url, state());
+  return unavailable(options_.url, state());
+}
+
+Result<> Node::check_is_fit() const {
+  return storage_.hangs() ? unavailable(options_.url, state()) : check_reached(Phase::kCounting);
 }
 
 Result<> Node::admit(const pb::Header& header) {
@@ -379,7 +387,7 @@ void Node::report_status() {
   uncovered_bytes_ = logs_.uncovered_bytes();
   free_bytes_ = disk_.free_bytes();
   status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{
-      .counts = check_reached(Phase::kCounting).has_value(),
+      .counts = check_is_fit().has_value(),
       .state = state(),
       .cluster = roster_.cluster(),
       .hears_majority = phase_ >= Phase::kJoining && peers_.hears_quorum(),
@@ -407,6 +415,7 @@ void Node::set_state(std::string state) {
 }
 
 std::string Node::state() const {
+  if (storage_.hangs()) return "waiting for its disk, which does not finish a write";
   if (phase_ >= Phase::kJoining && !roster_.membership().lists(roster_.self().id)) return "no longer a member";
   if (phase_ == Phase::kCounting && !peers_.hears_quorum()) return "cut off from a majority of ingest nodes";
   if (phase_ == Phase::kCounting && !snapshots_.holds_history())
@@ -422,7 +431,7 @@ Result<> Node::check_may_append(const Entry& batch) const {
     return error(Code::kInvalidArgument, "a batch of {} bytes exceeds {}; split it", batch.bytes().size(),
                  Entry::kMaxBytes);
   }
-  if (Result<> counts = check_reached(Phase::kCounting); !counts) return counts;
+  if (Result<> counts = check_is_fit(); !counts) return counts;
   if (!peers_.hears_quorum()) {
     return refusal(Code::kUnavailable, 500ms, "the ingest node {} cannot reach a majority of the {} ingest nodes",
                    options_.url, roster_.membership().voters.size());

@@ -108,6 +108,7 @@ class Node {
   void report_status();
   void set_state(std::string state);
   std::string state() const;
+  Result<> check_is_fit() const;
   bool is_empty() const;
   Result<> check_may_append(const Entry& batch) const;
 

@@ -136,9 +136,14 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
       page = co_await logs_.of(limit.writer).read(from.position, limit.position, kPageBytes);
     pb::RegionRead& read = *reply.mutable_regions(index);
     // A reader that is as far as the newest snapshot could get no further by starting again.
-    const bool passes_a_loss =
-        page.after <= logs_.written_off().of(limit.writer) && from.position >= logs_.covered().of(limit.writer);
-    if (from.position < page.after && !passes_a_loss) read.set_skipped(true);
+    const bool ends_in_a_loss = page.after <= logs_.written_off().of(limit.writer);
+    const Position trimmed = ends_in_a_loss ? std::min(page.after, logs_.covered().of(limit.writer)) : page.after;
+    if (from.position < trimmed) {
+      read.set_skipped(true);
+      Coverage skipped_to{read.skipped_to()};
+      skipped_to.extend(Receipt{limit.writer, trimmed});
+      skipped_to.save(*read.mutable_skipped_to());
+    }
     const Position reached = copy_parts(page, from, request.cursors(index), read, *reply.mutable_data());
     cursors[index].extend(Receipt{limit.writer, reached});
   }

@@ -8,6 +8,7 @@ namespace {
 constexpr std::string_view kFormatName = "kestrel store 1";
 // A sync costs about the same whatever it holds, so under load they are spaced out. Pushes then slow down with them.
 constexpr Duration kSyncInterval = 4ms;
+constexpr Duration kHangsAfter = 10s;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{64} << 20;
 
 Bytes share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }
@@ -91,18 +92,20 @@ net::Future<std::monostate> Storage::synced() {
 
 bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->bytes : 0) > kMaxUnsyncedBytes; }
 
+bool Storage::hangs() const { return writing_ && !failed_ && scope_.now() - last_write_ > kHangsAfter; }
+
 void Storage::add(Disk::Change change) {
   if (next_.changes.empty() && !writing_) schedule_write();
   next_.changes.push_back(std::move(change));
 }
 
 void Storage::schedule_write() {
-  scope_.after(next_write_ - scope_.now(), [this] { write_next(); });
+  scope_.after(last_write_ + kSyncInterval - scope_.now(), [this] { write_next(); });
 }
 
 void Storage::write_next() {
   if (failed_) return;
-  next_write_ = scope_.now() + kSyncInterval;
+  last_write_ = scope_.now();
   writing_ = std::exchange(next_, {});
   std::vector<Disk::Change>& changes = writing_->changes;
   if (sequence_ == 0) changes.push_back({keys::make(keys::kFormat), share(std::string{kFormatName})});

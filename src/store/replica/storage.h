@@ -57,6 +57,8 @@ class Storage {
   uint64_t sequence() const { return sequence_; }
   // So much is waiting for the disk that no more probes should be taken.
   bool is_congested() const;
+  // A write has been under way for so long that the disk must be taken to have failed, until it ends.
+  bool hangs() const;
 
  private:
   struct Group {
@@ -87,7 +89,7 @@ class Storage {
   uint64_t sequence_ = 0;
   std::optional<Group> writing_;
   Group next_;
-  Instant next_write_;
+  Instant last_write_;
 };
 
 }  // namespace kestrel::store

@@ -421,6 +421,19 @@ TEST_F(DiskStory, ANodeSaysThatItsDiskIsFull) {
   EXPECT_THAT(status(kA)->disk_warning, HasSubstr("100 MiB free, so it refuses batches"));
 }
 
+TEST_F(DiskStory, ANodeSaysThatItsDiskHangs) {
+  cluster_->node(kA).disk.stall(30s);
+  append(kB);
+  wait(12s);
+  EXPECT_FALSE(counts(kA));
+  EXPECT_THAT(status(kA)->state, HasSubstr("its disk"));
+  const Result<Receipt> refused = cluster_->append(kA);
+  EXPECT_TRUE(!refused && refused.error().code == Code::kUnavailable);
+  ASSERT_TRUE(comes_to_serve(kA, 1min));
+  wait(1s);
+  append(kA);
+}
+
 TEST_F(DiskStory, FoldersThatWereAllMovedStartOnceAllAnswer) {
   const Receipt receipt = append(kA);
   for (const size_t node : {kA, kB, kC}) {

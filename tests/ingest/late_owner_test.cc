@@ -1,0 +1,74 @@
+// A region's owner is paused, and its seals are late.
+#include <gmock/gmock.h>
+
+#include "client/methods.h"
+#include "ingest/simulated_cluster.h"
+#include "snapshot/overrides.h"
+
+namespace kestrel::ingest {
+namespace {
+
+// The parameter is how many seconds it sleeps: first the probes go that its last request's seal lacks, then its blobs.
+class WokenOwner : public testing::TestWithParam<int> {};
+
+TEST_P(WokenOwner, DoesNotGoOnFromARequestThatWaitedForIt) {
+  SimulatedCluster cluster{1};
+  simulation::World& world = cluster.world;
+  simulation::Machine& owner = *cluster.traffic[0];
+  const auto kmh = [&] { return cluster.speed(SimulatedCluster::street(3)).kmh(); };
+  cluster.assign({&owner});
+  world.run_for(1min);
+  ASSERT_TRUE(world.run_until([&, id = cluster.newest()->id()] { return cluster.newest()->id() > id; }, 10s));
+  world.run_for(4500ms);
+  owner.pause();
+  const Instant wakes = world.now() + std::chrono::seconds{GetParam()};
+  cluster.drivers.kmh = 6;
+  world.run_for(20s);
+  cluster.drivers.sending = false;
+  world.run_for(wakes - world.now());
+  const double jammed = kmh();
+  ASSERT_LT(jammed, 24);
+
+  owner.resume();
+  for (int look = 0; look < 6; ++look) {
+    world.run_for(5s);
+    EXPECT_LT(kmh(), jammed + 5);
+  }
+  EXPECT_EQ(cluster.regions_sealed_by(owner), SimulatedCluster::map().regions().size());
+}
+
+INSTANTIATE_TEST_SUITE_P(, WokenOwner, testing::Values(62, 100), testing::PrintToStringParamName());
+
+TEST(LateSeal, KeepsARemovedOverrideListed) {
+  SimulatedCluster cluster{1};
+  const map::Map& map = SimulatedCluster::map();
+  const SegmentId street = SimulatedCluster::street(3);
+  cluster.assign({cluster.traffic[0]});
+  cluster.world.run_for(20s);
+  v1::SetOverrideRequest closure;
+  closure.set_name("works");
+  closure.set_duration_s(3600);
+  closure.set_close(true);
+  closure.mutable_roads()->add_ways(map.road(map.segment(street).road).osm_way);
+  ASSERT_TRUE(cluster.call(*cluster.ingest[0], client::kSetOverride, closure));
+  cluster.world.run_for(15s);
+
+  for (const simulation::Machine* node : cluster.ingest)
+    cluster.world.network().block_calls(*node, *cluster.traffic[0]);
+  v1::RemoveOverrideRequest removal;
+  removal.set_name("works");
+  ASSERT_TRUE(cluster.call(*cluster.ingest[0], client::kRemoveOverride, removal));
+  bool was_late = false;
+  for (int look = 0; look < 100; ++look, cluster.world.run_for(500ms)) {
+    if (look == 40) cluster.world.network().mend_all();
+    const snapshot::SnapshotPtr newest = cluster.newest();
+    const bool is_used = !newest->seal(map.region_of(street)).overrides().empty();
+    was_late |= is_used && !snapshot::is_active(*snapshot::find_override(newest->manifest.overrides(), "works"));
+    ASSERT_TRUE(!is_used || snapshot::list_overrides(*newest, newest.get()).overrides_size() == 1);
+  }
+  EXPECT_TRUE(was_late);
+  EXPECT_THAT(snapshot::list_overrides(*cluster.newest()).overrides(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
