@@ -16,7 +16,18 @@ other side.
 
 **On the way.** At first the cars ahead seemed to overtake each bridged gap, whose times are only shares of the whole.
 
-**Left.** A tunnel in which cars stand, or take over 10 minutes, says nothing until they come out, and nor does one that
-leaves the road or the region. `BrokenFeed.ABlockedTunnelShows` is expected to fail. With a fix every 90 to 120 s a
+**A blocked tunnel** said nothing until its cars came out. `Tunnels` now counts the cars that fall silent at a tunnel that the map
+has. It is blocked once three are overdue and nobody who entered later has got through, and it costs what the first has lost so far.
+The three must have entered over a longer time than a crossing takes, since a feed that fails silences all who are inside at once.
+Cars must have come out of it before, and it must have no turn underground and end in its region. The tests are `Tunnels.*`.
+
+That jam shows within about five minutes, as a driver is missed only after 2 to 4. Its delay is at most 10 minutes. A new owner
+starts the count anew.
+
+**Impossible.** Where the map has no tunnel, those are the fixes of cars that drive into a garage.
+`Twins.CarsThatFallSilentWhereTheMapHasNoTunnelAreNoJam` builds both worlds. No jam is the safer answer, or every depot would be
+one. `BrokenFeed.ABlockedTunnelShows`, whose map has no tunnel, is expected to fail.
+
+**Left.** With a fix every 90 to 120 s a
 long queue is overstated about twice and outlasts its end by up to six minutes, and one of 100 m is mostly missed. Such a
 place is degraded after ten minutes. The fix first caused [jams after a jump of the clock](traffic-clock-jump-makes-jams.md).

@@ -1,6 +1,6 @@
 # A creeping kerb lane or side lane jammed the free road beside it
 
-Status: partly fixed. Found by a tester (a model) while trying to break the fixes for
+Status: partly fixed, and the rest is shown to be impossible. Found by a tester (a model) while trying to break the fixes for
 [rare passers](traffic-rare-passer-erases-queue.md) and [misplaced roads](traffic-road-beside-its-line.md), which caused it.
 No release had it.
 
@@ -16,16 +16,18 @@ No release had it.
 however often passers came. And 200 m of driving beside the line made a road misplaced, though others drove on the line.
 
 **Fix.** Cars that were passed once count towards a rank again, if two of their passers came within 80 s. A road is not
-misplaced for 30 minutes after a probe has kept to its line.
+misplaced [while probes keep to its line](traffic-one-car-on-line-hides-queue.md).
 
-**Tests.** `PlainJams.AShortKerbLaneThatCreepsLeavesItsRoadFree`, `PlainJams.AndSoDoesOneThatIsSeldomPassed` and
-`PlainJams.AQueueInALongSideLaneLeavesItsRoadFree`.
+A lane of 60 m at 1 m/s with a passer every 40 s still added up to 230 s. Its cars left before a second passer came, and the fact
+that they had been passed left with them. `Lanes` now keeps that for the segment. After three such passers, each within 80 s of the
+one before, there is no jam while they keep coming. The lane then adds at most 44 s, as part of the ordinary speed.
 
-**Left.** The second row, whose test is expected to fail. Its fixes are those of
-[a real queue with a taxi in a bus lane](traffic-rare-passer-erases-queue.md), so no rule can answer both rightly. That fix
-is kept, as the old bug was worse: it hid a delay that most probes had, and this one shows a delay that most probes have.
+**Tests.** `PlainJams.AShortKerbLaneThatCreepsLeavesItsRoadFree`, `PlainJams.AndSoDoesOneWhoseCarsSoonLeave`,
+`PlainJams.AQueueInALongSideLaneLeavesItsRoadFree`, and `PlainJams.AQueueShowsOnceItsFreeLaneHasClosed` for the other side.
 
-A lane of 60 m at 1 m/s with a passer every 40 s still adds 14 to 79 s, as before this fix. It was not traced.
+**Impossible.** The second row. Its fixes are those of [a real queue with a taxi in a bus lane](traffic-rare-passer-erases-queue.md).
+`Twins.ACreepThatIsSeldomPassedIsAQueueAndNotAKerbLane` builds both worlds. The jam is the safer answer, as most probes do lose that
+time. `PlainJams.AndSoDoesOneThatIsSeldomPassed` is expected to fail. Passers that come at random leave such gaps now and then.
 
 A new owner does not know who kept to a road's line, so a side lane's queue can show until the next probe passes.
 

@@ -1,6 +1,6 @@
 # Cars at a kerb or in a car park made a standstill
 
-Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
+Status: partly fixed, and the rest is shown to be impossible. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Five or ten cars that pulled in added 340 to 1,016 s to a free road, for up to 110 s, and without end
 in a car park that nobody passed.
@@ -15,7 +15,8 @@ car over 24 m and four claimed errors from its road does not count.
 `Queues.ARankThatOthersHavePassedIsNoJamForTheNextOwner` and `Speeds.ParkedCarsAndKerbStopsAreNoJam` have their oldest
 forms again, and pass.
 
-**Left.** Cars that drive in and stand in line, with no probe passing for 100 s, give the very fixes of a blocked road,
-which must show within 120 s. No rule can answer both. A line of six where no probe has lately passed shows after 30 s,
+**Impossible.** Cars that drive in and stand in line, with no probe passing for 100 s, give the very fixes of a blocked road,
+which must show within 120 s. `Twins.ALineThatNoProbePassesIsABlockedRoadAndNotAKerb` builds both worlds.
+The jam is the safer answer: it costs a detour, where a missed one strands a driver, and two passers end it. A line of six where no probe has lately passed shows after 30 s,
 and on motorways there is no wait. `PlainJams.CarsAtAKerbThatNobodyPassesCostNothing` and the old
 `Takeover.ARankIsNoJamThoughItsCarsAreAllNewToTheOwner`, whose 33 cars do just that, are expected to fail.

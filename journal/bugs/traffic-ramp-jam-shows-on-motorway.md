@@ -1,21 +1,32 @@
 # A ramp's jam showed on the motorway beside it
 
-Status: partly fixed. Seen in 3 of 38 replays, and then brought about by a tester (a model) with a ramp 10 m from its
-Found by a tester (a model) while testing 0.5.0.
-motorway and 8 m of GPS error.
+Status: fixed. Found by a tester (a model) while testing 0.5.0. It was seen in 3 of 38 replays, and then brought about with a ramp
+10 m from its motorway and 8 m of GPS error.
 
 **How it showed.** With a free probe every 30 s, 26 of 41 answers gave the motorway 30 to 160 s of delay.
 
 **Cause.** A slow car counted for its likeliest road, however close the next. Some of the ramp's cars are always on the
 motorway by that, and they leave it again before two probes have passed them.
 
-**Fix.** A slow car whose second guess is a ramp does not count, if a probe has driven along that motorway within 90 s.
+**First fix.** A slow car whose second guess is a ramp does not count, if a probe has driven along that motorway within 90 s.
 
-**Test.** `Ramps.AQueueOnARampLeavesItsMotorwayFree`, and `Ramps.AQueueOnTheMotorwayShowsBesideThem` for the other side.
+In replays of 36 such queues, wrong answers fell from 447 to 13 of 5,004. With no probe on the motorway, the jam still showed there.
 
-**Left.** In replays of 36 such queues, wrong answers fell from 447 to 13 of 5,004. With no probe on the motorway, the
-jam still shows there. `Ramps.AndAlsoIfNoProbeDrivesTheMotorway` is expected to fail. Setting such cars aside with no passer mended
-no more where there were passers, and would lose a standstill of three cars at the very fork. Doubling the doubt that
-counts lost 388 of 3,600 answers in real jams on the motorway.
+**Failed attempts.** Setting such cars aside with no passer would lose a standstill of three cars at the very fork. Doubling the doubt
+that counts lost 388 of 3,600 answers in real jams on the motorway. Averaging the offsets of only the cars that are matched to the
+motorway mended nothing at 1.5 m/s, as the matcher moves a car to whichever road its fixes are near.
 
-**Cost.** A queue that forms on a motorway beside a ramp can show up to 90 s later under poor GPS.
+**Fix.** Each held car sums its odds of being on the road against the ramp, whichever it is matched to. The cars within 200 m are
+pooled. If they speak against even a tenth of them being on the road, none counts for it, unless its own odds are high.
+
+With no probe on the motorway, wrong answers fell from 22% to 0.8%. Those replays had ramps 7 to 20 m away, 3 to 9 m of error and six seeds.
+
+**Tests.** `Ramps.AQueueOnARampLeavesItsMotorwayFree` and `Ramps.AndAlsoIfNoProbeDrivesTheMotorway`. For the other side,
+`Ramps.AQueueOnTheMotorwayShowsBesideThem` and `Ramps.QueuesOnBothShowOnBoth`.
+
+**Cost.** A queue that forms on a motorway beside a ramp can show up to 90 s later under poor GPS. Each report of a car that is held
+up on a motorway, a trunk road or a ramp takes a search of the roads nearby.
+
+If both roads are jammed and the ramp has four times the probes, the motorway's jam can be missed, which it never was before. That was
+in 13% of answers with 9 m of error and 10 m between the roads, and in 69% where its cars drove 3 m towards a ramp 7 m away. A
+motorway's queue beside a free ramp was never missed.

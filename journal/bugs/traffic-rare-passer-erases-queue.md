@@ -1,6 +1,6 @@
 # One probe that got by now and then erased a moving queue
 
-Status: partly fixed. Found by a tester (a model) while trying
+Status: partly fixed, and the rest is shown to be impossible. Found by a tester (a model) while trying
 [the fix for slow queues](traffic-slow-queue-vanishes.md) with a taxi in a bus lane.
 
 **How it showed.** A queue that cost every other car 272 s was answered as 68 to 130 s, and as 10 s in replays, when one
@@ -12,8 +12,10 @@ probe got by every 90 to 250 s.
 
 **Test.** `PlainJams.AQueueLastsThoughOneCarGetsByNowAndThen`.
 
-**Left.** With a passer every 80 s or less, the road counts as free. Those are the very fixes of a queue in a turning lane
-beside a free one, and fixes do not tell lanes. `PlainJams.AQueueThatOthersOftenGetByLasts` is expected to fail.
+**Impossible.** With a passer every 80 s or less, the road has no jam. Those are the very fixes of a kerb lane beside a free one.
+`Twins.ACreepThatIsOftenPassedIsAKerbLaneAndNotAQueue` builds both worlds. No jam is the safer answer, as the fleet's own cars keep
+finding a way past, and a fleet crowds kerb lanes far more than other traffic does. `PlainJams.AQueueThatOthersOftenGetByLasts` is
+expected to fail.
 
 **Cost.** A turning lane's queue [shows on the whole road](traffic-kerb-lane-jams-free-road.md) if probes seldom use the
 other lane.

@@ -161,6 +161,12 @@ TEST(PlainJams, NorDoesItUnderFixesThatHaveNoSpeed) {
   }
 }
 
+TEST(PlainJams, NorDoesItUnderPoorOnesThatAreFarApart) {
+  Street street{kMain, {.has_lights = true}};
+  street.drive_past_signal(90, 35, 5, 1500, {.every_s = 15, .error_m = 25, .has_sensors = false});
+  test::expect_known_bug("traffic-red-light-under-poor-fixes", street.delays(5, 1500).most_s < 90);
+}
+
 // As at a level crossing.
 TEST(PlainJams, NorDoesOneThatTheMapLacks) {
   for (const Road& road : {kTrunk, kMain}) {

@@ -1,6 +1,7 @@
 // A ramp runs beside its motorway, within GPS error of it.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "traffic/scene.h"
 
 namespace kestrel::traffic {
@@ -164,6 +165,13 @@ TEST(Ramps, NorAreTheyWherePassersAreFew) {
     most_share = std::max(most_share, road.share_jammed(360, 900));
   }
   EXPECT_EQ(most_share, 0);
+}
+
+TEST(Ramps, NorAreManyWhereTheErrorReachesTheRamp) {
+  Bypassed road{10, 9};
+  road.add_flow("ABCD", 0, 900, 60, 27);
+  road.add_standing(8);
+  test::expect_known_bug("traffic-doubted-passers-jam-free-motorway", road.share_jammed(440, 900) == 0);
 }
 
 // The matcher puts many of its cars on the motorway, as they came in too fast for the ramp.
