@@ -16,6 +16,9 @@ constexpr int64_t kKeptMs = kUsualSlots * kSlotMs + 1'200'000;
 // A living feed has fixes in at least one of so many slots.
 constexpr int kSlotsPerFix = 4;
 constexpr double kNearM = 300;
+// Cars that are this far apart within this time are not both about to enter a tunnel.
+constexpr double kFarApartM = 500;
+constexpr int64_t kAtOnceMs = 4'000;
 
 int32_t slot_at(int64_t unix_ms) { return static_cast<int32_t>(unix_ms / kSlotMs); }
 
@@ -26,61 +29,77 @@ int count_between(const boost::container::flat_set<int32_t>& slots, int32_t firs
 }  // namespace
 
 void HeardTimes::add(const Fix& fix, bool is_under_way) {
-  const std::pair<Square, int32_t> heard{Square::at(fix.place), slot_at(fix.unix_ms)};
-  const auto& [square, slot] = heard;
+  const int32_t slot = slot_at(fix.unix_ms);
   if (std::exchange(latest_, slot) != slot) anywhere_.insert(slot);
   if (!is_under_way) return;
-  auto& recent = recent_[((square.row() & 31) * 32 + (square.column() & 31)) * 2 + (slot & 1)];
-  if (std::exchange(recent, heard) != heard) slots_[square].insert(slot);
+  const Square square = Square::at(fix.place);
+  Recent& recent = recent_[(square.row() & 31) * 32 + (square.column() & 31)];
+  if (recent.square != square) recent = {square};
+  if (std::exchange(recent.slot, slot) != slot) squares_[square].slots.insert(slot);
+  const Fix before = std::exchange(recent.fix, fix);
+  if (recent.spread == slot || std::abs(fix.unix_ms - before.unix_ms) > kAtOnceMs ||
+      distance_m(before.place, fix.place) < kFarApartM)
+    return;
+  recent.spread = slot;
+  squares_[square].spread.insert(slot);
 }
 
 std::vector<HeardTimes::Slots> HeardTimes::memory() const {
   std::vector<Slots> all{{Square{}, {anywhere_.begin(), anywhere_.end()}}};
-  for (const auto& [square, slots] : slots_) all.push_back({square, {slots.begin(), slots.end()}});
+  for (const auto& [square, heard] : squares_)
+    all.push_back({square, {heard.slots.begin(), heard.slots.end()}, {heard.spread.begin(), heard.spread.end()}});
   return all;
 }
 
 void HeardTimes::restore(std::span<const Slots> memory) {
-  for (const auto& [square, slots] : memory)
-    (square == Square{} ? anywhere_ : slots_[square]).insert(slots.begin(), slots.end());
+  for (const auto& [square, slots, spread] : memory) {
+    (square == Square{} ? anywhere_ : squares_[square].slots).insert(slots.begin(), slots.end());
+    if (!spread.empty()) squares_[square].spread.insert(spread.begin(), spread.end());
+  }
 }
 
 void HeardTimes::trim(int64_t now_unix_ms) {
-  const int32_t oldest = slot_at(now_unix_ms - kKeptMs);
-  anywhere_.erase(anywhere_.begin(), anywhere_.lower_bound(oldest));
-  for (auto& [square, slots] : slots_) slots.erase(slots.begin(), slots.lower_bound(oldest));
-  std::erase_if(slots_, [](const auto& entry) { return entry.second.empty(); });
+  const auto trim = [oldest = slot_at(now_unix_ms - kKeptMs)](SlotSet& slots) {
+    slots.erase(slots.begin(), slots.lower_bound(oldest));
+  };
+  trim(anywhere_);
+  for (auto& [square, heard] : squares_) {
+    trim(heard.slots);
+    trim(heard.spread);
+  }
+  std::erase_if(squares_, [](const auto& entry) { return entry.second.slots.empty(); });
 }
 
 bool HeardTimes::was_silent(Coordinate from, Coordinate to, int64_t since_unix_ms, int64_t until_unix_ms,
                             bool may_be_tunnel) const {
   const int32_t first = slot_at(since_unix_ms) + 1;
   const int32_t end = slot_at(until_unix_ms);
-  const boost::container::flat_set<int32_t> near = slots_near(from, to);
-  const auto heard_near = [&](int32_t from_slot, int32_t end_slot) { return count_between(near, from_slot, end_slot); };
-  if (heard_near(first, end) * kSlotsPerFix >= end - first) return false;
-  const bool is_seldom_silent = (kUsualSlots - heard_near(first - kUsualSlots, first)) * kSlotsPerFix <= kUsualSlots;
-  if (is_seldom_silent || !may_be_tunnel) return true;
+  const auto [slots, spread] = near(from, to);
+  if (count_between(slots, first, end) * kSlotsPerFix >= end - first) return false;
+  const bool is_seldom_silent =
+      (kUsualSlots - count_between(slots, first - kUsualSlots, first)) * kSlotsPerFix <= kUsualSlots;
+  const bool was_cut_off =
+      count_between(slots, first + 1, end - 1) == 0 && count_between(spread, first - 2, first + 1) != 0;
+  if (is_seldom_silent || was_cut_off || !may_be_tunnel) return true;
   // Where probes are few, a tunnel may hold them all. Only the rest of the region can tell.
-  const auto heard_anywhere = [this](int32_t from_slot, int32_t end_slot) {
-    return count_between(anywhere_, from_slot, end_slot);
-  };
-  return heard_anywhere(first, end) * kSlotsPerFix < std::min(end - first, heard_anywhere(first - kUsualSlots, first));
+  return count_between(anywhere_, first, end) * kSlotsPerFix <
+         std::min(end - first, count_between(anywhere_, first - kUsualSlots, first));
 }
 
 // Cars in one queue may stand on either side of a square's edge.
-boost::container::flat_set<int32_t> HeardTimes::slots_near(Coordinate from, Coordinate to) const {
-  std::vector<Square> squares;
+HeardTimes::Heard HeardTimes::near(Coordinate from, Coordinate to) const {
+  boost::container::flat_set<Square> squares;
   for (const Coordinate end : {from, to}) {
-    for (const Metres corner : {Metres{-kNearM, -kNearM}, {-kNearM, kNearM}, {kNearM, -kNearM}, {kNearM, kNearM}}) {
-      const Square square = Square::at(Plane{end}.to_coordinate(corner));
-      if (std::ranges::count(squares, square) == 0) squares.push_back(square);
-    }
+    for (const Metres corner : {Metres{-kNearM, -kNearM}, {-kNearM, kNearM}, {kNearM, -kNearM}, {kNearM, kNearM}})
+      squares.insert(Square::at(Plane{end}.to_coordinate(corner)));
   }
-  boost::container::flat_set<int32_t> all;
+  Heard all;
   for (const Square square : squares) {
-    if (const auto found = slots_.find(square); found != slots_.end())
-      all.insert(boost::container::ordered_unique_range, found->second.begin(), found->second.end());
+    const auto found = squares_.find(square);
+    if (found == squares_.end()) continue;
+    const auto& [slots, spread] = found->second;
+    all.slots.insert(boost::container::ordered_unique_range, slots.begin(), slots.end());
+    all.spread.insert(boost::container::ordered_unique_range, spread.begin(), spread.end());
   }
   return all;
 }

@@ -20,6 +20,8 @@ class HeardTimes {
 
     Square square;
     std::vector<int32_t> slots;
+    // Those in which cars were heard far apart at once.
+    std::vector<int32_t> spread;
   };
 
   // A phone that stands shows only that the region has a feed, and not that a passer would have been heard.
@@ -28,7 +30,7 @@ class HeardTimes {
   void trim(int64_t now_unix_ms);
 
   // Whether hardly anybody was heard at either end of a way during that time, and no tunnel explains that. One
-  // may if it is often quiet there, and the rest of the region was heard.
+  // may if it is often quiet there, its last cars fell silent at one spot, and the rest of the region was heard.
   bool was_silent(Coordinate from, Coordinate to, int64_t since_unix_ms, int64_t until_unix_ms,
                   bool may_be_tunnel) const;
 
@@ -36,13 +38,26 @@ class HeardTimes {
   void restore(std::span<const Slots> memory);
 
  private:
-  boost::container::flat_set<int32_t> slots_near(Coordinate from, Coordinate to) const;
+  using SlotSet = boost::container::flat_set<int32_t>;
+  struct Heard {
+    SlotSet slots;
+    SlotSet spread;
+  };
+  // A square's latest fix, and the latest slots that were added for it.
+  struct Recent {
+    Square square;
+    Fix fix;
+    int32_t slot = 0;
+    int32_t spread = 0;
+  };
 
-  std::map<Square, boost::container::flat_set<int32_t>> slots_;
-  boost::container::flat_set<int32_t> anywhere_;
+  Heard near(Coordinate from, Coordinate to) const;
+
+  std::map<Square, Heard> squares_;
+  SlotSet anywhere_;
   int32_t latest_ = 0;
-  // The latest additions, by the low bits of row, column and slot.
-  std::vector<std::pair<Square, int32_t>> recent_ = decltype(recent_)(32 * 32 * 2);
+  // By the low bits of row and column.
+  std::vector<Recent> recent_ = decltype(recent_)(32 * 32);
 };
 
 }  // namespace kestrel::traffic

@@ -114,6 +114,7 @@ class RegionTraffic::Parts {
     estimate.spells = std::move(memory.spells);
     estimate.gates = std::move(memory.gates);
     estimate.ended = std::move(memory.ended);
+    estimate.awaited = std::move(memory.awaited);
     estimate.heard = heard_.memory();
     for (const Shard& shard : shards_) shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
     for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
@@ -177,14 +178,17 @@ class RegionTraffic::Parts {
 
   void mark_if_blind(Gap& gap) const {
     const int64_t since_unix_ms = gap.until_unix_ms - std::llround(gap.seconds * 1000);
+    const Coordinate from = map::pose_at(map_, gap.from).place;
     const Coordinate to = map::pose_at(map_, gap.to).place;
-    const Coordinate from = gap.from.segment.valid() ? map::pose_at(map_, gap.from).place : to;
     gap.is_blind |= !gap.is_usual && heard_.was_silent(from, to, since_unix_ms, gap.until_unix_ms, !gap.stood);
   }
 
   void collect(Matcher::Output& output) {
     for (auto& report : output.observations.held) {
-      if (Gap* gap = std::get_if<Gap>(&report)) mark_if_blind(*gap);
+      Gap* const gap = std::get_if<Gap>(&report);
+      if (gap == nullptr) continue;
+      if (!gap->from.segment.valid()) gap->from = jams_.inherited_start(*gap);
+      if (gap->from.segment.valid()) mark_if_blind(*gap);
     }
     std::erase_if(output.observations.passages, [this](const Passage& passage) { return jams_.is_on_ramp(passage); });
     flow_.add(output.observations.passages);

@@ -58,6 +58,7 @@ struct Estimate {
   // Who has been heard lately, and apart from that, in which squares anybody was.
   std::vector<KnownDriver> drivers;
   std::vector<HeardTimes::Slots> heard;
+  std::vector<AwaitedCar> awaited;
 };
 
 // Totals since construction.

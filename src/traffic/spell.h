@@ -130,6 +130,17 @@ struct SavedGate {
 
   uint32_t index = 0;
   Gate gate;
+  // How many in a row have lately got past its moving cars.
+  uint32_t overtakers = 0;
+};
+
+// A car that is overdue in a tunnel. It has no name.
+struct AwaitedCar {
+  bool operator==(const AwaitedCar&) const = default;
+
+  // The tunnel's first segment.
+  uint32_t index = 0;
+  int32_t heard = 0;
 };
 
 }  // namespace kestrel::traffic

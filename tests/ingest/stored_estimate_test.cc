@@ -61,7 +61,8 @@ TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
   estimate_.drivers = {{3, {kMadeMs - 400, 0, kMadeMs - 9000}, 0, true, false},
                        {4, {kMadeMs + 3'600'000}, 4, false, true},
                        {(uint64_t{1} << 40) - 1, {kMadeMs - 2000, kMadeMs - 90'000, kMadeMs - 2000}, 1, true, true}};
-  estimate_.heard = {{Square{}, {180'000'000, 180'000'001}}, {Square::at(town_.place('A')), {179'999'990}}};
+  estimate_.heard = {{Square{}, {180'000'000, 180'000'001}},
+                     {Square::at(town_.place('A')), {179'999'990, 179'999'993}, {179'999'993}}};
   const traffic::Estimate opened = open(encode_evidence(estimate_)).value();
   EXPECT_EQ(opened.drivers, estimate_.drivers);
   EXPECT_EQ(opened.heard, estimate_.heard);
@@ -72,9 +73,24 @@ TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
   EXPECT_EQ(open("KEV4" + damaged.SerializeAsString()).error().code, Code::kDataLoss);
 }
 
+TEST_F(StoredEstimateTest, KeepsTheCarsThatAreOverdueInATunnel) {
+  estimate_.awaited = {{3, -400}, {3, -130}};
+  EXPECT_EQ(open(encode_evidence(estimate_)).value().awaited, estimate_.awaited);
+  estimate_.awaited[1].index = 4;
+  EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
+}
+
 TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
-  estimate_.gates = {{3, {{{{-70, 12345, 314}}}, 200, 0, 0.25F, 2, 11.5F}}, {0, {}}};
+  estimate_.gates = {{3, {{{{-70, 12345, 314}, {-90, 7, 12}}}, 200, 0, 0.25F, 2, 11.5F}, 5}, {0, {}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().gates, estimate_.gates);
+  pb::Evidence older;
+  ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).substr(4)));
+  older.mutable_gates()->clear_entered_before();
+  older.mutable_gates()->clear_driver_before();
+  older.mutable_gates()->clear_took_s_before();
+  older.mutable_gates()->clear_overtakers();
+  estimate_.gates[0] = {3, {{{{-70, 12345, 314}}}, 200, 0, 0.25F, 2, 11.5F}};
+  EXPECT_EQ(open("KEV4" + older.SerializeAsString()).value().gates, estimate_.gates) << "as 0.6.0 wrote it";
   estimate_.gates[0].index = 4;
   EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
 }

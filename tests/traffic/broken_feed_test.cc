@@ -428,7 +428,7 @@ TEST(BrokenFeed, AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner) {
 TEST(BrokenFeed, CarsAtAKerbAreNoJamAfterAGapInOneSendersFeed) {
   enum Past : uint8_t { kSteady, kYoung, kFlapping };
   for (const Past past : {kSteady, kYoung, kFlapping}) {
-    for (const bool drive_on : {false, true}) {
+    for (const auto& [start_s, drive_on] : {std::pair{505, false}, {505, true}, {535, true}}) {
       for (const bool is_parked_here : {false, true}) {
         Street street{kMain};
         const Car car{.sent = [past](double second) {
@@ -438,16 +438,29 @@ TEST(BrokenFeed, CarsAtAKerbAreNoJamAfterAGapInOneSendersFeed) {
         }};
         for (int place = 0; place < 6; ++place) {
           const Speeds stop = street.queue(1100 - 8 * place, 49, 0.0, 0, drive_on ? 700 : 1e9);
-          street.drive(stop, 505 + 2 * place, car);
+          street.drive(stop, start_s + 2 * place, car);
         }
         street.drive_every(45, street.free_flow(), 0, 1000, car);
         if (is_parked_here) street.add({"FG", 0, {{0, 1000}}});
         for (int second = 0; second < 1000; second += 4)
           street.upload({1, Scene::kStartUnixMs + second * 1000, Coordinate::from_degrees(20, 20)}, second);
-        EXPECT_LT(street.delays(580, 950).most_s, 30)
-            << "past " << +past << ", driving on " << drive_on << ", a parked phone " << is_parked_here;
+        EXPECT_LT(street.delays(580, 950).most_s, 30) << "past " << +past << ", from " << start_s << ", driving on "
+                                                      << drive_on << ", a parked phone " << is_parked_here;
       }
     }
+  }
+}
+
+TEST(BrokenFeed, NorAreTheyForANewOwnerWhoMissesAPasserInAShortGap) {
+  for (const int passes_s : {415, 430, 445}) {
+    Street street{kMain};
+    const Car car{
+        .sent = [](double second) { return second < 400 || second > 465 ? std::optional{second} : std::nullopt; }};
+    for (int place = 0; place < 6; ++place) street.halt(place, 375 + 2 * place, car);
+    street.drive_every(70, street.free_flow(), passes_s - 73 - 350, 900, car);
+    street.run_until(440);
+    street.take_over();
+    EXPECT_LT(street.delays(445, 800).most_s, 30) << passes_s;
   }
 }
 

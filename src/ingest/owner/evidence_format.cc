@@ -145,12 +145,19 @@ std::vector<traffic::EndedSpell> decode(const pb::EndedSpells& in) {
 
 void encode(std::span<const traffic::SavedGate> all, pb::Gates& out) {
   uint32_t last = 0;
-  for (const auto& [index, gate] : all) {
-    const traffic::Gate::Passer& passer = gate.passers[0];
+  const auto entered = [](const traffic::Gate::Passer& passer) {
+    return passer.entered == traffic::Gate::kNever ? -1 : std::max(-passer.entered, 0);
+  };
+  for (const auto& [index, gate, overtakers] : all) {
+    const auto& [passer, before] = gate.passers;
     out.add_index_steps(static_cast<int32_t>(index - std::exchange(last, index)));
-    out.add_entered(passer.entered == traffic::Gate::kNever ? -1 : std::max(-passer.entered, 0));
+    out.add_entered(entered(passer));
     out.add_driver(passer.driver);
     out.add_took_s(passer.took_s);
+    out.add_entered_before(entered(before));
+    out.add_driver_before(before.driver);
+    out.add_took_s_before(before.took_s);
+    out.add_overtakers(overtakers);
     out.add_lead(gate.lead);
     out.add_just_now(std::lround(gate.just_now * kSixteenths));
     out.add_lately(std::lround(gate.lately * kSixteenths));
@@ -158,27 +165,39 @@ void encode(std::span<const traffic::SavedGate> all, pb::Gates& out) {
   }
 }
 
+// Releases up to 0.6.0 kept only the latest passer.
+void upgrade(pb::Gates& gates) {
+  if (!all_have(0, gates.entered_before(), gates.driver_before(), gates.took_s_before(), gates.overtakers())) return;
+  gates.mutable_entered_before()->Resize(gates.entered_size(), -1);
+  for (auto* column : {gates.mutable_driver_before(), gates.mutable_took_s_before(), gates.mutable_overtakers()})
+    column->Resize(gates.entered_size(), 0);
+}
+
 bool is_whole(const pb::Gates& in, size_t segments) {
   uint32_t index = 0;
   return all_have(in.index_steps_size(), in.entered(), in.driver(), in.took_s(), in.lead(), in.just_now(), in.lately(),
-                  in.earlier()) &&
+                  in.earlier(), in.entered_before(), in.driver_before(), in.took_s_before(), in.overtakers()) &&
          std::ranges::all_of(in.index_steps(), [&](int32_t step) { return (index += step) < segments; });
 }
 
 std::vector<traffic::SavedGate> decode(const pb::Gates& in) {
   const auto count = [](uint32_t sixteenths) { return static_cast<float>(sixteenths) / kSixteenths; };
+  const auto passer = [](int32_t entered, uint32_t driver, uint32_t took_s) {
+    return traffic::Gate::Passer{entered < 0 ? traffic::Gate::kNever : -entered, static_cast<uint16_t>(driver),
+                                 static_cast<uint16_t>(took_s)};
+  };
   std::vector<traffic::SavedGate> all;
   uint32_t index = 0;
   for (int i = 0; i < in.index_steps_size(); ++i) {
-    const traffic::Gate::Passer passer{in.entered(i) < 0 ? traffic::Gate::kNever : -in.entered(i),
-                                       static_cast<uint16_t>(in.driver(i)), static_cast<uint16_t>(in.took_s(i))};
     all.push_back({index += in.index_steps(i),
-                   {{passer},
+                   {{passer(in.entered(i), in.driver(i), in.took_s(i)),
+                     passer(in.entered_before(i), in.driver_before(i), in.took_s_before(i))},
                     static_cast<uint8_t>(in.lead(i)),
                     0,
                     count(in.just_now(i)),
                     count(in.lately(i)),
-                    count(in.earlier(i))}});
+                    count(in.earlier(i))},
+                   in.overtakers(i)});
   }
   return all;
 }
@@ -261,15 +280,27 @@ void encode(const traffic::HeardTimes::Slots& heard, pb::HeardSquare& out) {
   out.set_square(heard.square.key);
   int32_t last = 0;
   for (const int32_t slot : heard.slots) out.add_slot_steps(slot - std::exchange(last, slot));
+  last = 0;
+  for (const int32_t slot : heard.spread) out.add_spread_steps(slot - std::exchange(last, slot));
 }
 
 std::vector<traffic::HeardTimes::Slots> decode(const google::protobuf::RepeatedPtrField<pb::HeardSquare>& in) {
-  std::vector<traffic::HeardTimes::Slots> all;
-  for (const pb::HeardSquare& heard : in) {
-    std::vector<int32_t>& slots = all.emplace_back(Square{heard.square()}).slots;
+  const auto sums = [](const auto& steps) {
+    std::vector<int32_t> slots;
+    slots.reserve(steps.size());
     uint32_t slot = 0;
-    for (const int32_t step : heard.slot_steps()) slots.push_back(static_cast<int32_t>(slot += step));
-  }
+    for (const int32_t step : steps) slots.push_back(static_cast<int32_t>(slot += step));
+    return slots;
+  };
+  std::vector<traffic::HeardTimes::Slots> all;
+  for (const pb::HeardSquare& heard : in)
+    all.push_back({Square{heard.square()}, sums(heard.slot_steps()), sums(heard.spread_steps())});
+  return all;
+}
+
+std::vector<traffic::AwaitedCar> decode(const google::protobuf::RepeatedPtrField<pb::AwaitedCar>& in) {
+  std::vector<traffic::AwaitedCar> all;
+  for (const pb::AwaitedCar& car : in) all.push_back({car.index(), -car.heard()});
   return all;
 }
 
@@ -284,8 +315,10 @@ Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
   const bool is_parsed = held.ParseFromString(blob.substr(kMagic.size()));
   if (is_second_format) upgrade_second_format(*held.mutable_spells());
   if (is_older_format) upgrade_third_format(*held.mutable_spells());
-  if (is_parsed && is_whole(held.drivers()) && is_whole(held.ended()) && is_whole(held.spells(), segments) &&
-      is_whole(held.gates(), segments))
+  upgrade(*held.mutable_gates());
+  const auto is_inside = [segments](const pb::AwaitedCar& car) { return car.index() < segments; };
+  if (is_parsed && std::ranges::all_of(held.awaited(), is_inside) && is_whole(held.drivers()) &&
+      is_whole(held.ended()) && is_whole(held.spells(), segments) && is_whole(held.gates(), segments))
     return held;
   return error(Code::kDataLoss, "a {} blob is damaged", blob.substr(0, kMagic.size()));
 }
@@ -301,6 +334,11 @@ std::string encode_evidence(const traffic::Estimate& estimate) {
   encode(estimate.ended, *evidence.mutable_ended());
   encode(estimate.drivers, *evidence.mutable_drivers());
   for (const traffic::HeardTimes::Slots& heard : estimate.heard) encode(heard, *evidence.add_heard());
+  for (const traffic::AwaitedCar& car : estimate.awaited) {
+    pb::AwaitedCar& out = *evidence.add_awaited();
+    out.set_index(car.index);
+    out.set_heard(-car.heard);
+  }
   return std::string{kMagic} + evidence.SerializeAsString();
 }
 
@@ -313,7 +351,8 @@ Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstim
   if (!evidence) return error_of(evidence);
   return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence),    decode(held->spells()),
                            std::move(speeds->waits),  decode(held->lasting()), decode(held->gates()),
-                           decode(held->ended()),     decode(held->drivers()), decode(held->heard())};
+                           decode(held->ended()),     decode(held->drivers()), decode(held->heard()),
+                           decode(held->awaited())};
 }
 
 }  // namespace kestrel::ingest

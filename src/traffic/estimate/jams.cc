@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/geometry.h"
 #include "traffic/arithmetic.h"
 #include "traffic/estimate/delay_model.h"
 
@@ -46,6 +47,16 @@ void Jams::restore(const Estimate& estimate) {
   for (const SavedGate& saved : estimate.gates) spells_.restore(saved);
   for (const Spell& spell : estimate.spells) spells_.restore(spell);
   for (const EndedSpell& ended : estimate.ended) spells_.restore(ended);
+  for (const AwaitedCar& car : estimate.awaited) tunnels_.restore(car);
+}
+
+map::Position Jams::inherited_start(const Gap& gap) {
+  if (!segments_.contains(gap.to.segment)) return {};
+  const map::Position start = spells_.inherited_start(gap);
+  if (start.segment.valid()) return start;
+  const map::Position mouth = tunnels_.mouth_before(gap.to);
+  // One fix with no speed does not tell which way a car is facing.
+  return mouth.segment.valid() || gap.to_m_s >= 0 ? mouth : tunnels_.mouth_before(map::turned_round(map_, gap.to));
 }
 
 std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
@@ -66,7 +77,7 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
   for (size_t queue = 0; queue < survey_.queue_count(); ++queue) {
     const std::span<const Survey::Cell> cells = survey_.open(queue);
     for (const Survey::Cell& cell : cells) {
-      if (gates.empty() || gates.back().index != cell.index) gates.push_back({cell.index, spells_.gate(cell.index)});
+      if (gates.empty() || gates.back().index != cell.index) gates.push_back(spells_.saved_gate(cell.index));
     }
     const bool was_jam = std::ranges::any_of(cells, was_jammed, &Survey::Cell::index);
     const Bounds bounds{corridors_, spells_, survey_.traces(queue), survey_.weight_beside(queue),
@@ -81,6 +92,10 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
     if (bounds.is_proven() || std::ranges::any_of(cells, is_slow)) add_delays(cells, bounds, jammed);
   }
   add_blocked_tunnels(jammed);
+  memory.awaited = tunnels_.awaited();
+  for (const AwaitedCar& car : memory.awaited) {
+    if (gates.empty() || gates.back().index != car.index) gates.push_back(spells_.saved_gate(car.index));
+  }
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed);
   last_ = jammed;

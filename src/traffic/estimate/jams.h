@@ -33,6 +33,7 @@ class Jams {
     std::vector<Spell> spells;
     std::vector<SavedGate> gates;
     std::vector<EndedSpell> ended;
+    std::vector<AwaitedCar> awaited;
   };
 
   Jams(const map::Map& map, RegionId region);
@@ -42,6 +43,8 @@ class Jams {
     spells_.add(observations);
     tunnels_.add(observations);
   }
+  // Where a gap began whose driver another owner last heard. Its segment is not valid if nothing tells.
+  map::Position inherited_start(const Gap& gap);
   // Whether its driver is taken to queue on a ramp beside that road.
   bool is_on_ramp(const Passage& passage) const { return spells_.is_on_ramp(passage); }
   void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }

@@ -38,9 +38,11 @@ void Lanes::note_overtaker(uint32_t index, const Gate::Passer& passer) {
   latest = passer;
 }
 
-bool Lanes::has_run_of_overtakers(uint32_t index) const {
+bool Lanes::has_run_of_overtakers(uint32_t index) const { return overtakers(index) >= kRunOfOvertakers; }
+
+int Lanes::overtakers(uint32_t index) const {
   const auto found = overtakers_.find(index);
-  return found != overtakers_.end() && found->second.count >= kRunOfOvertakers;
+  return found == overtakers_.end() ? 0 : found->second.count;
 }
 
 void Lanes::forget_old_overtakers(int32_t now) {

@@ -26,6 +26,11 @@ class Lanes {
   void note_overtaker(uint32_t index, const Gate::Passer& passer);
   // Whether several have lately done so, each soon after the one before.
   bool has_run_of_overtakers(uint32_t index) const;
+  // The length of that run, and how a new owner goes on with it.
+  int overtakers(uint32_t index) const;
+  void restore_overtakers(uint32_t index, const Gate::Passer& latest, int count) {
+    overtakers_[index] = {latest, count};
+  }
   void forget_old_overtakers(int32_t now);
 
  private:

@@ -95,6 +95,8 @@ struct Gap {
   bool is_blind = false;
   // Whether the car stood at either end, and so was not driving into a tunnel or out of one.
   bool stood = false;
+  // Whether only a change of owner has broken a standing car's track. That matters only if it is blind.
+  bool is_short = false;
 };
 
 // A driver who was under way has not been heard for minutes.

@@ -237,7 +237,6 @@ bool Spells::is_on_ramp(const Passage& passage) const {
 Gate Spells::gate(uint32_t index) const {
   Gate gate = gates_[index];
   fade(gate, std::max(now(), gate.counted));
-  gate.passers[1] = {};
   shift(gate, -now());
   return gate;
 }
@@ -479,9 +478,11 @@ map::Position Spells::inherited_start(const Gap& gap) {
 
 // A car that is heard again further along the same road is taken to have kept to it.
 void Spells::add(Gap gap) {
-  if (!segments_.contains(gap.to.segment)) return;
-  if (!gap.from.segment.valid()) gap.from = inherited_start(gap);
-  if (!segments_.contains(gap.from.segment)) return;
+  if (!segments_.contains(gap.from.segment) || !segments_.contains(gap.to.segment)) return;
+  if (gap.is_short) {
+    if (gap.is_blind && metres_between(map_, gap.from, gap.to) < kSamePlaceM + gap.error_m) leave_out(gap);
+    return;
+  }
   if (gap.is_blind) blind_.push_back(segments_.index_of(gap.from.segment));
   // One fix does not tell which way a car that creeps is facing.
   if (gap.to_m_s < kHeadingSpeed && way_across(gap).empty()) {
@@ -825,6 +826,8 @@ void Spells::presume_passers(uint32_t index, float passages) {
 void Spells::restore(const SavedGate& saved) {
   gates_[saved.index] = saved.gate;
   shift(gates_[saved.index], now());
+  if (saved.overtakers != 0)
+    lanes_.restore_overtakers(saved.index, gates_[saved.index].passers[0], static_cast<int>(saved.overtakers));
 }
 
 void Spells::restore(Spell spell) {

@@ -48,8 +48,13 @@ class Spells {
   // Nobody halts there of their own accord, or for a signal.
   bool is_motorway(uint32_t index) const;
   void load_ahead(uint32_t index) const { prefetch(&gates_[index]); }
-  // With times that count from the present. The earlier passer has done its work, and is left out.
+  // With times that count from the present.
   Gate gate(uint32_t index) const;
+  SavedGate saved_gate(uint32_t index) const {
+    return {index, gate(index), static_cast<uint32_t>(lanes_.overtakers(index))};
+  }
+  // Where a gap began whose driver another owner last heard. Its segment is not valid if no spell tells.
+  map::Position inherited_start(const Gap& gap);
 
   // Takes the fading count of a segment's ordinary passages. Call it first.
   void presume_passers(uint32_t index, float passages);
@@ -96,8 +101,6 @@ class Spells {
   void add(const Pass& pass);
   void add(const Getaway& getaway);
   void add(Gap gap);
-  // Its segment is not valid if nothing tells.
-  map::Position inherited_start(const Gap& gap);
   void leave_out(const Gap& gap);
   void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s);
   float free_flow_s(const Spell::Mark& mark) const;

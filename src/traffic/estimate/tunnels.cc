@@ -12,6 +12,7 @@ constexpr float kApproachS = 15;
 // A car is overdue at this pace, and counts until it has been silent for this long.
 constexpr float kOverduePace = 3;
 constexpr int32_t kAwaitedS = 600;
+constexpr int32_t kRoundingS = 2;
 // A tunnel is blocked once so many are overdue. They must have entered over a longer time than it takes to approach and
 // cross it, by this much, as all who are in it when their feed fails fall silent together.
 constexpr ptrdiff_t kOverdueCars = 3;
@@ -46,6 +47,26 @@ uint32_t Tunnels::tunnel_at(map::Position position) const {
   return index;
 }
 
+map::Position Tunnels::mouth_before(map::Position position) const {
+  if (!segments_.contains(position.segment)) return {};
+  uint32_t index = segments_.index_of(position.segment);
+  float behind_s = free_flow_s(index) * (static_cast<float>(position.offset) / map::Position::kEnd - 1);
+  for (; !is_tunnel(index); index = corridors_[index].next[Corridors::kBehind]) {
+    if (index == Corridors::kEnd) return {};
+    behind_s += free_flow_s(index);
+    if (behind_s > kApproachS) return {};
+  }
+  return {segments_[tunnel_at({segments_[index], 0})], 0};
+}
+
+std::vector<AwaitedCar> Tunnels::awaited() const {
+  std::vector<AwaitedCar> all;
+  for (const auto& [first, cars] : inside_) {
+    for (const Car& car : cars) all.push_back({first, car.heard - spells_.now()});
+  }
+  return all;
+}
+
 std::vector<uint32_t> Tunnels::way_through(uint32_t first) const {
   std::vector<uint32_t> way;
   for (uint32_t index = first; is_tunnel(index);) {
@@ -69,7 +90,9 @@ void Tunnels::add(const Observations& observations) {
     if (found == inside_.end()) continue;
     // One that has come out leaves nobody ahead of it.
     const int32_t heard = spells_.now() - static_cast<int32_t>(gap->age_s + gap->seconds);
-    std::erase_if(found->second, [&](const Car& car) { return car.driver == gap->driver || car.heard < heard; });
+    std::erase_if(found->second, [&](const Car& car) {
+      return car.driver == gap->driver || car.heard < heard + (car.driver == 0 ? kRoundingS : 0);
+    });
   }
 }
 

@@ -24,9 +24,16 @@ class Tunnels {
   void add(const Observations& observations);
   // Drops the cars that others have since got past. Returns what the rest have lost so far, on each blocked segment.
   std::vector<Delay> review();
+  // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
+  map::Position mouth_before(map::Position position) const;
+
+  // With times that count from the present.
+  std::vector<AwaitedCar> awaited() const;
+  void restore(const AwaitedCar& car) { inside_[car.index].push_back({.heard = spells_.now() + car.heard}); }
 
  private:
   struct Car {
+    // 0 if another owner heard it.
     uint32_t driver = 0;
     // When it was last heard, on the clock of `spells_`.
     int32_t heard = 0;

@@ -292,10 +292,11 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   const bool has_moved =
       knows_spot && lies_beyond(graph_, parting.spot, sighting, kDrivenM + kDrivenErrors * leg.error_m);
   if (!parting.known.has_driven && !has_moved) return;
-  // A new owner's first fix of a car follows no gap.
+  // An earlier owner would have followed the car over a shorter time.
   const bool is_gap = parting.has_jumped || fix.unix_ms > parting.unix_ms + kLongestLegMs;
   track.holds.resume(is_gap);
-  if (!is_gap || use == Use::kTracksOnly || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
+  if (!is_gap && (!parting.known.stood || fix.unix_ms <= parting.unix_ms + 2 * FixTimes::kGapMs)) return;
+  if (use == Use::kTracksOnly || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
   output_.observations.held.emplace_back(Gap{.from = knows_spot ? graph_.position_of(parting.spot) : map::Position{},
                                              .to = graph_.position_of(leg.path.to),
                                              .driver = static_cast<uint32_t>(track.driver),
@@ -307,7 +308,8 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
                                              .until_unix_ms = fix.unix_ms,
                                              .is_usual = parting.was_alone(),
                                              .is_blind = parting.has_jumped,
-                                             .stood = parting.known.stood || leg.is_standstill(leg.to_m_s)});
+                                             .stood = parting.known.stood || leg.is_standstill(leg.to_m_s),
+                                             .is_short = !is_gap});
 }
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {
