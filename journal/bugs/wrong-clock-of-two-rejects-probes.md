@@ -15,10 +15,15 @@ The two nodes alone cannot tell which is right, so the senders are the third clo
 probes that lie within 30 s of either, and passes the balance on with its time. The calendar follows the sum. Probes only choose between
 the two, so one sender with a wrong clock moves nothing. Overrides still end only by a majority of the nodes' clocks.
 
-**What stays.** With no probes within 30 s of either clock, a node goes by its own. Most probes being wrong or late by just what the
+A tester found two more of the kind. A follower that was 30 minutes ahead stamped its batches as late, so that their jams never showed, in
+answers that were not degraded. A batch is now stamped by the clock that more of its probes bear out. And three nodes of five, two of them
+wrong, rejected every probe. While clocks are unread, those that were read now tie unless a majority of all agrees.
+
+**What stays.** Of three clocks read that all differ, the middle one counts. With no probes within 30 s of either clock, a node goes by its own. Most probes being wrong or late by just what the
 wrong clock is would make that one win.
 
-**Tests.** `OneWrongClock.ItsNodeStillTakesProbes`, `HidesNoJam` and `NorDoesOneThatIsOnlyMinutesAheadOnANodeThatGetsNoProbes`.
+**Tests.** `OneWrongClock.ItsNodeStillTakesProbes`, `HidesNoJam`, `NorDoesOneThatIsOnlyMinutesAheadOnANodeThatGetsNoProbes`,
+`NorOneOfAFollowerThatGetsAllProbes` and `TwoWrongClocksOfFive.HideNoJamThoughOnlyThreeNodesStart`.
 `GainsNothingFromOneSenderThatSharesIt` and `IsNotTakenForRightBecauseTheFeedIsLate` hold the opposite cases.
 
 **Cost.** While two clocks tie, every batch is read twice. `GetTimeReply` has a new field.

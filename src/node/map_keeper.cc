@@ -4,6 +4,7 @@
 
 #include "base/memory.h"
 #include "node/map_copies.h"
+#include "snapshot/format.h"
 #include "snapshot/map_history.h"
 
 namespace kestrel::node {
@@ -24,12 +25,12 @@ cluster::pb::MapShape shape_of(const map::Map& map) {
 }  // namespace
 
 MapKeeper::MapKeeper(MapFolder& folder, const cluster::Directory& directory,
-                     std::function<snapshot::SnapshotPtr()> newest, HasSnapshots has_snapshots,
+                     std::function<snapshot::SnapshotPtr()> newest, StoreStatus store_status,
                      const net::Credentials& credentials)
     : folder_(folder),
       directory_(directory),
       newest_(std::move(newest)),
-      has_snapshots_(std::move(has_snapshots)),
+      store_status_(std::move(store_status)),
       caller_("map-fetch", credentials),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -104,9 +105,13 @@ Result<> MapKeeper::tend(const std::stop_token& stop) {
   }
   const std::string served = directory_.view()->layout().map();
   const snapshot::SnapshotPtr newest = newest_();
-  folder_.keep_only(
-      {maps.committed(), maps.wanted(), maps.staged(), maps.previous(), maps.rollback_to(), served},
-      [&](const std::string& id) { return !newest || has_snapshots_(snapshot::stored_key(newest->manifest, id)); });
+  const auto has_snapshots = [&, store = store_status_()](const std::string& id) {
+    // A manifest that a fork has left behind may name any map.
+    return !newest || (store && (!store->counts || store->left_behind ||
+                                 store->maps.contains(snapshot::stored_key(newest->manifest, id))));
+  };
+  folder_.keep_only({maps.committed(), maps.wanted(), maps.staged(), maps.previous(), maps.rollback_to(), served},
+                    has_snapshots);
 
   Result<> outcome;
   for (const std::string& id : missing(maps)) {
@@ -116,6 +121,7 @@ Result<> MapKeeper::tend(const std::stop_token& stop) {
   }
   folder_.reopen(maps.previous());
   folder_.reopen(maps.rollback_to());
+  if (outcome) fetch_for_history(stop);
   return outcome;
 }
 
@@ -167,6 +173,37 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
     if (failure.code() != Code::kCanceled) return error(failure.code(), "{}", failure.what());
   }
   return {};
+}
+
+// Old snapshots are only for export, so their maps ask for no room, and one that cannot be had is no problem.
+void MapKeeper::fetch_for_history(const std::stop_token& stop) {
+  const auto store = store_status_();
+  if (!store) return;
+  const auto sources = [&] {
+    const cluster::ViewPtr view = directory_.view();
+    std::vector<std::string> urls;
+    for (const cluster::pb::Node& node : view->nodes()) {
+      if (node.role() == cluster::pb::INGEST) urls.push_back(node.url());
+    }
+    return urls;
+  };
+  const auto go_on = [&](double) {
+    const cluster::pb::Maps maps = known_maps();
+    describe_shapes(maps);
+    return !stop.stop_requested() && missing(maps).empty() && folder_.room_wanted() == 0;
+  };
+  for (const auto& [key, stored] : store->maps) {
+    auto& [id, next_try] = history_[key];
+    if (id.empty()) id = snapshot::from_stored(*stored).value_or(snapshot::pb::Manifest{}).map();
+    if (id.empty() || folder_.reader_of(id) || BootClock::now() < next_try || directory_.view()->empty()) continue;
+    try {
+      download_map(caller_, {folder_.place_for(id), id, sources, go_on, folder_.reserve_bytes()});
+      spdlog::info("map {} has been fetched for old snapshots", id);
+    } catch (const Failure& failure) {
+      if (next_try == Instant{}) spdlog::info("map {} of old snapshots is not fetched yet: {}", id, failure.what());
+    }
+    next_try = BootClock::now() + kPauseAfterFailure;
+  }
 }
 
 void MapKeeper::set_state(std::string fetching, std::string failure) {

@@ -10,19 +10,21 @@
 #include "net/loop_thread.h"
 #include "node/map_folder.h"
 #include "snapshot/snapshot.h"
+#include "store/replica.h"
 
 namespace kestrel::node {
 
 // Sees to it that this node has the maps that the newest snapshot names, and tells the controller of them. Of others it
-// keeps only the files that its stored snapshots need. It fetches on a thread of its own. Borrows its arguments.
+// keeps, and fetches if it can, only the files that its stored snapshots need. It fetches on a thread of its own.
+// Borrows its arguments.
 class MapKeeper {
  public:
-  // Whether the node may store a snapshot of a map. Any thread may call it.
-  using HasSnapshots = std::function<bool(MapKey)>;
+  // Gives null unless this is an ingest node. Any thread may call it.
+  using StoreStatus = std::function<std::shared_ptr<const store::ReplicaStatus>()>;
 
   // `newest` gives the newest snapshot that the node has heard of, or null, on any thread.
   MapKeeper(MapFolder& folder, const cluster::Directory& directory, std::function<snapshot::SnapshotPtr()> newest,
-            HasSnapshots has_snapshots, const net::Credentials& credentials);
+            StoreStatus store_status, const net::Credentials& credentials);
 
   // Call it after the role has added its part, so that no snapshot in the report is newer than its word on the maps.
   void add_to(cluster::pb::Report& report) const;
@@ -37,14 +39,17 @@ class MapKeeper {
   void release_memory_after_switch();
   void describe_shapes(const cluster::pb::Maps& maps);
   Result<> fetch(const std::string& map_id, const std::stop_token& stop);
+  void fetch_for_history(const std::stop_token& stop);
   void set_state(std::string fetching, std::string failure);
 
   MapFolder& folder_;
   const cluster::Directory& directory_;
   const std::function<snapshot::SnapshotPtr()> newest_;
-  const HasSnapshots has_snapshots_;
+  const StoreStatus store_status_;
   net::LoopThread caller_;
   bool has_heard_ = false;
+  // The ids of the maps of stored snapshots, and when each may next be asked for.
+  std::map<MapKey, std::pair<std::string, Instant>> history_;
   // What `shapes_` was made from.
   std::vector<std::string> shapes_basis_;
   // When two maps were last placed, until their memory has been released.

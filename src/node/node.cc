@@ -103,13 +103,9 @@ Node::Node(NodeOptions options)
   cluster_finder_.emplace(
       directory_thread_.loop(), directory_.ingest_urls(),
       [this] { return ingest_ ? ingest_->store_status()->cluster : 0; }, cluster_);
-  const auto has_snapshots = [this](MapKey map) {
-    const auto store = ingest_ ? ingest_->store_status() : nullptr;
-    // A manifest that a fork has left behind may name any map.
-    return store && (!store->counts || store->left_behind || store->maps.contains(map));
-  };
   map_keeper_.emplace(
-      map_folder_, directory_, [this] { return newest_heard(); }, has_snapshots, options.server.credentials);
+      map_folder_, directory_, [this] { return newest_heard(); },
+      [this] { return ingest_ ? ingest_->store_status() : nullptr; }, options.server.credentials);
   front_.emplace(map_folder_.library(), loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_, [this] { return ingest_->is_unfit(); });
   api::osrm::serve(router_, *front_);

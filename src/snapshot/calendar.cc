@@ -64,17 +64,22 @@ std::vector<int64_t> Calendar::offsets_of(const std::vector<std::string>& peers)
 
 void Calendar::take_median() {
   const std::vector<int64_t> offsets = offsets_of(peers_());
-  const int64_t lower = offsets[(offsets.size() - 1) / 2];
-  const int64_t upper = offsets[offsets.size() / 2];
+  const int64_t median = std::clamp(own_offset_ms(), offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+  // While some clocks are unread, most of the others may be wrong. Two camps then tie, if the median is in one.
+  const Bounds range = offset_bounds().value_or(Bounds{offsets.front(), offsets.back()});
+  const auto is_near = [median](int64_t offset_ms) { return std::abs(offset_ms - median) <= kRivalFromMs; };
   int64_t lean = lean_;
   for (const auto& [url, reading] : readings_) lean += scope_.now() < reading.taken + kAwayAfter ? reading.lean : 0;
-  if (upper - lower <= kRivalFromMs) {
+  if (is_near(range.earliest_ms) == is_near(range.latest_ms)) {
     lean_ = verdict_ = 0;
-  } else if (lean != 0) {
-    verdict_ = lean;
+    rival_offset_ms_ = offset_ms_ = median;
+  } else {
+    if (lean != 0) verdict_ = lean;
+    const int64_t other = is_near(range.earliest_ms) ? range.latest_ms : range.earliest_ms;
+    const bool other_wins = verdict_ != 0 && (verdict_ > 0) == (other > median);
+    offset_ms_ = other_wins ? other : median;
+    rival_offset_ms_ = other_wins ? median : other;
   }
-  offset_ms_ = verdict_ == 0 ? std::clamp(own_offset_ms(), lower, upper) : verdict_ > 0 ? upper : lower;
-  rival_offset_ms_ = offset_ms_ - lower < upper - offset_ms_ ? upper : lower;
   clocks_read_ = offsets.size();
 }
 
@@ -95,14 +100,20 @@ void Calendar::forget_outvoted() {
   });
 }
 
-// A majority has passed the first, and a majority has not passed the second.
 std::optional<Calendar::Bounds> Calendar::bounds() const {
+  const std::optional<Bounds> offsets = offset_bounds();
+  if (!offsets) return std::nullopt;
+  const int64_t boot_ms = to_ms(scope_.now().time_since_epoch());
+  return Bounds{boot_ms + offsets->earliest_ms, boot_ms + offsets->latest_ms};
+}
+
+// A majority has passed the first, and a majority has not passed the second.
+std::optional<Calendar::Bounds> Calendar::offset_bounds() const {
   const std::vector<std::string> peers = peers_();
   const std::vector<int64_t> offsets = offsets_of(peers);
   const size_t majority = (peers.size() + 1) / 2 + 1;
   if (offsets.size() < majority) return std::nullopt;
-  const int64_t boot_ms = to_ms(scope_.now().time_since_epoch());
-  return Bounds{boot_ms + offsets[offsets.size() - majority], boot_ms + offsets[majority - 1]};
+  return Bounds{offsets[offsets.size() - majority], offsets[majority - 1]};
 }
 
 }  // namespace kestrel::snapshot

@@ -33,7 +33,7 @@ class Calendar {
   bool is_alone() const { return peers_().empty(); }
   // The best guess. Between two clocks that disagree, it is the one that most probes bear out, or else this node's own.
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + offset_ms_; }
-  // What as many other clocks say, if that is over a minute off.
+  // What other clocks say that may as well be the right ones, if that is over a minute off.
   std::optional<int64_t> rival_unix_ms() const;
   // With this node's own.
   size_t clocks_read() const { return clocks_read_; }
@@ -50,6 +50,7 @@ class Calendar {
 
   int64_t own_offset_ms() const { return scope_.loop().unix_ms() - to_ms(scope_.now().time_since_epoch()); }
   void ask_all();
+  std::optional<Bounds> offset_bounds() const;
   void take_median();
   void forget_outvoted();
   // This node's and those of `peers` that are known, ascending.

@@ -79,7 +79,7 @@ class Disk {
   // that were written between the same two calls are erased too.
   virtual void purge() {}
 
-  // Files never hold up the table. Writing and removing take effect in the order of the calls.
+  // Files never hold up the table. Writing and removing one name take effect in the order of the calls.
   virtual void write_file(std::string name, Bytes bytes, Done<> done) = 0;
   virtual void read_file(std::string name, Done<std::string> done) = 0;
   virtual void remove_file(std::string name) = 0;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -42,8 +42,8 @@ struct ReplicaStatus {
   // For the operator. Empty while there is room enough.
   std::string disk_warning;
   SnapshotId oldest_snapshot = 0;
-  // Of the snapshots that are kept.
-  std::set<MapKey> maps;
+  // Of the snapshots that are kept, with one manifest of each.
+  std::map<MapKey, ManifestPtr> maps;
   // Set while lack of room keeps the snapshots' history shorter than its budgeted time.
   std::optional<Duration> history_cut_to;
 

@@ -2,6 +2,7 @@
 
 #include <rocksdb/env.h>
 
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <shared_mutex>
@@ -71,10 +72,14 @@ class RocksDisk final : public Disk {
   RocksDisk(net::Loop& loop, const fs::path& folder) : loop_(loop), folder_(fs::absolute(folder)) {}
 
   void open(bool afresh, Done<Opened> done) override {
-    // By way of the file writer, so that the listing comes after every file that was under way.
-    boost::asio::post(file_writer_, [this, afresh, done = std::move(done)]() mutable {
-      run(table_writer_, std::move(done), [this, afresh] { return reopen(afresh); });
-    });
+    // The listing must come after every file that was under way, so the last lane to get here goes on.
+    const auto opening = std::make_shared<Done<Opened>>(std::move(done));
+    const auto lanes_left = std::make_shared<std::atomic<size_t>>(lanes_.size());
+    for (Lane& lane : lanes_) {
+      boost::asio::post(lane.thread, [this, afresh, opening, lanes_left] {
+        if (--*lanes_left == 0) run(table_writer_, std::move(*opening), [this, afresh] { return reopen(afresh); });
+      });
+    }
   }
 
   void discard_old_tables() override {
@@ -89,7 +94,7 @@ class RocksDisk final : public Disk {
   }
 
   void leave_note(std::string note) override {
-    boost::asio::post(file_writer_, [this, note = std::move(note)] {
+    boost::asio::post(lanes_[0].thread, [this, note = std::move(note)] {
       const std::shared_lock lock{table_mutex_};
       rocksdb::WriteStringToFile(&env(), with_checksum(note), table_folder() / "NOTE").PermitUncheckedError();
     });
@@ -131,8 +136,9 @@ class RocksDisk final : public Disk {
   }
 
   void write_file(std::string name, Bytes bytes, Done<> done) override {
-    run(file_writer_, std::move(done), [this, name = std::move(name), bytes = std::move(bytes)] {
-      const fs::path unfinished = folder_ / "unfinished";
+    const size_t lane = lane_of(name);
+    run(lanes_[lane].thread, std::move(done), [this, lane, name = std::move(name), bytes = std::move(bytes)] {
+      const fs::path unfinished = folder_ / fmt::format("unfinished-{}", lane);
       // After a power cut, a file system with no journal may still have this as a second name of the last file.
       Status status = env().DeleteFile(unfinished);
       if (status.ok() || status.IsPathNotFound())
@@ -157,7 +163,8 @@ class RocksDisk final : public Disk {
 
   void remove_file(std::string name) override {
     // A file that stays is listed at the next start, and removed then.
-    boost::asio::post(file_writer_, [path = files() / name] { env().DeleteFile(path).PermitUncheckedError(); });
+    boost::asio::post(lanes_[lane_of(name)].thread,
+                      [path = files() / name] { env().DeleteFile(path).PermitUncheckedError(); });
   }
 
   uint64_t free_bytes() const override {
@@ -168,6 +175,11 @@ class RocksDisk final : public Disk {
  private:
   using Threads = boost::asio::thread_pool;
 
+  struct Lane {
+    Threads thread{1};
+  };
+
+  size_t lane_of(const std::string& name) const { return hash64(name) % lanes_.size(); }
   fs::path table_folder() const { return folder_ / "table"; }
   fs::path old_tables() const { return folder_ / "set-aside"; }
   fs::path files() const { return folder_ / "blobs"; }
@@ -207,6 +219,7 @@ class RocksDisk final : public Disk {
 
   Result<> prepare_folders(bool afresh) const {
     std::error_code failure;
+    env().DeleteFile(folder_ / "unfinished").PermitUncheckedError();  // The draft of releases up to 0.6.0.
     fs::create_directories(files(), failure);
     if (!failure) fs::permissions(folder_, fs::perms::owner_all, failure);  // It holds drivers' positions.
     if (!failure && afresh && fs::exists(table_folder(), failure)) {
@@ -228,7 +241,9 @@ class RocksDisk final : public Disk {
   Threads cleaner_{1};
   Threads readers_{2};
   Threads table_writer_{1};
-  Threads file_writer_{1};
+  // Each file takes two syncs, and a snapshot has several for each region. One at a time, a slow disk would fall
+  // behind.
+  std::array<Lane, 16> lanes_;
 };
 
 }  // namespace

@@ -168,9 +168,13 @@ class ThroughLosses(TwoMaps):
 
 
 class WithEveryIngestDiskReplaced(TwoMaps):
-    def test_a_roll_back_is_checked_against_the_closures(self):
-        self.tool("map", "stage", self.next_map)
-        self.tool("map", "switch")
+    def test_old_snapshots_can_be_exported_and_a_roll_back_is_checked_against_the_closures(self):
+        first = self.matrix()["snapshot"]["id"]
+        third_map = self.folder / "third.map"
+        succeed("map", "build", self.folder / "next.osm.pbf", "--out", third_map, "--region-segments", 3000)
+        for file in (self.next_map, third_map):
+            self.tool("map", "stage", file)
+            self.tool("map", "switch")
         lon, lat = self.middles[0]["lon"], self.middles[0]["lat"]
         box = f"--box={lon - 0.002},{lat - 0.002},{lon + 0.002},{lat + 0.002}"
         self.tool("override", "close", "works", box, "--for", "1h")
@@ -178,11 +182,13 @@ class WithEveryIngestDiskReplaced(TwoMaps):
             node = self.node(name)
             self.kill(node)
             shutil.rmtree(node["data"])
-            node["argv"] = [str(self.next_map) if word == str(self.map) else word for word in node["argv"]]
+            node["argv"] = [str(third_map) if word == str(self.map) else word for word in node["argv"]]
             self.start(node)
             wait_for(name, lambda: run("members", "list", "--url", node["url"]).stdout.count("serving") == 3)
+            wait_for("the first map", Path(node["data"], "maps", f"{self.old}.map").exists)
+        self.tool("snapshot", "export", first, "--out", self.folder / "export")
         self.tool("map", "rollback", "--timeout", PATIENCE_S)
-        self.wait_until_all_serve(self.old)
+        self.wait_until_all_serve(self.new)
 
 
 class WithTheOldMapLost(TwoMaps):

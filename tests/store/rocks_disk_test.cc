@@ -20,6 +20,9 @@ namespace {
 
 std::atomic<int64_t> stats_until_failure{-1};
 std::atomic<int> syncs_of_the_mark{0};
+std::atomic<bool> syncs_are_slow{false};
+std::atomic<int> syncs_under_way{0};
+std::atomic<bool> syncs_overlapped{false};
 
 }  // namespace
 
@@ -32,6 +35,11 @@ extern "C" int stat(const char* path,
 }
 
 extern "C" int fdatasync(int file) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  if (syncs_are_slow) {
+    if (++syncs_under_way > 1) syncs_overlapped = true;
+    if (!syncs_overlapped) std::this_thread::sleep_for(std::chrono::milliseconds{200});
+    --syncs_under_way;
+  }
   std::error_code ignored;
   if (std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored).filename() == "SYNCED")
     ++syncs_of_the_mark;
@@ -237,10 +245,23 @@ TEST_F(RocksDiskTest, WritesNoFileThroughASecondNameOfAnother) {
   };
   open();
   write_file("first");
-  fs::create_hard_link(folder_ / "blobs/first", folder_ / "unfinished");
+  for (int lane = 0; lane < 100; ++lane)
+    fs::create_hard_link(folder_ / "blobs/first", folder_ / fmt::format("unfinished-{}", lane));
   open();
   write_file("second");
   EXPECT_EQ(contents_of(folder_ / "blobs/first"), "first");
+}
+
+TEST_F(RocksDiskTest, SyncsFilesSideBySideAndOpensOnlyOnceAllAreWritten) {
+  constexpr size_t kFiles = 40;
+  open();
+  syncs_are_slow = true;
+  for (size_t file = 0; file < kFiles; ++file)
+    disk_->write_file(std::to_string(file), std::make_shared<std::string>("speeds"), [](const Result<>&) {});
+  disk_->remove_file("0");
+  EXPECT_EQ(wait_for<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); }).files.size(), kFiles - 1);
+  syncs_are_slow = false;
+  EXPECT_TRUE(syncs_overlapped);
 }
 
 TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {

@@ -41,8 +41,19 @@ std::vector<BlobHash> Blobs::hashes() const {
 
 net::Task<Result<BlobHash>> Blobs::put(std::string bytes) {
   const BlobHash hash = hash64(bytes);
-  const uint64_t size = bytes.size();
   if (renew(hash)) co_return hash;
+  // A caller that has given up on a slow disk tries the other nodes, which ask this one to hold the blob again.
+  const auto wait = writes_.join(hash);
+  if (wait.is_first) {
+    const Result<> written = co_await write(hash, std::move(bytes));
+    writes_.finish(hash, written);
+  }
+  const Result<> outcome = co_await wait.outcome;
+  co_return outcome.map([hash] { return hash; });
+}
+
+net::Task<Result<>> Blobs::write(BlobHash hash, std::string bytes) {
+  const uint64_t size = bytes.size();
   // Blobs may take half of the reserve, because only a new snapshot lets probes be trimmed.
   if (unsynced_bytes_ > kMaxUnsyncedBytes || disk_.free_bytes() < budgets_.reserve_bytes / 2 + size) {
     co_return error(Code::kResourceExhausted, "an ingest node's disk is too full or too slow for a blob of {} bytes",
@@ -56,7 +67,7 @@ net::Task<Result<BlobHash>> Blobs::put(std::string bytes) {
   if (!written) co_return error(Code::kUnavailable, "cannot store a blob: {}", written.error().message);
   bytes_ += size - size_of(hash);
   held_[hash] = {size, scope_.now(), true};
-  co_return hash;
+  co_return Result<>{};
 }
 
 net::Task<Result<std::string>> Blobs::get(BlobHash hash) {

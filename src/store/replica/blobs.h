@@ -41,6 +41,7 @@ class Blobs {
   };
 
   bool renew(BlobHash hash);
+  net::Task<Result<>> write(BlobHash hash, std::string bytes);
   net::Task<Result<>> fetch(BlobHash hash, MemberId first);
   void remove(BlobHash hash);
 
@@ -52,6 +53,7 @@ class Blobs {
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
   net::SharedFetches<BlobHash, Result<>> fetches_;
+  net::SharedFetches<BlobHash, Result<>> writes_;
 };
 
 }  // namespace kestrel::store

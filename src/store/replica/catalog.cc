@@ -93,9 +93,9 @@ std::vector<SnapshotId> Catalog::committed_ids() const {
   return ids;
 }
 
-std::set<MapKey> Catalog::maps() const {
-  std::set<MapKey> maps;
-  for (const auto& [key, held] : manifests_) maps.insert(held.manifest->map);
+std::map<MapKey, ManifestPtr> Catalog::maps() const {
+  std::map<MapKey, ManifestPtr> maps;
+  for (const auto& [key, held] : manifests_) maps.try_emplace(held.manifest->map, held.manifest);
   return maps;
 }
 

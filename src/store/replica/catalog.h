@@ -47,7 +47,8 @@ class Catalog {
   ManifestPtr newest(pb::Stage at_least) const;
   ManifestPtr committed(SnapshotId id) const;
   std::vector<SnapshotId> committed_ids() const;
-  std::set<MapKey> maps() const;
+  // With one manifest of each.
+  std::map<MapKey, ManifestPtr> maps() const;
   SnapshotId oldest_id() const { return manifests_.empty() ? 0 : manifests_.begin()->first.id; }
 
   pb::Summary summary() const;
