@@ -102,17 +102,20 @@ int set(const Options& options) {
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
   const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   const auto hand_over = value_or_fail(await_hand_over(caller.thread, options.ingest, deadline));
-  if (!hand_over.awaited().empty()) {
-    fmt::print(stderr,
-               "No snapshot has come into service since, so {} may still give leases. Stop each with SIGTERM.\n",
-               fmt::join(hand_over.awaited(), ", "));
-  } else if (hand_over.needs_old_members()) {
-    fmt::print(stderr, "No snapshot has come into service since, and the first needs most of the old members.\n");
+  const std::string members = fmt::format("{}", fmt::join(options.ingest, ", "));
+  if (hand_over.needs_old_members() && hand_over.can_switch()) {
+    fail(Code::kDeadlineExceeded,
+         "the ingest nodes are now {}, but no snapshot has come into service since, and the first needs the old ones. "
+         "Keep them running, see `kestrel status`, and run this again",
+         members);
+  }
+  if (hand_over.needs_old_members()) {
+    fmt::print(stderr, "With no query node, the old members keep their votes. Stop each with SIGTERM, to end that.\n");
   }
   if (options.json) {
     fmt::print("{}\n", ingest_json(options.ingest));
   } else {
-    fmt::print("The ingest nodes are now {}. Any others may be stopped.\n", fmt::join(options.ingest, ", "));
+    fmt::print("The ingest nodes are now {}. Any others may be stopped.\n", members);
   }
   return kExitOk;
 }

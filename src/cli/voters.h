@@ -13,8 +13,8 @@ namespace kestrel::cli {
 Result<> declare_gone(const net::LoopThread& caller, const std::string& url, snapshot::pb::DeclareGoneRequest request,
                       Instant deadline);
 
-// After a change of members, waits until leases depend only on the new ones. Gives what they still depend on, soon if
-// no query node is there for a switch.
+// After a change of members, waits until leases depend only on the new ones. Gives what they still depend on at the
+// deadline, or soon if the cluster has no query node for a switch.
 Result<snapshot::pb::HandOverResponse> await_hand_over(const net::LoopThread& caller,
                                                        const std::vector<std::string>& members, Instant deadline);
 

@@ -65,6 +65,11 @@ class VotersTest(unittest.TestCase):
     def command(self, through, *words):
         return self.cluster.command(*words, "--url", self.cluster.nodes[through].url)
 
+    def fails_to_hand_over(self, new):
+        done = self.command(self.ingest[0], "members", "set", "--timeout", 15, "--ingest", self.cluster.urls(new))
+        self.assertEqual(done.returncode, 3, done.stdout)
+        return done.stderr
+
     def test_with_every_voter_silent_the_status_names_the_command_that_frees_a_new_node(self):
         self.bring_up(query=2)
         self.cluster.send(self.queries, signal.SIGSTOP)
@@ -106,11 +111,22 @@ class VotersTest(unittest.TestCase):
         self.cluster.send(self.ingest, signal.SIGSTOP)
         self.wait_for_switches(self.queries[0])
 
+    def test_members_set_fails_while_the_old_members_are_needed_for_silent_voters(self):
+        self.bring_up(query=1)
+        new = [self.add("ingest") for _ in self.ingest]
+        replace = ["members", "set", "--ingest", self.cluster.urls(new)]
+        self.cluster.send(self.queries, signal.SIGSTOP)
+        self.assertIn("Keep them running", self.fails_to_hand_over(new))
+        self.cluster.send(self.queries, signal.SIGCONT)
+        self.command(self.ingest[0], *replace).check_returncode()
+        self.cluster.send(self.ingest, signal.SIGSTOP)
+        self.wait_for_switches(self.queries[0])
+
     def test_query_nodes_that_were_all_away_are_found_by_the_new_members(self):
         self.bring_up(query=1)
         new = [self.add("ingest") for _ in self.ingest]
         self.cluster.send(self.queries, signal.SIGSTOP)
-        self.command(self.ingest[0], "members", "set", "--ingest", self.cluster.urls(new)).check_returncode()
+        self.assertIn(f"the ingest nodes are now {self.cluster.nodes[new[0]].url}", self.fails_to_hand_over(new))
         self.cluster.stop(self.ingest)
         self.cluster.send(self.queries, signal.SIGCONT)
         self.wait_for_switches(self.queries[0])

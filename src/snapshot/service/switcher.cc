@@ -320,20 +320,17 @@ Result<pb::HandOverResponse> Switcher::hand_over(const pb::HandOverRequest& requ
   const pb::Electorate& electorate = newest->manifest.electorate();
   pb::HandOverResponse response;
   const std::set<std::string> members{request.members().begin(), request.members().end()};
-  std::set<std::string> awaited;
+  response.set_can_switch(!query_nodes_.empty());
+  const auto may_run = [&](const pb::Voter& voter) { return counts_on(electorate, voter.life()); };
   for (const pb::VoterGroup* group : groups_of(electorate)) {
-    if (group->of_query_nodes()) continue;
-    std::set<std::string> urls;
-    for (const pb::Voter& voter : group->voters()) {
-      urls.insert(voter.url());
-      if (!members.contains(voter.url()) && voter.life() != 0 && counts_on(electorate, voter.life())) {
-        awaited.insert(voter.name());
-      }
+    if (group->of_query_nodes()) {
+      if (std::ranges::any_of(group->voters(), may_run)) response.set_can_switch(true);
+      continue;
     }
+    std::set<std::string> urls;
+    for (const pb::Voter& voter : group->voters()) urls.insert(voter.url());
     if (urls != members) response.set_needs_old_members(true);
   }
-  response.mutable_awaited()->Add(awaited.begin(), awaited.end());
-  response.set_can_switch(!query_nodes_.empty());
   return response;
 }
 
