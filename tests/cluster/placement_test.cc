@@ -382,6 +382,18 @@ TEST(Placement, RefusesADrainThatCannotBeDone) {
   EXPECT_THAT(cluster.drain("traffic-0").error().message, HasSubstr("no other node can take"));
 }
 
+TEST(Placement, RefusesToDrainTheLastQueryNodeThoughItIsSilent) {
+  Settled cluster{{.query = 2}};
+  ASSERT_TRUE(cluster.drain("query-0"));
+  for (int i = 0; i < 3; ++i) {
+    cluster.world.network().cut(cluster.machine("query-1"), cluster.machine(fmt::format("ingest-{}", i)));
+  }
+  cluster.world.run_for(5s);
+  const auto drained = cluster.drain("query-1");
+  ASSERT_FALSE(drained);
+  EXPECT_THAT(drained.error().message, HasSubstr("no other node can take"));
+}
+
 // Returns the bytes a second that the leader sends for each node, while a twentieth of the nodes are lost.
 double leaders_traffic_in_a_failure(int nodes, int regions = 40) {
   SimulatedCluster cluster{1, {.traffic = 20, .query = nodes, .regions = regions}};
