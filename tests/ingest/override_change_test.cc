@@ -184,6 +184,26 @@ TEST(NodeFinder, TakesTheRoadThatCanBeDrivenFromTheOneNodeToTheOther) {
   EXPECT_THAT(ways(on_loop, 2), testing::IsEmpty());
 }
 
+TEST(NodeFinder, NeighboursInTheWrongOrderNeverMeanTheRestOfARingWithTwoJunctions) {
+  for (const bool is_one_osm_way : {false, true}) {
+    const auto at = [](double east, double north) { return Coordinate::from_degrees(10 + east / 1000, north / 1000); };
+    test::NetworkBuilder builder;
+    const JunctionId west = builder.add_junction(at(0, 0), 1);
+    const JunctionId east = builder.add_junction(at(1, 0), 2);
+    builder.add_road(west, east, test::NetworkBuilder::Flow::kForward);
+    builder.add_road(east, west, test::NetworkBuilder::Flow::kForward, {at(1, 1), at(0, 1)});
+    if (is_one_osm_way) {
+      builder.network().roads[RoadId{1}].osm_way = 1;
+    } else {
+      for (map::Segment& segment : builder.network().segments) segment.flags |= map::Segment::kRoundabout;
+    }
+    const map::Map map = test::make_map(std::move(builder).finish());
+    const NodeFinder finder{map, std::vector<int64_t>{1, 2}};
+    EXPECT_TRUE(finder.between(1, 2));
+    EXPECT_FALSE(finder.between(2, 1)) << is_one_osm_way;
+  }
+}
+
 TEST(SpeedFile, ARowForOnePieceOfABentRoadAddsThatPiecesTimeToEveryCopy) {
   int roads_tried = 0;
   const map::Map map = test::random_map(3, 400);

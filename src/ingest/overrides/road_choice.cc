@@ -117,7 +117,8 @@ Result<> check_box(const map::Map& map, const v1::Box& box) {
 
 }  // namespace
 
-NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes) : drivable_(map.roads().size() * 2) {
+NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes)
+    : map_(map), drivable_(map.roads().size() * 2), on_roundabout_(map.roads().size()) {
   // Every point of the map is tested, and a hash table would cost each a cache miss. An id's low bits will do.
   constexpr size_t kBitsPerNode = 32;
   std::vector<bool> wanted(std::bit_ceil(kBitsPerNode * (nodes.size() + 1024)));
@@ -130,7 +131,15 @@ NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes) : dr
     }
   }
   std::ranges::stable_sort(places_, {}, &Place::node);
-  for (const SegmentId id : map.segments()) drivable_[DirectedRoad::of(map.segment(id)).index()] = true;
+  for (const SegmentId id : map.segments()) {
+    const map::Segment& segment = map.segment(id);
+    drivable_[DirectedRoad::of(segment).index()] = true;
+    if (segment.has(map::Segment::kRoundabout)) on_roundabout_[segment.road.value] = true;
+  }
+}
+
+bool NodeFinder::form_ring(RoadId a, RoadId b) const {
+  return map_.road(a).osm_way == map_.road(b).osm_way || (on_roundabout_[a.value] && on_roundabout_[b.value]);
 }
 
 std::span<const NodeFinder::Place> NodeFinder::places_of(int64_t node) const {
@@ -158,8 +167,9 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const
     if (!skips_points(stretch)) side_by_side.push_back(stretch.along.road);
   }
   std::erase_if(stretches, [&](const Stretch& stretch) {
+    const auto closes_ring = [&](RoadId road) { return form_ring(road, stretch.along.road); };
     return !drivable_[stretch.along.index()] ||
-           (skips_points(stretch) && std::ranges::count(side_by_side, stretch.along.road) > 0);
+           (skips_points(stretch) && std::ranges::any_of(side_by_side, closes_ring));
   });
   if (stretches.empty()) return no_match("the road is one-way, the other way");
   if (!std::ranges::all_of(stretches, skips_points)) std::erase_if(stretches, skips_points);

@@ -50,11 +50,16 @@ class NodeFinder {
   };
 
   std::span<const Place> places_of(int64_t node) const;
+  // Whether two roads that join the same nodes are the two ways round one loop.
+  bool form_ring(RoadId a, RoadId b) const;
 
+  const map::Map& map_;
   // By node. It has every place of the given nodes, and a few of others.
   std::vector<Place> places_;
   // By DirectedRoad::index.
   std::vector<bool> drivable_;
+  // By road.
+  std::vector<bool> on_roundabout_;
 };
 
 // The speed that a closure or a set speed gives its roads. For the other actions it means nothing.
