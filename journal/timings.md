@@ -308,4 +308,6 @@ The journal has every attempt with its numbers, under [the overlay](overlay.md) 
 | Whole node, µs a call | 102, 110, 107 | 134, 123, 134 |
 | The whole run, which differs mostly in the cluster's first start, s | 111, 102, 102 | 131, 113, 122 |
 
-Which fixes cost this was not traced. A slower start would also slow the recovery from a power cut, which has not been timed again.
+Which fixes cost the CPU was not traced. The first start is slower at least in part because each node now copies the map into its
+folder: 20 GB for nine nodes on one disk. A later start copies nothing. [docs/performance.md](../docs/performance.md#recovery-from-a-power-cut)
+has both starts, timed apart. The 3 s more until answers are fresh after a power cut were not traced.
