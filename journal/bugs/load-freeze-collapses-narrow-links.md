@@ -33,7 +33,7 @@ Each figure is one run with real processes under the load above, and says when t
 **What is left.** Callers that push straight to the ingest nodes, each batch on a connection of its own, have no window. If they wait
 out a long freeze, they bring all their batches at once. The last push failed 19 and 20 s after a freeze of 35 s, and 28 s after one of 55 s, which
 misses the promised 20 s. Through query nodes it was 17 s after 55 s. After such freezes some pushes still took 3 to 6 s when the watch ended, at 45 s.
-That case is [open, and has a test](load-direct-pushes-recover-late.md). So is [a batch that no page can hold](store-large-batch-blocks-slow-link.md).
+That case has [a file of its own](load-direct-pushes-recover-late.md). So has [a batch that no page can hold](store-large-batch-blocks-slow-link.md).
 
 **Tests.** `TroubledNodes.AFreezeStartsNoCollapseWhereBatchesTakeHalfOfTheLinks` and `StoreStory.ABacklogCrossesASlowLinkAboutOnce`.
 

@@ -15,11 +15,8 @@ import time
 
 from connection import once
 from nodes import Nodes
-from programs import KESTREL, PROJECT, in_background, say, sh
+from programs import KESTREL, in_background, sh
 from run import PATIENCE_S, SKIPPED
-
-sys.path.append(str(PROJECT / "tests/end_to_end"))
-from known_bug import expect_known_bug  # noqa: E402
 
 LINK = "tbf rate 4mbit burst 64k latency 100ms"
 # With their replication, they take about two thirds of each link.
@@ -53,12 +50,6 @@ def widen(names):
         sh(f"tc qdisc del dev v{node} root")
 
 
-def expect_known_refusals(bug, replies):
-    statuses = collections.Counter(reply.status for reply in replies)
-    say(f"statuses of the pushes sent over {RECOVERED_WITHIN_S} s later:", dict(statuses))
-    expect_known_bug(bug, BUSY.isdisjoint(statuses), always_shows=False)
-
-
 def backlog(nodes, place):
     """Callers that push straight to the ingest nodes, each on a connection of its own, wait out a long freeze."""
     narrow(nodes.members)
@@ -86,7 +77,8 @@ def backlog(nodes, place):
     widen(nodes.members)
     for caller in callers:
         caller.join()
-    expect_known_refusals("load-direct-pushes-recover-late", [reply for reply in replies if reply.t0 > calm])
+    statuses = collections.Counter(reply.status for reply in replies if reply.t0 > calm)
+    assert statuses and BUSY.isdisjoint(statuses), f"{RECOVERED_WITHIN_S} s later: {dict(statuses)}"
 
 
 def large_batch(nodes, place):

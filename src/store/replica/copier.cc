@@ -4,6 +4,9 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kPushSilence = 200ms;
+// Longer than a push that times out, and the heartbeat after it.
+constexpr Duration kSlowPushSilence = 5s;
+constexpr Duration kSlownessRemembered = 20s;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kSlowLinkTimeout = 3s;
 
@@ -50,7 +53,9 @@ void Copier::push_now() {
 
 net::Task<Result<pb::PeerReply>> Copier::on_push(pb::PushRequest& request) {
   if (request.has_page()) {
-    sources_[sender_of(request.header())].last_pushed = scope_.now();
+    Source& source = sources_[sender_of(request.header())];
+    source.last_pushed = scope_.now();
+    if (source.awaits_pulled_page) source.last_pulled_in_vain = scope_.now();
     take(*request.mutable_page());
   }
   co_await storage_.synced();
@@ -114,7 +119,9 @@ net::Task<> Copier::pull(MemberId writer) {
     request.set_max_bytes(source.pace.bytes());
     *request.mutable_held() = source.pieces.held();
     const Instant sent = scope_.now();
+    source.awaits_pulled_page = true;
     auto reply = co_await peers_.call(ahead[source.turn % ahead.size()], wire::kPull, request, kSlowLinkTimeout);
+    source.awaits_pulled_page = false;
     reply ? source.pace.note_answer(reply->page().ByteSizeLong(), scope_.now() - sent) : source.pace.note_failure();
     if (reply) take(*reply->mutable_page());
     if (logs_.of(writer).end() == from && source.pieces.held().offset() <= request.held().offset()) {
@@ -126,7 +133,10 @@ net::Task<> Copier::pull(MemberId writer) {
 }
 
 Members Copier::peers_to_pull_from(MemberId writer) {
-  if (sources_[writer].last_pushed > scope_.now() - push_silence(paces_[writer])) return {};
+  const Source& source = sources_[writer];
+  const bool is_pushed_slowly = source.last_pulled_in_vain > scope_.now() - kSlownessRemembered;
+  const Duration silence = is_pushed_slowly ? kSlowPushSilence : push_silence(paces_[writer]);
+  if (source.last_pushed > scope_.now() - silence) return {};
   const auto end_at = [&](const Member& member) { return peers_.view_of(member.id).ends.of(writer); };
   Members ahead = peers_.others_up();
   uint64_t newest_epoch = 0;

@@ -26,6 +26,9 @@ class Copier {
   struct Source {
     Instant last_pushed = Instant::min();
     bool pulling = false;
+    bool awaits_pulled_page = false;
+    // When a pushed page last came during a pull, which shows that pushes were only slow.
+    Instant last_pulled_in_vain = Instant::min();
     // Picks another peer after a failure.
     size_t turn = 0;
     PagePace pace;

@@ -22,6 +22,22 @@ TEST_F(StoreStory, ABacklogCrossesASlowLinkAboutOnce) {
   EXPECT_LT(network.bytes() - before, 2 * kBatches * kBatchBytes);
 }
 
+TEST_F(StoreStory, ANodeThatLagsDoesNotGoOnPullingWhatIsBeingPushedToIt) {
+  constexpr size_t kBatchBytes = 20'000;
+  constexpr size_t kBatches = 600;
+  Network& network = cluster_->world().network();
+  cluster_->isolate(kC);
+  Receipt last;
+  for (size_t batch = 0; batch < kBatches; ++batch) last = append(kA, kNorth, kBatchBytes);
+  wait(5s);
+
+  network.set_bytes_per_s(200'000);
+  network.mend_all();
+  const uint64_t before = network.bytes();
+  ASSERT_TRUE(cluster_->world().run_until([&] { return cluster_->disk_holds(kC, last); }, 2min));
+  EXPECT_LT(network.bytes() - before, 2 * kBatches * kBatchBytes);
+}
+
 // As when a node wakes, and finds the batches that its kernel has taken meanwhile.
 TEST_F(StoreStory, ABurstThatSlowLinksCannotCarryIsRefusedAndHoldsUpNoLaterBatch) {
   append(kA);
