@@ -247,7 +247,8 @@ Peer* NodeChooser::nearest_home(const List& replicas, const Past& past, Instant 
     if (peer->in_flight >= kMostInFlight) continue;
     if (!peer->health.is_behind(now)) return peer;
     if (least_behind == nullptr || peer->in_flight < least_behind->in_flight) least_behind = peer;
-    if (++behind == kMostTeamsBehind) break;
+    const bool spreads = past.gives_way && least_behind->in_flight >= kFewInFlight;
+    if (++behind >= (spreads ? kMostTeamsBehind : kFewTeamsBehind)) break;
   }
   return least_behind;
 }

@@ -89,7 +89,11 @@ class NodeChooser {
   // More calls in flight to one node would share no more, and only wait.
   static constexpr uint32_t kMostInFlight = 64;
   // If this many teams are behind, all probably are, and a call goes to the one of them that has fewest.
-  static constexpr int kMostTeamsBehind = 3;
+  static constexpr int kFewTeamsBehind = 3;
+  // But some nodes are among the first of more threads than others are, and calls would wait there twice as long. So
+  // a call that is being held back looks at further teams, while each has this many of the thread's calls.
+  static constexpr uint32_t kFewInFlight = 2;
+  static constexpr int kMostTeamsBehind = 64;
 
   NodeChooser(const cluster::ViewSource& views, const Seeds& seeds, uint64_t random_seed);
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "client/balancer.h"
 #include "client/methods.h"
@@ -41,9 +42,9 @@ struct Node {
   double load = 0;
 };
 
-class ManyCallers : public testing::Test {
- protected:
-  ManyCallers() {
+class Callers {
+ public:
+  explicit Callers(uint64_t seed = 1) : world(seed) {
     for (Node& node : nodes_) {
       urls_.push_back(fmt::format("http://node{}:1", urls_.size()));
       machines.push_back(&world.add_machine(urls_.back(), [this, &node](Machine& own) {
@@ -58,7 +59,7 @@ class ManyCallers : public testing::Test {
       }));
     }
   }
-  ~ManyCallers() override { world.shut_down(); }
+  ~Callers() { world.shut_down(); }
 
   // Counts anew. One call in 25 is a matching call.
   void offer(double share_of_capacity, Duration time) {
@@ -87,12 +88,17 @@ class ManyCallers : public testing::Test {
     }
   }
 
+  void stall_often_at_full_load() {
+    for (const Duration after : {1s, 2s, 3s, 4s}) stall(machines, after, 150ms);
+    keep_in_flight(128, 5s);
+  }
+
   Duration matching_p99() {
     std::ranges::sort(matching_waits);
     return matching_waits.at(matching_waits.size() * 99 / 100);
   }
 
-  simulation::World world{1};
+  simulation::World world;
   std::vector<Machine*> machines;
   std::vector<Machine*> threads;
   std::vector<Duration> matching_waits;
@@ -133,6 +139,8 @@ class ManyCallers : public testing::Test {
   cluster::ViewSource views_;
 };
 
+class ManyCallers : public testing::Test, public Callers {};
+
 TEST_F(ManyCallers, NoCallIsRefusedAtSeventyPercentEvenFromAColdStart) {
   offer(0.7, 10s);
   EXPECT_EQ(failed + failed_matching, 0);
@@ -169,12 +177,20 @@ TEST_F(ManyCallers, CallersThatWaitForEachAnswerAreNotRefused) {
 }
 
 TEST_F(ManyCallers, CallersThatWaitForEachAnswerOutlastLongerStalls) {
-  for (const Duration after : {1s, 2s, 3s, 4s}) stall(machines, after, 150ms);
-  keep_in_flight(128, 5s);
-  fmt::print("{} of {} calls failed\n", failed, answered + failed);
+  stall_often_at_full_load();
   EXPECT_GE(answered, 0.85 * 5 * kCapacity);
-  EXPECT_LT(failed, answered / 200);
-  test::expect_known_bug("load-stall-at-full-load-fails-calls", failed == 0);
+  EXPECT_EQ(failed, 0);
+}
+
+TEST(ManySeeds, CallersThatWaitForEachAnswerOutlastLongerStalls) {
+  const auto fails_no_call = [](uint64_t seed) {
+    Callers callers{seed};
+    callers.stall_often_at_full_load();
+    EXPECT_LT(callers.failed, callers.answered / 2'000) << "seed " << seed;
+    return callers.failed == 0;
+  };
+  test::expect_known_bug("load-stall-at-full-load-fails-calls",
+                         std::ranges::all_of(std::views::iota(uint64_t{2}, uint64_t{42}), fails_no_call));
 }
 
 TEST_F(ManyCallers, ALostHomeCostsNoCallAndLittleTime) {
