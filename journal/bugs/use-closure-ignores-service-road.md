@@ -29,6 +29,9 @@ Detours also stay shut across a region's border, as regions share no speeds, in 
 without them, and beyond a million steps of work. Those limits could be lifted, and no attempt was made. A trip that starts or ends in
 a zone beside a detour may use it though its own gate is open, as it would if the closure were in the map.
 
+**A bug of that fix.** A lane with no way in at all had its pickup moved while it was shut in, and was `unreachable` once a detour let it
+out. Such a pickup is moved again.
+
 **Measured.** With 2% of the ways closed and a pickup on every segment, 5,359 were moved on Porto, against 5,422 before the second fix.
 Malta and Monaco did not change.
 

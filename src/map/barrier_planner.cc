@@ -67,7 +67,7 @@ std::vector<SegmentId> list_cut_off(OpenGround& ground, RegionId region) {
       return false;
     };
     if (!holds_for_any(&OpenGround::is_reached) &&
-        (ground.is_stuck(segments[first]) || holds_for_any(&OpenGround::is_usually_reached))) {
+        (ground.was_stuck(segments[first]) || holds_for_any(&OpenGround::is_usually_reached))) {
       cut_off.push_back(segments[first]);
     }
   }

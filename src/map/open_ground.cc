@@ -71,7 +71,6 @@ bool OpenGround::is_ruled_out(TurnKey turn) {
 std::vector<SegmentId> OpenGround::added_onto(SegmentId id) {
   std::vector<SegmentId> sources = zone_ways_.ways_onto(id);
   // A detour was judged without the turns onto its streets.
-  const auto was_stuck = [&](SegmentId one) { return is_stuck(one) || has(one, kFreed); };
   std::erase_if(sources, [&](SegmentId copy) { return was_stuck(id) || was_stuck(copy); });
   for (const TurnKey turn : std::ranges::equal_range(detours_, id, {}, &TurnKey::to)) sources.push_back(turn.from);
   for (const SegmentId copy : zone_copies_of(map_, id)) {

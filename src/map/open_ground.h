@@ -44,6 +44,8 @@ class OpenGround {
   bool is_usually_reached(SegmentId id);
   // It is closed, or has lost its way to a network.
   bool is_stuck(SegmentId id);
+  // It is stuck, or would be without a detour.
+  bool was_stuck(SegmentId id) { return is_stuck(id) || has(id, kFreed); }
   // Anybody may make the turn.
   bool is_open(TurnKey turn) { return is_lawful(turn) && !is_stuck(turn.to); }
   bool is_detour(TurnKey turn) const { return std::ranges::binary_search(detours_, turn); }

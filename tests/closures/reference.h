@@ -79,9 +79,9 @@ class Reference {
     const Flags left_before = leaves_;
     add_detours(lawful, detours);
     find_stuck(reversed(all));
-    const auto was_stuck = [&](SegmentId id) { return stuck_[id.value] || leaves_[id.value] != left_before[id.value]; };
+    was_stuck_ = where([&](uint32_t id) { return stuck_[id] || leaves_[id] != left_before[id]; });
     std::ranges::copy_if(ways_back, std::inserter(added_, added_.end()),
-                         [&](map::TurnKey turn) { return !was_stuck(turn.from) && !was_stuck(turn.to); });
+                         [&](map::TurnKey turn) { return !was_stuck_[turn.from.value] && !was_stuck_[turn.to.value]; });
     reached_ =
         flood(graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); }), networks);
     find_ways_out();
@@ -111,7 +111,7 @@ class Reference {
         barriers.stuck.push_back(
             {id, next == UINT32_MAX ? map::Barriers::Stuck::kNoWayOut : static_cast<uint32_t>(length_cm / 1000)});
       }
-      if (is_original(id.value) && !reached.contains(id) && (stuck_[id.value] || usually_reached.contains(id))) {
+      if (is_original(id.value) && !reached.contains(id) && (was_stuck_[id.value] || usually_reached.contains(id))) {
         barriers.cut_off.push_back(id);
       }
     }
@@ -324,7 +324,7 @@ class Reference {
   const uint32_t count_;
   Flags closed_;
   std::set<map::TurnKey> ruled_out_;
-  Flags usually_leaves_, usually_reached_, leaves_, reached_, stuck_;
+  Flags usually_leaves_, usually_reached_, leaves_, reached_, stuck_, was_stuck_;
   std::set<map::TurnKey> added_;
   std::vector<Way> ways_;
 };

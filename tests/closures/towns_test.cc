@@ -174,6 +174,17 @@ TEST_F(Hamlet, TakesTheZoneWhenItsPublicRoadIsClosedOneWay) {
   EXPECT_THAT(planned.seconds(in_town, in_hamlet), Optional(140));
 }
 
+TEST_F(Hamlet, StillMovesAPickupOnALaneThatNeverHadAWayIn) {
+  drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
+  drawing.road({{0, 400}, {500, 200}}, kZone);
+  const std::vector<Spot> lane{{1500, 0}, {1200, 0}};
+  drawing.road(lane, kOneWay);
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, both_ways(map, public_road)};
+  EXPECT_TRUE(is_cut_off(planned, lane));
+  EXPECT_TRUE(planned.seconds(lane, in_town));
+}
+
 // All roads across the town are jammed, so the way between the zone's gates would be quickest by the hamlet.
 TEST_F(Hamlet, IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough) {
   drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
