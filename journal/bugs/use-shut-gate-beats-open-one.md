@@ -15,17 +15,30 @@ On 600 random towns, trips through a shut road that open roads could avoid fell 
 place was cut off. A first attempt cut places off, because it started ways round from service roads of which only a copy
 can be reached.
 
-The rest were not traced one by one. The rule knows only ways round through the main network, so it cannot help a trip
+The rule knows only ways round through the main network, so it cannot help a trip
 whose start or end has no open way to that network. That would need a survey for each combination of open entrances.
 
 **A bug of the fix.** Found by a tester (a model) while comparing random towns with 0.5.0. An entrance counted as open
 while a timed rule closed the road or banned a turn on the way to it. The shut entrance was then banned too, and pickups
 behind it were moved: 30 and 7 more of about 570 points, in two of nine towns. Those hours now count among what a way round
 needs, and both towns move the same number as in 0.5.0. An override's closure cannot be known when the map is built, so
-it leaves the shut entrance unused, as for [a zone with several gates](use-closure-ignores-service-road.md).
+the planner [lifts the ban](use-closure-ignores-service-road.md) then.
 
-**Tests.** `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen` and `AreUsedWhileTheOtherIsClosed`.
-`ShutEntrances.CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack` has the expected failure.
+**Second fix.** The rest were traced, in the test's 120 towns, where there are 1,111. In those that were read, the trip starts or ends
+in streets with no open way to the main network, or runs on a zone's copies. A shut gate is now also banned while open roads lead from
+just before it to just behind it (`import/ways_nearby.h`). That adds only rules. The maps of Porto, Malta and Monaco do not change by a byte.
+
+**A failed attempt for shut roads.** Trips may end on such a road, so the same ban needs copies of it for each way in. That left 816 of the
+1,111. Accepting a way round that ends on any copy of the same road left 637, but then nothing proves that no place is cut off. It made
+up to 13 copies of a segment, and they led back out to the main network. The planner's rules for zones rest on no copy doing that, so
+it was not kept. In what remained of those that were read, the open way parts from the shut one long before the shut road.
+
+**What no rule can fix.** Take streets behind two shut gates, one at each end. Trips from them must be let out, and trips to them let
+in, each by the nearer gate. The graph then has a way out by one gate and in by the other, and a trip within the streets takes it if it is
+quicker. Barring that needs a copy of the main network for each such place, or else all trips must use one gate, however far off.
+
+**Tests.** `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen`, `AreUsedWhileTheOtherIsClosed` and `AreAvoidedBehindAnotherThatIsShut`.
+The last has an expected failure for a road, and so has `CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack`.
 
 **Cost.** Maps must be built again, and get a few more copies and timed rules. 0.5.0 cannot serve a new map with a
 union.

@@ -1,6 +1,7 @@
 #include "import/timings.h"
 
 #include "import/no_through.h"
+#include "import/ways_nearby.h"
 
 namespace kestrel::import {
 
@@ -40,11 +41,12 @@ void add_timings(map::RoadNetwork& network, const Timings& timings, const TimedB
     for (const std::string& banned : bans(from, to)) limits.insert(schedules.index_of(banned));
     return limits;
   };
-  keep_out_through_traffic(network, copies,
-                           {.of_segment = of_segment,
-                            .of_gate_ahead = of_gate_ahead,
-                            .any_of = std::bind_front(&Schedules::index_of_any, &schedules),
-                            .closings = closings});
+  const Limits limits{.of_segment = of_segment,
+                      .of_gate_ahead = of_gate_ahead,
+                      .any_of = std::bind_front(&Schedules::index_of_any, &schedules),
+                      .closings = closings};
+  keep_out_through_traffic(network, copies, limits);
+  prefer_ways_nearby(network, copies, limits);
   // These rules are only for through traffic, which an exception says, even one that never holds.
   for (map::TimedRule& rule : network.timed_rules) {
     if (rule.unless == kNever) rule.unless = schedules.index_of("-");

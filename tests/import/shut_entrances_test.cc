@@ -52,6 +52,26 @@ TEST(ShutEntrances, AreUsedWhileTheOtherIsClosed) {
   }
 }
 
+// All that lies east of A is behind a shut gate, so no way from B to D touches the main network.
+TEST(ShutEntrances, AreAvoidedBehindAnotherThatIsShut) {
+  for (const bool is_gate : {false, true}) {
+    DrawnOsm osm{{"E F W A G S B X C D", "H I V U            ", "", "", "            P   Q  "}};
+    osm.way("EFWA").way("HIVU").way("EH").way("FI").way("WV").way("AU");
+    osm.way("AG").way("GS").way("SB").way("BPQC").way("CD").node('G', "barrier=gate,opening_hours=Su");
+    const char* road = is_gate ? "" : "access:conditional=destination @ Mo";
+    osm.way("BX", road).way("XC", road).node('X', is_gate ? "barrier=gate,opening_hours=Tu" : "");
+    const Streets streets = osm.import();
+    const bool goes_round = streets.at(kMonday).route('S', 'D') == "SBCD";
+    if (is_gate) {
+      EXPECT_TRUE(goes_round);
+    } else {
+      test::expect_known_bug("use-shut-gate-beats-open-one", goes_round);
+    }
+    EXPECT_EQ(streets.at(kMonday).route('S', 'X'), "SBX") << is_gate;
+    EXPECT_EQ(streets.at("2027-01-05 12:00").route('S', 'D'), "SBXCD") << is_gate;
+  }
+}
+
 // For each road that can be reached from an original segment, by its ends: whether the shortest way passes a shut road.
 std::map<std::string, bool> drive(const Streets& streets, const std::string& start, const std::set<std::string>& shut,
                                   bool may_pass) {
