@@ -23,6 +23,8 @@ They are now refused after 25 ms. Before that, the 200 pools got 19% and lost 27
 13% to 38%. `CallQueue.InAnOverloadOfPlainCallsNoTripHoldsItsConnectionForLong` tests it.
 
 Serving more would mean reading less, and so failing matching calls that are answered now. The cure is to share reads, as HAProxy
-and the C++ client do.
+and the C++ client do. In the test, reading alone takes all of the thread's time, and a matching call cannot be told from a trip
+before it is read. So no order of work can pass it: either reading must get cheaper, or callers must keep matching calls on
+connections of their own.
 
 `CallQueue.AtTwiceTheCapacityCallsThatShareNoReadsAreStillServed` is expected to fail.

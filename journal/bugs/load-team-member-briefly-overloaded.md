@@ -19,3 +19,13 @@ Averaging alone left the worst at 1.91. `Placement.LeftOverNodesReinforceTheTeam
 
 Still open: about one seed in six passes the old limit of 1.3 for a moment. A region with one copy in its team cannot shed
 a burst. `NoMemberOfATeamIsFarAboveTheMeanEvenForAMoment` is expected to fail.
+
+Other thresholds were tried over 40 seeds. Each made the worst case worse, so none was kept.
+
+| Design | Seeds over 1.3 | Worst |
+|---|---|---|
+| Today's | 7 | 1.36 |
+| A region needs a further copy from 0.95 of a fair load, not 1.05, and can spare one below 0.85 | 19 | 1.74 |
+| The same at 0.9 and 0.75 | 18 | 1.57 |
+| A member gets help from 1.03 times the mean, not 1.06 | 2 | 1.79 |
+| A further copy from 1.0, and help from 1.04 | 9 | 1.84 |
