@@ -12,6 +12,7 @@ import time
 import unittest
 from pathlib import Path
 
+import numpy as np
 from harness import KESTREL, PATIENCE_S, ClusterTest, run, succeed, wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -65,6 +66,11 @@ class Clients(ClusterTest):
         client, driver = self.python_client(), (*self.places[0], 90)
         padded = client.route([driver, (*self.places[1], float("nan"))])
         self.assertEqual(client.route([driver, self.places[1]]).duration, padded.duration)
+
+    def test_python_points_may_be_made_of_arrays_of_no_dimension(self):
+        client, (here, there) = self.python_client(), self.places[:2]
+        squeezed = tuple(np.squeeze([degrees]) for degrees in here)
+        self.assertEqual(client.matrix(squeezed, there).durations, client.matrix(here, there).durations)
 
     def test_python_takes_no_missing_coordinate_for_zero(self):
         fix = {"driver": "d", "unix_ms": time.time() * 1000, "lon": None, "lat": self.places[0][1]}

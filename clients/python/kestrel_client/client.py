@@ -1,7 +1,8 @@
 """The calls."""
 
 import math
-from collections.abc import Iterable, Sequence, Sized
+import operator
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ _WIRE_TYPES: dict[str, type] = {"driver": str, "unix_ms": int}
 
 
 def _points(name: str, points: npt.ArrayLike) -> list[Json]:
-    if isinstance(points, (list, tuple)) and {isinstance(row, Sized) and len(row) for row in points} == {2, 3}:
+    if isinstance(points, (list, tuple)) and set(map(operator.length_hint, points)) == {2, 3}:
         points = [[*row, math.nan][:3] for row in points]
     rows = np.atleast_2d(np.asarray(points, dtype=np.float64))
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
