@@ -19,7 +19,10 @@ other side.
 **A blocked tunnel** said nothing until its cars came out. `Tunnels` now counts the cars that fall silent at a tunnel that the map
 has. It is blocked once three are overdue and nobody who entered later has got through, and it costs what the first has lost so far.
 The three must have entered over a longer time than a crossing takes, since a feed that fails silences all who are inside at once.
-Cars must have come out of it before, and it must have no turn underground and end in its region. The tests are `Tunnels.*`.
+It must be 100 m long, have no turn underground and end in its region. The tests are `Tunnels.*`.
+
+Cars must also have been getting through at an eighth of the rate at which they now vanish. Without that, two of Malta's tunnels at
+which SUMO's trips end were blocked, and false jams on other roads rose from 0.13% to 0.15%.
 
 That jam shows within about five minutes, as a driver is missed only after 2 to 4. Its delay is at most 10 minutes. A new owner
 starts the count anew.

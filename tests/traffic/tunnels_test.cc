@@ -60,10 +60,13 @@ TEST(Tunnels, NorDoDriversWhoSwitchOffWhileOthersGetThrough) {
 }
 
 // As where it leads to a car park that the map lacks.
-TEST(Tunnels, NorIsOneBlockedThatNobodyEverLeft) {
-  Tunnel tunnel{kMain};
-  for (int start_s = 0; start_s < 1200; start_s += 20) tunnel.vanish(start_s);
-  EXPECT_LT(tunnel.delays(5, 1200).most_s, 30);
+TEST(Tunnels, NorIsOneBlockedThatFewEverLeft) {
+  for (const int passers : {0, 2}) {
+    Tunnel tunnel{kMain};
+    for (int passer = 0; passer < passers; ++passer) tunnel.drive_through(tunnel.free_flow(), 100 * passer);
+    for (int start_s = 0; start_s < 1200; start_s += 10) tunnel.vanish(start_s);
+    EXPECT_LT(tunnel.delays(5, 1200).most_s, 30) << passers;
+  }
 }
 
 }  // namespace

@@ -215,6 +215,13 @@ float Spells::weight_of(const Spell& spell) const {
 
 float Spells::lead_of_passers(uint32_t index) const { return static_cast<float>(gates_[index].lead) / kMostLead; }
 
+float Spells::last_passers_per_s(uint32_t index) const {
+  const Gate& gate = gates_[index];
+  if (gate.passers[0].entered == Gate::kNever) return 0;
+  const auto faded_s = static_cast<float>(gate.counted - gate.passers[0].entered - gate.passers[0].took_s);
+  return gate.earlier * std::exp(std::clamp(faded_s, 0.F, kRememberedS) / kEarlierS) / kEarlierS;
+}
+
 bool Spells::is_often_passed(uint32_t index) const {
   const auto& [later, earlier] = gates_[index].passers;
   return earlier.entered != Gate::kNever && later.entered - earlier.entered <= Lanes::kRarePasserS &&

@@ -37,6 +37,8 @@ class Spells {
   float weight_of(const Spell& spell) const;
   // From 0 to 1: how far those who got through a segment have lately outnumbered those held up there.
   float lead_of_passers(uint32_t index) const;
+  // The rate of its passers over the minutes up to the latest.
+  float last_passers_per_s(uint32_t index) const;
   // Whether its latest two passers came in quick succession, and the next is not overdue.
   bool is_often_passed(uint32_t index) const;
   // Whether drivers keep getting past its moving cars.

@@ -17,8 +17,10 @@ constexpr int32_t kRoundingS = 2;
 // cross it, by this much, as all who are in it when their feed fails fall silent together.
 constexpr ptrdiff_t kOverdueCars = 3;
 constexpr float kSpreadS = 20;
-// Its fading count of passers must show that cars do come out of it.
-constexpr float kLeastPassers = 0.001F;
+// Cars must have been getting through at this share of the rate at which they now vanish. Else their trips end there.
+constexpr float kLeastPassersShare = 0.125F;
+// A shorter one hides no queue.
+constexpr float kShortestM = 100;
 
 }  // namespace
 
@@ -100,11 +102,10 @@ std::vector<Tunnels::Delay> Tunnels::review() {
   const int32_t now = spells_.now();
   std::vector<Delay> delays;
   for (auto& [first, cars] : inside_) {
-    const Gate gate = spells_.gate(first);
-    const int32_t oldest = now + std::max(gate.passers[0].entered, -kAwaitedS);
+    const int32_t oldest = now + std::max(spells_.gate(first).passers[0].entered, -kAwaitedS);
     std::erase_if(cars, [oldest](const Car& car) { return car.heard < oldest; });
     const std::vector<uint32_t> way = way_through(first);
-    if (way.empty() || gate.earlier < kLeastPassers) continue;
+    if (way.empty() || corridors_[way.back()].end_m() - corridors_[first].start_m < kShortestM) continue;
 
     float free_s = 0;
     for (const uint32_t index : way) free_s += free_flow_s(index);
@@ -114,6 +115,8 @@ std::vector<Tunnels::Delay> Tunnels::review() {
     if (std::ssize(silent_s) < kOverdueCars) continue;
     const auto [least_s, most_s] = std::ranges::minmax(silent_s);
     if (most_s - least_s < kApproachS + free_s + kSpreadS) continue;
+    const float vanish_per_s = static_cast<float>(silent_s.size() - 1) / (most_s - least_s);
+    if (spells_.last_passers_per_s(first) < kLeastPassersShare * vanish_per_s) continue;
     for (const uint32_t index : way) delays.push_back({index, (most_s / free_s - 1) * free_flow_s(index)});
   }
   std::erase_if(inside_, [](const auto& tunnel) { return tunnel.second.empty(); });
