@@ -25,7 +25,7 @@ hold are now handed on: it used to let its peers skip all that the lost snapshot
 [recorded as lost](store-receipt-covers-lost-batch.md), and `kestrel status` reports it.
 
 Tests: `DiskStory.ACopiedFolderWaitsForThePeerThatKnowsBetter`, `FoldersThatWereAllMovedStartOnceAllAnswer`,
-`AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten`, `Forks.ASwitchOfMapsComesBack`,
+`AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten`, `Forks.BatchesThatTheLostSideStillHoldsAreRead`, `ASwitchOfMapsComesBack`,
 `ASwitchOfMapsComesBackOnlyIfItReopensNoClosedRoad`, and `ingest_disks_test.py`, which also has the expected failure.
 
 The widened simulation found two faults in 2,400 seeds. A copied folder was reported as a fork, though it had rebuilt. And

@@ -1,6 +1,7 @@
 # After a fork, a receipt called a batch covered that no snapshot had read
 
-Status: fixed. Found by a model while reading the code, and then shown in the simulation.
+Status: fixed. Found by a model while reading the code, and then shown in the simulation. A tester (a model) found the same
+after a salvage, from the sixth restart of the node that had taken the batch.
 
 **Seen.** After [a fork](store-old-disk-loses-override.md), `CheckReceipt` named a snapshot for a batch that only the lost side had read.
 It did so at once for a batch of the node that returned, and after six more starts for one of the restored node.

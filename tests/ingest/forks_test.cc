@@ -31,12 +31,20 @@ class Fork {
     world.run_for(10s);
   }
   // Owners that run on still have what they read on the lost side.
-  void begin_other_side(bool owners_run_on = false) {
-    for (Machine* machine : {&returning, &restored}) machine->cut_power();
+  void begin_other_side(bool owners_run_on = false, bool is_only_cut_off = false) {
+    restored.cut_power();
+    if (!is_only_cut_off) returning.cut_power();
+    for (Machine* other : {&restored, &lagging, cluster.traffic[0], cluster.traffic[1], cluster.query}) {
+      if (is_only_cut_off) cut_from_returning(*other);
+    }
     for (Machine* machine : owners_run_on ? std::vector<Machine*>{} : cluster.traffic) restart(*machine, 0s);
     disk.contents() = volume_;
     for (Machine* machine : {&restored, &lagging}) machine->start();
     world.run_for(30s);
+  }
+  void cut_from_returning(const Machine& other) {
+    world.network().cut(returning, other);
+    world.network().cut(other, returning);
   }
   void restart(Machine& machine, Duration then) {
     machine.cut_power();
@@ -139,7 +147,7 @@ TEST(Forks, LoseNoChangeOfEitherSide) {
     world.run_for(500ms);
     if (random.chance(0.5)) run_with_a_clock_ahead(fork);
 
-    fork.begin_other_side(random.chance(0.5));
+    fork.begin_other_side(random.chance(0.5), seed % 2 == 0);
     ASSERT_TRUE(fork.remove(fork.lagging, "removed after") && fork.close(fork.restored, "other"));
     a_while();
     for (size_t starts = random.chance(0.3) ? 9 : 0; starts > 0; --starts)
@@ -150,10 +158,8 @@ TEST(Forks, LoseNoChangeOfEitherSide) {
       fork.restored.start();
     }
 
-    if (random.chance(0.5)) {
-      world.network().cut(fork.returning, fork.lagging);
-      world.network().cut(fork.lagging, fork.returning);
-    }
+    world.network().mend_all();
+    if (random.chance(0.5)) fork.cut_from_returning(fork.lagging);
     fork.returning.start();
     for (size_t starts = random.below(4); starts > 0; --starts) {
       world.run_for(world.between(0s, 2s));
@@ -166,6 +172,18 @@ TEST(Forks, LoseNoChangeOfEitherSide) {
     world.run_for(15s);
     EXPECT_THAT(fork.closures(), testing::UnorderedElementsAre("early", "late", "other", "last"));
   }
+}
+
+TEST(Forks, BatchesThatTheLostSideStillHoldsAreRead) {
+  Fork fork{1};
+  fork.begin_lost_side();
+  const v1::CheckReceiptRequest receipt = fork.push(fork.returning);
+  fork.world.run_for(7s);
+  fork.begin_other_side(false, true);
+  fork.world.network().mend_all();
+  fork.world.run_for(30s);
+  const auto reply = fork.cluster.call(fork.lagging, client::kCheckReceipt, receipt);
+  EXPECT_TRUE(reply && reply->snapshot_id() != 0);
 }
 
 TEST(Forks, ASwitchOfMapsComesBack) {
