@@ -38,5 +38,5 @@ after it, and `test_a_large_query_passes_a_node_that_refuses_it` in `balancer_re
 `test_a_large_call_passes_a_node_that_gives_no_reply` is expected to fail.
 
 **Cost.** Up to 32 pushes that time out on every node are sent three times, over 30 s. A caller that half-closes after a push counts as
-gone. HAProxy's file has two more lists of nodes. While every ingest node is frozen, relays add up to as much again to the query nodes' inbound traffic.
+gone. HAProxy's file has two more lists of nodes for pushes. While every ingest node is frozen, relays add up to as much again to the query nodes' inbound traffic.
 Relayed calls carry a new header, `Kestrel-Relayed`.

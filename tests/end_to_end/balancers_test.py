@@ -9,6 +9,7 @@ import itertools
 import json
 import select
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -30,6 +31,7 @@ from local_cluster import PORTS_OF_NODE, LocalCluster  # noqa: E402
 
 PROGRAMS = Path(KESTREL).parent
 PROTO = "kestrel/v1/kestrel.proto"
+BEFORE_A_LONG_TRY_ENDS_S = 30
 # HAProxy's own defaults: a check every 2 s, three failures to take a node out, and no retry on another node.
 STOCK_HAPROXY = """
 listen callers
@@ -163,6 +165,25 @@ class Balancers(unittest.TestCase):
             succeed(
                 "load", "--map", self.map, *flags, "--scale", 0, "--dispatch", "--seconds", 3, "--deadline-ms", 60000
             )
+
+    def test_callers_that_read_no_answer_hold_up_no_others(self):
+        url = dict(self.start(start_haproxy, self.port, self.direct))["http"]
+        address = urlsplit(url)
+        places = [f"{self.middle['lon'] + n / 2000:.4f},{self.middle['lat']:.4f}" for n in range(20)]
+        # The smaller request gets short tries first. Both answers are more than the sockets take.
+        for count in [600, 800] * 4:
+            table = ";".join(places * (count // len(places)))
+            caller = self.enterContext(socket.socket())
+            caller.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            caller.connect((address.hostname, address.port))
+            request = f"GET /table/v1/car/{table}?annotations=duration,distance HTTP/1.1\r\nHost: {address.netloc}\r\n"
+            caller.sendall(f"{request}Authorization: {self.headers['Authorization']}\r\n\r\n".encode())
+            caller.settimeout(BEFORE_A_LONG_TRY_ENDS_S)
+            self.assertEqual(caller.recv(12), b"HTTP/1.1 200")
+        for sources in [50, 400] * 10:
+            connection = self.send(url, "Matrix", {"sources": [self.middle] * sources, "targets": [self.middle]})
+            connection.sock.settimeout(BEFORE_A_LONG_TRY_ENDS_S)
+            self.assertEqual(connection.getresponse().status, 200)
 
     def test_urls_as_long_as_a_node_takes_pass(self):
         places = ";".join(["{lon:.6f},{lat:.6f}".format(**self.middle)] * 2800)

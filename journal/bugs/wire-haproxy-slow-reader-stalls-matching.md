@@ -1,0 +1,21 @@
+# Behind HAProxy, a caller that read a table slowly held up other callers
+
+Status: fixed for matching and large calls. Found by a tester (a model) while reading answers slowly through the balancers. It was in 0.5.0 too.
+
+**Seen.** Three callers each read a table of 1.3 MB at 20 kB/s. Over half of the others' matching calls then took over 300 ms, and up to 6.4 s.
+Behind nginx, or straight to a node, none did.
+
+**Cause.** Calls of different callers shared HTTP/2 connections, both to the nodes and on HAProxy's second pass. HAProxy 2.6 stops reading such a
+connection while any one stream's buffer is full.
+
+**Fix.** Long tries and the second pass use `http-reuse safe`, which keeps callers apart. Short tries still share connections to the nodes, which
+an overload needs. A request's size does not tell its answer's, so they pass on no answer of over 64 kB, and leave it to the long try. In the
+same case the slowest matching call took 0.04 s.
+
+Single trips, calls beyond the 1,000 in short tries, and calls while no node is ready still share connections whatever their answers' size.
+A slow reader there can hold up others of its kind. That was not seen, and has no test.
+
+**Test.** `test_callers_that_read_no_answer_hold_up_no_others` in `tests/end_to_end/balancers_test.py`.
+
+**Cost.** A small query with an answer of over 64 kB is worked out twice. Large calls, and matching calls that miss their short tries, may open a
+connection to a node. HAProxy's file has one more list of nodes. At 2,900 calls a second HAProxy took about 150 µs for each, before and after, in one run.
