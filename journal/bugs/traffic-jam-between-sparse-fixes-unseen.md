@@ -25,7 +25,7 @@ Cars must also have been getting through at an eighth of the rate at which they 
 which SUMO's trips end were blocked, and false jams on other roads rose from 0.13% to 0.15%.
 
 That jam shows within about five minutes, as a driver is missed only after 2 to 4. Its delay is at most 10 minutes. A new owner
-starts the count anew.
+goes on with the cars that are already missed.
 
 **Impossible.** Where the map has no tunnel, those are the fixes of cars that drive into a garage.
 `Twins.CarsThatFallSilentWhereTheMapHasNoTunnelAreNoJam` builds both worlds. No jam is the safer answer, or every depot would be

@@ -1,18 +1,47 @@
-# A new owner drops a tunnel's queue, and jams a free road at a kerb
+# A new owner dropped a tunnel's queue, and jammed a free road at a kerb
 
-Status: open. Found by a tester (a model) while restarting the traffic node under queues in tunnels and gaps in the feed.
+Status: partly fixed. Found by a tester (a model) while restarting the traffic node under queues in tunnels and gaps in the feed.
 
-**How it shows.** A lasting queue of 185 s in a tunnel was answered as 0 s from two to three minutes after a restart. With
+**How it showed.** A lasting queue of 185 s in a tunnel was answered as 0 s from two to three minutes after a restart. With
 six cars at a kerb and a passer every 45 s, a restart during a gap in the feed gave a free road 343 to 703 s of delay for
-about half a minute. That was also seen briefly with no gap, and once with no restart while another sender's parked phone
-was heard through the gap.
+about half a minute.
 
-**Cause.** By reading: a seal has no tracks, and not where silent cars were last heard. So a new owner makes no `Gap` of a
-car that comes out of a tunnel, and none that would leave the silence out of a kerb's wait. It also misses a passer who is
-on the road at the change.
+**Cause.** A seal had nothing of the drivers who were not held up, nor of when the feed was silent. So a new owner made no
+`Gap` of a car that came out of a tunnel, and none that would leave a silence out of a kerb's wait.
 
-**Tests.** `BrokenFeed.AQueueInATunnelOutlastsANewOwner` and
-`BrokenFeed.CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack` are expected to fail.
+**Fix.** The seal lists when each driver was last heard and whether it has driven (`KnownDriver`), and when each square was
+heard. It has [no more places](traffic-seals-keep-positions.md) than before. A gap begins at the driver's own spell, or else
+where those began who came out at the same place, or at the mouth of a mapped tunnel.
 
-**Not tried.** A fix needs the last places of silent cars in the seal, which changes its format and
-[what it keeps of drivers](traffic-seals-keep-positions.md).
+`Handover.ANewOwnerHardlyEverChangesAVerdict` runs random streets of nine kinds through real trackers and stored seals, with
+and without changes of owner. It found these too:
+
+| Fault | Fix |
+|---|---|
+| A blocked tunnel was free for a new owner | The seal has its overdue cars, without names |
+| A kerb lane became a jam | The seal has the run of overtakers, and the passer before the latest |
+| A replay of two fixes missed the passer on the segment | Up to 20,000 fixes in a shard are replayed whole |
+| A fast car with no heading was not followed at once, and stayed in its queue | A long step ends an inherited spell |
+| Repeats in a replay gave a car an old place | Such a track is dropped |
+| A car that had long stood and drove off unheard spread its wait over the road ahead | The wait stays where it stood |
+| The same input could give two answers | Traces were sorted by their addresses |
+
+On real processes, the kerb with 65 s of lost feed still failed, since the new owner cannot follow a passer across that gap.
+A standing car's wait now leaves out such a gap of 40 to 75 s too.
+
+**Tests.** That one, `BrokenFeed.AQueueInATunnelOutlastsANewOwner`, `CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack` and
+`NorAreTheyForANewOwnerWhoMissesAPasserInAShortGap`.
+
+**Left.** In SHARE of 1,800 random streets a delay still differs by more than twice for some time. Most are kerb lanes whose
+passer is missed in an outage of over 20 s, and phones with no heading or speed. The test allows 4%. It leaves out three cases,
+all of cars that are unheard at the change: a queue in an unmapped tunnel from which no car has yet come out, a tunnel whose
+blockage is under four minutes old, and tunnels whose feed is lost as well. These show a passage later, or up to four minutes.
+`BrokenFeed.AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner` is expected to fail. To mend them a seal would need every
+driver's last place. A switch of maps does not carry a tunnel's overdue cars or a lane's overtakers.
+
+**Failed attempt.** Replaying after outages of up to 40 s mended the kerb lanes for those, but `TrackerTest` requires that
+recovery from 25 s waits for no replay, and probes are kept for only 45 s.
+
+**Cost.** About 6 bytes in each seal for each driver heard in the last 10 minutes, which is a quarter of what its probes take
+at a fix every 4 s. COST The evidence is still `KEV4`, with fields that 0.6.0 ignores. A standstill that forms in a short gap
+with a change of owner shows later by that gap.

@@ -1,6 +1,6 @@
 # Sending a batch again brought back a jam that had ended
 
-Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
+Status: fixed. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** After a restart of the owner, 55 s of repeated fixes raised an answer from 166 to 430 s for minutes.
 
@@ -10,11 +10,16 @@ right.
 **Fix.** The seal lists for 10 minutes the spells that have ended, and holds within a known spell are dropped. A clock
 counts as put right only if it no longer runs ahead.
 
-**Test.** `BrokenFeed.ABatchThatIsSentAgainRevivesNoJam`.
+A repeat of ordinary traffic still counted twice for a new owner, and for any owner once the driver's track was dropped. So the
+times of a driver's fixes now outlast its track by 8 minutes, and are [in the seal](traffic-new-owner-changes-verdicts.md). A
+repeat does not count towards a place's volume either.
 
-**Left.** A new owner counts a repeated passage of ordinary traffic once more, at its own age. That moves a mean a
-little, and makes no jam. To know every repeat, each seal would need the latest time of every driver.
-`BrokenFeed.OrdinaryTrafficThatIsSentAgainToANewOwnerChangesNothing` is expected to fail. By reading, a repeat also
-counts if it comes later than its clock is ahead, while newer fixes of that phone are still ahead.
+**Tests.** `BrokenFeed.ABatchThatIsSentAgainRevivesNoJam` and `OrdinaryTrafficThatIsSentAgainToANewOwnerChangesNothing`.
+`Handover.BatchesThatAreSentAgainChangeNothing` demands the very same speeds on random streets. It failed on 86 of 120 before,
+and on none of 1,800 after.
 
-**Cost.** About 10 bytes in each seal for each such spell.
+**Limits.** A driver who has been silent for over 10 minutes is forgotten. Its repeats raise no jam, and weigh a thousandth in a
+speed, but count again in the wait at a light. By reading, a repeat also counts if it comes later than its clock is ahead, while
+newer fixes of that phone are still ahead.
+
+**Cost.** About 10 bytes in each seal for each such spell, and 6 for each driver.

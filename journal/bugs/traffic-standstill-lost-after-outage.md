@@ -1,6 +1,6 @@
 # After a gap in the feed, a standstill was free flow for good
 
-Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
+Status: fixed for gaps of up to 30 minutes. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** Twenty standing cars whose fixes stopped for 350 s, or for 80 s while they halted, were never a jam
 again.
@@ -10,16 +10,15 @@ with the whole feed away.
 
 **Fix.** A spell ages only while the feed goes on without it. One that has lapsed is kept, and sealed, for 30 minutes of
 such silence, and goes on if its car is heard there again. The matcher remembers for up to 10 minutes where a silent car
-was and that it had driven, and for 30 if nobody else is heard either. A car that stands on a motorway is never parked.
+was and that it had driven, and for 30 if nobody else is heard either. The seal has that it had driven, but not where, so a new owner knows it too.
+A car that stands on a motorway is never parked.
 
 **Test.** `BrokenFeed.AStandstillOutlastsAGapInItsFixes`, `BrokenFeed.CarsThatStopWhileUnheardAreAStandstill`,
 `BrokenFeed.CarsThatStopInTownDuringALongGapAreAStandstill`, and `BrokenFeed.PhonesThatComeOnInTheMorningAreStillParked`
 for the other side.
 
-**Left.** Off the motorways, cars that halt during a longer gap than that, or during one in which the owner changes, give
-the same fixes as phones that come on in parked cars. They show once they move up. To tell them apart, each seal would
-need the last place of every driver, [which the store must not keep](traffic-seals-keep-positions.md). The third test has
-the expected failure.
+**Impossible.** Off the motorways, cars that halt during a longer gap give the same fixes as phones that come on in parked
+cars, as in the last test. They show once they move up.
 
 **Cost.** The place of a car that fell silent in a jam stays in the seals for 30 minutes in place of 5, and for as long as
 its feed is down. The seal's evidence is now `KEV4`, with six more columns for each spell. The fix first caused

@@ -187,6 +187,7 @@ std::vector<traffic::SavedGate> decode(const pb::Gates& in) {
                                  static_cast<uint16_t>(took_s)};
   };
   std::vector<traffic::SavedGate> all;
+  all.reserve(in.index_steps_size());
   uint32_t index = 0;
   for (int i = 0; i < in.index_steps_size(); ++i) {
     all.push_back({index += in.index_steps(i),
