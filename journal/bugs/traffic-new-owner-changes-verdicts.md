@@ -32,7 +32,7 @@ A standing car's wait now leaves out such a gap of 40 to 75 s too.
 **Tests.** That one, `BrokenFeed.AQueueInATunnelOutlastsANewOwner`, `CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack` and
 `NorAreTheyForANewOwnerWhoMissesAPasserInAShortGap`.
 
-**Left.** In SHARE of 1,800 random streets a delay still differs by more than twice for some time. Most are kerb lanes whose
+**Left.** In 39 of 1,800 random streets a delay still differs by more than twice for some time. Most are kerb lanes, as when a
 passer is missed in an outage of over 20 s, and phones with no heading or speed. The test allows 4%. It leaves out three cases,
 all of cars that are unheard at the change: a queue in an unmapped tunnel from which no car has yet come out, a tunnel whose
 blockage is under four minutes old, and tunnels whose feed is lost as well. These show a passage later, or up to four minutes.
@@ -43,5 +43,8 @@ driver's last place. A switch of maps does not carry a tunnel's overdue cars or 
 recovery from 25 s waits for no replay, and probes are kept for only 45 s.
 
 **Cost.** About 6 bytes in each seal for each driver heard in the last 10 minutes, which is a quarter of what its probes take
-at a fix every 4 s. COST The evidence is still `KEV4`, with fields that 0.6.0 ignores. A standstill that forms in a short gap
+at a fix every 4 s. In `kestrel_bench traffic` on Porto, matching costs the same and an estimate about a quarter more.
+With `kestrel score --lose-nodes` on two seeds of Porto, as many jams showed as before. False jams where cars stand went from 0.28
+and 1.06% to 0.22 and 1.28%, and on other roads from 0.62 and 0.82% to 0.91 and 0.84%. Those figures include the same
+release's changes to ramps and lanes. The evidence is still `KEV4`, with fields that 0.6.0 ignores. A standstill that forms in a short gap
 with a change of owner shows later by that gap.
