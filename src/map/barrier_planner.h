@@ -22,7 +22,7 @@ struct BarrierPlan {
 };
 
 // Both lists are of the whole map. `closed` includes copies, and `ruled_out` ascends. The search follows them over the
-// region's borders, so all regions agree on a way out. It takes a few passes over the region's turns, or only a look
+// region's borders, so all regions agree on a way out. It takes one index of the region's turns, or only a look
 // at its border if nothing that is barred has an effect on it. `liftable` ascends too, and names those of
 // `ruled_out` that are banned only to through traffic.
 BarrierPlan plan_barriers(const Map& map, RegionId region, std::span<const SegmentId> closed,

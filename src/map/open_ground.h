@@ -48,6 +48,7 @@ class OpenGround {
   bool was_stuck(SegmentId id) { return is_stuck(id) || has(id, kFreed); }
   // Anybody may make the turn.
   bool is_open(TurnKey turn) { return is_lawful(turn) && !is_stuck(turn.to); }
+  std::span<const TurnKey> detours() const { return detours_; }
   bool is_detour(TurnKey turn) const { return std::ranges::binary_search(detours_, turn); }
   // The segments from which a spare turn or a detour leads onto this one. They may repeat.
   std::vector<SegmentId> added_onto(SegmentId id);

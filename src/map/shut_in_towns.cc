@@ -24,15 +24,14 @@ class Finder {
       : ground_(ground),
         map_(ground.map()),
         own_(map_.region(region).segments),
-        region_(region),
         ways_out_(ways_out),
         open_ahead_(ground.forward([this](TurnKey turn) { return ground_.is_open(turn); })),
         open_behind_(ground.backward([this](TurnKey turn) { return is_open_from_open(turn); })),
         networks_(map_, {.steps = open_ahead_, .enough_size = kMostInTown + 1}) {}
 
-  std::vector<ShutInTown> find() && {
+  std::vector<ShutInTown> find(std::span<const SegmentId> affected) && {
     std::vector<ShutInTown> towns;
-    for (const auto& [first_member, barred] : barred_turns_by_town()) {
+    for (const auto& [first_member, barred] : barred_turns_by_town(affected)) {
       most_steps_ = std::min(steps_ + kMostStepsForTown, kMostStepsForRegion);
       const Reach::Piece piece = networks_.piece_of(barred.front().from);
       ShutInTown town;
@@ -52,7 +51,7 @@ class Finder {
   }
   bool may_go_on() { return ++steps_ <= most_steps_; }
 
-  std::map<uint32_t, std::vector<TurnKey>> barred_turns_by_town() {
+  std::map<uint32_t, std::vector<TurnKey>> barred_turns_by_town(std::span<const SegmentId> affected) {
     std::map<uint32_t, std::vector<TurnKey>> towns;
     const auto add_from = [&](SegmentId from) {
       if (ground_.is_stuck(from)) return;
@@ -64,8 +63,7 @@ class Finder {
         }
       }
     };
-    for (const SegmentId id : own_) add_from(id);
-    for (const SegmentId id : map_.entries(region_)) add_from(id);
+    for (const SegmentId id : affected) add_from(id);
     return towns;
   }
 
@@ -189,7 +187,6 @@ class Finder {
   OpenGround& ground_;
   const Map& map_;
   const IdRange<SegmentId> own_;
-  const RegionId region_;
   SegmentTable<WayOut>& ways_out_;
   const Reach::Steps open_ahead_;
   const Reach::Steps open_behind_;
@@ -202,8 +199,9 @@ class Finder {
 
 }  // namespace
 
-std::vector<ShutInTown> find_shut_in_towns(OpenGround& ground, RegionId region, SegmentTable<WayOut>& ways_out) {
-  return Finder{ground, region, ways_out}.find();
+std::vector<ShutInTown> find_shut_in_towns(OpenGround& ground, RegionId region, std::span<const SegmentId> affected,
+                                           SegmentTable<WayOut>& ways_out) {
+  return Finder{ground, region, ways_out}.find(affected);
 }
 
 }  // namespace kestrel::map

@@ -39,6 +39,7 @@ struct ShutInTown {
 };
 
 // The towns that have an exit in this region.
-std::vector<ShutInTown> find_shut_in_towns(OpenGround& ground, RegionId region, SegmentTable<WayOut>& ways_out);
+std::vector<ShutInTown> find_shut_in_towns(OpenGround& ground, RegionId region, std::span<const SegmentId> affected,
+                                           SegmentTable<WayOut>& ways_out);
 
 }  // namespace kestrel::map

@@ -13,9 +13,8 @@ class Search {
  public:
   explicit Search(OpenGround& ground) : ground_(ground), map_(ground.map()), ways_(map_), is_listed_(map_) {}
 
-  SegmentTable<WayOut> run(RegionId region) && {
-    for (const SegmentId id : map_.region(region).segments) list(id);
-    for (const SegmentId id : map_.entries(region)) list(id);
+  SegmentTable<WayOut> run(std::span<const SegmentId> affected) && {
+    for (const SegmentId id : affected) list(id);
     const size_t most = listed_.size() + kMostStuckBeyond;
     for (size_t at = 0; at < std::min(listed_.size(), most); ++at) look_ahead(listed_[at]);
     std::ranges::sort(among_stuck_, {}, &Link::turn);
@@ -80,6 +79,8 @@ class Search {
 
 }  // namespace
 
-SegmentTable<WayOut> find_ways_out(OpenGround& ground, RegionId region) { return Search{ground}.run(region); }
+SegmentTable<WayOut> find_ways_out(OpenGround& ground, std::span<const SegmentId> affected) {
+  return Search{ground}.run(affected);
+}
 
 }  // namespace kestrel::map

@@ -18,9 +18,9 @@ struct WayOut {
   SegmentId next;
 };
 
-// Those of the region's stuck segments and of its stuck entries. A segment with no way out has no `next`. The search
+// Those of the stuck ones among a region's `affected` segments. A segment with no way out has no `next`. The search
 // follows closures over the region's borders, so all regions agree on a way.
-SegmentTable<WayOut> find_ways_out(OpenGround& ground, RegionId region);
+SegmentTable<WayOut> find_ways_out(OpenGround& ground, std::span<const SegmentId> affected);
 
 // The length of a stuck segment as a part of a way out. It is never 0, so no way goes round in a circle.
 inline uint64_t length_on_way_out(const Map& map, SegmentId id) { return std::max(map.segment(id).length_cm, 1U); }

@@ -4,6 +4,7 @@
 #include <ctime>
 
 #include "closures/country.h"
+#include "map/affected.h"
 #include "overlay/cells/cell_tree.h"
 #include "overlay/layout.h"
 
@@ -62,6 +63,13 @@ TEST(Limits, ClosingACitysMainRoadsTakesAFewPasses) {
   };
   const std::clock_t one = cpu_for(std::span{closed}.first(1)), all = cpu_for(closed);
   EXPECT_LT(all, 150 * one);
+}
+
+TEST(Limits, APlanForOneClosedStreetLooksOnlyNearIt) {
+  const map::Map map = make_map(grid_network(200, 200));
+  const std::vector closed{SegmentId{map.segments().size() / 2}};
+  map::OpenGround ground{map, closed, {}};
+  EXPECT_LT(map::find_affected(ground, RegionId{0}).size(), 100);
 }
 
 }  // namespace
