@@ -68,7 +68,7 @@ ManifestPtr share(const pb::Manifest& manifest) { return std::make_shared<const 
 // The ingest nodes, the one to try first in front.
 class StoreClient::Nodes {
  public:
-  explicit Nodes(net::Loop& loop) : scope_(loop) {}
+  Nodes(net::Loop& loop, std::vector<std::string> seeds) : seeds_(std::move(seeds)), scope_(loop) { add(seeds_); }
 
   Instant now() const { return scope_.now(); }
 
@@ -162,8 +162,11 @@ class StoreClient::Nodes {
     const std::vector<std::string> members = urls_of(newest_membership_in(hellos).everyone());
     if (is_certain) std::erase_if(urls_, [&](const std::string& url) { return std::ranges::count(members, url) == 0; });
     add(members);
+    // The members may have changed again, and to nodes that were ruled out.
+    if (!is_certain) add(seeds_);
   }
 
+  const std::vector<std::string> seeds_;
   std::vector<std::string> urls_;
   // Those that counted when last asked, and have not failed since.
   std::set<std::string> working_;
@@ -172,9 +175,7 @@ class StoreClient::Nodes {
 };
 
 StoreClient::StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls)
-    : nodes_(std::make_unique<Nodes>(loop)) {
-  add_nodes(ingest_urls);
-}
+    : nodes_(std::make_unique<Nodes>(loop, std::move(ingest_urls))) {}
 StoreClient::~StoreClient() = default;
 
 void StoreClient::add_nodes(const std::vector<std::string>& ingest_urls) { nodes_->add(ingest_urls); }

@@ -658,6 +658,17 @@ TEST_F(DiskStory, AFailedChangeLeavesTheOtherClusterThatItNamedAlone) {
   EXPECT_THAT(status(3)->members, testing::ElementsAreArray(cluster_->urls({3, 4, 5})));
 }
 
+TEST_F(DiskStory, AClientGoesBackToItsSeedsOnceAllTheMembersThatItKnowsAreGone) {
+  begin(1, 1);
+  const auto works = [&] { return cluster_->run(client_->accepted()).has_value(); };
+  ASSERT_TRUE(works());
+  wait(3s);
+  ASSERT_TRUE(change({kA}, {kB}));
+  machine(kA).cut_power();
+  for (int attempt = 0; attempt < 3 && !works(); ++attempt) wait(3s);
+  EXPECT_TRUE(works());
+}
+
 TEST_F(DiskStory, AFollowerKeepsToItsClusterThoughAnAddressIsReused) {
   begin(3, 1);
   const uint64_t first = status(kA)->cluster;
