@@ -22,7 +22,7 @@ These are wrong answers in replays, with ramps 7 to 20 m away, 3 to 9 m of GPS e
 |---|---|---|
 | 4 or 8 cars on the shoulder, and a passer every 20 to 60 s | 13.6% | 4.2% |
 | 4 or 12 cars block the motorway, and the ramp flows | 7.5% | 3.1% |
-| A queue on the ramp, and a passer every 20 or 40 s | 45% | 0.4% |
+| A queue on the ramp, and a passer every 40 s | 54% | 1.7% |
 
 On a cluster, all 12 of the tester's cases now give at most 5 s.
 

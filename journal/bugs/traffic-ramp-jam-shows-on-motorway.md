@@ -1,6 +1,6 @@
 # A ramp's jam showed on the motorway beside it
 
-Status: fixed. Found by a tester (a model) while testing 0.5.0. It was seen in 3 of 38 replays, and then brought about with a ramp
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0. It was seen in 3 of 38 replays, and then brought about with a ramp
 10 m from its motorway and 8 m of GPS error.
 
 **How it showed.** With a free probe every 30 s, 26 of 41 answers gave the motorway 30 to 160 s of delay.
@@ -18,8 +18,9 @@ motorway mended nothing at 1.5 m/s, as the matcher moves a car to whichever road
 
 **Fix.** Each held car sums its odds of being on the road against the ramp, whichever it is matched to. The cars within 200 m are
 pooled. If they speak against even a tenth of them being on the road, none counts for it, unless its own odds are high.
+Its first form [hid standstills in the lane next to a ramp](traffic-empty-ramp-hides-standstill.md).
 
-With no probe on the motorway, wrong answers fell from 22% to 0.8%. Those replays had ramps 7 to 20 m away, 3 to 9 m of error and six seeds.
+With no probe on the motorway, wrong answers fell from 22% to 0.9%. Those replays had ramps 7 to 20 m away, 3 to 9 m of error and six seeds.
 
 **Tests.** `Ramps.AQueueOnARampLeavesItsMotorwayFree` and `Ramps.AndAlsoIfNoProbeDrivesTheMotorway`. For the other side,
 `Ramps.AQueueOnTheMotorwayShowsBesideThem` and `Ramps.QueuesOnBothShowOnBoth`.
@@ -27,6 +28,6 @@ With no probe on the motorway, wrong answers fell from 22% to 0.8%. Those replay
 **Cost.** A queue that forms on a motorway beside a ramp can show up to 90 s later under poor GPS. Each report of a car that is held
 up on a motorway, a trunk road or a ramp takes a search of the roads nearby.
 
-If both roads are jammed and the ramp has four times the probes, the motorway's jam can be missed, which it never was before. That was
-in 13% of answers with 9 m of error and 10 m between the roads, and in 69% where its cars drove 3 m towards a ramp 7 m away. A
-motorway's queue beside a free ramp was never missed.
+**Left.** The fix can miss a motorway's jam, if its ramp is jammed too, has four times the probes, and no probes had been driving the
+motorway. That was in 13% of answers with 9 m of error and 10 m between the roads, and in 69% where its cars drove 3 m towards a ramp
+7 m away. `Ramps.NorIfNoProbeHadDrivenItBefore` is expected to fail. The fix is kept, as the old bug needed only the ramp's jam.

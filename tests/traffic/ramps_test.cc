@@ -96,8 +96,14 @@ class Bypassed : public Scene {
     add_stream({route, static_cast<double>(from_s), {{m_s}}, 4, error_m_}, (until_s - from_s) / gap_s, gap_s);
   }
   // They stop on the motorway from 240 s on.
-  void add_standing(int cars) {
-    for (int car = 0; car < cars; ++car) add({"ABCD", 200.0 + 5 * car, {{25, 46 - 0.8 * car}, {0, 700}}, 4, error_m_});
+  void add_standing(int cars, double towards_ramp_m = 0) {
+    for (int car = 0; car < cars; ++car) {
+      add({.route = "ABCD",
+           .start_s = 200.0 + 5 * car,
+           .phases = {{25, 46 - 0.8 * car}, {0, 700}},
+           .error_m = error_m_,
+           .north_m = [towards_ramp_m](double) { return -towards_ramp_m; }});
+    }
   }
   // Of the estimates between two times, the share that give the motorway over a minute of delay.
   double share_jammed(int from_s, int until_s) {
@@ -139,6 +145,33 @@ TEST(Ramps, AFreeRampHidesNoStandstillOnItsMotorway) {
           << apart_m << " m apart, error " << error_m << " m, gaps of " << gap_s << " s";
     }
   }
+}
+
+TEST(Ramps, NorDoesAnEmptyOneHideAStandstillInTheLaneNextToIt) {
+  for (const auto& [apart_m, lane_m] : {std::pair{7.0, 3.5}, {7.0, 4.0}, {10.0, 5.5}, {12.0, 7.0}}) {
+    for (const int cars : {3, 5, 12}) {
+      Bypassed road{apart_m, 4};
+      road.add_standing(cars, lane_m);
+      EXPECT_EQ(road.share_jammed(360, 900), 1) << apart_m << " m apart, " << cars << " cars " << lane_m << " m off";
+    }
+  }
+}
+
+TEST(Ramps, NorDoesAQueueOnOneIfTheMotorwayHasStoppedFlowing) {
+  for (const auto& [apart_m, error_m] : kApartAndErrorM) {
+    Bypassed road{apart_m, error_m};
+    road.add_flow("ABCD", 0, 200, 10, 27);
+    road.add_stream({"ABEFCD", 0, {{20, 44}, {1, 250}, {20}}, 4, error_m}, 110, 8);
+    road.add_standing(5, 3);
+    EXPECT_GT(road.share_jammed(400, 900), 0.95) << apart_m << " m apart, error " << error_m << " m";
+  }
+}
+
+TEST(Ramps, NorIfNoProbeHadDrivenItBefore) {
+  Bypassed road{7, 3};
+  road.add_stream({"ABEFCD", 0, {{20, 44}, {1, 250}, {20}}, 4, 3}, 110, 8);
+  road.add_standing(5, 3);
+  test::expect_known_bug("traffic-ramp-jam-shows-on-motorway", road.share_jammed(400, 900) > 0.95);
 }
 
 TEST(Ramps, CarsOnTheShoulderBesideOneAreNoJam) {

@@ -45,6 +45,10 @@ constexpr float kSideMemoryS = 200;
 constexpr float kHeldShare = 0.1F;
 constexpr float kRampLineOdds = -0.05F;
 constexpr float kOwnOdds = 3;
+// Its cars may all be in the road's nearest lane. So unless most are matched to the ramp, their mean must also lie this
+// share of the way to it, plus so many of its errors.
+constexpr float kBeyondLanesShare = 0.7F;
+constexpr float kBeyondLanesErrors = 0.4F;
 
 // That a fix was taken on the line from which both distances count, and not on the one beside it.
 float odds_against_beside(float beside_left_m, float left_m, float error_m) {
@@ -91,13 +95,26 @@ void Ramps::note_side(const Hold& hold, map::Position position, Side& side) cons
   }
   const bool is_on_link = segment.has(map::Segment::kLink);
   const float odds = odds_against_beside(beside.left_m, hold.left_m, hold.error_m) * (is_on_link ? -1.F : 1.F);
-  side.odds = side.odds * faded(hold.seconds / kSideMemoryS) + odds * std::min(hold.seconds / kErrorLastsS, 1.F);
+  const float kept = faded(hold.seconds / kSideMemoryS);
+  const float errors = std::min(hold.seconds / kErrorLastsS, 1.F);
+  side.odds = side.odds * kept + odds * errors;
+  side.weight = side.weight * kept + square(beside.left_m / hold.error_m) * errors;
+  side.is_matched_to_ramp = is_on_link;
   side.on_road = is_on_link ? beside.position : position;
 }
 
-float Ramps::Side::odds_of_line() const { return odds_of_share(std::min(odds, kSureOdds), kHeldShare); }
+void Ramps::Line::add(const Side& car) {
+  share_odds_ += odds_of_share(std::min(car.odds, kSureOdds), kHeldShare);
+  odds_ += car.odds;
+  weight_ += car.weight;
+  lead_of_ramp_ += car.is_matched_to_ramp ? 1 : -1;
+}
 
-bool Ramps::Side::is_on_ramp(float line_odds) const { return odds < kOwnOdds && line_odds < kRampLineOdds; }
+// The odds are 0 half way between the two, and their standard deviation is the root of their weight.
+bool Ramps::Line::is_on_ramp(const Side& car) const {
+  const bool is_beyond_lanes = odds_ < (0.5F - kBeyondLanesShare) * weight_ - kBeyondLanesErrors * std::sqrt(weight_);
+  return (is_beyond_lanes || lead_of_ramp_ > 0) && share_odds_ < kRampLineOdds && car.odds < kOwnOdds;
+}
 
 // Where the two roads differ, the passers are more likely on the one that has fewer cars held up.
 bool Ramps::weigh(const Pass& pass, int32_t time, const Cars& cars) {

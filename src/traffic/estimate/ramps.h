@@ -20,15 +20,29 @@ class Ramps {
 
   // What a held car's fixes say of whether it is on a road or on the ramp beside it, whichever they are matched to.
   struct Side {
-    // The log of the odds that the road has a share of the cars of its line, against none, by this car alone.
-    float odds_of_line() const;
-    // Takes the sum of that over its line.
-    bool is_on_ramp(float line_odds) const;
-
     // Where it is along the road. Not valid unless the two run side by side there.
     map::Position on_road;
     // The log of the odds for the road, in a sum that fades.
     float odds = 0;
+    // Likewise: how much those odds would fall if the car moved from the road's line to the ramp's.
+    float weight = 0;
+    bool is_matched_to_ramp = false;
+  };
+
+  // The cars that are held up near one another, on a road or beside it.
+  class Line {
+   public:
+    void add(const Side& car);
+    // Takes one of its cars.
+    bool is_on_ramp(const Side& car) const;
+
+   private:
+    // The log of the odds that the road has a share of them, against none.
+    float share_odds_ = 0;
+    float odds_ = 0;
+    float weight_ = 0;
+    // How many more are matched to the ramp than to the road.
+    int lead_of_ramp_ = 0;
   };
 
   explicit Ramps(const map::Map& map) : map_(map) {}

@@ -80,6 +80,10 @@ constexpr float kLineM = 200;
 // However many got by, the road is shut once so many later cars have drawn up behind, and nobody gets past those.
 constexpr ptrdiff_t kJoiners = 2;
 
+// A road that has had a fading count of so many passers has stopped flowing once so many more have failed to come.
+constexpr float kSteadyPassers = 3;
+constexpr float kMissingPassers = 4;
+
 // A slow car that may be on a ramp is, if another has driven along the motorway within this time.
 constexpr int32_t kMotorwayFlowsS = 90;
 
@@ -222,6 +226,13 @@ float Spells::last_passers_per_s(uint32_t index) const {
   return gate.earlier * std::exp(std::clamp(faded_s, 0.F, kRememberedS) / kEarlierS) / kEarlierS;
 }
 
+bool Spells::have_passers_ceased(uint32_t index) const {
+  const float per_s = last_passers_per_s(index);
+  const Passer& last = gates_[index].passers[0];
+  return per_s * kEarlierS > kSteadyPassers &&
+         per_s * static_cast<float>(now() - last.entered - last.took_s) > kMissingPassers;
+}
+
 bool Spells::is_often_passed(uint32_t index) const {
   const auto& [later, earlier] = gates_[index].passers;
   return earlier.entered != Gate::kNever && later.entered - earlier.entered <= Lanes::kRarePasserS &&
@@ -342,7 +353,8 @@ void Spells::let_through(const Crossing& crossing) {
   if (earlier.entered > later.entered) std::swap(later, earlier);
 }
 
-// One car's fixes seldom tell a road from its ramp, but those of a line of cars do.
+// One car's fixes seldom tell a road from its ramp, but those of a line of cars do. But if the road's own
+// traffic has stopped coming through, some of the line must be that.
 void Spells::find_ramp_queues() {
   std::vector<std::pair<Place, Entry*>> cars;
   for (Entry& entry : entries_) {
@@ -355,9 +367,9 @@ void Spells::find_ramp_queues() {
   on_ramps_.clear();
   for (const auto& [place, entry] : cars) {
     if (corridors_[entry->spell.marks.back().index].halts != Corridors::kNever) continue;
-    float odds = 0;
-    for (const auto& other : in_line(cars, place)) odds += other.second->side.odds_of_line();
-    entry->is_on_ramp = entry->side.is_on_ramp(odds);
+    Ramps::Line line;
+    for (const auto& other : in_line(cars, place)) line.add(other.second->side);
+    entry->is_on_ramp = line.is_on_ramp(entry->side) && !have_passers_ceased(entry->spell.marks.back().index);
     if (!entry->is_on_ramp) continue;
     entry->spell.is_off_road = true;
     on_ramps_.emplace_back(segments_[entry->spell.marks.back().index], static_cast<DriverTag>(entry->spell.driver));

@@ -119,6 +119,7 @@ class Spells {
   void close(Entry& entry);
   Crossing crossing_of(const Pass& pass) const;
   void let_through(const Crossing& crossing);
+  bool have_passers_ceased(uint32_t index) const;
   void find_ramp_queues();
   void weigh_doubted();
   void count_overtakers(Spell& spell);
