@@ -13,7 +13,7 @@ about half a minute.
 heard. It has [no more places](traffic-seals-keep-positions.md) than before. A gap begins at the driver's own spell, or else
 where those began who came out at the same place, or at the mouth of a mapped tunnel.
 
-`Handover.ANewOwnerHardlyEverChangesAVerdict` runs random streets of nine kinds through real trackers and stored seals, with
+`Handover.ANewOwnerChangesNoVerdict` and the test after it run random streets of nine kinds through real trackers and stored seals, with
 and without changes of owner. It found these too:
 
 | Fault | Fix |
@@ -29,11 +29,12 @@ and without changes of owner. It found these too:
 On real processes, the kerb with 65 s of lost feed still failed, since the new owner cannot follow a passer across that gap.
 A standing car's wait now leaves out such a gap of 40 to 75 s too.
 
-**Tests.** That one, `BrokenFeed.AQueueInATunnelOutlastsANewOwner`, `CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack` and
+**Tests.** Those two, `BrokenFeed.AQueueInATunnelOutlastsANewOwner`, `CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack` and
 `NorAreTheyForANewOwnerWhoMissesAPasserInAShortGap`.
 
 **Left.** In 39 of 1,800 random streets a delay still differs by more than twice for some time. Most are kerb lanes, as when a
-passer is missed in an outage of over 20 s, and phones with no heading or speed. The test allows 4%. It leaves out three cases,
+passer is missed in an outage of over 20 s, and phones with no heading or speed. Six of the second test's 270 are expected to fail: two
+standstills that are lost for a time, and four false jams of 72 to 223 s. The tests leave out three cases,
 all of cars that are unheard at the change: a queue in an unmapped tunnel from which no car has yet come out, a tunnel whose
 blockage is under four minutes old, and tunnels whose feed is lost as well. These show a passage later, or up to four minutes.
 `BrokenFeed.AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner` is expected to fail. To mend them a seal would need every

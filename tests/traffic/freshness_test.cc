@@ -83,6 +83,23 @@ TEST(BrokenFeed, NoExtrasAgeAHealthyFeedWhileTheyComeOrAfterwards) {
   }
 }
 
+TEST(BrokenFeed, AnAppThatSendsMoreOftenThanItsGpsMovesKeepsAPlaceFresh) {
+  for (const Road& road : {kMotorway, kMain, kSideStreet}) {
+    for (const int repeats : {1, 2, 4, 9}) {
+      Street street{road};
+      street.drive_every(8, street.free_flow(), 0, 600, {.every_s = repeats + 1.});
+      for (auto [at_s, fix] : std::multimap{street.uploads()}) {
+        for (int again = 1; again <= repeats; ++again) {
+          fix.unix_ms += 1000;
+          street.upload(fix, at_s + again);
+        }
+      }
+      EXPECT_LT(street.delays(100, 500).most_s, 30) << road << ", " << repeats << " repeats";
+      EXPECT_LT(age_ms_at(street, 500), 20'000) << road << ", " << repeats << " repeats";
+    }
+  }
+}
+
 TEST(BrokenFeed, NorDoTheyAgeAHealthyFeedBesideThem) {
   Street street{kMain};
   street.drive_every(8, street.free_flow(), 0, 900);

@@ -1,6 +1,5 @@
 // Random streets give the same answers whoever owns them, and however often a batch is sent. The owners are real
 // Trackers, which start from stored seals and replay what those ask for.
-#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -8,6 +7,7 @@
 #include "ingest/owner/evidence_format.h"
 #include "ingest/owner/tracker.h"
 #include "snapshot/format.h"
+#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -20,9 +20,10 @@ constexpr uint64_t kSeeds = 270;
 
 class RandomStreet {
  public:
-  explicit RandomStreet(uint64_t seed)
+  // Plain ones have no mapped tunnel or kerb lane, and are never without an owner for over 30 s.
+  explicit RandomStreet(uint64_t seed, bool is_plain = false)
       : random_(seed),
-        kind_(static_cast<Kind>(seed % kKinds)),
+        kind_(static_cast<Kind>(seed % (is_plain ? kMappedTunnel : kKinds))),
         road_(kRoads[pick({0, 1, 1, 2})]),
         street_(road_,
                 {.has_lights = kind_ == kSignal, .has_tunnel = kind_ == kMappedTunnel || kind_ == kBlockedTunnel}) {
@@ -192,10 +193,10 @@ std::map<int, double> delays_of(Street& street, const Events& events) {
   return delays;
 }
 
-Events some_changes(RandomStreet& scene) {
+Events some_changes(RandomStreet& scene, bool is_plain = false) {
   Events events;
   for (int count = scene.pick({1, 1, 3}); count > 0; --count)
-    events.changes[scene.some_round()] = scene.pick({0, 5, 30, 60});
+    events.changes[scene.some_round()] = is_plain ? scene.pick({0, 5, 30}) : scene.pick({0, 5, 30, 60});
   return events;
 }
 
@@ -209,26 +210,38 @@ void add_repeats(RandomStreet& scene, Events& events) {
 
 // A delay may come or go half a minute sooner or later. It may be twice as large, as a metre of GPS error decides
 // whether a standstill fills one more cell.
-// Some scenes lie on the edge between two verdicts: journal/bugs/traffic-new-owner-changes-verdicts.md.
-TEST(Handover, ANewOwnerHardlyEverChangesAVerdict) {
-  std::vector<std::string> changed;
-  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
-    RandomStreet scene{seed};
-    Events events = some_changes(scene);
-    add_repeats(scene, events);
-    const std::map<int, double> steady = delays_of(scene.street(), {});
-    std::string wrong;
-    for (const auto& [second, delay_s] : delays_of(scene.street(), events)) {
-      if (second > kSeconds - 30) break;
-      const auto near = std::ranges::subrange(steady.lower_bound(second - 30), steady.upper_bound(second + 30));
-      const auto [least_s, most_s] = std::ranges::minmax(near | std::views::values);
-      if (delay_s < least_s / 2 - 30 || delay_s > most_s * 2 + 45)
-        wrong += fmt::format(" {}: {:.0f} for {:.0f};", second, delay_s, steady.at(second));
-    }
-    if (!wrong.empty())
-      changed.push_back(scene.about() + ", changes " + testing::PrintToString(events.changes) + wrong);
+std::string changed_verdicts(uint64_t seed, bool is_plain) {
+  RandomStreet scene{seed, is_plain};
+  Events events = some_changes(scene, is_plain);
+  add_repeats(scene, events);
+  const std::map<int, double> steady = delays_of(scene.street(), {});
+  std::string wrong;
+  for (const auto& [second, delay_s] : delays_of(scene.street(), events)) {
+    // A blocked tunnel may clear just after the scene's end.
+    if (!is_plain && second > kSeconds - 30) break;
+    const auto near = std::ranges::subrange(steady.lower_bound(second - 30), steady.upper_bound(second + 30));
+    const auto [least_s, most_s] = std::ranges::minmax(near | std::views::values);
+    if (delay_s < least_s / 2 - 30 || delay_s > most_s * 2 + 45)
+      wrong += fmt::format(" {}: {:.0f} for {:.0f};", second, delay_s, steady.at(second));
   }
-  EXPECT_LE(changed.size(), kSeeds / 25) << fmt::format("{}", fmt::join(changed, "\n"));
+  return wrong.empty() ? wrong : scene.about() + ", changes " + testing::PrintToString(events.changes) + wrong;
+}
+
+TEST(Handover, ANewOwnerChangesNoVerdict) {
+  for (uint64_t seed = 0; seed < 240; ++seed) EXPECT_EQ(changed_verdicts(seed, true), "");
+}
+
+TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
+  constexpr std::array<uint64_t, 6> kStillChanged{17, 83, 101, 143, 197, 249};
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    const std::string changed = changed_verdicts(seed, false);
+    if (std::ranges::count(kStillChanged, seed) != 0) {
+      test::expect_known_bug("traffic-new-owner-changes-verdicts", changed.empty());
+    } else {
+      EXPECT_EQ(changed, "");
+    }
+  }
 }
 
 TEST(Handover, BatchesThatAreSentAgainChangeNothing) {

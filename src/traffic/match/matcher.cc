@@ -58,6 +58,11 @@ bool is_stale(const FixTimes& times, const Fix& fix, int64_t now_unix_ms) {
   return fix.unix_ms <= times.seen_unix_ms && !clock_was_put_back;
 }
 
+// Some apps send their last reading again, with a new time, until there is another. No car that drives stays put.
+bool is_old_reading(const Track& track, const Fix& fix) {
+  return fix.place == track.motion.place() && std::min(fix.speed_m_s, track.motion.reported_m_s()) > kMovingSpeed;
+}
+
 bool continues(const Track& track, const Fix& fix) {
   const int64_t gap_ms = fix.unix_ms - track.motion.unix_ms();
   return gap_ms > 0 && gap_ms <= kLongestLegMs;
@@ -111,8 +116,7 @@ void doubt(Track& track) { track.doubts += track.doubts < kMostDoubts; }
 
 // Whether a leg is part of a car's way. Where many cars share an id, one now and then follows on by chance.
 bool bears_out(Track& track, const Leg& leg) {
-  const bool is_stuck = leg.step.dot(leg.step) == 0 && std::min(leg.from_m_s, leg.to_m_s) > kMovingSpeed;
-  if (!leg.path.is_known() || is_stuck) {
+  if (!leg.path.is_known()) {
     doubt(track);
     return false;
   }
@@ -211,7 +215,7 @@ std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, cons
 
 KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms) {
   ++output_.counts.fixes;
-  if (is_stale(times_of(track, use), fix, now_unix_ms)) {
+  if (is_stale(times_of(track, use), fix, now_unix_ms) || is_old_reading(track, fix)) {
     ++output_.counts.stale;
     return Worth::kNone;
   }

@@ -12,6 +12,7 @@ namespace kestrel::traffic {
 class Motion {
  public:
   int64_t unix_ms() const { return unix_ms_; }
+  Coordinate place() const { return place_; }
   float reported_m_s() const { return reported_m_s_; }
 
   // From the latest matched fix, or nothing before the first.
