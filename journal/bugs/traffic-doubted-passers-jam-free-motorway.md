@@ -24,7 +24,7 @@ These are wrong answers in replays, with ramps 7 to 20 m away, 3 to 9 m of GPS e
 | 4 or 12 cars block the motorway, and the ramp flows | 7.5% | 3.1% |
 | A queue on the ramp, and a passer every 40 s | 54% | 1.7% |
 
-On a cluster, all 12 of the tester's cases now give at most 5 s.
+On a cluster, all 12 of the tester's cases now give at most 5 s, but for two that gave 202 s in the first half minute.
 
 **Tests.** `Ramps.NorAreTheyWherePassersAreFew` and `Ramps.NorIsAQueueOnOneThatWasEnteredAtSpeed`.
 
