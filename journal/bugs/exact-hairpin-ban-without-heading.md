@@ -30,6 +30,6 @@ serves a flagged map by the old rule.
 Monaco. None lost its route, and none changed on the maps of 0.6.0.
 
 **Tests.** `Placing.ADriverWithNoHeadingAtTheStopLineObeysABanOnAHairpin` and
-`Placing.ADriverWithNoHeadingObeysABanOnAHairpinThatHasHoursOrGoesViaAWay`.
+`Placing.ADriverWithNoHeadingObeysABanOnAHairpinThatHasHoursOrGoesViaAWay`. The audit's own model of placing knows the flag too.
 
 **Cost.** Maps must be built again, and 0.6.0 cannot open the new ones.

@@ -57,7 +57,8 @@ struct Segment {
     kDestinationOnly = 1 << 7,
     kTinyIsland = 1 << 8,
     kZoneCopy = 1 << 10,
-    kNoStopping = 1 << 12
+    kNoStopping = 1 << 12,
+    kHairpinBan = 1 << 15
   };
   enum Class : uint8_t { kMotorway = 0, kTrunk = 1, kFerry = 9 };
   uint32_t tail;
@@ -336,7 +337,8 @@ class Point {
           std::cout << ",[],[]," << (junction == first) << ',' << is_link << ',' << line_m << ',' << original << ",[";
           const char* comma = "";
           for (const Turn& turn : map.turns_of(id)) std::cout << std::exchange(comma, ",") << turn.to;
-          std::cout << "]," << map.model_of(id) << ",[" << forward.x << ',' << forward.y << "]]";
+          std::cout << "]," << map.model_of(id) << ",[" << forward.x << ',' << forward.y << "],"
+                    << bool(segment.flags & Segment::kHairpinBan) << ']';
         }
       }
     }

@@ -52,6 +52,7 @@ class Candidate(NamedTuple):
     model: int = None
     # Of driving at the junction, with a length of 1.
     direction: tuple = (0, 0)
+    has_hairpin_ban: bool = False
 
     @property
     def doubt_along_m(self):
@@ -101,7 +102,7 @@ def ways_out(arms, own, has_heading, as_near_m, hairpin_cosine):
         out.segment
         for way, out in product(own, arms)
         if way.share and out.is_first and not (out.share or out.is_copy or out.segment in lawful)
-        if sum(map(mul, way.direction, out.direction)) > hairpin_cosine
+        if way.has_hairpin_ban or sum(map(mul, way.direction, out.direction)) > hairpin_cosine
     ]
     return ahead(taken + [way for way in as_near if not ahead(taken).isdisjoint(way.turns)], banned)
 
@@ -157,11 +158,20 @@ class Snap:
         return any(own and ranks and max(ranks) < min(own) for ranks in rivals)
 
     def _ranks(self, winner, arms):
-        """Each rank that its road may have in a tie. The least wins: likely, then a way in, then the lowest segment."""
+        """Its road's possible ranks in a tie. The least wins: likely, a way in, free to turn, the lowest segment."""
+        minds_bans = self.point.get("heading", -1) == -1
         likely_m = min(arm.score_m for arm in arms) + LIKELY_ARM_M
         for places, doubt_m in product(self._outcomes_on_road(winner), (-DOUBT_M, DOUBT_M)):
             if own := arms_of(places, arms):
-                yield min((arm.score_m > likely_m + doubt_m, not arm.share, arm.segment) for arm in own)
+                yield min(
+                    (
+                        arm.score_m > likely_m + doubt_m,
+                        not arm.share,
+                        minds_bans and arm.has_hairpin_ban,
+                        arm.segment,
+                    )
+                    for arm in own
+                )
 
     def _likely_arms(self, arms):
         least_m = min(arm.score_m for arm in arms)

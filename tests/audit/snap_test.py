@@ -75,12 +75,13 @@ class SnapTest(unittest.TestCase):
         self.assertEqual(found, {0: (0, 0, 5, -4), 1: (1, 60, 5, 4)})
 
 
-def accepted_at_a_bollard(arms):
+def accepted_at_a_bollard(arms, with_hairpin_ban=()):
     """The segments that the rules let a source have alone. An arm is a one-way road: (segment, leads in, penalty)."""
     arms = [
         Candidate(segment, segment, 0, False, False, 100, int(leads_in), penalty_m, 0, 0, original=segment)
         for segment, leads_in, penalty_m in arms
     ]
+    arms = [arm._replace(has_hairpin_ban=arm.segment in with_hairpin_ban) for arm in arms]
     tied = [arm._replace(score_m=0, ends=((), arms) if arm.share else (arms, ())) for arm in arms]
     # A way in has a turn that no other has, as onto a road that is too unlikely to be listed.
     arms[:] = [arm._replace(turns=(100 + arm.segment,) * arm.share) for arm in arms]
@@ -107,6 +108,9 @@ class TieTest(unittest.TestCase):
         ]:
             with self.subTest(arms=arms):
                 self.assertEqual(accepted_at_a_bollard(arms), accepted)
+
+    def test_a_source_with_no_heading_is_on_a_way_in_with_no_ban_on_a_hairpin(self):
+        self.assertEqual(accepted_at_a_bollard([(2, True, 0), (3, True, 0)], with_hairpin_ban=[2]), [3])
 
 
 if __name__ == "__main__":
