@@ -10,10 +10,13 @@ carried 23 MB. The other nodes took pushes, and snapshots went on. With links of
 **Cause.** A page holds at least one whole batch, here over 2 MB, however far `PagePace` shrinks it. A push or pull of it is given up after
 about 3 s, and starts again from its first byte. Later batches wait behind it in the log.
 
-**Fix.** A batch that is larger than a page goes in pieces (`pieces.h`). The receiver keeps those that have arrived, and says how far
+**Fix.** For 20 s after a page has failed, a batch that is larger than a page goes in pieces (`pieces.h`). The receiver keeps those that have arrived, and says how far
 it has got. A longer time-out was rejected: no heartbeat passes while a page is on its way, and the peer would pull the same batch meanwhile.
 
-**Tests.** `StoreStory.ALargeBatchCrossesASlowLinkAboutOnce`, and `promises.narrow_links.large_batch`, which needs root.
+At first every such batch was cut. A tester (a model) showed that slow disks shrink pages too: with syncs of 300 ms, 6 of 30 large batches
+timed out that had taken a second before.
 
-**Cost.** A batch of over 2 MB takes one more round trip for each further 2 MB. `Page`, `PeerReply` and `PullRequest` have a new field each.
+**Tests.** `StoreStory.ALargeBatchCrossesASlowLinkAboutOnce`, `ALargeBatchGoesWholeWhereOnlyTheRoundTripsAreLong`, and `promises.narrow_links.large_batch`, which needs root.
+
+**Cost.** The first try at such a batch still fails, after about 3 s. `Page`, `PeerReply` and `PullRequest` have a new field each.
 Nodes of 0.6.0 or earlier still get whole batches.

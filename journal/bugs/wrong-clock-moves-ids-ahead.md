@@ -6,8 +6,12 @@ Status: fixed. Found by a tester (a model) while starting two ingest nodes of th
 
 **Cause.** Ids were drawn from the calendar's best guess, though they can never go back.
 
-**Fix.** Ids and the versions of orders are drawn from a time that a majority of the clocks has passed. Ids that are already ahead stay so.
+**Fix.** Ids are drawn from a time that a majority of the clocks has passed, unless that lies before the last id. Ids that are already ahead stay so.
 
-**Test.** `OneWrongClock.MovesNoSnapshotIdAhead`.
+At first that held with no exception, and for the versions of orders too. A tester (a model) showed that after
+[a fork](store-old-disk-loses-override.md), a clock that was behind then put both below those of the lost side, so that a removed override came
+back. Versions go by the best guess again.
 
-**Cost.** While one of two clocks is behind, ids count up by one, and an archive files them under the day on which that began.
+**Tests.** `OneWrongClock.MovesNoSnapshotIdAhead` and `Forks.AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack`.
+
+**Cost.** While one of two clocks is behind, by less than the age of the last id, ids follow that clock.

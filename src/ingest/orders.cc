@@ -65,7 +65,7 @@ net::Task<Result<uint64_t>> OrderBook::draw() {
   const std::optional<size_t> place = own_place_();
   if (!place) co_return error(Code::kUnavailable, "nothing is changed: this node has left the store");
   const uint64_t version = last_drawn_ =
-      snapshot::next_id(std::max(last_drawn_, highest_version(**orders)), calendar_.passed_unix_ms(), *place);
+      snapshot::next_id(std::max(last_drawn_, highest_version(**orders)), calendar_.unix_ms(), *place);
   pb::Order notice;
   notice.set_drawn(version);
   Result<> stored = co_await append(notice);

@@ -27,8 +27,6 @@ class Calendar {
 
   // For what cannot be undone. Empty until a majority of the clocks has been read.
   std::optional<Bounds> bounds() const;
-  // For ids and versions, which can never go back: a time that no minority of clocks has put ahead, or else 0.
-  int64_t passed_unix_ms() const { return bounds().value_or(Bounds{}).earliest_ms; }
   // Whether this is the only ingest node.
   bool is_alone() const { return peers_().empty(); }
   // The best guess. Between two clocks that disagree, it is the one that most probes bear out, or else this node's own.

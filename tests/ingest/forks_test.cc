@@ -174,6 +174,22 @@ TEST(Forks, LoseNoChangeOfEitherSide) {
   }
 }
 
+TEST(Forks, AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack) {
+  Fork fork{2};  // The node whose clock is right leads.
+  fork.begin_lost_side();
+  ASSERT_TRUE(fork.close(fork.returning, "works"));
+  fork.world.run_for(20s);
+  const SnapshotId lost = fork.cluster.newest()->id();
+  fork.returning.cut_power();
+  fork.lagging.step_calendar(-1h);
+  fork.begin_other_side();
+  ASSERT_TRUE(fork.remove(fork.restored, "works"));
+  EXPECT_GT(fork.cluster.newest()->id(), lost);
+  fork.returning.start();
+  fork.world.run_for(1min);
+  EXPECT_THAT(fork.closures(), testing::IsEmpty());
+}
+
 TEST(Forks, BatchesThatTheLostSideStillHoldsAreRead) {
   Fork fork{1};
   fork.begin_lost_side();

@@ -58,7 +58,8 @@ net::Task<Result<pb::PeerReply>> Copier::on_push(pb::PushRequest& request) {
     if (source.awaits_pulled_page) source.last_pulled_in_vain = scope_.now();
     take(*request.mutable_page());
   }
-  co_await storage_.synced();
+  // A piece that completes no entry has written nothing.
+  if (!request.page().has_piece() || !request.page().entries().empty()) co_await storage_.synced();
   pb::PeerReply reply;
   *reply.mutable_held() = sources_[sender_of(request.header())].pieces.held();
   co_return reply;
@@ -84,18 +85,21 @@ net::Task<> Copier::push_to(Member member) {
   PagePace& pace = paces_[member.id];
   bool answering = false;
   std::optional<pb::Piece> held;
+  Cutting cutting;
   while (roster_.membership().lists(member.id)) {
     const Position from = their_end();
     pb::PushRequest request;
     if (answering && from < logs_.of(self).end()) {
       *request.mutable_page() = co_await logs_.page_for_peer(self, from, pace.bytes());
-      if (held) cut_to_size(*request.mutable_page(), pace.bytes(), *held);
+      if (held && cutting.is_due(from, scope_.now())) cut_to_size(*request.mutable_page(), pace.bytes(), *held);
+      if (request.page().has_piece()) cutting.note_piece(from);
     }
     const Instant sent = scope_.now();
     const auto reply = co_await peers_.call(member, wire::kPush, request, push_timeout(request, pace));
     answering = reply.has_value();
     answering ? pace.note_answer(request.page().ByteSizeLong(), scope_.now() - sent) : pace.note_failure();
     if (!answering) peers_.mark_down(member.id);
+    if (!answering && request.has_page()) cutting.note_failure(scope_.now());
     held = answering && reply->has_held() ? std::optional{reply->held()} : std::nullopt;
     const bool took_piece = held && request.page().has_piece() && held->offset() > request.page().piece().offset();
     if (!answering || (request.has_page() && their_end() == from && !took_piece)) {
@@ -117,14 +121,17 @@ net::Task<> Copier::pull(MemberId writer) {
     request.set_writer(writer.value);
     wire::save(from, *request.mutable_after());
     request.set_max_bytes(source.pace.bytes());
-    *request.mutable_held() = source.pieces.held();
+    if (source.cutting.is_due(from, scope_.now())) *request.mutable_held() = source.pieces.held();
     const Instant sent = scope_.now();
     source.awaits_pulled_page = true;
     auto reply = co_await peers_.call(ahead[source.turn % ahead.size()], wire::kPull, request, kSlowLinkTimeout);
     source.awaits_pulled_page = false;
     reply ? source.pace.note_answer(reply->page().ByteSizeLong(), scope_.now() - sent) : source.pace.note_failure();
+    if (!reply) source.cutting.note_failure(scope_.now());
+    const bool got_piece = reply && reply->page().has_piece();
+    if (got_piece) source.cutting.note_piece(from);
     if (reply) take(*reply->mutable_page());
-    if (logs_.of(writer).end() == from && source.pieces.held().offset() <= request.held().offset()) {
+    if (logs_.of(writer).end() == from && !(got_piece && source.pieces.held().offset() > request.held().offset())) {
       ++source.turn;
       break;
     }

@@ -32,6 +32,7 @@ class Copier {
     // Picks another peer after a failure.
     size_t turn = 0;
     PagePace pace;
+    Cutting cutting;
     Pieces pieces;
   };
 

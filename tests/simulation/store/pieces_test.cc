@@ -22,5 +22,13 @@ TEST_F(StoreStory, ALargeBatchCrossesASlowLinkAboutOnce) {
   }
 }
 
+TEST_F(StoreStory, ALargeBatchGoesWholeWhereOnlyTheRoundTripsAreLong) {
+  cluster_->world().network().set_weather({.least_delay = 150ms, .most_delay = 160ms});
+  for (int batch = 0; batch < 10; ++batch) append(kA);
+  const Instant sent = cluster_->world().now();
+  append(kA, kNorth, 2'000'000);
+  EXPECT_LT(to_seconds(cluster_->world().now() - sent), 1);
+}
+
 }  // namespace
 }  // namespace kestrel::simulation
