@@ -60,14 +60,15 @@ that showed within 120 s stayed the same, and so did false jams where cars stand
 The fixes for [ramps](bugs/traffic-ramp-jam-shows-on-motorway.md), [lanes](bugs/traffic-kerb-lane-jams-free-road.md),
 [ranks](bugs/traffic-dense-queue-taken-for-rank.md), [tunnels](bugs/traffic-jam-between-sparse-fixes-unseen.md) and
 [poor phones](bugs/traffic-noisy-standstill-fades.md) were tuned on seeds 9101 and 9102, and scored on 9103 and 9104. One fault of the
-rule for tunnels showed on 9103, and was mended. Each cell gives 98501a2 and then 4dfddf9, or 5e2ecc4 for lost nodes.
+rule for tunnels showed on 9103, and was mended. Each cell gives 98501a2 and then 4dfddf9. For lost nodes it has the change below too.
 
 | | Own, Porto | Own, Malta | SUMO, Porto | SUMO, Malta | Lost, Porto | Lost, Malta |
 |---|---|---|---|---|---|---|
-| Shown within 120 s | 98.6 → 98.6 | 98.8 → 98.8 | 89.5 → 89.8 | 86.2 → 86.6 | 90.8 → 91.1 | 86.6 → 87.0 |
-| Flickered | 2.8 → 4.2 | 10.5 → 11.6 | 14.6 → 15.0 | 14.8 → 15.2 | 18.3 → 15.9 | 16.7 → 15.1 |
-| Gone within 60 s | 97.8 → 98.6 | 96.4 → 96.4 | 97.4 → 96.7 | 92.6 → 92.6 | 98.0 → 93.4 | 92.6 → 91.2 |
-| False, where cars stand | 0.17 → 0.15 | 0.42 → 0.41 | 0.24 → 0.24 | 0.38 → 0.38 | 0.25 → 0.30 | 0.12 → 0.15 |
-| False, other roads | 0.94 → 0.98 | 1.55 → 1.53 | 0.09 → 0.09 | 0.13 → 0.13 | 0.08 → 0.10 | 0.16 → 0.19 |
+| Shown within 120 s | 98.6 → 98.6 | 98.8 → 98.8 | 89.5 → 89.8 | 86.2 → 86.6 | 90.8 → 90.8 | 86.6 → 87.0 |
+| Flickered | 2.8 → 4.2 | 10.5 → 11.6 | 14.6 → 15.0 | 14.8 → 15.2 | 18.3 → 18.0 | 16.7 → 16.2 |
+| Gone within 60 s | 97.8 → 98.6 | 96.4 → 96.4 | 97.4 → 96.7 | 92.6 → 92.6 | 98.0 → 97.4 | 92.6 → 93.4 |
+| False, where cars stand | 0.17 → 0.15 | 0.42 → 0.41 | 0.24 → 0.24 | 0.38 → 0.38 | 0.25 → 0.25 | 0.12 → 0.12 |
+| False, other roads | 0.94 → 0.98 | 1.55 → 1.53 | 0.09 → 0.09 | 0.13 → 0.13 | 0.08 → 0.09 | 0.16 → 0.15 |
 
-With lost nodes, jams flicker less but linger, and false ones rose a little.
+At first a jam was kept from easing after a change of owner too, and not only [after a gap](bugs/traffic-new-drivers-make-queue-a-rank.md).
+With lost nodes, 2 to 4 points fewer were then gone within 60 s, and false jams rose by about a fifth.

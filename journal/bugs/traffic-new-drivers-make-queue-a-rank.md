@@ -18,5 +18,5 @@ the gap. A false jam cannot feed on that. The jam does not ease off in those 75 
 
 **Test.** `BrokenFeed.ASlowQueueOutlastsAGapInWhichNewDriversJoinIt`.
 
-**Cost.** After a gap or a change of owner, a jam that has eased keeps its old delay for up to 75 s more, unless somebody gets
+**Cost.** After a gap, a jam that has eased keeps its old delay for up to 75 s more, unless somebody gets
 through. If all of a queue's known cars have left during the gap, it can still dip for a minute, until the new ones have moved up.

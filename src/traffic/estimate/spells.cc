@@ -245,7 +245,9 @@ bool Spells::has_free_lane(uint32_t index) const {
 
 bool Spells::awaits_joiners(uint32_t index) const {
   const auto unheard = unheard_jams_.find(index);
-  return unheard != unheard_jams_.end() && now() < unheard->second + kUnseenS;
+  // A change of owner alone loses no car.
+  return unheard != unheard_jams_.end() && unheard->second > static_cast<int32_t>(kClockStartS) &&
+         now() < unheard->second + kUnseenS;
 }
 
 bool Spells::is_on_ramp(const Passage& passage) const {
