@@ -9,8 +9,9 @@ Found by a tester (a model) while cutting a query node from the ingest nodes.
 
 **Cause.** The check that other nodes can take the regions was skipped for a silent node, as if it held none.
 
-**Fix.** The check is made for every node.
+**Fix.** The check is made for a silent query node too. A first version made it for traffic nodes as well, and a second tester found
+that the only one could then not be drained once it was dead.
 
-**Test.** `Placement.RefusesToDrainTheLastQueryNodeThoughItIsSilent`.
+**Test.** `Placement.RefusesToDrainTheLastQueryNodeThoughItIsSilent` and `Placement.DrainsTheLastTrafficNodeOnceItIsDown`.
 
-**Cost.** A dead node cannot be drained until the others have room for the whole map.
+**Cost.** A dead query node cannot be drained until the others have room for the whole map.

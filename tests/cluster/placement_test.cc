@@ -394,6 +394,13 @@ TEST(Placement, RefusesToDrainTheLastQueryNodeThoughItIsSilent) {
   EXPECT_THAT(drained.error().message, HasSubstr("no other node can take"));
 }
 
+TEST(Placement, DrainsTheLastTrafficNodeOnceItIsDown) {
+  Settled cluster{{.traffic = 1}};
+  cluster.machine("traffic-0").cut_power();
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.drain("traffic-0"));
+}
+
 // Returns the bytes a second that the leader sends for each node, while a twentieth of the nodes are lost.
 double leaders_traffic_in_a_failure(int nodes, int regions = 40) {
   SimulatedCluster cluster{1, {.traffic = 20, .query = nodes, .regions = regions}};

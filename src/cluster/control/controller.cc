@@ -140,7 +140,8 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
     return error(Code::kInvalidArgument,
                  "{} is an ingest node, which holds no regions; change the store's members instead", name);
   }
-  if (undo) return {};
+  // A silent query node may still be answering. A silent traffic node's regions have gone to others.
+  if (undo || (role == pb::TRAFFIC && !known->second.alive)) return {};
   std::vector<const Member*> successors = workers_among(living_, role, key_of_map(maps_.served()));
   std::erase_if(successors, [&](const Member* one) {
     return one->node.name() == name || already.contains(one->node.name()) || one->report.stopping();
