@@ -29,7 +29,11 @@ that long after another had confirmed. Two runs of random faults had 3 denials i
 No switch ends sooner than a lease after a majority last answered without news of it. From that instant on, a node now holds a call whose
 batch the new snapshot may cover, until it sees the switch end. That takes under 0.5 s when all is well. After 1 s it says `unavailable`.
 
-**Tests.** `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
+**A third cause.** A node that was cut off heard no query node, took that for a stall, and named a committed snapshot that the others
+then denied, in 25 of 30 cuts. It now says so only while it hears a majority, and else `unavailable`.
+
+**Tests.** `LateChanges.ANodeThatIsCutOffDoesNotTakeItsSilenceForAStall`,
+`ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
 `AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile`,
 `NorIfItsCutHealsWhileAnotherSwitchIsUnderWay`, `IngestNodesThatAreWellAreAlwaysSure`, `ReceiptsWaitOnlyBrieflyForTheEndOfASwitch` and
 `Service.IngestNodesAgreeOnTheSnapshotInServiceThoughNotesAreLate`.

@@ -79,6 +79,22 @@ TEST_F(LateChanges, ANodeThatHasMissedOneGivesNoListWithoutIt) {
   EXPECT_EQ(value_or_fail(call(2, client::kListOverrides, {})).overrides_size(), 1);
 }
 
+TEST_F(LateChanges, ANodeThatIsCutOffDoesNotTakeItsSilenceForAStall) {
+  v1::PushProbesRequest batch;
+  v1::Probe& probe = *batch.add_probes();
+  probe.set_driver("one");
+  probe.set_unix_ms(cluster_.ingest[2]->unix_ms());
+  probe.set_lon(10.001);
+  probe.set_lat(45);
+  v1::CheckReceiptRequest receipt;
+  receipt.set_receipt(value_or_fail(call(2, client::kPushProbes, batch)).receipt());
+  world_.run_for(15s);
+  ASSERT_TRUE(value_or_fail(call(2, client::kCheckReceipt, receipt)).not_in_service());
+  cut_off(2);
+  world_.run_for(2s);
+  EXPECT_FALSE(call(2, client::kCheckReceipt, receipt));
+}
+
 TEST_F(LateChanges, ARepeatDoesNotMakeAnOverrideLastLonger) {
   const v1::SetOverrideRequest request = closure("works", draw(0));
   const int64_t end = value_or_fail(call(0, client::kSetOverride, request)).override().expires_unix_ms();

@@ -133,14 +133,15 @@ std::optional<Result<v1::CheckReceiptResponse>> Intake::check(const v1::CheckRec
   const snapshot::SnapshotPtr newest = bulletin_.newest();
   const snapshot::Switcher::Status service = switcher_.status();
   const bool is_committed = newest && receipt->is_covered_by(*newest);
+  const bool is_sure = is_in_touch() && scope_.now() < service.sure_until;
   v1::CheckReceiptResponse response;
   if (service.in_service && receipt->is_covered_by(*service.in_service)) {
     response.set_snapshot_id(service.in_service->id());
-  } else if (is_committed && service.is_stalled) {
+  } else if (is_committed && service.is_stalled && (service.in_service || is_sure)) {
+    // A node that hears no query node may itself be the one that is cut off.
     response.set_snapshot_id(newest->id());
     response.set_not_in_service(true);
-  } else if (!is_in_touch() || scope_.now() >= service.sure_until ||
-             (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
+  } else if (!is_sure || (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
     return cannot_tell();
   } else if (scope_.now() >= service.unswitched_until &&
              (is_committed || !newest || newest->id() < service.switching_to)) {
