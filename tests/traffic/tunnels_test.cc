@@ -59,6 +59,19 @@ TEST(Tunnels, NorDoDriversWhoSwitchOffWhileOthersGetThrough) {
   }
 }
 
+TEST(Tunnels, NorDoCarsThatTurnIntoAGarageBeforeIt) {
+  for (const double garage_m : {630, 720, 770}) {
+    for (const int gap_s : {40, 60}) {
+      Tunnel tunnel{kMain};
+      for (const int start_s : {0, 100, 200, 800}) tunnel.drive_through(tunnel.free_flow(), start_s);
+      for (int start_s = 0; start_s < 1200; start_s += gap_s)
+        tunnel.add({"ABCDE", static_cast<double>(start_s), {{15, (garage_m - 60) / 15}, {6, 10}}});
+      tunnel.run_until(1200);
+      EXPECT_GT(tunnel.lowest_kmh("FG"), kMain.kmh / 3) << garage_m << " m, gaps of " << gap_s << " s";
+    }
+  }
+}
+
 // As where it leads to a car park that the map lacks.
 TEST(Tunnels, NorIsOneBlockedThatFewEverLeft) {
   for (const int passers : {0, 2}) {

@@ -103,8 +103,9 @@ struct Gap {
 struct Vanished {
   map::Position position;
   uint32_t driver = 0;
-  // Of its last fix.
+  // Both of its last fix.
   float age_s = 0;
+  float m_s = 0;
 };
 
 // A driver who was going slowly has speeded up.

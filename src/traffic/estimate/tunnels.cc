@@ -9,6 +9,10 @@ namespace {
 
 // A car's last fix may lie this much driving before the mouth.
 constexpr float kApproachS = 15;
+// But one that is not heard again may have turned into a garage. It must have kept to this share of free flow, and been
+// this near to the mouth.
+constexpr float kLeastSpeedShare = 0.6F;
+constexpr float kNextFixS = 10;
 // A car is overdue at this pace, and counts until it has been silent for this long.
 constexpr float kOverduePace = 3;
 constexpr int32_t kAwaitedS = 600;
@@ -35,7 +39,7 @@ float Tunnels::free_flow_s(uint32_t index) const {
   return corridors_[index].length_m / metres_per_second(map_.segment(segments_[index]).free_flow);
 }
 
-uint32_t Tunnels::tunnel_at(map::Position position) const {
+uint32_t Tunnels::tunnel_at(map::Position position, float approach_s) const {
   if (!segments_.contains(position.segment)) return Corridors::kEnd;
   uint32_t index = segments_.index_of(position.segment);
   // A ring has been cut, so both walks end.
@@ -43,7 +47,7 @@ uint32_t Tunnels::tunnel_at(map::Position position) const {
   for (; !is_tunnel(index); index = corridors_[index].next[Corridors::kAhead]) {
     if (index == Corridors::kEnd) return index;
     ahead_s += free_flow_s(index);
-    if (ahead_s > kApproachS) return Corridors::kEnd;
+    if (ahead_s > approach_s) return Corridors::kEnd;
   }
   while (is_tunnel(corridors_[index].next[Corridors::kBehind])) index = corridors_[index].next[Corridors::kBehind];
   return index;
@@ -58,7 +62,7 @@ map::Position Tunnels::mouth_before(map::Position position) const {
     behind_s += free_flow_s(index);
     if (behind_s > kApproachS) return {};
   }
-  return {segments_[tunnel_at({segments_[index], 0})], 0};
+  return {segments_[tunnel_at({segments_[index], 0}, 0)], 0};
 }
 
 std::vector<AwaitedCar> Tunnels::awaited() const {
@@ -82,13 +86,15 @@ std::vector<uint32_t> Tunnels::way_through(uint32_t first) const {
 
 void Tunnels::add(const Observations& observations) {
   for (const Vanished& car : observations.vanished) {
-    if (const uint32_t first = tunnel_at(car.position); first != Corridors::kEnd)
+    const uint32_t first = tunnel_at(car.position, kNextFixS);
+    if (first == Corridors::kEnd) continue;
+    if (car.m_s >= kLeastSpeedShare * metres_per_second(map_.segment(car.position.segment).free_flow))
       inside_[first].push_back({car.driver, spells_.now() - static_cast<int32_t>(car.age_s)});
   }
   if (inside_.empty()) return;
   for (const auto& report : observations.held) {
     const Gap* const gap = std::get_if<Gap>(&report);
-    const auto found = gap != nullptr ? inside_.find(tunnel_at(gap->from)) : inside_.end();
+    const auto found = gap != nullptr ? inside_.find(tunnel_at(gap->from, kApproachS)) : inside_.end();
     if (found == inside_.end()) continue;
     // One that has come out leaves nobody ahead of it.
     const int32_t heard = spells_.now() - static_cast<int32_t>(gap->age_s + gap->seconds);

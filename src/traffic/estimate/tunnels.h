@@ -41,8 +41,8 @@ class Tunnels {
 
   bool is_tunnel(uint32_t index) const;
   float free_flow_s(uint32_t index) const;
-  // The first segment of the tunnel that a car is in or about to enter, or Corridors::kEnd.
-  uint32_t tunnel_at(map::Position position) const;
+  // The first segment of the tunnel that a car is in or reaches in so long, or Corridors::kEnd.
+  uint32_t tunnel_at(map::Position position, float approach_s) const;
   // Its segments. Empty if a car may leave it unheard: by a turn underground, or into another region.
   std::vector<uint32_t> way_through(uint32_t first) const;
 
