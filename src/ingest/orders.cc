@@ -64,8 +64,10 @@ net::Task<Result<uint64_t>> OrderBook::draw() {
   if (!orders) co_return error(orders.error().code, "nothing is changed: {}", orders.error().message);
   const std::optional<size_t> place = own_place_();
   if (!place) co_return error(Code::kUnavailable, "nothing is changed: this node has left the store");
+  const int64_t unix_ms =
+      std::max(calendar_.unix_ms(), calendar_.unix_ms_for_id(snapshot::rough_unix_ms_of((*orders)->id())));
   const uint64_t version = last_drawn_ =
-      snapshot::next_id(std::max(last_drawn_, highest_version(**orders)), calendar_.unix_ms(), *place);
+      snapshot::next_id(std::max(last_drawn_, highest_version(**orders)), unix_ms, *place);
   pb::Order notice;
   notice.set_drawn(version);
   Result<> stored = co_await append(notice);

@@ -89,6 +89,13 @@ std::optional<int64_t> Calendar::rival_unix_ms() const {
   return to_ms(scope_.now().time_since_epoch()) + rival_ms;
 }
 
+int64_t Calendar::unix_ms_for_id(int64_t last_id_ms) const {
+  const std::optional<Bounds> now = bounds();
+  if (!now) return last_id_ms == 0 ? unix_ms() : 0;
+  const bool may_be_ahead = now->latest_ms - now->earliest_ms > kRivalFromMs && now->earliest_ms >= last_id_ms;
+  return may_be_ahead ? now->earliest_ms : now->latest_ms;
+}
+
 // The wrong clock of a node that has gone must not later make a majority with another that goes wrong.
 void Calendar::forget_outvoted() {
   const std::optional<Bounds> now = bounds();

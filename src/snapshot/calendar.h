@@ -27,6 +27,9 @@ class Calendar {
 
   // For what cannot be undone. Empty until a majority of the clocks has been read.
   std::optional<Bounds> bounds() const;
+  // Ids never go back, so of two clocks that are far apart the earlier counts, unless the last id shows it to be
+  // behind.
+  int64_t unix_ms_for_id(int64_t last_id_ms) const;
   // Whether this is the only ingest node.
   bool is_alone() const { return peers_().empty(); }
   // The best guess. Between two clocks that disagree, it is the one that most probes bear out, or else this node's own.

@@ -28,13 +28,6 @@ constexpr Duration kReadPause = 20ms;
 // More ids than 12 days take at one a second, and 17 minutes of the calendar.
 constexpr SnapshotId kLostIds = SnapshotId{1} << (20 + kPublisherBits);
 
-// Ids never go back, so of two clocks that disagree the earlier counts, unless the last id shows it to be behind.
-int64_t time_for_id(const Calendar& calendar, SnapshotId last) {
-  const std::optional<Calendar::Bounds> now = calendar.bounds();
-  if (!now) return last == 0 ? calendar.unix_ms() : 0;
-  return now->earliest_ms >= rough_unix_ms_of(last) ? now->earliest_ms : calendar.unix_ms();
-}
-
 void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   const auto names = cluster::with_drains({manifest.drained().begin(), manifest.drained().end()}, mandate.drains);
   manifest.mutable_drained()->Assign(names.begin(), names.end());
@@ -130,7 +123,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   // lifts it above ids that the store has lost, unless those were ahead of the calendar.
   const SnapshotId last = basis->last_id();
   const bool has_lost_some = named > last || (last != 0 && last <= accepted->salvaged_after);
-  const int64_t unix_ms = time_for_id(calendar_, last);
+  const int64_t unix_ms = calendar_.unix_ms_for_id(rough_unix_ms_of(last));
   const SnapshotId id = next_id(std::max(last, named), unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);

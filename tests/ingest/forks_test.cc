@@ -175,19 +175,23 @@ TEST(Forks, LoseNoChangeOfEitherSide) {
 }
 
 TEST(Forks, AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack) {
-  Fork fork{2};  // The node whose clock is right leads.
-  fork.begin_lost_side();
-  ASSERT_TRUE(fork.close(fork.returning, "works"));
-  fork.world.run_for(20s);
-  const SnapshotId lost = fork.cluster.newest()->id();
-  fork.returning.cut_power();
-  fork.lagging.step_calendar(-1h);
-  fork.begin_other_side();
-  ASSERT_TRUE(fork.remove(fork.restored, "works"));
-  EXPECT_GT(fork.cluster.newest()->id(), lost);
-  fork.returning.start();
-  fork.world.run_for(1min);
-  EXPECT_THAT(fork.closures(), testing::IsEmpty());
+  // With seed 2 the node whose clock is right leads, and with seed 1 the other.
+  for (const uint64_t seed : {2, 1}) {
+    Fork fork{seed};
+    fork.begin_lost_side();
+    ASSERT_TRUE(fork.close(fork.returning, "works"));
+    fork.world.run_for(20s);
+    const SnapshotId lost = fork.cluster.newest()->id();
+    fork.returning.cut_power();
+    fork.cluster.drivers.sending = false;  // Probes would show which clock is right.
+    fork.lagging.step_calendar(-1h);
+    fork.begin_other_side();
+    ASSERT_TRUE(fork.remove(seed == 2 ? fork.restored : fork.lagging, "works"));
+    EXPECT_GT(fork.cluster.newest()->id(), lost);
+    fork.returning.start();
+    fork.world.run_for(1min);
+    EXPECT_THAT(fork.closures(), testing::IsEmpty());
+  }
 }
 
 TEST(Forks, BatchesThatTheLostSideStillHoldsAreRead) {
