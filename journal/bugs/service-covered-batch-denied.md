@@ -32,7 +32,7 @@ batch the new snapshot may cover, until it sees the switch end. That takes under
 **A third cause.** A node that was cut off heard no query node, took that for a stall, and named a committed snapshot that the others
 then denied, in 25 of 30 cuts. It now says so only while it hears a majority, and else `unavailable`.
 
-**Tests.** `LateChanges.ANodeThatIsCutOffDoesNotTakeItsSilenceForAStall`,
+**Tests.** `LateChanges.ANodeThatIsCutOffDoesNotTakeItsSilenceForAStall`, `Receipts.NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate`,
 `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
 `AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile`,
 `NorIfItsCutHealsWhileAnotherSwitchIsUnderWay`, `IngestNodesThatAreWellAreAlwaysSure`, `ReceiptsWaitOnlyBrieflyForTheEndOfASwitch` and

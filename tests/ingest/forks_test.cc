@@ -119,8 +119,8 @@ class Fork {
 
 // Wrong clocks give the lost side the higher epochs, or the higher snapshot ids too.
 void run_with_a_clock_ahead(Fork& fork) {
-  std::vector wrong{&fork.restored};
-  if (fork.world.random().chance(0.5)) wrong.push_back(&fork.returning);
+  std::vector wrong{&fork.restored, &fork.returning};
+  if (const size_t right = fork.world.random().below(3); right < wrong.size()) wrong.erase(wrong.begin() + right);
   for (Machine* machine : wrong) machine->step_calendar(3h);
   fork.returning.cut_power();
   fork.restored.cut_power();

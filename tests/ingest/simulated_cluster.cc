@@ -105,6 +105,30 @@ struct SimulatedCluster::QueryNode {
   snapshot::Relay relay;
 };
 
+struct SimulatedCluster::VotingNode {
+  VotingNode(Machine& machine, SimulatedCluster& cluster)
+      : directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::QUERY)),
+        lease(machine, machine.router(), voter_on(machine), [&] { return cluster.ingest_urls_; }) {
+    lease.on_change([this, target = SnapshotId{0}](const snapshot::Timetable& table) mutable {
+      if (std::exchange(target, table.target) == table.target) return;
+      snapshot::pb::Staging staging;
+      staging.set_snapshot(target);
+      for (const RegionId region : map().regions()) staging.add_regions(region.value);
+      lease.set_staging(staging);
+    });
+  }
+
+  static snapshot::pb::Voter voter_on(const Machine& machine) {
+    snapshot::pb::Voter voter;
+    voter.set_name(machine.url());
+    voter.set_url(machine.url());
+    return voter;
+  }
+
+  cluster::Directory directory;
+  snapshot::LeaseHolder lease;
+};
+
 class SimulatedCluster::Sender {
  public:
   Sender(Machine& machine, SimulatedCluster& cluster) : cluster_(cluster), scope_(machine) {
@@ -229,6 +253,8 @@ cluster::ClusterView SimulatedCluster::with_assignments(const cluster::ClusterVi
 }
 
 snapshot::SnapshotPtr SimulatedCluster::newest() const { return query->program<QueryNode>()->bulletin.newest(); }
+
+void SimulatedCluster::add_voting_query_node() { add<VotingNode>(world, "http://voter:1", *this); }
 
 void SimulatedCluster::place_both_maps(bool ready) {
   other_map_ready_ = ready;

@@ -45,6 +45,8 @@ class SimulatedCluster {
   // From now on, places both maps and says whether the query nodes are ready for the one that is not served.
   void place_both_maps(bool ready);
 
+  // One that holds a lease and stages every snapshot at once, so that snapshots come into service.
+  void add_voting_query_node();
   void cut_sender_from(const simulation::Machine& node) { world.network().block_calls(*sender_, node); }
 
   // What the query node has.
@@ -86,6 +88,7 @@ class SimulatedCluster {
   struct IngestNode;
   struct TrafficNode;
   struct QueryNode;
+  struct VotingNode;
   class Sender;
 
   cluster::DirectoryOptions directory_options(const simulation::Machine& machine, cluster::pb::Role role) const;

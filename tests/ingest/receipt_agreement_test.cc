@@ -1,0 +1,51 @@
+// What the ingest nodes say of one receipt while snapshots are switched.
+#include <gtest/gtest.h>
+
+#include "client/methods.h"
+#include "ingest/simulated_cluster.h"
+
+namespace kestrel::ingest {
+namespace {
+
+TEST(Receipts, NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate) {
+  constexpr int kBatches = 12;
+  SimulatedCluster cluster{1};
+  simulation::World& world = cluster.world;
+  cluster.add_voting_query_node();
+  world.run_for(20s);
+  world.network().set_weather({.most_delay = 150ms});
+
+  for (int batch = 0; batch < kBatches; ++batch) {
+    v1::PushProbesRequest push;
+    v1::Probe& probe = *push.add_probes();
+    probe.set_driver("one");
+    probe.set_unix_ms(cluster.ingest[0]->unix_ms());
+    probe.set_lon(10.001);
+    probe.set_lat(45);
+    v1::CheckReceiptRequest request;
+    request.set_receipt(value_or_fail(cluster.call(*cluster.ingest[0], client::kPushProbes, push)).receipt());
+
+    // Each node asks itself, so that the weather delays only the notes.
+    size_t confirmed = 0;
+    size_t denied = 0;
+    size_t waiting = 0;
+    const auto ask = [&](simulation::Machine& node) {
+      ++waiting;
+      net::call(node, node.url(), client::kCheckReceipt, request, 5s,
+                [&, is_late = confirmed > 0](const Result<v1::CheckReceiptResponse>& reply) {
+                  --waiting;
+                  confirmed += reply && reply->snapshot_id() != 0 && !reply->not_in_service();
+                  denied += is_late && reply && reply->snapshot_id() == 0;
+                });
+    };
+    for (const Instant end = world.now() + 30s; confirmed < 100 && world.now() < end; world.run_for(10ms)) {
+      for (simulation::Machine* node : cluster.ingest) ask(*node);
+    }
+    ASSERT_TRUE(world.run_until([&] { return waiting == 0; }, 6s));
+    ASSERT_GE(confirmed, 100);
+    EXPECT_EQ(denied, 0) << "batch " << batch;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
