@@ -41,6 +41,24 @@ TEST(Tunnels, OneThatIsBlockedShowsUntilCarsGetThrough) {
   }
 }
 
+TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {
+  for (const int replaced_s : {330, 400}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300, 1500);
+    for (int start_s = 0; start_s < 1200; start_s += 15) tunnel.drive_through(speeds, start_s);
+    tunnel.run_until(replaced_s);
+    tunnel.take_over();
+    EXPECT_GT(tunnel.delays(replaced_s + 380, 1200).least_s, 200) << replaced_s;
+  }
+}
+
+TEST(Tunnels, AFeedThatFailsBlocksNoneInWhichCarsAreSlow) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(810, 380, 4.0);
+  for (int start_s = 0; start_s < 900; start_s += 4) tunnel.drive_through(speeds, start_s, 500);
+  EXPECT_LT(tunnel.delays(300, 1200).most_s, 2 * tunnel.true_delay_s(speeds, 0));
+}
+
 TEST(Tunnels, AFeedThatFailsBlocksNone) {
   for (const int fails_s : {300, 350, 400}) {
     Tunnel tunnel{kMain};

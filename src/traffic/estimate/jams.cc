@@ -91,7 +91,10 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
     };
     if (bounds.is_proven() || std::ranges::any_of(cells, is_slow)) add_delays(cells, bounds, jammed);
   }
-  add_blocked_tunnels(jammed);
+  add_blocked_tunnels(places, jammed);
+  // A gate that is listed again later is restored from there.
+  const std::vector<SavedGate> mouths = tunnels_.used_gates();
+  gates.insert(gates.begin(), mouths.begin(), mouths.end());
   memory.awaited = tunnels_.awaited();
   for (const AwaitedCar& car : memory.awaited) {
     if (gates.empty() || gates.back().index != car.index) gates.push_back(spells_.saved_gate(car.index));
@@ -104,8 +107,10 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
   return jammed;
 }
 
-void Jams::add_blocked_tunnels(std::vector<Jammed>& jammed) {
+void Jams::add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed) {
   for (const auto [index, delay_s] : tunnels_.review()) {
+    // Cars may be coming out unheard.
+    if (places.is_starved(Square::at(map_.junction(map_.segment(segments_[index]).tail)))) continue;
     auto jam = std::ranges::find(jammed, index, &Jammed::index);
     if (jam == jammed.end()) jam = jammed.insert(jam, {index});
     jam->delay_s = std::max(jam->delay_s, delay_s);

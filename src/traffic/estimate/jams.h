@@ -56,7 +56,7 @@ class Jams {
   std::vector<Jammed> find(const Places& places, Memory& memory);
 
  private:
-  void add_blocked_tunnels(std::vector<Jammed>& jammed);
+  void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);
   void ease_off(std::vector<Jammed>& jammed) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;

@@ -23,13 +23,36 @@ constexpr ptrdiff_t kOverdueCars = 3;
 constexpr float kSpreadS = 20;
 // Cars must have been getting through at this share of the rate at which they now vanish. Else their trips end there.
 constexpr float kLeastPassersShare = 0.125F;
+// A new owner is told of those for this long.
+constexpr int32_t kUsedS = 1800;
 // A shorter one hides no queue.
 constexpr float kShortestM = 100;
 
 }  // namespace
 
 Tunnels::Tunnels(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells)
-    : map_(map), segments_(map.region(region).segments), corridors_(corridors), spells_(spells) {}
+    : map_(map), segments_(map.region(region).segments), corridors_(corridors), spells_(spells) {
+  for (uint32_t index = 0; index < segments_.size(); ++index) {
+    if (is_tunnel(index) && !is_tunnel(corridors_[index].next[Corridors::kBehind]) &&
+        can_hide_queue(way_through(index)))
+      mouths_.push_back(index);
+  }
+}
+
+bool Tunnels::can_hide_queue(const std::vector<uint32_t>& way) const {
+  return !way.empty() && corridors_[way.back()].end_m() - corridors_[way.front()].start_m >= kShortestM;
+}
+
+std::vector<SavedGate> Tunnels::used_gates() const {
+  std::vector<SavedGate> gates;
+  for (const uint32_t index : mouths_) {
+    Gate gate = spells_.gate(index);
+    if (gate.passers[0].entered < -kUsedS) continue;
+    for (Gate::Passer& passer : gate.passers) passer.driver = 0;
+    gates.push_back({index, gate});
+  }
+  return gates;
+}
 
 bool Tunnels::is_tunnel(uint32_t index) const {
   return index != Corridors::kEnd && map_.segment(segments_[index]).has(map::Segment::kTunnel);
@@ -111,7 +134,7 @@ std::vector<Tunnels::Delay> Tunnels::review() {
     const int32_t oldest = now + std::max(spells_.gate(first).passers[0].entered, -kAwaitedS);
     std::erase_if(cars, [oldest](const Car& car) { return car.heard < oldest; });
     const std::vector<uint32_t> way = way_through(first);
-    if (way.empty() || corridors_[way.back()].end_m() - corridors_[first].start_m < kShortestM) continue;
+    if (!can_hide_queue(way)) continue;
 
     float free_s = 0;
     for (const uint32_t index : way) free_s += free_flow_s(index);
@@ -120,7 +143,7 @@ std::vector<Tunnels::Delay> Tunnels::review() {
     std::erase_if(silent_s, [free_s](float seconds) { return seconds < kOverduePace * free_s; });
     if (std::ssize(silent_s) < kOverdueCars) continue;
     const auto [least_s, most_s] = std::ranges::minmax(silent_s);
-    if (most_s - least_s < kApproachS + free_s + kSpreadS) continue;
+    if (most_s - least_s < (kNextFixS + free_s) / kLeastSpeedShare + kSpreadS) continue;
     const float vanish_per_s = static_cast<float>(silent_s.size() - 1) / (most_s - least_s);
     if (spells_.last_passers_per_s(first) < kLeastPassersShare * vanish_per_s) continue;
     for (const uint32_t index : way) delays.push_back({index, (most_s / free_s - 1) * free_flow_s(index)});

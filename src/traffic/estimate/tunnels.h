@@ -29,6 +29,8 @@ class Tunnels {
 
   // With times that count from the present.
   std::vector<AwaitedCar> awaited() const;
+  // Likewise: when and how often cars have lately got through each tunnel, but not who.
+  std::vector<SavedGate> used_gates() const;
   void restore(const AwaitedCar& car) { inside_[car.index].push_back({.heard = spells_.now() + car.heard}); }
 
  private:
@@ -45,11 +47,14 @@ class Tunnels {
   uint32_t tunnel_at(map::Position position, float approach_s) const;
   // Its segments. Empty if a car may leave it unheard: by a turn underground, or into another region.
   std::vector<uint32_t> way_through(uint32_t first) const;
+  bool can_hide_queue(const std::vector<uint32_t>& way) const;
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   const Spells& spells_;
+  // The first segments of the tunnels that can hide a queue.
+  std::vector<uint32_t> mouths_;
   // By the tunnel's first segment.
   std::map<uint32_t, std::vector<Car>> inside_;
 };

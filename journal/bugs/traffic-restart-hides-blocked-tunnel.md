@@ -1,0 +1,13 @@
+# After a change of owner, a blocked tunnel stayed free
+
+Status: fixed. Found by a tester (a model) while trying to break [the fix for blocked tunnels](traffic-jam-between-sparse-fixes-unseen.md).
+
+**How it showed.** Four blocked tunnels had no delay for nine minutes after one restart.
+
+**Cause.** Cars must have been getting through a tunnel for it to count. That was sealed only once cars were awaited there.
+
+**Fix.** A seal has when and how often cars got through each tunnel in the last 30 minutes, without their tags.
+
+**Test.** `Tunnels.AndAlsoToAnOwnerThatSawNobodyGetThrough`.
+
+**Cost.** One more gate in a seal for each tunnel in use. The format is the same.
