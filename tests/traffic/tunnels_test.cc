@@ -54,9 +54,9 @@ TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {
 
 TEST(Tunnels, AFeedThatFailsBlocksNoneInWhichCarsAreSlow) {
   Tunnel tunnel{kMain};
-  const Speeds speeds = tunnel.queue(810, 380, 4.0);
+  const Speeds speeds = tunnel.queue(810, 380, 4.0, 300);
   for (int start_s = 0; start_s < 900; start_s += 4) tunnel.drive_through(speeds, start_s, 500);
-  EXPECT_LT(tunnel.delays(300, 1200).most_s, 2 * tunnel.true_delay_s(speeds, 0));
+  EXPECT_LT(tunnel.delays(300, 1200).most_s, 2 * tunnel.true_delay_s(speeds, 300));
 }
 
 TEST(Tunnels, AFeedThatFailsBlocksNone) {
