@@ -37,3 +37,8 @@ then denied, in 25 of 30 cuts. It now says so only while it hears a majority, an
 `AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile`,
 `NorIfItsCutHealsWhileAnotherSwitchIsUnderWay`, `IngestNodesThatAreWellAreAlwaysSure`, `ReceiptsWaitOnlyBrieflyForTheEndOfASwitch` and
 `Service.IngestNodesAgreeOnTheSnapshotInServiceThoughNotesAreLate`.
+
+As an expected failure, that last test demanded that no node is sure of a snapshot once another names the next. That was wrong: notes
+take time, so a node could meet it only by being unsure during every switch, which `IngestNodesThatAreWellAreAlwaysSure` forbids. The
+promise is about replies. The test now lets any of the three nodes lag only while it holds receipts back, and for under a second. It
+reads the switcher's status, so the few lines of `Intake::check` that hold a call by that status are not run by it.
