@@ -28,6 +28,14 @@ the planner [lifts the ban](use-closure-ignores-service-road.md) then.
 in streets with no open way to the main network, or runs on a zone's copies. A shut gate is now also banned while open roads lead from
 just before it to just behind it (`import/ways_nearby.h`). That adds only rules. The maps of Porto, Malta and Monaco do not change by a byte.
 
+**Two gaps in that fix.** Found by a tester (a model) while trying it on a running cluster, with a driver between two shut gates.
+`PlacingBehindTwoGates.*` have them as expected failures, and no attempt was made on either.
+
+- If the way round has a gate of its own, the driver passes the shut one though the other is open, as before the fix. It was not traced.
+- If an override closes the way round, the ban is not lifted, since cars from outside still get through on copies. So the driver leaves by the
+  first gate, and comes back through both: 950 m, where it is 450 m without the ban. The fix caused this. It stays, as it needs a closure, and
+  the old fault showed whenever both gates were shut.
+
 **A failed attempt for shut roads.** Trips may end on such a road, so the same ban needs copies of it for each way in. That left 816 of the
 1,111. Accepting a way round that ends on any copy of the same road left 637, but then nothing proves that no place is cut off. It made
 up to 13 copies of a segment, and they led back out to the main network. The planner's rules for zones rest on no copy doing that, so

@@ -13,6 +13,7 @@
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/check/answers.h"
@@ -163,7 +164,9 @@ class Placing : public testing::Test {
       file << fmt::format(R"(<node id="{}" lon="{:.7f}" lat="{:.7f}">{}</node>)", id, place.lon(), place.lat(),
                           spot == bollard        ? tag("barrier", "bollard")
                           : gates.contains(spot) ? tag("barrier", "gate") + tag("access", "private")
-                                                 : "");
+                          : gate_hours.contains(spot)
+                              ? tag("barrier", "gate") + tag("opening_hours", gate_hours.at(spot))
+                              : "");
     }
     file << objects_ << "</osm>" << std::flush;
     return test::make_map(import::read_osm(folder / "roads.osm").network);
@@ -184,6 +187,7 @@ class Placing : public testing::Test {
   static constexpr double kRoundM = 5000;
   std::optional<Spot> bollard;
   std::set<Spot> gates;
+  std::map<Spot, std::string> gate_hours;
 
  private:
   std::map<Spot, int> nodes_;
@@ -405,6 +409,33 @@ TEST_F(Placing, APickupIsReachedByAShutEntranceWhenTheOneWithoutHoursIsClosed) {
   Traffic traffic = closing({open});
   EXPECT_NEAR(traffic.metres({west_bank, at(800, 0)}), 950, 1);
   EXPECT_NEAR(traffic.metres({at(800, 0, kWest), at(-50, 400)}), 1250, 1);
+}
+
+// Two shut gates in a row, at 100 m and 500 m, and a way round the second. The driver is between them.
+class PlacingBehindTwoGates : public Placing {
+ protected:
+  PlacingBehindTwoGates() {
+    grid({-400, 0}, 5, 5);
+    gate_hours = {{{100, 0}, "2017"}, {{500, 0}, "2018"}};
+    way({{0, 0}, {100, 0}, {400, 0}, {500, 0}, {600, 0}, {800, 0}});
+    EXPECT_NEAR(closing({}).metres(trip), 1050, 1);
+  }
+
+  const int way_round = way({{400, 0}, {400, 300}, {500, 300}, {600, 300}, {600, 0}});
+  const std::vector<v1::Point> trip{at(250, 0, kEast), at(700, 0)};
+};
+
+TEST_F(PlacingBehindTwoGates, ADriverGoesRoundByAGateThatIsOpen) {
+  gate_hours[{500, 300}] = "2019";
+  const double metres = closing({}).metres(trip);
+  EXPECT_GT(metres, 0);
+  test::expect_known_bug("use-shut-gate-beats-open-one", metres > 1000);
+}
+
+TEST_F(PlacingBehindTwoGates, ADriverGoesStraightOnWhileTheWayRoundIsClosed) {
+  const double metres = closing({way_round}).metres(trip);
+  EXPECT_GT(metres, 0);
+  test::expect_known_bug("use-shut-gate-beats-open-one", metres < 500);
 }
 
 TEST_F(Placing, NoClosureLiftsATimedBanOnATurn) {
