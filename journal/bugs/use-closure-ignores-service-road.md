@@ -36,9 +36,20 @@ out. Such a pickup is moved again.
 Malta and Monaco did not change.
 
 **Tests.** `Hamlet.*`, `ZoneWay.*`, `Placing.APickupIsReachedByAShutEntrance*`, `Placing.NoClosureLiftsATimedBanOnATurn` and the
-`Reference` tests, which agreed on 1,200 seeds. `Hamlet.IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough` has the expected failure.
+`Reference` tests, which agreed on 1,200 seeds. `Hamlet.IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough` has the expected failure
+for a jam, and `HamletBehindTwoGates.*` have those for a border, a shut-in town and the bound on a search.
+
 `Hamlet.IsNoWayThroughForOthers` used to demand that 300 segments with no other way in stayed cut off, which was this bug. They are
-now part of a town that is a network of its own.
+now part of a town that is a network of its own. `IsNoWayThroughForOthersRoundAOneWayClosure` has the old map and its one-way closure:
+those segments are entered by the zone, and no trip that has a way by public streets takes it.
+
+The reference is told which detours are open. So on maps of one region with no shut-in town, `MissedDetours` tries up to six other turns that
+would serve a street, and fails if one is no short cut. It passes over passages of more than 500 segments. It catches a planner that lifts
+no ban, and one that is too cautious by half. In about 720 seeds it found two ways in, by a spare turn, that the planner does not list. They were not
+traced, and `Reference.FindsNoDetourMissedInTwoRareCountries` has them as expected failures.
+
+The audit's `a_closure_takes_its_road_and_no_other` compared only the size of the main network, which a detour or a town's exit makes
+larger. It now allows more only in those cases, and also names the segments that left, so that a gain cannot hide a loss.
 
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
 turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts.

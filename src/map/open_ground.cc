@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/spare_turns.h"
+
 namespace kestrel::map {
 namespace {
 
@@ -48,13 +50,13 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
       zone_ways_(*this),
       to_zone_way_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
                                 [this](SegmentId id) { return !zone_ways_.ways_on_from(id).empty(); })),
-      reached_(map, to_goal(both(backward([this](TurnKey turn) { return is_open(turn) && !is_stuck(turn.from); }),
-                                 [this](SegmentId id, std::vector<SegmentId>& next) {
-                                   std::ranges::copy(added_onto(id), std::back_inserter(next));
-                                 }),
+      reached_(map, to_goal(against_open_turns(),
                             [this](SegmentId id) {
                               return (leaves(id) && from_large_.is_joined(id)) || is_in_small_network(id);
-                            })) {
+                            })),
+      from_streets_(map, to_goal(against_open_turns(), [this](SegmentId id) {
+                      return !is_zoned(map_, id) && !was_stuck(id) && is_reached(id);
+                    })) {
   for (const SegmentId id : closed) marks_[id] |= kClosed;
   for (const TurnKey turn : ruled_out) marks_[turn.to] |= kEndsRuledTurn;
   for (const Detour& detour : open_detours) {
@@ -86,6 +88,7 @@ bool OpenGround::usually_leaves(SegmentId id) {
 
 // Nothing that leads to a segment which leaves is stuck, so most need no search of their own.
 bool OpenGround::is_reached(SegmentId id) {
+  if (has(id, kFreed) && !is_zoned(map_, id)) return is_reached_from_streets(id);
   return (to_large_.is_joined(id) && from_large_.is_joined(id)) || reached_.is_joined(id);
 }
 
@@ -139,6 +142,13 @@ void OpenGround::mark_largest(std::span<const SegmentId> candidates, Reach& piec
   for (const SegmentId id : candidates) {
     if (pieces.piece_of(id).size == largest) marks_[id] |= mark;
   }
+}
+
+Reach::Steps OpenGround::against_open_turns() {
+  return both(backward([this](TurnKey turn) { return is_open(turn) && !is_stuck(turn.from); }),
+              [this](SegmentId id, std::vector<SegmentId>& next) {
+                std::ranges::copy(added_onto(id), std::back_inserter(next));
+              });
 }
 
 // Adds steps between a segment and its copies. A zone is entered on copies and left on originals, and only so does it

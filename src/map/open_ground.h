@@ -41,6 +41,8 @@ class OpenGround {
   bool is_trapped(SegmentId id) { return !leaves(id) && usually_leaves(id); }
   // A car from a network can get to it by open turns.
   bool is_reached(SegmentId id);
+  // One from a public street can. A large zone is a network too, but the cars that come into it stay on its copies.
+  bool is_reached_from_streets(SegmentId id) { return from_streets_.is_joined(id); }
   bool is_usually_reached(SegmentId id);
   // It is closed, or has lost its way to a network.
   bool is_stuck(SegmentId id);
@@ -94,6 +96,7 @@ class OpenGround {
   bool is_in_small_usual_network(SegmentId id);
   bool is_in_small_network(SegmentId id);
   void mark_largest(std::span<const SegmentId> candidates, Reach& pieces, Mark mark);
+  Reach::Steps against_open_turns();
   Reach::Steps with_copies(Reach::Steps steps) const;
 
   const Map& map_;
@@ -120,6 +123,7 @@ class OpenGround {
   ZoneWays zone_ways_;
   Reach to_zone_way_;
   Reach reached_;
+  Reach from_streets_;
 };
 
 }  // namespace kestrel::map

@@ -63,7 +63,7 @@ inline std::vector<uint32_t> components_of(const Graph& graph) {
 
 class Reference {
  public:
-  // Which `detours` are open depends on the speeds, so it is told.
+  // Which `detours` are open depends on the speeds, so it is told. missed_detours.h checks that none is lacking.
   Reference(const map::Map& map, const std::vector<SegmentId>& closed, const std::vector<map::TurnKey>& ruled_out,
             const std::vector<map::TurnKey>& detours = {})
       : map_(map), count_(map.segments().size()), closed_(count_), ruled_out_(ruled_out.begin(), ruled_out.end()) {
@@ -82,14 +82,15 @@ class Reference {
     was_stuck_ = where([&](uint32_t id) { return stuck_[id] || leaves_[id] != left_before[id]; });
     std::ranges::copy_if(ways_back, std::inserter(added_, added_.end()),
                          [&](map::TurnKey turn) { return !was_stuck_[turn.from.value] && !was_stuck_[turn.to.value]; });
-    reached_ =
-        flood(graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); }), networks);
+    find_reached(networks);
     find_ways_out();
   }
 
   bool is_stuck(uint32_t id) const { return stuck_[id]; }
+  bool is_lawful(uint32_t from, uint32_t to) const { return !closed_[to] && !is_ruled_out(from, to); }
   bool is_open(uint32_t from, uint32_t to) const { return is_lawful(from, to) && !stuck_[to]; }
   bool leaves(uint32_t id) const { return leaves_[id]; }
+  bool is_reached(uint32_t id) const { return reached_[id] && !stuck_[id]; }
   // A public street that a car can get to, with no zone on the way.
   bool is_ordinary(uint32_t id) const { return reached_[id] && !stuck_[id] && !is_zone_copy(id) && !is_zoned(id); }
   bool usually_leaves(uint32_t id) const { return usually_leaves_[id]; }
@@ -137,7 +138,6 @@ class Reference {
 
   bool is_original(uint32_t id) const { return !map_.segment(SegmentId{id}).has(map::Segment::kCopy); }
   bool is_ruled_out(uint32_t from, uint32_t to) const { return ruled_out_.contains({SegmentId{to}, SegmentId{from}}); }
-  bool is_lawful(uint32_t from, uint32_t to) const { return !closed_[to] && !is_ruled_out(from, to); }
 
   Flags where(const std::function<bool(uint32_t)>& holds) const {
     Flags flags(count_);
@@ -298,6 +298,17 @@ class Reference {
       return closed_[id] || (is_trapped(id) && (is_trapped(map_.original_of(SegmentId{id}).value) ||
                                                 std::ranges::any_of(back[id], is_trapped)));
     });
+  }
+
+  // A street that a detour lets out must be reached from a public one, and not only from within a large zone.
+  void find_reached(const Flags& networks) {
+    const Graph open = graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); });
+    const auto is_public = [&](uint32_t id) { return !is_zoned(id) && !is_zone_copy(id); };
+    const Flags from_networks = flood(open, networks);
+    const Flags from_streets =
+        flood(open, where([&](uint32_t id) { return from_networks[id] && is_public(id) && !was_stuck_[id]; }));
+    reached_ =
+        where([&](uint32_t id) { return was_stuck_[id] && is_public(id) ? from_streets[id] : from_networks[id]; });
   }
 
   // Bellman and Ford's algorithm.

@@ -2,12 +2,14 @@
 // KESTREL_SEEDS says how many seeds each test takes, and KESTREL_FIRST_SEED where they start.
 #include "closures/reference.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <numeric>
 
 #include "base/random.h"
 #include "closures/country.h"
+#include "closures/missed_detours.h"
+#include "support/known_bug.h"
 
 namespace kestrel::test {
 namespace {
@@ -214,6 +216,10 @@ TEST(Reference, AgreesOnCountries) {
     if (!planned.detours.empty()) {
       expect_no_passages(planned, {map, country.closed, country.ruled_out}, country.ruled_out, seed);
     }
+    if (map.regions().size() == 1 && !planned.has_shut_in_town) {
+      EXPECT_THAT((MissedDetours{planned, country.closed, country.ruled_out, country.liftable}.find()),
+                  testing::IsEmpty());
+    }
     detours += planned.detours.size();
     shut_detours += planned.shut_detours;
     expect_same(planned.without_exits, reference.barriers());
@@ -235,6 +241,15 @@ TEST(Reference, AgreesOnCountries) {
   EXPECT_GT(shut_detours, 0);
   fmt::print("{} exits and {} detours were opened, {} detours stayed shut, and {} turns were added\n", exits, detours,
              shut_detours, added);
+}
+
+TEST(Reference, FindsNoDetourMissedInTwoRareCountries) {
+  for (const uint64_t seed : {559, 814}) {
+    RandomCountry country{seed};
+    const Planned planned{country.map, country.closed, country.speeds(), country.ruled_out, country.liftable};
+    const MissedDetours missed{planned, country.closed, country.ruled_out, country.liftable};
+    expect_known_bug("use-closure-ignores-service-road", missed.find().empty());
+  }
 }
 
 TEST(Reference, AgreesOnNastyTowns) {

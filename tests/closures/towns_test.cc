@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "closures/country.h"
+#include "map/spare_turns.h"
 #include "snapshot/barriers.pb.h"
 #include "snapshot/packed_bytes.h"
 #include "support/known_bug.h"
@@ -13,6 +14,7 @@ using testing::Optional;
 
 constexpr Street kOneWay{.flow = Flow::kForward};
 constexpr Street kZone{.is_zone = true};
+constexpr Street kOneWayZone{.flow = Flow::kForward, .is_zone = true};
 
 std::vector<SegmentId> operator+(std::vector<SegmentId> first, const std::vector<SegmentId>& second) {
   std::ranges::copy(second, std::back_inserter(first));
@@ -154,6 +156,36 @@ TEST_F(Hamlet, IsNoWayThroughForOthers) {
   }
 }
 
+// The closure is only northward. A north of a few streets is entered by the hamlet, as it has no other way in.
+TEST_F(Hamlet, IsNoWayThroughForOthersRoundAOneWayClosure) {
+  drawing.road({{0, 200}, {1000, 200}}, kZone);
+  drawing.road({{0, 1900}, {1100, 1900}, {1100, 200}}, kZone);
+  for (const auto& [is_north_large, has_way_round] :
+       {std::pair{false, false}, {false, true}, {true, false}, {true, true}}) {
+    SCOPED_TRACE(fmt::format("a large north: {}, a way round: {}", is_north_large, has_way_round));
+    Drawing whole = drawing;
+    if (is_north_large) whole.grid({-2000, 2000}, 21, 20);
+    if (is_north_large) whole.road({{0, 1900}, {0, 2000}});
+    if (has_way_round) whole.road({{-2000, 0}, {-9000, 0}, {-2000, 1900}});
+    const map::Map map = std::move(whole).finish();
+    std::vector<SegmentId> closed;
+    for (int east = -2000; east <= 0; east += 100) closed = closed + along(map, {{east, 1500}, {east, 1600}});
+    const std::vector<Spot> in_north{{0, 1900}, {-100, 1900}};
+    const Planned planned{map, closed + both_ways(map, public_road)};
+    EXPECT_FALSE(is_cut_off(planned, in_hamlet));
+    const SegmentId start = along(map, in_town).front(), end = along(map, in_north).front();
+    const auto by_any = planned.times_from(start), by_streets = planned.times_from(start, [&](map::TurnKey turn) {
+      return map::is_zoned(map, turn.to) ? std::nullopt : std::optional{0};
+    });
+    for (const SegmentId id : map.segments()) ASSERT_TRUE(by_streets[id] == -1 || by_any[id] == by_streets[id]);
+    if (is_north_large || has_way_round) {
+      EXPECT_EQ(by_any[end], by_streets[end]);
+    } else {
+      EXPECT_THAT(planned.seconds(in_town, in_north), Optional(390));
+    }
+  }
+}
+
 TEST_F(Hamlet, IsReachedByAZoneWithSeveralGates) {
   drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
   drawing.road({{0, 400}, {500, 200}}, kZone);
@@ -198,6 +230,83 @@ TEST_F(Hamlet, IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough) {
   EXPECT_THAT(planned.seconds(in_town, {{0, 400}, {0, 500}}), Optional(370));
   EXPECT_THAT(planned.seconds({in_hamlet[1], in_hamlet[0]}, {in_town[1], in_town[0]}), Optional(100));
   expect_known_bug("use-closure-ignores-service-road", !is_cut_off(planned, in_hamlet));
+}
+
+// Limits of detours. Each test first shows that the hamlet is reached just short of its limit.
+class HamletBehindTwoGates : public Hamlet {
+ protected:
+  HamletBehindTwoGates() {
+    drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
+    drawing.road({{0, 400}, {500, 200}}, kZone);
+  }
+  bool is_reached(const Planned& planned) const {
+    return !is_cut_off(planned, in_hamlet) && planned.seconds(in_town, in_hamlet) == 100;
+  }
+};
+
+TEST_F(HamletBehindTwoGates, IsReachedAcrossARegionsBorder) {
+  const map::Map whole = Drawing{drawing}.finish(), parted = std::move(drawing).finish(20);
+  ASSERT_NE(parted.region_of(along(parted, in_town).front()), parted.region_of(along(parted, in_hamlet).front()));
+  EXPECT_TRUE(is_reached({whole, both_ways(whole, public_road)}));
+  expect_known_bug("use-closure-ignores-service-road", is_reached({parted, both_ways(parted, public_road)}));
+}
+
+TEST_F(HamletBehindTwoGates, IsReachedThoughAnotherTownOfItsRegionIsShutIn) {
+  const std::vector<Spot> bridge_out{{-2500, 1000}, {-2000, 1000}};
+  drawing.grid({-4200, 0}, 18, 18);
+  drawing.road(bridge_out);
+  const map::Map map = std::move(drawing).finish();
+  EXPECT_TRUE(is_reached({map, both_ways(map, public_road) + both_ways(map, bridge_out)}));
+  const Planned planned{map, both_ways(map, public_road) + along(map, bridge_out)};
+  ASSERT_EQ(planned.exits.size(), 1);
+  expect_known_bug("use-closure-ignores-service-road", is_reached(planned));
+}
+
+// A search takes in at most 20,000 segments. The estates have 1,740 and 21,840, and as many copies.
+TEST_F(HamletBehindTwoGates, IsReachedThoughItsZoneIsTooLargeToSearch) {
+  const auto is_reached_beside_estate = [&](int side) {
+    Drawing whole = drawing;
+    whole.grid({500, 500}, side, side, [](Spot) { return kOneWayZone; });
+    whole.road({{500, 200}, {500, 500}}, kOneWayZone);
+    whole.road({{400 + 100 * side, 400 + 100 * side}, {0, 20'000}, {0, 1900}}, kOneWayZone);
+    const map::Map map = std::move(whole).finish();
+    return is_reached({map, both_ways(map, public_road)});
+  };
+  EXPECT_TRUE(is_reached_beside_estate(30));
+  expect_known_bug("use-closure-ignores-service-road", is_reached_beside_estate(105));
+}
+
+// An estate of 1,520 segments beside the way round makes the zone a network of its own.
+class HamletBehindLargeZone : public Hamlet {
+ protected:
+  HamletBehindLargeZone() {
+    drawing.road({{0, 200}, {500, 200}, {1000, 200}}, kZone);
+    drawing.road({{500, 200}, {500, 500}}, kZone);
+    drawing.grid({500, 500}, 20, 20, [](Spot) { return kZone; });
+  }
+};
+
+TEST_F(HamletBehindLargeZone, IsReachedAndLeft) {
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, both_ways(map, public_road)};
+  EXPECT_FALSE(is_cut_off(planned, in_hamlet));
+  EXPECT_THAT(planned.seconds(in_town, in_hamlet), Optional(100));
+  EXPECT_THAT(planned.seconds({in_hamlet[1], in_hamlet[0]}, {in_town[1], in_town[0]}), Optional(100));
+}
+
+TEST_F(HamletBehindLargeZone, HasItsPickupsMovedWhileItIsOnlyLeft) {
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, both_ways(map, public_road) + along(map, {{0, 200}, {500, 200}})};
+  EXPECT_THAT(planned.seconds({in_hamlet[1], in_hamlet[0]}, {in_town[1], in_town[0]}), Optional(100));
+  EXPECT_FALSE(planned.seconds(in_town, in_hamlet));
+  EXPECT_TRUE(is_cut_off(planned, in_hamlet));
+}
+
+TEST_F(HamletBehindLargeZone, IsReachedOrHasItsPickupsMovedWhenOnlyItsWayInIsClosed) {
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, along(map, public_road)};
+  expect_known_bug("use-large-zone-hides-cut-off-streets",
+                   planned.seconds(in_town, in_hamlet) || is_cut_off(planned, in_hamlet));
 }
 
 // A mainland that ends 500 m west of a town of 1,520 segments.
