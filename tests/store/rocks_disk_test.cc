@@ -20,6 +20,7 @@ namespace {
 
 std::atomic<int64_t> stats_until_failure{-1};
 std::atomic<int> syncs_of_the_mark{0};
+std::atomic<int> partial_syncs_of_logs{0};
 std::atomic<bool> syncs_are_slow{false};
 std::atomic<int> syncs_under_way{0};
 std::atomic<bool> syncs_overlapped{false};
@@ -41,8 +42,9 @@ extern "C" int fdatasync(int file) {  // NOLINT(readability-inconsistent-declara
     --syncs_under_way;
   }
   std::error_code ignored;
-  if (std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored).filename() == "SYNCED")
-    ++syncs_of_the_mark;
+  const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
+  if (path.filename() == "SYNCED") ++syncs_of_the_mark;
+  if (path.extension() == ".log") ++partial_syncs_of_logs;
   return static_cast<int>(syscall(SYS_fdatasync, file));
 }
 
@@ -262,6 +264,13 @@ TEST_F(RocksDiskTest, SyncsFilesSideBySideAndOpensOnlyOnceAllAreWritten) {
   EXPECT_EQ(wait_for<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); }).files.size(), kFiles - 1);
   syncs_are_slow = false;
   EXPECT_TRUE(syncs_overlapped);
+}
+
+TEST_F(RocksDiskTest, SyncsItsLogWithTheInode) {
+  open();
+  partial_syncs_of_logs = 0;
+  put("A");
+  EXPECT_EQ(partial_syncs_of_logs, 0);
 }
 
 TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {

@@ -32,6 +32,9 @@ rocksdb::DBOptions database_options(LogOrder& log_order) {
   options.create_missing_column_families = true;
   // A torn tail must not stop a start. Damage earlier in the log looks the same, and the SyncMark tells them apart.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  // Without these two, ext4 with no journal loses synced writes far more often.
+  options.use_fsync = true;
+  options.allow_fallocate = false;
   options.max_total_wal_size = 256 << 20;
   options.bytes_per_sync = 1 << 20;  // A flush that syncs all at once would hold up the log's syncs.
   options.max_manifest_file_size = 16 << 20;
