@@ -35,7 +35,8 @@ answers. It now counts them in a step of their own, and falls back on one that d
 
 **Tests.** `test_pushes_pass_a_node_that_is_cut_from_the_ingest_nodes` in `tests/end_to_end/balancers_test.py`, `Split/Relays.*` and the four tests
 after it, and `test_a_large_query_passes_a_node_that_refuses_it` in `balancer_refusals_test.py`. There, HAProxy's part of
-`test_a_large_call_passes_a_node_that_gives_no_reply` is expected to fail.
+`test_a_large_call_passes_a_node_that_gives_no_reply` is expected to fail. So is its part of `test_a_large_push_passes_a_frozen_node` in
+`balancers_test.py`, which freezes a real node.
 
 **Cost.** Up to 32 pushes that time out on every node are sent three times, over 30 s. A caller that half-closes after a push counts as
 gone. HAProxy's file has two more lists of nodes for pushes. While every ingest node is frozen, relays add up to as much again to the query nodes' inbound traffic.

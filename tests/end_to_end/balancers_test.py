@@ -24,6 +24,7 @@ from urllib.parse import urlsplit
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
 from harness import KESTREL, PATIENCE_S, command, free_ports, get, post, stop, succeed, wait_for
+from known_bug import expect_known_bug
 
 sys.path.append(str(Path(__file__).parents[1] / "faults"))
 from links import OUTSIDE  # noqa: E402
@@ -299,7 +300,7 @@ class Balancers(unittest.TestCase):
         for url in urls * 3:
             self.assertEqual(self.send(url, "Matrix", question).getresponse().status, 200)
 
-    def test_a_large_push_passes_a_frozen_node_behind_nginx(self):
+    def test_a_large_push_passes_a_frozen_node(self):
         urls = [url for via, url in self.start_both(self.direct) if via == "http"]
         batch = self.batch(3000)
         # So that the balancers have connections to every node.
@@ -307,8 +308,10 @@ class Balancers(unittest.TestCase):
             self.assertEqual(connection.getresponse().status, 200)
         self.cluster.send(self.queries[:1], signal.SIGSTOP)
         self.addCleanup(self.cluster.send, self.queries[:1], signal.SIGCONT)
-        by_nginx = [self.send(urls[1], "PushProbes", batch) for _ in range(4)]
+        by_haproxy, by_nginx = ([self.send(url, "PushProbes", batch) for _ in range(4)] for url in urls)
         self.assertEqual({connection.getresponse().status for connection in by_nginx}, {200})
+        statuses = {connection.getresponse().status for connection in by_haproxy}
+        expect_known_bug("wire-balancers-lose-pushes", statuses == {200}, always_shows=False)
 
     def test_the_grpc_service_config_rides_out_a_kill(self):
         options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
