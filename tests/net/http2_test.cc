@@ -111,6 +111,47 @@ TEST(Http2, ManyCancelledCallsCostTheOthersNothing) {
   EXPECT_THAT(client.read("patient"), testing::EndsWith("patient"));
 }
 
+// Its window for the connection has all gone to the answer on stream 1.
+void use_up_window(RawClient& client) {
+  client.send(preface(1 << 20) + header(1, "GET", "/large"));
+  client.read(frame(NGHTTP2_DATA, 0, 1, std::string(65'535 % 16'384, 'x')));
+}
+
+std::string cancel(uint32_t stream) { return frame(NGHTTP2_RST_STREAM, 0, stream, big_endian(NGHTTP2_CANCEL, 4)); }
+std::string more_window() { return frame(NGHTTP2_WINDOW_UPDATE, 0, 0, big_endian(1 << 20, 4)); }
+std::string shutdown_notice() {
+  return frame(NGHTTP2_GOAWAY, 0, 0, big_endian(INT32_MAX, 4) + big_endian(NGHTTP2_NO_ERROR, 4));
+}
+std::string echo_call(uint32_t stream) {
+  return header(stream, "POST", kEcho.path, {{"content-type", "application/json"}}) +
+         frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, R"({"receipt":"patient"})");
+}
+
+TEST(Http2, ACallerThatKeepsTheWindowOfCancelledCallsIsToldToGoAway) {
+  EchoServer echo{{.idle_timeout = 5s}};
+  serve_large(echo);
+  RawClient client{echo.start()};
+  use_up_window(client);
+  client.send(cancel(1) + echo_call(3));
+  EXPECT_THAT(client.read(shutdown_notice()), testing::EndsWith(shutdown_notice()));
+  // If it was only late, it loses no call.
+  EXPECT_THAT(client.send(more_window()).read("patient"), testing::EndsWith("patient"));
+}
+
+TEST(Http2, ACallerThatGivesBackItsWindowOrReadsSlowlyMayStay) {
+  for (const std::string& frames : {cancel(1) + more_window(), header(3, "GET", "/large") + cancel(3)}) {
+    EchoServer echo;
+    serve_large(echo);
+    RawClient client{echo.start()};
+    use_up_window(client);
+    client.send(frames);
+    std::this_thread::sleep_for(500ms);
+    const std::string rest = client.send(more_window() + echo_call(5)).read("patient");
+    EXPECT_TRUE(rest.ends_with("patient"));
+    EXPECT_EQ(rest.find(shutdown_notice()), std::string::npos);
+  }
+}
+
 TEST(Http2, AStopWaitsUntilTheCallerHasTakenTheEndOfItsAnswer) {
   EchoServer echo;
   RawClient client{echo.start()};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <bit>
 
 #include "net/cors.h"
@@ -19,6 +20,8 @@ constexpr size_t kStreamSlotBytes = 64;
 constexpr size_t kLargeResponseBytes = size_t{64} << 10;
 // How long a caller may take to confirm that it has seen a GOAWAY announced.
 constexpr Duration kFarewellPatience = 1s;
+// How long a caller may take to give back the window that its cancelled calls have used up.
+constexpr Duration kWindowPatience = 250ms;
 constexpr Duration kWatchPeriod = 250ms;
 // One byte can repeat a field of 4 KiB. A stranger's headers may take this many times its bytes, after a start.
 constexpr size_t kMostHeaderGrowth = 32;
@@ -133,11 +136,27 @@ void Http2Server::on_frame(const nghttp2_frame& frame) {
   unframed_bytes_ = 0;
   const bool is_ping_answer = frame.hd.type == NGHTTP2_PING && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0;
   if (is_ping_answer) take_ping_answer(std::bit_cast<uint64_t>(frame.ping.opaque_data));
+  if (frame.hd.type == NGHTTP2_RST_STREAM) watch_window();
+  if (frame.hd.type == NGHTTP2_WINDOW_UPDATE && frame.hd.stream_id == 0) window_doubted_at_.reset();
   Stream* stream = find(frame.hd.stream_id);
   if (stream == nullptr) return;
   stream->has_whole_request |= http2::ends_stream(frame);
   if (stream->stage == Stage::kHeader && frame.hd.type == NGHTTP2_HEADERS) take_header(*stream);
   if (stream->stage == Stage::kBody && stream->has_whole_request) take_request(*stream);
+}
+
+// HAProxy 2.6 never gives back the connection's window for data that crosses its reset of a stream. Once all of it has
+// gone that way, no body can be sent again, so the caller is told to use another connection.
+void Http2Server::watch_window() {
+  if (window_doubted_at_ || nghttp2_session_get_remote_window_size(session_.get()) > 0) return;
+  window_doubted_at_ = connection_.loop().now();
+  connection_.loop().after(kWindowPatience, [this, since = window_doubted_at_, alive = connection_.weak_from_this()] {
+    const auto connection = alive.lock();
+    if (!connection || window_doubted_at_ != since) return;
+    window_doubted_at_.reset();
+    // A caller that is in the middle of an answer may only be slow to read it.
+    if (std::ranges::none_of(streams_, [](const auto& each) { return each.second.response.taken > 0; })) go_away();
+  });
 }
 
 // A ping names the stream that it prods. That of a farewell names none.

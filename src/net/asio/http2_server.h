@@ -65,6 +65,7 @@ class Http2Server final : public Protocol, private http2::Events {
 
   Stream* find(int32_t id);
   static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);
+  void watch_window();
   void take_ping_answer(uint64_t id);
   void take_header(Stream& stream);
   static Result<> check_body_size(const Stream& stream, size_t size);
@@ -94,6 +95,8 @@ class Http2Server final : public Protocol, private http2::Events {
   // The memory of unfinished requests, and of responses that nghttp2 has not taken.
   size_t input_bytes_ = 0;
   size_t output_bytes_ = 0;
+  // When a stream was reset with the connection's window shut, if that has not opened since.
+  std::optional<Instant> window_doubted_at_;
   Farewell farewell_ = Farewell::kNone;
   http2::Session session_;
 };
