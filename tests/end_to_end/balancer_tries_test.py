@@ -107,6 +107,13 @@ class Tries(unittest.TestCase):
         counts = self.count_tries("/table/v1/car/polyline(ab?" + "cd" * 2000 + ")")
         self.assertLess(max(counts.values()), 10, counts)
 
+    def test_a_route_with_a_large_answer_is_not_taken_for_a_single_trip(self):
+        """Or a caller that reads it slowly would hold up the trips on its connection."""
+        self.first_ports = itertools.count(free_ports(), 7)  # The shared block has too few left.
+        for option in ("steps=true", "annotations=true", "geometries=geojson"):
+            counts = self.count_tries(f"/route/v1/car/1,1;2,2?overview=full&{option}")
+            self.assertLess(max(counts.values()), 10, (option, counts))
+
     def test_a_change_is_sent_only_once(self):
         for path in CHANGES:
             counts = self.count_tries(path)
