@@ -24,7 +24,8 @@ It must be 100 m long, have no turn underground and end in its region. The tests
 Cars must also have been getting through at an eighth of the rate at which they now vanish. Without that, two of Malta's tunnels at
 which SUMO's trips end were blocked, and false jams on other roads rose from 0.13% to 0.15%.
 
-That jam shows within about five minutes, as a driver is missed only after 2 to 4. Its delay is at most 10 minutes. A new owner
+That jam shows after about five minutes, as a driver is missed only after 2 to 4. In a long tunnel it takes five times a free crossing,
+and it never shows if a crossing takes over two minutes, since cars are awaited for only 10. Its delay is at most 10 minutes. A new owner
 goes on with the cars that are already missed.
 
 **Impossible.** Where the map has no tunnel, those are the fixes of cars that drive into a garage.

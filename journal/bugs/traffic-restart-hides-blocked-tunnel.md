@@ -11,3 +11,6 @@ Status: fixed. Found by a tester (a model) while trying to break [the fix for bl
 **Test.** `Tunnels.AndAlsoToAnOwnerThatSawNobodyGetThrough`.
 
 **Cost.** One more gate in a seal for each tunnel in use. The format is the same.
+
+**Left.** On a cluster, three of the four showed 270 s after the restart. The fourth takes 108 s to cross, and had not shown when the run
+ended 480 s after it. By the rule it needs about 540 s of cars that the new owner has heard.
