@@ -438,6 +438,34 @@ TEST_F(PlacingBehindTwoGates, ADriverGoesStraightOnWhileTheWayRoundIsClosed) {
   test::expect_known_bug("use-shut-gate-beats-open-one", metres < 500);
 }
 
+// The zone has so many gates that judging one way into the hamlet takes more steps than it may. The next profits by
+// them.
+TEST_F(Placing, DetoursStayAsTheyAreWhileSpeedsDo) {
+  const std::string zone = tag("access", "destination");
+  grid({-2100, 0}, 22, 22);
+  grid({5000, 0}, 2, 8);
+  const int public_road = way({{0, 0}, {5000, 0}});
+  for (int north = 100; north < 2200; north += 100) {
+    way({{0, north}, {200, north}}, zone);
+    if (north > 100) way({{200, north - 100}, {200, north}}, zone);
+    if (north < 800) way({{200, north}, {5000, north}}, zone);
+  }
+  const map::Map map = build();
+  const auto speeds = std::make_shared<std::vector<snapshot::SetSpeed>>();
+  for (const SegmentId id : map.segments()) {
+    if (map.road(map.segment(id).road).osm_way == public_road) speeds->push_back({id, map::Speed::closed()});
+  }
+  ingest::BarrierKeeper keeper{map, RegionId{0}};
+  keeper.update({speeds}, kJuly2019Ms);
+  const auto seal = [&] {
+    keeper.settle([&](SegmentId id) { return map.weight(id, map.segment(id).free_flow); });
+    return keeper.barriers()->added;
+  };
+  const std::vector<map::TurnKey> first = seal();
+  ASSERT_FALSE(first.empty());
+  for (int seals = 1; seals < 8; ++seals) EXPECT_TRUE(seal() == first) << seals;
+}
+
 TEST_F(Placing, NoClosureLiftsATimedBanOnATurn) {
   grid({-400, 0}, 5, 5);
   const int near = way({{0, 0}, {500, 0}}), far = way({{500, 0}, {700, 0}});

@@ -58,10 +58,13 @@ void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t
 }
 
 bool BarrierKeeper::settle_detours(const map::WeightOf& weight_of) {
-  const bool tries_all = is_plan_new_ || --seals_until_retry_ <= 0;
-  std::vector<map::Detour> chosen =
-      map::choose_detours(map_, region_, plan_->barriers, tries_all ? plan_->detours : detours_, weight_of);
-  if (tries_all) seals_until_retry_ = kSealsBetweenRetries;
+  const auto choose = [&](std::span<const map::Detour> among) {
+    return map::choose_detours(map_, region_, plan_->barriers, among, weight_of);
+  };
+  if (!is_plan_new_ && --seals_until_retry_ > 0 && choose(detours_) == detours_) return false;
+  // Detours share their searches, so one may lack the steps without the others. Only a choice among all shuts one.
+  std::vector<map::Detour> chosen = choose(plan_->detours);
+  seals_until_retry_ = kSealsBetweenRetries;
   if (chosen == detours_) return false;
   detours_ = std::move(chosen);
   return true;
