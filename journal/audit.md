@@ -441,6 +441,22 @@ is as strict, and that record then keeps the rule.
 | `ShowSoonAfterTheThirdDriverAndSpareTheOtherDirection` | **Looser**, and the old one fails: a jam of 7.2 km/h is given 5. The road ahead must be under 27 km/h, and not 12 |
 | The judge leaves U-turns out of recorded sites | Sound, as the recording has no true time for one. But it lowers Porto's false jams from 0.69% to 0.20%, so compare models by one judge |
 
+## Checking the promises for 0.7.0
+
+The method and the rules are [those for 0.6.0](#checking-the-promises-for-060), with 300 s of faults unless they were chosen. No rule changed.
+
+| Seed | Commit | Broken, by the rules of 0.5.0 | Broken, by today's |
+|---|---|---|---|
+| 2101 | 98501a2 | B10 1 | None |
+| 2102 | 98501a2 | B11 2, R5 23, B4 6, B10 4 | B11 2, R5 23 |
+| 2103, 2104 | 98501a2 | None | None |
+| 2102, with the traffic nodes killed for 70 s | 98501a2 | None | None |
+| 2105, with a traffic node frozen for 100 s | 98501a2 | B16 62 | B16 62 |
+
+B16 was [a woken owner that wiped its jams](bugs/traffic-woken-owner-wipes-jams.md). B4 and B10 are the old limit for a marked batch, in the three
+that were looked at. B11 and R5 were 25 matching calls that timed out within about a second, and were not traced. Other clusters shared the cores
+during the first four runs, so those say little about the timed promises: 26,215 misses were put down to a lack of idle cores.
+
 ## Checking the promises for 0.6.0
 
 [The check](../tests/promises/README.md) was run by testers (models) who wrote none of the code, with each node in a network of its own on one
