@@ -1,6 +1,6 @@
 # A node that waited for its peers kept drivers' positions
 
-Status: fixed. Found by a tester (a model) while testing 0.5.0.
+Status: partly fixed. Found by a tester (a model) while testing 0.5.0.
 
 Files were purged only once a node had joined. They now are from the opening on, so a node that restarts alone is rid of
 the probes that its snapshots cover within seconds.
@@ -15,7 +15,8 @@ table, `table/NOTE`, which is set aside with it. It sifts by that as soon as it 
 A file with one uncovered batch keeps its other batches too, which are about two seconds' worth, since it may hold a batch's last copy. A
 table whose note is damaged too, or that 0.6.0 or earlier wrote, waits for a peer.
 
-Tests: the two `test_a_position_leaves_*` and `test_a_peer_says_what_may_go_*` in `ingest_disks_test.py`, and
-`RocksDiskTest.SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded`.
+Tests: the `test_a_position_leaves_*` and `test_a_peer_says_what_may_go_*` in `ingest_disks_test.py`, and
+`RocksDiskTest.SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded`. The expected failure is
+`test_a_position_leaves_a_table_that_has_lost_its_note_while_no_peer_runs`, which watches for 16 s.
 
 Cost: one unsynced write of about 100 bytes for each snapshot.

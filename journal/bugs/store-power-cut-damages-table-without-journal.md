@@ -12,6 +12,8 @@ started damaged 16 times in 146 cuts before, and 3 times in 189 after. The two s
 
 **What stays.** Those three. Each node noticed its loss and rebuilt, but two at once would still stop the store.
 
-**Test.** `RocksDiskTest.SyncsItsLogWithTheInode` holds the first setting. What stays has no test: it needs loop mounts, and shows in one cut of 60.
+**Test.** `RocksDiskTest.SyncsItsLogWithTheInode` holds the first setting. What stays has no test. It needs root and loop mounts, which a
+test that is killed would leave behind. It shows in one cut of 60, so a run of a minute would mostly see nothing. The simulated disk has no
+file system, and with the cause unknown there is nothing to model.
 
 **Cost.** The median push of 200 probes took 3.8 and 4.9 ms in two runs of 600 on a shared machine, against 3.5 and 3.9 ms before.

@@ -8,7 +8,7 @@ Status: fixed. Found by a tester (a model) while slowing the ingest nodes' syncs
 callers gave up and sent theirs again, and each repeat was written again.
 
 **Fix.** Sixteen blobs are written side by side, and a repeat waits for the write that is under way. A disk that is slow enough can still
-fall behind. Ages show that, but `kestrel status` names no problem.
+fall behind. Ages show that, but `kestrel status` [names no problem](use-status-silent-on-old-seals.md).
 
 **Test.** `RocksDiskTest.SyncsFilesSideBySideAndOpensOnlyOnceAllAreWritten`.
 

@@ -1,6 +1,6 @@
 # New ingest nodes copied old snapshots, but not their maps
 
-Status: fixed. Found by a tester (a model) while replacing all ingest nodes after three switches of maps.
+Status: partly fixed. Found by a tester (a model) while replacing all ingest nodes after three switches of maps.
 
 **Seen.** `snapshot export` of a snapshot from two minutes before failed with "no node has map", and so did `archive` and `verify`.
 
@@ -9,6 +9,7 @@ Status: fixed. Found by a tester (a model) while replacing all ingest nodes afte
 **Fix.** An ingest node also fetches those of its history, if it has the room. Neither `members set` nor `serving` waits for that, so a large
 map needs its last holder to run until the new node's log says that it has been fetched.
 
-**Test.** `WithEveryIngestDiskReplaced` in `map_switch_test.py`.
+**Test.** `WithEveryIngestDiskReplaced` in `map_switch_test.py`. `OldMaps` in `ingest_disks_test.py` is the expected failure:
+`members set` succeeds while the new node is kept from storing an old map.
 
 **Cost.** A new ingest node fetches the maps that the others keep too.

@@ -11,7 +11,7 @@ Status: fixed. Found by a tester (a model) while starting two ingest nodes of th
 At first that held with no exception, and for the versions of orders too. A tester (a model) showed that after
 [a fork](store-old-disk-loses-override.md), a clock that was behind then put both below those of the lost side, so that a removed override came
 back. Versions now go by the later of that time and the best guess. After a fork from a disk that is older than a clock is behind, ids can
-still fall below the lost side's, and so can the versions that the slow node draws.
+[still fall below the lost side's](wrong-clock-behind-after-fork.md), and so can the versions that the slow node draws.
 
 **Tests.** `OneWrongClock.MovesNoSnapshotIdAhead` and `Forks.AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack`.
 

@@ -1,6 +1,6 @@
 # A wrong clock of two hides jams until the third node starts
 
-Status: fixed. Found by a model while it tested its fix for wrong clocks.
+Status: partly fixed. Found by a model while it tested its fix for wrong clocks.
 
 **Seen.** In the simulation. Two ingest nodes of three start, one with its clock a day ahead. That node rejected every
 probe as too old. As the leader, it also has all probes judged a day old, so no jam shows and answers are degraded. By
@@ -25,5 +25,6 @@ wrong clock is would make that one win.
 **Tests.** `OneWrongClock.ItsNodeStillTakesProbes`, `HidesNoJam`, `NorDoesOneThatIsOnlyMinutesAheadOnANodeThatGetsNoProbes`,
 `NorOneOfAFollowerThatGetsAllProbes` and `TwoWrongClocksOfFive.HideNoJamThoughOnlyThreeNodesStart`.
 `GainsNothingFromOneSenderThatSharesIt` and `IsNotTakenForRightBecauseTheFeedIsLate` hold the opposite cases.
+`OneWrongClock.HidesNoJamOfAFeedThatIsLate` is the expected failure: with a feed 45 s late, a jam shows only once the third node starts.
 
 **Cost.** While two clocks tie, every batch is read twice. `GetTimeReply` has a new field.

@@ -10,7 +10,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import as_admin, command, free_ports, get, post, run, succeed, wait_for
+from harness import PATIENCE_S, as_admin, command, free_ports, get, post, run, stop, succeed, wait_for
 from known_bug import expect_known_bug
 
 PACKED_FIX_BYTES = 16
@@ -143,6 +143,7 @@ class Disks(Nodes):
         self.kill("i0", "i1", "i2")
         for file in [file for pattern in lost for file in (self.folder / "i0/store/table").glob(pattern)]:
             file.unlink()
+        self.was_held = fix in self.stored("i0")
         self.start("i0")
         wait_for("the table to be set aside", (self.folder / "i0/store/set-aside").exists)
         return fix
@@ -152,6 +153,12 @@ class Disks(Nodes):
         promised = time.monotonic() + 60
         wait_for("a minute at most", lambda: fix not in self.stored("i0") or time.monotonic() > promised)
         self.assertFalse(fix in self.stored("i0"))
+
+    def test_a_position_leaves_a_table_that_has_lost_its_note_while_no_peer_runs(self):
+        fix = self.set_aside_a_table("MANIFEST*", "NOTE")
+        time.sleep(16)  # A node sifts every 5 s.
+        # The node may have purged the position just before it was killed.
+        expect_known_bug("service-positions-stay-without-majority", fix not in self.stored("i0"), self.was_held)
 
     def test_a_peer_says_what_may_go_if_the_table_has_lost_its_own_note_too(self):
         fix = self.set_aside_a_table("MANIFEST*", "NOTE")
@@ -177,6 +184,29 @@ class TwoClusters(Nodes):
         for ingest, names in (("i0", {"i0", "i1", "q0"}), ("i2", {"i2", "q1"})):
             status = json.loads(run("status", "--url", self.url(ingest), "--json").stdout)
             self.assertLessEqual({node["node"]["name"] for node in status["nodes"]} - {"i2"}, names)
+
+
+class OldMaps(Nodes):
+    def test_a_change_of_members_waits_for_the_maps_of_old_snapshots(self):
+        self.found(("i0",), "q0")
+        first = json.loads(succeed("map", "info", self.map, "--json"))["id"]
+        for size in (1500, 1000):
+            self.map = self.folder / f"{size}.map"
+            succeed("map", "build", self.folder / "a.osm.pbf", "--out", self.map, "--region-segments", size)
+            succeed("map", "stage", self.map, "--url", self.url("i0"))
+            succeed("map", "switch", "--url", self.url("i0"))
+        self.start("i1", ingest=("i0", "i1"))
+        self.await_start("i1")
+        # A folder in its place holds up this one download, as a large map's size would.
+        copy = self.folder / f"i1/maps/{first}.map"
+        (copy / "obstacle").mkdir(parents=True)
+        change = subprocess.Popen(command("members", "set", "--url", self.url("i0"), "--ingest", self.urls("i0", "i1")))
+        self.addCleanup(stop, change)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.assertEqual(change.wait(PATIENCE_S), 0)
+        expect_known_bug("use-new-members-lack-history-maps", change.poll() is None or copy.is_file())
+        shutil.rmtree(copy)
+        wait_for("the first map", copy.is_file)
 
 
 class Replacement(Nodes):

@@ -16,6 +16,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
+from known_bug import expect_known_bug
 
 
 class TwoMaps(ClusterTest):
@@ -289,6 +290,26 @@ class ThroughABusyNode(TwoMaps):
         self.tool("map", "stage", self.map)
         url = self.relay(lambda path: not path.endswith("/OrderMap") or is_deleted())
         self.assertIn("every live node", succeed("map", "stage", self.next_map, "--url", url, "--timeout", 120))
+
+    def test_an_upload_to_a_node_that_hangs_ends_with_the_timeout(self):
+        hangs, released = threading.Event(), threading.Event()
+
+        def lets_pass(path):
+            if path.endswith("/Upload"):
+                hangs.set()
+                released.wait()
+            return not hangs.is_set()
+
+        unknown_map = self.folder / "unknown.map"
+        succeed("map", "build", self.osm, "--out", unknown_map, "--region-segments", 3000)
+        stage = subprocess.Popen(command("map", "stage", unknown_map, "--url", self.relay(lets_pass), "--timeout", 2))
+        self.addCleanup(released.set)
+        self.addCleanup(stage.wait)
+        self.addCleanup(stage.kill)
+        wait_for("the upload", hangs.is_set)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            stage.wait(12)
+        expect_known_bug("use-stage-upload-ignores-timeout", stage.poll() is not None)
 
     def test_a_roll_back_reports_its_end_though_the_status_is_long_unavailable(self):
         busy_until = [0.0]

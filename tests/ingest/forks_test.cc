@@ -6,6 +6,7 @@
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 #include "snapshot/overrides.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -191,6 +192,35 @@ TEST(Forks, AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack) {
     fork.returning.start();
     fork.world.run_for(1min);
     EXPECT_THAT(fork.closures(), testing::IsEmpty());
+  }
+}
+
+TEST(Forks, NorDoesOneThatIsBehindByLessThanTheAgeOfTheDisk) {
+  for (const Duration error : {0min, -2min}) {
+    Fork fork{1};
+    fork.begin_lost_side();
+    fork.world.run_for(3min);
+    ASSERT_TRUE(fork.close(fork.returning, "works"));
+    fork.world.run_for(20s);
+    const SnapshotId lost = fork.cluster.newest()->id();
+    fork.returning.cut_power();
+    fork.cluster.drivers.sending = false;
+    fork.lagging.step_calendar(error);
+    fork.cluster.query->cut_power();  // It would name the lost side's last id.
+    fork.begin_other_side();
+    fork.cluster.query->start();
+    fork.world.run_for(10s);
+    ASSERT_TRUE(fork.cluster.newest() && fork.remove(fork.lagging, "works"));
+    const bool ids_go_on = fork.cluster.newest()->id() > lost;
+    fork.returning.start();
+    fork.world.run_for(1min);
+    for (const bool right : {ids_go_on, fork.closures().empty()}) {
+      if (error == 0min) {
+        EXPECT_TRUE(right);
+      } else {
+        test::expect_known_bug("wrong-clock-behind-after-fork", right);
+      }
+    }
   }
 }
 

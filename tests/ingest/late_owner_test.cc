@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include "client/methods.h"
+#include "cluster/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/overrides.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -68,6 +70,24 @@ TEST(LateSeal, KeepsARemovedOverrideListed) {
   }
   EXPECT_TRUE(was_late);
   EXPECT_THAT(snapshot::list_overrides(*cluster.newest()).overrides(), testing::IsEmpty());
+}
+
+TEST(LateSeal, IsAProblemInTheStatus) {
+  SimulatedCluster cluster{1};
+  const auto problems = [&] {
+    const auto status = value_or_fail(cluster.call(*cluster.ingest[0], cluster::kStatus, {}));
+    return std::set<std::string>{status.problems().begin(), status.problems().end()};
+  };
+  cluster.world.run_for(1min);
+  const std::set<std::string> usual = problems();
+  // On the ingest nodes too, which would step in.
+  for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 10min;
+  cluster.world.run_for(2min);
+  const SnapshotId earlier = cluster.newest()->id();
+  cluster.world.run_for(15s);
+  ASSERT_GT(cluster.newest()->id(), earlier);
+  ASSERT_LT(cluster.newest()->seal(RegionId{0}).made_unix_ms(), cluster.ingest[0]->unix_ms() - to_ms(2min));
+  test::expect_known_bug("use-status-silent-on-old-seals", !std::ranges::includes(usual, problems()));
 }
 
 }  // namespace
