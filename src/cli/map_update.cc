@@ -27,6 +27,8 @@ constexpr Duration kViewsArriveWithin = 1s;
 constexpr Duration kUploadShowsWithin = 5s;
 // For one try, and for all tries however short the timeout. It outlasts a change of controller.
 constexpr Duration kCallPatience = 15s;
+// A --timeout of 0 means not to wait for the cluster, and must still let a map be uploaded.
+constexpr Duration kLeastChunkTimeout = 5s;
 
 struct Options {
   NodeUrlOptions any;
@@ -74,7 +76,9 @@ class Session {
 
   void upload(const std::string& map_id) const {
     ProgressBar bar;
-    node::upload_map(caller_, options_.any.url, options_.file, map_id, [&](double done) { bar.show("Upload", done); });
+    const Duration timeout = std::max(from_seconds(options_.timeout_s), kLeastChunkTimeout);
+    node::upload_map(caller_, options_.any.url, options_.file, map_id, timeout,
+                     [&](double done) { bar.show("Upload", done); });
     bar.finish();
   }
 

@@ -12,8 +12,6 @@ namespace kestrel::node {
 namespace {
 
 constexpr Duration kChunkTimeout = 10s;
-// After the last chunk a node checks the whole file.
-constexpr Duration kUploadTimeout = 5min;
 // How long a download goes on while no source answers.
 constexpr Duration kPatience = 60s;
 constexpr Duration kTimeToMakeRoom = 45s;
@@ -32,9 +30,9 @@ Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std:
 
 // A node that lacks the room asks the ingest nodes on its machine to give up old snapshots, which takes a moment.
 Result<pb::UploadMapResponse> upload_chunk(const net::LoopThread& caller, const std::string& url,
-                                           const pb::UploadMapRequest& request) {
+                                           const pb::UploadMapRequest& request, Duration timeout) {
   for (const Instant deadline = BootClock::now() + kTimeToMakeRoom;; std::this_thread::sleep_for(kPause)) {
-    Result<pb::UploadMapResponse> reply = caller.call(url, kUploadMap, request, kUploadTimeout);
+    Result<pb::UploadMapResponse> reply = caller.call(url, kUploadMap, request, timeout);
     if (reply || reply.error().code != Code::kResourceExhausted || BootClock::now() > deadline) return reply;
   }
 }
@@ -136,7 +134,7 @@ void fetch_map(const std::filesystem::path& file, const std::string& map_id, con
 }
 
 void upload_map(const net::LoopThread& caller, const std::string& url, const std::filesystem::path& file,
-                const std::string& map_id, const std::function<void(double)>& on_progress) {
+                const std::string& map_id, Duration chunk_timeout, const std::function<void(double)>& on_progress) {
   ChunkReader reader{file};
   pb::UploadMapRequest request;
   request.set_map(map_id);
@@ -144,7 +142,7 @@ void upload_map(const net::LoopThread& caller, const std::string& url, const std
     on_progress(static_cast<double>(index) / static_cast<double>(reader.chunk_count()));
     request.set_index(index);
     *request.mutable_chunk() = value_or_fail(reader.read(index));
-    if (value_or_fail(upload_chunk(caller, url, request)).complete()) return;
+    if (value_or_fail(upload_chunk(caller, url, request, chunk_timeout)).complete()) return;
   }
 }
 

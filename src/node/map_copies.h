@@ -33,8 +33,9 @@ std::vector<std::string> holders_of(const cluster::ClusterView& view, const std:
 void fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
                const net::Credentials& credentials);
 
-// Gives a map to one node, which keeps it for some minutes unless it is staged meanwhile.
+// Gives a map to one node, which keeps it for some minutes unless it is staged meanwhile. The last chunk takes longest,
+// as the node then checks the whole file.
 void upload_map(const net::LoopThread& caller, const std::string& url, const std::filesystem::path& file,
-                const std::string& map_id, const std::function<void(double)>& on_progress);
+                const std::string& map_id, Duration chunk_timeout, const std::function<void(double)>& on_progress);
 
 }  // namespace kestrel::node

@@ -16,7 +16,6 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
-from known_bug import expect_known_bug
 
 
 class TwoMaps(ClusterTest):
@@ -307,9 +306,7 @@ class ThroughABusyNode(TwoMaps):
         self.addCleanup(stage.wait)
         self.addCleanup(stage.kill)
         wait_for("the upload", hangs.is_set)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            stage.wait(12)
-        expect_known_bug("use-stage-upload-ignores-timeout", stage.poll() is not None)
+        self.assertEqual(stage.wait(12), 3)
 
     def test_a_roll_back_reports_its_end_though_the_status_is_long_unavailable(self):
         busy_until = [0.0]
