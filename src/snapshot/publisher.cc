@@ -65,6 +65,13 @@ void Publisher::note_committed(const store::ManifestPtr& stored) {
 
 void Publisher::add_to(cluster::pb::Report& report) const {
   report.set_stored_term(stored_term_);
+  if (const SnapshotPtr newest = bulletin_.newest()) {
+    const Instant now = scope_.now();
+    Instant complete = now;
+    for (const Freshness& region : newest->freshness)
+      complete = std::min(complete, region.complete_as_of.value_or(now));
+    report.set_behind_ms(to_ms(now - complete));
+  }
   const std::lock_guard lock{verdicts_mutex_};
   report.mutable_slow_owners()->Add(verdicts_.begin(), verdicts_.end());
 }

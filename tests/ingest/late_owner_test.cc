@@ -5,7 +5,6 @@
 #include "cluster/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/overrides.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -87,7 +86,10 @@ TEST(LateSeal, IsAProblemInTheStatus) {
   cluster.world.run_for(15s);
   ASSERT_GT(cluster.newest()->id(), earlier);
   ASSERT_LT(cluster.newest()->seal(RegionId{0}).made_unix_ms(), cluster.ingest[0]->unix_ms() - to_ms(2min));
-  test::expect_known_bug("use-status-silent-on-old-seals", !std::ranges::includes(usual, problems()));
+  EXPECT_FALSE(std::ranges::includes(usual, problems()));
+  const auto says_behind = testing::Contains(testing::HasSubstr("s behind"));
+  EXPECT_THAT(problems(), says_behind);
+  EXPECT_THAT(usual, testing::Not(says_behind));
 }
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 
 using NodesByName = std::map<std::string, pb::NodeStatus*>;
 
+// Half of the time within which a batch is promised to be in a snapshot.
+constexpr Duration kFarBehind = 60s;
+
 pb::NodeStatus describe_node(const Member& member, Instant now) {
   pb::NodeStatus status;
   *status.mutable_node() = member.node;
@@ -83,10 +86,18 @@ void add_link_problems(pb::Status& status) {
   }
 }
 
-// By then a second leader has had its turn, so it is no passing trouble of one.
 void add_snapshot_problem(pb::Status& status, Duration since_commit, Duration period) {
-  if (since_commit < 3 * timers::leader_patience(period)) return;
-  status.add_problems(fmt::format("no snapshot has been committed for {} s", to_ms(since_commit) / 1000));
+  // By then a second leader has had its turn, so it is no passing trouble of one.
+  if (since_commit >= 3 * timers::leader_patience(period)) {
+    status.add_problems(fmt::format("no snapshot has been committed for {} s", to_ms(since_commit) / 1000));
+    return;
+  }
+  const auto newest = std::ranges::find_if(status.nodes(), [&](const pb::NodeStatus& one) {
+    return one.alive() && one.node().role() == pb::INGEST && one.report().snapshot() == status.committed_snapshot();
+  });
+  if (newest == status.nodes().end() || newest->report().behind_ms() < to_ms(kFarBehind)) return;
+  status.add_problems(
+      fmt::format("snapshots go on, but a region's traffic is {} s behind", newest->report().behind_ms() / 1000));
 }
 
 void add_feed_problems(pb::Status& status) {
