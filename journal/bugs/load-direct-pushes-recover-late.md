@@ -20,12 +20,32 @@ not do, as the whole backlog is written within milliseconds. Refusing at once wo
 
 With that alone, pushes still failed after 20 s in 3 of 7 runs. A node that lagged took slow pushes for none, and pulled the same pages, which kept its
 link full. Once a pushed page has come during a pull, it now waits 5 s for the next push, for the following 20 s. In four runs the last failure came
-within 8 s of the thaw. The leader's link still stayed full in three of them, and its pushes took up to 12 s. That cluster has no traffic node, so the leader
-seems to read from its peers the probes that its own copy lacks.
+within 8 s of the thaw. The leader's link still stayed full in three of them, and its pushes took up to 12 s.
+
+**Seen again.** CI failed on 64407c4: all 77 pushes sent after 20 s failed, 75 with 429 and 2 with 503. Of 16 runs side by side, 3 failed, with 503 or 504.
+
+**Second cause.** That cluster has no traffic node, so an ingest node adopts the region. Its owner read from peers in three cases: its own copy was over 1 s
+stale, it was behind and took its turn at another node, or its replay began at trimmed probes, when it fetched the same reply from every node. Those probes were
+already crossing the link for the copy, which then lagged further. Replies of hundreds of kB timed out, went on arriving, and were asked for again. The sockets'
+counters showed the peers' replies taking most of the link.
+
+An owner that cannot read does not seal. The probes from before the freeze then pass the 65 s that they may wait for a snapshot, 15 s after the thaw, and every
+node refuses every push with 429. That showed in 4 of the 16 runs, until up to 20.6 s. It fits CI's failure, whose log does not have the messages. The
+write window was not seen to stay shut: it has room once the earlier batches are confirmed, and copying them does not depend on it.
+
+**Second fix.** An owner on an ingest node keeps to that node's copy (`store::OwnCopy`), unless it fails, stands still for 5 s or lags for 30 s. If the copy
+has trimmed some probes, peers send theirs only if they have all. Orders are still read from any node that is fresh. In 24 runs, eight at a time, no push failed that
+was sent over 4 s after the thaw, and those sent after 16 s took under 0.1 s.
 
 **Test.** `StoreStory.ABurstThatSlowLinksCannotCarryIsRefusedAndHoldsUpNoLaterBatch`, and `ABurstThatTheLinksCanCarryIsStoredWholeAndSoon` for the
 opposite case. `ANodeThatLagsDoesNotGoOnPullingWhatIsBeingPushedToIt`. `promises.narrow_links.backlog` has the real links.
+`ReaderOnC.FetchesNothing*` fail without the second fix, and the rest of `ReaderOnC` are its opposite cases.
 
 **Cost.** A burst after a quiet second needs a round trip for each doubling, and each can wait 50 ms for the copier's next turn. In simulation 20 MB
 took 0.2 s. A batch can take 5 s to time out, not 3. If a majority stalls for 2 to 3 s, held batches are refused that would have got through.
 If a writer dies within 20 s of such a needless pull, that peer fetches the rest of its log after 5 s, not 0.2 s.
+
+An adopted region's speeds can be up to 30 s older while its node's copy lags, and 5 s if the copy stands still. Its replay no longer spreads over several nodes.
+`ReadRequest` has a new field, `whole_or_nothing`, which older nodes ignore.
+
+**Left.** A traffic node has no copy, and its reads are not sized to its link. One that is far behind on a narrow link may time out in the same way. That was not tested.

@@ -36,7 +36,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                    Workers& workers, const cluster::ViewSource& views, const cluster::Leadership& leadership,
                    const PipelineOptions& options)
     : replica_(replica),
-      store_(loop, own_first(options)),
+      store_(loop, own_first(options), options.self_url),
       calendar_(loop, router, std::bind_front(other_voters, std::cref(replica), options.self_url)),
       bulletin_(loop, std::bind_front(other_voters, std::cref(replica), options.self_url)),
       origin_(store_),

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "store/hello.h"
+#include "store/own_copy.h"
 
 namespace kestrel::store {
 namespace {
@@ -50,10 +51,13 @@ Result<RegionRead> unpack(const pb::RegionRead& read, RegionId region, const Byt
 // What becomes of a node's reply.
 enum class Verdict { kTake, kTakeButAskAnotherNextTime, kAskAnother };
 
+bool has_skipped(const pb::ReadReply& reply) { return std::ranges::any_of(reply.regions(), &pb::RegionRead::skipped); }
+bool is_fresh(const pb::ReadReply& reply) { return age_of(reply).value_or(Duration::max()) < kStaleRead; }
+
 // All nodes are stale when the store is overloaded, and fetching the same probes from each would keep it so.
 Verdict judge_read(const pb::ReadReply& reply) {
-  if (std::ranges::any_of(reply.regions(), &pb::RegionRead::skipped)) return Verdict::kAskAnother;
-  if (age_of(reply).value_or(Duration::max()) < kStaleRead) return Verdict::kTake;
+  if (has_skipped(reply)) return Verdict::kAskAnother;
+  if (is_fresh(reply)) return Verdict::kTake;
   return reply.data().size() < kCheapReadBytes ? Verdict::kAskAnother : Verdict::kTakeButAskAnotherNextTime;
 }
 
@@ -101,6 +105,23 @@ class StoreClient::Nodes {
     }
     if (fallback) co_return std::move(*fallback);
     co_return tl::unexpected{summarize(failures)};
+  }
+
+  net::Task<Result<pb::ReadReply>> read(pb::ReadRequest request, size_t turn, std::string_view own_url) {
+    const Instant deadline = now() + kReadTimeout;
+    std::optional<pb::ReadReply> partial;
+    if (!own_url.empty() && own_copy_.is_worth_asking(now())) {
+      Result<pb::ReadReply> own = co_await scope_.call(own_url, wire::kRead, request, kReadTimeout / kAttemptsInTime);
+      if (!own) own_copy_.note_failure(now());
+      if (own && own_copy_.will_do(Coverage{own->limits()}, is_fresh(*own), now())) {
+        if (!has_skipped(*own)) co_return own;
+        partial = std::move(*own);
+      }
+    }
+    request.set_whole_or_nothing(partial.has_value());
+    Result<pb::ReadReply> reply = co_await call(wire::kRead, request, deadline - now(), judge_read, turn);
+    if (partial && (!reply || has_skipped(*reply))) co_return std::move(*partial);
+    co_return reply;
   }
 
   net::Task<bool> do_all_voters_lack(BlobHash hash) {
@@ -170,17 +191,27 @@ class StoreClient::Nodes {
   std::vector<std::string> urls_;
   // Those that counted when last asked, and have not failed since.
   std::set<std::string> working_;
+  OwnCopy own_copy_;
   Instant next_refresh_ = Instant::min();
   net::Scope scope_;
 };
 
-StoreClient::StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls)
-    : nodes_(std::make_unique<Nodes>(loop, std::move(ingest_urls))) {}
+StoreClient::StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls, std::string own_url)
+    : own_url_(std::move(own_url)), nodes_(std::make_unique<Nodes>(loop, std::move(ingest_urls))) {}
 StoreClient::~StoreClient() = default;
 
 void StoreClient::add_nodes(const std::vector<std::string>& ingest_urls) { nodes_->add(ingest_urls); }
 
-net::Task<Result<std::vector<RegionRead>>> StoreClient::read(std::vector<Cursor> cursors, size_t turn) {
+net::Task<Result<std::vector<RegionRead>>> StoreClient::read(std::vector<Cursor> cursors) {
+  return read_from(std::move(cursors), 0, {});
+}
+
+net::Task<Result<std::vector<RegionRead>>> StoreClient::read_probes(std::vector<Cursor> cursors, size_t turn) {
+  return read_from(std::move(cursors), turn, own_url_);
+}
+
+net::Task<Result<std::vector<RegionRead>>> StoreClient::read_from(std::vector<Cursor> cursors, size_t turn,
+                                                                  std::string_view own_url) {
   pb::ReadRequest request;
   for (const Cursor& cursor : cursors) {
     pb::Cursor& sent = *request.add_cursors();
@@ -190,9 +221,9 @@ net::Task<Result<std::vector<RegionRead>>> StoreClient::read(std::vector<Cursor>
   }
   // Ages count from before the request, so a reply that was held up on its way can only look older than it is.
   const Instant asked = nodes_->now();
-  Result<pb::ReadReply> reply = co_await nodes_->call(wire::kRead, request, kReadTimeout, judge_read, turn);
+  Result<pb::ReadReply> reply = co_await nodes_->read(std::move(request), turn, own_url);
   if (!reply) co_return error_of(reply);
-  if (reply->regions_size() != request.cursors_size())
+  if (reply->regions_size() != std::ssize(cursors))
     co_return error(Code::kInternal, "an ingest node left regions out of a read");
 
   const Bytes data = std::make_shared<const std::string>(std::move(*reply->mutable_data()));

@@ -79,7 +79,8 @@ struct KeptIds {
 class StoreClient {
  public:
   // The first of `ingest_urls` is tried first. One that is up will do: the client learns the members from it.
-  StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls);
+  // `own_url` is the ingest node that the client runs on, if any.
+  StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls, std::string own_url = {});
   ~StoreClient();
 
   // Tells it of more ingest nodes, such as those of the cluster's view.
@@ -87,9 +88,11 @@ class StoreClient {
 
   // Gives one result for each cursor, in their order, at once: poll about every 100 ms, or again if `more` is set. Each
   // region gets up to a few MB, so that no region waits for another's backlog. Only batches that a majority holds are
-  // read. Without a majority `complete_as_of` stops advancing. Reads with different turns start at different nodes, as
-  // far as there are enough that work.
-  net::Task<Result<std::vector<RegionRead>>> read(std::vector<Cursor> cursors, size_t turn = 0);
+  // read. Without a majority `complete_as_of` stops advancing.
+  net::Task<Result<std::vector<RegionRead>>> read(std::vector<Cursor> cursors);
+  // The same, for much data. On an ingest node it keeps to that node's copy, even if that lags for a while. Otherwise
+  // reads with different turns start at different nodes, as far as there are enough that work.
+  net::Task<Result<std::vector<RegionRead>>> read_probes(std::vector<Cursor> cursors, size_t turn);
 
   // Succeeds once a majority has synced the blob. Name it in a manifest within Budgets::unnamed_blob_time.
   net::Task<Result<BlobHash>> put_blob(std::string bytes, Duration timeout = 15s);
@@ -111,6 +114,11 @@ class StoreClient {
 
  private:
   class Nodes;
+
+  net::Task<Result<std::vector<RegionRead>>> read_from(std::vector<Cursor> cursors, size_t turn,
+                                                       std::string_view own_url);
+
+  const std::string own_url_;
   std::unique_ptr<Nodes> nodes_;
 };
 

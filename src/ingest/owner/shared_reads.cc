@@ -29,7 +29,7 @@ void SharedReads::send_within(Duration delay) {
 }
 
 net::Task<> SharedReads::send(std::vector<store::Cursor> cursors, std::vector<Waiter> waiters) {
-  Result<std::vector<store::RegionRead>> reads = co_await store_.read(std::move(cursors), turn_);
+  Result<std::vector<store::RegionRead>> reads = co_await store_.read_probes(std::move(cursors), turn_);
   for (size_t i = 0; i < waiters.size(); ++i) {
     reads ? waiters[i].set(std::move((*reads)[i])) : waiters[i].set(error_of(reads));
   }

@@ -72,6 +72,8 @@ net::Task<Result<pb::ReadReply>> Reads::on_read(pb::ReadRequest& request) {
     reply.add_regions();
   }
   for (const Receipt& limit : limits.ends()) co_await read_log(limit, request, cursors, reply);
+  if (request.whole_or_nothing() && std::ranges::any_of(reply.regions(), &pb::RegionRead::skipped))
+    co_return error(Code::kNotFound, "some of these probes are trimmed");
   for (int index = 0; index < reply.regions_size(); ++index) {
     pb::RegionRead& read = *reply.mutable_regions(index);
     cursors[index].save(*read.mutable_coverage());
