@@ -6,13 +6,17 @@ Status: fixed. Found by a tester (a model) while starting two ingest nodes of th
 
 **Cause.** Ids were drawn from the calendar's best guess, though they can never go back.
 
-**Fix.** Of two clocks over a minute apart, ids follow the earlier, unless that lies before the last id. Ids that are already ahead stay so.
+**Fix.** Of two clocks over a minute apart, ids follow the earlier, unless that lies over a minute before the last id, or further from it than the later. Ids that are already ahead stay so.
 
 At first that held with no exception, and for the versions of orders too. A tester (a model) showed that after
 [a fork](store-old-disk-loses-override.md), a clock that was behind then put both below those of the lost side, so that a removed override came
 back. Versions now go by the later of that time and the best guess. After a fork from a disk that is older than a clock is behind, ids can
 [still fall below the lost side's](wrong-clock-behind-after-fork.md), and so can the versions that the slow node draws.
 
-**Tests.** `OneWrongClock.MovesNoSnapshotIdAhead` and `Forks.AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack`.
+Another tester found that this had brought the bug back: a clock 30 s ahead put the last id ahead of the right clock, which then counted as behind
+once the wrong one went a year ahead. Hence the minute's margin.
 
-**Cost.** While one of two clocks is behind, by over a minute and by less than the age of the last id, ids follow that clock.
+**Tests.** `OneWrongClock.MovesNoSnapshotIdAhead`, `NorDoesOneThatWasFirstALittleAhead` and `Forks.AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack`.
+
+**Cost.** While one of two clocks is behind, by over a minute and by less than the age of the last id plus a minute, ids do not follow the right one. By reading, a clock
+that is far ahead still moves ids on while they are over a minute ahead already, as for 17 minutes after a salvage, and only two of three nodes have run.

@@ -92,8 +92,11 @@ std::optional<int64_t> Calendar::rival_unix_ms() const {
 int64_t Calendar::unix_ms_for_id(int64_t last_id_ms) const {
   const std::optional<Bounds> now = bounds();
   if (!now) return last_id_ms == 0 ? unix_ms() : 0;
-  const bool may_be_ahead = now->latest_ms - now->earliest_ms > kRivalFromMs && now->earliest_ms >= last_id_ms;
-  return may_be_ahead ? now->earliest_ms : now->latest_ms;
+  if (now->latest_ms - now->earliest_ms <= kRivalFromMs) return now->latest_ms;
+  // By that rule the last id may itself lie a little ahead of the right clock.
+  const bool is_behind =
+      last_id_ms - now->earliest_ms > std::clamp<int64_t>(now->latest_ms - last_id_ms, 0, kRivalFromMs);
+  return is_behind ? now->latest_ms : now->earliest_ms;
 }
 
 // The wrong clock of a node that has gone must not later make a majority with another that goes wrong.
