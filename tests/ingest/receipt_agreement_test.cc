@@ -3,9 +3,22 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
+
+v1::CheckReceiptRequest push_one_probe(SimulatedCluster& cluster) {
+  v1::PushProbesRequest push;
+  v1::Probe& probe = *push.add_probes();
+  probe.set_driver("one");
+  probe.set_unix_ms(cluster.ingest[0]->unix_ms());
+  probe.set_lon(10.001);
+  probe.set_lat(45);
+  v1::CheckReceiptRequest request;
+  request.set_receipt(value_or_fail(cluster.call(*cluster.ingest[0], client::kPushProbes, push)).receipt());
+  return request;
+}
 
 TEST(Receipts, NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate) {
   constexpr int kBatches = 12;
@@ -16,14 +29,7 @@ TEST(Receipts, NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate) {
   world.network().set_weather({.most_delay = 150ms});
 
   for (int batch = 0; batch < kBatches; ++batch) {
-    v1::PushProbesRequest push;
-    v1::Probe& probe = *push.add_probes();
-    probe.set_driver("one");
-    probe.set_unix_ms(cluster.ingest[0]->unix_ms());
-    probe.set_lon(10.001);
-    probe.set_lat(45);
-    v1::CheckReceiptRequest request;
-    request.set_receipt(value_or_fail(cluster.call(*cluster.ingest[0], client::kPushProbes, push)).receipt());
+    const v1::CheckReceiptRequest request = push_one_probe(cluster);
 
     // Each node asks itself, so that the weather delays only the notes.
     size_t confirmed = 0;
@@ -45,6 +51,28 @@ TEST(Receipts, NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate) {
     ASSERT_GE(confirmed, 100);
     EXPECT_EQ(denied, 0) << "batch " << batch;
   }
+}
+
+TEST(Receipts, NorOneThatANodeHasConfirmedWhichIsCutFromTheQueryNodesAlone) {
+  SimulatedCluster cluster{1};
+  simulation::World& world = cluster.world;
+  simulation::Machine& voter = cluster.add_voting_query_node();
+  world.run_for(20s);
+  simulation::Machine& lone = *cluster.ingest[2];
+  world.network().cut(lone, voter);
+  world.network().cut(voter, lone);
+  world.run_for(2s);
+
+  const v1::CheckReceiptRequest request = push_one_probe(cluster);
+  const auto covering = [&](simulation::Machine& node) {
+    return cluster.call(node, client::kCheckReceipt, request).transform(&v1::CheckReceiptResponse::snapshot_id);
+  };
+  const auto denies = [&](simulation::Machine* node) { return covering(*node).value_or(1) == 0; };
+  bool is_denied = false;
+  for (const Instant end = world.now() + 15s; world.now() < end && !is_denied; world.run_for(10ms)) {
+    is_denied = covering(lone).value_or(0) != 0 && std::ranges::any_of(cluster.ingest, denies);
+  }
+  test::expect_known_bug("service-covered-batch-denied", !is_denied);
 }
 
 }  // namespace

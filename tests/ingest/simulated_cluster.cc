@@ -254,7 +254,7 @@ cluster::ClusterView SimulatedCluster::with_assignments(const cluster::ClusterVi
 
 snapshot::SnapshotPtr SimulatedCluster::newest() const { return query->program<QueryNode>()->bulletin.newest(); }
 
-void SimulatedCluster::add_voting_query_node() { add<VotingNode>(world, "http://voter:1", *this); }
+Machine& SimulatedCluster::add_voting_query_node() { return add<VotingNode>(world, "http://voter:1", *this); }
 
 void SimulatedCluster::place_both_maps(bool ready) {
   other_map_ready_ = ready;

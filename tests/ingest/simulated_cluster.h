@@ -46,7 +46,7 @@ class SimulatedCluster {
   void place_both_maps(bool ready);
 
   // One that holds a lease and stages every snapshot at once, so that snapshots come into service.
-  void add_voting_query_node();
+  simulation::Machine& add_voting_query_node();
   void cut_sender_from(const simulation::Machine& node) { world.network().block_calls(*sender_, node); }
 
   // What the query node has.

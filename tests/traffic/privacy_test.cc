@@ -47,7 +47,7 @@ TEST(Privacy, TheRightVerdictDependsOnWhereSilentDriversStood) {
     Street street{kMain};
     for (int place = 0; place < 4; ++place) {
       for (const bool is_east : {false, true}) {
-        const auto driver = static_cast<DriverHash>(10 + 2 * place + (is_east != are_swapped));
+        const DriverHash driver = 10 + 2 * place + (is_east != are_swapped);
         street.drive(street.queue((is_east ? 1700 : 500) - 8 * place, 99, 0.0), 3 * place, {.driver = driver}, 300);
       }
       street.add({.route = "OEDCBA",
