@@ -1,6 +1,6 @@
 # A garage shortly before a tunnel blocked the free tunnel
 
-Status: fixed. Found by a tester (a model) while trying to break [the fix for blocked tunnels](traffic-jam-between-sparse-fixes-unseen.md),
+Status: partly fixed. Found by a tester (a model) while trying to break [the fix for blocked tunnels](traffic-jam-between-sparse-fixes-unseen.md),
 which caused it. No release had it.
 
 **How it showed.** Cars slowed to 5 m/s and fell silent 30 to 170 m before a free tunnel that a probe drove every few minutes. It got 286
@@ -10,6 +10,15 @@ to 542 s of delay.
 
 **Fix.** It must lie within 10 s of the mouth, and the car must have kept to 60% of free flow.
 
-**Test.** `Tunnels.NorDoCarsThatTurnIntoAGarageBeforeIt`.
+A second tester (a model) still got up to 543 s on 30 km/h roads and with fixes 10 to 30 s apart, where the last fix does not show the car
+braking. So cars that others have got past are now remembered. A tunnel is blocked only if cars vanish over twice as often as they did while others
+got through.
 
-**Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that enter it slowly do not count.
+**What stays.** A garage that begins to fill only after the last probe has got through. Its fixes are those of a blockage. The fix for blocked tunnels
+stays all the same: without it, every trip is sent into a real blockage for as long as that lasts, while this ends with the next probe that gets through.
+
+**Tests.** `Tunnels.NorDoCarsThatTurnIntoAGarageBeforeIt`, `NorDoCarsThatAreLastHeardAtSpeedBeforeTheGarage`, and `ButABlockageShowsBesideSuchAGarage`
+for the opposite case. `NorDoesAGarageThatFillsOnlyAfterTheLastPasser` is expected to fail.
+
+**Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that enter it slowly do not count. A blockage does not show beside a
+garage that takes more probes than the tunnel. Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer.

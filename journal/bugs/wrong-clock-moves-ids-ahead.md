@@ -1,6 +1,6 @@
 # One wrong clock of two moved snapshot ids a year ahead for good
 
-Status: fixed. Found by a tester (a model) while starting two ingest nodes of three after a power cut.
+Status: partly fixed. Found by a tester (a model) while starting two ingest nodes of three after a power cut.
 
 **Seen.** The leader's clock was a year ahead for ten seconds. Every later snapshot was archived under that day, and `--keep-days` removed none.
 
@@ -18,5 +18,7 @@ once the wrong one went a year ahead. Hence the minute's margin.
 
 **Tests.** `OneWrongClock.MovesNoSnapshotIdAhead`, `NorDoesOneThatWasFirstALittleAhead` and `Forks.AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack`.
 
-**Cost.** While one of two clocks is behind, by over a minute and by less than the age of the last id plus a minute, ids do not follow the right one. By reading, a clock
-that is far ahead still moves ids on while they are over a minute ahead already, as for 17 minutes after a salvage, and only two of three nodes have run.
+**Cost.** While one of two clocks is behind, by over a minute and by less than the age of the last id plus a minute, ids do not follow the right one.
+
+**What stays.** While only two of three nodes have run, a clock that is ahead still moves on ids that are over a minute ahead already, as they are for
+17 minutes after a salvage or a fork. A tester saw them end 3,556 s ahead, and not 985 s, after a fork with one clock an hour ahead. There is no test.

@@ -1,6 +1,7 @@
 // Cars send no fixes in a tunnel that the map has, from 800 to 1,200 m.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -88,6 +89,48 @@ TEST(Tunnels, NorDoCarsThatTurnIntoAGarageBeforeIt) {
       EXPECT_GT(tunnel.lowest_kmh("FG"), kMain.kmh / 3) << garage_m << " m, gaps of " << gap_s << " s";
     }
   }
+}
+
+// Their last fixes do not show them braking, but they vanished also while others got through.
+TEST(Tunnels, NorDoCarsThatAreLastHeardAtSpeedBeforeTheGarage) {
+  for (const bool is_replaced : {false, true}) {
+    Tunnel tunnel{kMain};
+    for (const int start_s : {100, 200}) tunnel.drive_through(tunnel.free_flow(), start_s);
+    for (int start_s = 5; start_s < 1200; start_s += 40) tunnel.vanish(start_s);
+    tunnel.run_until(500);
+    if (is_replaced) tunnel.take_over();
+    EXPECT_LT(tunnel.delays(505, 1200).most_s, 30) << is_replaced;
+  }
+}
+
+TEST(Tunnels, ButABlockageShowsBesideSuchAGarage) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300, 1500);
+  for (int start_s = 0; start_s < 1200; start_s += 10) tunnel.drive_through(speeds, start_s);
+  for (int start_s = 5; start_s < 1200; start_s += 40) tunnel.vanish(start_s);
+  EXPECT_GT(tunnel.delays(610, 1200).least_s, 200);
+}
+
+TEST(Tunnels, NorDoesAGarageThatFillsOnlyAfterTheLastPasser) {
+  Tunnel tunnel{kMain};
+  for (const int start_s : {100, 200}) tunnel.drive_through(tunnel.free_flow(), start_s);
+  for (int start_s = 205; start_s < 1200; start_s += 40) tunnel.vanish(start_s);
+  test::expect_known_bug("traffic-garage-blocks-free-tunnel", tunnel.delays(5, 1200).most_s < 30);
+}
+
+TEST(Tunnels, ASlowQueueOutlastsItsFeed) {
+  bool always_does = true;
+  for (const int gap_s : {10, 25, 50}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(830, 370, 3.0);
+    for (int start_s = 0; start_s < 700; start_s += gap_s) tunnel.drive_through(speeds, start_s, 700);
+    tunnel.add({"ABCDE", 0, {{0, 1000}}});
+    const double lost_s = tunnel.true_delay_s(speeds, 300);
+    ASSERT_GT(tunnel.delays(650, 700).least_s, lost_s / 2);
+    const double least_s = tunnel.delays(705, 940).least_s;
+    always_does = always_does && least_s > lost_s / 2;
+  }
+  test::expect_known_bug("traffic-lost-feed-clears-tunnel-queue", always_does);
 }
 
 // As where it leads to a car park that the map lacks.

@@ -23,10 +23,20 @@ constexpr ptrdiff_t kOverdueCars = 3;
 constexpr float kSpreadS = 20;
 // Cars must have been getting through at this share of the rate at which they now vanish. Else their trips end there.
 constexpr float kLeastPassersShare = 0.125F;
+// Nor may they have been vanishing at this share of it while others still got through.
+constexpr float kMostLeaversShare = 0.5F;
 // A new owner is told of those for this long.
 constexpr int32_t kUsedS = 1800;
 // A shorter one hides no queue.
 constexpr float kShortestM = 100;
+
+// How often a second the last few of some events came, given how long ago each was. One alone has no rate.
+float latest_rate(std::vector<float> ages_s) {
+  if (ages_s.size() < 2) return 0;
+  std::ranges::sort(ages_s);
+  const size_t count = std::min<size_t>(ages_s.size(), kOverdueCars);
+  return static_cast<float>(count) / std::max(ages_s[count - 1], kSpreadS);
+}
 
 }  // namespace
 
@@ -122,7 +132,7 @@ void Tunnels::add(const Observations& observations) {
     // One that has come out leaves nobody ahead of it.
     const int32_t heard = spells_.now() - static_cast<int32_t>(gap->age_s + gap->seconds);
     std::erase_if(found->second, [&](const Car& car) {
-      return car.driver == gap->driver || car.heard < heard + (car.driver == 0 ? kRoundingS : 0);
+      return car.driver == gap->driver || (!car.is_passed && car.heard < heard + (car.driver == 0 ? kRoundingS : 0));
     });
   }
 }
@@ -131,21 +141,26 @@ std::vector<Tunnels::Delay> Tunnels::review() {
   const int32_t now = spells_.now();
   std::vector<Delay> delays;
   for (auto& [first, cars] : inside_) {
-    const int32_t oldest = now + std::max(spells_.gate(first).passers[0].entered, -kAwaitedS);
-    std::erase_if(cars, [oldest](const Car& car) { return car.heard < oldest; });
+    const int32_t passed = now + spells_.gate(first).passers[0].entered;
+    for (Car& car : cars) car.is_passed = car.heard < passed;
+    std::erase_if(cars, [&](const Car& car) { return car.heard < (car.is_passed ? passed : now) - kAwaitedS; });
     const std::vector<uint32_t> way = way_through(first);
     if (!can_hide_queue(way)) continue;
 
     float free_s = 0;
     for (const uint32_t index : way) free_s += free_flow_s(index);
     std::vector<float> silent_s;
-    for (const Car& car : cars) silent_s.push_back(static_cast<float>(now - car.heard));
+    std::vector<float> left_s;
+    for (const Car& car : cars) {
+      (car.is_passed ? left_s : silent_s).push_back(static_cast<float>((car.is_passed ? passed : now) - car.heard));
+    }
     std::erase_if(silent_s, [free_s](float seconds) { return seconds < kOverduePace * free_s; });
     if (std::ssize(silent_s) < kOverdueCars) continue;
     const auto [least_s, most_s] = std::ranges::minmax(silent_s);
     if (most_s - least_s < (kNextFixS + free_s) / kLeastSpeedShare + kSpreadS) continue;
     const float vanish_per_s = static_cast<float>(silent_s.size() - 1) / (most_s - least_s);
     if (spells_.last_passers_per_s(first) < kLeastPassersShare * vanish_per_s) continue;
+    if (latest_rate(left_s) > kMostLeaversShare * vanish_per_s) continue;
     for (const uint32_t index : way) delays.push_back({index, (most_s / free_s - 1) * free_flow_s(index)});
   }
   std::erase_if(inside_, [](const auto& tunnel) { return tunnel.second.empty(); });

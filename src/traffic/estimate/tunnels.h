@@ -22,7 +22,7 @@ class Tunnels {
 
   // Takes observations on any segments, and keeps the region's.
   void add(const Observations& observations);
-  // Drops the cars that others have since got past. Returns what the rest have lost so far, on each blocked segment.
+  // Returns what the cars that nobody has got past have lost so far, on each blocked segment.
   std::vector<Delay> review();
   // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
   map::Position mouth_before(map::Position position) const;
@@ -39,6 +39,8 @@ class Tunnels {
     uint32_t driver = 0;
     // When it was last heard, on the clock of `spells_`.
     int32_t heard = 0;
+    // A later car has got through, so this one's trip ended here.
+    bool is_passed = false;
   };
 
   bool is_tunnel(uint32_t index) const;
