@@ -48,8 +48,9 @@ would serve a street, and fails if one is no short cut. It passes over passages 
 no ban, and one that is too cautious by half. In about 720 seeds it found two ways in, by a spare turn, that the planner does not list. They were not
 traced, and `Reference.FindsNoDetourMissedInTwoRareCountries` has them as expected failures.
 
-The audit's `a_closure_takes_its_road_and_no_other` compared only the size of the main network, which a detour or a town's exit makes
-larger. It now allows more only in those cases, and also names the segments that left, so that a gain cannot hide a loss.
+The audit's `a_closure_takes_its_road_and_no_other` compares only the size of the main network, which a detour or a town's exit makes
+larger. So it can fail falsely, as it did on real exports with 2,436 for 2,408. A replacement (e3ea4e3) also named the segments that left, but a tester
+(a model) found that it passed any larger network where a detour is possible. It was taken out again, and the old rule stands until one is as strict.
 
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
 turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts.

@@ -525,21 +525,6 @@ class CheckerTest(unittest.TestCase):
             edit(story.record.exports[0], connected=kept)
             self.assertEqual(story.broken_rules(), broken)
 
-    def test_only_a_detour_or_a_towns_exit_keeps_more_in_the_main_network(self):
-        town = [5, *range(1000, 2000)]
-        for name, shut_in, kept, left, is_right in [
-            ("a detour", [5, 15], 103, [5], True),
-            ("a town's exit", town, 1099, [], True),
-            ("the road stays open", [5, 15], 100, [], False),
-            ("no street needs a detour", [5], 103, [5], False),
-            ("a detour hides the loss of another road", [5, 15], 103, [5, 77], False),
-            ("it hides that exactly", [5, 15], 98, [5, 77], False),
-        ]:
-            with self.subTest(name):
-                edit((story := Story()).survey, shut_in=shut_in)
-                edit(story.record.exports[0], connected=kept, left=left)
-                self.assertEqual("a_closure_takes_its_road_and_no_other" not in story.broken_rules(), is_right)
-
     def test_trouble_is_timed_from_a_faults_end_until_the_next_fault(self):
         faults = [Fault("kill", [], 10, 20), Fault("cut", [], 50, 60)]
         story = Story()

@@ -14,11 +14,6 @@ OWN_NETWORK_SEGMENTS = 1000
 STAYED_M, MOVED_M = 0.8, 1.2
 
 
-def left_between(before, after):
-    """The segments that are in the main network of one export, and not in that of the other."""
-    return (set(after.left) - set(before.left)) | (set(before.joined) - set(after.joined))
-
-
 class Survey:
     """What a closure must do on one map, worked out from a look and an export in which its road was open."""
 
@@ -31,9 +26,6 @@ class Survey:
         # None if no such snapshot was exported. One with a smaller network still had an earlier closure.
         known = [truths[look.id] for look in open_looks if look.id in truths]
         self.truth = max(known, key=lambda truth: truth.connected or 0, default=None)
-        self.open_snapshot = next(
-            (look.snapshot for look in open_looks if self.truth and look.id == self.truth.call), None
-        )
 
     def is_near(self, point):
         end = point["lon"], point["lat"]
@@ -54,18 +46,6 @@ class Survey:
             return self.is_near(points_of(call.request)[0])
         last = max(index for index, segment in enumerate(segments) if segment in self.road)
         return segments[0] in self.truth.shut_in and self.road.union(self.truth.shut_in).issuperset(segments[:last])
-
-    def takes_only_its_road(self, opened, closed):
-        """By two exports. Streets that it shuts in or cuts off may stay in the main network by a zone or a shut
-        entrance, and a town by the closed road itself."""
-        shut_in, cut_off = set(self.truth.shut_in), set(self.truth.cut_off)
-        left, joined = left_between(opened, closed), left_between(closed, opened)
-        is_road_out = self.road & shut_in & cut_off <= left and self.road.isdisjoint(joined)
-        may_keep_more = (is_road_out and (shut_in | cut_off) - self.road) or len(shut_in) >= OWN_NETWORK_SEGMENTS
-        is_size_right = closed.connected == self.truth.connected or (
-            may_keep_more and closed.connected > self.truth.connected
-        )
-        return left <= shut_in | cut_off and bool(is_size_right)
 
     def parts_a_network(self):
         lost = (self.truth.shut_in, self.truth.cut_off) if self.truth else ()
@@ -140,13 +120,12 @@ def times_round_a_closed_road_equal_dijkstra(record, _):
 @rule("closures")
 def a_closure_takes_its_road_and_no_other(record, _):
     """Dijkstra would agree with an export in which too much is closed, or too little."""
-    exports = {one.snapshot: one for one in record.exports if one.digest}
+    connected = {one.snapshot: one.connected for one in record.exports if one.digest}
     for survey in surveys(record):
         for look in survey.closure.on_first_map(survey.closed_looks):
-            if survey.open_snapshot in exports and look.snapshot in exports:
-                closed, due = exports[look.snapshot], survey.truth.connected
-                is_right = survey.takes_only_its_road(exports[survey.open_snapshot], closed)
-                yield case(is_right, look.sent, look, "keeps", closed.connected, "for", due)
+            if survey.truth and look.snapshot in connected:
+                kept, due = connected[look.snapshot], survey.truth.connected
+                yield case(kept == due, look.sent, look, "keeps", kept, "for", due)
 
 
 def looks_with_one_network(record):

@@ -8,8 +8,7 @@
 //   path FROM TO N SEGMENT...           the time along the segments, between two places of one position
 //   close N SEGMENT...                  with those closed: the size of the main network, then a count and the segments
 //                                       that no longer lead to it, then the segments that it no longer leads to
-// No way is -1. The first line, before any answer, has a digest of the graph, the size of the main network, and the
-// segments that lie outside it.
+// No way is -1. The first line, before any answer, has a digest of the graph, and the size of the main network.
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
@@ -279,11 +278,7 @@ int main(int argc, char** argv) try {
   const Graph graph{argv[1]};
   Search search{graph};
   const Network usual = main_network(graph);
-  std::cout << graph.digest() << ' ' << usual.size << ' ';
-  for (Segment id = 0; id < graph.segments(); ++id) {
-    if (!usual.leads_in[id] || !usual.is_reached[id]) print(id);
-  }
-  std::cout << '\n';
+  std::cout << graph.digest() << ' ' << usual.size << '\n';
   for (std::string question; std::cin >> question; std::cout << '\n') {
     if (question == "times") {
       answer_times(search);

@@ -28,7 +28,6 @@ class DijkstraTest(unittest.TestCase):
 
     def test_it_counts_the_segments_of_the_main_network(self):
         self.assertEqual(self.solve([])[1], 4)
-        self.assertEqual(self.solve([])[3], {4})
 
     def test_it_works_out_what_closing_a_watched_road_would_do(self):
         self.TURNS += "1,0,0\n"

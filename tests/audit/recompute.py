@@ -39,14 +39,13 @@ def questions_for(call):
 
 
 def solve(program, folder, calls):
-    """The digest of the graph exported to `folder`, the size of its main network, a Truth for each call, and the
-    segments outside that network."""
+    """The digest of the graph exported to `folder`, the size of its main network, and a Truth for each call."""
     questions = [[" ".join(map(str, question)) + "\n" for question in questions_for(call)] for call in calls]
     distinct = list(dict.fromkeys(question for some in questions for question in some))
     text = "".join(distinct)
     printed = subprocess.run([program, folder], input=text, stdout=subprocess.PIPE, text=True, check=True).stdout
     summary, *lines = printed.splitlines()
-    (digest, connected, *outside), answers, truths = (summary.split(), dict(zip(distinct, lines)), [])
+    (digest, connected), answers, truths = (summary.split(), dict(zip(distinct, lines)), [])
     for call, asked in zip(calls, questions):
         columns = [[int(word) for word in answers[question].split()] for question in asked]
         if call.method == "Route":
@@ -58,7 +57,7 @@ def solve(program, folder, calls):
             closing = dict(connected=kept, shut_in=lost[:count], cut_off=lost[count:])
         times = [ms for row in zip(*columns) for ms in row]
         truths.append(Truth(call.id, times, **closing))
-    return digest, int(connected), truths, set(map(int, outside))
+    return digest, int(connected), truths
 
 
 def closures_in(calls):
@@ -78,7 +77,6 @@ class Recomputer:
         self._waiting = {}
         self._exported = []
         self._surveyed = set()
-        self._first_outside = {}
 
     def run(self):
         end = time.time() + self._options.seconds
@@ -136,9 +134,7 @@ class Recomputer:
             export.end = time.time()
             export.warnings = self._ingest_warnings(node["url"]) if export.error else []
             if not export.error:
-                export.digest, export.connected, truths, outside = solve(self._options.dijkstra, folder, calls)
-                first = self._first_outside.setdefault(naming.reply["snapshot"]["map"], outside)
-                export.left, export.joined = sorted(outside - first), sorted(first - outside)
+                export.digest, export.connected, truths = solve(self._options.dijkstra, folder, calls)
                 for truth in truths:
                     self._truths.add(truth)
         self._exports.add(export)

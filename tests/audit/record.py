@@ -99,9 +99,6 @@ class Export:
     connected: int = 0
     # After an error: each ingest node's warning in `kestrel status`.
     warnings: list = field(default_factory=list)
-    # The segments that have left the main network since the first export of this map, and those that have joined it.
-    left: list = field(default_factory=list)
-    joined: list = field(default_factory=list)
 
 
 @dataclass
