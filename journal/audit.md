@@ -452,10 +452,20 @@ The method and the rules are [those for 0.6.0](#checking-the-promises-for-060), 
 | 2103, 2104 | 98501a2 | None | None |
 | 2102, with the traffic nodes killed for 70 s | 98501a2 | None | None |
 | 2105, with a traffic node frozen for 100 s | 98501a2 | B16 62 | B16 62 |
+| 2201 | 8703cd7 | B13 1,987, L6 6,695, N8 2, O2 5 | The same |
+| 2202 | 8703cd7 | L5 10, B4 1, B10 1 | L5 10 |
+| 2203 | 8703cd7 | B4 4, B10 4 | None |
+| 2204 | 8703cd7 | B13 1,762, B4 2, B10 2 | B13 1,762 |
+| 2105, with the same faults as before | 8703cd7 | R1 89, C2 1, B4 4, B10 2 | R1 89, C2 1 |
 
 B16 was [a woken owner that wiped its jams](bugs/traffic-woken-owner-wipes-jams.md). B4 and B10 are the old limit for a marked batch, in the three
 that were looked at. B11 and R5 were 25 matching calls that timed out within about a second, and were not traced. Other clusters shared the cores
 during the first four runs, so those say little about the timed promises: 26,215 misses were put down to a lack of idle cores.
+
+The five runs on 8703cd7 went side by side, each on four cores of a busy machine, and 27,548 more misses were put down to that. B13 and L6 were
+[a burst that left a region behind](bugs/audit-burst-leaves-traffic-behind.md), and R1 and C2 [a restart after a drain](bugs/audit-restart-after-undrain-fails-calls.md).
+N8 and O2 were late by 1.8 and 0.2 s around a roll-back. L5 was calls through HAProxy that timed out just after the machine had stalled. None of these was
+traced to a cause. No run showed a time that differed from Dijkstra, a lost batch, or an answer with no floor that went back. The product has not changed since.
 
 ## Checking the promises for 0.6.0
 

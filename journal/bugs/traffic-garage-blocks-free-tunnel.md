@@ -14,11 +14,15 @@ A second tester (a model) still got up to 543 s on 30 km/h roads and with fixes 
 braking. So cars that others have got past are now remembered. A tunnel is blocked only if cars vanish over twice as often as they did while others
 got through.
 
-**What stays.** A garage that begins to fill only after the last probe has got through. Its fixes are those of a blockage. The fix for blocked tunnels
-stays all the same: without it, every trip is sent into a real blockage for as long as that lasts, while this ends with the next probe that gets through.
+**What stays.** A third tester (a model) still got 543 and 326 s in 2 of 7 garage scenes on real nodes, with fixes 15 and 30 s apart. So does a garage
+that begins to fill only after the last probe has got through, as its fixes are those of a blockage. The fix for blocked tunnels stays all the same:
+without it, every trip is sent into a real blockage for as long as that lasts, while this ends with the next probe that gets through.
+
+The second fix also hides a real blockage beside a garage, in 14 of 60 replays, since a rate from three cars is noisy and too high. It stays, because
+0.6.0 showed no blockage at all, and had no such false jam.
 
 **Tests.** `Tunnels.NorDoCarsThatTurnIntoAGarageBeforeIt`, `NorDoCarsThatAreLastHeardAtSpeedBeforeTheGarage`, and `ButABlockageShowsBesideSuchAGarage`
-for the opposite case. `NorDoesAGarageThatFillsOnlyAfterTheLastPasser` is expected to fail.
+for the opposite case. `NorDoesAGarageThatFillsOnlyAfterTheLastPasser` and `AndAlsoIfTheGarageTakesNearlyAsManyProbes` are expected to fail.
 
-**Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that enter it slowly do not count. A blockage does not show beside a
-garage that takes more probes than the tunnel. Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer.
+**Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that enter it slowly do not count.
+Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer.

@@ -111,6 +111,18 @@ TEST(Tunnels, ButABlockageShowsBesideSuchAGarage) {
   EXPECT_GT(tunnel.delays(610, 1200).least_s, 200);
 }
 
+TEST(Tunnels, AndAlsoIfTheGarageTakesNearlyAsManyProbes) {
+  bool always_shows = true;
+  for (int first_s = 0; first_s < 40; first_s += 5) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300, 1500);
+    for (int start_s = 0; start_s < 1200; start_s += 30) tunnel.drive_through(speeds, start_s);
+    for (int start_s = first_s; start_s < 1200; start_s += 40) tunnel.vanish(start_s);
+    always_shows = always_shows && tunnel.delays(610, 1200).most_s > 200;
+  }
+  test::expect_known_bug("traffic-garage-blocks-free-tunnel", always_shows);
+}
+
 TEST(Tunnels, NorDoesAGarageThatFillsOnlyAfterTheLastPasser) {
   Tunnel tunnel{kMain};
   for (const int start_s : {100, 200}) tunnel.drive_through(tunnel.free_flow(), start_s);
