@@ -465,7 +465,8 @@ during the first four runs, so those say little about the timed promises: 26,215
 The five runs on 8703cd7 went side by side, each on four cores of a busy machine, and 27,548 more misses were put down to that. B13 and L6 were
 [a burst that left a region behind](bugs/audit-burst-leaves-traffic-behind.md), and R1 and C2 [a restart after a drain](bugs/audit-restart-after-undrain-fails-calls.md).
 N8 and O2 were late by 1.8 and 0.2 s around a roll-back. L5 was calls through HAProxy that timed out just after the machine had stalled. None of these was
-traced to a cause. No run showed a time that differed from Dijkstra, a lost batch, or an answer with no floor that went back. The product has not changed since.
+traced to a cause. No run showed a time that differed from Dijkstra, a lost batch, or an answer with no floor that went back. Since then the product has gained
+[one small fix](bugs/wire-silent-crowd-pushes-out-caller.md).
 
 ## Checking the promises for 0.6.0
 

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <deque>
+#include <unordered_map>
 
 #include "net/asio/lobby.h"
 #include "net/asio/server_connection.h"
@@ -144,6 +145,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   // Returns whether it took them all. Asio's own accept would add each to this loop, only for it to be taken off again.
   bool take_waiting() {
     for (int accepted = 0; (accepted = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
+      arrivals_[accepted] = ++accepted_count_;
       lobby_.add(accepted, loop_.now());
       if (connections() + lobby_.size() > most_sockets_) lobby_.close_oldest();
       review_lobby();
@@ -183,8 +185,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
     }
     ++worker.census.connections;
     worker.newcomers.expect();
-    auto connection =
-        std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census, is_beyond_limit);
+    auto connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census,
+                                                         is_beyond_limit, arrivals_.at(accepted));
     loop.post([&worker, &loop, connection = std::move(connection)] {
       worker.newcomers.start(loop);
       connection->start();
@@ -195,6 +197,9 @@ class Listener : public std::enable_shared_from_this<Listener> {
   Service& service_;
   std::deque<Worker>& workers_;
   size_t most_sockets_;
+  uint64_t accepted_count_ = 0;
+  // By socket number: that count when it was last accepted.
+  std::unordered_map<int, uint64_t> arrivals_;
   Tcp::acceptor acceptor_;
   Tcp::endpoint endpoint_;
   Lobby lobby_{urgent_paths(service_.options), [this] { return freest_worker().newcomers.has_room(); },

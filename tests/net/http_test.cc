@@ -258,6 +258,17 @@ TEST_F(CrowdedServer, AtTheConnectionLimitNodesAndMonitoringGetIn) {
   EXPECT_TRUE(call_as_node(10));
 }
 
+TEST_F(CrowdedServer, SilentConnectionsDoNotPushOutACallerThatHasNotYetBeenRead) {
+  for (int i = 0; i < 20; ++i) EXPECT_THAT(connect().send(post(kOne)).read(kOne), StartsWith(kOk));
+  std::promise<void> release;
+  echo.server.loop(0).post([busy = release.get_future()] { busy.wait(); });
+  const RawClient& monitor = connect().send("GET /live HTTP/1.1\r\n\r\n");
+  for (int silent = 0; silent < 400; ++silent) connect();
+  std::this_thread::sleep_for(500ms);
+  release.set_value();
+  EXPECT_THAT(monitor.read(), StartsWith(kOk));
+}
+
 TEST(HttpLimits, ClosesAConnectionThatNeverFinishesItsRequest) {
   EchoServer echo{{.idle_timeout = 200ms}};
   EXPECT_EQ(RawClient{echo.start()}.send("POST /test/Ec").read(), "");

@@ -41,16 +41,19 @@ tl::unexpected<Error> no_room_for_large_request() {
 // A caller that has been prodded is looked at after ever longer pauses, for about 5 s.
 constexpr Duration kFirstLook = 500us;
 constexpr Duration kLastLook = 1s;
+constexpr Duration kTimeToBeRead = 1s;
 
 tl::unexpected<Error> caller_gone() { return error(Code::kCanceled, "the caller is no longer waiting for this call"); }
 
 }  // namespace
 
-ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, bool beyond_limit)
+ServerConnection::ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, bool beyond_limit,
+                                   uint64_t arrival)
     : Wire(loop, std::move(socket), service.tls.get()),
       service_(service),
       census_(census),
       beyond_limit_(beyond_limit),
+      arrival_(arrival),
       last_progress_(loop.now()),
       stays_until_(service.leaving ? loop.now() + kStayOfLateCaller : Instant::min()) {}
 
@@ -68,10 +71,16 @@ void ServerConnection::start() {
   if (beyond_limit_) {
     auto& waiting = census_.beyond_limit;
     std::erase_if(waiting, [](const auto& one) { return one.expired() || !one.lock()->beyond_limit_; });
+    // A crowd of silent ones may follow a caller before it has been read.
+    if (ErrorCode ignored; socket().available(ignored) > 0) spared_until_ = loop().now() + kTimeToBeRead;
     waiting.push_back(shared_as<ServerConnection>());
     if (waiting.size() > service_.most_beyond_limit) {
-      waiting.front().lock()->close("beyond the limit");
-      waiting.pop_front();
+      const auto oldest = std::ranges::min_element(waiting, {}, [&](const auto& one) {
+        const std::shared_ptr<ServerConnection> other = one.lock();
+        return std::pair{other->spared_until_ > loop().now(), other->arrival_};
+      });
+      oldest->lock()->close("beyond the limit");
+      waiting.erase(oldest);
     }
   }
   service_.tls ? shake_hands_in_turn() : open_as_server();

@@ -111,7 +111,8 @@ class ServerConnection final : public Wire {
   // `census` counts the loop's connections, this one included, and is lowered when it ends. One that is
   // `beyond_limit` gets a single response, which is a refusal except for monitoring, unless it turns out a node's
   // or takes a stranger's place.
-  ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, bool beyond_limit);
+  ServerConnection(AsioLoop& loop, Socket socket, Service& service, Census& census, bool beyond_limit,
+                   uint64_t arrival);
   ~ServerConnection() override;
 
   void start();
@@ -187,6 +188,10 @@ class ServerConnection final : public Wire {
   Service& service_;
   Census& census_;
   bool beyond_limit_;
+  // Its place in the order of accepting. Connections start in another, as the lobby lets the newest in first.
+  uint64_t arrival_;
+  // Until then, others beyond the limit are closed before this one.
+  Instant spared_until_ = Instant::min();
   std::shared_ptr<Session> session_ = std::make_shared<Session>();
   // Null until the first bytes have come.
   std::unique_ptr<Protocol> protocol_;
