@@ -82,7 +82,7 @@ class Served {
     KESTREL_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
     caller_ = ends[1];
     std::make_shared<net::ServerConnection>(loop_, net::Socket{loop_.io(), net::Tcp::v4(), ends[0]}, service_, census_,
-                                            false)
+                                            false, 0)
         ->start();
   }
   Served(const Served&) = delete;
