@@ -23,6 +23,11 @@ SERVICE = "/kestrel.v1.Kestrel/"
 CHANGES = [SERVICE + "SetOverride", SERVICE + "RemoveOverride", "/kestrel.snapshot.pb.Snapshots/OrderMap"]
 
 
+class NodeServer(socketserver.ThreadingTCPServer):
+    # A port counts as free while an earlier test's connections on it are still closing.
+    allow_reuse_address = True
+
+
 class MuteNode(socketserver.BaseRequestHandler):
     """Passes health checks. It notes each call, and then hangs up or stays silent."""
 
@@ -76,7 +81,7 @@ class Tries(unittest.TestCase):
                     port, tries = next(self.first_ports), threading.Semaphore(0)
                     ports = range(port + 4, port + 7)
                     for node_port in ports[nodes_down:]:
-                        node = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", node_port), MuteNode))
+                        node = stack.enter_context(NodeServer(("127.0.0.1", node_port), MuteNode))
                         node.tries, node.hangs_up, node.daemon_threads = tries, hangs_up, True
                         threading.Thread(target=node.serve_forever, args=[0.02]).start()
                         stack.callback(node.shutdown)
