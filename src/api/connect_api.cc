@@ -1,6 +1,7 @@
 #include "api/connect_api.h"
 
 #include "api/floor.h"
+#include "client/error_details.h"
 #include "client/methods.h"
 #include "snapshot/methods.h"
 #include "snapshot/service/switcher.h"
@@ -16,14 +17,21 @@ constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
     {snapshot::kDeclareGone.path, snapshot::kDeclareGone.access},
 };
 
+net::Headers headers_of(const v1::Snapshot& snapshot, net::Headers others = {}) {
+  add_snapshot_header(others, snapshot.id());
+  if (snapshot.no_lease()) others.add(client::kNoLeaseHeader, "1");
+  return others;
+}
+
 template <typename In, typename Out>
 void serve_query(net::Router& router, const net::Method<In, Out>& method, Front& front) {
   router.handle(method, [&front, &method](const net::Call<In, Out>& call) {
     front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
-      if (!answer) return call.reply(error_of(answer));
-      net::Headers headers = snapshot_header(answer->snapshot().id());
-      if (answer->snapshot().no_lease()) headers.add(client::kNoLeaseHeader, "1");
-      call.reply(*answer, std::move(headers));
+      if (answer) return call.reply(*answer, headers_of(answer->snapshot()));
+      net::Response response = net::error_response(answer.error());
+      if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(answer.error()))
+        response.headers = headers_of(*snapshot, std::move(response.headers));
+      call.exchange().respond(std::move(response));
     });
   });
 }

@@ -15,10 +15,6 @@ SnapshotId floor_of(const net::Exchange& exchange) {
   return *id;
 }
 
-net::Headers snapshot_header(SnapshotId id) {
-  net::Headers headers;
-  headers.add(kHeader, fmt::format_int{id}.c_str());
-  return headers;
-}
+void add_snapshot_header(net::Headers& headers, SnapshotId id) { headers.add(kHeader, fmt::format_int{id}.c_str()); }
 
 }  // namespace kestrel::api

@@ -8,6 +8,6 @@ namespace kestrel::api {
 
 // 0 if the request has no such header. Throws a Failure if it is malformed.
 SnapshotId floor_of(const net::Exchange& exchange);
-net::Headers snapshot_header(SnapshotId id);
+void add_snapshot_header(net::Headers& headers, SnapshotId id);
 
 }  // namespace kestrel::api

@@ -2,6 +2,7 @@
 
 #include "api/floor.h"
 #include "client/changes.h"
+#include "client/error_details.h"
 #include "client/methods.h"
 #include "query/limits.h"
 #include "snapshot/methods.h"
@@ -27,7 +28,12 @@ tl::unexpected<Error> unsure() {
 template <typename Out>
 query::Done<Out> with_no_lease(query::Done<Out> done) {
   return [done = std::move(done)](Result<Out> answer) mutable {
-    if (answer) answer->mutable_snapshot()->set_no_lease(true);
+    if (answer) {
+      answer->mutable_snapshot()->set_no_lease(true);
+    } else if (std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(answer.error())) {
+      snapshot->set_no_lease(true);
+      client::set_detail(answer.error(), *snapshot);
+    }
     done(std::move(answer));
   };
 }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/balancer.h"
+#include "client/error_details.h"
 #include "client/grids.h"
 #include "client/methods.h"
 #include "cluster/view_follower.h"
@@ -157,10 +158,10 @@ struct Client::State {
 
   template <typename Out>
   Result<Out> past_floor(Result<Out> answer, SnapshotId least) {
-    if (!answer) return answer;
-    const SnapshotId id = answer->snapshot().id();
-    if (id < least) return error(Code::kInternal, "a node answered from snapshot {}, below the floor {}", id, least);
-    raise_floor(id);
+    const std::optional<SnapshotId> id = snapshot_id_of(answer);
+    if (!id) return answer;
+    if (*id < least) return error(Code::kInternal, "a node answered from snapshot {}, below the floor {}", *id, least);
+    raise_floor(*id);
     return answer;
   }
 

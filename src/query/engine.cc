@@ -1,5 +1,6 @@
 #include "query/engine.h"
 
+#include "client/error_details.h"
 #include "query/citation.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
@@ -98,6 +99,7 @@ Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool re
     response = error(Code::kUnavailable, "the answer would be degraded: {}", citation.degraded_reason());
   } else if (!response) {
     response.error().message += fmt::format(" (snapshot {}{})", citation.id(), citation.degraded() ? ", degraded" : "");
+    client::set_detail(response.error(), citation);
   }
   return response;
 }

@@ -1,4 +1,5 @@
 #include "client/client.h"
+#include "client/error_details.h"
 #include "client/methods.h"
 #include "net/echo_server.h"
 
@@ -25,6 +26,28 @@ TEST(Client, TakesOnlyAReceiptsSnapshotInServiceAsItsFloor) {
   EXPECT_EQ(floor_after("7"), 7);
   EXPECT_EQ(floor_after("9 waits"), 7);
   EXPECT_EQ(floor_after("5"), 7);
+}
+
+TEST(Client, TakesTheSnapshotOfNoRouteAsItsFloor) {
+  net::Router router;
+  router.handle(kRoute, [](const auto& call) {
+    v1::Snapshot snapshot;
+    snapshot.set_id(call.request().points_size());
+    Error no_route{Code::kNotFound, "no route"};
+    set_detail(no_route, snapshot);
+    call.reply(tl::unexpected{no_route});
+  });
+  net::Server server{{}};
+  server.start(router);
+  Client client{{.urls = {server.url()}, .query_deadline = net::kPatience}};
+  const auto error_under = [&](int snapshot) {
+    v1::RouteRequest request;
+    while (request.points_size() < snapshot) request.add_points();
+    return client.route(request).error().code;
+  };
+  EXPECT_EQ(error_under(3), Code::kNotFound);
+  EXPECT_EQ(client.floor(), 3);
+  EXPECT_EQ(error_under(2), Code::kInternal);
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ import sys
 import tempfile
 import time
 import unittest
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import numpy as np
@@ -85,6 +87,22 @@ class Clients(ClusterTest):
         done = run("map", "biuld")
         self.assertEqual(done.returncode, 2)
         self.assertRegex(done.stderr, "(?s)generate.*no command 'biuld'")
+
+    def test_no_route_names_its_snapshot_and_raises_the_floor(self):
+        from kestrel_client import Client, KestrelError
+
+        before = self.python_client().route(self.places).snapshot.id
+        for url in self.urls:
+            client = Client(url, timeout=PATIENCE_S)
+            with client, self.assertRaisesRegex(KestrelError, "^not_found") as raised:
+                client.route([self.places[0], (0, 0)])
+            self.assertIn(f"(snapshot {client.floor}", raised.exception.message)
+            self.assertGreaterEqual(client.floor, before)
+
+            with self.assertRaises(urllib.error.HTTPError) as raised:
+                urllib.request.urlopen("{}/route/v1/driving/{},{};0,0?radiuses=;10".format(url, *self.places[0]))
+            with raised.exception as refusal:
+                self.assertGreaterEqual(int(refusal.headers["Kestrel-Snapshot"]), client.floor)
 
     def test_python_errors(self):
         from kestrel_client import KestrelError

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "client/error_details.h"
 #include "net/loop_thread.h"
 #include "sim/city.h"
 #include "support/temp_dir.h"
@@ -24,7 +25,7 @@ class SlowService final : public Service {
     answer([done] { done(v1::MatrixResponse{}); });
   }
   void call(unsigned /*thread*/, v1::RouteRequest /*request*/, Done<v1::RouteResponse> done) override {
-    answer([done] { done(error(Code::kResourceExhausted, "busy")); });
+    answer([this, done] { done(tl::unexpected{refusal}); });
   }
   SnapshotId snapshot(unsigned /*thread*/) const override { return 1; }
 
@@ -32,6 +33,7 @@ class SlowService final : public Service {
     while (calls < count) std::this_thread::sleep_for(1ms);
   }
 
+  Error refusal{Code::kResourceExhausted, "busy"};
   std::atomic<int> calls = 0;
   std::atomic<int> most_in_flight = 0;
 
@@ -70,6 +72,24 @@ TEST(Load, KeepsCallingWhileCallsWaitAndCountsFailuresAsMisses) {
   EXPECT_TRUE(reader.next().value().matrix().request().with_positions());
   while (const auto line = reader.next()) EXPECT_TRUE(line->has_matrix());
   EXPECT_TRUE(reader.ended());
+}
+
+TEST(Load, RecordsNoRouteUnderItsOwnSnapshot) {
+  const test::TempDir dir;
+  RecordWriter record{dir / "calls.jsonl"};
+  const Demand demand{city()};
+  auto owned = std::make_unique<SlowService>();
+  const SlowService& service = *owned;
+  v1::Snapshot snapshot;
+  snapshot.set_id(service.snapshot(0) + 1);
+  owned->refusal.code = Code::kNotFound;
+  client::set_detail(owned->refusal, snapshot);
+  Load load{demand, std::move(owned), {.rates = {0, 0, 1000}, .record = &record}};
+  service.wait_for_calls(1);
+  load.finish();
+  ASSERT_TRUE(record.close());
+
+  EXPECT_EQ(RecordReader{dir / "calls.jsonl"}.next().value().route().nearby_snapshot(), snapshot.id());
 }
 
 TEST(Load, AClosedLoopHoldsItsCallsInFlight) {

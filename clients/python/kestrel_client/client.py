@@ -9,7 +9,7 @@ import numpy as np
 import numpy.typing as npt
 
 from .answers import Matrix, Navigation, Probe, Receipt, Route, Snapshot
-from .transport import LOCK, Json, Transport
+from .transport import LOCK, Json, KestrelError, Transport
 
 MAX_QUICK_PAIRS = 100
 # So that ids may be numbers, and times may come from time.time() * 1000.
@@ -123,6 +123,10 @@ class Client:
     def _query(self, method: str, request: Json, pairs: int) -> Json:
         terms = {"minSnapshot": str(self._floor), "refuseDegraded": self._refuse_degraded}
         timeout = self._timeout if pairs <= MAX_QUICK_PAIRS else self._bulk_timeout
-        reply = self._transport.call(method, request | terms, timeout)
+        try:
+            reply = self._transport.call(method, request | terms, timeout)
+        except KestrelError as failure:
+            self.raise_floor(failure.snapshot_id or 0)
+            raise
         self.raise_floor(int(reply["snapshot"]["id"]))
         return reply

@@ -44,13 +44,19 @@ if hasattr(os, "register_at_fork"):
 
 
 class KestrelError(Exception):
-    """A failed call. `code` is a Connect code such as "not_found", and `retry_after` is in seconds."""
+    """A failed call. `code` is a Connect code such as "not_found", and `retry_after` is in seconds.
 
-    def __init__(self, code: str, message: str, retry_after: float | None = None) -> None:
+    "not_found" is an answer, so it has the `snapshot_id` under which there is no route.
+    """
+
+    def __init__(
+        self, code: str, message: str, retry_after: float | None = None, snapshot_id: int | None = None
+    ) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
         self.message = message
         self.retry_after = retry_after
+        self.snapshot_id = snapshot_id
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), (self.code, self.message, self.retry_after), self.__dict__
@@ -69,7 +75,7 @@ def _telling(cause: KestrelError, failures: list[KestrelError], writes: bool, is
     if writes and (doubts or is_awaited) and cause.code != "invalid_argument":
         reason = (doubts or [cause])[0].message
         return KestrelError("deadline_exceeded", f"{reason}; the call may or may not have been carried out")
-    return KestrelError(cause.code, cause.message, cause.retry_after)
+    return KestrelError(cause.code, cause.message, cause.retry_after, cause.snapshot_id)
 
 
 def _parse_url(url: str) -> SplitResult:
@@ -92,10 +98,12 @@ def _authorization(token: str | None) -> dict[str, str]:
 def _error_in(response: http.client.HTTPResponse, body: bytes) -> KestrelError:
     wait = response.getheader("Retry-After", "")
     retry_after = float(wait) if wait.isdigit() else None
+    named = response.getheader("Kestrel-Snapshot", "")
+    snapshot_id = int(named) if named.isdecimal() else None
     with contextlib.suppress(ValueError):
         reply = json.loads(body)
         if isinstance(reply, dict) and reply.get("code") in CODES:
-            return KestrelError(reply["code"], reply.get("message", response.reason), retry_after)
+            return KestrelError(reply["code"], reply.get("message", response.reason), retry_after, snapshot_id)
     message = f"HTTP {response.status}: {body[:200].decode(errors='replace') or response.reason}"
     return KestrelError(CODE_OF_STATUS.get(response.status, "unknown"), message, retry_after)
 

@@ -5,6 +5,7 @@
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
 #include "base/text.h"
+#include "client/error_details.h"
 
 namespace kestrel::api::osrm {
 namespace {
@@ -23,11 +24,11 @@ net::Response refusal_response(const Refusal& refusal) {
 net::Response failure_response(const Error& failure) {
   if (failure.code == Code::kInvalidArgument) return refusal_response({"TooBig", failure.message});
   if (failure.code != Code::kNotFound) return net::error_response(failure);
-  for (const auto& [type, value] : failure.details) {
-    v1::Unplaced point;
-    if (type == point.GetTypeName() && point.ParseFromString(value)) return refusal_response(unplaced(point.index()));
-  }
-  return refusal_response({"NoRoute", failure.message});
+  const std::optional<v1::Unplaced> point = client::detail_of<v1::Unplaced>(failure);
+  net::Response response = refusal_response(point ? unplaced(point->index()) : Refusal{"NoRoute", failure.message});
+  if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(failure))
+    add_snapshot_header(response.headers, snapshot->id());
+  return response;
 }
 
 template <typename Service, typename Answer>
@@ -40,7 +41,8 @@ net::Response answer_response(const Service& service, const map::Map& map, const
     json.key("snapshot").plain(net::to_json(snapshot));
     service.write(json, map, answer);
   });
-  net::Response response{.headers = snapshot_header(snapshot.id()), .body = json.take()};
+  net::Response response{.body = json.take()};
+  add_snapshot_header(response.headers, snapshot.id());
   response.headers.add("Content-Type", "application/json; charset=UTF-8");
   // A cache may keep the answer to a GET unless told not to, and would then pass old traffic off as new.
   response.headers.add("Cache-Control", "no-store");

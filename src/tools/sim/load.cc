@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/priority.h"
+#include "client/error_details.h"
 #include "net/loop.h"
 
 namespace kestrel::sim {
@@ -52,7 +53,7 @@ pb::RecordLine line_of(const v1::RouteRequest& request, const Result<v1::RouteRe
   pb::RecordLine line;
   *line.mutable_route()->mutable_request() = request;
   if (reply) *line.mutable_route()->mutable_answer() = *reply;
-  if (!reply) line.mutable_route()->set_nearby_snapshot(newest);
+  if (!reply) line.mutable_route()->set_nearby_snapshot(client::snapshot_id_of(reply).value_or(newest));
   return line;
 }
 

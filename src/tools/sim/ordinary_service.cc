@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/random.h"
+#include "client/error_details.h"
 #include "client/methods.h"
 #include "net/asio/tls.h"
 #include "net/grpc_channel.h"
@@ -111,11 +112,10 @@ class OrdinaryService final : public Service {
         encode(method.path, request), client::is_bulk(request) ? options_.bulk_deadline : options_.query_deadline,
         [this, &thread, &client, seen = client.newest, done = std::move(done)](const Result<net::Response>& response) {
           Result<Out> reply = decode<Out>(response);
-          if (reply) {
-            const SnapshotId id = reply->snapshot().id();
-            if (id < seen) meter_->count_went_back();
-            client.newest = std::max(client.newest, id);
-            thread.newest = std::max(thread.newest, id);
+          if (const std::optional<SnapshotId> id = client::snapshot_id_of(reply)) {
+            if (*id < seen) meter_->count_went_back();
+            client.newest = std::max(client.newest, *id);
+            thread.newest = std::max(thread.newest, *id);
           }
           done(std::move(reply));
         });
