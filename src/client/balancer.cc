@@ -330,7 +330,9 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   const bool was_slow = call->effort.lane == net::Lane::kQuick && now - sent - kSlowAfter > least_latency_;
   if (reply && (reply->status != 200 ? is_transient(net::error_in(*reply).code) : was_slow))
     peer.health.note_behind(now);
-  if (reply && reply->status == 200 && call->destination.role == cluster::pb::QUERY && !call->destination.holders_only)
+  // "No route" is an answer too.
+  const bool is_answer = reply && (reply->status == 200 || reply->status == 404);
+  if (is_answer && call->destination.role == cluster::pb::QUERY && !call->destination.holders_only)
     peers_.note_lease(peer, !reply->headers.find(kNoLeaseHeader), now);
   if (reply && reply->status == 429 && call->destination.role == cluster::pb::QUERY) peers_.note_overload(now);
   if (!call->done) return;

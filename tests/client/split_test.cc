@@ -58,7 +58,11 @@ class Split : public testing::Test {
   template <typename In, typename Out>
   void serve(Node& node, const net::Call<In, Out>& call) {
     ++node.calls;
-    if (node.failure) return call.reply(tl::unexpected{*node.failure});
+    if (node.failure) {
+      net::Response response = net::error_response(*node.failure);
+      if (!node.has_lease && node.failure->code == Code::kNotFound) response.headers.add(kNoLeaseHeader, "1");
+      return call.exchange().respond(std::move(response));
+    }
     if (node.free_at - world.now() > node.longest_queue) return call.reply(tl::unexpected{kBusy});
     net::Headers headers;
     if (!node.has_lease) headers.add(kNoLeaseHeader, "1");
@@ -160,6 +164,15 @@ TEST_F(Split, CallsLeaveANodeWithNoLeaseThoughTheViewNamesNoOther) {
   nodes["q0"].calls = 0;
   repeat(1'000, 1ms, [&] { query(); });
   EXPECT_GT(nodes["q0"].calls, 990);
+}
+
+TEST_F(Split, CallsLeaveANodeWithNoLeaseThatFindsNoRoute) {
+  start_client({"q0", "q1"});
+  nodes["q0"].has_lease = false;
+  nodes["q0"].failure = Error{Code::kNotFound, "no route"};
+  show({"q0"});
+  repeat(10'000, 1ms, [&] { query(); });
+  EXPECT_LT(nodes["q0"].calls, 100);
 }
 
 TEST_F(Split, CallsSpreadAgainAtOnceWhenEveryNodeHasItsLeaseBack) {

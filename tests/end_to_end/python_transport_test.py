@@ -34,8 +34,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if json.loads(self.rfile.read(int(self.headers["Content-Length"]))).get("together"):
             self.server.all_here.wait(PATIENCE_S)
         usual = 200, json.dumps({"port": self.client_address[1]} | self.server.extra)
-        status, body = self.server.replies.pop(0) if self.server.replies else usual
+        status, body, *headers = self.server.replies.pop(0) if self.server.replies else usual
         self.send_response(status)
+        for header in headers:
+            self.send_header(*header)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body.encode())
@@ -211,6 +213,13 @@ buffer = Buffer()
         with mock.patch("kestrel_client.transport.SCOUT_PERIOD_S", 0):
             ids = [transport.call("Matrix", {}, PATIENCE_S)["snapshot"]["id"] for _ in range(6)]
         self.assertEqual(ids, list("112222"))
+
+    def test_calls_leave_a_node_that_has_no_lease_and_finds_no_route(self):
+        self.server.replies = [(404, '{"code": "not_found"}', ("Kestrel-Snapshot", "1"), ("Kestrel-No-Lease", "1"))] * 2
+        transport = self.transport_to(self.server, self.serve(snapshot={"id": "2"}))
+        with self.assertRaisesRegex(KestrelError, "^not_found"):
+            transport.call("Route", {}, PATIENCE_S)
+        self.assertEqual(transport.call("Route", {}, PATIENCE_S)["snapshot"]["id"], "2")
 
     def test_a_node_with_no_lease_is_used_if_no_other_answers(self):
         refusing = self.serve()

@@ -253,5 +253,7 @@ class Transport:
             with LOCK:
                 self._idle[node].append(connection)
         if reply is None:
+            if response.getheader("Kestrel-Snapshot"):  # "No route" is an answer too.
+                self._preferred, self._lacks_lease = node, response.getheader("Kestrel-No-Lease") is not None
             raise _error_in(response, content)
         return reply
