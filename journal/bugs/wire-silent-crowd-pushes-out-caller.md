@@ -10,6 +10,10 @@ that was late could start a caller and then 128 older, silent connections, all b
 **Fix.** A connection whose first bytes are there when it starts is closed last for a second. With that alone the test still failed 4 times in 9,600
 runs, where the caller's bytes came just after its start. So the others now go in the order in which they were accepted, and it passed 16,000 of 16,000.
 
-**Test.** `CrowdedServer.SilentConnectionsDoNotPushOutACallerThatHasNotYetBeenRead`.
+That caused two new bugs, which an engineer (a model) found by reading. Callers stayed spared after their answer, so with 128 of them in a second, one whose
+first bytes were late closed itself. And one that the lobby had kept waiting, as it does under TLS, was the oldest of the spared and closed itself unread.
+An answered caller is now spared no longer, the spared go in the order in which they started, and the others always have 32 places.
 
-**Cost.** One more system call for each connection beyond the limit. While 128 such callers wait on a loop, one whose first bytes are late is closed at once.
+**Tests.** `CrowdedServer.SilentConnectionsDoNotPushOutACallerThatHasNotYetBeenRead`, and the three of `FullCrowdedServer`.
+
+**Cost.** One more system call for each connection beyond the limit. A loop keeps up to 160 of them, and not 128.

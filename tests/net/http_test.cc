@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <ranges>
 #include <thread>
 
 #include "net/echo_server.h"
@@ -25,6 +26,15 @@ std::string post(std::string_view body, std::string_view fields = "", std::strin
 constexpr std::string_view kOne = R"({"receipt":"one"})";
 constexpr std::string_view kTwo = R"({"receipt":"two"})";
 constexpr std::string_view kOk = "HTTP/1.1 200 OK\r\n";
+
+int64_t open_files() { return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {}); }
+
+void await_open_files(int64_t count) {
+  for (const Instant end = BootClock::now() + kPatience; open_files() < count && BootClock::now() < end;) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GE(open_files(), count);
+}
 
 struct HttpTest : testing::Test {
   std::string answer_to(std::string_view bytes) const { return RawClient{url}.send(bytes).finish().read(); }
@@ -50,17 +60,13 @@ TEST_F(HttpTest, ReadsARequestThatComesByteByByte) {
 
 // Or a busy node would take new connections more slowly than callers give them up.
 TEST_F(HttpTest, AcceptsConnectionsWhileItsLoopsAreBusy) {
-  const auto open_files = [] { return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {}); };
   std::promise<void> release;
   echo.server.loop(0).post([busy = release.get_future()] { busy.wait(); });
   constexpr int kClients = 50;
   const auto with_both_ends = open_files() + 2L * kClients;
   std::deque<RawClient> clients;
   while (clients.size() < kClients) clients.emplace_back(url).send(post(kOne));
-  for (const Instant end = BootClock::now() + kPatience; open_files() < with_both_ends && BootClock::now() < end;) {
-    std::this_thread::sleep_for(1ms);
-  }
-  EXPECT_GE(open_files(), with_both_ends);
+  await_open_files(with_both_ends);
   release.set_value();
   for (const RawClient& client : clients) EXPECT_THAT(client.read(kOne), StartsWith(kOk));
 }
@@ -267,6 +273,68 @@ TEST_F(CrowdedServer, SilentConnectionsDoNotPushOutACallerThatHasNotYetBeenRead)
   std::this_thread::sleep_for(500ms);
   release.set_value();
   EXPECT_THAT(monitor.read(), StartsWith(kOk));
+}
+
+// It is at its limit, and keeps kKept connections beyond that.
+struct FullCrowdedServer : CrowdedServer {
+  static constexpr int kKept = 128;
+  static constexpr std::string_view kCheck = "GET /live HTTP/1.1\r\n\r\n";
+  static constexpr std::string_view kHalfCheck = "GET /live HTTP/1.1\r\n";
+
+  FullCrowdedServer() {
+    for (int i = 0; i < 20; ++i) EXPECT_THAT(connect().send(post(kOne)).read(kOne), StartsWith(kOk));
+  }
+
+  // The loop stands still until the connections that `make` makes have been accepted and looked at.
+  void all_at_once(const std::function<void()>& make) {
+    std::promise<void> held;
+    std::promise<void> release;
+    echo.server.loop(0).post([&held, busy = release.get_future()] {
+      held.set_value();
+      busy.wait();
+    });
+    held.get_future().wait();
+    const int64_t other_files = open_files() - 2 * std::ssize(clients);
+    make();
+    await_open_files(other_files + 2 * std::ssize(clients));
+    std::this_thread::sleep_for(50ms);
+    release.set_value();
+  }
+  void connect_many(int count, std::string_view bytes) {
+    while (count-- > 0) connect().send(bytes);
+  }
+  RawClient& connect_and_wait() {
+    RawClient& client = connect();
+    std::this_thread::sleep_for(50ms);
+    return client;
+  }
+};
+
+TEST_F(FullCrowdedServer, CallersThatWereAnsweredMakeWayBeforeOneWhoseFirstBytesAreLate) {
+  all_at_once([&] { connect_many(kKept, kCheck); });
+  for (const RawClient& one : clients | std::views::drop(20)) EXPECT_THAT(one.read(), StartsWith(kOk));
+  RawClient& late = connect_and_wait();
+  all_at_once([&] { connect_many(kKept / 2, ""); });
+  EXPECT_EQ(status_of_get("/live"), kOk);
+  EXPECT_THAT(late.send(kCheck).read(), StartsWith(kOk));
+}
+
+TEST_F(FullCrowdedServer, SlowCallersLeaveRoomForOneWhoseFirstBytesAreLate) {
+  all_at_once([&] { connect_many(kKept, kHalfCheck); });
+  RawClient& late = connect_and_wait();
+  all_at_once([&] { connect_many(kKept / 8, kHalfCheck); });
+  EXPECT_THAT(late.send(kCheck).read(), StartsWith(kOk));
+}
+
+// As a caller under TLS does, whose first bytes do not show that it is urgent.
+TEST_F(FullCrowdedServer, ACallerThatWaitedInTheLobbyBehindNewerOnesIsRead) {
+  const RawClient* overtaken = nullptr;
+  all_at_once([&] {
+    connect_many(kKept, "");
+    overtaken = &connect().send(post(kOne));
+    connect_many(kKept, kHalfCheck);
+  });
+  EXPECT_THAT(overtaken->read(), HasSubstr("limit of 20 connections"));
 }
 
 TEST(HttpLimits, ClosesAConnectionThatNeverFinishesItsRequest) {

@@ -68,22 +68,30 @@ void ServerConnection::start() {
   census_.started.insert(this);
   stranger_ = census_.strangers.add(*this, loop().now(), !beyond_limit_);
   watch_idleness();
-  if (beyond_limit_) {
-    auto& waiting = census_.beyond_limit;
-    std::erase_if(waiting, [](const auto& one) { return one.expired() || !one.lock()->beyond_limit_; });
-    // A crowd of silent ones may follow a caller before it has been read.
-    if (ErrorCode ignored; socket().available(ignored) > 0) spared_until_ = loop().now() + kTimeToBeRead;
-    waiting.push_back(shared_as<ServerConnection>());
-    if (waiting.size() > service_.most_beyond_limit) {
-      const auto oldest = std::ranges::min_element(waiting, {}, [&](const auto& one) {
-        const std::shared_ptr<ServerConnection> other = one.lock();
-        return std::pair{other->spared_until_ > loop().now(), other->arrival_};
-      });
-      oldest->lock()->close("beyond the limit");
-      waiting.erase(oldest);
-    }
-  }
+  if (beyond_limit_) join_those_beyond_limit();
   service_.tls ? shake_hands_in_turn() : open_as_server();
+}
+
+// Neither silent connections nor those that wait to be read can push all of the other kind out.
+void ServerConnection::join_those_beyond_limit() {
+  auto& waiting = census_.beyond_limit;
+  std::erase_if(waiting, [](const auto& one) { return one.expired() || !one.lock()->beyond_limit_; });
+  const Instant now = loop().now();
+  if (ErrorCode ignored; socket().available(ignored) > 0) spared_until_ = now + kTimeToBeRead;
+  waiting.push_back(shared_as<ServerConnection>());
+  const size_t most = service_.most_beyond_limit;
+  if (waiting.size() <= most) return;
+
+  const auto is_spared = [now](const auto& one) { return one.lock()->spared_until_ > now; };
+  const size_t spared = std::ranges::count_if(waiting, is_spared);
+  if (spared <= most && waiting.size() - spared <= most / 4) return;
+  // The spared go in the order of starting, or one that the lobby kept waiting would get no time at all.
+  const auto first = spared > most ? std::ranges::find_if(waiting, is_spared)
+                                   : std::ranges::min_element(waiting, {}, [&](const auto& one) {
+                                       return std::pair{is_spared(one), one.lock()->arrival_};
+                                     });
+  first->lock()->close("beyond the limit");
+  waiting.erase(first);
 }
 
 // The work comes with the caller's first bytes. None is done for a caller that has given up meanwhile.
@@ -367,6 +375,7 @@ void ServerConnection::on_end_of_input() {
 void ServerConnection::close_if_done() {
   if (!closing_ || is_closed() || unanswered_ > 0 || is_writing()) return;
   if (input_ended_) return close("done");
+  spared_until_ = Instant::min();
   ErrorCode ignored;
   ignored = socket().shutdown(Socket::shutdown_send, ignored);
   linger(undelivered_bytes());

@@ -21,6 +21,7 @@ struct Service {
   std::unique_ptr<asio::ssl::context> tls;
   Allowances allowances{options.max_receiving_bytes, options.max_unsent_bytes};
   // How many connections beyond the limit each loop keeps until they show who they are. The oldest makes way.
+  // A quarter more may be kept, so that those which wait to be read leave room for those whose first bytes are late.
   size_t most_beyond_limit = 0;
   std::atomic<bool> leaving{false};
   std::atomic<bool> is_port_closed{false};
@@ -159,6 +160,7 @@ class ServerConnection final : public Wire {
   void wind_down() { closing_ = true; }
 
  private:
+  void join_those_beyond_limit();
   void shake_hands_in_turn();
   Result<> check_header(const Request& request, Ticket& ticket, bool is_multiplexed);
   Result<ByteBudget::Share> charge_call(const Ticket& ticket, const Request& request) const;
@@ -190,7 +192,7 @@ class ServerConnection final : public Wire {
   bool beyond_limit_;
   // Its place in the order of accepting. Connections start in another, as the lobby lets the newest in first.
   uint64_t arrival_;
-  // Until then, others beyond the limit are closed before this one.
+  // Until then, or until it has been answered, silent ones beyond the limit are closed before this one.
   Instant spared_until_ = Instant::min();
   std::shared_ptr<Session> session_ = std::make_shared<Session>();
   // Null until the first bytes have come.
