@@ -54,7 +54,8 @@ Result<Pusher::Totals> Pusher::finish() {
 
 Error Pusher::failure_with_line() const {
   return {failure_->code,
-          fmt::format("{}; push again from line {}, as repeats do no harm", failure_->message, first_failed_line_)};
+          fmt::format("{}; push again from line {}, under the same header if there is one; repeats do no harm",
+                      failure_->message, first_failed_line_)};
 }
 
 void Pusher::send_batches() {

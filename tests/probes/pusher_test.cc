@@ -65,7 +65,8 @@ TEST(Pusher, GivesUpAndSaysWhereToResume) {
   };
   Pusher pusher{send, expect_none, {.batch_probes = 1, .patience = 0s}};
   for (size_t line = 1; pusher.add(probe_of(line < 31 ? "early" : "late"), line);) ++line;
-  EXPECT_EQ(pusher.finish().error().message, "no majority; push again from line 31, as repeats do no harm");
+  EXPECT_EQ(pusher.finish().error().message,
+            "no majority; push again from line 31, under the same header if there is one; repeats do no harm");
 }
 
 TEST(Pusher, NoTryOutlastsThePatience) {
@@ -77,7 +78,8 @@ TEST(Pusher, NoTryOutlastsThePatience) {
   };
   Pusher pusher{send, expect_none, {.patience = 50s}};
   pusher.add(probe_of("a"), 7);
-  EXPECT_EQ(pusher.finish().error().message, "no majority; push again from line 7, as repeats do no harm");
+  EXPECT_EQ(pusher.finish().error().message,
+            "no majority; push again from line 7, under the same header if there is one; repeats do no harm");
   ASSERT_EQ(times.size(), 2);
   EXPECT_LE(times[0], 50s);
   EXPECT_LE(times[1], 50s - 200ms);
@@ -90,7 +92,8 @@ TEST(Pusher, TellsOfAFailureWhileTheSourceIsSilent) {
       expect_none,
       {.flush_after = 0s, .patience = 0s, .on_failed = [&](const Error& why) { told.set_value(why.message); }}};
   pusher.add(probe_of("a"), 7);
-  EXPECT_EQ(told.get_future().get(), "no majority; push again from line 7, as repeats do no harm");
+  EXPECT_EQ(told.get_future().get(),
+            "no majority; push again from line 7, under the same header if there is one; repeats do no harm");
 }
 
 TEST(Pusher, KeepsABatchOfLongRowsWithinARequestsLimit) {
