@@ -118,8 +118,9 @@ class Refusals(unittest.TestCase):
             self.addCleanup(node.shutdown)
 
     @contextlib.contextmanager
-    def balancer(self, start, haproxy_setting_to_drop):
+    def balancer(self, start, haproxy_setting_to_drop, tracks=True):
         shipped = (DEPLOY / "haproxy/haproxy.cfg").read_text()
+        shipped = shipped if tracks else shipped.replace("track patient/query-0", "")
         settings = [shipped.replace(haproxy_setting_to_drop, "")] if start is start_haproxy else []
         addresses = [f"127.0.0.1:{port}" for port in self.nodes]
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
@@ -219,13 +220,24 @@ class Refusals(unittest.TestCase):
         for start in BALANCERS:
             for status in (401, 403):
                 self.assertEqual(self.push(start, [status])[0], status)
-                self.assertEqual(self.push(start, [HANG_UP, status])[0], 504)
+                for earlier in ([HANG_UP], [504], [503, HANG_UP], [HANG_UP, 503]):
+                    self.assertEqual(self.push(start, [*earlier, status])[0], 504, (start.__name__, earlier))
 
     def test_haproxy_passes_on_a_wrong_token_after_a_repeat(self):
         self.start_http_nodes(self.nodes)
         status, _, body = self.push(start_haproxy, [503, 401])
         self.assertIn(REASON, json.loads(body)["message"])
         expect_known_bug("wire-haproxy-hides-wrong-token", status == 401)
+
+    def test_haproxy_passes_on_a_wrong_token_after_a_failed_connection(self):
+        self.start_http_nodes(self.nodes[1:])
+        self.script = [401]
+        # With no tracking, as before a check has noticed the loss.
+        with self.balancer(start_haproxy, "default-server proto h2", tracks=False) as urls:
+            self.assertEqual({send(urls, PUSH, 10)[0] for _ in range(12)}, {401})
+            for _ in range(12):
+                self.script = [HANG_UP, 401]
+                self.assertEqual(send(urls, PUSH, 10)[0], 504)
 
     def test_a_reload_of_nginx_fails_no_push(self):
         self.start_http_nodes(self.nodes)
