@@ -81,7 +81,13 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
                                  : !may_soon_have_owner(crew, view);
   if (!hires || urls.empty()) return;
   crew.failed_adoptions = adopted && !crew.adopter.has_been_current ? crew.failed_adoptions + 1 : 0;
-  crew.adopter = hire(urls[(region.value + crew.adoptions++) % urls.size()], now);
+  // One that is stopping would be gone before it had caught up.
+  std::vector<std::string> staying;
+  for (const cluster::pb::Node& node : view.nodes()) {
+    if (node.role() == cluster::pb::INGEST && !node.draining()) staying.push_back(node.url());
+  }
+  const std::vector<std::string>& choices = staying.empty() ? urls : staying;
+  crew.adopter = hire(choices[(region.value + crew.adoptions++) % choices.size()], now);
   spdlog::info("region {} is adopted by {}", region, crew.adopter.url);
 }
 

@@ -67,5 +67,29 @@ TEST_F(Adoption, LeavesAnOwnerThatIsFarBehindForAsLongAsItGains) {
   EXPECT_TRUE(next_round());
 }
 
+// Empty if the region stays without one.
+std::string adopter_among(const std::vector<std::string>& ingest_nodes) {
+  cluster::pb::Layout layout;
+  for (const std::string& name : ingest_nodes) {
+    cluster::pb::Node& node = *layout.add_nodes();
+    node.set_name(name);
+    node.set_url(name);
+    node.set_role(cluster::pb::INGEST);
+    node.set_draining(name.starts_with("stopping"));
+  }
+  layout.add_regions();
+  Crews crews{kPeriod};
+  const Instant now = Instant{} + 1h;
+  crews.begin_round({}, 1, Haste::kPromised, now);
+  crews.review(kRegion, test::view_of(layout), now);
+  return crews[kRegion].adopter.url;
+}
+
+TEST(Adopter, IsANodeThatIsStoppingOnlyIfThereIsNoOther) {
+  EXPECT_EQ(adopter_among({"stopping", "staying"}), "staying");
+  EXPECT_EQ(adopter_among({"staying", "stopping"}), "staying");
+  EXPECT_EQ(adopter_among({"stopping"}), "stopping");
+}
+
 }  // namespace
 }  // namespace kestrel::snapshot
