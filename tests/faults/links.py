@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 import functools
 import os
+import socket
+import struct
 import threading
 import time
 from pathlib import Path
@@ -17,13 +19,21 @@ HOST = "127.0.0.1"
 OUTSIDE = "clients"
 POLL_S = 0.05
 
-# Of a connection: the local one and the remote one.
-Ports = tuple[int, int]
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
 
 
-def socket_inodes() -> dict[Ports, str]:
-    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-    return {(int(row[1][-4:], 16), int(row[2][-4:], 16)): row[9] for row in rows if row[9] != "0"}
+def socket_file(local_port: int, remote_port: int) -> str:
+    """How /proc names one end of a connection, or "" if it is gone. See sock_diag(7).
+
+    Reading /proc/net/tcp instead can take a second on a busy machine, and links that are not cut would wait for that.
+    """
+    host, any_state, any_cookie = socket.inet_aton(HOST), 0xFFFFFFFF, b"\xff" * 8
+    request = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, any_state)
+    request += struct.pack("!HH16s16s4x8s", local_port, remote_port, host, host, any_cookie)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("=IHH8x", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST) + request)
+        kind, inode = struct.unpack_from("=4xH78xI", kernel.recv(4096))
+    return f"socket:[{inode}]" if kind == SOCK_DIAG_BY_FAMILY else ""
 
 
 def open_files(pid: int) -> set[str]:
@@ -45,7 +55,7 @@ class Links:
         self._cuts: dict[frozenset[tuple[str, str]], int] = {}
         # How much longer each of these nodes takes to fetch a part of a snapshot.
         self.fetch_delays_s: dict[str, float] = {}
-        self._callers: dict[Ports, str] = {}
+        self._owners: dict[str, str] = {}
         self._searched = 0.0
         self._searching = asyncio.Lock()
         self._loop = asyncio.new_event_loop()
@@ -57,7 +67,7 @@ class Links:
 
     def cut(self, pairs: frozenset[tuple[str, str]]) -> None:
         """Finds the callers first, or the search would hold up the links that are not cut."""
-        asyncio.run_coroutine_threadsafe(self._caller((0, 0), time.monotonic()), self._loop).result()
+        asyncio.run_coroutine_threadsafe(self._caller("", time.monotonic()), self._loop).result()
         self._cuts[pairs] = 0
 
     def held(self, pairs: frozenset[tuple[str, str]]) -> int:
@@ -66,25 +76,23 @@ class Links:
     def mend(self, pairs: frozenset[tuple[str, str]]) -> None:
         del self._cuts[pairs]
 
-    def _find_callers(self) -> dict[Ports, str]:
-        inodes = socket_inodes()
-        owners = {file: name for name, pid in self._pids().items() for file in open_files(pid)}
-        return {ports: owners.get(f"socket:[{inode}]", OUTSIDE) for ports, inode in inodes.items()}
+    def _find_owners(self) -> dict[str, str]:
+        return {file: name for name, pid in self._pids().items() for file in open_files(pid)}
 
-    async def _caller(self, ports: Ports, accepted: float) -> str:
+    async def _caller(self, far_end: str, accepted: float) -> str:
         """The search is slow, so it runs beside the loop, and serves every connection that waited for it."""
         if self._searched < accepted:
             async with self._searching:
                 if self._searched < accepted:
                     started = time.monotonic()
-                    self._callers = await asyncio.to_thread(self._find_callers)
+                    self._owners = await asyncio.to_thread(self._find_owners)
                     self._searched = started
-        return self._callers.get(ports, OUTSIDE)
+        return self._owners.get(far_end, OUTSIDE)
 
     async def _serve(
         self, name: str, public_port: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        ports = (writer.get_extra_info("peername")[1], public_port)
+        far_end = socket_file(writer.get_extra_info("peername")[1], public_port)
         accepted = time.monotonic()
         caller = ""
 
@@ -93,10 +101,10 @@ class Links:
             with contextlib.suppress(OSError), contextlib.closing(sink):
                 while data := await source.read(1 << 16):
                     if self.fetch_delays_s and b"/GetBlob " in data:
-                        caller = caller or await self._caller(ports, accepted)
+                        caller = caller or await self._caller(far_end, accepted)
                         await asyncio.sleep(self.fetch_delays_s.get(caller, 0))
                     if self._cuts:
-                        caller = caller or await self._caller(ports, accepted)
+                        caller = caller or await self._caller(far_end, accepted)
                         await self._cross((name, caller) if is_reply else (caller, name), len(data))
                     sink.write(data)
                     await sink.drain()
