@@ -22,8 +22,7 @@ class Finder {
     for (const TurnKey turn : ground_.detours()) list(turn.to);
     spread(ground_.backward(kAnyTurn),
            [&](SegmentId id) { return !ground_.leaves_by_map(id) && ground_.usually_leaves(id); });
-    spread(ground_.forward(kAnyTurn),
-           [&](SegmentId id) { return !ground_.is_reached(id) && ground_.is_usually_reached(id); });
+    spread(ground_.forward(kAnyTurn), [&](SegmentId id) { return ground_.has_lost_way_in(id); });
     add_copies();
     std::ranges::sort(listed_);
     return std::move(listed_);

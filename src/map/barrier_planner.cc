@@ -11,7 +11,7 @@ bool is_unaffected(OpenGround& ground, RegionId region) {
   const auto is_left = [&](SegmentId id) {
     return !ground.is_closed(id) && (ground.leaves_by_map(id) || !ground.usually_leaves(id));
   };
-  const auto is_reached = [&](SegmentId id) { return ground.is_reached(id) || !ground.is_usually_reached(id); };
+  const auto is_reached = [&](SegmentId id) { return !ground.has_lost_way_in(id); };
   for (const SegmentId id : map.region(region).segments) {
     if (ground.is_barred(id)) return false;
   }

@@ -39,8 +39,14 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
                         to_goal(forward(kAnyTurn), [this](SegmentId id) { return is_in_small_usual_network(id); })),
       usually_from_small_(map,
                           to_goal(backward(kAnyTurn), [this](SegmentId id) { return is_in_small_usual_network(id); })),
+      usually_from_large_streets_(map, to_large_with_street(backward(kAnyTurn))),
+      usually_from_streets_(map, to_goal(backward(kAnyTurn),
+                                         [this](SegmentId id) {
+                                           return usually_from_large_streets_.is_joined(id) ||
+                                                  (!is_zoned(map_, id) && is_in_small_usual_network(id));
+                                         })),
       to_large_(map, to_large(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }))),
-      from_large_(map, to_large(backward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }))),
+      from_large_(map, to_large(against_lawful_turns())),
       anyhow_to_large_(
           map, to_goal(with_copies(forward(kAnyTurn)), [this](SegmentId id) { return to_large_.is_joined(id); })),
       anyhow_from_large_(
@@ -50,13 +56,20 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
       zone_ways_(*this),
       to_zone_way_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
                                 [this](SegmentId id) { return !zone_ways_.ways_on_from(id).empty(); })),
-      reached_(map, to_goal(against_open_turns(),
+      entered_(map, to_goal(against_open_turns(),
                             [this](SegmentId id) {
                               return (leaves(id) && from_large_.is_joined(id)) || is_in_small_network(id);
                             })),
-      from_streets_(map, to_goal(against_open_turns(), [this](SegmentId id) {
-                      return !is_zoned(map_, id) && !was_stuck(id) && is_reached(id);
-                    })) {
+      from_large_streets_(map, to_large_with_street(against_lawful_turns())),
+      from_streets_(map, to_goal(against_open_turns(),
+                                 [this](SegmentId id) {
+                                   return (leaves(id) && from_large_streets_.is_joined(id)) ||
+                                          (!is_zoned(map_, id) && is_in_small_network(id));
+                                 })),
+      from_large_zones_(map, to_large(within_zones(against_lawful_turns()))),
+      from_zones_(map, to_goal(within_zones(against_open_turns()), [this](SegmentId id) {
+                    return (leaves(id) && from_large_zones_.is_joined(id)) || is_in_small_network(id);
+                  })) {
   for (const SegmentId id : closed) marks_[id] |= kClosed;
   for (const TurnKey turn : ruled_out) marks_[turn.to] |= kEndsRuledTurn;
   for (const Detour& detour : open_detours) {
@@ -87,9 +100,17 @@ bool OpenGround::usually_leaves(SegmentId id) {
 }
 
 // Nothing that leads to a segment which leaves is stuck, so most need no search of their own.
-bool OpenGround::is_reached(SegmentId id) {
-  if (has(id, kFreed) && !is_zoned(map_, id)) return is_reached_from_streets(id);
-  return (to_large_.is_joined(id) && from_large_.is_joined(id)) || reached_.is_joined(id);
+bool OpenGround::is_entered(SegmentId id) {
+  return (to_large_.is_joined(id) && from_large_.is_joined(id)) || entered_.is_joined(id);
+}
+
+bool OpenGround::is_reached_from_streets(SegmentId id) {
+  return (to_large_.is_joined(id) && from_large_streets_.is_joined(id)) || from_streets_.is_joined(id);
+}
+
+bool OpenGround::has_lost_way_in(SegmentId id) {
+  if (is_reached_from_streets(id)) return false;
+  return usually_from_streets_.is_joined(id) || (!is_reached(id) && is_usually_reached(id));
 }
 
 bool OpenGround::is_usually_reached(SegmentId id) {
@@ -142,6 +163,22 @@ void OpenGround::mark_largest(std::span<const SegmentId> candidates, Reach& piec
   for (const SegmentId id : candidates) {
     if (pieces.piece_of(id).size == largest) marks_[id] |= mark;
   }
+}
+
+Reach::Rule OpenGround::to_large_with_street(Reach::Steps steps) const {
+  Reach::Rule rule = to_large(std::move(steps));
+  rule.is_anchor = [this](SegmentId id) { return !is_zoned(map_, id); };
+  return rule;
+}
+
+Reach::Steps OpenGround::within_zones(Reach::Steps steps) {
+  return [this, steps = std::move(steps)](SegmentId id, std::vector<SegmentId>& next) {
+    if (!needs_streets(id)) steps(id, next);
+  };
+}
+
+Reach::Steps OpenGround::against_lawful_turns() {
+  return backward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); });
 }
 
 Reach::Steps OpenGround::against_open_turns() {

@@ -2,6 +2,9 @@
 //
 // A *network* is a strong component of kOwnNetworkSegments. Where roads that used to hang together are left with none,
 // as on a small island, their largest piece is one. What is *usual* holds with nothing closed.
+//
+// A large zone is a network too, but the cars that come into it stay on its copies, which lead to no public street. So
+// a car *from the streets* is one that starts in a network with a public street.
 #pragma once
 
 #include <span>
@@ -11,6 +14,7 @@
 #include "map/detours.h"
 #include "map/main_network.h"
 #include "map/reach.h"
+#include "map/spare_turns.h"
 #include "map/zone_ways.h"
 
 namespace kestrel::map {
@@ -40,9 +44,15 @@ class OpenGround {
   bool usually_leaves(SegmentId id);
   bool is_trapped(SegmentId id) { return !leaves(id) && usually_leaves(id); }
   // A car from a network can get to it by open turns.
-  bool is_reached(SegmentId id);
-  // One from a public street can. A large zone is a network too, but the cars that come into it stay on its copies.
-  bool is_reached_from_streets(SegmentId id) { return from_streets_.is_joined(id); }
+  bool is_entered(SegmentId id);
+  // The same, but onto the public streets that usually have cars from the streets only those cars count.
+  bool is_reached(SegmentId id) { return is_reached_from_streets(id) || from_zones_.is_joined(id); }
+  // Whether cars that get to one segment count on the next.
+  bool hands_on(TurnKey turn) {
+    return needs_streets(turn.to) ? is_reached_from_streets(turn.from) : is_reached(turn.from);
+  }
+  // Some of the cars that usually get to it do not now.
+  bool has_lost_way_in(SegmentId id);
   bool is_usually_reached(SegmentId id);
   // It is closed, or has lost its way to a network.
   bool is_stuck(SegmentId id);
@@ -93,10 +103,15 @@ class OpenGround {
     runs_read_[id.value / kRunSegments] = true;
     return (marks_[id] & mark) != 0;
   }
+  bool is_reached_from_streets(SegmentId id);
+  bool needs_streets(SegmentId id) { return !is_zoned(map_, id) && usually_from_streets_.is_joined(id); }
   bool is_in_small_usual_network(SegmentId id);
   bool is_in_small_network(SegmentId id);
   void mark_largest(std::span<const SegmentId> candidates, Reach& pieces, Mark mark);
+  Reach::Rule to_large_with_street(Reach::Steps steps) const;
+  Reach::Steps against_lawful_turns();
   Reach::Steps against_open_turns();
+  Reach::Steps within_zones(Reach::Steps steps);
   Reach::Steps with_copies(Reach::Steps steps) const;
 
   const Map& map_;
@@ -113,6 +128,8 @@ class OpenGround {
   Reach beside_usual_large_;
   Reach usually_to_small_;
   Reach usually_from_small_;
+  Reach usually_from_large_streets_;
+  Reach usually_from_streets_;
 
   Reach to_large_;
   Reach from_large_;
@@ -122,8 +139,12 @@ class OpenGround {
   Reach to_small_;
   ZoneWays zone_ways_;
   Reach to_zone_way_;
-  Reach reached_;
+  Reach entered_;
+  Reach from_large_streets_;
   Reach from_streets_;
+  // These two keep off the segments that need cars from the streets.
+  Reach from_large_zones_;
+  Reach from_zones_;
 };
 
 }  // namespace kestrel::map

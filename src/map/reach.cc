@@ -38,7 +38,9 @@ bool Reach::enter(SegmentId id) {
   states_[id] = kOpenBit | place;
   open_.push_back(id);
   path_.push_back({place, first_step});
-  groups_.push_back({place, map_.segment(id).has(Segment::kCopy) ? 0U : 1U});
+  groups_.push_back({.first_place = place,
+                     .size = map_.segment(id).has(Segment::kCopy) ? 0U : 1U,
+                     .has_anchor = !rule_.is_anchor || rule_.is_anchor(id)});
   if (rule_.is_goal(id)) return true;
   rule_.steps(id, steps_);
   const std::span<SegmentId> steps = std::span{steps_}.subspan(first_step);
@@ -61,9 +63,10 @@ bool Reach::step_to(SegmentId id) {
     const Group merged = groups_.back();
     groups_.pop_back();
     groups_.back().size += merged.size;
+    groups_.back().has_anchor |= merged.has_anchor;
     groups_.back().largest_ahead = std::max(groups_.back().largest_ahead, merged.largest_ahead);
   }
-  return groups_.back().size >= rule_.enough_size;
+  return groups_.back().has_anchor && groups_.back().size >= rule_.enough_size;
 }
 
 void Reach::leave() {

@@ -41,6 +41,8 @@ class Reach {
     Steps steps;
     uint32_t enough_size = UINT32_MAX;
     std::function<bool(SegmentId)> is_goal = [](SegmentId) { return false; };
+    // If given, a component is large enough only with a member that this accepts.
+    std::function<bool(SegmentId)> is_anchor;
   };
   // A strong component. Sizes count no copies.
   struct Piece {
@@ -79,6 +81,7 @@ class Reach {
     uint32_t first_place = 0;
     uint32_t size = 0;
     uint32_t largest_ahead = 0;
+    bool has_anchor = false;
   };
 
   void search(SegmentId start);

@@ -115,11 +115,11 @@ class Finder {
   }
 
   std::vector<SegmentId> landings_from(SegmentId start) {
-    if (ground_.is_reached(start)) return {start};
+    if (ground_.is_entered(start)) return {start};
     opened_up_.insert(start);
     std::set<SegmentId> landings;
     spread({start}, open_ahead_, [&](SegmentId id) {
-      if (ground_.is_reached(id)) {
+      if (ground_.is_entered(id)) {
         landings.insert(id);
         return false;
       }
@@ -135,7 +135,7 @@ class Finder {
     std::ranges::copy_if(ahead, std::back_inserter(entrances), [&](SegmentId id) {
       return std::ranges::any_of(ground_.predecessors(id), [&](SegmentId from) {
         return from != start && !std::ranges::binary_search(ahead, from) && is_open_from_open({id, from}) &&
-               (ground_.is_reached(from) || opened_up_.contains(from));
+               (ground_.is_entered(from) || opened_up_.contains(from));
       });
     });
     return entrances;
@@ -146,7 +146,7 @@ class Finder {
     return std::ranges::any_of(members, [&](SegmentId member) {
       for (SegmentId id = member.next(); map_.segments().contains(id) && map_.segment(id).has(Segment::kCopy);
            id = id.next()) {
-        if (!std::ranges::binary_search(ahead, id) && ground_.is_reached(id)) return true;
+        if (!std::ranges::binary_search(ahead, id) && ground_.is_entered(id)) return true;
       }
       return false;
     });
@@ -165,7 +165,7 @@ class Finder {
     });
     town.approaches.assign(approaches.begin(), approaches.end());
     std::ranges::sort(town.approaches);
-    if (std::ranges::none_of(town.approaches, [&](SegmentId id) { return ground_.is_reached(id); }) &&
+    if (std::ranges::none_of(town.approaches, [&](SegmentId id) { return ground_.is_entered(id); }) &&
         !is_entered_on_copies(members, ahead)) {
       return false;
     }

@@ -82,7 +82,7 @@ class Reference {
     was_stuck_ = where([&](uint32_t id) { return stuck_[id] || leaves_[id] != left_before[id]; });
     std::ranges::copy_if(ways_back, std::inserter(added_, added_.end()),
                          [&](map::TurnKey turn) { return !was_stuck_[turn.from.value] && !was_stuck_[turn.to.value]; });
-    find_reached(networks);
+    find_reached(all, usual_networks, networks);
     find_ways_out();
   }
 
@@ -300,15 +300,17 @@ class Reference {
     });
   }
 
-  // A street that a detour lets out must be reached from a public one, and not only from within a large zone.
-  void find_reached(const Flags& networks) {
-    const Graph open = graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); });
+  // A public street that is usually reached from the public streets of a network must still be, and not only from
+  // within a large zone.
+  void find_reached(const Graph& all, const Flags& usual_networks, const Flags& networks) {
+    Graph open = graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); });
     const auto is_public = [&](uint32_t id) { return !is_zoned(id) && !is_zone_copy(id); };
-    const Flags from_networks = flood(open, networks);
-    const Flags from_streets =
-        flood(open, where([&](uint32_t id) { return from_networks[id] && is_public(id) && !was_stuck_[id]; }));
-    reached_ =
-        where([&](uint32_t id) { return was_stuck_[id] && is_public(id) ? from_streets[id] : from_networks[id]; });
+    const Flags usually = flood(all, where([&](uint32_t id) { return usual_networks[id] && is_public(id); }));
+    const Flags from_streets = flood(open, where([&](uint32_t id) { return networks[id] && is_public(id); }));
+    for (std::vector<uint32_t>& next : open) {
+      std::erase_if(next, [&](uint32_t to) { return is_public(to) && usually[to] && !from_streets[to]; });
+    }
+    reached_ = flood(open, networks);
   }
 
   // Bellman and Ford's algorithm.

@@ -302,11 +302,26 @@ TEST_F(HamletBehindLargeZone, HasItsPickupsMovedWhileItIsOnlyLeft) {
   EXPECT_TRUE(is_cut_off(planned, in_hamlet));
 }
 
-TEST_F(HamletBehindLargeZone, IsReachedOrHasItsPickupsMovedWhenOnlyItsWayInIsClosed) {
+TEST_F(HamletBehindLargeZone, IsReachedWhenOnlyItsWayInIsClosed) {
   const map::Map map = std::move(drawing).finish();
   const Planned planned{map, along(map, public_road)};
-  expect_known_bug("use-large-zone-hides-cut-off-streets",
-                   planned.seconds(in_town, in_hamlet) || is_cut_off(planned, in_hamlet));
+  EXPECT_FALSE(is_cut_off(planned, in_hamlet));
+  EXPECT_THAT(planned.seconds(in_town, in_hamlet), Optional(100));
+}
+
+// The hamlet has a small zone of its own, which cars from the large one could get to.
+TEST_F(HamletBehindLargeZone, HasItsPickupsMovedWhenBothItsWaysInAreClosed) {
+  const std::vector<Spot> yard{{1200, 0}, {1300, 0}}, in_estate{{600, 600}, {700, 600}};
+  drawing.road(yard, kZone);
+  for (const uint32_t region_segments : {1'000'000, 700, 20}) {
+    const map::Map map = Drawing{drawing}.finish(region_segments);
+    const Planned planned{map, along(map, public_road) + along(map, {{0, 200}, {500, 200}})};
+    EXPECT_FALSE(planned.seconds(in_town, in_hamlet));
+    EXPECT_TRUE(is_cut_off(planned, in_hamlet)) << region_segments;
+    EXPECT_TRUE(is_cut_off(planned, yard)) << region_segments;
+    // Trips within the estate go on.
+    EXPECT_FALSE(is_cut_off(planned, in_estate)) << region_segments;
+  }
 }
 
 // A mainland that ends 500 m west of a town of 1,520 segments.
