@@ -113,20 +113,35 @@ Result<std::string_view> NavigateJob::find_remainder() {
   const auto end = std::ranges::find(ends, map_.original_of(segments_.back()),
                                      [](const map::NearPosition& one) { return one.position.segment; });
   if (end == ends.end()) return "other_destination";
-  find_driver({segments_, 0, end->position.offset});
-  return remainder_.segments.empty() ? "off_route" : "";
-}
-
-void NavigateJob::find_driver(const map::Path& route) {
-  std::vector<SegmentId> originals(segments_.size());
-  std::ranges::transform(segments_, originals.begin(), [&](SegmentId id) { return map_.original_of(id); });
+  const map::Path route{segments_, 0, end->position.offset};
   map::Pin driver = client::pin_of(request_.position());
   driver.rule = &kDriverRule;
   driver.starts_under = &costs_.barriers;
+  find_driver(route, driver, candidates(map_, driver));
+  if (remainder_.segments.empty()) find_driver(route, driver, starts_in_closure());
+  return remainder_.segments.empty() ? "off_route" : "";
+}
+
+std::vector<map::NearPosition> NavigateJob::starts_in_closure() const {
+  std::vector<map::NearPosition> starts;
+  if (!costs_.barriers.any() || rule_.version < 3) return starts;
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart);
+  map::Snap start = map::snap(map_, pin);
+  const auto is_stuck = [&](map::Position at) { return map::is_stuck(map_, costs_.barriers, at.segment); };
+  if (std::ranges::none_of(start.positions(), is_stuck)) return starts;
+  map::start_clear_of(map_, costs_.barriers, pin, start);
+  for (const map::Position position : start.positions()) starts.push_back({position});
+  return starts;
+}
+
+void NavigateJob::find_driver(const map::Path& route, const map::Pin& driver,
+                              std::span<const map::NearPosition> places) {
+  std::vector<SegmentId> originals(segments_.size());
+  std::ranges::transform(segments_, originals.begin(), [&](SegmentId id) { return map_.original_of(id); });
   float nearest_m = std::numeric_limits<float>::max();
   passed_ = segments_.size();
   std::vector<map::Path> possible;
-  for (const auto& [position, distance_m] : candidates(map_, driver)) {
+  for (const auto& [position, distance_m] : places) {
     bool is_first = true;
     for (size_t at = 0; at < originals.size(); ++at) {
       if (originals[at] != position.segment) continue;

@@ -31,7 +31,9 @@ class NavigateJob {
   bool needs_unbinding();
   // Takes the best route's answer, and makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
-  void find_driver(const map::Path& route);
+  // Where a trip starts for a driver who is shut in, which may be the other way round or at a junction behind.
+  std::vector<map::NearPosition> starts_in_closure() const;
+  void find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places);
   // `possible` has what would be left of the route at each place where the driver may be.
   void prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible);
   // Whether a trip from there would set off forwards, and not turn round or start at a junction behind.

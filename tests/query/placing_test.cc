@@ -548,6 +548,21 @@ TEST_F(Placing, NavigateLeavesADriverOnTheWayOutThatItGave) {
   EXPECT_EQ(route.segments_size(), traffic.route({at(500, 0, kEast), east_bank}).segments_size());
 }
 
+TEST_F(Placing, NavigateKeepsToARouteThatTurnsADriverRoundInAClosure) {
+  two_banks();
+  Traffic traffic = closing({way({{0, 0}, {300, 0}}), way({{300, 0}, {1000, 0}})});
+  for (const v1::Point& driver : {at(40, 0, kEast), at(298, 0, kEast), at(320, 0, kEast), at(600, 0, kWest)}) {
+    const v1::RouteResponse route = traffic.route({driver, east_bank});
+    const v1::NavigateResponse reply = traffic.navigate(route, driver, east_bank);
+    EXPECT_EQ(reply.current().problem(), "");
+    EXPECT_EQ(reply.current().duration_ms(), route.duration_ms());
+    EXPECT_FALSE(reply.change_route());
+  }
+  // On an open road, the driver has to turn round first.
+  const v1::RouteResponse west = traffic.route({at(-50, 0, kWest), east_bank});
+  EXPECT_EQ(traffic.navigate(west, at(-50, 0, kEast), east_bank).current().problem(), "off_route");
+}
+
 TEST_F(Placing, NavigateTurnsBackADriverWhoHasPassedAShortFirstPieceOfAClosure) {
   two_banks();
   const int first = way({{0, 0}, {10, 0}}, one_way), second = way({{10, 0}, {1000, 0}}, one_way);
@@ -648,6 +663,30 @@ std::vector<SegmentId> closed_at_random(const map::Map& map, uint64_t seed) {
     if (Random{seed, map.original_of(id).value}.chance(0.04 * (seed % 10))) closed.push_back(id);
   }
   return closed;
+}
+
+TEST(RandomPlacing, NavigateAcceptsTheRouteThatADriverInAClosureHasJustGot) {
+  int drivers = 0;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Traffic traffic{map, closed_at_random(map, seed)};
+    Random random{seed};
+    for (const SegmentId id : map.segments()) {
+      if (!traffic.conditions.barriers.way_out_cm(map, id)) continue;
+      const map::Pose pose = map::pose_at(map, {id, static_cast<uint16_t>(random.below(65536))});
+      const v1::Point driver = point_at(pose.place, random.chance(0.8) ? std::optional{pose.heading} : std::nullopt);
+      const v1::Point goal =
+          point_at(map::pose_at(map, {SegmentId{random.below(map.segments().size())}, 30'000}).place);
+      const v1::RouteResponse route = traffic.route({driver, goal});
+      if (route.segments().empty()) continue;
+      // Placing may prefer another road, from which the driver is indeed too far.
+      if (distance_m(pose.place, map::pose_at(map, client::position_of(route.legs(0).start())).place) > 35) continue;
+      EXPECT_EQ(traffic.navigate(route, driver, goal).current().problem(), "") << seed << ", " << id.value;
+      ++drivers;
+    }
+  }
+  EXPECT_GT(drivers, 500);
 }
 
 TEST(RandomPlacing, EachLegStartsWhereTheLastHasEnded) {
