@@ -29,12 +29,14 @@ in streets with no open way to the main network, or runs on a zone's copies. A s
 just before it to just behind it (`import/ways_nearby.h`). That adds only rules. The maps of Porto, Malta and Monaco do not change by a byte.
 
 **Two gaps in that fix.** Found by a tester (a model) while trying it on a running cluster, with a driver between two shut gates.
-`PlacingBehindTwoGates.*` have them as expected failures, and no attempt was made on either.
 
-- If the way round has a gate of its own, the driver passes the shut one though the other is open, as before the fix. It was not traced.
-- If an override closes the way round, the ban is not lifted, since cars from outside still get through on copies. So the driver leaves by the
-  first gate, and comes back through both: 950 m, where it is 450 m without the ban. The fix caused this. It stays, as it needs a closure, and
-  the old fault showed whenever both gates were shut.
+- If the way round had a gate of its own, the driver passed the shut one though the other was open. A turn on the way round had a ban for
+  the shut gate's hours, with an exception that held. The importer could only count such a turn as barred.
+- If an override closed the way round, the ban stayed. So the driver left by the first gate, and came back through both: 950 m for 450 m.
+  The second fix caused this.
+
+**Third fix.** Both came from judging ways round when the map is built. The map now only marks the gates that may have one, and what can be
+shut. Each region's owner looks for the way under the rules and closures of the moment (`map/shut_gates.h`).
 
 **A failed attempt for shut roads.** Trips may end on such a road, so the same ban needs copies of it for each way in. That left 816 of the
 1,111. Accepting a way round that ends on any copy of the same road left 637, but then nothing proves that no place is cut off. It made
@@ -45,8 +47,9 @@ it was not kept. In what remained of those that were read, the open way parts fr
 in, each by the nearer gate. The graph then has a way out by one gate and in by the other, and a trip within the streets takes it if it is
 quicker. Barring that needs a copy of the main network for each such place, or else all trips must use one gate, however far off.
 
-**Tests.** `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen`, `AreUsedWhileTheOtherIsClosed` and `AreAvoidedBehindAnotherThatIsShut`.
-The last has an expected failure for a road, and so has `CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack`.
+**Tests.** `PlacingBehindTwoGates.*`, `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen`, `AreUsedWhileTheOtherIsClosed` and
+`AreAvoidedBehindAnotherThatIsShut`. The last has an expected failure for a road, and so has `CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack`.
 
 **Cost.** Maps must be built again, and get a few more copies and timed rules. 0.5.0 cannot serve a new map with a
-union.
+union. Whenever overrides or hours change, each region searches up to 2,000 segments for each marked gate that is shut and not
+banned already.

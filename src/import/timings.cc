@@ -46,7 +46,7 @@ void add_timings(map::RoadNetwork& network, const Timings& timings, const TimedB
                       .any_of = std::bind_front(&Schedules::index_of_any, &schedules),
                       .closings = closings};
   keep_out_through_traffic(network, copies, limits);
-  prefer_ways_nearby(network, copies, limits);
+  mark_ways_nearby(network, copies, limits, [&] { return schedules.index_of(map::TimedRule::kNoWayRound); });
   // These rules are only for through traffic, which an exception says, even one that never holds.
   for (map::TimedRule& rule : network.timed_rules) {
     if (rule.unless == kNever) rule.unless = schedules.index_of("-");

@@ -1,12 +1,14 @@
-// Shut gates that have an open way round them nearby, where the main network is out of reach.
+// Shut gates that may have an open way round them nearby, also where the main network is out of reach.
 #pragma once
 
 #include "import/no_through.h"
 
 namespace kestrel::import {
 
-// Bans passing a shut gate while open roads lead from just before it to just behind it, so whatever could be reached
-// before still can. It takes the network as keep_out_through_traffic() leaves it for `limits`, which are schedules.
-void prefer_ways_nearby(map::RoadNetwork& network, const Copies& copies, const Limits& limits);
+// Adds the timed rules by which map/shut_gates.h knows such gates, and what is shut on the ways round them. It takes
+// the network as keep_out_through_traffic() leaves it for `limits`, which are schedules. `no_way_round` gives the index
+// of TimedRule::kNoWayRound.
+void mark_ways_nearby(map::RoadNetwork& network, const Copies& copies, const Limits& limits,
+                      const std::function<Limit()>& no_way_round);
 
 }  // namespace kestrel::import

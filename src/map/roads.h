@@ -77,8 +77,12 @@ struct Turn {
 };
 
 // Closes a segment, or bans one turn from it, while one schedule holds and another does not.
+//
+// Two kinds of `unless` always hold with `when`, and so only say that the turn passes a shut gate or enters a shut
+// road: `when` itself, and the schedule kNoWayRound. With the second, shut_gates.h may ban the turn.
 struct TimedRule {
   static constexpr uint32_t kNone = UINT32_MAX;
+  static constexpr const char* kNoWayRound = "+";
 
   SegmentId segment;
   // Which of the segment's turns, counting from 0; kNone closes the segment itself.

@@ -47,6 +47,12 @@ class Judge {
   bool is_in_force(const TimedRule& rule) {
     return holds(rule.when) && (rule.unless == TimedRule::kNone || !holds(rule.unless));
   }
+  bool asks_for_way_round(const TimedRule& rule) const {
+    return rule.unless != TimedRule::kNone && texts_[rule.unless] == TimedRule::kNoWayRound;
+  }
+  bool says_shut(const TimedRule& rule) {
+    return (rule.unless == rule.when || asks_for_way_round(rule)) && holds(rule.when);
+  }
 
  private:
   bool holds(uint32_t index) {
@@ -65,21 +71,34 @@ class Judge {
 
 }  // namespace
 
+SegmentId start_of_turn(const Map& map, uint32_t turn) {
+  const std::span<const uint32_t> first_turn = map.arrays().first_turn;
+  return SegmentId(std::ranges::upper_bound(first_turn, turn) - first_turn.begin() - 1);
+}
+
 InForce rules_in_force(const Map& map, int64_t unix_ms) {
   Judge judge{map, unix_ms / 1000};
   InForce in_force;
   std::vector<uint32_t> banned_to_all;
   for (const TimedRule& rule : map.arrays().timed_rules) {
-    const bool closes = rule.turn == TimedRule::kNone;
-    if (!judge.is_in_force(rule)) continue;
-    if (closes) in_force.closed.push_back(rule.segment);
-    if (closes) continue;
-    in_force.banned_turns.push_back(map.arrays().first_turn[rule.segment.value] + rule.turn);
-    if (rule.unless == TimedRule::kNone) banned_to_all.push_back(in_force.banned_turns.back());
+    if (rule.turn == TimedRule::kNone) {
+      if (judge.is_in_force(rule)) in_force.closed.push_back(rule.segment);
+      continue;
+    }
+    const uint32_t turn = map.arrays().first_turn[rule.segment.value] + rule.turn;
+    if (judge.is_in_force(rule)) {
+      in_force.banned_turns.push_back(turn);
+      if (rule.unless == TimedRule::kNone) banned_to_all.push_back(turn);
+    } else if (judge.says_shut(rule)) {
+      in_force.shut_turns.push_back(turn);
+      if (judge.asks_for_way_round(rule)) in_force.gate_turns.push_back(turn);
+    }
   }
   // Several rules may say the same.
   in_force.closed.erase(std::ranges::unique(in_force.closed).begin(), in_force.closed.end());
-  in_force.banned_turns.erase(std::ranges::unique(in_force.banned_turns).begin(), in_force.banned_turns.end());
+  for (std::vector<uint32_t>* turns : {&in_force.banned_turns, &in_force.shut_turns, &in_force.gate_turns}) {
+    turns->erase(std::ranges::unique(*turns).begin(), turns->end());
+  }
   std::ranges::set_difference(in_force.banned_turns, banned_to_all, std::back_inserter(in_force.liftable_turns));
   return in_force;
 }

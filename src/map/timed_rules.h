@@ -22,7 +22,13 @@ struct InForce {
   std::vector<uint32_t> banned_turns;
   // Those of them that are banned only to through traffic.
   std::vector<uint32_t> liftable_turns;
+  // Turns that pass a shut gate or enter a shut road, and those of them at gates that may have a way round.
+  std::vector<uint32_t> shut_turns;
+  std::vector<uint32_t> gate_turns;
 };
+
+// The segment from which one of Map::Arrays::turns is made.
+SegmentId start_of_turn(const Map& map, uint32_t turn);
 
 // Depends on the map's bytes alone, which hold its time zone's offsets, so every node gets the same. Rules start and
 // end on whole minutes. If the map has several time zones, a rule is in force while it is so in any of them.

@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "import/values.h"
 #include "map/schedule.h"
+#include "map/shut_gates.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::import {
@@ -88,6 +89,31 @@ int64_t seconds_at(const std::string& time) {
   return timegm(&parts);
 }
 
+// What map/shut_gates.h does with a map. `in_force` has the segment and the turn of each rule.
+static void ban_needless_gates(const map::RoadNetwork& network, const std::function<bool(uint32_t)>& holds,
+                               std::set<std::pair<SegmentId, uint32_t>>& in_force) {
+  auto barred = in_force;
+  std::vector<map::TimedRule> gates;
+  for (const map::TimedRule& rule : network.timed_rules) {
+    if (rule.unless == map::TimedRule::kNone || !holds(rule.when)) continue;
+    const bool is_gate = network.schedules[rule.unless] == map::TimedRule::kNoWayRound;
+    if (is_gate) gates.push_back(rule);
+    if (is_gate || rule.unless == rule.when) barred.emplace(rule.segment, rule.turn);
+  }
+  const auto steps = [&](SegmentId from, std::vector<SegmentId>& next) {
+    for (uint32_t index = 0; const map::Turn& turn : network.turns_of(from)) {
+      if (!barred.contains({from, index++}) && !barred.contains({turn.to, map::TimedRule::kNone}))
+        next.push_back(turn.to);
+    }
+  };
+  for (const map::TimedRule& gate : gates) {
+    const SegmentId to = network.turns_of(gate.segment)[gate.turn].to;
+    SegmentId model = to;
+    while (network.segments[model].has(Segment::kZoneCopy)) model = SegmentId{model.value - 1};
+    if (map::has_way_round(gate.segment, to, model, steps)) in_force.emplace(gate.segment, gate.turn);
+  }
+}
+
 Streets Streets::at(const std::string& time) const {
   const auto holds = [&](uint32_t schedule) {
     return schedule != map::TimedRule::kNone &&
@@ -97,6 +123,7 @@ Streets Streets::at(const std::string& time) const {
   for (const map::TimedRule& rule : network.timed_rules) {
     if (holds(rule.when) && !holds(rule.unless)) in_force.emplace(rule.segment, rule.turn);
   }
+  ban_needless_gates(network, holds, in_force);
   Streets then = *this;
   then.network.turns.clear();
   for (const SegmentId id : network.segments.ids()) {

@@ -13,7 +13,6 @@
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/check/answers.h"
@@ -427,15 +426,22 @@ class PlacingBehindTwoGates : public Placing {
 
 TEST_F(PlacingBehindTwoGates, ADriverGoesRoundByAGateThatIsOpen) {
   gate_hours[{500, 300}] = "2019";
-  const double metres = closing({}).metres(trip);
-  EXPECT_GT(metres, 0);
-  test::expect_known_bug("use-shut-gate-beats-open-one", metres > 1000);
+  EXPECT_NEAR(closing({}).metres(trip), 1050, 1);
+}
+
+TEST_F(PlacingBehindTwoGates, ADriverDoesNotGoRoundByAGateOrARoadThatIsShutToo) {
+  way({{400, 0}, {400, -300}, {600, -300}, {600, 0}}, tag("access:conditional", "destination @ 2019"));
+  gate_hours[{500, 300}] = "2016";
+  EXPECT_NEAR(closing({}).metres(trip), 450, 1);
 }
 
 TEST_F(PlacingBehindTwoGates, ADriverGoesStraightOnWhileTheWayRoundIsClosed) {
-  const double metres = closing({way_round}).metres(trip);
-  EXPECT_GT(metres, 0);
-  test::expect_known_bug("use-shut-gate-beats-open-one", metres < 500);
+  EXPECT_NEAR(closing({way_round}).metres(trip), 450, 1);
+}
+
+TEST_F(PlacingBehindTwoGates, ADriverTakesASecondWayRoundWhileTheFirstIsClosed) {
+  way({{400, 0}, {400, -400}, {600, -400}, {600, 0}});
+  EXPECT_NEAR(closing({way_round}).metres(trip), 1250, 1);
 }
 
 // The zone has so many gates that judging one way into the hamlet takes more steps than it may. The next profits by

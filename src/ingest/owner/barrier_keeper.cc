@@ -1,5 +1,6 @@
 #include "ingest/owner/barrier_keeper.h"
 
+#include "map/shut_gates.h"
 #include "snapshot/barrier_format.h"
 
 namespace kestrel::ingest {
@@ -19,13 +20,9 @@ std::vector<SegmentId> closed_by(const std::vector<OverrideSpeeds>& overrides, c
 }
 
 std::vector<map::TurnKey> keys_of(const map::Map& map, const std::vector<uint32_t>& turns) {
-  const std::span<const uint32_t> first_turn = map.arrays().first_turn;
   std::vector<map::TurnKey> keys;
   keys.reserve(turns.size());
-  for (const uint32_t turn : turns) {
-    const SegmentId from(std::ranges::upper_bound(first_turn, turn) - first_turn.begin() - 1);
-    keys.push_back({map.arrays().turns[turn].to, from});
-  }
+  for (const uint32_t turn : turns) keys.push_back({map.arrays().turns[turn].to, map::start_of_turn(map, turn)});
   std::ranges::sort(keys);
   return keys;
 }
@@ -48,8 +45,9 @@ void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t
   if (in_force == in_force_ && overrides == overrides_) return;
   overrides_ = overrides;
   in_force_ = std::move(in_force);
-  const Barred barred{closed_by(overrides, in_force_), keys_of(map_, in_force_.banned_turns),
-                      keys_of(map_, in_force_.liftable_turns)};
+  std::vector<SegmentId> closed = closed_by(overrides, in_force_);
+  const map::InForce bans = map::with_needless_gates_banned(map_, in_force_, closed);
+  const Barred barred{std::move(closed), keys_of(map_, bans.banned_turns), keys_of(map_, bans.liftable_turns)};
   if ((plan_ ? barred.relevant_to(*plan_) : barred) == barred_) return;
 
   plan_ = map::plan_barriers(map_, region_, barred.closed, barred.turns, barred.liftable);
