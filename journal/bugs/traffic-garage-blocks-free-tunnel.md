@@ -14,15 +14,38 @@ A second tester (a model) still got up to 543 s on 30 km/h roads and with fixes 
 braking. So cars that others have got past are now remembered. A tunnel is blocked only if cars vanish over twice as often as they did while others
 got through.
 
-**What stays.** A third tester (a model) still got 543 and 326 s in 2 of 7 garage scenes on real nodes, with fixes 15 and 30 s apart. So does a garage
-that begins to fill only after the last probe has got through, as its fixes are those of a blockage. The fix for blocked tunnels stays all the same:
-without it, every trip is sent into a real blockage for as long as that lasts, while this ends with the next probe that gets through.
+A third tester (a model) still got 543 and 326 s in 2 of 7 garage scenes on real nodes, with fixes 15 and 30 s apart. That second fix also hid a real
+blockage beside a garage, in 14 of 60 replays. Both came from a rate that was taken from the last three cars.
 
-The second fix also hides a real blockage beside a garage, in 14 of 60 replays, since a rate from three cars is noisy and too high. It stays, because
-0.6.0 showed no blockage at all, and had no such false jam.
+**Third fix.** Cars that vanished are counted as passers are, in a sum that fades over 400 s. The run of overdue cars must also have under a 1.5%
+chance, given the two counts. So two passers no longer vouch for a tunnel at which others vanished. None of the 60 blockages is hidden.
 
-**Tests.** `Tunnels.NorDoCarsThatTurnIntoAGarageBeforeIt`, `NorDoCarsThatAreLastHeardAtSpeedBeforeTheGarage`, and `ButABlockageShowsBesideSuchAGarage`
-for the opposite case. `NorDoesAGarageThatFillsOnlyAfterTheLastPasser` and `AndAlsoIfTheGarageTakesNearlyAsManyProbes` are expected to fail.
+These are wrong answers on 200 random streets of each kind, with seeds on which nothing was tuned. Tunnels were 200 to 800 m long, at 30 to 100 km/h,
+with a fix every 2 to 15 s. Probes came at random, every 8 to 400 s, and a garage took one every 20 to 160 s. "After" includes
+[the fix for slow queues](traffic-lost-feed-clears-tunnel-queue.md).
+
+| World | Before | After |
+|---|---|---|
+| Free, with a garage | 1.6% | 0.2% |
+| Free, the third tester's scenes | 10.0% | 0.3% |
+| Free, and a garage opens | 3.1% | 1.7% |
+| Free, with a garage, and probes stop driving the tunnel | 9.9% | 10.9% |
+| Blocked | 17.9% | 17.3% |
+| Blocked, with a garage | 33.1% | 24.0% |
+
+The rule for blocked tunnels stays. Without it the first four rows are 0% and the last two 100%, for as long as a blockage lasts. A false one ends
+with the next probe that gets through.
+
+**Impossible.** A garage that begins to fill as probes stop driving the tunnel gives the fixes of a blockage.
+`Twins.AFlowThatStopsComingOutOfATunnelIsBlockedAndNotInAGarage` builds both worlds. The rest of the table is chance: with few probes, a run of cars
+into the garage looks like a blockage, and a blockage like such a run.
+
+**Failed attempts.** A chance of 0.3% cut the fourth row by almost half, but missed 30% in the last. Asking for twice as many passers halved the third row,
+but hid blockages in a feed that was a few minutes old, and a new owner then gave other verdicts.
+
+**Tests.** `Tunnels.NorDoCarsThatTurnIntoAGarageBeforeIt`, `NorDoCarsThatAreLastHeardAtSpeedBeforeTheGarage`, `NorDoCarsWhoseFixesAreTooFarApartToShowThemBraking`
+and `ButRareProbesThatComeAtRandomSeldomBlockIt`. For the opposite case, `ButABlockageShowsBesideSuchAGarage`, `AndAlsoIfTheGarageTakesNearlyAsManyProbes` and
+`AndIfCarsComeAtRandom`. `NorDoesAGarageThatFillsOnlyAfterTheLastPasser` is expected to fail.
 
 **Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that enter it slowly do not count.
 Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer.

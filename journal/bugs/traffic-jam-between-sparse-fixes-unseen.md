@@ -19,14 +19,25 @@ other side.
 **A blocked tunnel** said nothing until its cars came out. `Tunnels` now counts the cars that fall silent at a tunnel that the map
 has. It is blocked once three are overdue and nobody who entered later has got through, and it costs what the first has lost so far.
 The three must have entered over a longer time than a crossing takes, since a feed that fails silences all who are inside at once.
-It must be 100 m long, have no turn underground and end in its region. The tests are `Tunnels.*`.
+It must be 100 m long and end in its region. The tests are `Tunnels.*`.
 
 Cars must also have been getting through at an eighth of the rate at which they now vanish. Without that, two of Malta's tunnels at
 which SUMO's trips end were blocked, and false jams on other roads rose from 0.13% to 0.15%.
 
 That jam shows after about five minutes, as a driver is missed only after 2 to 4. In a long tunnel it takes five times a free crossing,
-and it never shows if a crossing takes over two minutes, since cars are awaited for only 10. Its delay is at most 10 minutes. A new owner
-goes on with the cars that are already missed.
+and its cars are awaited for that much longer. Its delay is at most 10 minutes. A new owner goes on with the cars that are already missed.
+
+At first, tunnels with a turn underground were left out, and cars were awaited for only 10 minutes. A car that leaves by a turn is heard again or counts as
+[one that went into a garage](traffic-garage-blocks-free-tunnel.md), so the first rule could go. On 200 random streets with tunnels of 1.2 to 3 km, missed
+answers in a blockage fell from 81% to 12%, and false ones beside a garage went from 0.3% to 0.5%. The tests are
+`Tunnels.OneThatTakesMinutesToCrossShowsItsBlockage`, `AndSoDoesOneWithATurnUnderground` and `ButNotBecauseItsCarsTakeThatTurn`.
+
+Two blockages still do not show, and their tests are expected to fail:
+
+- One beyond a turn that other probes keep taking (`Tunnels.ABlockageShowsBeyondATurnThatOthersTake`). Those have got past the mouth, and nothing tells which way
+  the missing cars went.
+- One in a tunnel that takes over five minutes to cross (`ABlockageShowsInOneThatTakesOverFiveMinutesToCross`). Ten minutes of delay are no jam there. A higher
+  limit would overstate slow traffic, since a car that is unheard for over 10 minutes is not known to have come out.
 
 **Impossible.** Where the map has no tunnel, those are the fixes of cars that drive into a garage.
 `Twins.CarsThatFallSilentWhereTheMapHasNoTunnelAreNoJam` builds both worlds. No jam is the safer answer, or every depot would be

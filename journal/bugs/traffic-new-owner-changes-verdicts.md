@@ -33,8 +33,8 @@ A standing car's wait now leaves out such a gap of 40 to 75 s too.
 `NorAreTheyForANewOwnerWhoMissesAPasserInAShortGap`.
 
 **Left.** In 39 of 1,800 random streets a delay still differs by more than twice for some time. Most are kerb lanes, as when a
-passer is missed in an outage of over 20 s, and phones with no heading or speed. Six of the second test's 270 are expected to fail: two
-standstills that are lost for a time, and four false jams of 72 to 223 s. The tests leave out three cases,
+passer is missed in an outage of over 20 s, and phones with no heading or speed. Five of the second test's 270 are expected to fail: standstills
+that are lost for a time, and false jams of up to 223 s. The tests leave out three cases,
 all of cars that are unheard at the change: a queue in an unmapped tunnel from which no car has yet come out, a tunnel whose
 blockage is under four minutes old, and tunnels whose feed is lost as well. These show a passage later, or up to four minutes.
 `BrokenFeed.AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner` is expected to fail. To mend them a seal would need every

@@ -19,6 +19,7 @@ for the other side.
 
 **Impossible.** Off the motorways, cars that halt during a longer gap give the same fixes as phones that come on in parked
 cars, as in the last test. They show once they move up.
+`BrokenFeed.AndSoAreThoseThatStopDuringAGapOfOverHalfAnHour` has those fixes, and is expected to fail.
 
 **Cost.** The place of a car that fell silent in a jam stays in the seals for 30 minutes in place of 5, and for as long as
 its feed is down. The seal's evidence is now `KEV4`, with six more columns for each spell. The fix first caused

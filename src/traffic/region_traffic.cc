@@ -192,7 +192,7 @@ class RegionTraffic::Parts {
     }
     std::erase_if(output.observations.passages, [this](const Passage& passage) { return jams_.is_on_ramp(passage); });
     flow_.add(output.observations.passages);
-    jams_.add(output.observations);
+    flow_.add(jams_.add(output.observations));
     for (const Match& match : output.matches) options_.on_match(match);
     counts_.fixes += output.counts.fixes;
     counts_.matched += output.counts.matched;

@@ -112,6 +112,8 @@ struct Gate {
     uint16_t took_s = 0;
   };
   static constexpr int32_t kNever = -1'000'000;
+  // The time over which `earlier` fades.
+  static constexpr float kEarlierS = 400;
   bool operator==(const Gate&) const = default;
 
   // The latest two who surely did, the later one first.
@@ -141,6 +143,8 @@ struct AwaitedCar {
   // The tunnel's first segment.
   uint32_t index = 0;
   int32_t heard = 0;
+  // How long the last car to come out took, or 0.
+  int32_t crossing_s = 0;
 };
 
 }  // namespace kestrel::traffic

@@ -74,7 +74,7 @@ TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
 }
 
 TEST_F(StoredEstimateTest, KeepsTheCarsThatAreOverdueInATunnel) {
-  estimate_.awaited = {{3, -400}, {3, -130}};
+  estimate_.awaited = {{3, -400}, {3, -130, 95}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().awaited, estimate_.awaited);
   estimate_.awaited[1].index = 4;
   EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);

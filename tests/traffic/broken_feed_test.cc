@@ -111,6 +111,14 @@ TEST(BrokenFeed, CarsThatStopInTownDuringALongGapAreAStandstill) {
   EXPECT_GT(least_delay_s(true), 700);
 }
 
+// Its fixes are those of the next test.
+TEST(BrokenFeed, AndSoAreThoseThatStopDuringAGapOfOverHalfAnHour) {
+  Street street{kSideStreet};
+  const auto sent = [](double second) { return second < 190 || second > 2200 ? std::optional{second} : std::nullopt; };
+  for (int place = 0; place < 8; ++place) street.halt(place, 200 + 2 * place, {.sent = sent});
+  test::expect_known_bug("traffic-standstill-lost-after-outage", street.delays(2400, 2900).least_s > 200);
+}
+
 TEST(BrokenFeed, PhonesThatComeOnInTheMorningAreStillParked) {
   Street street{kSideStreet};
   const auto sent = [](double second) { return second < 190 || second > 2200 ? std::optional{second} : std::nullopt; };

@@ -41,7 +41,7 @@ test::TownOptions Road::options() const {
 }
 
 Street::Street(const Road& road, const Layout& layout)
-    : Scene(layout.has_tunnel ? kDrawingWithTunnel : kDrawing, options_of(road, layout)),
+    : Scene(layout.has_tunnel && !layout.has_turn_in_tunnel ? kDrawingWithTunnel : kDrawing, options_of(road, layout)),
       road_(road),
       block_m_(layout.block_m) {}
 

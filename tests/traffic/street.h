@@ -34,6 +34,8 @@ struct Layout {
   bool has_lights = false;
   // Whether the map has the fifth and sixth in a tunnel, with no side street between them.
   bool has_tunnel = false;
+  // Whether that side street is there after all.
+  bool has_turn_in_tunnel = false;
 };
 
 class Street : public Scene {

@@ -1,4 +1,4 @@
-// Cars send no fixes in a tunnel that the map has, from 800 to 1,200 m.
+// Cars send no fixes in a tunnel that the map has, from 800 to 1,200 m unless its blocks are longer.
 #include <gtest/gtest.h>
 
 #include "support/known_bug.h"
@@ -11,21 +11,22 @@ constexpr double kForEverS = 1e9;
 
 class Tunnel : public Street {
  public:
-  explicit Tunnel(const Road& road) : Street(road, {.has_tunnel = true}), m_s_(road.m_s()) {}
+  explicit Tunnel(const Road& road, const Layout& layout = {.has_tunnel = true})
+      : Street(road, layout), block_s_(layout.block_m / road.m_s()) {}
 
   // The car is heard again as it comes out, unless its feed has failed by then.
   void drive_through(const Speeds& speeds, double start_s, double fails_s = kForEverS) {
-    const double enters_s = start_s + 800 / m_s_;
-    const double leaves_s = start_s + 1200 / m_s_ + true_delay_s(speeds, start_s);
+    const double enters_s = start_s + 4 * block_s_;
+    const double leaves_s = start_s + 6 * block_s_ + true_delay_s(speeds, start_s);
     drive(speeds, start_s, {.sent = [=](double second) {
             return (second < enters_s || second > leaves_s) && second < fails_s ? std::optional{second} : std::nullopt;
           }});
   }
   // The driver switches off at its mouth.
-  void vanish(double start_s) { drive_through(free_flow(), start_s, start_s + 800 / m_s_); }
+  void vanish(double start_s) { drive_through(free_flow(), start_s, start_s + 4 * block_s_); }
 
  private:
-  double m_s_;
+  double block_s_;
 };
 
 TEST(Tunnels, OneThatIsBlockedShowsUntilCarsGetThrough) {
@@ -120,7 +121,49 @@ TEST(Tunnels, AndAlsoIfTheGarageTakesNearlyAsManyProbes) {
     for (int start_s = first_s; start_s < 1200; start_s += 40) tunnel.vanish(start_s);
     always_shows = always_shows && tunnel.delays(610, 1200).most_s > 200;
   }
-  test::expect_known_bug("traffic-garage-blocks-free-tunnel", always_shows);
+  EXPECT_TRUE(always_shows);
+}
+
+TEST(Tunnels, AndIfCarsComeAtRandom) {
+  for (const auto& [gap_s, garage_gap_s] : {std::pair{15, 40}, {30, 60}}) {
+    for (uint64_t seed = 0; seed < 10; ++seed) {
+      Random random{seed};
+      Tunnel tunnel{kMain};
+      const Speeds speeds = tunnel.queue(1000, 99, 0.0, 600, 1800);
+      for (int second = 0; second < 1500; ++second) {
+        if (random.chance(1.0 / gap_s)) tunnel.drive_through(speeds, second);
+        if (random.chance(1.0 / garage_gap_s)) tunnel.vanish(second);
+      }
+      EXPECT_GT(tunnel.delays(610, 1500).most_s, 200) << gap_s << " s, seed " << seed;
+    }
+  }
+}
+
+TEST(Tunnels, ButRareProbesThatComeAtRandomSeldomBlockIt) {
+  constexpr int kSeeds = 20;
+  int blocked_s = 0;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Random random{seed};
+    Tunnel tunnel{kMain};
+    for (int second = 0; second < 2400; ++second) {
+      if (random.chance(1.0 / 200)) tunnel.drive_through(tunnel.free_flow(), second);
+      if (random.chance(1.0 / 80)) tunnel.vanish(second);
+    }
+    for (int second = 5; second <= 2400; second += 5) blocked_s += tunnel.delays(second, second).most_s > 30 ? 5 : 0;
+  }
+  EXPECT_LT(blocked_s, kSeeds * 2400 / 100);
+}
+
+// Only some are last heard near the mouth, so few seem to have left while others got through.
+TEST(Tunnels, NorDoCarsWhoseFixesAreTooFarApartToShowThemBraking) {
+  for (const double every_s : {15, 30}) {
+    for (int first_s = 100; first_s < 140; first_s += 5) {
+      Tunnel tunnel{kMain};
+      for (const int start_s : {40, 240}) tunnel.drive_through(tunnel.free_flow(), start_s);
+      tunnel.add_stream({"ABCDE", static_cast<double>(first_s), {{15, 50}, {5, 4}}, every_s}, 22, 40);
+      EXPECT_LT(tunnel.delays(5, 1000).most_s, 30) << "a fix every " << every_s << " s, from " << first_s << " s";
+    }
+  }
 }
 
 TEST(Tunnels, NorDoesAGarageThatFillsOnlyAfterTheLastPasser) {
@@ -131,7 +174,6 @@ TEST(Tunnels, NorDoesAGarageThatFillsOnlyAfterTheLastPasser) {
 }
 
 TEST(Tunnels, ASlowQueueOutlastsItsFeed) {
-  bool always_does = true;
   for (const int gap_s : {10, 25, 50}) {
     Tunnel tunnel{kMain};
     const Speeds speeds = tunnel.queue(830, 370, 3.0);
@@ -139,10 +181,93 @@ TEST(Tunnels, ASlowQueueOutlastsItsFeed) {
     tunnel.add({"ABCDE", 0, {{0, 1000}}});
     const double lost_s = tunnel.true_delay_s(speeds, 300);
     ASSERT_GT(tunnel.delays(650, 700).least_s, lost_s / 2);
-    const double least_s = tunnel.delays(705, 940).least_s;
-    always_does = always_does && least_s > lost_s / 2;
+    EXPECT_GT(tunnel.delays(705, 940).least_s, lost_s / 2) << gap_s;
   }
-  test::expect_known_bug("traffic-lost-feed-clears-tunnel-queue", always_does);
+}
+
+TEST(Tunnels, ButIsNoBlockageThoughOtherCarsAreHeard) {
+  for (const bool is_replaced : {false, true}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(830, 370, 2.0, 300);
+    for (int start_s = 0; start_s < 900; start_s += 10) tunnel.drive_through(speeds, start_s, 900);
+    tunnel.add_stream({"LBA", 0, {{15}}}, 400, 4);
+    tunnel.run_until(1100);
+    if (is_replaced) tunnel.take_over();
+    EXPECT_LT(tunnel.delays(1105, 1300).most_s, 1.5 * tunnel.true_delay_s(speeds, 300)) << is_replaced;
+    EXPECT_LT(tunnel.delays(1330, 1600).most_s, 30) << is_replaced;
+  }
+}
+
+TEST(Tunnels, ASlowQueueLastsFromOneRareProbeToTheNextUntilItEnds) {
+  for (const int gap_s : {70, 120}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(830, 370, 2.0, 0, 1200);
+    for (int start_s = 0; start_s < 1700; start_s += gap_s) tunnel.drive_through(speeds, start_s);
+    EXPECT_GT(tunnel.delays(500, 1200).least_s, tunnel.true_delay_s(speeds, 0) / 2) << gap_s;
+    EXPECT_LT(tunnel.delays(1280 + gap_s, 1700).most_s, 30) << gap_s;
+  }
+}
+
+TEST(Tunnels, TrafficThatIsSlowButNoJamCostsWhatItLoses) {
+  for (const double m_s : {5.0, 7.0, 9.0}) {
+    Tunnel tunnel{kMain, {.block_m = 400, .has_tunnel = true}};
+    const Speeds speeds = tunnel.queue(1630, 770, m_s, 0, 1000);
+    for (int start_s = 0; start_s < 1500; start_s += 20) tunnel.drive_through(speeds, start_s);
+    const Street::Range delays = tunnel.delays(500, 1000);
+    EXPECT_GT(delays.least_s, tunnel.true_delay_s(speeds, 0) / 1.5) << m_s;
+    EXPECT_LT(delays.most_s, tunnel.true_delay_s(speeds, 0) * 1.5) << m_s;
+    EXPECT_LT(tunnel.delays(1300, 1500).most_s, 20) << m_s;
+  }
+}
+
+// The least delay that a blockage gets, from five crossings and five minutes after it began.
+double least_delay_if_blocked_s(const Layout& layout) {
+  Tunnel tunnel{kMain, layout};
+  const int crossing_s = static_cast<int>(2 * layout.block_m / kMain.m_s()) / 5 * 5;
+  const int since_s = 3 * crossing_s + 300;
+  const int shows_s = since_s + 5 * crossing_s + 300;
+  const Speeds speeds = tunnel.queue(5.5 * layout.block_m, 99, 0.0, since_s);
+  for (int start_s = 0; start_s < shows_s + 300; start_s += 30) tunnel.drive_through(speeds, start_s);
+  EXPECT_LT(tunnel.delays(5, since_s).most_s, 30);
+  return tunnel.delays(shows_s, shows_s + 300).least_s;
+}
+
+TEST(Tunnels, OneThatTakesMinutesToCrossShowsItsBlockage) {
+  for (const double block_m : {1000, 2000})
+    EXPECT_GT(least_delay_if_blocked_s({.block_m = block_m, .has_tunnel = true}), 400) << block_m;
+}
+
+TEST(Tunnels, AndSoDoesOneWithATurnUnderground) {
+  EXPECT_GT(least_delay_if_blocked_s({.has_tunnel = true, .has_turn_in_tunnel = true}), 200);
+}
+
+TEST(Tunnels, ButNotBecauseItsCarsTakeThatTurn) {
+  Tunnel tunnel{kMain, {.block_m = 600, .has_tunnel = true, .has_turn_in_tunnel = true}};
+  for (int start_s = 0; start_s < 400; start_s += 20) tunnel.drive_through(tunnel.free_flow(), start_s);
+  for (int start_s = 400; start_s < 1500; start_s += 20) {
+    tunnel.add(
+        {.route = "ABCDEFP", .start_s = 1.0 * start_s, .phases = {{15, 160}, {5}}, .sent = [start_s](double second) {
+           return second < start_s + 160 || second > start_s + 285 ? std::optional{second} : std::nullopt;
+         }});
+  }
+  EXPECT_LT(tunnel.delays(5, 1500).most_s, 200);
+}
+
+TEST(Tunnels, ABlockageShowsBeyondATurnThatOthersTake) {
+  Tunnel tunnel{kMain, {.has_tunnel = true, .has_turn_in_tunnel = true}};
+  const Speeds speeds = tunnel.queue(1100, 99, 0.0, 300);
+  for (int start_s = 0; start_s < 1200; start_s += 20) {
+    tunnel.drive_through(speeds, start_s);
+    tunnel.add({.route = "ABCDEFP", .start_s = 1.0 * start_s, .phases = {{15}}, .sent = [start_s](double second) {
+                  return second < start_s + 54 || second > start_s + 68 ? std::optional{second} : std::nullopt;
+                }});
+  }
+  test::expect_known_bug("traffic-jam-between-sparse-fixes-unseen", tunnel.delays(700, 1200).least_s > 200);
+}
+
+TEST(Tunnels, ABlockageShowsInOneThatTakesOverFiveMinutesToCross) {
+  test::expect_known_bug("traffic-jam-between-sparse-fixes-unseen",
+                         least_delay_if_blocked_s({.block_m = 2400, .has_tunnel = true}) > 400);
 }
 
 // As where it leads to a car park that the map lacks.

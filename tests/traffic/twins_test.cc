@@ -14,7 +14,7 @@ constexpr int kUntilS = 1200;
 // A road with all of its cars, of which only the probes are heard.
 class World : public Street {
  public:
-  World() : Street(kMain) {}
+  explicit World(const Layout& layout = {}) : Street(kMain, layout) {}
 
   void add_cars(const Speeds& speeds, int from_s, int until_s, int gap_s) {
     for (int start_s = from_s; start_s < until_s; start_s += gap_s) losses_s_.push_back(true_delay_s(speeds, start_s));
@@ -98,6 +98,18 @@ TEST(Twins, CarsThatFallSilentWhereTheMapHasNoTunnelAreNoJam) {
   tunnel.add_probes(tunnel.stops_at(1000), 0, kUntilS, 15, kHeardS);
   garage.add_probes(garage.free_flow(), 0, kUntilS, 15, kHeardS);
   EXPECT_LT(delays_of_twins(tunnel, garage, 5).most_s, 30);
+}
+
+// A blockage takes one mishap. The other world takes two changes at once: the fleet leaves the tunnel, and takes to a
+// garage.
+TEST(Twins, AFlowThatStopsComingOutOfATunnelIsBlockedAndNotInAGarage) {
+  World blocked{{.has_tunnel = true}};
+  World garage{{.has_tunnel = true}};
+  constexpr double kHeardS = 53;
+  for (World* world : {&blocked, &garage}) world->add_probes(world->free_flow(), 0, 400, 40);
+  blocked.add_probes(blocked.stops_at(1000), 400, kUntilS, 40, kHeardS);
+  garage.add_probes(garage.free_flow(), 400, kUntilS, 40, kHeardS);
+  EXPECT_GT(delays_of_twins(blocked, garage, 850).least_s, 200);
 }
 
 }  // namespace

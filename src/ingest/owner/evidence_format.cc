@@ -301,7 +301,7 @@ std::vector<traffic::HeardTimes::Slots> decode(const google::protobuf::RepeatedP
 
 std::vector<traffic::AwaitedCar> decode(const google::protobuf::RepeatedPtrField<pb::AwaitedCar>& in) {
   std::vector<traffic::AwaitedCar> all;
-  for (const pb::AwaitedCar& car : in) all.push_back({car.index(), -car.heard()});
+  for (const pb::AwaitedCar& car : in) all.push_back({car.index(), -car.heard(), car.crossing_s()});
   return all;
 }
 
@@ -339,6 +339,7 @@ std::string encode_evidence(const traffic::Estimate& estimate) {
     pb::AwaitedCar& out = *evidence.add_awaited();
     out.set_index(car.index);
     out.set_heard(-car.heard);
+    out.set_crossing_s(car.crossing_s);
   }
   return std::string{kMagic} + evidence.SerializeAsString();
 }

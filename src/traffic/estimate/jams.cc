@@ -100,7 +100,7 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
     if (gates.empty() || gates.back().index != car.index) gates.push_back(spells_.saved_gate(car.index));
   }
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
-  ease_off(jammed);
+  ease_off(jammed, tunnels_.unheard_queues(memory.spells));
   last_ = jammed;
   std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();
@@ -120,14 +120,17 @@ void Jams::add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed
 }
 
 // One estimate's doubt must not make a lasting jam flicker. So its delay fades, unless somebody has just got through.
-void Jams::ease_off(std::vector<Jammed>& jammed) const {
+// In a tunnel, it takes a car that comes out to raise that doubt.
+void Jams::ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard) const {
   std::ranges::sort(jammed, {}, &Jammed::index);
   const auto found = std::ssize(jammed);
   const auto elapsed_s = static_cast<float>(spells_.now() - last_s_);
   for (Jammed last : last_) {
     const auto now = std::ranges::lower_bound(jammed.begin(), jammed.begin() + found, last.index, {}, &Jammed::index);
     const bool goes_on = now != jammed.begin() + found && now->index == last.index;
-    const float fading_s = goes_on && spells_.awaits_joiners(last.index) ? 0 : elapsed_s;
+    const bool stands =
+        std::ranges::binary_search(unheard, last.index) || (goes_on && spells_.awaits_joiners(last.index));
+    const float fading_s = stands ? 0 : elapsed_s;
     const float kept = faded(fading_s / (kEaseShare * last.lasted_s + 1) + spells_.gate(last.index).just_now);
     last.delay_s *= kept;
     last.worst_pace *= kept;
@@ -136,7 +139,7 @@ void Jams::ease_off(std::vector<Jammed>& jammed) const {
       now->worst_pace = std::max(now->worst_pace, last.worst_pace);
       now->lasted_s = std::min(last.lasted_s + elapsed_s, kEstablishedS);
     } else if (last.worst_pace >= kQueuePace) {
-      last.lasted_s = std::max(last.lasted_s - elapsed_s, 0.F);
+      last.lasted_s = std::max(last.lasted_s - fading_s, 0.F);
       jammed.push_back(last);
     }
   }

@@ -38,10 +38,10 @@ class Jams {
 
   Jams(const map::Map& map, RegionId region);
 
-  // Takes observations on any segments, and keeps the region's.
-  void add(const Observations& observations) {
-    spells_.add(observations);
+  // Takes observations on any segments, and keeps the region's. Returns the passages that cars made unheard in tunnels.
+  std::vector<Passage> add(const Observations& observations) {
     tunnels_.add(observations);
+    return spells_.add(observations);
   }
   // Where a gap began whose driver another owner last heard. Its segment is not valid if nothing tells.
   map::Position inherited_start(const Gap& gap);
@@ -57,7 +57,7 @@ class Jams {
 
  private:
   void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);
-  void ease_off(std::vector<Jammed>& jammed) const;
+  void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
   // Takes the cells of the survey's open queue.

@@ -44,7 +44,6 @@ constexpr float kLeadPerHeldS = 5;
 // Counts of passers fade over these times.
 constexpr float kJustNowS = 25;
 constexpr float kLatelyS = 90;
-constexpr float kEarlierS = 400;
 
 // A spell's weight rises to a most between two lengths.
 struct Rise {
@@ -94,6 +93,8 @@ constexpr int32_t kOutlastsPassersS = 90;
 // A gap is part of a spell above this pace, and a passage below the second.
 constexpr float kSlowGapPace = 3;
 constexpr float kFreeGapPace = 1.5F;
+// A tunnel explains a gap if it has this share of the way. Then any that is not slow is a passage.
+constexpr float kUndergroundShare = 0.25F;
 constexpr float kSamePlaceM = 30;
 constexpr float kLongestGapM = 5000;
 constexpr float kStandingSpeed = 0.25F;
@@ -182,7 +183,7 @@ void fade(Gate& gate, int32_t until) {
   const auto elapsed_s = static_cast<float>(until - std::exchange(gate.counted, until));
   gate.just_now *= faded(elapsed_s * (1 / kJustNowS));
   gate.lately *= faded(elapsed_s * (1 / kLatelyS));
-  gate.earlier *= faded(elapsed_s * (1 / kEarlierS));
+  gate.earlier *= faded(elapsed_s * (1 / Gate::kEarlierS));
 }
 
 void count(const Gate::Passer& passer, Gate& gate) {
@@ -223,13 +224,13 @@ float Spells::last_passers_per_s(uint32_t index) const {
   const Gate& gate = gates_[index];
   if (gate.passers[0].entered == Gate::kNever) return 0;
   const auto faded_s = static_cast<float>(gate.counted - gate.passers[0].entered - gate.passers[0].took_s);
-  return gate.earlier * std::exp(std::clamp(faded_s, 0.F, kRememberedS) / kEarlierS) / kEarlierS;
+  return gate.earlier * std::exp(std::clamp(faded_s, 0.F, kRememberedS) / Gate::kEarlierS) / Gate::kEarlierS;
 }
 
 bool Spells::have_passers_ceased(uint32_t index) const {
   const float per_s = last_passers_per_s(index);
   const Passer& last = gates_[index].passers[0];
-  return per_s * kEarlierS > kSteadyPassers &&
+  return per_s * Gate::kEarlierS > kSteadyPassers &&
          per_s * static_cast<float>(now() - last.entered - last.took_s) > kMissingPassers;
 }
 
@@ -293,7 +294,7 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
   return present != nullptr && time < present->spell.since && present->spell.drove_in ? under(key = ~key) : present;
 }
 
-void Spells::add(const Observations& observations) {
+std::vector<Passage> Spells::add(const Observations& observations) {
   for_each_in(segments_, observations.passes, gates_, [this](const Pass& pass, Gate&) {
     const Crossing crossing = crossing_of(pass);
     if (pass.kept_to_line) lanes_.note_on_line(crossing.index, seconds_ago(pass.age_s));
@@ -311,6 +312,7 @@ void Spells::add(const Observations& observations) {
     if (const Hold* later = std::get_if<Hold>(&held[std::min(i + kAhead, held.size() - 1)])) load_ahead(*later);
     std::visit([this](const auto& report) { add(report); }, held[i]);
   }
+  return std::exchange(underground_, {});
 }
 
 void Spells::load_ahead(const Hold& hold) const {
@@ -550,11 +552,27 @@ void Spells::add(Gap gap) {
     entry->spell.is_pulling_away |= !way.empty();
     close(*entry);
   }
-  if (gap.seconds > kFreeGapPace * free_s) return;
+  pass_through(gap, way, free_s);
+}
+
+void Spells::pass_through(const Gap& gap, std::span<const Spell::Mark> way, float free_s) {
+  float underground_s = 0;
+  for (const Spell::Mark& mark : way) {
+    if (map_.segment(segments_[mark.index]).has(map::Segment::kTunnel)) underground_s += free_flow_s(mark);
+  }
+  const bool is_tunnel = !gap.is_blind && !gap.is_usual && underground_s > kUndergroundShare * free_s;
+  if (gap.seconds > (is_tunnel ? kSlowGapPace : kFreeGapPace) * free_s) return;
   float ago_s = gap.age_s + gap.seconds;
   for (const Spell::Mark& mark : way) {
     const float took_s = gap.seconds * free_flow_s(mark) / free_s;
     ago_s -= took_s;
+    if (is_tunnel) {
+      underground_.push_back({.segment = segments_[mark.index],
+                              .driven_m = corridors_.metres_of(mark),
+                              .moving_s = took_s,
+                              .age_s = gap.age_s,
+                              .driver = static_cast<DriverTag>(gap.driver)});
+    }
     if (mark.to - mark.from == map::Position::kEnd)
       let_through(crossing_of({segments_[mark.index], gap.driver, took_s, ago_s, false}));
   }
@@ -840,7 +858,7 @@ void Spells::presume_passers(uint32_t index, float passages) {
   gates_[index] = {.counted = now(),
                    .just_now = passages * kJustNowS / kLatelyS,
                    .lately = passages,
-                   .earlier = passages * kEarlierS / kLatelyS};
+                   .earlier = passages * Gate::kEarlierS / kLatelyS};
   gates_[index].lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
 }
 

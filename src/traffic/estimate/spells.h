@@ -22,8 +22,8 @@ class Spells {
  public:
   Spells(const map::Map& map, RegionId region, const Corridors& corridors);
 
-  // Takes observations on any segments, and keeps the region's.
-  void add(const Observations& observations);
+  // Takes observations on any segments, and keeps the region's. Returns the passages that cars made unheard in tunnels.
+  std::vector<Passage> add(const Observations& observations);
   void pass_time(float elapsed_s) { now_s_ += elapsed_s; }
   int32_t now() const { return seconds_ago(0); }
 
@@ -103,6 +103,7 @@ class Spells {
   void add(const Pass& pass);
   void add(const Getaway& getaway);
   void add(Gap gap);
+  void pass_through(const Gap& gap, std::span<const Spell::Mark> way, float free_s);
   void leave_out(const Gap& gap);
   void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s);
   float free_flow_s(const Spell::Mark& mark) const;
@@ -139,6 +140,7 @@ class Spells {
   // The segments and drivers of the entries that are on a ramp, in order.
   std::vector<std::pair<SegmentId, DriverTag>> on_ramps_;
   std::vector<Doubted> doubted_;
+  std::vector<Passage> underground_;
   std::vector<Entry> entries_;
   // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
   std::vector<uint64_t> index_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "traffic/estimate/corridors.h"
@@ -24,6 +25,9 @@ class Tunnels {
   void add(const Observations& observations);
   // Returns what the cars that nobody has got past have lost so far, on each blocked segment.
   std::vector<Delay> review();
+  // The segments, in order, on which the last car to come out had queued, and of which there is no news since. Takes
+  // reviewed spells.
+  std::vector<uint32_t> unheard_queues(std::span<const Spell> spells) const;
   // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
   map::Position mouth_before(map::Position position) const;
 
@@ -31,7 +35,7 @@ class Tunnels {
   std::vector<AwaitedCar> awaited() const;
   // Likewise: when and how often cars have lately got through each tunnel, but not who.
   std::vector<SavedGate> used_gates() const;
-  void restore(const AwaitedCar& car) { inside_[car.index].push_back({.heard = spells_.now() + car.heard}); }
+  void restore(const AwaitedCar& car);
 
  private:
   struct Car {
@@ -43,12 +47,20 @@ class Tunnels {
     bool is_passed = false;
   };
 
+  // The time for which a car that came out had been unheard.
+  struct Crossing {
+    int32_t ended = 0;
+    int32_t seconds = 0;
+  };
+
   bool is_tunnel(uint32_t index) const;
   float free_flow_s(uint32_t index) const;
   // The first segment of the tunnel that a car is in or reaches in so long, or Corridors::kEnd.
   uint32_t tunnel_at(map::Position position, float approach_s) const;
-  // Its segments. Empty if a car may leave it unheard: by a turn underground, or into another region.
+  // Its segments. Empty if it ends underground, or in another region.
   std::vector<uint32_t> way_through(uint32_t first) const;
+  // For how long the last car to come out was unheard. 0 if another has since been heard to get through.
+  int32_t crossing_s(uint32_t first) const;
   bool can_hide_queue(const std::vector<uint32_t>& way) const;
 
   const map::Map& map_;
@@ -59,6 +71,8 @@ class Tunnels {
   std::vector<uint32_t> mouths_;
   // By the tunnel's first segment.
   std::map<uint32_t, std::vector<Car>> inside_;
+  // Likewise, the latest of each.
+  std::map<uint32_t, Crossing> crossings_;
 };
 
 }  // namespace kestrel::traffic
