@@ -52,7 +52,7 @@ def listens(url):
         return probe.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
 
 
-def call(via, url, path, body):
+def call(via, url, path, body, headers={}):
     """Returns when the call has failed."""
     address = urlsplit(url).netloc
     if via == "grpc":
@@ -61,7 +61,7 @@ def call(via, url, path, body):
         return
     with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
         with contextlib.suppress(ConnectionError):
-            connection.request("POST", path, body)
+            connection.request("POST", path, body, headers)
             connection.getresponse().read()
 
 
@@ -118,6 +118,28 @@ class Tries(unittest.TestCase):
         for option in ("steps=true", "annotations=true", "geometries=geojson"):
             counts = self.count_tries(f"/route/v1/car/1,1;2,2?overview=full&{option}")
             self.assertLess(max(counts.values()), 10, (option, counts))
+
+    def test_haproxy_takes_no_call_that_may_wait_behind_large_ones_for_a_single_trip(self):
+        """It would never get a long try."""
+        point, json = b'{"lon":1.5,\n"lat":2.5},', {"Content-Type": "application/json"}
+        cases = [
+            (False, "/table/v1/car/1,1;2,2;3,3;4,4?annotations=distance", MARK),
+            (False, "/table/v1/car/1,1;2,2?annotations=distance&sources=0;0;0&destinations=1;1;1;1", MARK),
+            (False, "/route/v1/car/1,1%3B2,2%3B3,3%3B4,4?continue_straight=true", MARK),
+            (False, SERVICE + "Route", MARK.ljust(82)),
+            (False, SERVICE + "Matrix", MARK.ljust(142)),
+            (False, SERVICE + "Route", b"{" + 4 * point + MARK, json),
+            (True, "/route/v1/car/1,1;2,2?bearings=;&radiuses=;", MARK),
+            (True, SERVICE + "Route", MARK.ljust(79)),
+            (True, SERVICE + "Matrix", MARK.ljust(100)),
+            (True, SERVICE + "Route", (b"{" + 2 * point + MARK).ljust(200), json),
+        ]
+        with contextlib.closing(self.each_way(hangs_up=True)) as ways:
+            _, via, url, tries = next(ways)
+            for is_trip, *request in cases:
+                call(via, url, *request)
+                count = len(list(iter(lambda: tries.acquire(blocking=False), False)))
+                self.assertEqual(count >= 10, is_trip, (request, count))
 
     def test_a_change_is_sent_only_once(self):
         for path in CHANGES:
