@@ -14,6 +14,10 @@ constexpr std::string_view kProtoType = "application/proto";
 constexpr std::string_view kJsonType = "application/json";
 constexpr std::string_view kTextType = "text/plain; charset=utf-8";
 constexpr std::string_view kTimeoutHeader = "Connect-Timeout-Ms";
+// From a balancer that cuts off an answer which is not through by then. One that might not be is replaced by this
+// status, even in gRPC, so that the balancer can still make a longer try.
+constexpr std::string_view kShortTryHeader = "Kestrel-Short-Try-Ms";
+constexpr int kNeedsLongTry = 412;
 
 // Header fields, kept as they are on the wire. Names are compared without regard to case.
 class Headers {

@@ -24,12 +24,14 @@ from known_bug import expect_known_bug
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
 HANG_UP = None
+SLOW_ANSWER = "slow"
 ESTABLISHED = "01"
 CODES = {
     200: "",
     400: "invalid_argument",
     401: "unauthenticated",
     403: "permission_denied",
+    412: "",
     429: "resource_exhausted",
     500: "internal",
     503: "unavailable",
@@ -45,16 +47,20 @@ class Node(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        if (status := self.server.next_step()) is not HANG_UP:
+        status = self.server.next_step()
+        if status == SLOW_ANSWER:
+            self.reply(412) if "Kestrel-Short-Try-Ms" in self.headers else self.reply(200, pause_s=0.5)
+        elif status is not HANG_UP:
             self.reply(status)
 
-    def reply(self, status):
+    def reply(self, status, pause_s=0):
         body = json.dumps({"code": CODES[status], "message": REASON}).encode()
         self.send_response(status)
         self.send_header("Content-Length", len(body))
         if status == 429:
             self.send_header("Retry-After", 7)
         self.end_headers()
+        time.sleep(pause_s)
         self.wfile.write(body)
 
     def handle(self):
@@ -170,6 +176,11 @@ class Refusals(unittest.TestCase):
         self.start_http_nodes(self.nodes)
         for start in BALANCERS:
             self.assertEqual(self.push(start, [503, 200], 50_000, MATRIX)[0], 200, start.__name__)
+
+    def test_nginx_cuts_off_no_answer_that_takes_long_to_come_in(self):
+        self.start_http_nodes(self.nodes)
+        status, _, body = self.push(start_nginx, [SLOW_ANSWER], path=MATRIX)
+        self.assertEqual((status, json.loads(body)["message"]), (200, REASON))
 
     def test_large_queries_that_every_node_refuses_keep_no_other_from_a_node(self):
         self.start_http_nodes(self.nodes)

@@ -313,13 +313,34 @@ class Balancers(unittest.TestCase):
         statuses = {connection.getresponse().status for connection in by_haproxy}
         expect_known_bug("wire-balancers-lose-pushes", statuses == {200}, always_shows=False)
 
-    def test_the_grpc_service_config_rides_out_a_kill(self):
-        options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
-        channel = self.enterContext(grpc.insecure_channel("ipv4:" + ",".join(self.direct), options))
+    def matrix_messages(self):
         subprocess.run(["protoc", f"--python_out={self.folder}", f"-I{DEPLOY}/../proto", PROTO], check=True)
         sys.path.insert(0, str(self.folder))
         from kestrel.v1.kestrel_pb2 import MatrixRequest, MatrixResponse
 
+        return MatrixRequest, MatrixResponse
+
+    def test_nginx_gives_a_long_try_to_an_answer_that_a_node_gives_up(self):
+        MatrixRequest, MatrixResponse = self.matrix_messages()
+        points = [self.middle] * 400
+        request = MatrixRequest(sources=points, targets=points, with_distances=True).SerializeToString()
+        metadata = [("authorization", self.headers["Authorization"])]
+
+        def matrix(address, *more):
+            with grpc.insecure_channel(address) as channel:
+                call = channel.unary_unary("/kestrel.v1.Kestrel/Matrix")
+                return MatrixResponse.FromString(call(request, metadata=[*metadata, *more], timeout=PATIENCE_S))
+
+        with self.assertRaisesRegex(grpc.RpcError, "412"):
+            matrix(self.direct[0], ("kestrel-short-try-ms", "100"))
+        url = dict(self.start(start_nginx, self.port + 1, self.direct))["grpc"]
+        for _ in range(10):
+            self.assertEqual(len(matrix(urlsplit(url).netloc).durations_ms), 400 * 400)
+
+    def test_the_grpc_service_config_rides_out_a_kill(self):
+        options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
+        channel = self.enterContext(grpc.insecure_channel("ipv4:" + ",".join(self.direct), options))
+        MatrixRequest, MatrixResponse = self.matrix_messages()
         matrix = channel.unary_unary("/kestrel.v1.Kestrel/Matrix", MatrixRequest.SerializeToString)
         request = MatrixRequest(sources=[self.middle] * 50, targets=[self.middle])
         metadata = [("authorization", self.headers["Authorization"])]

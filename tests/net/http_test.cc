@@ -178,6 +178,23 @@ TEST_F(HttpTest, NamesWhatIsWrongWithARequest) {
   EXPECT_THAT(answer_to(post(kOne)), EndsWith(kOne));
 }
 
+TEST_F(HttpTest, GivesUpALargeAnswerThatAShortTryMightCutOff) {
+  const std::string large = fmt::format(R"({{"receipt":"{}"}})", std::string(150'000, 'x'));
+  EXPECT_THAT(answer_to(post(large, "Kestrel-Short-Try-Ms: 10\r\n") + post(kOne)),
+              AllOf(StartsWith("HTTP/1.1 412"), HasSubstr("Content-Length: 0\r\n\r\nHTTP/1.1 200"), EndsWith(kOne)));
+  EXPECT_THAT(answer_to(post(large, "Kestrel-Short-Try-Ms: 600000\r\n")), StartsWith(kOk));
+  EXPECT_THAT(answer_to(post(kOne, "Kestrel-Short-Try-Ms: 0\r\n")), StartsWith(kOk));
+}
+
+TEST_F(HttpTest, GivesUpALargeAnswerThatIsReadyLateInAShortTry) {
+  RawClient client{url};
+  client.send(post("{}", "Kestrel-Short-Try-Ms: 100\r\n", kHold.path));
+  const TextCall call = echo.held.get_future().get();
+  std::this_thread::sleep_for(60ms);
+  call.reply(text(std::string(20'000, 'x')));
+  EXPECT_THAT(client.read("\r\n"), StartsWith("HTTP/1.1 412"));
+}
+
 TEST_F(HttpTest, KeepsTheConnectionAfterASmallRefusal) {
   EXPECT_THAT(answer_to(post("{}", "", "/test/Absent") + post(kOne)),
               AllOf(StartsWith("HTTP/1.1 501"), EndsWith(kOne)));

@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 
 #include "base/prefetch.h"
+#include "base/text.h"
 #include "net/asio/http1_server.h"
 #include "net/asio/http2_server.h"
 #include "net/cors.h"
@@ -44,6 +45,15 @@ constexpr Duration kLastLook = 1s;
 constexpr Duration kTimeToBeRead = 1s;
 
 tl::unexpected<Error> caller_gone() { return error(Code::kCanceled, "the caller is no longer waiting for this call"); }
+
+// Half of a try is left for the delays that cannot be seen from here.
+bool may_be_cut_off(const Ticket& ticket, size_t bytes, Instant now) {
+  constexpr size_t kBytesInOneFlight = 14'000;
+  constexpr double kLeastBytesPerS = 20e6;
+  if (!ticket.short_try_ms || bytes <= kBytesInOneFlight) return false;
+  const double through_s = to_seconds(now - ticket.arrived) + static_cast<double>(bytes) / kLeastBytesPerS;
+  return 1000 * through_s > static_cast<double>(*ticket.short_try_ms) / 2;
+}
 
 }  // namespace
 
@@ -225,6 +235,9 @@ Result<> ServerConnection::check_header(const Request& request, Ticket& ticket, 
   ticket.route = *route;
   if (Result<> allowed = options.security.check(request, ticket.route->access); !allowed) return allowed;
   ticket.granted = ticket.route->access;
+  if (ticket.granted == Access::kQuery) {
+    if (const auto ms = request.headers.find(kShortTryHeader)) ticket.short_try_ms = parse_unsigned(*ms);
+  }
   is_trusted_ |= ticket.granted >= Access::kAdmin;
   ticket.max_body_bytes = ticket.granted == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
   if (ticket.granted == Access::kOpen && !options.security.knows_caller(request)) {
@@ -329,6 +342,7 @@ void ServerConnection::answer(Ticket ticket, Response response) {
 void ServerConnection::respond(const Ticket& ticket, Response response) {
   --unanswered_;
   if (ticket.is_paced) paced_since_.erase(paced_since_.find(ticket.arrived));
+  if (may_be_cut_off(ticket, response.body.size(), loop().now())) response = {.status = kNeedsLongTry};
   const bool may_refuse = Allowances::may_refuse_response(ticket.granted) && response.body.size() > kRefusalBytes;
   if (may_refuse && !make_room_for_response(response.body.size())) {
     response = error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s});

@@ -63,6 +63,8 @@ struct Ticket {
   Access granted = Access::kOpen;
   size_t max_body_bytes = 0;
   Instant arrived;
+  // From a query's kShortTryHeader.
+  std::optional<uint64_t> short_try_ms;
 };
 
 // What is known of a caller that has been prodded.
