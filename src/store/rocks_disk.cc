@@ -12,6 +12,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "base/hash.h"
+#include "base/remove_file.h"
 #include "store/rocks/table.h"
 
 namespace kestrel::store {
@@ -53,7 +54,7 @@ void sift(const fs::path& folder, const Disk::IsNeeded& is_needed) {
   std::error_code failure;  // What stays goes with discard_old_tables().
   for (fs::recursive_directory_iterator file{folder, failure}; !failure && file != fs::end(file);
        file.increment(failure)) {
-    if (holds_only_unneeded_rows(*file, is_needed)) env().DeleteFile(file->path()).PermitUncheckedError();
+    if (holds_only_unneeded_rows(*file, is_needed)) std::ignore = remove_file(*file);
   }
 }
 
@@ -84,8 +85,12 @@ class RocksDisk final : public Disk {
 
   void discard_old_tables() override {
     boost::asio::post(cleaner_, [this] {
-      std::error_code ignored;  // The next start tries again.
-      fs::remove_all(old_tables(), ignored);
+      std::error_code failure;  // The next start tries again.
+      for (fs::recursive_directory_iterator file{old_tables(), failure}; !failure && file != fs::end(file);
+           file.increment(failure)) {
+        if (file->is_regular_file(failure)) std::ignore = kestrel::remove_file(*file);
+      }
+      fs::remove_all(old_tables(), failure);
     });
   }
 
@@ -164,7 +169,7 @@ class RocksDisk final : public Disk {
   void remove_file(std::string name) override {
     // A file that stays is listed at the next start, and removed then.
     boost::asio::post(lanes_[lane_of(name)].thread,
-                      [path = files() / name] { env().DeleteFile(path).PermitUncheckedError(); });
+                      [path = files() / name] { std::ignore = kestrel::remove_file(path); });
   }
 
   uint64_t free_bytes() const override {

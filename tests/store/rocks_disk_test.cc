@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <fstream>
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -24,10 +25,13 @@ std::atomic<int> partial_syncs_of_logs{0};
 std::atomic<bool> syncs_are_slow{false};
 std::atomic<int> syncs_under_way{0};
 std::atomic<bool> syncs_overlapped{false};
+std::mutex removals_mutex;
+// The files that were synced after they had lost their name.
+std::set<std::string> synced_removals;
 
 }  // namespace
 
-// These two stand in for the C library's, for RocksDB too.
+// These three stand in for the C library's, for RocksDB too.
 extern "C" int stat(const char* path,
                     struct stat* facts) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
   if (stats_until_failure.fetch_sub(1) != 0) return fstatat(AT_FDCWD, path, facts, 0);
@@ -46,6 +50,16 @@ extern "C" int fdatasync(int file) {  // NOLINT(readability-inconsistent-declara
   if (path.filename() == "SYNCED") ++syncs_of_the_mark;
   if (path.extension() == ".log") ++partial_syncs_of_logs;
   return static_cast<int>(syscall(SYS_fdatasync, file));
+}
+
+extern "C" int fsync(int file) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  std::error_code ignored;
+  const std::string path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
+  if (path.ends_with(" (deleted)")) {
+    const std::lock_guard lock{removals_mutex};
+    synced_removals.insert(path.substr(0, path.rfind(' ')));
+  }
+  return static_cast<int>(syscall(SYS_fsync, file));
 }
 
 namespace kestrel::store {
@@ -271,6 +285,30 @@ TEST_F(RocksDiskTest, SyncsItsLogWithTheInode) {
   partial_syncs_of_logs = 0;
   put("A");
   EXPECT_EQ(partial_syncs_of_logs, 0);
+}
+
+// Or else, on ext4 with no journal, the repair after a power cut mends them in blocks that newer files have taken.
+TEST_F(RocksDiskTest, SyncsTheInodesOfRemovedFilesBeforeTheirBlocksAreFree) {
+  constexpr size_t kBytes = 8 << 20;
+  const auto write_log = [&] {
+    put("L1", kBytes);
+    return fs::canonical(newest_log());
+  };
+  open();
+  const fs::path replayed_log = write_log();
+  wait_for<void>(
+      [&](auto done) { disk_->write_file("speeds", std::make_shared<std::string>(kBytes, 'x'), std::move(done)); });
+  const fs::path blob = fs::canonical(folder_ / "blobs/speeds");
+  disk_->remove_file("speeds");
+  wait_for<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); });
+  const fs::path last_log = write_log();
+  wait_for<Disk::Opened>([&](auto done) { disk_->open(true, std::move(done)); });
+  const fs::path set_aside_log = fs::canonical(*fs::directory_iterator{folder_ / "set-aside"}) / last_log.filename();
+  disk_->discard_old_tables();
+  while (fs::exists(folder_ / "set-aside")) std::this_thread::sleep_for(10ms);
+
+  const std::lock_guard lock{removals_mutex};
+  for (const fs::path& file : {replayed_log, blob, set_aside_log}) EXPECT_TRUE(synced_removals.contains(file)) << file;
 }
 
 TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {

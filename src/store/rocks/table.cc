@@ -1,7 +1,10 @@
 #include "store/rocks/table.h"
 
+#include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/write_batch.h>
+
+#include "base/remove_file.h"
 
 namespace kestrel::store::rocks {
 namespace {
@@ -25,8 +28,21 @@ struct NoMessages : rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
+struct SafeRemovals : rocksdb::FileSystemWrapper {
+  SafeRemovals() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  const char* Name() const override { return "SafeRemovals"; }
+  rocksdb::IOStatus DeleteFile(const std::string& name, const rocksdb::IOOptions& /*options*/,
+                               rocksdb::IODebugContext* /*context*/) override {
+    const std::error_code failure = remove_file(name);
+    return failure ? rocksdb::IOStatus::IOError(name, failure.message()) : rocksdb::IOStatus::OK();
+  }
+};
+
 rocksdb::DBOptions database_options(LogOrder& log_order) {
+  // Never destroyed, like the default one, whose threads it uses.
+  static rocksdb::Env* const env = rocksdb::NewCompositeEnv(std::make_shared<SafeRemovals>()).release();
   rocksdb::DBOptions options;
+  options.env = env;
   options.wal_filter = &log_order;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
