@@ -1,6 +1,6 @@
 # After a power cut or a pause, a covered batch was called not covered
 
-Status: partly fixed.
+Status: fixed.
 
 Found by a tester (a model) while restarting and pausing ingest nodes.
 
@@ -32,9 +32,10 @@ batch the new snapshot may cover, until it sees the switch end. That takes under
 **A third cause.** A node that was cut off heard no query node, took that for a stall, and named a committed snapshot that the others
 then denied, in 25 of 30 cuts. It now says so only while it hears a majority, and else `unavailable`.
 
-**What stays.** A tester (a model) found that a node which is cut from the query nodes alone still names a snapshot as `notInService`, and that the
-others deny the receipt for up to 2.8 s, in 8 of 8 cuts. That snapshot is committed and does cover the batch. No fix was tried. The node could tell
-from the switches that it still hears of. `Receipts.NorOneThatANodeHasConfirmedWhichIsCutFromTheQueryNodesAlone` is expected to fail.
+**A fourth cause.** A tester (a model) found that a node which was cut from the query nodes alone still named a snapshot as `notInService`, and that the
+others denied the receipt for up to 2.8 s, in 8 of 8 cuts. Ingest nodes now tell each other how long ago any of them heard a query node, in a new field
+of their notes, so such a node answers as the others do. Once all query nodes are gone, `notInService` comes up to 0.5 s later than before.
+`Receipts.NorOneThatANodeHasConfirmedWhichIsCutFromTheQueryNodesAlone` tests both.
 
 **Tests.** `LateChanges.ANodeThatIsCutOffDoesNotTakeItsSilenceForAStall`, `Receipts.NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate`,
 `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,

@@ -3,7 +3,6 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -72,7 +71,19 @@ TEST(Receipts, NorOneThatANodeHasConfirmedWhichIsCutFromTheQueryNodesAlone) {
   for (const Instant end = world.now() + 15s; world.now() < end && !is_denied; world.run_for(10ms)) {
     is_denied = covering(lone).value_or(0) != 0 && std::ranges::any_of(cluster.ingest, denies);
   }
-  test::expect_known_bug("service-covered-batch-denied", !is_denied);
+  EXPECT_FALSE(is_denied);
+  const auto says_in_service = [&] {
+    const v1::CheckReceiptResponse reply = value_or_fail(cluster.call(lone, client::kCheckReceipt, request));
+    EXPECT_NE(reply.snapshot_id(), 0);
+    return !reply.not_in_service();
+  };
+  EXPECT_TRUE(says_in_service());
+
+  // The ingest nodes must not keep each other's word alive, however late their notes are.
+  voter.kill();
+  world.network().set_weather({.most_delay = 150ms});
+  world.run_for(3s);
+  EXPECT_FALSE(says_in_service());
 }
 
 }  // namespace

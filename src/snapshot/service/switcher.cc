@@ -56,12 +56,17 @@ Switcher::Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, 
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
     const pb::Note& note = call.request();
     contacts_.hear_request(note, scope_.now());
-    if (note.has_staging()) query_nodes_.hear(note, scope_.now());
+    if (note.has_staging()) {
+      query_nodes_.hear(note, scope_.now());
+      query_node_heard_ = scope_.now();
+    }
     wait_.hear(note, scope_.now());
     pb::Note reply = leases_.reply_to(note, scope_.now());
     wait_.write(reply, scope_.now());
     const SnapshotPtr newest = hooks_.committed(0);
     reply.set_counts_on_you(newest && counts_on(newest->manifest.electorate(), note.sender().life()));
+    // Rounded up, so that passing it back and forth never makes it younger.
+    if (is_a_query_node_up()) reply.set_query_node_heard_ms(to_ms(scope_.now() - query_node_heard_) + 1);
     call.reply(reply);
     after_hearing();
   });
@@ -149,6 +154,9 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
     scope_.call(url, kExchangeNotes, note, kLease, [this, sent](const Result<pb::Note>& reply) {
       if (!reply) return;
       contacts_.hear_reply(*reply, sent, scope_.now());
+      if (reply->has_query_node_heard_ms()) {
+        query_node_heard_ = std::max(query_node_heard_, sent - std::chrono::milliseconds{reply->query_node_heard_ms()});
+      }
       wait_.hear(*reply, scope_.now());
       leases_.hear_reply(*reply, sent, scope_.now());
       after_hearing();
@@ -334,21 +342,25 @@ Result<pb::HandOverResponse> Switcher::hand_over(const pb::HandOverRequest& requ
   return response;
 }
 
+// It outlasts `sure_until`, so a node that is cut off from all is unsure before it could take that for a stall.
+bool Switcher::is_a_query_node_up() const { return query_node_heard_ >= scope_.now() - kUnansweredAfter; }
+
 void Switcher::update_status() {
   const Instant now = scope_.now();
   const Timetable table = leases_.timetable(now);
   const SnapshotId id = table.current.snapshot;
   const SnapshotPtr newest = hooks_.committed(0);
   if (id != 0) progressed_ = std::max(progressed_, table.current.from);
-  if (!newest || newest->id() <= id || query_nodes_.empty()) progressed_ = now;
+  const bool is_served = is_a_query_node_up();
+  if (!newest || newest->id() <= id || !is_served) progressed_ = now;
 
   Status next = status();
   if (id != 0 && (!last_served_ || last_served_->id() != id)) last_served_ = committed(id);
-  next.in_service = query_nodes_.empty() ? nullptr : last_served_;
+  next.in_service = is_served ? last_served_ : nullptr;
   next.in_use = last_served_ ? std::optional{last_served_} : std::nullopt;
   if (is_unused(id)) next.in_use = nullptr;
   // A node that is cut off misses voters that are well, and must not ask an operator to declare them gone.
-  const bool is_late = now > progressed_ + kVotersLostAfter && hooks_.is_member();
+  const bool is_late = now > progressed_ + kVotersLostAfter && hooks_.is_member() && !query_nodes_.empty();
   const std::set<std::string> lost = is_late ? lost_voters() : std::set<std::string>{};
   next.problem.clear();
   if (!lost.empty()) {
@@ -360,7 +372,7 @@ void Switcher::update_status() {
   } else if (now > progressed_ + kStalledAfter) {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";
   }
-  next.is_stalled = query_nodes_.empty() || !next.problem.empty();
+  next.is_stalled = !is_served || !next.problem.empty();
   if (leases_.is_gone(leases_.self()) && !has_resigned_) {
     next.problem = "it was declared gone, and gives no leases until it is restarted";
   }

@@ -37,9 +37,9 @@ class Switcher {
   };
 
   struct Status {
-    // Null if there is none, no query node is heard, or this node has yet to hear of it.
+    // Null if there is none, no ingest node hears a query node, or this node has yet to hear of it.
     SnapshotPtr in_service;
-    // The same, but also for query nodes that only others hear. Null if there is none, and empty if it is not known.
+    // The same, but also for query nodes that are silent. Null if there is none, and empty if it is not known.
     std::optional<SnapshotPtr> in_use;
     // From this instant on, a newer snapshot may be in service without this node knowing.
     Instant sure_until = Instant::min();
@@ -90,6 +90,8 @@ class Switcher {
 
   Result<pb::DeclareGoneResponse> declare_gone(const pb::DeclareGoneRequest& request);
   Result<pb::HandOverResponse> hand_over(const pb::HandOverRequest& request) const;
+  // Whether any ingest node hears one. This node may be cut off from them alone.
+  bool is_a_query_node_up() const;
   void update_status();
   // Whether it is known that no query node answers, given the last snapshot to have come into service.
   bool is_unused(SnapshotId id) const;
@@ -104,6 +106,8 @@ class Switcher {
   Leases leases_;
   Contacts contacts_;
   QueryNodes query_nodes_;
+  // By any ingest node, as far as this one knows.
+  Instant query_node_heard_ = Instant::min();
   StagingWait wait_;
   std::map<SnapshotId, SnapshotPtr> targets_;
   SnapshotPtr last_served_;
