@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <unordered_map>
 #include <unordered_set>
 
 namespace kestrel::snapshot {
@@ -37,6 +38,33 @@ void list_missing_roads(const pb::Override& entry, const std::string& served_map
     *missing.mutable_ways() = fit.missing_ways();
     missing.set_staged(fit.map() != served_map);
   }
+}
+
+// Its place in the order of overrides_for().
+using Rank = std::pair<bool, uint64_t>;
+using RankByBlob = std::unordered_map<uint64_t, Rank>;
+
+Rank rank_of(const pb::Override& entry) { return {entry.about().action() != kIgnoreLiveAction, entry.version()}; }
+
+// For each region and each blob of its seal, the lowest rank that the seal has applied after that blob. Overrides with
+// equal roads and speeds share a blob, so a late seal can have a new one's blob in an old one's place.
+std::vector<RankByBlob> ranks_applied_later(const pb::Manifest& manifest) {
+  RankByBlob highest;
+  for (const auto* entries : {&manifest.overrides().overrides(), &manifest.overrides().lingering()}) {
+    for (const pb::Override& entry : *entries) {
+      if (entry.version() != 0) highest[entry.blob()] = std::max(highest[entry.blob()], rank_of(entry));
+    }
+  }
+  std::vector<RankByBlob> regions;
+  for (const pb::Seal& seal : manifest.seals()) {
+    RankByBlob& later = regions.emplace_back();
+    Rank lowest{true, UINT64_MAX};
+    for (auto blob = seal.overrides().rbegin(); blob != seal.overrides().rend(); ++blob) {
+      later.try_emplace(*blob, lowest);
+      if (highest.contains(*blob)) lowest = std::min(lowest, highest.at(*blob));
+    }
+  }
+  return regions;
 }
 
 }  // namespace
@@ -199,6 +227,7 @@ void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
       pb::Override& lingering = *table.add_lingering();
       *lingering.mutable_about() = entry.about();
       lingering.set_blob(entry.blob());
+      lingering.set_version(entry.version());
     }
   }
 }
@@ -206,11 +235,12 @@ void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
   v1::ListOverridesResponse list;
   list.set_snapshot_id(snapshot.id());
+  const std::vector<RankByBlob> applied_later = ranks_applied_later(snapshot.manifest);
   for (const pb::Override& entry : snapshot.manifest.overrides().overrides()) {
     if (!is_active(entry)) continue;
     const auto sealed_in = [&](uint32_t region) {
-      const auto& applied = snapshot.seal(RegionId{region}).overrides();
-      return std::find(applied.begin(), applied.end(), entry.blob()) != applied.end();
+      const RankByBlob& later = applied_later[region];
+      return later.contains(entry.blob()) && later.at(entry.blob()) >= rank_of(entry);
     };
     v1::Override& listed = *list.add_overrides() = entry.about();
     listed.set_in_effect(!entry.regions().empty() && std::ranges::all_of(entry.regions(), sealed_in));

@@ -104,6 +104,21 @@ TEST_F(LateChanges, ARepeatDoesNotMakeAnOverrideLastLonger) {
   EXPECT_EQ(table().overrides(0).about().expires_unix_ms(), end);
 }
 
+TEST_F(LateChanges, NorDoesOneThatComesBeforeTheNextSnapshot) {
+  for (size_t pair = 0; pair < 6; ++pair) {
+    const size_t first = pair % 3;
+    const size_t second = (first + 1 + pair / 3) % 3;
+    ASSERT_TRUE(world_.run_until([&, last = cluster_.newest()] { return cluster_.newest() != last; }, 10s));
+    v1::SetOverrideRequest request = closure("works", draw(first));
+    request.set_speed_kmh(10);  // A closure would bring the next snapshot forward.
+    const int64_t end = value_or_fail(call(first, client::kSetOverride, request)).override().expires_unix_ms();
+    world_.run_for(1s);
+    EXPECT_EQ(value_or_fail(call(second, client::kSetOverride, request)).override().expires_unix_ms(), end);
+    world_.run_for(10s);
+    EXPECT_EQ(table().overrides(0).about().expires_unix_ms(), end);
+  }
+}
+
 TEST_F(LateChanges, AVersionThatWasNotDrawnForTheChangeIsRefused) {
   const uint64_t version = draw(0);
   EXPECT_THAT(call(1, client::kSetOverride, closure("works", version + 1)).error().message, HasSubstr("never drawn"));

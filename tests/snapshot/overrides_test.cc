@@ -54,6 +54,43 @@ TEST(OverrideTable, AnExpiredOverrideStaysGoneAndIsThenForgotten) {
   EXPECT_THAT(table.overrides(), IsEmpty());
 }
 
+TEST(OverrideList, OneThatIsSetAgainIsInEffectOnlyOnceTheSealHasItInItsNewPlace) {
+  Snapshot snapshot;
+  pb::OverrideTable& table = *snapshot.manifest.mutable_overrides();
+  pb::Seal& seal = *snapshot.manifest.add_seals();
+  const auto enter = [&](const pb::Override& entry) {
+    const pb::OverrideTable before = table;
+    enter_override(table, entry);
+    note_lingering(before, snapshot.manifest);
+  };
+  const auto reseal = [&] {
+    const std::vector<uint64_t> blobs = overrides_for(table, kRegion);
+    seal.mutable_overrides()->Assign(blobs.begin(), blobs.end());
+  };
+  const auto in_effect = [&] {
+    const v1::ListOverridesResponse list = list_overrides(snapshot);
+    std::vector<std::string> names;
+    for (const v1::Override& one : list.overrides()) {
+      if (one.in_effect()) names.push_back(one.name());
+    }
+    return names;
+  };
+  enter(change("market", 1, 11));
+  enter(change("works", 2, 12));
+  enter(change("ignore", 3, 13, kIgnoreLiveAction));
+  reseal();
+  EXPECT_THAT(in_effect(), ElementsAre("market", "works", "ignore"));
+  enter(change("market", 4, 11));
+  EXPECT_THAT(in_effect(), ElementsAre("works", "ignore"));
+  enter(change("works", 5, 0));
+  EXPECT_THAT(in_effect(), ElementsAre("ignore", "works"));
+
+  enter(change("works", 6, 12));
+  enter(change("twin of the market", 7, 11));
+  reseal();
+  EXPECT_THAT(in_effect(), ElementsAre("ignore", "market", "works", "twin of the market"));
+}
+
 TEST(OverrideSpeeds, PartialFilesAddUpAndTheLaterWinsWhereTheyMeet) {
   const map::Speed rain = map::Speed::from_kmh(20);
   const map::Speed works = map::Speed::from_kmh(5);

@@ -102,7 +102,10 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   const Result<> would_hold = co_await closures_.check_override(change, *before);
   if (!would_hold) co_return error(would_hold.error().code, "nothing is set: {}", would_hold.error().message);
 
-  const Result<OrderBook::Orders> after = co_await store_within_limit(change);
+  // A second copy has other times, and a snapshot that meets both may take either.
+  const pb::Override* first = snapshot::find_override(before->overrides(), request.name());
+  Result<OrderBook::Orders> after = before;
+  if (first == nullptr || first->version() != change.override().version()) after = co_await store_within_limit(change);
   if (!after) co_return error_of(after);
   const Result<> holds = co_await closures_.check_override(change, **after);
   if (!holds) co_return error(holds.error().code, "the override is set, but may not last: {}", holds.error().message);
