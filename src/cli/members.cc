@@ -1,11 +1,15 @@
 // `init` and `members`: the set of ingest nodes.
 #include <fmt/ranges.h>
 
+#include <map>
+#include <thread>
+
 #include "cli/local_secret.h"
 #include "cli/output.h"
 #include "cli/security_options.h"
 #include "cli/voters.h"
 #include "net/loop_thread.h"
+#include "node/map_keeper.h"
 #include "store/admin.h"
 
 namespace kestrel::cli {
@@ -97,6 +101,36 @@ int list(const Options& options) {
   return kExitOk;
 }
 
+// Waits until most members have the maps of their old snapshots. The timeout starts again whenever one gets further.
+void await_old_maps(const net::LoopThread& caller, const std::vector<std::string>& members, Duration timeout) {
+  std::map<std::string, double> least_left;
+  for (Instant deadline = BootClock::now() + timeout;; std::this_thread::sleep_for(250ms)) {
+    size_t ready = 0;
+    std::string hindrance;
+    for (const std::string& url : members) {
+      const auto reply = caller.call(url, node::kOldMaps, {}, 5s);
+      // A node of 0.6.0 or earlier cannot say.
+      if (reply ? reply->awaited().empty() : reply.error().code == Code::kUnimplemented) {
+        if (2 * ++ready > members.size()) return;
+      } else if (!reply) {
+        hindrance = fmt::format("{}: {}", url, reply.error().message);
+      } else {
+        hindrance = fmt::format("{} lacks map {}", url, reply->awaited(0));
+        const double left = reply->awaited_size() - reply->share_done();
+        double& least = least_left.try_emplace(url, left).first->second;
+        if (left < least) deadline = BootClock::now() + timeout;
+        least = std::min(least, left);
+      }
+    }
+    if (BootClock::now() > deadline) {
+      fail(Code::kDeadlineExceeded,
+           "the ingest nodes are now {}, but old snapshots still need the old ones ({}). Keep them running, and run "
+           "this again",
+           fmt::join(members, ", "), hindrance);
+    }
+  }
+}
+
 int set(const Options& options) {
   Caller caller{options};
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
@@ -109,6 +143,7 @@ int set(const Options& options) {
          "Keep them running, see `kestrel status`, and run this again",
          members);
   }
+  await_old_maps(caller.thread, options.ingest, from_seconds(options.timeout_s));
   if (hand_over.needs_old_members()) {
     fmt::print(stderr, "With no query node, the old members keep their votes. Stop each with SIGTERM, to end that.\n");
   }

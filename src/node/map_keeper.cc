@@ -14,6 +14,12 @@ constexpr Duration kPeriod = 100ms;
 constexpr Duration kPauseAfterFailure = 1s;
 // Owners let go of a map at the next round of seals, and query nodes at the next snapshot.
 constexpr Duration kOldMapGoneAfter = 15s;
+// A map's last holder may be missing from a new leader's first views.
+constexpr Duration kGiveUpAfter = 5s;
+
+std::string map_of(const store::Manifest& stored) {
+  return snapshot::from_stored(stored).value_or(snapshot::pb::Manifest{}).map();
+}
 
 cluster::pb::MapShape shape_of(const map::Map& map) {
   cluster::pb::MapShape shape;
@@ -24,7 +30,7 @@ cluster::pb::MapShape shape_of(const map::Map& map) {
 
 }  // namespace
 
-MapKeeper::MapKeeper(MapFolder& folder, const cluster::Directory& directory,
+MapKeeper::MapKeeper(MapFolder& folder, net::Router& router, const cluster::Directory& directory,
                      std::function<snapshot::SnapshotPtr()> newest, StoreStatus store_status,
                      const net::Credentials& credentials)
     : folder_(folder),
@@ -32,7 +38,9 @@ MapKeeper::MapKeeper(MapFolder& folder, const cluster::Directory& directory,
       newest_(std::move(newest)),
       store_status_(std::move(store_status)),
       caller_("map-fetch", credentials),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+      thread_([this](const std::stop_token& stop) { run(stop); }) {
+  router.handle(kOldMaps, [this](const auto& call) { call.reply(old_maps()); });
+}
 
 void MapKeeper::add_to(cluster::pb::Report& report) const {
   const cluster::pb::Maps& maps = *report.mutable_maps() = known_maps();
@@ -187,23 +195,50 @@ void MapKeeper::fetch_for_history(const std::stop_token& stop) {
     }
     return urls;
   };
-  const auto go_on = [&](double) {
+  const auto go_on = [&](double done) {
+    {
+      const std::lock_guard lock{mutex_};
+      old_map_done_ = done;
+    }
     const cluster::pb::Maps maps = known_maps();
     describe_shapes(maps);
     return !stop.stop_requested() && missing(maps).empty() && folder_.room_wanted() == 0;
   };
   for (const auto& [key, stored] : store->maps) {
     auto& [id, next_try] = history_[key];
-    if (id.empty()) id = snapshot::from_stored(*stored).value_or(snapshot::pb::Manifest{}).map();
+    if (id.empty()) id = map_of(*stored);
     if (id.empty() || folder_.reader_of(id) || BootClock::now() < next_try || directory_.view()->empty()) continue;
+    bool is_hopeless = false;
     try {
       download_map(caller_, {folder_.place_for(id), id, sources, go_on, folder_.reserve_bytes()});
       spdlog::info("map {} has been fetched for old snapshots", id);
     } catch (const Failure& failure) {
       if (next_try == Instant{}) spdlog::info("map {} of old snapshots is not fetched yet: {}", id, failure.what());
+      is_hopeless = failure.code() == Code::kNotFound || dynamic_cast<const NoRoom*>(&failure) != nullptr;
     }
     next_try = BootClock::now() + kPauseAfterFailure;
+    const std::lock_guard lock{mutex_};
+    old_map_done_ = 0;
+    if (is_hopeless) {
+      hopeless_since_.try_emplace(id, BootClock::now());
+    } else {
+      hopeless_since_.erase(id);
+    }
   }
+}
+
+Result<pb::OldMapsResponse> MapKeeper::old_maps() const {
+  const auto store = store_status_();
+  if (!store || !store->counts) return error(Code::kUnavailable, "this node does not count in the store");
+  pb::OldMapsResponse response;
+  const std::lock_guard lock{mutex_};
+  for (const auto& [key, stored] : store->maps) {
+    const std::string id = map_of(*stored);
+    const bool is_given_up = hopeless_since_.contains(id) && BootClock::now() > hopeless_since_.at(id) + kGiveUpAfter;
+    if (!id.empty() && !folder_.reader_of(id) && !is_given_up) response.add_awaited(id);
+  }
+  response.set_share_done(old_map_done_);
+  return response;
 }
 
 void MapKeeper::set_state(std::string fetching, std::string failure) {

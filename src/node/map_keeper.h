@@ -14,6 +14,10 @@
 
 namespace kestrel::node {
 
+// Only an ingest node that counts in the store answers.
+constexpr net::Method<pb::OldMapsRequest, pb::OldMapsResponse> kOldMaps{"/kestrel.node.pb.Maps/Old",
+                                                                        net::Access::kView};
+
 // Sees to it that this node has the maps that the newest snapshot names, and tells the controller of them. Of others it
 // keeps, and fetches if it can, only the files that its stored snapshots need. It fetches on a thread of its own.
 // Borrows its arguments.
@@ -23,8 +27,9 @@ class MapKeeper {
   using StoreStatus = std::function<std::shared_ptr<const store::ReplicaStatus>()>;
 
   // `newest` gives the newest snapshot that the node has heard of, or null, on any thread.
-  MapKeeper(MapFolder& folder, const cluster::Directory& directory, std::function<snapshot::SnapshotPtr()> newest,
-            StoreStatus store_status, const net::Credentials& credentials);
+  MapKeeper(MapFolder& folder, net::Router& router, const cluster::Directory& directory,
+            std::function<snapshot::SnapshotPtr()> newest, StoreStatus store_status,
+            const net::Credentials& credentials);
 
   // Call it after the role has added its part, so that no snapshot in the report is newer than its word on the maps.
   void add_to(cluster::pb::Report& report) const;
@@ -40,6 +45,7 @@ class MapKeeper {
   void describe_shapes(const cluster::pb::Maps& maps);
   Result<> fetch(const std::string& map_id, const std::stop_token& stop);
   void fetch_for_history(const std::stop_token& stop);
+  Result<pb::OldMapsResponse> old_maps() const;
   void set_state(std::string fetching, std::string failure);
 
   MapFolder& folder_;
@@ -60,6 +66,9 @@ class MapKeeper {
   std::vector<cluster::pb::MapShape> shapes_;
   std::string fetching_;
   std::string failure_;
+  // The old maps that cannot be had: since when each attempt has shown that.
+  std::map<std::string, Instant> hopeless_since_;
+  double old_map_done_ = 0;
   std::jthread thread_;
 };
 

@@ -104,7 +104,7 @@ Node::Node(NodeOptions options)
       directory_thread_.loop(), directory_.ingest_urls(),
       [this] { return ingest_ ? ingest_->store_status()->cluster : 0; }, cluster_);
   map_keeper_.emplace(
-      map_folder_, directory_, [this] { return newest_heard(); },
+      map_folder_, router_, directory_, [this] { return newest_heard(); },
       [this] { return ingest_ ? ingest_->store_status() : nullptr; }, options.server.credentials);
   front_.emplace(map_folder_.library(), loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_, [this] { return ingest_->is_unfit(); });

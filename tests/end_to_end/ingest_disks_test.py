@@ -10,7 +10,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import PATIENCE_S, as_admin, command, free_ports, get, post, run, stop, succeed, wait_for
+from harness import as_admin, command, free_ports, get, post, run, succeed, wait_for
 from known_bug import expect_known_bug
 
 PACKED_FIX_BYTES = 16
@@ -187,7 +187,8 @@ class TwoClusters(Nodes):
 
 
 class OldMaps(Nodes):
-    def test_a_change_of_members_waits_for_the_maps_of_old_snapshots(self):
+    def switch_twice(self):
+        """Returns the first map's id."""
         self.found(("i0",), "q0")
         first = json.loads(succeed("map", "info", self.map, "--json"))["id"]
         for size in (1500, 1000):
@@ -195,18 +196,35 @@ class OldMaps(Nodes):
             succeed("map", "build", self.folder / "a.osm.pbf", "--out", self.map, "--region-segments", size)
             succeed("map", "stage", self.map, "--url", self.url("i0"))
             succeed("map", "switch", "--url", self.url("i0"))
+        return first
+
+    def test_a_change_of_members_waits_for_the_maps_of_old_snapshots(self):
+        first = self.switch_twice()
         self.start("i1", ingest=("i0", "i1"))
         self.await_start("i1")
         # A folder in its place holds up this one download, as a large map's size would.
         copy = self.folder / f"i1/maps/{first}.map"
         (copy / "obstacle").mkdir(parents=True)
-        change = subprocess.Popen(command("members", "set", "--url", self.url("i0"), "--ingest", self.urls("i0", "i1")))
-        self.addCleanup(stop, change)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            self.assertEqual(change.wait(PATIENCE_S), 0)
-        expect_known_bug("use-new-members-lack-history-maps", change.poll() is None or copy.is_file())
+        change = ("members", "set", "--url", self.url("i0"), "--ingest", self.urls("i0", "i1"))
+
+        def is_held_up():
+            attempt = run(*change, "--timeout", 3)
+            self.assertNotEqual(attempt.returncode, 0)
+            return f"lacks map {first}" in attempt.stderr
+
+        wait_for("the change to wait for the map", is_held_up)
         shutil.rmtree(copy)
-        wait_for("the first map", copy.is_file)
+        succeed(*change)
+        self.assertTrue(copy.is_file())
+
+    def test_but_not_for_a_map_that_no_node_has(self):
+        first = self.switch_twice()
+        self.kill("i0")
+        (self.folder / f"i0/maps/{first}.map").unlink()
+        self.start("i0", "i1", ingest=("i0", "i1"))
+        self.await_start("i1")
+        succeed("members", "set", "--url", self.url("i0"), "--ingest", self.urls("i0", "i1"))
+        self.assertFalse((self.folder / f"i1/maps/{first}.map").exists())
 
 
 class Replacement(Nodes):
