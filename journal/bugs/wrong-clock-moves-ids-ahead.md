@@ -20,5 +20,8 @@ once the wrong one went a year ahead. Hence the minute's margin.
 
 **Cost.** While one of two clocks is behind, by over a minute and by less than the age of the last id plus a minute, ids do not follow the right one.
 
-**What stays.** While only two of three nodes have run, a clock that is ahead still moves on ids that are over a minute ahead already, as they are for
-17 minutes after a salvage or a fork. A tester saw them end 3,556 s ahead, and not 985 s, after a fork with one clock an hour ahead. There is no test.
+**After a fork or a salvage,** ids are 17 minutes ahead already, so the right clock looked behind. A tester saw them end 3,556 s ahead, and not 985 s,
+with one clock an hour ahead. [Probes and witnesses](wrong-clock-behind-after-fork.md) now decide first.
+
+**What stays.** That case with neither. It looks just like a right clock beside one that is an hour behind, where ids must follow the later.
+`Forks.AClockThatIsAheadMovesIdsNoFurther` has the fixed cases and that expected failure.

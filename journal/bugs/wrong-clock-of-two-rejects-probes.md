@@ -19,12 +19,16 @@ A tester found two more of the kind. A follower that was 30 minutes ahead stampe
 answers that were not degraded. A batch is now stamped by the clock that more of its probes bear out. And three nodes of five, two of them
 wrong, rejected every probe. While clocks are unread, those that were read now tie unless a majority of all agrees.
 
-**What stays.** Of three clocks read that all differ, the middle one counts. With no probes within 30 s of either clock, a node goes by its own. Most probes being wrong or late by just what the
-wrong clock is would make that one win.
+A feed that was over 30 s late bore out neither clock. A probe now also counts for a clock that accepts it while the other would not. Where the probes
+say nothing, the [witnesses](wrong-clock-behind-after-fork.md) decide.
+
+**What stays.** Of three clocks read that all differ, the middle one counts. With no witnesses, a feed over 30 s late, and a clock that is ahead by under an
+hour, a node goes by its own. That looks just like a right clock beside a slow one, with a feed that is later by their difference. Most probes
+being wrong or late by just what the wrong clock is would make that one win, and so would a feed over an hour late that only a slow clock accepts.
 
 **Tests.** `OneWrongClock.ItsNodeStillTakesProbes`, `HidesNoJam`, `NorDoesOneThatIsOnlyMinutesAheadOnANodeThatGetsNoProbes`,
 `NorOneOfAFollowerThatGetsAllProbes` and `TwoWrongClocksOfFive.HideNoJamThoughOnlyThreeNodesStart`.
 `GainsNothingFromOneSenderThatSharesIt` and `IsNotTakenForRightBecauseTheFeedIsLate` hold the opposite cases.
-`OneWrongClock.HidesNoJamOfAFeedThatIsLate` is the expected failure: with a feed 45 s late, a jam shows only once the third node starts.
+`HidesNoJamOfAFeedThatIsLate` and `NorDoesOneThatIsOnlyMinutesAheadIfThereAreWitnesses` have a late feed. `NorIfThereAreNone` is the expected failure.
 
 **Cost.** While two clocks tie, every batch is read twice. `GetTimeReply` has a new field.

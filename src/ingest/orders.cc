@@ -60,12 +60,17 @@ net::Task<> OrderBook::answer(net::Call<v1::DrawVersionRequest, v1::DrawVersionR
 
 // No order between draws rests on the calendar. It only lifts a version above those that a salvage has lost.
 net::Task<Result<uint64_t>> OrderBook::draw() {
+  const Instant until = scope_.now() + kReadPatience;
   const Result<Orders> orders = co_await read();
   if (!orders) co_return error(orders.error().code, "nothing is changed: {}", orders.error().message);
+  std::optional<int64_t> id_ms;
+  while (!(id_ms = calendar_.unix_ms_for_id(snapshot::rough_unix_ms_of((*orders)->id()))) && scope_.now() < until) {
+    co_await scope_.sleep(kReadPause);
+  }
+  if (!id_ms) co_return error(Code::kUnavailable, "nothing is changed: the ingest nodes' clocks disagree");
   const std::optional<size_t> place = own_place_();
   if (!place) co_return error(Code::kUnavailable, "nothing is changed: this node has left the store");
-  const int64_t unix_ms =
-      std::max(calendar_.unix_ms(), calendar_.unix_ms_for_id(snapshot::rough_unix_ms_of((*orders)->id())));
+  const int64_t unix_ms = std::max(calendar_.unix_ms(), *id_ms);
   const uint64_t version = last_drawn_ =
       snapshot::next_id(std::max(last_drawn_, highest_version(**orders)), unix_ms, *place);
   pb::Order notice;

@@ -37,7 +37,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                    const PipelineOptions& options)
     : replica_(replica),
       store_(loop, own_first(options), options.self_url),
-      calendar_(loop, router, std::bind_front(other_voters, std::cref(replica), options.self_url)),
+      calendar_(loop, router, views, std::bind_front(other_voters, std::cref(replica), options.self_url)),
       bulletin_(loop, std::bind_front(other_voters, std::cref(replica), options.self_url)),
       origin_(store_),
       relay_(loop, bulletin_, origin_),

@@ -1,6 +1,7 @@
 #include "snapshot/calendar.h"
 
 #include <algorithm>
+#include <set>
 
 #include "snapshot/methods.h"
 
@@ -15,11 +16,22 @@ constexpr Duration kTimeout = 2s;
 constexpr Duration kAwayAfter = 5s;
 constexpr int64_t kAgreeWithinMs = to_ms(10s);
 constexpr int64_t kRivalFromMs = to_ms(1min);
+// For nodes to find a new leader and be asked, and for senders to try again.
+constexpr Duration kTimeToDecide = 3s;
 
 }  // namespace
 
-Calendar::Calendar(net::Loop& loop, net::Router& router, std::function<std::vector<std::string>()> peers)
-    : peers_(std::move(peers)), scope_(loop) {
+void serve_time(net::Loop& loop, net::Router& router) {
+  router.handle(kGetTime, [&loop](const auto& call) {
+    pb::GetTimeReply reply;
+    reply.set_unix_ms(loop.unix_ms());
+    call.reply(reply);
+  });
+}
+
+Calendar::Calendar(net::Loop& loop, net::Router& router, const cluster::ViewSource& views,
+                   std::function<std::vector<std::string>()> peers)
+    : views_(views), peers_(std::move(peers)), scope_(loop) {
   rival_offset_ms_ = offset_ms_ = own_offset_ms();
   scope_.serve(router, kGetTime, [this](const auto& call) {
     pb::GetTimeReply reply;
@@ -36,21 +48,51 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::function<std::vect
 
 void Calendar::ask_all() {
   const std::vector<std::string> urls = peers_();
-  std::erase_if(readings_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
   has_asked_ = !urls.empty();
   lean_ -= lean_ / kLeanParts;
+  ask(urls, readings_);
+  ask(tied_since_ ? witnesses() : std::vector<std::string>{}, witnessed_);
   forget_outvoted();
   take_median();
+}
+
+void Calendar::ask(const std::vector<std::string>& urls, Readings& into) {
+  std::erase_if(into, [&](const auto& node) { return std::ranges::count(urls, node.first) == 0; });
   for (const std::string& url : urls) {
-    const auto note = [this, url, sent = scope_.now()](const Result<pb::GetTimeReply>& reply) {
+    const auto note = [this, &into, url, sent = scope_.now()](const Result<pb::GetTimeReply>& reply) {
       // A reply that waited, as in a paused node's socket, does not say when the clock was read.
       const Duration round_trip = scope_.now() - sent;
       if (!reply || round_trip >= kTimeout) return;
-      readings_[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent, reply->lean()};
+      into[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent, reply->lean()};
       take_median();
     };
     scope_.call(url, kGetTime, pb::Empty{}, kTimeout, note);
   }
+}
+
+// A node on an ingest node's machine would only repeat that one's clock.
+std::vector<std::string> Calendar::witnesses() const {
+  const cluster::ViewPtr view = views_.view();
+  std::multiset<std::string> machines;
+  for (const cluster::pb::Node& node : view->nodes()) {
+    if (node.role() == cluster::pb::INGEST) machines.insert(node.machine());
+  }
+  if (machines.size() < clocks_read_) return {};
+  std::vector<std::string> urls;
+  for (const cluster::pb::Node& node : view->nodes()) {
+    if (machines.contains(node.machine())) continue;
+    machines.insert(node.machine());
+    urls.push_back(node.url());
+  }
+  return urls;
+}
+
+int Calendar::testimony(const Bounds& offsets) const {
+  const auto is_witnessed = [this](int64_t offset_ms) {
+    return std::ranges::any_of(
+        witnessed_, [&](const auto& node) { return std::abs(node.second.offset_ms - offset_ms) <= kAgreeWithinMs; });
+  };
+  return int{is_witnessed(offsets.latest_ms)} - int{is_witnessed(offsets.earliest_ms)};
 }
 
 std::vector<int64_t> Calendar::offsets_of(const std::vector<std::string>& peers) const {
@@ -72,11 +114,14 @@ void Calendar::take_median() {
   for (const auto& [url, reading] : readings_) lean += scope_.now() < reading.taken + kAwayAfter ? reading.lean : 0;
   if (is_near(range.earliest_ms) == is_near(range.latest_ms)) {
     lean_ = verdict_ = 0;
+    tied_since_.reset();
     rival_offset_ms_ = offset_ms_ = median;
   } else {
     if (lean != 0) verdict_ = lean;
+    if (!tied_since_ || views_.view()->empty()) tied_since_ = scope_.now();
+    const int64_t verdict = verdict_ != 0 ? verdict_ : testimony(range);
     const int64_t other = is_near(range.earliest_ms) ? range.latest_ms : range.earliest_ms;
-    const bool other_wins = verdict_ != 0 && (verdict_ > 0) == (other > median);
+    const bool other_wins = verdict != 0 && (verdict > 0) == (other > median);
     offset_ms_ = other_wins ? other : median;
     rival_offset_ms_ = other_wins ? median : other;
   }
@@ -89,11 +134,15 @@ std::optional<int64_t> Calendar::rival_unix_ms() const {
   return to_ms(scope_.now().time_since_epoch()) + rival_ms;
 }
 
-int64_t Calendar::unix_ms_for_id(int64_t last_id_ms) const {
+std::optional<int64_t> Calendar::unix_ms_for_id(int64_t last_id_ms) const {
   const std::optional<Bounds> now = bounds();
   if (!now) return last_id_ms == 0 ? unix_ms() : 0;
   if (now->latest_ms - now->earliest_ms <= kRivalFromMs) return now->latest_ms;
-  // By that rule the last id may itself lie a little ahead of the right clock.
+  // Probes and witnesses that contradict each other decide nothing.
+  const int side = int{verdict_ > 0} - int{verdict_ < 0} + testimony(*offset_bounds());
+  if (side != 0) return side > 0 ? now->latest_ms : now->earliest_ms;
+  if (tied_since_ && scope_.now() < *tied_since_ + kTimeToDecide) return std::nullopt;
+  // By the first rule the last id may itself lie a little ahead of the right clock.
   const bool is_behind =
       last_id_ms - now->earliest_ms > std::clamp<int64_t>(now->latest_ms - last_id_ms, 0, kRivalFromMs);
   return is_behind ? now->latest_ms : now->earliest_ms;

@@ -7,17 +7,25 @@
 #include <string>
 #include <vector>
 
+#include "cluster/view_source.h"
 #include "net/scope.h"
 
 namespace kestrel::snapshot {
 
+// For a node that has no Calendar, so that it can be a witness.
+void serve_time(net::Loop& loop, net::Router& router);
+
 // The cluster's time of day: the median of the ingest nodes' clocks, so that a minority's may step or be wrong.
+//
+// While nodes are away, two clocks can *tie*. The probes' times then choose between them, or else the *witnesses*,
+// which are the machines that run only other nodes, if they all agree.
 //
 // Belongs to its loop, apart from the constructor, unix_ms(), rival_unix_ms(), clocks_read() and lean().
 class Calendar {
  public:
-  // `peers` gives the other ingest nodes' URLs.
-  Calendar(net::Loop& loop, net::Router& router, std::function<std::vector<std::string>()> peers);
+  // `peers` gives the other ingest nodes' URLs. Borrows `views`.
+  Calendar(net::Loop& loop, net::Router& router, const cluster::ViewSource& views,
+           std::function<std::vector<std::string>()> peers);
 
   // While at most a minority of all the nodes' clocks is wrong, the time lies between these.
   struct Bounds {
@@ -27,12 +35,12 @@ class Calendar {
 
   // For what cannot be undone. Empty until a majority of the clocks has been read.
   std::optional<Bounds> bounds() const;
-  // Ids never go back, so of two clocks that are far apart the earlier counts, unless the last id shows it to be
-  // behind.
-  int64_t unix_ms_for_id(int64_t last_id_ms) const;
+  // Ids never go back, so in a tie that nothing decides the earlier clock counts, unless the last id shows it to be
+  // behind. Empty for the first seconds of such a tie.
+  std::optional<int64_t> unix_ms_for_id(int64_t last_id_ms) const;
   // Whether this is the only ingest node.
   bool is_alone() const { return peers_().empty(); }
-  // The best guess. Between two clocks that disagree, it is the one that most probes bear out, or else this node's own.
+  // The best guess. In a tie that nothing decides, it is this node's own clock.
   int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + offset_ms_; }
   // What other clocks say that may as well be the right ones, if that is over a minute off.
   std::optional<int64_t> rival_unix_ms() const;
@@ -50,15 +58,26 @@ class Calendar {
   };
 
   int64_t own_offset_ms() const { return scope_.loop().unix_ms() - to_ms(scope_.now().time_since_epoch()); }
+  using Readings = std::map<std::string, Reading>;
+
   void ask_all();
+  void ask(const std::vector<std::string>& urls, Readings& into);
+  std::vector<std::string> witnesses() const;
+  // 1 for the later clock, -1 for the earlier, and 0 unless all that are near one are near the same.
+  int testimony(const Bounds& offsets) const;
   std::optional<Bounds> offset_bounds() const;
   void take_median();
   void forget_outvoted();
   // This node's and those of `peers` that are known, ascending.
   std::vector<int64_t> offsets_of(const std::vector<std::string>& peers) const;
 
+  const cluster::ViewSource& views_;
   const std::function<std::vector<std::string>()> peers_;
-  std::map<std::string, Reading> readings_;
+  Readings readings_;
+  // Only during a tie.
+  Readings witnessed_;
+  // Since when there has been a tie, and a view in which to look for witnesses.
+  std::optional<Instant> tied_since_;
   std::atomic<int64_t> offset_ms_{0};
   std::atomic<int64_t> rival_offset_ms_{0};
   std::atomic<size_t> clocks_read_{1};

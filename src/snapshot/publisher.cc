@@ -130,8 +130,9 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   // lifts it above ids that the store has lost, unless those were ahead of the calendar.
   const SnapshotId last = basis->last_id();
   const bool has_lost_some = named > last || (last != 0 && last <= accepted->salvaged_after);
-  const int64_t unix_ms = calendar_.unix_ms_for_id(rough_unix_ms_of(last));
-  const SnapshotId id = next_id(std::max(last, named), unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);
+  const std::optional<int64_t> unix_ms = calendar_.unix_ms_for_id(rough_unix_ms_of(last));
+  if (!unix_ms) co_return error(Code::kUnavailable, "the ingest nodes' clocks disagree");
+  const SnapshotId id = next_id(std::max(last, named), *unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
   const Result<> entered = co_await enter_orders(round.basis, manifest);

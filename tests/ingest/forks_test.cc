@@ -3,6 +3,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 #include "snapshot/overrides.h"
@@ -195,33 +196,58 @@ TEST(Forks, AClockThatIsBehindLetsNoEarlierChangeWinAndNoIdGoBack) {
   }
 }
 
+// What can tell the two ingest nodes whose clock is right.
+enum class Evidence { kNone, kProbes, kWitnesses };
+
+// Whether ids go on, and whether the removed override stays removed.
+std::array<bool, 2> fork_beside_a_clock_that_is_off(uint64_t seed, Duration error, Evidence evidence) {
+  Fork fork{seed};
+  if (evidence == Evidence::kWitnesses) fork.cluster.make_witnesses();
+  fork.begin_lost_side();
+  fork.world.run_for(3min);
+  EXPECT_TRUE(fork.close(fork.returning, "works"));
+  fork.world.run_for(20s);
+  const SnapshotId lost = fork.cluster.newest()->id();
+  fork.returning.cut_power();
+  fork.cluster.drivers.sending = evidence == Evidence::kProbes;
+  fork.lagging.step_calendar(error);
+  fork.cluster.query->cut_power();  // It would name the lost side's last id.
+  fork.begin_other_side();
+  fork.cluster.query->start();
+  fork.world.run_for(10s);
+  EXPECT_TRUE(fork.cluster.newest() && fork.remove(fork.lagging, "works"));
+  const bool ids_go_on = fork.cluster.newest() && fork.cluster.newest()->id() > lost;
+  fork.returning.start();
+  fork.world.run_for(1min);
+  return {ids_go_on, fork.closures().empty()};
+}
+
 TEST(Forks, NorDoesOneThatIsBehindByLessThanTheAgeOfTheDisk) {
-  for (const Duration error : {0min, -2min}) {
-    Fork fork{1};
-    fork.begin_lost_side();
-    fork.world.run_for(3min);
-    ASSERT_TRUE(fork.close(fork.returning, "works"));
-    fork.world.run_for(20s);
-    const SnapshotId lost = fork.cluster.newest()->id();
-    fork.returning.cut_power();
-    fork.cluster.drivers.sending = false;
-    fork.lagging.step_calendar(error);
-    fork.cluster.query->cut_power();  // It would name the lost side's last id.
-    fork.begin_other_side();
-    fork.cluster.query->start();
-    fork.world.run_for(10s);
-    ASSERT_TRUE(fork.cluster.newest() && fork.remove(fork.lagging, "works"));
-    const bool ids_go_on = fork.cluster.newest()->id() > lost;
-    fork.returning.start();
-    fork.world.run_for(1min);
-    for (const bool right : {ids_go_on, fork.closures().empty()}) {
-      if (error == 0min) {
-        EXPECT_TRUE(right);
-      } else {
-        test::expect_known_bug("wrong-clock-behind-after-fork", right);
-      }
-    }
+  EXPECT_THAT(fork_beside_a_clock_that_is_off(1, 0min, Evidence::kNone), testing::Each(true));
+  for (const uint64_t seed : {1, 2}) {
+    EXPECT_THAT(fork_beside_a_clock_that_is_off(seed, -2min, Evidence::kProbes), testing::Each(true)) << seed;
+    EXPECT_THAT(fork_beside_a_clock_that_is_off(seed, -2min, Evidence::kWitnesses), testing::Each(true)) << seed;
   }
+  for (const bool right : fork_beside_a_clock_that_is_off(1, -2min, Evidence::kNone))
+    test::expect_known_bug("wrong-clock-behind-after-fork", right);
+}
+
+// How far ahead they end. The query node names the lost side's last id, so they start 17 minutes ahead.
+Duration ids_after_a_fork_beside_a_fast_clock(Evidence evidence) {
+  Fork fork{1};
+  if (evidence == Evidence::kWitnesses) fork.cluster.make_witnesses();
+  fork.cluster.add_voting_query_node();
+  fork.begin_lost_side();
+  fork.cluster.drivers.sending = evidence == Evidence::kProbes;
+  fork.lagging.step_calendar(1h);
+  fork.begin_other_side();
+  return std::chrono::milliseconds{snapshot::rough_unix_ms_of(fork.cluster.newest()->id()) - fork.restored.unix_ms()};
+}
+
+TEST(Forks, AClockThatIsAheadMovesIdsNoFurther) {
+  EXPECT_LT(ids_after_a_fork_beside_a_fast_clock(Evidence::kProbes), 18min);
+  EXPECT_LT(ids_after_a_fork_beside_a_fast_clock(Evidence::kWitnesses), 18min);
+  test::expect_known_bug("wrong-clock-moves-ids-ahead", ids_after_a_fork_beside_a_fast_clock(Evidence::kNone) < 18min);
 }
 
 TEST(Forks, BatchesThatTheLostSideStillHoldsAreRead) {

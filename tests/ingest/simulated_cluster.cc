@@ -82,6 +82,7 @@ struct SimulatedCluster::TrafficNode {
         directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::TRAFFIC)) {
     directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
     maps.add(next_map());
+    snapshot::serve_time(machine, machine.router());
   }
 
   map::Library maps{map()};
@@ -211,8 +212,19 @@ cluster::DirectoryOptions SimulatedCluster::directory_options(const Machine& mac
   options.self.set_name(machine.url());
   options.self.set_url(machine.url());
   options.self.set_role(role);
+  if (const auto named = machine_names_.find(&machine); named != machine_names_.end())
+    options.self.set_machine(named->second);
   for (const RegionId region : map().regions()) options.region_segments.push_back(map().region(region).segments.size());
   return options;
+}
+
+void SimulatedCluster::make_witnesses() {
+  for (Machine* machine : traffic) {
+    machine_names_[machine] = machine->url();
+    machine->kill();
+    machine->start();
+  }
+  world.run_for(20s);
 }
 
 void SimulatedCluster::assign(const std::vector<Machine*>& owners) {

@@ -88,7 +88,9 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   if (!rival) return batch;
   Result<PackedBatch> other = decode_and_pack(exchange, *rival);
   if (!other) return batch;
-  const int64_t margin = int64_t{other->timely} - batch->timely;
+  // A late probe is timely by neither clock, but one of them may be so far off that it would reject it.
+  const auto support = [](const PackedBatch& packed) { return int64_t{packed.timely} + packed.reply.accepted(); };
+  const int64_t margin = support(*other) - support(*batch);
   calendar_.lean(*rival > unix_ms ? margin : -margin);
   const auto rank = [](const PackedBatch& packed) { return std::pair{packed.reply.accepted(), packed.timely}; };
   return rank(*other) > rank(*batch) ? std::move(other) : std::move(batch);
