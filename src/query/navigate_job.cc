@@ -4,6 +4,7 @@
 #include <limits>
 #include <numbers>
 
+#include "base/square.h"
 #include "map/geometry.h"
 #include "map/open_places.h"
 #include "map/open_turns.h"
@@ -78,7 +79,23 @@ NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, co
       segments_(request.segments().begin(), request.segments().end()),
       problem_(find_remainder()),
       best_request_(best_route_request(map_, {costs, rule}, request, remainder_)) {
-  best_.emplace(costs, *best_request_, rule, [this](map::Snap& start) { bind(start); });
+  best_.emplace(costs, *best_request_, rule,
+                RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this),
+                                    .cleared = std::bind_front(&NavigateJob::bind, this)});
+}
+
+// Snapping favours a street over a tunnel, and a ferry over an island, but the route tells where the driver is.
+void NavigateJob::keep_to_route(map::Snap& start) const {
+  if (remainder_.segments.empty() || !start.placed()) return;
+  const map::Pin driver = client::pin_of(request_.position());
+  const map::Position on_route{map_.original_of(remainder_.segments.front()), remainder_.start_offset};
+  const auto is_likelier = [&](map::Position at) {
+    return std::ranges::count(segments_, at.segment, [&](SegmentId id) { return map_.original_of(id); }) > 0 ||
+           misfit_m(map_, driver, at) < misfit_m(map_, driver, on_route);
+  };
+  if (std::ranges::any_of(start.positions(), is_likelier)) return;
+  const Coordinate place = map::pose_at(map_, on_route).place;
+  start = {place, static_cast<float>(distance_m(driver.place, place)), 1, {on_route}};
 }
 
 void NavigateJob::bind(map::Snap& start) {
@@ -194,7 +211,8 @@ net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
 bool NavigateJob::needs_unbinding() {
   if (!is_bound_ || !costs_.barriers.any() || best_->reply()) return false;
   is_bound_ = false;
-  best_.emplace(costs_, *best_request_, rule_);
+  best_.emplace(costs_, *best_request_, rule_,
+                RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
   return true;
 }
 
@@ -204,7 +222,8 @@ bool NavigateJob::needs_confirming() {
   if (!best_route_ || remainder_.segments.empty() || !saves_enough(*best_route_)) return false;
   map::Snap start{.place = client::place_of(request_.position())};
   for (const map::Path& tail : {remainder_, least_remainder_}) start.add({tail.segments.front(), tail.start_offset});
-  from_route_.emplace(costs_, *best_request_, rule_, [&](map::Snap& placed) { placed = start; });
+  from_route_.emplace(costs_, *best_request_, rule_,
+                      RouteJob::EditStart{.cleared = [&](map::Snap& placed) { placed = start; }});
   return true;
 }
 
@@ -267,6 +286,9 @@ void NavigateJob::measure(v1::Remainder& remainder) {
       return remainder.set_problem("closed");
     }
   }
+  std::vector<Coordinate> line;
+  map::append_path_points(map_, remainder_.segments, remainder_.start_offset, remainder_.end_offset, line);
+  std::ranges::unique_copy(line, std::back_inserter(places_passed_), {}, &Square::at);
   remainder.set_duration_ms(time_ms(remainder_));
   remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);
   // The next call needs that start too.
@@ -277,6 +299,7 @@ Result<v1::NavigateResponse> NavigateJob::reply() {
   if (!problem_) return error_of(problem_);
   if (!best_route_) return error_of(best_route_);
   regions_.assign(best_->regions_used().begin(), best_->regions_used().end());
+  places_passed_.assign(best_->places_passed().begin(), best_->places_passed().end());
 
   Response response;
   v1::Remainder& current = *response.mutable_current();

@@ -17,7 +17,7 @@ class NavigateJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return regions_; }
-  std::span<const Coordinate> places_passed() const { return best_->places_passed(); }
+  std::span<const Coordinate> places_passed() const { return places_passed_; }
   void append_places(std::vector<Coordinate>& places) const { best_->append_places(places); }
 
  private:
@@ -25,6 +25,8 @@ class NavigateJob {
   Result<std::string_view> find_remainder();
   // Whether a route saves enough over the driver's own.
   bool saves_enough(const v1::RouteResponse& route) const;
+  // Puts a driver back on their route, unless the road that they have snapped to fits them better.
+  void keep_to_route(map::Snap& start) const;
   // Keeps a driver who is partway through a restriction via ways to it, unless barriers have shut them in there.
   void bind(map::Snap& start);
   // Makes `best_` anew, unbound, if barriers have left no lawful route.
@@ -67,7 +69,9 @@ class NavigateJob {
   // round, with a saving that the driver cannot have.
   std::optional<RouteJob> from_route_;
   std::vector<map::Weight> weights_;
+  // Of both routes.
   std::vector<RegionId> regions_;
+  std::vector<Coordinate> places_passed_;
 };
 static_assert(Job<NavigateJob>);
 

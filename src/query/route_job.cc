@@ -39,10 +39,11 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const ma
     : map_(costs.map()), request_(request) {
   const Placer placer{costs, rule};
   Snaps snaps = placer.snap_all(1, request.points());
+  if (edit_start.snapped) edit_start.snapped(snaps.front());
   for (int point = 0; point < request.points_size(); ++point) {
     const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
     placer.clear_barriers(request.points(point), role, snaps[point], "point", point, moved_);
-    if (point == 0 && edit_start) edit_start(snaps.front());
+    if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
     add_stops(costs.barriers, point, snaps[point]);
   }
   if (std::ranges::all_of(span_of(snaps), &map::Snap::placed)) add_legs();

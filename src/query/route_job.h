@@ -13,8 +13,11 @@ class RouteJob {
   using Request = v1::RouteRequest;
   using Response = v1::RouteResponse;
 
-  // May change the positions that the first point has got.
-  using EditStart = std::function<void(map::Snap&)>;
+  // May change the positions that the first point has got: before barriers have moved it, and after.
+  struct EditStart {
+    std::function<void(map::Snap&)> snapped;
+    std::function<void(map::Snap&)> cleared;
+  };
 
   RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
            const EditStart& edit_start = {});

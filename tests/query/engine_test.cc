@@ -350,6 +350,40 @@ TEST(Engine, ARouteThroughATownWhoseFeedHasStoppedIsDegraded) {
   EXPECT_GE(age_ms(), to_ms(11min)) << "by the lines that the last route has kept";
 }
 
+TEST(Engine, NavigateIsAsOldAsTheDriversOwnRoute) {
+  const test::Town town{R"(
+    X-1-A------B-------C-2-Y
+        |              |
+        |              |
+        |              |
+        |              |
+        |              |
+        |              |
+        |              |
+        D------E-------F)",
+                        {.column_m = 1000, .row_m = 1000}};
+  Staged staged = stage(town.map(), 1, [](SegmentId) { return map::Speed::from_kmh(36); });
+  const auto snapshot = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+  std::vector<SquareFeed> places = snapshot::places_of(snapshot->manifest.seals(0));
+  const Square south = Square::at(town.place('E'));
+  *std::ranges::find(places, south, &SquareFeed::square) = {south, to_ms(11min), false, 6000, 30};
+  for (auto& seal : *snapshot->manifest.mutable_seals()) snapshot::set_places(places, seal);
+  snapshot->index_places();
+  staged.snapshot = snapshot;
+  TestCluster cluster{town.map()};
+  cluster.put(staged);
+  const auto age_ms_on = [&](const std::vector<const char*>& route) {
+    v1::NavigateRequest trip;
+    *trip.mutable_position() = point_at(town.place('1'));
+    *trip.mutable_destination() = point_at(town.place('2'));
+    trip.set_map(town.map().id());
+    for (const char* name : route) trip.add_segments(town.segment(name).value);
+    return value_or_fail(cluster.whole().ask<v1::NavigateResponse>(trip)).snapshot().age_ms();
+  };
+  EXPECT_LT(age_ms_on({"XA", "AB", "BC", "CY"}), to_ms(1min));
+  EXPECT_GE(age_ms_on({"XA", "AD", "DE", "EF", "FC", "CY"}), to_ms(11min));
+}
+
 TEST(Engine, AMatrixIsAsOldAsAStalePlaceThatItsPathsCouldPass) {
   const test::Town town{"A1>D>3>>E>>>B>>>F>>>>G>2C",
                         {.column_m = 1000, .build = {.region_segments = 2, .leaf_junctions = 2}}};
