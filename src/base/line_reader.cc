@@ -63,7 +63,6 @@ std::optional<std::string_view> LineReader::next() {
   ended_in_return_ = byte == '\r';
   lacks_line_end_ = byte == kEnd;
   // On any line, as files get joined end to end.
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (line_.starts_with(kByteOrderMark) && line_.size() <= kMaxLineBytes) line_.erase(0, kByteOrderMark.size());
   return line_;
 }

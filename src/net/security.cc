@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/line_reader.h"
 #include "net/excerpt.h"
 
 namespace kestrel::net {
@@ -123,6 +124,7 @@ std::string read_token(const std::filesystem::path& file) {
   std::string token;
   std::string more;
   stream >> token >> more;
+  if (token.starts_with(kByteOrderMark)) token.erase(0, kByteOrderMark.size());
   if (token.size() < kShortestToken || !more.empty()) {
     fail(Code::kInvalidArgument,
          "{} must hold one word of at least {} characters; make one with `openssl rand -hex 32`", file.string(),

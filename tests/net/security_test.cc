@@ -2,6 +2,7 @@
 #include <poll.h>
 
 #include <deque>
+#include <fstream>
 
 #include "net/echo_server.h"
 #include "net/raw_client.h"
@@ -152,6 +153,18 @@ TEST_F(TlsTest, CarriesCalls) {
   EXPECT_THAT(url, testing::StartsWith("https://"));
   const std::string words(3'000'000, 'x');
   EXPECT_TRUE(call(url, own.certificate, words).value().receipt() == words);
+}
+
+TEST_F(TlsTest, RefusesAKeyOfAnotherKindThanTheCertificates) {
+  const test::CertificateFiles other = test::write_certificate(folder / "other", "ED448");
+  EXPECT_THAT([&] { EchoServer({.security = {.certificate_file = own.certificate, .key_file = other.key}}).start(); },
+              ThrowsMessage<Failure>(HasSubstr("is not the key of")));
+}
+
+TEST(Security, AByteOrderMarkIsNoPartOfAToken) {
+  const test::TempDir folder;
+  std::ofstream{folder / "token"} << "\xEF\xBB\xBFmade-up-token-0123456789\r\n";
+  EXPECT_EQ(read_token(folder / "token"), "made-up-token-0123456789");
 }
 
 std::string client_hello() {

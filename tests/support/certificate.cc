@@ -39,9 +39,9 @@ Owned<BIO> create(const std::string& file) { return {BIO_new_file(file.c_str(), 
 
 }  // namespace
 
-CertificateFiles write_certificate(const std::filesystem::path& folder) {
+CertificateFiles write_certificate(const std::filesystem::path& folder, const char* algorithm) {
   CertificateFiles files{folder / "certificate.pem", folder / "key.pem"};
-  const Owned<EVP_PKEY> key{EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free};
+  const Owned<EVP_PKEY> key{EVP_PKEY_Q_keygen(nullptr, nullptr, algorithm), EVP_PKEY_free};
   std::filesystem::create_directories(folder);
   KESTREL_CHECK(PEM_write_bio_X509(create(files.certificate).get(), make_certificate(key.get()).get()) == 1);
   KESTREL_CHECK(PEM_write_bio_PrivateKey(create(files.key).get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr));

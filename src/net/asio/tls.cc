@@ -35,6 +35,11 @@ std::unique_ptr<asio::ssl::context> make_server_tls(const Security& security) {
                security.certificate_file);
   check_loaded(context->use_private_key_file(security.key_file, asio::ssl::context::pem, problem),
                "the TLS certificate's key", security.key_file);
+  // Loading compares only a key of the certificate's own kind.
+  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    fail(Code::kInvalidArgument, "'{}' is not the key of '{}'", security.key_file.string(),
+         security.certificate_file.string());
+  }
   return context;
 }
 
