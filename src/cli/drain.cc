@@ -7,6 +7,8 @@
 namespace kestrel::cli {
 namespace {
 
+constexpr int kMostTries = 20;
+
 struct Options {
   std::string node;
   NodeUrlOptions any;
@@ -20,7 +22,15 @@ int drain(const Options& options) {
   cluster::pb::DrainRequest request;
   request.set_node(options.node);
   request.set_undo(options.undo);
-  const auto ask = [&] { return caller.call(options.any.url, cluster::kDrain, request, 5s); };
+  request.set_as_of(0);
+  const auto ask = [&]() -> Result<cluster::pb::DrainResponse> {
+    for (int tries = 0; tries < kMostTries; ++tries) {
+      Result<cluster::pb::DrainResponse> answer = caller.call(options.any.url, cluster::kDrain, request, 5s);
+      if (!answer || !answer->outdated()) return answer;
+      request.set_as_of(answer->as_of());
+    }
+    return error(Code::kUnavailable, "the order takes longer than a snapshot to reach the leader; try another --url");
+  };
 
   const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   const auto is_handed_over = [&](const cluster::pb::DrainResponse& state) {

@@ -39,7 +39,7 @@ class Directory::Link {
       scope_.serve(router, kHeartbeat, [this](const auto& call) { serve_heartbeat(call); });
     }
     scope_.serve(router, kStatus, [this](const auto& call) {
-      controller() ? call.reply(controller()->status(scope_.now())) : relay(kStatus, call);
+      controller() ? call.reply(controller()->status(scope_.now(), members_())) : relay(kStatus, call);
     });
     scope_.serve(router, kDrain, [this](const auto& call) {
       controller() ? call.reply(controller()->drain(call.request())) : relay(kDrain, call);

@@ -43,5 +43,22 @@ TEST(Drain, IsRefusedIfTheOthersCannotHoldTheMap) {
   EXPECT_FALSE(cluster.view().find("query-2")->draining());
 }
 
+TEST(Drain, AnOrderFromBeforeTheNewestSnapshotIsNotObeyed) {
+  SimulatedCluster cluster{1, {}};
+  cluster.world.run_for(30s);
+  pb::DrainRequest request;
+  request.set_node("query-2");
+  request.set_as_of(0);
+  const auto drains_after = [&](Duration delay) {
+    cluster.world.run_for(delay);
+    request.set_as_of(cluster.call("query-0", kDrain, request).value().as_of());
+    cluster.world.run_for(1s);
+    return cluster.view().find("query-2")->draining();
+  };
+  EXPECT_FALSE(drains_after(1s));
+  EXPECT_FALSE(drains_after(SimulatedCluster::kSnapshotPeriod));
+  EXPECT_TRUE(drains_after(0s));
+}
+
 }  // namespace
 }  // namespace kestrel::cluster

@@ -42,12 +42,15 @@ class Switching : public testing::Test {
   SnapshotId staged = 1;
   std::set<std::string> lacking;
   std::set<std::string> slow;
+  uint64_t max_segments = 0;
+  uint32_t new_region_segments = 100;
 
  private:
   void beat(const std::string& name, pb::Role role) {
     pb::HeartbeatRequest heartbeat;
     heartbeat.mutable_node()->set_name(name);
     heartbeat.mutable_node()->set_role(role);
+    heartbeat.mutable_node()->set_max_segments(max_segments);
     heartbeat.set_sequence(++sequence_);
     pb::Report& report = *heartbeat.mutable_report();
     *report.mutable_maps() = maps;
@@ -71,10 +74,10 @@ class Switching : public testing::Test {
     }
   }
 
-  static pb::MapShape new_shape() {
+  pb::MapShape new_shape() const {
     pb::MapShape shape;
     shape.set_map("new");
-    for (int region = 0; region < 3; ++region) shape.add_region_segments(100);
+    for (int region = 0; region < 3; ++region) shape.add_region_segments(new_region_segments);
     return shape;
   }
 
@@ -94,6 +97,17 @@ TEST_F(Switching, EveryRegionHasItsReplicasBeforeTheCallsCome) {
   EXPECT_TRUE(view().is_ready_for(kNew));
   for (size_t region = 0; region < 3; ++region) EXPECT_EQ(view().replicas(RegionId{region}, kNew).size(), needed);
   EXPECT_EQ(view().layout().map(), "old");
+}
+
+TEST_F(Switching, SaysSoIfTheNewMapDoesNotFit) {
+  max_segments = 1000;
+  new_region_segments = 1001;
+  want_new_map();
+  run_for(10s);
+  EXPECT_THAT(progress(), HasSubstr("no room for map new"));
+  max_segments = 2000;
+  run_for(10s);
+  EXPECT_THAT(progress(), HasSubstr("carried over"));
 }
 
 TEST_F(Switching, CallsMoveOnlyOnceTheFirstSnapshotIsStagedAndTheOldMapThenGoes) {

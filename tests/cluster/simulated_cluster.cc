@@ -27,6 +27,7 @@ class SimulatedCluster::Program {
         conditions_(cluster.conditions[options.self.name()]) {
     directory.on_change([this](const ViewPtr& view) { follow(*view); });
     directory.add_reporter([this](pb::Report& report) { fill(report); });
+    directory.learn_members_from([this] { return cluster_.members; });
   }
 
   bool holds(RegionId region) const {

@@ -79,6 +79,8 @@ class SimulatedCluster {
   std::map<std::string, Conditions> conditions;
   // What the store holds. A leader commits to it at once.
   std::set<std::string> drained;
+  // The URLs of the store's members, if the nodes know them.
+  std::vector<std::string> members;
   // Regions that nodes have begun to load or to own.
   uint64_t moves = 0;
   // Times that the client would have sent a call to a running node that does not hold the region.

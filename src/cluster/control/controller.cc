@@ -119,12 +119,14 @@ Result<pb::DrainResponse> Controller::drain(const pb::DrainRequest& request) {
   const std::string& name = request.node();
   if (view_.empty()) return error(Code::kUnavailable, "the leader has only just taken over");
   if (const Result<> sound = check_drain(name, request.undo()); !sound) return error_of(sound);
-  drains_[name] = !request.undo();
   pb::DrainResponse response;
+  response.set_as_of(roster_.drained_as_of());
+  response.set_outdated(request.has_as_of() && request.as_of() < response.as_of());
+  if (response.outdated()) return response;
+  drains_[name] = !request.undo();
   response.set_regions_left(view_.regions_of(name).size());
   const bool agrees = roster_.saved_drained() && roster_.saved_drained()->contains(name) != request.undo();
   response.set_saved(agrees && hears_majority_ && !is_minoritys_plan_);
-  response.set_as_of(roster_.drained_as_of());
   return response;
 }
 
@@ -154,8 +156,8 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
   return error(Code::kFailedPrecondition, "the other query nodes have no room for {}'s regions; start one first", name);
 }
 
-pb::Status Controller::status(Instant now) const {
-  pb::Status status = describe(roster_, maps_.find(maps_.served()), options_, now);
+pb::Status Controller::status(Instant now, std::span<const std::string> members) const {
+  pb::Status status = describe(roster_, maps_.find(maps_.served()), options_, members, now);
   for (pb::NodeStatus& one : *status.mutable_nodes()) {
     const pb::Node* seen = view_.find(one.node().name());
     one.mutable_node()->set_team(seen == nullptr ? 0 : seen->team());

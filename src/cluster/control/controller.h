@@ -24,7 +24,7 @@ class Controller {
 
   Result<pb::DrainResponse> drain(const pb::DrainRequest& request);
   const Drains& drains() const { return drains_; }
-  pb::Status status(Instant now) const;
+  pb::Status status(Instant now, std::span<const std::string> members = {}) const;
 
  private:
   void follow_service();

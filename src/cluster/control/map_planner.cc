@@ -48,6 +48,13 @@ std::string spreading(Members all, const std::string& map_id) {
                      living.size(), fmt::join(names, ", "), lacking > kMostNamed ? " and more" : "");
 }
 
+Teams::RegionSizes sizes_of(const Placement& placement) {
+  Teams::RegionSizes sizes;
+  for (const ReplicaSet& set : placement.replicas()) sizes.push_back(set.segments);
+  std::ranges::sort(sizes, std::greater{});
+  return sizes;
+}
+
 }  // namespace
 
 void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
@@ -103,11 +110,8 @@ bool MapPlanner::has_spread(Members living, Instant now) {
 
 std::vector<Teams::RegionSizes> MapPlanner::region_sizes() const {
   std::vector<Teams::RegionSizes> maps;
-  for (const auto& [id, placed] : placed_) {
-    Teams::RegionSizes& sizes = maps.emplace_back();
-    for (const ReplicaSet& set : placed.placement.replicas()) sizes.push_back(set.segments);
-    std::ranges::sort(sizes, std::greater{});
-  }
+  maps.reserve(placed_.size());
+  for (const auto& [id, placed] : placed_) maps.push_back(sizes_of(placed.placement));
   return maps;
 }
 
@@ -133,6 +137,10 @@ std::string MapPlanner::progress(Members living, SnapshotId in_service) const {
   const Placement* next = find(maps.wanted());
   if (next == nullptr) return spreading(living, maps.wanted());
   if (next->is_ready()) return fmt::format("traffic is being carried over to map {}", maps.wanted());
+  if (!have_room_for(workers_among(living, pb::QUERY, key_of_map(maps.wanted())), sizes_of(*next))) {
+    return fmt::format("the query nodes have no room for map {}; start more, raise --max-segments, or roll back",
+                       maps.wanted());
+  }
   return fmt::format("query nodes are loading {} of the {} regions of map {}", next->unsettled(),
                      next->replicas().size(), maps.wanted());
 }

@@ -130,7 +130,8 @@ void add_region_problems(pb::Status& status) {
 
 }  // namespace
 
-pb::Status describe(const KnownNodes& roster, const Placement* served, const DirectoryOptions& options, Instant now) {
+pb::Status describe(const KnownNodes& roster, const Placement* served, const DirectoryOptions& options,
+                    std::span<const std::string> members, Instant now) {
   pb::Status status;
   *status.mutable_maps() = roster.maps();
   NodesByName nodes;
@@ -141,7 +142,7 @@ pb::Status describe(const KnownNodes& roster, const Placement* served, const Dir
     }
   }
   if (served != nullptr) add_regions(status, *served, nodes);
-  add_node_problems(status, options.ingest_urls);
+  add_node_problems(status, members.empty() ? options.ingest_urls : members);
   add_link_problems(status);
   add_snapshot_problem(status, now - roster.last_commit().value_or(now), options.snapshot_period);
   add_region_problems(status);

@@ -5,7 +5,9 @@
 
 namespace kestrel::cluster {
 
-// The nodes, the regions, and what is wrong with them. `served` may be null.
-pb::Status describe(const KnownNodes& roster, const Placement* served, const DirectoryOptions& options, Instant now);
+// The nodes, the regions, and what is wrong with them. `served` may be null, and `members`, the URLs of the
+// store's members, may be empty.
+pb::Status describe(const KnownNodes& roster, const Placement* served, const DirectoryOptions& options,
+                    std::span<const std::string> members, Instant now);
 
 }  // namespace kestrel::cluster
