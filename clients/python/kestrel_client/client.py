@@ -11,7 +11,10 @@ import numpy.typing as npt
 from .answers import Matrix, Navigation, Probe, Receipt, Route, Snapshot
 from .transport import LOCK, Json, KestrelError, Transport
 
+# Nodes queue larger calls behind each other.
 MAX_QUICK_PAIRS = 100
+MAX_QUICK_STOPS = 8
+MAX_QUICK_SEGMENTS = 10_000
 # So that ids may be numbers, and times may come from time.time() * 1000.
 _WIRE_TYPES: dict[str, type] = {"driver": str, "unix_ms": int}
 
@@ -60,7 +63,8 @@ class Client:
         # to none. Turn it on where a stale time is worse, as in a fare. See journal/defaults.md.
         refuse_degraded: bool = False,
     ) -> None:
-        """`bulk_timeout` is for probes and for matrices of over 100 pairs, or 10 with distances to several targets."""
+        """`bulk_timeout` is for probes, for matrices of over 100 pairs, or 10 with distances to several targets, for
+        routes of over 8 points, and for navigating along over 10,000 segments."""
         self._transport = Transport([urls] if isinstance(urls, str) else urls, token, ca_file)
         self._timeout = timeout
         self._bulk_timeout = bulk_timeout
@@ -91,11 +95,11 @@ class Client:
         rows, columns = _points("sources", sources), _points("targets", targets)
         request = {"sources": rows, "targets": columns, "withDistances": distances}
         work = len(rows) * len(columns) * (10 if distances and len(columns) > 1 else 1)
-        return Matrix.read(self._query("Matrix", request, work), len(rows))
+        return Matrix.read(self._query("Matrix", request, work > MAX_QUICK_PAIRS), len(rows))
 
     def route(self, points: npt.ArrayLike) -> Route:
         stops = _points("points", points)
-        reply = self._query("Route", {"points": stops, "withPositions": True}, len(stops))
+        reply = self._query("Route", {"points": stops, "withPositions": True}, len(stops) > MAX_QUICK_STOPS)
         return Route.read(reply, Snapshot.read(reply))
 
     def navigate(
@@ -106,7 +110,7 @@ class Client:
         request: Json = {"position": start, "destination": end, "segments": route.segments, "map": route.snapshot.map}
         if min_saving is not None:
             request["minSavingMs"] = round(min_saving * 1000)
-        return Navigation.read(self._query("Navigate", request, 1))
+        return Navigation.read(self._query("Navigate", request, len(route.segments) > MAX_QUICK_SEGMENTS))
 
     def push_probes(self, probes: Iterable[Probe]) -> Receipt:
         """Returns once a majority of ingest nodes has synced the accepted probes."""
@@ -120,9 +124,9 @@ class Client:
             self.raise_floor(int(reply["snapshotId"]))
         return int(reply["snapshotId"]) if "snapshotId" in reply else None
 
-    def _query(self, method: str, request: Json, pairs: int) -> Json:
+    def _query(self, method: str, request: Json, is_bulk: bool) -> Json:
         terms = {"minSnapshot": str(self._floor), "refuseDegraded": self._refuse_degraded}
-        timeout = self._timeout if pairs <= MAX_QUICK_PAIRS else self._bulk_timeout
+        timeout = self._bulk_timeout if is_bulk else self._timeout
         try:
             reply = self._transport.call(method, request | terms, timeout)
         except KestrelError as failure:
