@@ -179,6 +179,26 @@ TEST_F(VerifyTest, FailsIfNothingCouldBeChecked) {
   EXPECT_EQ(verdict.unchecked_reason(), "no snapshot 99");
 }
 
+TEST_F(VerifyTest, WaitsForASourceThatIsAway) {
+  verify_lines({matrix(), matrix()});
+  int tries = 0;
+  const auto late = [&](SnapshotId id) { return ++tries < 3 ? error(Code::kUnavailable, "away") : read(id); };
+  EXPECT_EQ(verify(late, {.record = file_, .threads = 2}).checked(), 2);
+}
+
+TEST_F(VerifyTest, GivesUpOnASourceThatStaysAway) {
+  RecordLine later = matrix();
+  later.mutable_matrix()->mutable_answer()->mutable_snapshot()->set_id(kJammed);
+  verify_lines({matrix(), later});
+  int later_tries = 0;
+  const auto away = [&](SnapshotId id) -> Result<snapshot::WholeSnapshot> {
+    later_tries += id == kJammed ? 1 : 0;
+    return error(Code::kUnavailable, "away");
+  };
+  EXPECT_EQ(verify(away, {.record = file_, .threads = 1, .patience = 200ms}).unchecked(), 2);
+  EXPECT_EQ(later_tries, 1);
+}
+
 TEST_F(VerifyTest, RefusesAForeignFile) {
   std::ofstream{file_} << "segment,weight\n1,2\n3,4\n";
   for (int run = 0; run < 50; ++run) {

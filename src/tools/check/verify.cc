@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
@@ -25,17 +26,35 @@ constexpr size_t kSnapshotsKept = 16;
 // A record runs through snapshots in order, so the oldest are dropped.
 class SnapshotCache {
  public:
-  explicit SnapshotCache(const SnapshotSource& source) : source_(source) {}
+  SnapshotCache(const SnapshotSource& source, Duration patience) : source_(source), patience_(patience) {}
 
   std::shared_future<Result<snapshot::WholeSnapshot>> get(SnapshotId id) {
     const std::lock_guard lock{mutex_};
     if (const auto found = kept_.find(id); found != kept_.end()) return found->second;
     if (kept_.size() == kSnapshotsKept) kept_.erase(kept_.begin());
-    return kept_[id] = std::async(std::launch::deferred, std::cref(source_), id);
+    return kept_[id] = std::async(std::launch::deferred, &SnapshotCache::fetch, this, id);
   }
 
  private:
+  // The patience is for a whole outage, and not for each snapshot in it.
+  Result<snapshot::WholeSnapshot> fetch(SnapshotId id) {
+    for (;; std::this_thread::sleep_for(kPollPeriod)) {
+      Result<snapshot::WholeSnapshot> snapshot = source_(id);
+      if (snapshot || !is_transient(snapshot.error().code)) {
+        away_since_ = Instant::max();
+        return snapshot;
+      }
+      const Instant now = BootClock::now();
+      if (Instant never = Instant::max(); away_since_.compare_exchange_strong(never, now)) {
+        spdlog::warn("trying again: {}", snapshot.error().message);
+      }
+      if (now - away_since_.load() >= patience_) return snapshot;
+    }
+  }
+
   const SnapshotSource& source_;
+  const Duration patience_;
+  std::atomic<Instant> away_since_{Instant::max()};
   std::mutex mutex_;
   std::map<SnapshotId, std::shared_future<Result<snapshot::WholeSnapshot>>> kept_;
 };
@@ -48,7 +67,7 @@ struct NumberedCall {
 class Verifier {
  public:
   Verifier(const SnapshotSource& source, const VerifyOptions& options)
-      : follow_(options.follow), record_(options.record), cache_(source) {
+      : follow_(options.follow), record_(options.record), cache_(source, options.patience) {
     verdict_.set_checked(0);
     verdict_.set_different(0);
     verdict_.set_unchecked(0);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "snapshot/reader.h"
 #include "tools/check/results.pb.h"
@@ -19,6 +20,8 @@ struct VerifyOptions {
   // Wait for the file and for more lines, until the load ends or has been silent for a minute.
   bool follow = false;
   unsigned threads = 8;
+  // How long a source that is away is waited for, which is enough for a node's restart.
+  Duration patience = 90s;
 };
 
 // Throws a Failure if the record cannot be read. Its answers may be of several maps.
