@@ -33,8 +33,9 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
       predecessors_(map),
       usually_to_large_(map, to_large(forward(kAnyTurn))),
       usually_from_large_(map, to_large(backward(kAnyTurn))),
+      usually_to_large_streets_(map, to_large_with_street(forward(kAnyTurn))),
       beside_usual_large_(map, to_goal(with_copies(both(forward(kAnyTurn), backward(kAnyTurn))),
-                                       [this](SegmentId id) { return usually_to_large_.is_joined(id); })),
+                                       [this](SegmentId id) { return usually_to_large_streets_.is_joined(id); })),
       usually_to_small_(map,
                         to_goal(forward(kAnyTurn), [this](SegmentId id) { return is_in_small_usual_network(id); })),
       usually_from_small_(map,
@@ -45,22 +46,22 @@ OpenGround::OpenGround(const Map& map, std::span<const SegmentId> closed, std::s
                                            return usually_from_large_streets_.is_joined(id) ||
                                                   (!is_zoned(map_, id) && is_in_small_usual_network(id));
                                          })),
-      to_large_(map, to_large(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }))),
+      to_large_(map, to_large(along_lawful_turns())),
       from_large_(map, to_large(against_lawful_turns())),
-      anyhow_to_large_(
-          map, to_goal(with_copies(forward(kAnyTurn)), [this](SegmentId id) { return to_large_.is_joined(id); })),
-      anyhow_from_large_(
-          map, to_goal(with_copies(backward(kAnyTurn)), [this](SegmentId id) { return from_large_.is_joined(id); })),
-      to_small_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
-                             [this](SegmentId id) { return is_in_small_network(id); })),
+      to_large_streets_(map, to_large_with_street(along_lawful_turns())),
+      from_large_streets_(map, to_large_with_street(against_lawful_turns())),
+      anyhow_to_large_(map, to_goal(with_copies(forward(kAnyTurn)),
+                                    [this](SegmentId id) { return to_large_streets_.is_joined(id); })),
+      anyhow_from_large_(map, to_goal(with_copies(backward(kAnyTurn)),
+                                      [this](SegmentId id) { return from_large_streets_.is_joined(id); })),
+      to_small_(map, to_goal(along_lawful_turns(), [this](SegmentId id) { return is_in_small_network(id); })),
       zone_ways_(*this),
-      to_zone_way_(map, to_goal(forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); }),
-                                [this](SegmentId id) { return !zone_ways_.ways_on_from(id).empty(); })),
+      to_zone_way_(
+          map, to_goal(along_lawful_turns(), [this](SegmentId id) { return !zone_ways_.ways_on_from(id).empty(); })),
       entered_(map, to_goal(against_open_turns(),
                             [this](SegmentId id) {
                               return (leaves(id) && from_large_.is_joined(id)) || is_in_small_network(id);
                             })),
-      from_large_streets_(map, to_large_with_street(against_lawful_turns())),
       from_streets_(map, to_goal(against_open_turns(),
                                  [this](SegmentId id) {
                                    return (leaves(id) && from_large_streets_.is_joined(id)) ||
@@ -132,7 +133,7 @@ bool OpenGround::is_stuck(SegmentId id) {
 bool OpenGround::is_in_small_usual_network(SegmentId id) {
   if ((marks_[id] & kUsualPieceKnown) == 0 && !beside_usual_large_.is_joined(id)) {
     const std::vector<SegmentId> island = beside_usual_large_.members_of(beside_usual_large_.piece_of(id));
-    mark_largest(island, usually_to_large_, kLargestUsualPiece);
+    mark_largest(island, usually_to_large_streets_, kLargestUsualPiece);
     for (const SegmentId member : island) marks_[member] |= kUsualPieceKnown;
   }
   return (marks_[id] & kLargestUsualPiece) != 0;
@@ -151,17 +152,21 @@ bool OpenGround::is_in_small_network(SegmentId id) {
     std::erase_if(members, [&](SegmentId member) {
       return is_closed(member) || !usually_leaves(member) || !is_usually_reached(member);
     });
-    mark_largest(members, has_none_ahead ? to_large_ : from_large_, kLargestPiece);
+    mark_largest(members, has_none_ahead ? to_large_streets_ : from_large_streets_, kLargestPiece);
   }
   return has(id, kLargestPiece);
 }
 
 // Of pieces that are equally large, all are marked.
 void OpenGround::mark_largest(std::span<const SegmentId> candidates, Reach& pieces, Mark mark) {
-  uint32_t largest = 1;
-  for (const SegmentId id : candidates) largest = std::max(largest, pieces.piece_of(id).size);
+  const auto rank_of = [&](SegmentId id) {
+    const Reach::Piece piece = pieces.piece_of(id);
+    return std::pair{piece.has_anchor && piece.size > 1, piece.size};
+  };
+  std::pair largest{false, 1U};
+  for (const SegmentId id : candidates) largest = std::max(largest, rank_of(id));
   for (const SegmentId id : candidates) {
-    if (pieces.piece_of(id).size == largest) marks_[id] |= mark;
+    if (rank_of(id) == largest) marks_[id] |= mark;
   }
 }
 
@@ -175,6 +180,10 @@ Reach::Steps OpenGround::within_zones(Reach::Steps steps) {
   return [this, steps = std::move(steps)](SegmentId id, std::vector<SegmentId>& next) {
     if (!needs_streets(id)) steps(id, next);
   };
+}
+
+Reach::Steps OpenGround::along_lawful_turns() {
+  return forward([this](TurnKey turn) { return !is_closed(turn.from) && is_lawful(turn); });
 }
 
 Reach::Steps OpenGround::against_lawful_turns() {

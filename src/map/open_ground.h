@@ -1,7 +1,8 @@
 // Which roads still lead somewhere, and can still be got to, while some are closed.
 //
-// A *network* is a strong component of kOwnNetworkSegments. Where roads that used to hang together are left with none,
-// as on a small island, their largest piece is one. What is *usual* holds with nothing closed.
+// A *network* is a strong component of kOwnNetworkSegments. Where roads that used to hang together are left with none
+// that has a public street, as on a small island, their largest piece is one. A piece with a public street counts as
+// larger than any without. What is *usual* holds with nothing closed.
 //
 // A large zone is a network too, but the cars that come into it stay on its copies, which lead to no public street. So
 // a car *from the streets* is one that starts in a network with a public street.
@@ -109,6 +110,7 @@ class OpenGround {
   bool is_in_small_network(SegmentId id);
   void mark_largest(std::span<const SegmentId> candidates, Reach& pieces, Mark mark);
   Reach::Rule to_large_with_street(Reach::Steps steps) const;
+  Reach::Steps along_lawful_turns();
   Reach::Steps against_lawful_turns();
   Reach::Steps against_open_turns();
   Reach::Steps within_zones(Reach::Steps steps);
@@ -121,9 +123,10 @@ class OpenGround {
   std::vector<bool> runs_read_;
   Predecessors predecessors_;
 
-  // Each of these asks only those above it. The first two look for large networks with nothing closed.
+  // Each of these asks only those above it. The first three look for large networks with nothing closed.
   Reach usually_to_large_;
   Reach usually_from_large_;
+  Reach usually_to_large_streets_;
   // By turns either way, so the pieces that are not joined are whole islands.
   Reach beside_usual_large_;
   Reach usually_to_small_;
@@ -133,6 +136,8 @@ class OpenGround {
 
   Reach to_large_;
   Reach from_large_;
+  Reach to_large_streets_;
+  Reach from_large_streets_;
   // By any turns, so the pieces that are not joined are roads that used to hang together.
   Reach anyhow_to_large_;
   Reach anyhow_from_large_;
@@ -140,7 +145,6 @@ class OpenGround {
   ZoneWays zone_ways_;
   Reach to_zone_way_;
   Reach entered_;
-  Reach from_large_streets_;
   Reach from_streets_;
   // These two keep off the segments that need cars from the streets.
   Reach from_large_zones_;

@@ -81,6 +81,7 @@ void Reach::leave() {
     members_.push_back(id);
   }
   piece.end_member = members_.size();
+  piece.has_anchor = group.has_anchor;
   pieces_.push_back(piece);
   open_.resize(place);
   if (!groups_.empty()) groups_.back().largest_ahead = std::max(groups_.back().largest_ahead, piece.largest_ahead);

@@ -51,6 +51,7 @@ class Reach {
     uint32_t largest_ahead = 0;
     uint32_t first_member = 0;
     uint32_t end_member = 0;
+    bool has_anchor = false;
   };
 
   // Borrows the map. The rule's functions must not ask this object.

@@ -134,6 +134,7 @@ class Reference {
 
  private:
   static constexpr uint32_t kLarge = 1000;
+  using Rank = std::pair<bool, uint32_t>;
   using Way = std::tuple<uint64_t, uint32_t, uint32_t>;
 
   bool is_original(uint32_t id) const { return !map_.segment(SegmentId{id}).has(map::Segment::kCopy); }
@@ -154,6 +155,16 @@ class Reference {
     return sizes;
   }
 
+  // For each segment: whether its component is a circle with a public street, and its size.
+  std::vector<Rank> ranks_in(const Graph& graph) const {
+    const std::vector<uint32_t> name = components_of(graph), size = sizes_in(graph);
+    Flags has_street(count_);
+    for (uint32_t id = 0; id < count_; ++id) has_street[name[id]] = has_street[name[id]] || is_public(id);
+    std::vector<Rank> ranks(count_);
+    for (uint32_t id = 0; id < count_; ++id) ranks[id] = {has_street[name[id]] && size[id] > 1, size[id]};
+    return ranks;
+  }
+
   Graph with_copies_joined(Graph graph) const {
     for (const SegmentId id : map_.segments()) {
       graph[id.value].push_back(map_.original_of(id).value);
@@ -162,23 +173,24 @@ class Reference {
     return graph;
   }
 
-  // The large components, and on an island with none the largest.
+  // The large components, and on each island the best.
   Flags find_usual_networks(const Graph& all) const {
     Graph both_ways = with_copies_joined(all);
     const Graph back = reversed(all);
     for (uint32_t id = 0; id < count_; ++id)
       both_ways[id].insert(both_ways[id].end(), back[id].begin(), back[id].end());
-    const std::vector<uint32_t> island = components_of(both_ways), size = sizes_in(all);
-    std::vector<uint32_t> largest(count_, 1);
-    for (uint32_t id = 0; id < count_; ++id) largest[island[id]] = std::max(largest[island[id]], size[id]);
-    return where([&](uint32_t id) { return size[id] >= kLarge || size[id] == largest[island[id]]; });
+    const std::vector<uint32_t> island = components_of(both_ways);
+    const std::vector<Rank> rank = ranks_in(all);
+    std::vector<Rank> best(count_, {false, 1});
+    for (uint32_t id = 0; id < count_; ++id) best[island[id]] = std::max(best[island[id]], rank[id]);
+    return where([&](uint32_t id) { return rank[id].second >= kLarge || rank[id] == best[island[id]]; });
   }
 
-  // The large components. And where a network used to hang together, and does not lie between large ones now, its
-  // largest piece.
+  // The large components. And where a network used to hang together, and does not lie between large ones with public
+  // streets now, its best piece.
   Flags find_networks(const Graph& all, const Graph& lawful, const Flags& usual_networks) const {
-    const std::vector<uint32_t> size = sizes_in(lawful);
-    const Flags large = where([&](uint32_t id) { return size[id] >= kLarge; });
+    const std::vector<Rank> rank = ranks_in(lawful);
+    const Flags large = where([&](uint32_t id) { return rank[id] >= Rank{true, kLarge}; });
     const Graph roads = with_copies_joined(all);
     const Flags after_large = flood(roads, large), before_large = flood(reversed(roads), large);
     const std::vector<uint32_t> whole = components_of(roads), whole_size = sizes_in(roads);
@@ -186,13 +198,13 @@ class Reference {
       return !(after_large[id] && before_large[id]) && !closed_[id] && usually_leaves_[id] && usually_reached_[id];
     });
     Flags was_network(count_);
-    std::vector<uint32_t> largest(count_, 1);
+    std::vector<Rank> best(count_, {false, 1});
     for (uint32_t id = 0; id < count_; ++id) {
       if (usual_networks[id] || whole_size[id] >= kLarge) was_network[whole[id]] = true;
-      if (may_be[id]) largest[whole[id]] = std::max(largest[whole[id]], size[id]);
+      if (may_be[id]) best[whole[id]] = std::max(best[whole[id]], rank[id]);
     }
     return where([&](uint32_t id) {
-      return large[id] || (may_be[id] && was_network[whole[id]] && size[id] == largest[whole[id]]);
+      return rank[id].second >= kLarge || (may_be[id] && was_network[whole[id]] && rank[id] == best[whole[id]]);
     });
   }
 
@@ -200,6 +212,7 @@ class Reference {
     return id < count_ && map_.segment(SegmentId{id}).has(map::Segment::kZoneCopy);
   }
   bool is_zoned(uint32_t id) const { return !is_zone_copy(id) && is_zone_copy(id + 1); }
+  bool is_public(uint32_t id) const { return !is_zoned(id) && !is_zone_copy(id); }
   uint32_t model_of(uint32_t id) const { return is_zone_copy(id) ? model_of(id - 1) : id; }
   uint32_t head_of(uint32_t id) const { return map_.segment(SegmentId{id}).head.value; }
 
@@ -304,7 +317,6 @@ class Reference {
   // within a large zone.
   void find_reached(const Graph& all, const Flags& usual_networks, const Flags& networks) {
     Graph open = graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); });
-    const auto is_public = [&](uint32_t id) { return !is_zoned(id) && !is_zone_copy(id); };
     const Flags usually = flood(all, where([&](uint32_t id) { return usual_networks[id] && is_public(id); }));
     const Flags from_streets = flood(open, where([&](uint32_t id) { return networks[id] && is_public(id); }));
     for (std::vector<uint32_t>& next : open) {

@@ -130,11 +130,11 @@ class Placing : public testing::Test {
     objects_ += tag("highway", highway) + tags + "</way>\n";
     return ways_;
   }
-  void grid(Spot corner, int columns, int rows) {
+  void grid(Spot corner, int columns, int rows, const std::string& tags = "") {
     for (int x = corner.first; x < corner.first + 100 * columns; x += 100) {
       for (int y = corner.second; y < corner.second + 100 * rows; y += 100) {
-        if (x > corner.first) way({{x - 100, y}, {x, y}});
-        if (y > corner.second) way({{x, y - 100}, {x, y}});
+        if (x > corner.first) way({{x - 100, y}, {x, y}}, tags);
+        if (y > corner.second) way({{x, y - 100}, {x, y}}, tags);
       }
     }
   }
@@ -470,6 +470,35 @@ TEST_F(Placing, DetoursStayAsTheyAreWhileSpeedsDo) {
   const std::vector<map::TurnKey> first = seal();
   ASSERT_FALSE(first.empty());
   for (int seals = 1; seals < 8; ++seals) EXPECT_TRUE(seal() == first) << seals;
+}
+
+// The public streets have 80 segments, and the zone 360 or 1,520.
+class PlacingBesideALargerZone : public Placing, public testing::WithParamInterface<int> {
+ protected:
+  void draw(const std::string& zone) {
+    grid({-400, 0}, 5, 5);
+    grid({500, 0}, GetParam(), GetParam(), zone);
+    for (const int y : {0, 400}) way({{0, y}, {500, y}}, zone);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Sides, PlacingBesideALargerZone, testing::Values(10, 20));
+
+TEST_P(PlacingBesideALargerZone, ItsHoursMoveNoPickupOnThePublicStreets) {
+  draw(tag("access:conditional", "destination @ 2019"));
+  Traffic traffic = closing({});
+  const v1::Point street = at(-350, 400), in_zone = at(1050, 400);
+  for (const auto& [from, to] : {std::pair{west_bank, street}, {west_bank, in_zone}, {in_zone, street}}) {
+    const v1::RouteResponse route = traffic.route({from, to});
+    EXPECT_GT(route.distance_m(), 0);
+    EXPECT_EQ(route.moved_size(), 0);
+  }
+}
+
+TEST_P(PlacingBesideALargerZone, ADriverWhoseStreetIsClosedAheadIsLetOut) {
+  draw(tag("access", "destination"));
+  way({{-400, 0}, {-600, 0}}, one_way);
+  Traffic traffic = closing({way({{-600, 0}, {-600, 400}, {-400, 400}}, one_way)});
+  EXPECT_NEAR(traffic.metres({at(-500, 0, kWest), at(-350, 400)}), 750, 1);
 }
 
 TEST_F(Placing, NoClosureLiftsATimedBanOnATurn) {
