@@ -25,9 +25,25 @@ drivers still leave by the zone where they can, but pickups are moved. A street 
 in any graph that has its segments only once. So either pickups move, or others drive through a private road. Avoiding both needs
 copies of every street that some closure could shut in, which would double the map.
 
-Detours also stay shut across a region's border, as regions share no speeds, in a region with a shut-in town, whose exits are judged
-without them, and beyond a million steps of work. Those limits could be lifted, and no attempt was made. A trip that starts or ends in
-a zone beside a detour may use it though its own gate is open, as it would if the closure were in the map.
+**Third fix.** A region with a shut-in town got no detours, as the town's exits are judged without them. A detour is no short cut, so it
+cannot draw a trip over an exit unless it lies on the exit, or joins its streets both to the town and to the roads outside. Only those now
+stay shut, and only while the town is let out. A first version judged each detour alone. With one zone to the town and one to the mainland,
+a hamlet's drivers then took the closed exit though they had an open way.
+
+The planner also passed over some turns because another detour served their streets, though that one might stay shut: a way in on a zone's
+originals (seeds 559 and 814), and the lifting of a ban (943). It dropped a way in for what it would lead to with all others open (1045).
+These are now tried last, for the streets that are still cut off. With 10% of Malta's ways closed, 9,309 segments are cut off, for 9,312.
+
+**A region's border.** Whether a passage is a short cut depends on the speeds along the way by open roads. Where that lies in another region, it
+is sealed by another node at another time, and may be at any speed. The same choice is then right in one snapshot and wrong in the next, so a fix
+needs regions that seal together.
+
+**The bound.** Any landing may have a slow way by open roads, so a zone must be searched whole, and closures must not stall a seal. So some bound
+has to stay. An attempt raised that on one search from 20,000 segments to 50,000, and stopped each passage once it was slower than the open way.
+For a zone of 21,840 segments, listing the detours then took 875,000 of the region's million steps, and judging the first still ran out of its
+100,000. That would starve the region's other detours for no gain, and was not kept.
+
+A trip that starts or ends in a zone beside a detour may use it though its own gate is open, as it would if the closure were in the map.
 
 **A bug of that fix.** A lane with no way in at all had its pickup moved while it was shut in, and was `unreachable` once a detour let it
 out. Such a pickup is moved again.
@@ -36,21 +52,22 @@ out. Such a pickup is moved again.
 Malta and Monaco did not change.
 
 **Tests.** `Hamlet.*`, `ZoneWay.*`, `Placing.APickupIsReachedByAShutEntrance*`, `Placing.NoClosureLiftsATimedBanOnATurn` and the
-`Reference` tests, which agreed on 1,200 seeds. `Hamlet.IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough` has the expected failure
-for a jam, and `HamletBehindTwoGates.*` have those for a border, a shut-in town and the bound on a search.
+`Reference` tests, which agreed on 1,080 seeds. `Hamlet.IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough` has the expected failure
+for a jam, and `HamletBehindTwoGates.*` have those for a border and the bound on a search. `ShutInTown.DrawsNoTripOverItsExitFromAZoneThatIsOpened`
+has the detours that must stay shut.
 
 `Hamlet.IsNoWayThroughForOthers` used to demand that 300 segments with no other way in stayed cut off, which was this bug. They are
 now part of a town that is a network of its own. `IsNoWayThroughForOthersRoundAOneWayClosure` has the old map and its one-way closure:
 those segments are entered by the zone, and no trip that has a way by public streets takes it.
 
-The reference is told which detours are open. So on maps of one region with no shut-in town, `MissedDetours` tries up to six other turns that
+The reference is told which detours are open. So on maps of one region with no town let out, `MissedDetours` tries up to six other turns that
 would serve a street, and fails if one is no short cut. It passes over passages of more than 500 segments. It catches a planner that lifts
-no ban, and one that is too cautious by half. In about 720 seeds it found two ways in, by a spare turn, that the planner does not list. They were not
-traced, and `Reference.FindsNoDetourMissedInTwoRareCountries` has them as expected failures.
+no ban, and one that is too cautious by half. `Reference.FindsNoDetourMissedInRareCountries` has the four seeds where it found one.
 
 The audit's `a_closure_takes_its_road_and_no_other` compares only the size of the main network, which a detour or a town's exit makes
 larger. So it can fail falsely, as it did on real exports with 2,436 for 2,408. A replacement (e3ea4e3) also named the segments that left, but a tester
 (a model) found that it passed any larger network where a detour is possible. It was taken out again, and the old rule stands until one is as strict.
 
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
-turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts.
+turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts. Two or three times as many
+detours are listed since the third fix, which adds up to a third to the time of a plan on Porto.

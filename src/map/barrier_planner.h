@@ -16,7 +16,6 @@ struct BarrierPlan {
   // These let no town out and open no detour. See town_exits.h and detour_choice.h.
   Barriers barriers;
   std::vector<ShutInTown> towns;
-  // None while there are towns, whose exits are judged without them.
   std::vector<Detour> detours;
   std::vector<bool> runs_read;
 };

@@ -29,7 +29,8 @@ class Judge {
 
   // Whether it leads from open ground to open ground, as far as detours have been opened.
   bool is_of_use(const Detour& detour) const {
-    return !is_stuck(detour.turn.to) && (detour.leads_out || !is_stuck(detour.turn.from));
+    return !is_stuck(detour.turn.to) && (detour.leads_out || !is_stuck(detour.turn.from)) &&
+           (!detour.is_last_resort || is_needed(detour));
   }
 
   // Any passage that it adds makes its turn, so the others need no second look.
@@ -48,6 +49,9 @@ class Judge {
     }
     by_passage_.also.emplace(detour.turn.from, detour.turn.to);
     if (detour.leads_out) freed_.insert(detour.streets.begin(), detour.streets.end());
+    for (const SegmentId id : detour.streets) {
+      if (!detour.leads_out) entered_originals_.insert(map_.original_of(id));
+    }
     return true;
   }
 
@@ -57,10 +61,21 @@ class Judge {
   }
   bool is_inner(SegmentId id) const { return std::ranges::binary_search(inner_, id); }
 
+  bool is_needed(const Detour& detour) const {
+    if (detour.leads_out) return is_stuck(detour.turn.from);
+    return std::ranges::any_of(detour.streets, [&](SegmentId id) {
+      const SegmentId original = map_.original_of(id);
+      return !is_stuck(id) && std::ranges::binary_search(barriers_.cut_off, original) &&
+             !entered_originals_.contains(original);
+    });
+  }
+
   bool is_safe(const Detour& detour) {
     const SegmentId from = detour.turn.from, to = detour.turn.to;
     inner_ = detour.inner;
     LazyTimes after{map_, by_passage_, to, steps_left_};
+    const auto may_lead_to = [&](SegmentId id) { return id == to || after.at_least(id) < kNever; };
+    if (std::ranges::any_of(detour.regained, may_lead_to)) return false;
     return std::ranges::all_of(detour.approaches, [&](SegmentId approach) {
       int64_t before_ms = turn_cost_ms(map_, from, to).value();
       if (approach != from) {
@@ -86,6 +101,7 @@ class Judge {
   std::map<SegmentId, LazyTimes> open_times_;
   // By the detours that are open.
   std::set<SegmentId> freed_;
+  std::set<SegmentId> entered_originals_;
   std::set<TurnKey> reopened_;
   // Of the detour in hand.
   std::span<const SegmentId> inner_;
@@ -98,15 +114,21 @@ class Judge {
 std::vector<Detour> choose_detours(const Map& map, RegionId region, const Barriers& barriers,
                                    std::span<const Detour> detours, const WeightOf& weight_of) {
   Judge judge{map, region, barriers, weight_of};
-  // One may be of use only once a later one is open.
   std::vector<std::optional<bool>> verdicts(detours.size());
-  for (bool has_opened = true; std::exchange(has_opened, false);) {
+  const auto open_those = [&](const auto& fits) {
+    bool has_opened = false;
     for (size_t at = 0; at < detours.size(); ++at) {
-      if (verdicts[at] || !judge.is_of_use(detours[at])) continue;
+      if (verdicts[at] || !fits(detours[at]) || !judge.is_of_use(detours[at])) continue;
       verdicts[at] = judge.open_if_safe(detours[at]);
       has_opened = has_opened || *verdicts[at];
     }
+    return has_opened;
+  };
+  // One may be of use only once a later one is open.
+  while (open_those([](const Detour& one) { return !one.is_last_resort; }) ||
+         open_those([](const Detour& one) { return one.leads_out; })) {
   }
+  open_those([](const Detour& one) { return one.is_last_resort; });
   std::vector<Detour> chosen;
   for (size_t at = 0; at < detours.size(); ++at) {
     if (verdicts[at].value_or(false)) chosen.push_back(detours[at]);

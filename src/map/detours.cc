@@ -29,12 +29,22 @@ class Finder {
 
   std::vector<Detour> find() && {
     add_rounds(&Finder::turns_out, &Finder::way_out);
+    add_last_resorts(lifts_out(), &Finder::way_out);
     if (!find_regained()) return {};
     add_rounds(&Finder::turns_in, &Finder::way_in);
     for (const TurnKey turn : barriers_.added) link(turn);
+    std::vector<Detour> kept = take_with_passages();
+    // None of those is opened after these, so their passages can do without them.
+    add_last_resorts(other_turns_in(), &Finder::way_in);
+    std::ranges::move(take_with_passages(), std::back_inserter(kept));
+    return kept;
+  }
+
+ private:
+  std::vector<Detour> take_with_passages() {
     for (const Detour& detour : detours_) link(detour.turn);
     std::vector<Detour> kept;
-    for (Detour& detour : detours_) {
+    for (Detour& detour : std::exchange(detours_, {})) {
       if (list_passages(detour)) kept.push_back(std::move(detour));
     }
     // In and out at one junction is the least likely pair to make a short cut.
@@ -42,7 +52,6 @@ class Finder {
     return kept;
   }
 
- private:
   bool is_copy(SegmentId id, Segment::Flag kind) const {
     return map_.segments().contains(id) && map_.segment(id).has(kind);
   }
@@ -87,6 +96,7 @@ class Finder {
   bool add_all(const std::set<TurnKey>& turns, std::optional<Detour> (Finder::*detour_by)(TurnKey)) {
     const size_t before = detours_.size();
     for (const TurnKey turn : turns) {
+      tried_.emplace(turn, detour_by == &Finder::way_out);
       std::optional<Detour> detour = (this->*detour_by)(turn);
       if (detour && own_.contains(turn.to) && is_regions_own(detour->streets)) detours_.push_back(std::move(*detour));
     }
@@ -94,6 +104,14 @@ class Finder {
       (detour.leads_out ? freed_ : entered_).insert(detour.streets.begin(), detour.streets.end());
     }
     return detours_.size() > before;
+  }
+
+  // Those that were passed over for others, which may stay shut.
+  void add_last_resorts(std::set<TurnKey> turns, std::optional<Detour> (Finder::*detour_by)(TurnKey)) {
+    std::erase_if(turns, [&](TurnKey turn) { return tried_.contains({turn, detour_by == &Finder::way_out}); });
+    const size_t before = detours_.size();
+    add_all(turns, detour_by);
+    for (Detour& detour : std::span{detours_}.subspan(before)) detour.is_last_resort = true;
   }
 
   // Whether no other region's plan would change if they were open.
@@ -105,10 +123,20 @@ class Finder {
     return behind && std::ranges::all_of(*behind, is_own) && std::ranges::none_of(streets, leads_abroad);
   }
 
-  std::set<TurnKey> turns_out() {
+  std::set<TurnKey> turns_out() { return turns_out_of(freed_); }
+
+  // The bans whose lifting lets streets out, as if no other detour did.
+  std::set<TurnKey> lifts_out() {
+    std::set<TurnKey> turns = turns_out_of({});
+    std::erase_if(turns, [&](TurnKey turn) { return !ground_.leaves(turn.to); });
+    return turns;
+  }
+
+  // From the stuck segments other than `done`.
+  std::set<TurnKey> turns_out_of(const Segments& done) {
     std::set<TurnKey> turns;
     for (const auto [from, way_out] : barriers_.stuck) {
-      if (ground_.is_closed(from) || freed_.contains(from) || is_copy(from, Segment::kZoneCopy)) continue;
+      if (ground_.is_closed(from) || done.contains(from) || is_copy(from, Segment::kZoneCopy)) continue;
       for (const Turn& turn : map_.turns(from)) {
         const SegmentId to = model_of(map_, turn.to);
         const bool is_spare = std::ranges::count(map_.turns(from), to, &Turn::to) == 0;
@@ -189,6 +217,28 @@ class Finder {
     return turns;
   }
 
+  // The turns that lead to cut-off streets, as if no other detour did. They include spare turns onto zones' originals.
+  std::set<TurnKey> other_turns_in() {
+    const Segments entered = std::exchange(entered_, {});
+    const std::vector<SegmentId> ends = wanted();
+    std::set<TurnKey> turns = turns_in();
+    entered_ = entered;
+    for (const SegmentId to : ends) {
+      const auto offer = [&](SegmentId from, SegmentId had) {
+        const auto stands_for_it = [&](const Turn& turn) { return turn.to == to || turn.to == had; };
+        if (is_reached(from) && std::ranges::none_of(map_.turns(from), stands_for_it)) turns.insert({to, from});
+      };
+      for (const SegmentId copy : zone_copies_of(map_, to)) {
+        for (const SegmentId from : ground_.predecessors(copy)) {
+          if (is_copy(from, Segment::kZoneCopy) || !is_lawful_at_need({copy, from})) continue;
+          offer(from, to);
+          for (const SegmentId its_copy : zone_copies_of(map_, from)) offer(its_copy, copy);
+        }
+      }
+    }
+    return turns;
+  }
+
   std::optional<Detour> way_in(TurnKey turn) {
     auto streets = spread({turn.to}, ground_.forward([this](TurnKey one) { return is_open(one); }),
                           [&](SegmentId id) { return !ground_.is_reached(id); });
@@ -225,9 +275,11 @@ class Finder {
   bool list_passages(Detour& detour) {
     const auto open = [this](TurnKey turn) { return is_open(turn); };
     auto landings = ends_from(detour.turn.to, ground_.forward(open), ahead_, detour.inner);
-    // It would draw trips off the usual way in.
-    if (!detour.leads_out && std::ranges::any_of(detour.inner, [&](SegmentId id) { return regained_.contains(id); })) {
-      return false;
+    if (!detour.leads_out) {
+      std::ranges::copy_if(detour.inner, std::back_inserter(detour.regained),
+                           [&](SegmentId id) { return regained_.contains(id); });
+      // Whether it leads to them is known once the ways out are chosen.
+      detour.is_last_resort = detour.is_last_resort || !detour.regained.empty();
     }
     auto approaches = ends_from(detour.turn.from, ground_.backward(open), behind_, detour.inner);
     if (!approaches || !landings) return false;
@@ -247,6 +299,8 @@ class Finder {
   Segments freed_;
   Segments entered_;
   Segments regained_;
+  // Each turn, and whether as a way out.
+  std::set<std::pair<TurnKey, bool>> tried_;
   bool may_lift_ = false;
   // All detours and spare turns, along them and against them.
   Links ahead_;

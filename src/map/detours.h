@@ -23,8 +23,12 @@ struct Detour {
   // Whether it gives its streets a way out, or else a way in.
   bool leads_out = false;
   std::vector<SegmentId> streets;
+  // It is tried after the others, and only for streets that those leave shut in or cut off.
+  bool is_last_resort = false;
   // Of one that leads out: the turns onto its streets, which are banned while those are stuck.
   std::vector<TurnKey> reopened;
+  // Of one that leads in: streets that lack only a way out. It must not draw trips off their usual way in.
+  std::vector<SegmentId> regained;
   // What a passage over it may use, and where it may start and end, if all detours are open.
   std::vector<SegmentId> inner;
   std::vector<SegmentId> approaches;

@@ -29,7 +29,7 @@ class Finder {
         open_behind_(ground.backward([this](TurnKey turn) { return is_open_from_open(turn); })),
         networks_(map_, {.steps = open_ahead_, .enough_size = kMostInTown + 1}) {}
 
-  std::vector<ShutInTown> find(std::span<const SegmentId> affected) && {
+  std::vector<ShutInTown> find(std::span<const SegmentId> affected, std::span<const Detour> detours) && {
     std::vector<ShutInTown> towns;
     for (const auto& [first_member, barred] : barred_turns_by_town(affected)) {
       most_steps_ = std::min(steps_ + kMostStepsForTown, kMostStepsForRegion);
@@ -39,7 +39,9 @@ class Finder {
       for (const ShutInTown::Exit& exit : exits_from(barred, piece.size)) {
         town.candidates.push_back({exit, landings_from(exit.back())});
       }
-      if (!town.candidates.empty() && survey(piece, town)) towns.push_back(std::move(town));
+      if (town.candidates.empty() || !survey(piece, town)) continue;
+      town.clashing_detours = clashing_with(piece, town, detours);
+      towns.push_back(std::move(town));
     }
     return towns;
   }
@@ -184,6 +186,38 @@ class Finder {
     return may_go_on();
   }
 
+  // A detour is no short cut. So it draws no trip over an exit if it keeps off the exits, and its streets are then
+  // joined only to the town or only to the roads outside.
+  std::vector<TurnKey> clashing_with(Reach::Piece piece, const ShutInTown& town, std::span<const Detour> detours) {
+    Segments on_exits = opened_up_;
+    for (const auto& [exit, landings] : town.candidates) on_exits.insert(exit.begin() + 1, exit.end() - 1);
+    const auto is_outside = [&](SegmentId id) { return leads_to_larger(id, piece.size); };
+    const auto is_inside = [&](SegmentId id) {
+      return !networks_.is_joined(id) && networks_.piece_of(id).first_member == piece.first_member;
+    };
+    const auto ends_all = [](const Detour& detour, const auto& holds) {
+      return std::ranges::all_of(detour.approaches, holds) && std::ranges::all_of(detour.landings, holds);
+    };
+    const auto touches = [](const Detour& detour, const Segments& some) {
+      const auto is_one = [&](SegmentId id) { return some.contains(id); };
+      return std::ranges::any_of(detour.streets, is_one) || std::ranges::any_of(detour.inner, is_one);
+    };
+    Segments used_outside;
+    for (const Detour& detour : detours) {
+      if (!ends_all(detour, is_outside)) continue;
+      used_outside.insert(detour.streets.begin(), detour.streets.end());
+      used_outside.insert(detour.inner.begin(), detour.inner.end());
+    }
+    std::vector<TurnKey> clashing;
+    for (const Detour& detour : detours) {
+      const bool keeps_to_one_side =
+          ends_all(detour, is_outside) || (ends_all(detour, is_inside) && !touches(detour, used_outside));
+      if (!keeps_to_one_side || touches(detour, on_exits)) clashing.push_back(detour.turn);
+    }
+    std::ranges::sort(clashing);
+    return clashing;
+  }
+
   OpenGround& ground_;
   const Map& map_;
   const IdRange<SegmentId> own_;
@@ -200,8 +234,8 @@ class Finder {
 }  // namespace
 
 std::vector<ShutInTown> find_shut_in_towns(OpenGround& ground, RegionId region, std::span<const SegmentId> affected,
-                                           SegmentTable<WayOut>& ways_out) {
-  return Finder{ground, region, ways_out}.find(affected);
+                                           SegmentTable<WayOut>& ways_out, std::span<const Detour> detours) {
+  return Finder{ground, region, ways_out}.find(affected, detours);
 }
 
 }  // namespace kestrel::map

@@ -36,10 +36,12 @@ struct ShutInTown {
   std::vector<SegmentId> entrances;
   // From each road that leads only to the town, to where cars from outside join its own before the town.
   std::vector<Trip> on_the_way_in;
+  // The turns of the detours that must stay shut while it is let out, as its exits are judged without them. Ascending.
+  std::vector<TurnKey> clashing_detours;
 };
 
 // The towns that have an exit in this region.
 std::vector<ShutInTown> find_shut_in_towns(OpenGround& ground, RegionId region, std::span<const SegmentId> affected,
-                                           SegmentTable<WayOut>& ways_out);
+                                           SegmentTable<WayOut>& ways_out, std::span<const Detour> detours);
 
 }  // namespace kestrel::map

@@ -122,6 +122,17 @@ std::vector<ShutInTown::Exit> choose_exits(const Map& map, RegionId region, cons
   return chosen;
 }
 
+std::vector<Detour> detours_beside(const BarrierPlan& plan, std::span<const ShutInTown::Exit> exits) {
+  const auto is_chosen = [&](const ShutInTown::Candidate& one) { return std::ranges::count(exits, one.exit) > 0; };
+  std::vector<Detour> detours = plan.detours;
+  for (const ShutInTown& town : plan.towns) {
+    if (std::ranges::none_of(town.candidates, is_chosen)) continue;
+    std::erase_if(detours,
+                  [&](const Detour& one) { return std::ranges::binary_search(town.clashing_detours, one.turn); });
+  }
+  return detours;
+}
+
 Barriers with_exits(const Map& map, RegionId region, Barriers barriers, std::span<const ShutInTown::Exit> exits) {
   std::vector<TurnKey> opened;
   for (const ShutInTown::Exit& exit : exits) {

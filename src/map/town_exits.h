@@ -13,6 +13,9 @@ namespace kestrel::map {
 std::vector<ShutInTown::Exit> choose_exits(const Map& map, RegionId region, const BarrierPlan& plan,
                                            const WeightOf& weight_of);
 
+// Those of the plan's detours that may be opened while these exits are.
+std::vector<Detour> detours_beside(const BarrierPlan& plan, std::span<const ShutInTown::Exit> exits);
+
 // A car that is on an exit follows it to its end.
 Barriers with_exits(const Map& map, RegionId region, Barriers barriers, std::span<const ShutInTown::Exit> exits);
 

@@ -99,12 +99,11 @@ struct Planned {
         return weights[id];
       };
       const auto chosen = map::choose_exits(map, region, plan, weight_of);
-      const auto open = map::choose_detours(map, region, plan.barriers, plan.detours, weight_of);
+      const auto open = map::choose_detours(map, region, plan.barriers, map::detours_beside(plan, chosen), weight_of);
       const map::Barriers own =
           open.empty() ? plan.barriers : map::plan_with_detours(map, region, closed, ruled_out, open);
       const std::string blob = snapshot::encode_barriers(map::with_exits(map, region, own, chosen));
       std::ranges::transform(open, std::back_inserter(detours), &map::Detour::turn);
-      has_shut_in_town = has_shut_in_town || !plan.towns.empty();
       shut_detours += plan.detours.size() - open.size();
       barriers.set(region, value_or_fail(snapshot::decode_barriers(map, blob)));
       std::ranges::copy(chosen, std::back_inserter(exits));
@@ -156,7 +155,6 @@ struct Planned {
   std::vector<map::ShutInTown::Exit> exits;
   std::vector<map::TurnKey> detours;
   size_t shut_detours = 0;
-  bool has_shut_in_town = false;
 };
 
 }  // namespace kestrel::test

@@ -13,7 +13,7 @@
 
 namespace kestrel::test {
 
-// For a map of one region with no shut-in town. It borrows its arguments, whose lists of turns ascend.
+// For a map of one region with no town let out. It borrows its arguments, whose lists of turns ascend.
 class MissedDetours {
  public:
   MissedDetours(const Planned& planned, const std::vector<SegmentId>& closed,

@@ -9,7 +9,6 @@
 #include "base/random.h"
 #include "closures/country.h"
 #include "closures/missed_detours.h"
-#include "support/known_bug.h"
 
 namespace kestrel::test {
 namespace {
@@ -216,7 +215,7 @@ TEST(Reference, AgreesOnCountries) {
     if (!planned.detours.empty()) {
       expect_no_passages(planned, {map, country.closed, country.ruled_out}, country.ruled_out, seed);
     }
-    if (map.regions().size() == 1 && !planned.has_shut_in_town) {
+    if (map.regions().size() == 1 && planned.exits.empty()) {
       EXPECT_THAT((MissedDetours{planned, country.closed, country.ruled_out, country.liftable}.find()),
                   testing::IsEmpty());
     }
@@ -243,12 +242,12 @@ TEST(Reference, AgreesOnCountries) {
              shut_detours, added);
 }
 
-TEST(Reference, FindsNoDetourMissedInTwoRareCountries) {
-  for (const uint64_t seed : {559, 814}) {
+TEST(Reference, FindsNoDetourMissedInRareCountries) {
+  for (const uint64_t seed : {559, 814, 943, 1045}) {
     RandomCountry country{seed};
     const Planned planned{country.map, country.closed, country.speeds(), country.ruled_out, country.liftable};
     const MissedDetours missed{planned, country.closed, country.ruled_out, country.liftable};
-    expect_known_bug("use-closure-ignores-service-road", missed.find().empty());
+    EXPECT_THAT(missed.find(), testing::IsEmpty()) << seed;
   }
 }
 

@@ -259,7 +259,20 @@ TEST_F(HamletBehindTwoGates, IsReachedThoughAnotherTownOfItsRegionIsShutIn) {
   EXPECT_TRUE(is_reached({map, both_ways(map, public_road) + both_ways(map, bridge_out)}));
   const Planned planned{map, both_ways(map, public_road) + along(map, bridge_out)};
   ASSERT_EQ(planned.exits.size(), 1);
-  expect_known_bug("use-closure-ignores-service-road", is_reached(planned));
+  EXPECT_TRUE(is_reached(planned));
+  EXPECT_TRUE(planned.seconds({{-3000, 1000}, {-2900, 1000}}, in_hamlet));
+}
+
+// The hamlet's town has 1,598 segments, and the mainland 2,400.
+TEST_F(HamletBehindTwoGates, IsReachedThoughItsOwnTownIsShutIn) {
+  const std::vector<Spot> bridge_out{{-2000, 1000}, {-2500, 1000}};
+  drawing.grid({-4900, 0}, 25, 25);
+  drawing.road(bridge_out);
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, both_ways(map, public_road) + along(map, bridge_out)};
+  ASSERT_EQ(planned.exits.size(), 1);
+  EXPECT_TRUE(is_reached(planned));
+  EXPECT_TRUE(planned.seconds(in_hamlet, {{-2900, 1000}, {-3000, 1000}}));
 }
 
 // A search takes in at most 20,000 segments. The estates have 1,740 and 21,840, and as many copies.
@@ -424,6 +437,27 @@ TEST_F(ShutInTown, WithTwoWaysInFarApartIsLetOutUnlessThatIsAShortcut) {
   const Planned planned{map, outbound + works};
   EXPECT_FALSE(is_let_out(planned));
   EXPECT_THAT(planned.seconds({{-600, 1900}, {-500, 1900}}, {{-500, 0}, {-600, 0}}), Optional(testing::Ge(700)));
+}
+
+// One zone leads from the hamlet to the town, and a long one to the mainland. Each has two gates.
+TEST_F(ShutInTown, DrawsNoTripOverItsExitFromAZoneThatIsOpened) {
+  const std::vector<Spot> public_road{{-500, 2500}, {-200, 2500}}, in_hamlet{{-100, 2500}, {-200, 2500}};
+  drawing.road(bridge_out);
+  drawing.grid({-200, 2500}, 2, 2);
+  drawing.road(public_road);
+  drawing.road({{-200, 2500}, {-200, 2200}, {0, 1900}}, kOneWayZone);
+  drawing.road({{-200, 2600}, {-300, 9000}, {-500, 3500}}, kOneWayZone);
+  drawing.road({{-200, 2200}, {100, 1900}}, kOneWayZone);
+  drawing.road({{-300, 9000}, {-600, 3500}}, kOneWayZone);
+  const map::Map map = std::move(drawing).finish();
+  const Planned planned{map, along(map, bridge_out) + both_ways(map, public_road)};
+  EXPECT_TRUE(is_let_out(planned));
+  const SegmentId start = along(map, in_hamlet).front(), end = along(map, {{-900, 1000}, {-1000, 1000}}).front();
+  const auto by_open_roads = planned.times_from(
+      start, [&](map::TurnKey turn) { return planned.weights[turn.to].closed() ? std::nullopt : std::optional{0}; });
+  const int64_t ms = planned.times_from(start)[end];
+  EXPECT_GT(ms, 0);
+  EXPECT_TRUE(by_open_roads[end] == -1 || by_open_roads[end] == ms);
 }
 
 TEST_F(ShutInTown, ThatIsAZoneIsLetOutToo) {

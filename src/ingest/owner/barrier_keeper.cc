@@ -55,13 +55,13 @@ void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t
   is_plan_new_ = true;
 }
 
-bool BarrierKeeper::settle_detours(const map::WeightOf& weight_of) {
+bool BarrierKeeper::settle_detours(const map::WeightOf& weight_of, bool afresh) {
   const auto choose = [&](std::span<const map::Detour> among) {
     return map::choose_detours(map_, region_, plan_->barriers, among, weight_of);
   };
-  if (!is_plan_new_ && --seals_until_retry_ > 0 && choose(detours_) == detours_) return false;
+  if (!afresh && --seals_until_retry_ > 0 && choose(detours_) == detours_) return false;
   // Detours share their searches, so one may lack the steps without the others. Only a choice among all shuts one.
-  std::vector<map::Detour> chosen = choose(plan_->detours);
+  std::vector<map::Detour> chosen = choose(map::detours_beside(*plan_, exits_));
   seals_until_retry_ = kSealsBetweenRetries;
   if (chosen == detours_) return false;
   detours_ = std::move(chosen);
@@ -71,12 +71,14 @@ bool BarrierKeeper::settle_detours(const map::WeightOf& weight_of) {
 void BarrierKeeper::settle(const map::WeightOf& weight_of) {
   if (!plan_) return;
   std::vector<map::ShutInTown::Exit> exits = map::choose_exits(map_, region_, *plan_, weight_of);
-  const bool has_other_detours = settle_detours(weight_of);
-  if (!std::exchange(is_plan_new_, false) && exits == exits_ && !has_other_detours) return;
+  const bool afresh = std::exchange(is_plan_new_, false) || exits != exits_;
   exits_ = std::move(exits);
-  map::Barriers planned = detours_.empty()
-                              ? map::with_exits(map_, region_, plan_->barriers, exits_)
-                              : map::plan_with_detours(map_, region_, barred_.closed, barred_.turns, detours_);
+  if (!settle_detours(weight_of, afresh) && !afresh) return;
+  map::Barriers planned =
+      map::with_exits(map_, region_,
+                      detours_.empty() ? plan_->barriers
+                                       : map::plan_with_detours(map_, region_, barred_.closed, barred_.turns, detours_),
+                      exits_);
   // A new object would have the region's layout built again.
   if (barriers_ && planned == *barriers_) return;
   barriers_ = planned == map::Barriers{} ? nullptr : std::make_shared<const map::Barriers>(std::move(planned));

@@ -42,8 +42,8 @@ class BarrierKeeper {
     std::vector<map::TurnKey> liftable;
   };
 
-  // Returns whether that has changed which are open.
-  bool settle_detours(const map::WeightOf& weight_of);
+  // Returns whether that has changed which are open. `afresh` says that the plan or the exits have changed.
+  bool settle_detours(const map::WeightOf& weight_of, bool afresh);
 
   const map::Map map_;
   const RegionId region_;
