@@ -626,6 +626,21 @@ TEST_F(Placing, NavigateDoesNotTakeADriverForArrivedWhereTheRoutePassesItsEnd) {
   EXPECT_EQ(open.navigate(route, at(405, 2, kEast), goal).current().distance_m(), 0);
 }
 
+TEST_F(Placing, NavigateStartsTheBestRouteInTheTunnelThatFitsTheDriverBest) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {600, 0}}, one_way + tag("tunnel", "yes"));
+  way({{0, 100}, {200, 2}, {500, 2}, {500, 400}, {0, 400}}, one_way);
+  const int beyond = way({{600, 0}, {600, -300}}, one_way);
+  way({{600, -300}, {600, -600}, {0, -600}, {-100, 0}}, one_way);
+  way({{600, 0}, {900, 0}, {900, -300}, {600, -300}}, one_way);
+  const v1::Point goal = at(600, -400);
+  Traffic open = closing({});
+  const v1::RouteResponse route = open.route({west_bank, goal});
+  EXPECT_NEAR(open.navigate(route, at(400, 0, kEast), goal).best().distance_m(), 600, 2);
+  EXPECT_NEAR(closing({beyond}).navigate(route, at(400, 0, kEast), goal).best().distance_m(), 1200, 2);
+  EXPECT_GT(open.navigate(route, at(400, 2, kEast), goal).best().distance_m(), 2000) << "on the street above";
+}
+
 // A car that has come along the first 200 m may not turn south at 400 m.
 class PlacingOnAViaWay : public Placing {
  protected:
