@@ -171,6 +171,13 @@ TEST(Ramps, NorIfNoProbeHadDrivenItBefore) {
   Bypassed road{7, 3};
   road.add_stream({"ABEFCD", 0, {{20, 44}, {1, 250}, {20}}, 4, 3}, 110, 8);
   road.add_standing(5, 3);
+  EXPECT_GT(road.share_jammed(400, 900), 0.95);
+}
+
+TEST(Ramps, NorIfBothStand) {
+  Bypassed road{7, 3};
+  for (int car = 0; car < 20; ++car) road.add({"ABEFCD", 160.0 + 4 * car, {{20, 58 - 0.4 * car}, {0, 700}}, 4, 3});
+  road.add_standing(5, 3);
   test::expect_known_bug("traffic-ramp-jam-shows-on-motorway", road.share_jammed(400, 900) > 0.95);
 }
 

@@ -79,6 +79,10 @@ constexpr float kLineM = 200;
 // However many got by, the road is shut once so many later cars have drawn up behind, and nobody gets past those.
 constexpr ptrdiff_t kJoiners = 2;
 
+// So many cars are a line of their own, if the others have moved up this much later than they.
+constexpr int kStandstillCars = 3;
+constexpr int32_t kStandsApartS = 150;
+
 // A road that has had a fading count of so many passers has stopped flowing once so many more have failed to come.
 constexpr float kSteadyPassers = 3;
 constexpr float kMissingPassers = 4;
@@ -371,8 +375,17 @@ void Spells::find_ramp_queues() {
   on_ramps_.clear();
   for (const auto& [place, entry] : cars) {
     if (corridors_[entry->spell.marks.back().index].halts != Corridors::kNever) continue;
-    Ramps::Line line;
-    for (const auto& other : in_line(cars, place)) line.add(other.second->side);
+    const Spell& spell = entry->spell;
+    Ramps::Line all;
+    Ramps::Line standing;
+    int cars_standing = 0;
+    for (const Entry* other : in_line(cars, place) | std::views::values) {
+      all.add(other->side);
+      if (other->spell.moved >= spell.moved + kStandsApartS) continue;
+      standing.add(other->side);
+      ++cars_standing;
+    }
+    const Ramps::Line& line = cars_standing >= kStandstillCars ? standing : all;
     entry->is_on_ramp = line.is_on_ramp(entry->side) && !have_passers_ceased(entry->spell.marks.back().index);
     if (!entry->is_on_ramp) continue;
     entry->spell.is_off_road = true;
