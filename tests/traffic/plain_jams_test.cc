@@ -164,7 +164,19 @@ TEST(PlainJams, NorDoesItUnderFixesThatHaveNoSpeed) {
 TEST(PlainJams, NorDoesItUnderPoorOnesThatAreFarApart) {
   Street street{kMain, {.has_lights = true}};
   street.drive_past_signal(90, 35, 5, 1500, {.every_s = 15, .error_m = 25, .has_sensors = false});
-  test::expect_known_bug("traffic-red-light-under-poor-fixes", street.delays(5, 1500).most_s < 90);
+  const double most_s = street.delays(5, 1500).most_s;
+  EXPECT_LT(most_s, 120);
+  test::expect_known_bug("traffic-red-light-under-poor-fixes", most_s < 90);
+}
+
+TEST(PlainJams, NorIfTheyPutItsFirstCarPastTheLight) {
+  for (const double every_s : {10, 15}) {
+    for (const int gap_s : {4, 5, 6}) {
+      Street street{kMain, {.has_lights = true}};
+      street.drive_past_signal(90, 35, gap_s, 1200, {.every_s = every_s, .error_m = 35, .has_sensors = false});
+      EXPECT_LT(street.delays(5, 1200).most_s, 120) << "a fix every " << every_s << " s, gaps of " << gap_s << " s";
+    }
+  }
 }
 
 // As at a level crossing.

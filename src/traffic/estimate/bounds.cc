@@ -22,6 +22,10 @@ constexpr float kFewPassers = 0.3F;
 constexpr int kLongLine = 6;
 constexpr int32_t kLongLineS = 30;
 
+// GPS error may put the first car of a line so many errors past its light, and make one in so many seem to creep.
+constexpr float kPastLightErrors = 6;
+constexpr int kCarsPerFalseCreep = 4;
+
 // A queue surely moves between these speeds, and has stalled once two cars have been still for between these times.
 constexpr float kStandingSpeed = 0.15F;
 constexpr float kMovingSpeed = 0.35F;
@@ -223,11 +227,15 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
       std::ranges::all_of(
           traces, [&](const Trace& trace) { return !trace.is_last() || spells.has_free_lane(trace.mark->index); }) &&
       spells.has_free_lane(head.mark->index);
-  const bool is_at_lights = corridors[head.mark->index].halts == Corridors::kForLights;
+  const uint32_t behind =
+      corridors.segment_at(head.mark->index, head_m_ - kPastLightErrors * static_cast<float>(head.spell->error_m));
+  const bool is_at_lights =
+      corridors[head.mark->index].halts == Corridors::kForLights || corridors[behind].halts == Corridors::kForLights;
   const bool is_long_line =
       !is_at_lights && cars.held_a_while >= kLongLine && spells.gate(head.mark->index).earlier < kFewPassers;
   only_waits_ = !is_long_line && cars.not_waiting < (weight_beside < kWeightBeside ? 2 : 1);
-  if (is_at_lights && cars.longest_s <= Spell::kLongestRedS && cars.creeping < 2 && 2 * cars.moved_up <= cars.all)
+  const bool creeps = cars.creeping >= std::max(2, cars.all / kCarsPerFalseCreep);
+  if (is_at_lights && cars.longest_s <= Spell::kLongestRedS && !creeps && 2 * cars.moved_up <= cars.all)
     red_s_ = static_cast<float>(cars.longest_s);
 
   const float flowing = 1 - ramp(static_cast<float>(cars.next_stillest_s), kStallingS, kStalledS);
