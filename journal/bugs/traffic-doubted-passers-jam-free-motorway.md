@@ -34,3 +34,13 @@ expected to fail.
 
 **Failed attempt.** Doubling what a passer's speed counts for brought those to 18 to 33%. But four cars that blocked the motorway,
 beside a ramp driven at 94 km/h, were then missed in 33% of answers in place of 14%. Before this fix it was 19%.
+
+A second attempt let the passers from before the cars stopped give the motorway a head start. It only traded one error for the other, and is not kept. These are wrong
+answers on 150 random streets of each kind.
+
+| Head start, as a log of odds | Cars on the shoulder | Likewise, with the ramp in use | Blocked, and the ramp flows | Blocked, and cars divert to the ramp |
+|---|---|---|---|---|
+| None | 3.8% | 2.8% | 5.7% | 1.9% |
+| 1 | 3.1% | 2.5% | 6.8% | 3.2% |
+| 2 | 2.3% | 1.2% | 12.0% | 6.5% |
+| 4 | 2.3% | 0.8% | 20.1% | 18.4% |

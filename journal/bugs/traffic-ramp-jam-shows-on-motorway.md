@@ -28,6 +28,21 @@ With no probe on the motorway, wrong answers fell from 22% to 0.9%. Those replay
 **Cost.** A queue that forms on a motorway beside a ramp can show up to 90 s later under poor GPS. Each report of a car that is held
 up on a motorway, a trunk road or a ramp takes a search of the roads nearby.
 
-**Left.** The fix can miss a motorway's jam, if its ramp is jammed too, has four times the probes, and no probes had been driving the
-motorway. That was in 13% of answers with 9 m of error and 10 m between the roads, and in 69% where its cars drove 3 m towards a ramp
-7 m away. `Ramps.NorIfNoProbeHadDrivenItBefore` is expected to fail. The fix is kept, as the old bug needed only the ramp's jam.
+**The ramp's jam hid the motorway's,** if it had four times the probes and none had been driving the motorway. So three cars that
+stand while the others move up 150 s later are now pooled by themselves. `Ramps.NorIfNoProbeHadDrivenItBefore` tests that.
+
+These are wrong answers on 300 random streets of each kind, with seeds on which nothing was tuned. Ramps were 7 to 20 m away, with 3 to 9 m of error.
+
+| World | Before | After |
+|---|---|---|
+| The motorway stands, and the ramp creeps | 12.6% | 0.7% |
+| Both stand | 7.1% | 6.6% |
+| Only the ramp creeps | 8.1% | 8.1% |
+| Only the ramp stands | 5.1% | 5.0% |
+| Only the ramp stops and goes | 3.2% | 4.0% |
+| Only the ramp creeps, past two or three cars on its shoulder | 6.7% | 10.0% |
+
+The last two rows are its cost. With 100 s in place of 150 the fifth was a point worse. Asking that a later car has got past the
+standing ones lost two thirds of the gain, and saved little.
+
+**Left.** Where both stand, only their places tell the two lines apart. `Ramps.NorIfBothStand` is expected to fail.
