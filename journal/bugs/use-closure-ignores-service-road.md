@@ -33,6 +33,7 @@ a hamlet's drivers then took the closed exit though they had an open way.
 The planner also passed over some turns because another detour served their streets, though that one might stay shut: a way in on a zone's
 originals (seeds 559 and 814), and the lifting of a ban (943). It dropped a way in for what it would lead to with all others open (1045).
 These are now tried last, for the streets that are still cut off. With 10% of Malta's ways closed, 9,309 segments are cut off, for 9,312.
+A way in that only another leads to was opened even if that one stayed shut, and could then keep a useful one shut (1081). It now waits for it.
 
 **A region's border.** Whether a passage is a short cut depends on the speeds along the way by open roads. Where that lies in another region, it
 is sealed by another node at another time, and may be at any speed. The same choice is then right in one snapshot and wrong in the next, so a fix
@@ -52,7 +53,7 @@ out. Such a pickup is moved again.
 Malta and Monaco did not change.
 
 **Tests.** `Hamlet.*`, `ZoneWay.*`, `Placing.APickupIsReachedByAShutEntrance*`, `Placing.NoClosureLiftsATimedBanOnATurn` and the
-`Reference` tests, which agreed on 1,080 seeds. `Hamlet.IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough` has the expected failure
+`Reference` tests, which agreed on 1,400 seeds. `Hamlet.IsOnlyLeftByAZoneThatAJamWouldMakeAWayThrough` has the expected failure
 for a jam, and `HamletBehindTwoGates.*` have those for a border and the bound on a search. `ShutInTown.DrawsNoTripOverItsExitFromAZoneThatIsOpened`
 has the detours that must stay shut.
 
@@ -62,7 +63,7 @@ those segments are entered by the zone, and no trip that has a way by public str
 
 The reference is told which detours are open. So on maps of one region with no town let out, `MissedDetours` tries up to six other turns that
 would serve a street, and fails if one is no short cut. It passes over passages of more than 500 segments. It catches a planner that lifts
-no ban, and one that is too cautious by half. `Reference.FindsNoDetourMissedInRareCountries` has the four seeds where it found one.
+no ban, and one that is too cautious by half. `Reference.FindsNoDetourMissedInRareCountries` has the five seeds where it found one.
 
 The audit's `a_closure_takes_its_road_and_no_other` compares only the size of the main network, which a detour or a town's exit makes
 larger. So it can fail falsely, as it did on real exports with 2,436 for 2,408. A replacement (e3ea4e3) also named the segments that left, but a tester

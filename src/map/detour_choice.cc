@@ -30,6 +30,7 @@ class Judge {
   // Whether it leads from open ground to open ground, as far as detours have been opened.
   bool is_of_use(const Detour& detour) const {
     return !is_stuck(detour.turn.to) && (detour.leads_out || !is_stuck(detour.turn.from)) &&
+           (!detour.follows_another || entered_.contains(detour.turn.from)) &&
            (!detour.is_last_resort || is_needed(detour));
   }
 
@@ -48,10 +49,7 @@ class Judge {
       return false;
     }
     by_passage_.also.emplace(detour.turn.from, detour.turn.to);
-    if (detour.leads_out) freed_.insert(detour.streets.begin(), detour.streets.end());
-    for (const SegmentId id : detour.streets) {
-      if (!detour.leads_out) entered_originals_.insert(map_.original_of(id));
-    }
+    (detour.leads_out ? freed_ : entered_).insert(detour.streets.begin(), detour.streets.end());
     return true;
   }
 
@@ -61,12 +59,16 @@ class Judge {
   }
   bool is_inner(SegmentId id) const { return std::ranges::binary_search(inner_, id); }
 
+  // It or one of its copies, which follow it.
+  bool is_entered(SegmentId original) const {
+    const auto next = entered_.lower_bound(original);
+    return next != entered_.end() && map_.original_of(*next) == original;
+  }
   bool is_needed(const Detour& detour) const {
     if (detour.leads_out) return is_stuck(detour.turn.from);
     return std::ranges::any_of(detour.streets, [&](SegmentId id) {
       const SegmentId original = map_.original_of(id);
-      return !is_stuck(id) && std::ranges::binary_search(barriers_.cut_off, original) &&
-             !entered_originals_.contains(original);
+      return !is_stuck(id) && std::ranges::binary_search(barriers_.cut_off, original) && !is_entered(original);
     });
   }
 
@@ -101,7 +103,7 @@ class Judge {
   std::map<SegmentId, LazyTimes> open_times_;
   // By the detours that are open.
   std::set<SegmentId> freed_;
-  std::set<SegmentId> entered_originals_;
+  std::set<SegmentId> entered_;
   std::set<TurnKey> reopened_;
   // Of the detour in hand.
   std::span<const SegmentId> inner_;

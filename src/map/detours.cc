@@ -243,7 +243,9 @@ class Finder {
     auto streets = spread({turn.to}, ground_.forward([this](TurnKey one) { return is_open(one); }),
                           [&](SegmentId id) { return !ground_.is_reached(id); });
     if (!streets) return std::nullopt;
-    return Detour{.turn = turn, .streets = std::move(*streets)};
+    return Detour{.turn = turn,
+                  .streets = std::move(*streets),
+                  .follows_another = !ground_.is_reached(turn.from) && !regained_.contains(turn.from)};
   }
 
   void link(TurnKey turn) {

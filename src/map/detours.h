@@ -23,6 +23,8 @@ struct Detour {
   // Whether it gives its streets a way out, or else a way in.
   bool leads_out = false;
   std::vector<SegmentId> streets;
+  // Of one that leads in: cars get to its turn only by another that does.
+  bool follows_another = false;
   // It is tried after the others, and only for streets that those leave shut in or cut off.
   bool is_last_resort = false;
   // Of one that leads out: the turns onto its streets, which are banned while those are stuck.

@@ -243,7 +243,7 @@ TEST(Reference, AgreesOnCountries) {
 }
 
 TEST(Reference, FindsNoDetourMissedInRareCountries) {
-  for (const uint64_t seed : {559, 814, 943, 1045}) {
+  for (const uint64_t seed : {559, 814, 943, 1045, 1081}) {
     RandomCountry country{seed};
     const Planned planned{country.map, country.closed, country.speeds(), country.ruled_out, country.liftable};
     const MissedDetours missed{planned, country.closed, country.ruled_out, country.liftable};
