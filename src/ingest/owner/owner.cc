@@ -38,10 +38,6 @@ net::Task<Result<>> check_is_newest(store::StoreClient& store, const pb::Seal& s
   co_return error(Code::kAborted, "the seal to go on from has been replaced");
 }
 
-int64_t calendar_offset_ms(const SealCall& call) {
-  return call.request().unix_ms() - to_ms(call.exchange().arrived().time_since_epoch());
-}
-
 }  // namespace
 
 Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
@@ -50,7 +46,6 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       region_(first.request().region()),
       reader_(shop.loop, shop.lanes, region_, start_at(first.request().previous(), first.request().unix_ms())),
       sealer_(std::make_shared<Sealer>(map_, region_)),
-      calendar_offset_ms_(calendar_offset_ms(first)),
       undated_fixes_unix_ms_(first.request().previous().fixes_unix_ms()),
       last_report_(shop.loop.now()),
       scope_(shop.loop) {
@@ -65,8 +60,7 @@ void Owner::ask(const SealCall& call) {
   reader_.select(call.request().selection());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   wanted_until_ = scope_.now() + hold_;
-  const int64_t offset_ms = calendar_offset_ms(call);
-  calendar_step_ms_ += std::max<int64_t>(0, offset_ms - std::exchange(calendar_offset_ms_, offset_ms));
+  clock_.hear(call.request().unix_ms(), call.exchange().arrived());
   shop_.lanes.live.hurry();
 }
 
@@ -153,7 +147,7 @@ net::Task<Result<>> Owner::match_next() {
   while (going && !reader_.has_reads()) going = co_await reader_.read(can_seal());
   if (!going) co_return going;
 
-  const int64_t step_ms = std::exchange(calendar_step_ms_, 0);
+  const int64_t step_ms = clock_.take_step_ms();
   const uint64_t backlog = reader_.backlog();
   std::vector<store::RegionRead> reads = reader_.take_reads(slice_.fixes());
   const uint64_t taken = backlog - reader_.backlog();

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster.pb.h"
 #include "ingest/loss_watch.h"
+#include "ingest/owner/owner_clock.h"
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
 #include "ingest/owner/slices.h"
@@ -67,7 +68,7 @@ class Owner {
   net::Task<Result<snapshot::pb::Seal>> store_seal(const snapshot::pb::SealRequest& request, Draft draft);
   net::Task<Result<>> load_overrides(const snapshot::pb::SealRequest& request);
   net::Task<Result<>> store_blobs(std::vector<std::string> blobs);
-  int64_t unix_ms() const { return to_ms(scope_.now().time_since_epoch()) + calendar_offset_ms_; }
+  int64_t unix_ms() const { return clock_.unix_ms(scope_.now()); }
   template <typename Job>
   net::Future<std::invoke_result_t<Job&>> work(Job job);
 
@@ -86,9 +87,7 @@ class Owner {
   std::optional<SealCall> waiting_;
   Duration hold_{};
   Instant wanted_until_;
-  int64_t calendar_offset_ms_;
-  // How far the calendar has stepped forward since the tracker last heard the time.
-  int64_t calendar_step_ms_ = 0;
+  OwnerClock clock_;
   bool gave_up_ = false;
 
   const Instant started_ = shop_.loop.now();
