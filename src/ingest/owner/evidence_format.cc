@@ -7,6 +7,7 @@
 
 #include "ingest/owner/evidence.pb.h"
 #include "snapshot/format.h"
+#include "snapshot/packed_bytes.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -16,6 +17,7 @@ using traffic::Spell;
 constexpr std::string_view kMagic = "KEV4";
 constexpr std::string_view kThirdMagic = "KEV3";
 constexpr std::string_view kSecondMagic = "KEV2";
+constexpr std::string_view kBeneathMagic = "KBN1";
 constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
 enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8, kCrossedGap = 16 };
@@ -324,10 +326,34 @@ Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
   return error(Code::kDataLoss, "a {} blob is damaged", blob.substr(0, kMagic.size()));
 }
 
+Result<> uncover(const std::string& beneath, traffic::Estimate& estimate) {
+  if (beneath.empty()) return {};
+  const size_t segments = estimate.speeds.size();
+  const auto changes = snapshot::unpack_bytes(kBeneathMagic, beneath, 2 * segments + estimate.waits.size());
+  if (!changes) return error_of(changes);
+  auto change = changes->begin();
+  for (map::Speed& speed : estimate.speeds) speed.code ^= *change++;
+  for (uint8_t& evidence : estimate.evidence) evidence ^= *change++;
+  for (map::Wait& wait : estimate.waits) wait.seconds ^= *change++;
+  return {};
+}
+
 }  // namespace
 
-std::string encode_evidence(const traffic::Estimate& estimate) {
+std::vector<uint8_t> replaceable_part(const traffic::Estimate& estimate) {
+  std::vector<uint8_t> bytes(2 * estimate.speeds.size() + estimate.waits.size());
+  auto next = std::ranges::transform(estimate.speeds, bytes.begin(), &map::Speed::code).out;
+  next = std::ranges::copy(estimate.evidence, next).out;
+  std::ranges::transform(estimate.waits, next, &map::Wait::seconds);
+  return bytes;
+}
+
+std::string encode_evidence(const traffic::Estimate& estimate, std::vector<uint8_t> beneath) {
   pb::Evidence evidence;
+  if (!beneath.empty()) {
+    std::ranges::transform(beneath, replaceable_part(estimate), beneath.begin(), std::bit_xor<uint8_t>{});
+    evidence.set_beneath(snapshot::pack_bytes(kBeneathMagic, beneath));
+  }
   evidence.set_segments(snapshot::encode_evidence(estimate.evidence));
   for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
   encode(estimate.lasting, *evidence.mutable_lasting());
@@ -351,10 +377,11 @@ Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstim
   if (!held) return error_of(held);
   Result<std::vector<uint8_t>> evidence = snapshot::decode_evidence(map, stored.region, held->segments());
   if (!evidence) return error_of(evidence);
-  return traffic::Estimate{std::move(speeds->speeds), std::move(*evidence),    decode(held->spells()),
-                           std::move(speeds->waits),  decode(held->lasting()), decode(held->gates()),
-                           decode(held->ended()),     decode(held->drivers()), decode(held->heard()),
-                           decode(held->awaited())};
+  traffic::Estimate estimate{std::move(speeds->speeds), std::move(*evidence),    decode(held->spells()),
+                             std::move(speeds->waits),  decode(held->lasting()), decode(held->gates()),
+                             decode(held->ended()),     decode(held->drivers()), decode(held->heard()),
+                             decode(held->awaited())};
+  return uncover(held->beneath(), estimate).map([&] { return std::move(estimate); });
 }
 
 }  // namespace kestrel::ingest

@@ -14,8 +14,12 @@ struct StoredEstimate {
   std::string evidence;
 };
 
-// The blob for a seal's evidence: all of an estimate but its speeds and waits.
-std::string encode_evidence(const traffic::Estimate& estimate);
+// The speeds, evidence and waits, which overrides replace.
+std::vector<uint8_t> replaceable_part(const traffic::Estimate& estimate);
+
+// The blob for a seal's evidence: all of an estimate but its speeds and waits. `beneath` is its replaceable part from
+// before any override, and is what decoding gives back. It is empty if nothing was replaced.
+std::string encode_evidence(const traffic::Estimate& estimate, std::vector<uint8_t> beneath = {});
 
 // Reads every version. Fails if a blob is damaged, or does not fit its region of that map.
 Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstimate& stored);

@@ -21,8 +21,10 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
   std::vector<uint8_t>& evidence = draft.estimate.evidence;
   std::vector<map::Wait>& waits = draft.estimate.waits;
   const IdRange<SegmentId> segments = map_.region(region_).segments;
-  for (const OverrideSpeeds& set : overrides) snapshot::apply_override(*set, segments, speeds, evidence, waits);
   keeper_.update(overrides, draft.seal.made_unix_ms());
+  std::vector<uint8_t> beneath;
+  if (!overrides.empty() || !keeper_.closed_by_rules().empty()) beneath = replaceable_part(draft.estimate);
+  for (const OverrideSpeeds& set : overrides) snapshot::apply_override(*set, segments, speeds, evidence, waits);
   for (const SegmentId id : keeper_.closed_by_rules()) {
     if (segments.contains(id)) speeds[segments.index_of(id)] = map::Speed::closed();
   }
@@ -39,7 +41,7 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
   };
   snapshot::pb::Seal& seal = sealed.seal;
   seal.set_speeds(add_blob(snapshot::encode_speeds(map_, region_, speeds, waits), previous.speeds()));
-  seal.set_evidence(add_blob(encode_evidence(draft.estimate), previous.evidence()));
+  seal.set_evidence(add_blob(encode_evidence(draft.estimate, std::move(beneath)), previous.evidence()));
   seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), previous.barriers()) : 0);
   const bool is_same = seal.speeds() == previous.speeds() && seal.barriers() == previous.barriers();
   seal.set_border(is_same ? previous.border() : add_blob(border_of(speeds, waits), previous.border()));
