@@ -12,6 +12,11 @@ six starts were held against it.
 **Fix.** Rosters list such stretches as *losses*, the newest 64. A node tells a majority before it lets readers past. The first
 start of each writer after a salvage adds one too. A node that is still catching up may lack the list, so it confirms no receipt.
 
+A tester (a model) found three gaps in that. A writer that never started again added no loss, so its receipts said "not yet" for ever. After a salvage,
+a batch beyond the end of a non-member's log now counts as lost. A writer that the salvaged disk had never met added none either, and now every new member of
+a salvaged store does. And a start from backups of all folders added none: it is now [noted like a salvage](store-restore-turns-ids-back.md).
+`DiskStory.ASalvageKnowsWhatItLostOfWritersThatNeverReturnOrThatItNeverMet` and `WhatARestoreOfAllFoldersLostIsRememberedThroughManyStarts` test these.
+
 **Tests.** `Forks.NoReceiptCallsABatchCoveredThatOnlyALostSnapshotRead`, `NorOneThatItsWriterForgotManyStartsAgo` and
 `DiskStory.WhatASalvageLostIsRememberedThroughManyStarts`.
 

@@ -83,6 +83,7 @@ class Replica::Host final : public Node::Listener {
     route(router, wire::kRollCall, Phase::kSurveying, &Node::on_hello);
     route(router, wire::kInit, Phase::kSurveying, &Node::on_init);
     route(router, wire::kSalvage, Phase::kSurveying, &Node::on_salvage);
+    route(router, wire::kGiveWay, Phase::kSurveying, &Survivors::on_give_way);
     route(router, wire::kGetPage, Phase::kSurveying, &Survivors::on_get_page);
     route(router, wire::kGetBlob, Phase::kSurveying, &Snapshots::on_get_blob);
     route(router, wire::kCommitted, Phase::kJoining, &Snapshots::on_committed);
@@ -150,6 +151,11 @@ class Replica::Host final : public Node::Listener {
   std::unique_ptr<Node> node_;
   net::Scope scope_;
 };
+
+bool ReplicaStatus::has_lost(const Receipt& receipt) const {
+  return (open_logs && !open_logs->contains(receipt.writer) && !log_ends.covers(receipt)) ||
+         std::ranges::any_of(gaps, [&](const Gap& gap) { return gap.holds(receipt); });
+}
 
 Replica::Replica(net::Loop& loop, net::Router& router, Disk& disk, ReplicaOptions options)
     : host_(std::make_unique<Host>(loop, router, disk, std::move(options))) {}

@@ -19,6 +19,8 @@ constexpr Method<pb::HoldRequest, pb::PeerReply> kHold{"/kestrel.store.pb.Peer/H
 constexpr Method<pb::ProposeRequest, pb::PeerReply> kPropose{"/kestrel.store.pb.Peer/Propose"};
 constexpr Method<pb::CatchUpRequest, pb::PeerReply> kCatchUp{"/kestrel.store.pb.Peer/CatchUp"};
 
+// From a node that is about to be salvaged: the receiver promises not to be.
+constexpr Method<pb::Nothing, pb::Nothing> kGiveWay{"/kestrel.store.pb.Store/GiveWay"};
 // From a node that is being salvaged: the page of a log after this place.
 constexpr Method<pb::Receipt, pb::Page> kGetPage{"/kestrel.store.pb.Store/GetPage", Access::kNode, Lane::kBulk};
 

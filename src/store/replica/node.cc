@@ -141,14 +141,15 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   if (!copied) co_return error_of(copied);
   replies = co_await ask_for_salvage();  // A majority may have come back meanwhile.
   if (!replies) co_return error_of(replies);
+  const Result<> is_first = co_await survivors_.take_precedence(*replies);
+  if (!is_first) co_return error_of(is_first);
   // A change of members that this node has missed must not outrank the salvage.
   for (const Result<pb::HelloReply>& reply : *replies) {
     if (reply && reply->roster().cluster() == roster_.cluster()) roster_.raise_ballot(reply->roster().highest_ballot());
   }
   const uint64_t ballot = member_change_.draw_ballot();
   roster_.raise_ballot(ballot);
-  const ManifestPtr newest = catalog_.newest(pb::STAGE_ACCEPTED);
-  roster_.note_salvage(newest ? newest->id : 0);
+  roster_.note_salvage(newest_accepted_id());
   confirmed_ = roster_.cluster();
   for (const std::string& seed : options_.seeds) roster_.note_known(seed);
   roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
@@ -285,8 +286,11 @@ net::Task<> Node::sift_old_tables() {
 
 net::Task<> Node::join(uint64_t epoch) {
   // A lone node has nobody to catch up from.
-  if (roster_.membership().all_voters() == Members{roster_.self()}) roster_.trust();
+  const bool is_lone = roster_.membership().all_voters() == Members{roster_.self()};
+  const bool is_lone_copy = is_lone && roster_.copied();
+  if (is_lone) roster_.trust();
   roster_.begin_epoch(epoch);
+  if (is_lone_copy) roster_.note_restore(newest_accepted_id());
   co_await storage_.synced();
   phase_ = Phase::kJoining;
   // Not before now, because the disk might have been another cluster's.
@@ -296,6 +300,7 @@ net::Task<> Node::join(uint64_t epoch) {
 
   co_await catch_up(roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes",
                     Recovery::kPatience);
+  if (roster_.copied() && !recovery_.has_met_sound_disk()) roster_.note_restore(newest_accepted_id());
   roster_.trust();
   co_await storage_.synced();
   if (ended_) co_return;
@@ -403,6 +408,8 @@ void Node::report_status() {
       .maps = catalog_.maps(),
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),
+      .log_ends = logs_.synced_ends(),
+      .open_logs = phase_ == Phase::kCounting && peers_.hears_quorum() ? roster_.open_logs() : std::nullopt,
       .left_behind = forks_.left_behind(),
       .fork_warning = forks_.warning(),
   });
@@ -421,6 +428,11 @@ std::string Node::state() const {
   if (phase_ == Phase::kCounting && !snapshots_.holds_history())
     return "checking its older snapshots, and copying those that it lacks";
   return state_;
+}
+
+SnapshotId Node::newest_accepted_id() const {
+  const ManifestPtr newest = catalog_.newest(pb::STAGE_ACCEPTED);
+  return newest ? newest->id : 0;
 }
 
 bool Node::is_empty() const { return catalog_.empty() && !logs_.has_held_probes(); }

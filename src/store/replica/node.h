@@ -109,6 +109,7 @@ class Node {
   void set_state(std::string state);
   std::string state() const;
   Result<> check_is_fit() const;
+  SnapshotId newest_accepted_id() const;
   bool is_empty() const;
   Result<> check_may_append(const Entry& batch) const;
 

@@ -24,6 +24,7 @@ net::Task<Result<>> Recovery::catch_up(Duration patience) {
   Coverage ends;
   std::set<BlobHash> blobs;
   for (const pb::ShareReply& witness : *witnesses) {
+    has_met_sound_disk_ |= witness.header().roster().trusted();
     catalog_.merge(witness.catalog());
     ends.extend(Coverage{witness.header().ends()});
     blobs.insert(witness.blobs().begin(), witness.blobs().end());

@@ -19,6 +19,8 @@ class Recovery {
   // holds. Its later replies to anyone carry that epoch, which cancels this node's earlier votes and stops its earlier
   // processes from acknowledging.
   net::Task<Result<>> catch_up(Duration patience);
+  // Whether any witness so far had one.
+  bool has_met_sound_disk() const { return has_met_sound_disk_; }
 
   // Catches up during a change of members. It also copies the old snapshots, since the nodes that hold them may be
   // about to leave.
@@ -39,6 +41,7 @@ class Recovery {
   Logs& logs_;
   Catalog& catalog_;
   Blobs& blobs_;
+  bool has_met_sound_disk_ = false;
 };
 
 }  // namespace kestrel::store

@@ -165,10 +165,11 @@ void Roster::begin_epoch(uint64_t epoch) {
 }
 
 void Roster::set_cutoff(Position last) {
+  // The disk that was salvaged may never have heard of this writer.
+  const bool was_salvaged = salvaged_in_[self_.id] != 0 || (salvaged_after_ != 0 && cutoff(self_.id).epoch == 0);
   starts_[self_.id].set_cutoff(cutoffs_[self_.id] = {epoch(), last});
-  const uint64_t salvaged_in = salvaged_in_[self_.id];
-  const auto is_since = [&](const Gap& loss) { return loss.writer == self_.id && loss.before.epoch > salvaged_in; };
-  if (salvaged_in != 0 && std::ranges::none_of(losses_, is_since)) add_loss({{epoch(), 0}, last, self_.id});
+  const auto is_own = [this](const Gap& loss) { return loss.writer == self_.id && is_since_salvage(loss); };
+  if (was_salvaged && std::ranges::none_of(losses_, is_own)) add_loss({{epoch(), 0}, last, self_.id});
   save();
 }
 
@@ -177,6 +178,31 @@ void Roster::note_salvage(SnapshotId newest) {
   cutoffs_.clear();
   for (const auto& [member, progress] : seen_) salvaged_in_[member] = progress.epoch;
   save();
+}
+
+void Roster::note_restore(SnapshotId newest) {
+  salvaged_after_ = std::max(salvaged_after_, newest);
+  const Members voters = membership_.all_voters();
+  for (const auto& [member, progress] : seen_) {
+    // The voters' present starts are since.
+    const bool has_started = progress.epoch != 0 && std::ranges::count(voters, member, &Member::id) > 0;
+    salvaged_in_[member] = progress.epoch - (has_started ? 1 : 0);
+  }
+  save();
+}
+
+std::optional<MemberSet> Roster::open_logs() const {
+  if (salvaged_after_ == 0) return std::nullopt;
+  MemberSet writers;
+  for (const Member& member : membership_.everyone()) writers.insert(member.id);
+  for (const Gap& loss : losses_) {
+    if (is_since_salvage(loss)) writers.insert(loss.writer);
+  }
+  return writers;
+}
+
+bool Roster::is_since_salvage(const Gap& loss) const {
+  return !salvaged_in_.contains(loss.writer) || loss.before.epoch > salvaged_in_.at(loss.writer);
 }
 
 void Roster::note_known(const std::string& url) {

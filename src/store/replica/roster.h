@@ -72,8 +72,12 @@ class Roster {
   void set_cutoff(Position last);
   // Forgets the cutoffs, as the entries that they name may be lost. Each writer's next cutoff then counts as a loss.
   void note_salvage(SnapshotId newest);
-  // 0 if there has been no salvage.
+  // The voters have just started from copies alone, which may be backups. That loses as a salvage does.
+  void note_restore(SnapshotId newest);
+  // 0 if there has been neither.
   SnapshotId salvaged_after() const { return salvaged_after_; }
+  // After either: the writers that are members, or have noted their loss. Any other's log will get no longer.
+  std::optional<MemberSet> open_logs() const;
   // From now on the node at `url` counts as a former member.
   void note_known(const std::string& url);
   void raise_ballot(uint64_t ballot);
@@ -92,6 +96,8 @@ class Roster {
   bool merge_cutoffs(const pb::Roster& other);
   bool merge_losses(const pb::Roster& other);
   bool add_loss(const Gap& loss);
+  // Whether the loss is from a start since the last salvage.
+  bool is_since_salvage(const Gap& loss) const;
   std::string serialize() const;
   void save();
 

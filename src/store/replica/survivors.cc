@@ -6,6 +6,15 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kFetchTimeout = 20s;
+constexpr Duration kCallTimeout = 3s;
+// By then the other node has opened its disk again, and says that it is a majority.
+constexpr Duration kGiveWayFor = 2min;
+
+tl::unexpected<Error> another_salvage() {
+  return error(Code::kFailedPrecondition,
+               "another salvage is under way; see `kestrel members list` on each node that is left, and if none "
+               "serves within two minutes, salvage one of them");
+}
 
 }  // namespace
 
@@ -25,6 +34,28 @@ net::Task<Result<>> Survivors::copy_from(const std::vector<Result<pb::HelloReply
 net::Task<Result<pb::Page>> Survivors::on_get_page(pb::Receipt& after) {
   const Position position{after.epoch(), after.index()};
   co_return co_await logs_.page_for_peer(MemberId{after.writer()}, position, PagePace::kMostBytes);
+}
+
+net::Task<Result<>> Survivors::take_precedence(const std::vector<Result<pb::HelloReply>>& hellos) {
+  if (has_precedence_ || scope_.now() < gives_way_until_) co_return another_salvage();
+  has_precedence_ = true;
+  const pb::Nothing nothing;
+  for (const Result<pb::HelloReply>& hello : hellos) {
+    if (!hello || hello->roster().cluster() != roster_.cluster()) continue;
+    const Result<pb::Nothing> given =
+        co_await scope_.call(hello->roster().url(), wire::kGiveWay, nothing, kCallTimeout);
+    // Releases up to 0.6.0 make no such promise.
+    if (given || given.error().code == Code::kUnimplemented) continue;
+    has_precedence_ = false;
+    co_return error_of(given);
+  }
+  co_return Result<>{};
+}
+
+net::Task<Result<pb::Nothing>> Survivors::on_give_way(pb::Nothing&) {
+  if (has_precedence_) co_return another_salvage();
+  gives_way_until_ = scope_.now() + kGiveWayFor;
+  co_return pb::Nothing{};
 }
 
 net::Task<Result<>> Survivors::copy_logs(const pb::HelloReply& peer) {

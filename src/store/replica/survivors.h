@@ -15,6 +15,10 @@ class Survivors {
   net::Task<Result<>> copy_from(const std::vector<Result<pb::HelloReply>>& hellos);
   net::Task<Result<pb::Page>> on_get_page(pb::Receipt& after);
 
+  // Has the others promise not to be salvaged, so that two salvages at once cannot leave two stores. Both may fail.
+  net::Task<Result<>> take_precedence(const std::vector<Result<pb::HelloReply>>& hellos);
+  net::Task<Result<pb::Nothing>> on_give_way(pb::Nothing&);
+
  private:
   net::Task<Result<>> copy_logs(const pb::HelloReply& peer);
   net::Task<Result<>> copy_blobs(std::string url);
@@ -25,6 +29,8 @@ class Survivors {
   Logs& logs_;
   const Catalog& catalog_;
   Blobs& blobs_;
+  bool has_precedence_ = false;
+  Instant gives_way_until_ = Instant::min();
 };
 
 }  // namespace kestrel::store

@@ -580,6 +580,105 @@ TEST_F(DiskStory, WhatASalvageLostIsRememberedThroughManyStarts) {
   EXPECT_FALSE(is_in_gap(kept) || is_in_gap(append(kB)));
 }
 
+TEST_F(DiskStory, ASalvageKnowsWhatItLostOfWritersThatNeverReturnOrThatItNeverMet) {
+  constexpr size_t kNew = 3;
+  begin(3, 1);
+  cluster_->stop_watching_disks();
+  const Receipt kept = append(kB);
+  ASSERT_TRUE(commit(seal(1)));
+  wait(1s);
+  machine(kA).cut_power();
+  const Receipt of_known = append(kB);
+  ASSERT_TRUE(change({kB}, {kB, kC, kNew}));
+  const Receipt of_unknown = append(kNew);
+  for (const size_t node : {kB, kC, kNew}) cluster_->replace_disk(node, {});
+  machine(kA).start();
+  wait(5s);
+  ASSERT_TRUE(salvage(kA));
+  const auto expect_losses = [&](size_t node) {
+    wait(6s);
+    EXPECT_TRUE(status(node)->has_lost(of_known));
+    EXPECT_TRUE(status(node)->has_lost(of_unknown));
+    EXPECT_FALSE(status(node)->has_lost(kept));
+  };
+  expect_losses(kA);
+
+  machine(kNew).start();
+  ASSERT_TRUE(change({kA}, {kA, kNew}));
+  for (int start = 0; start < 8; ++start) {
+    expect_losses(kNew);
+    machine(kNew).kill();
+    machine(kNew).start();
+  }
+  expect_losses(kA);
+  const Receipt later = append(kNew);
+  EXPECT_FALSE(status(kA)->has_lost(later));
+}
+
+TEST_F(DiskStory, WhatARestoreOfAllFoldersLostIsRememberedThroughManyStarts) {
+  for (const size_t members : {1, 3}) {
+    begin(members);
+    cluster_->stop_watching_disks();
+    cluster_->history().allow_a_fork();
+    const Receipt kept = append(kA);
+    ASSERT_TRUE(commit(seal(1)));
+    const auto start_all = [&] {
+      for (size_t node = 0; node < members; ++node) machine(node).start();
+      wait(6s);
+    };
+    cut_all_power();
+    std::vector<FaultyDisk::Contents> backups;
+    for (size_t node = 0; node < members; ++node) ++backups.emplace_back(disk(node)).place;
+    start_all();
+    std::vector<Receipt> lost(members);
+    for (size_t node = 0; node < members; ++node) lost[node] = append(node);
+    for (size_t node = 0; node < members; ++node) cluster_->replace_disk(node, backups[node]);
+    for (int start = 0; start < 8; ++start) {
+      cut_all_power();
+      start_all();
+    }
+    for (const Receipt& receipt : lost) EXPECT_TRUE(status(kA)->has_lost(receipt)) << members;
+    EXPECT_FALSE(status(kA)->has_lost(kept) || status(kA)->has_lost(append(members - 1)));
+    // The next snapshot's id then passes those that were lost.
+    EXPECT_EQ(value_or_fail(cluster_->run(client_->accepted())).salvaged_after, 1);
+  }
+}
+
+TEST_F(DiskStory, OneCopiedFolderAmongSoundOnesIsNoRestore) {
+  ASSERT_TRUE(commit(seal(1)));
+  machine(kA).kill();
+  FaultyDisk::Contents moved = disk(kA);
+  ++moved.place;
+  cluster_->replace_disk(kA, moved);
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_EQ(value_or_fail(cluster_->run(client_->accepted())).salvaged_after, 0);
+}
+
+TEST_F(DiskStory, OfTwoSalvagesAtOnceAtMostOneSucceeds) {
+  for (const Duration gap : {0ms, 1ms, 200ms, 500ms, 1000ms, 1500ms, 2000ms, 2100ms}) {
+    begin(5);
+    cluster_->stop_watching_disks();
+    append(kA);
+    cut_all_power();
+    for (const size_t node : {kC, size_t{3}, size_t{4}}) cluster_->isolate(node);
+    for (const size_t node : {kA, kB}) machine(node).start();
+    wait(5s);
+    int successes = 0;
+    const auto attempt = [](net::Scope& scope, std::string url, int& count) -> net::Task<> {
+      const Result<> done = co_await store::salvage(scope, std::move(url));
+      count += done.has_value();
+    };
+    cluster_->scope().spawn(attempt(cluster_->scope(), machine(kA).url(), successes));
+    wait(gap);
+    cluster_->scope().spawn(attempt(cluster_->scope(), machine(kB).url(), successes));
+    wait(140s);
+    if (successes == 0) successes += salvage(kB).has_value();
+    EXPECT_EQ(successes, 1) << to_ms(gap);
+    EXPECT_NE(counts(kA), counts(kB)) << to_ms(gap);
+  }
+}
+
 TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {
   machine(kC).cut_power();
   for (SnapshotId id = 1; id <= 40; ++id) {
