@@ -11,7 +11,7 @@ it is too late for another try. A request of under 10 kB can have an answer of m
 **Fix.** nginx tells the node of the limit. The node gives HTTP 412 in place of a large answer that might not be through in time, and nginx then makes the long try.
 The same case now lost none of 103, 43 and 124.
 
-**Limit.** An answer can still be cut off if it comes in at well under 20 MB a second, or if [nginx stalls](wire-nginx-cuts-grpc-answer.md).
+**Limit.** An answer can still be cut off if it comes in at well under 20 MB a second, or [pauses on the way](wire-nginx-cuts-grpc-answer.md).
 
 **Tests.** `HttpTest.GivesUpALargeAnswer*`, `test_nginx_cuts_off_no_answer_that_takes_long_to_come_in` in `tests/end_to_end/balancer_refusals_test.py`, and
 `test_nginx_gives_a_long_try_to_an_answer_that_a_node_gives_up` in `balancers_test.py`.

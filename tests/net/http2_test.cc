@@ -37,6 +37,23 @@ TEST(Http2, AnswersBehindAClosedWindowAreCappedAndSoonDropped) {
   EXPECT_EQ(status_for_another(), 200);
 }
 
+TEST(Http2, AShortTryIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
+  EchoServer echo;
+  RawClient client{echo.start()};
+  const std::vector<Field> fields{{"content-type", "application/json"}, {"kestrel-short-try-ms", "100"}};
+  const auto call = [&](uint32_t stream, const std::string& words) {
+    return header(stream, "POST", kEcho.path, fields) +
+           frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, R"({"receipt":")" + words + R"("})");
+  };
+  client.send(preface(65'535) + call(1, "first"));
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_THAT(client.send(ping()).read(ping(NGHTTP2_FLAG_ACK)), testing::Not(HasSubstr("first")));
+  }
+  if (HasFailure()) return;
+  EXPECT_THAT(client.send(frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0)).read("first"), HasSubstr("first"));
+  EXPECT_THAT(client.send(call(3, "second")).read("second"), HasSubstr("second"));
+}
+
 TEST(Http2, UnfinishedRequestsShareOneAllowance) {
   EchoServer echo{{.max_receiving_bytes = 200'000}};
   RawClient client{echo.start()};

@@ -26,6 +26,7 @@ constexpr Duration kWatchPeriod = 250ms;
 // One byte can repeat a field of 4 KiB. A stranger's headers may take this many times its bytes, after a start.
 constexpr size_t kMostHeaderGrowth = 32;
 constexpr size_t kFirstHeaderBytes = size_t{256} << 10;
+constexpr int32_t kFirstStream = 1;
 
 int32_t id_of(const Ticket& ticket) { return static_cast<int32_t>(ticket.call); }
 
@@ -138,10 +139,14 @@ void Http2Server::on_frame(const nghttp2_frame& frame) {
   if (is_ping_answer) take_ping_answer(std::bit_cast<uint64_t>(frame.ping.opaque_data));
   if (frame.hd.type == NGHTTP2_RST_STREAM) watch_window();
   if (frame.hd.type == NGHTTP2_WINDOW_UPDATE && frame.hd.stream_id == 0) window_doubted_at_.reset();
-  Stream* stream = find(frame.hd.stream_id);
+  const bool acknowledges = frame.hd.type == NGHTTP2_SETTINGS && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0;
+  are_settings_acknowledged_ |= acknowledges;
+  Stream* stream = find(acknowledges ? kFirstStream : frame.hd.stream_id);
   if (stream == nullptr) return;
   stream->has_whole_request |= http2::ends_stream(frame);
   if (stream->stage == Stage::kHeader && frame.hd.type == NGHTTP2_HEADERS) take_header(*stream);
+  // nginx ends no answer while it owes the acknowledgement, and its short try may run out in between.
+  if (stream->ticket.short_try_ms && id_of(stream->ticket) == kFirstStream && !are_settings_acknowledged_) return;
   if (stream->stage == Stage::kBody && stream->has_whole_request) take_request(*stream);
 }
 

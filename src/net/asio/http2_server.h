@@ -97,6 +97,7 @@ class Http2Server final : public Protocol, private http2::Events {
   size_t output_bytes_ = 0;
   // When a stream was reset with the connection's window shut, if that has not opened since.
   std::optional<Instant> window_doubted_at_;
+  bool are_settings_acknowledged_ = false;
   Farewell farewell_ = Farewell::kNone;
   http2::Session session_;
 };
