@@ -205,6 +205,10 @@ void Balancer::start(const CallPtr& call) {
     // A batch that had to wait meets slow nodes, and a copy would only slow them more.
     if (call->started - call->made > BatchWindow::kOverdue) call->hedge_delay = call->time_allowed() / 3;
   }
+  if (call->started >= call->effort.deadline) {
+    const Code code = call->effort.writes ? Code::kUnavailable : Code::kDeadlineExceeded;
+    call->failure = Error{code, "the call's deadline had passed before it could be sent"};
+  }
   call->budget.earn();
   if (!attempt(call)) start_round_later(call, 0ms);
 }

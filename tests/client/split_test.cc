@@ -368,6 +368,20 @@ TEST_F(Split, AQueryNodeGoesRoundACutFromItsFirstMoment) {
   expect_all_answered(300);
 }
 
+TEST_F(Split, AQueryWhoseDeadlinePassedBeforeItWasSentBlamesNoNode) {
+  start_client({});
+  client->program<Balancer>()->call(kRegion, kMatrix, {}, Effort::quick(client->now()), count_outcome());
+  world.run_for(1ms);
+  EXPECT_THAT(failed, testing::ElementsAre(std::pair{Code::kDeadlineExceeded, 1}));
+
+  // For a batch, that code would say that it may have been stored.
+  failed.clear();
+  client->program<Balancer>()->call(Destination::ingest(), kPushProbes, {}, Effort::push(client->now()),
+                                    count_outcome());
+  world.run_for(1ms);
+  EXPECT_THAT(failed, testing::ElementsAre(std::pair{Code::kUnavailable, 1}));
+}
+
 TEST_F(Split, ALargeCallGoesRoundACutSoon) {
   start_client({}, true);
   cut_client_from({"q0", "q1", "q2", "q3"});
