@@ -36,6 +36,9 @@ with a fix every 2 to 15 s. Probes came at random, every 8 to 400 s, and a garag
 The rule for blocked tunnels stays. Without it the first four rows are 0% and the last two 100%, for as long as a blockage lasts. A false one ends
 with the next probe that gets through.
 
+The first fix's rule on speed could then go. It had hidden every blockage in traffic at 40 to 55% of free flow: missed answers fell from 99.8% to 5.1%. With a garage
+that cars brake for, false ones stayed as they were, and missed ones went from 15.5% to 16.5%. `Tunnels.ABlockageShowsInHeavyTraffic` tests that.
+
 **Impossible.** A garage that begins to fill as probes stop driving the tunnel gives the fixes of a blockage.
 `Twins.AFlowThatStopsComingOutOfATunnelIsBlockedAndNotInAGarage` builds both worlds. The rest of the table is chance: with few probes, a run of cars
 into the garage looks like a blockage, and a blockage like such a run.
@@ -47,5 +50,5 @@ but hid blockages in a feed that was a few minutes old, and a new owner then gav
 and `ButRareProbesThatComeAtRandomSeldomBlockIt`. For the opposite case, `ButABlockageShowsBesideSuchAGarage`, `AndAlsoIfTheGarageTakesNearlyAsManyProbes` and
 `AndIfCarsComeAtRandom`. `NorDoesAGarageThatFillsOnlyAfterTheLastPasser` is expected to fail.
 
-**Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that enter it slowly do not count.
+**Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that crawl into it are left to the rules for any jam.
 Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer.

@@ -44,7 +44,7 @@ driver's last place. A switch of maps does not carry a tunnel's overdue cars or 
 recovery from 25 s waits for no replay, and probes are kept for only 45 s.
 
 Nor did it help to let a new owner miss one passer of a kerb lane's run. Of 400 random kerb lanes, 35 changed their verdict without that, 32 with a gap of 130 s
-allowed, and 35 with 160 s. In about a third of those it is the steady owner that is wrong, after a gap in the feed.
+allowed, and 35 with 160 s. In about a third of the last it is the steady owner that is wrong, after a gap in the feed.
 
 **Cost.** About 6 bytes in each seal for each driver heard in the last 10 minutes, which is a quarter of what its probes take
 at a fix every 4 s. In `kestrel_bench traffic` on Porto, matching costs the same and an estimate about a quarter more.

@@ -61,6 +61,32 @@ TEST(Tunnels, AFeedThatFailsBlocksNoneInWhichCarsAreSlow) {
   EXPECT_LT(tunnel.delays(300, 1200).most_s, 2 * tunnel.true_delay_s(speeds, 300));
 }
 
+TEST(Tunnels, NorAShortOneThatTakesAMinuteToCross) {
+  double most_s = 0;
+  for (const double m_s : {2.3, 2.45, 2.6, 2.9}) {
+    Tunnel tunnel{kMain, {.block_m = 100, .has_tunnel = true}};
+    const Speeds speeds = tunnel.queue(440, 160, m_s, 700);
+    for (int start_s = 0; start_s < 1000; start_s += 4) tunnel.drive_through(speeds, start_s, 1000);
+    tunnel.add_stream({"LBA", 0, {{15}}}, 400, 4);
+    most_s = std::max(most_s, tunnel.delays(1000, 1500).most_s);
+  }
+  test::expect_known_bug("traffic-lost-feed-blocks-slow-tunnel", most_s < 200);
+}
+
+TEST(Tunnels, ABlockageShowsInHeavyTraffic) {
+  for (const double share : {0.4, 0.55}) {
+    Tunnel tunnel{kMain};
+    const double m_s = share * kMain.m_s();
+    const Speeds blocked = tunnel.queue(1000, 99, 0.0, 600);
+    const Speeds speeds = [&](double at_m, double second) { return std::min(m_s, blocked(at_m, second)); };
+    for (int start_s = 0; start_s < 1400; start_s += 15) {
+      const bool is_stuck = start_s + 1099 / m_s > 600;
+      tunnel.drive(speeds, start_s, {}, is_stuck ? start_s + 800 / m_s : kForEverS);
+    }
+    EXPECT_GT(tunnel.delays(1000, 1400).least_s, 2000 / m_s - 2000 / kMain.m_s() + 200) << share;
+  }
+}
+
 TEST(Tunnels, AFeedThatFailsBlocksNone) {
   for (const int fails_s : {300, 350, 400}) {
     Tunnel tunnel{kMain};

@@ -103,9 +103,8 @@ struct Gap {
 struct Vanished {
   map::Position position;
   uint32_t driver = 0;
-  // Both of its last fix.
+  // Of its last fix.
   float age_s = 0;
-  float m_s = 0;
 };
 
 // A driver who was going slowly has speeded up.

@@ -10,9 +10,7 @@ namespace {
 
 // A car's last fix may lie this much driving before the mouth.
 constexpr float kApproachS = 15;
-// But one that is not heard again may have turned into a garage. It must have kept to this share of free flow, and been
-// this near to the mouth.
-constexpr float kLeastSpeedShare = 0.6F;
+// But one that is not heard again may have turned into a garage. It must have been this near to the mouth.
 constexpr float kNextFixS = 10;
 // A car is overdue at this pace, and counts until it has been silent for this long. In a long tunnel it counts for at
 // least half of that after a blockage could first show. No blockage costs more.
@@ -23,6 +21,8 @@ constexpr int32_t kRoundingS = 2;
 // and cross it, by this much, as all who are in it when their feed fails fall silent together.
 constexpr ptrdiff_t kOverdueCars = 3;
 constexpr float kSpreadS = 20;
+// That time is reckoned at this share of free flow at most.
+constexpr float kLeastSpeedShare = 0.6F;
 // Cars must have been getting through at this share of the rate at which they now vanish. Else their trips end there.
 constexpr float kLeastPassersShare = 0.125F;
 // Nor may they have been vanishing at this share of it while others still got through.
@@ -162,8 +162,7 @@ std::vector<uint32_t> Tunnels::way_through(uint32_t first) const {
 void Tunnels::add(const Observations& observations) {
   for (const Vanished& car : observations.vanished) {
     const uint32_t first = tunnel_at(car.position, kNextFixS);
-    if (first == Corridors::kEnd) continue;
-    if (car.m_s >= kLeastSpeedShare * metres_per_second(map_.segment(car.position.segment).free_flow))
+    if (first != Corridors::kEnd)
       inside_[first].push_back({car.driver, spells_.now() - static_cast<int32_t>(car.age_s)});
   }
   for (const auto& report : observations.held) {

@@ -171,8 +171,8 @@ void Matcher::part_from(Track& track) {
 void Matcher::report_vanished(const Track& track, int64_t now_unix_ms) {
   if (track.hypotheses.empty() || !track.holds.has_driven() || track.holds.is_in_spell()) return;
   const float age_s = static_cast<float>(std::max<int64_t>(now_unix_ms - track.motion.unix_ms(), 0)) * 1e-3F;
-  output_.observations.vanished.push_back({graph_.position_of(track.hypotheses[0].spot),
-                                           static_cast<uint32_t>(track.driver), age_s, track.motion.speed_m_s()});
+  output_.observations.vanished.push_back(
+      {graph_.position_of(track.hypotheses[0].spot), static_cast<uint32_t>(track.driver), age_s});
 }
 
 void Matcher::age_partings() {

@@ -14,8 +14,6 @@ class Motion {
   int64_t unix_ms() const { return unix_ms_; }
   Coordinate place() const { return place_; }
   float reported_m_s() const { return reported_m_s_; }
-  // As reported, or else by its fixes.
-  float speed_m_s() const { return speed_m_s_; }
 
   // From the latest matched fix, or nothing before the first.
   Vec step_to(const Sighting& sighting) const { return unix_ms_ == 0 ? Vec{} : -sighting.frame.to_metres(place_); }
