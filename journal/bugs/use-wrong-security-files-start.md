@@ -7,9 +7,11 @@ refused callers who sent the visible text.
 
 **Cause.** OpenSSL compares a key only with a certificate of its own kind. The mark was read as part of the token.
 
-**Fix.** The pair is checked at the start, and the mark is skipped.
+**Fix.** The pair is checked at the start, and tokens are compared without the mark.
+
+**Failed attempt.** Dropping the mark as the file is read locked out callers who send the whole file, as the manual's `$(cat FILE)` does.
+Another tester (a model) found that.
 
 **Tests.** `TlsTest.RefusesAKeyOfAnotherKindThanTheCertificates` and `Security.AByteOrderMarkIsNoPartOfAToken`. Both failed without the fix.
 
-**Cost.** Old and new nodes read a secret file with such a mark differently, so remove the mark from it, with the cluster stopped, before
-a rolling upgrade.
+**Cost.** None.

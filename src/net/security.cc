@@ -20,6 +20,11 @@ std::string_view token_in(const Request& request) {
   return equal_ignoring_case(value.substr(0, kScheme.size()), kScheme) ? value.substr(kScheme.size()) : "";
 }
 
+// Some callers keep the byte order mark of a token's file, and some send the visible text.
+std::string_view without_mark(std::string_view token) {
+  return token.substr(token.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
 bool has_any_token(const Request& request, const Security& security) {
   const std::string_view token = token_in(request);
   return is_token(token, security.query_token) || is_token(token, security.ingest_token) ||
@@ -68,7 +73,9 @@ Result<> check_not_from_another_site(const Request& request, Access access, cons
 
 }  // namespace
 
-bool is_token(std::string_view presented, const std::string& token) {
+bool is_token(std::string_view presented, const std::string& configured) {
+  presented = without_mark(presented);
+  const std::string_view token = without_mark(configured);
   return !token.empty() && presented.size() == token.size() &&
          CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
 }
@@ -124,7 +131,6 @@ std::string read_token(const std::filesystem::path& file) {
   std::string token;
   std::string more;
   stream >> token >> more;
-  if (token.starts_with(kByteOrderMark)) token.erase(0, kByteOrderMark.size());
   if (token.size() < kShortestToken || !more.empty()) {
     fail(Code::kInvalidArgument,
          "{} must hold one word of at least {} characters; make one with `openssl rand -hex 32`", file.string(),

@@ -162,9 +162,14 @@ TEST_F(TlsTest, RefusesAKeyOfAnotherKindThanTheCertificates) {
 }
 
 TEST(Security, AByteOrderMarkIsNoPartOfAToken) {
+  const std::string mark = "\xEF\xBB\xBF";
+  const std::string visible = "made-up-token-0123456789";
   const test::TempDir folder;
-  std::ofstream{folder / "token"} << "\xEF\xBB\xBFmade-up-token-0123456789\r\n";
-  EXPECT_EQ(read_token(folder / "token"), "made-up-token-0123456789");
+  std::ofstream{folder / "token"} << mark << visible << "\r\n";
+  const Security security{.secret = read_token(folder / "token"), .query_token = "query"};
+  EXPECT_EQ(opened_by(visible, security), "ovqian");
+  EXPECT_EQ(opened_by(mark + visible, security), "ovqian");
+  EXPECT_EQ(opened_by(mark, security), "o");
 }
 
 std::string client_hello() {

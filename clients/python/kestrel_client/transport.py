@@ -89,7 +89,7 @@ def _parse_url(url: str) -> SplitResult:
 
 def _authorization(token: str | None) -> dict[str, str]:
     """Takes a token as it is read from its file."""
-    token = (token or "").strip()
+    token = (token or "").removeprefix("\ufeff").strip()
     if not (token.isascii() and token.isprintable()):
         raise ValueError("the token must be one line of ASCII text")
     return {"Authorization": f"Bearer {token}"} if token else {}
