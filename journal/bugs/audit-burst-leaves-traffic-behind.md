@@ -1,14 +1,30 @@
 # After a burst of probes, a region stayed far behind
 
-Status: open. Found by a tester (a model) in [the check of the promises](../audit.md#checking-the-promises-for-070), with the whole cluster on four cores.
+Status: partly fixed. Found by a tester (a model) in [the check of the promises](../audit.md#checking-the-promises-for-070), with the whole cluster on four cores.
 
 **Seen.** With seed 2204, ages reached 37 s, 34 s after a burst of 5 M probes and with no fault. The check allows 30 s. With seed 2201 they reached 84 s,
 and answers were degraded. There the region was adopted by an ingest node that was stopping, then by one that started again, and then by a third. The
 ages were honest.
 
-**Cause.** Not found. It may be the backlog on so few cores, and each new owner beginning it again. On five idle cores the same size of burst was in a
-snapshot after 11.1 s with 0.5.0, 10.6 s with 0.6.0 and 10.9 s with 8703cd7, in one run each. The traffic node took 9.6, 11.4 and 12.6 s of CPU.
+**Cause.** An owner with a backlog yielded to every other program, however far behind it was. On five idle cores such a burst was in a snapshot after
+11.1 s with 0.5.0, 10.6 s with 0.6.0 and 10.9 s with 8703cd7. These are single runs on three cores, with two traffic nodes of one thread:
 
-**Fix.** None was tried.
+| Busy loops beside the cluster | 0 | 3 | 6 |
+|---|---|---|---|
+| Seconds until the last batch was in a snapshot | 13 | 38 | 92 |
+| The traffic nodes' seconds of CPU | 16 | 17 | 15 |
+| Seconds with the fix | 17 | 34 | 49 |
 
-**Test.** None.
+With seed 2201 the cores had no idle time in 102 of 120 seconds, and a map switch had the burst matched on two maps. No adopter overtook the owner, and the
+first was chosen 5 s after it had begun to stop. With seed 2204 the check had frozen the simulator when it ordered the burst, so that came 19 s later than
+its record says, and inside the time allowed for recovery.
+
+**Fix.** A region that is 15 s behind yields no longer. An ingest node that is stopping adopts a region only if there is no other.
+
+**Still open.** Matching takes about 3 µs a probe, so on crowded cores a burst still leaves its region over 30 s behind. The promise is 120 s. No test shows
+that, as it needs a shortage of real CPU.
+
+**Tests.** `Workers.ABacklogYieldsToOtherProgramsOnlyUntilItIsOverdue` and `Adopter.IsANodeThatIsStoppingOnlyIfThereIsNoOther`.
+
+**Cost.** An overdue region shares cores equally with its node's punctual regions, and with any query node on its machine. What that does to calls, or to a map
+switch under the mission load, was not measured. Ingest and traffic nodes have one more set of threads, which is mostly idle.

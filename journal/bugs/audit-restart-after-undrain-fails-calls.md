@@ -1,12 +1,23 @@
 # A query node's restart failed calls just after another's drain was undone
 
-Status: open. Found by a tester (a model) in [the check of the promises](../audit.md#checking-the-promises-for-070), with the whole cluster on four cores.
+Status: not reproduced with cores to spare. Found by a tester (a model) in [the check of the promises](../audit.md#checking-the-promises-for-070), with the whole cluster on four cores.
 
 **Seen.** Once, with seed 2105 and chosen faults, 90 calls timed out or were refused as overload. A query node was stopping, 5 s after another had begun to
 take regions again. A restart should fail no call.
 
-**Cause.** Not found.
+**Cause.** Most likely a shortage of CPU, and so [a stall](load-stall-at-full-load-fails-calls.md). The record shows one pause of about 250 ms, in which even
+`/ready` took 182 and 267 ms on the two query nodes that stayed, and up to 75 ms on ingest nodes. The load tools were themselves up to 55 ms late. The cores had no
+idle time in eight half-seconds of the 15 s around it, though the check saw some in that one.
 
-**Fix.** None was tried.
+**Tried.** The same steps on three cores, with 1,700 calls a second through the library:
 
-**Test.** None.
+| Steps | Beside the cluster | Failed calls in each run, of about 33,000 |
+|---|---|---|
+| Drain, stop another, undo the drain | Nothing | 0, 0, 0, 0, 0 |
+| The same | Nine busy loops | 1,630, 1,202, 3,876 |
+| Only the stop | Nine busy loops | 0, 42, 2 |
+
+The failures with a drain came in the first 5 s, while one starved node had all the calls, and none at the record's moment. In the simulation every region stays
+served, whenever the drain is undone. So nothing was changed.
+
+**Test.** `Undrain.LeavesEveryRegionServedWhileAnotherNodeStops` passes. The stall has its own test, which is expected to fail.

@@ -23,11 +23,13 @@ class WorkerThreads final : public Workers {
   explicit WorkerThreads(int threads)
       : live_(threads, tbb::task_arena::priority::normal),
         starting_(threads, tbb::task_arena::priority::low),
-        catching_up_(threads, tbb::task_arena::priority::low) {}
+        catching_up_(threads, tbb::task_arena::priority::low),
+        overdue_(threads, tbb::task_arena::priority::low) {}
 
   int threads() const override { return live_.arena.max_concurrency(); }
   void start(Callback<void()> job, Pace pace) override {
-    Crew& crew = pace == Pace::kLive ? live_ : pace == Pace::kStarting ? starting_ : catching_up_;
+    Crew& behind = pace == Pace::kOverdue ? overdue_ : catching_up_;
+    Crew& crew = pace == Pace::kLive ? live_ : pace == Pace::kStarting ? starting_ : behind;
     boost::asio::post(crew.pool, [&crew, pace, job = std::move(job)] {
       if (pace == Pace::kCatchingUp) yield_to_calls();
       crew.arena.execute(job);
@@ -38,6 +40,8 @@ class WorkerThreads final : public Workers {
   Crew live_;
   Crew starting_;
   Crew catching_up_;
+  // A thread that has yielded may not take its priority back.
+  Crew overdue_;
 };
 
 }  // namespace

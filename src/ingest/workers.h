@@ -14,8 +14,11 @@ class Workers {
  public:
   // Catching up takes all the threads that it can get for seconds, and must not make a punctual region late. A new
   // owner's first seconds have threads of their own too, but do not yield: other programs on the machine would starve
-  // them.
-  enum class Pace { kLive, kStarting, kCatchingUp };
+  // them. For the same reason a region that is overdue yields no longer.
+  enum class Pace { kLive, kStarting, kCatchingUp, kOverdue };
+
+  // For a region that is catching up, and was last complete this long ago.
+  static constexpr Pace pace_at(Duration lag) { return lag < 15s ? Pace::kCatchingUp : Pace::kOverdue; }
 
   virtual ~Workers() = default;
   virtual int threads() const = 0;

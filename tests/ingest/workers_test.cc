@@ -18,6 +18,18 @@ TEST(Workers, ANewOwnerDoesNotYieldToOtherPrograms) {
   EXPECT_EQ(niceness.get_future().get(), getpriority(PRIO_PROCESS, gettid()));
 }
 
+TEST(Workers, ABacklogYieldsToOtherProgramsOnlyUntilItIsOverdue) {
+  const std::unique_ptr<Workers> workers = make_worker_threads(1);
+  const auto niceness_at = [&](Duration lag) {
+    const auto niceness = std::make_shared<std::promise<int>>();
+    workers->start([niceness] { niceness->set_value(getpriority(PRIO_PROCESS, gettid())); }, Workers::pace_at(lag));
+    return niceness->get_future().get();
+  };
+  const int own = getpriority(PRIO_PROCESS, gettid());
+  EXPECT_EQ(niceness_at(10s), std::max(own, 5));
+  EXPECT_EQ(niceness_at(20s), own);
+}
+
 TEST(Workers, RunLiveJobsWhileEveryThreadIsCatchingUp) {
   std::latch released{1};
   std::promise<void> ran;
