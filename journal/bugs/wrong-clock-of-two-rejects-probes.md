@@ -20,7 +20,9 @@ answers that were not degraded. A batch is now stamped by the clock that more of
 wrong, rejected every probe. While clocks are unread, those that were read now tie unless a majority of all agrees.
 
 A feed that was over 30 s late bore out neither clock. A probe now also counts for a clock that accepts it while the other would not. Where the probes
-say nothing, the [witnesses](wrong-clock-behind-after-fork.md) decide.
+say nothing, the [witnesses](wrong-clock-behind-after-fork.md) decide. At first any balance counted, and a tester showed that one phone which only the
+wrong clock accepted then chose that clock. The balance must now be a tenth of at least ten recent probes, whose number is a second new field of `GetTimeReply`.
+`NorFromOnePhoneThatOnlyItAcceptsInAFeedThatIsLate` tests it.
 
 **What stays.** Of three clocks read that all differ, the middle one counts. With no witnesses, a feed over 30 s late, and a clock that is ahead by under an
 hour, a node goes by its own. That looks just like a right clock beside a slow one, with a feed that is later by their difference. Most probes

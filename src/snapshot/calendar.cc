@@ -1,6 +1,7 @@
 #include "snapshot/calendar.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "snapshot/methods.h"
@@ -11,7 +12,10 @@ namespace {
 constexpr Duration kAskEvery = 500ms;
 constexpr Duration kAskSoonAfter = 50ms;
 // At each asking a lean loses one part in so many, so about the last 20 s count.
-constexpr int64_t kLeanParts = 40;
+constexpr double kLeanParts = 40;
+// Every fleet has a few phones with wrong clocks.
+constexpr double kLeastProbes = 10;
+constexpr double kLeastLeanShare = 0.1;
 constexpr Duration kTimeout = 2s;
 constexpr Duration kAwayAfter = 5s;
 constexpr int64_t kAgreeWithinMs = to_ms(10s);
@@ -36,7 +40,8 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, const cluster::ViewSour
   scope_.serve(router, kGetTime, [this](const auto& call) {
     pb::GetTimeReply reply;
     reply.set_unix_ms(scope_.loop().unix_ms());
-    reply.set_lean(lean_);
+    reply.set_lean(std::llround(lean_));
+    reply.set_probes(std::llround(probes_));
     call.reply(reply);
   });
   scope_.every(kAskEvery, [this] { ask_all(); });
@@ -50,6 +55,7 @@ void Calendar::ask_all() {
   const std::vector<std::string> urls = peers_();
   has_asked_ = !urls.empty();
   lean_ -= lean_ / kLeanParts;
+  probes_ -= probes_ / kLeanParts;
   ask(urls, readings_);
   ask(tied_since_ ? witnesses() : std::vector<std::string>{}, witnessed_);
   forget_outvoted();
@@ -63,7 +69,8 @@ void Calendar::ask(const std::vector<std::string>& urls, Readings& into) {
       // A reply that waited, as in a paused node's socket, does not say when the clock was read.
       const Duration round_trip = scope_.now() - sent;
       if (!reply || round_trip >= kTimeout) return;
-      into[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent, reply->lean()};
+      into[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent, reply->lean(),
+                   reply->probes()};
       take_median();
     };
     scope_.call(url, kGetTime, pb::Empty{}, kTimeout, note);
@@ -110,14 +117,13 @@ void Calendar::take_median() {
   // While some clocks are unread, most of the others may be wrong. Two camps then tie, if the median is in one.
   const Bounds range = offset_bounds().value_or(Bounds{offsets.front(), offsets.back()});
   const auto is_near = [median](int64_t offset_ms) { return std::abs(offset_ms - median) <= kRivalFromMs; };
-  int64_t lean = lean_;
-  for (const auto& [url, reading] : readings_) lean += scope_.now() < reading.taken + kAwayAfter ? reading.lean : 0;
   if (is_near(range.earliest_ms) == is_near(range.latest_ms)) {
-    lean_ = verdict_ = 0;
+    lean_ = probes_ = 0;
+    verdict_ = 0;
     tied_since_.reset();
     rival_offset_ms_ = offset_ms_ = median;
   } else {
-    if (lean != 0) verdict_ = lean;
+    weigh_probes();
     if (!tied_since_ || views_.view()->empty()) tied_since_ = scope_.now();
     const int64_t verdict = verdict_ != 0 ? verdict_ : testimony(range);
     const int64_t other = is_near(range.earliest_ms) ? range.latest_ms : range.earliest_ms;
@@ -126,6 +132,17 @@ void Calendar::take_median() {
     rival_offset_ms_ = other_wins ? median : other;
   }
   clocks_read_ = offsets.size();
+}
+
+void Calendar::weigh_probes() {
+  double lean = lean_;
+  double probes = probes_;
+  for (const auto& [url, reading] : readings_) {
+    if (scope_.now() >= reading.taken + kAwayAfter) continue;
+    lean += static_cast<double>(reading.lean);
+    probes += static_cast<double>(reading.probes);
+  }
+  if (probes >= kLeastProbes) verdict_ = std::abs(lean) >= kLeastLeanShare * probes ? std::llround(lean) : 0;
 }
 
 std::optional<int64_t> Calendar::rival_unix_ms() const {

@@ -46,8 +46,11 @@ class Calendar {
   std::optional<int64_t> rival_unix_ms() const;
   // With this node's own.
   size_t clocks_read() const { return clocks_read_; }
-  // While there is a rival: so many more probes have borne out the later clock than the earlier.
-  void lean(int64_t probes) { lean_ += probes; }
+  // While there is a rival: of these probes, so many more have borne out the later clock than the earlier.
+  void lean(int64_t margin, int64_t probes) {
+    lean_ += static_cast<double>(margin);
+    probes_ += static_cast<double>(probes);
+  }
 
  private:
   struct Reading {
@@ -55,6 +58,7 @@ class Calendar {
     int64_t offset_ms = 0;
     Instant taken;
     int64_t lean = 0;
+    uint64_t probes = 0;
   };
 
   int64_t own_offset_ms() const { return scope_.loop().unix_ms() - to_ms(scope_.now().time_since_epoch()); }
@@ -67,6 +71,7 @@ class Calendar {
   int testimony(const Bounds& offsets) const;
   std::optional<Bounds> offset_bounds() const;
   void take_median();
+  void weigh_probes();
   void forget_outvoted();
   // This node's and those of `peers` that are known, ascending.
   std::vector<int64_t> offsets_of(const std::vector<std::string>& peers) const;
@@ -81,8 +86,9 @@ class Calendar {
   std::atomic<int64_t> offset_ms_{0};
   std::atomic<int64_t> rival_offset_ms_{0};
   std::atomic<size_t> clocks_read_{1};
-  std::atomic<int64_t> lean_{0};
-  // The last sum of all nodes' leans that was not 0, for as long as the tie lasts.
+  std::atomic<double> lean_{0};
+  std::atomic<double> probes_{0};
+  // The sum of all nodes' leans when they last had enough probes, or 0 if it was too small a share of those.
   int64_t verdict_ = 0;
   bool has_asked_ = false;
   net::Scope scope_;

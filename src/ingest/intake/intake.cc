@@ -91,7 +91,7 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   // A late probe is timely by neither clock, but one of them may be so far off that it would reject it.
   const auto support = [](const PackedBatch& packed) { return int64_t{packed.timely} + packed.reply.accepted(); };
   const int64_t margin = support(*other) - support(*batch);
-  calendar_.lean(*rival > unix_ms ? margin : -margin);
+  calendar_.lean(*rival > unix_ms ? margin : -margin, batch->reply.accepted() + batch->reply.rejected_size());
   const auto rank = [](const PackedBatch& packed) { return std::pair{packed.reply.accepted(), packed.timely}; };
   return rank(*other) > rank(*batch) ? std::move(other) : std::move(batch);
 }
