@@ -7,5 +7,6 @@ Status: fixed. Found by a tester (a model) while cutting the leader from a traff
 **Cause.** Equal roads and speeds give an equal blob, and the list asked only whether the region's late seal had that blob anywhere.
 
 **Fix.** It also asks that the seal has applied no earlier override after it. Lingering overrides keep their version for that.
+A tester then showed the reverse: a removed override left the list too soon if an older one had its blob. A blob's uses are now counted.
 
 **Test.** `OverrideList.OneThatIsSetAgainIsInEffectOnlyOnceTheSealHasItInItsNewPlace`. **Cost.** About 9 bytes in a manifest for each lingering override.

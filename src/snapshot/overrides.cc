@@ -217,13 +217,19 @@ std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId 
 
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
-  std::unordered_set<uint64_t> unlisted;
-  for (const pb::Seal& seal : manifest.seals()) unlisted.insert(seal.overrides().begin(), seal.overrides().end());
-  for (const pb::Override& entry : table.overrides()) unlisted.erase(entry.blob());
+  // Overrides with equal roads and speeds share a blob, which a seal then has once for each.
+  std::unordered_map<uint64_t, int> unlisted;
+  for (const pb::Seal& seal : manifest.seals()) {
+    std::unordered_map<uint64_t, int> uses;
+    for (const uint64_t blob : seal.overrides()) unlisted[blob] = std::max(unlisted[blob], ++uses[blob]);
+  }
+  for (const pb::Override& entry : table.overrides()) --unlisted[entry.blob()];
   table.clear_lingering();
   for (const auto* entries : {&before.overrides(), &before.lingering()}) {
     for (const pb::Override& entry : *entries) {
-      if (!unlisted.contains(entry.blob())) continue;
+      if (unlisted[entry.blob()] <= 0) continue;
+      const pb::Override* present = find_override(table, entry.about().name());
+      if (present != nullptr && present->blob() == entry.blob()) continue;
       pb::Override& lingering = *table.add_lingering();
       *lingering.mutable_about() = entry.about();
       lingering.set_blob(entry.blob());

@@ -89,6 +89,11 @@ TEST(OverrideList, OneThatIsSetAgainIsInEffectOnlyOnceTheSealHasItInItsNewPlace)
   enter(change("twin of the market", 7, 11));
   reseal();
   EXPECT_THAT(in_effect(), ElementsAre("ignore", "market", "works", "twin of the market"));
+  enter(change("twin of the market", 8, 0));
+  EXPECT_THAT(in_effect(), ElementsAre("ignore", "market", "works", "twin of the market"));
+  reseal();
+  enter(change("never set", 9, 0));
+  EXPECT_THAT(in_effect(), ElementsAre("ignore", "market", "works"));
 }
 
 TEST(OverrideSpeeds, PartialFilesAddUpAndTheLaterWinsWhereTheyMeet) {
