@@ -37,6 +37,10 @@ others denied the receipt for up to 2.8 s, in 8 of 8 cuts. Ingest nodes now tell
 of their notes, so such a node answers as the others do. Once all query nodes are gone, `notInService` comes up to 0.5 s later than before.
 `Receipts.NorOneThatANodeHasConfirmedWhichIsCutFromTheQueryNodesAlone` tests both.
 
+**A fifth cause.** Another tester found that all nodes denied for 2 s what they had confirmed as `notInService`, once the query nodes were back and
+before the next switch. Until that switch a node now holds the call for such a batch, and after 1 s says `unavailable`. An ingest node that restarts in just
+those seconds does not know of the stall. `Receipts.NorOneThatWasConfirmedWhileTheQueryNodesWereAway` is the test.
+
 **Tests.** `LateChanges.ANodeThatIsCutOffDoesNotTakeItsSilenceForAStall`, `Receipts.NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate`,
 `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,
 `AnIngestNodeThatWakesIsNotSureOfItsOldSnapshot`, `NorIsItIfAllOthersHaveRestartedMeanwhile`,

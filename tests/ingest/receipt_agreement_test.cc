@@ -86,5 +86,28 @@ TEST(Receipts, NorOneThatANodeHasConfirmedWhichIsCutFromTheQueryNodesAlone) {
   EXPECT_FALSE(says_in_service());
 }
 
+TEST(Receipts, NorOneThatWasConfirmedWhileTheQueryNodesWereAway) {
+  SimulatedCluster cluster{1};
+  simulation::World& world = cluster.world;
+  simulation::Machine& voter = cluster.add_voting_query_node();
+  world.run_for(20s);
+  voter.pause();
+  world.run_for(3s);
+  const v1::CheckReceiptRequest request = push_one_probe(cluster);
+  world.run_for(12s);
+  ASSERT_TRUE(value_or_fail(cluster.call(*cluster.ingest[0], client::kCheckReceipt, request)).not_in_service());
+
+  voter.resume();
+  for (const Instant end = world.now() + 10s; world.now() < end; world.run_for(10ms)) {
+    for (simulation::Machine* node : cluster.ingest) {
+      const auto reply = cluster.call(*node, client::kCheckReceipt, request);
+      ASSERT_TRUE(!reply || reply->snapshot_id() != 0);
+    }
+  }
+  EXPECT_FALSE(value_or_fail(cluster.call(*cluster.ingest[0], client::kCheckReceipt, request)).not_in_service());
+  const v1::CheckReceiptRequest later = push_one_probe(cluster);
+  EXPECT_EQ(value_or_fail(cluster.call(*cluster.ingest[0], client::kCheckReceipt, later)).snapshot_id(), 0);
+}
+
 }  // namespace
 }  // namespace kestrel::ingest

@@ -145,8 +145,9 @@ std::optional<Result<v1::CheckReceiptResponse>> Intake::check(const v1::CheckRec
     response.set_not_in_service(true);
   } else if (!is_sure || (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
     return cannot_tell();
-  } else if (scope_.now() >= service.unswitched_until &&
-             (is_committed || !newest || newest->id() < service.switching_to)) {
+  } else if ((service.given_in_stall && receipt->is_covered_by(*service.given_in_stall)) ||
+             (scope_.now() >= service.unswitched_until &&
+              (is_committed || !newest || newest->id() < service.switching_to))) {
     return std::nullopt;
   }
   return response;

@@ -373,6 +373,10 @@ void Switcher::update_status() {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";
   }
   next.is_stalled = !is_served || !next.problem.empty();
+  if (next.is_stalled) last_stalled_ = now;
+  // The others may learn of a stall's end a little later.
+  if (last_stalled_ >= now - kLease) next.given_in_stall = newest;
+  if (next.in_service && next.given_in_stall && next.given_in_stall->id() <= id) next.given_in_stall = nullptr;
   if (leases_.is_gone(leases_.self()) && !has_resigned_) {
     next.problem = "it was declared gone, and gives no leases until it is restarted";
   }

@@ -51,6 +51,8 @@ class Switcher {
     Instant unswitched_until = Instant::min();
     // Whether newer snapshots will not be in service soon.
     bool is_stalled = false;
+    // The newest that any node may have given for a receipt during a stall, until that or a later one is in service.
+    SnapshotPtr given_in_stall;
     // Why, or what else an operator should know.
     std::string problem;
   };
@@ -118,6 +120,7 @@ class Switcher {
   Instant next_hurry_;
   // When this node last knew of no snapshot that was not in service, or of a switch.
   Instant progressed_;
+  Instant last_stalled_ = Instant::min();
   bool has_resigned_ = false;
 
   mutable std::mutex mutex_;
