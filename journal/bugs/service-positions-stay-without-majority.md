@@ -15,6 +15,10 @@ table, `table/NOTE`, which is set aside with it. It sifts by that as soon as it 
 A file with one uncovered batch keeps its other batches too, which are about two seconds' worth, since it may hold a batch's last copy. A
 table whose note is damaged too, or that 0.6.0 or earlier wrote, waits for a peer.
 
+That cannot be mended without risking confirmed data. Without the note, a readable manifest or a peer, a file of covered batches cannot be told from one that
+holds the last copy of a batch or an override, as when a power cut has damaged two tables. Deleting it after a minute would keep the limit on positions, and
+could lose what was acknowledged. A second note would only move the case to the loss of both.
+
 Tests: the `test_a_position_leaves_*` and `test_a_peer_says_what_may_go_*` in `ingest_disks_test.py`, and
 `RocksDiskTest.SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded`. The expected failure is
 `test_a_position_leaves_a_table_that_has_lost_its_note_while_no_peer_runs`, which watches for 16 s.
