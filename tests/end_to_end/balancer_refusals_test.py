@@ -25,6 +25,9 @@ PUSH = "/kestrel.v1.Kestrel/PushProbes"
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
 HANG_UP = None
 SLOW_ANSWER = "slow"
+FROZEN = "frozen"
+# A long try takes 35 s.
+BEFORE_A_LONG_TRY_ENDS_S = 30
 ESTABLISHED = "01"
 CODES = {
     200: "",
@@ -47,9 +50,12 @@ class Node(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        status = self.server.next_step()
+        by_try = self.server.statuses_by_try
+        status = by_try.get(self.headers["Kestrel-Short-Try-Ms"]) or self.server.next_step()
         if status == SLOW_ANSWER:
             self.reply(412) if "Kestrel-Short-Try-Ms" in self.headers else self.reply(200, pause_s=0.5)
+        elif status == FROZEN:
+            self.rfile.read()
         elif status is not HANG_UP:
             self.reply(status)
 
@@ -111,6 +117,8 @@ class Refusals(unittest.TestCase):
         self.port = free_ports()
         self.nodes = range(self.port + 4, self.port + 7)
         self.script = []
+        # These go before the script, by the length of nginx's try.
+        self.statuses_by_try = {}
 
     def next_step(self):
         """The last step is repeated."""
@@ -119,7 +127,7 @@ class Refusals(unittest.TestCase):
     def start_http_nodes(self, ports):
         for port in ports:
             node = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", port), Node))
-            node.next_step = self.next_step
+            node.next_step, node.statuses_by_try = self.next_step, self.statuses_by_try
             threading.Thread(target=node.serve_forever, args=[0.02]).start()
             self.addCleanup(node.shutdown)
 
@@ -181,6 +189,18 @@ class Refusals(unittest.TestCase):
         self.start_http_nodes(self.nodes)
         status, _, body = self.push(start_nginx, [SLOW_ANSWER], path=MATRIX)
         self.assertEqual((status, json.loads(body)["message"]), (200, REASON))
+
+    def test_nginx_takes_a_large_answer_past_a_frozen_node(self):
+        self.start_http_nodes(self.nodes)
+        self.statuses_by_try.update({"100": 412, None: 429})
+
+        def passes_soon(urls):
+            self.script, start = [FROZEN, 200], time.monotonic()
+            return send(urls, MATRIX, 10)[0] == 200 and time.monotonic() - start < BEFORE_A_LONG_TRY_ENDS_S
+
+        # On a busy machine a call can miss its short tries, and get the long one's 429.
+        with self.balancer(start_nginx, "") as urls:
+            self.assertTrue(any(passes_soon(urls) for _ in range(50)))
 
     def test_large_queries_that_every_node_refuses_keep_no_other_from_a_node(self):
         self.start_http_nodes(self.nodes)
