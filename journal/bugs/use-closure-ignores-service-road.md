@@ -37,7 +37,9 @@ A way in that only another leads to was opened even if that one stayed shut, and
 
 **A region's border.** Whether a passage is a short cut depends on the speeds along the way by open roads. Where that lies in another region, it
 is sealed by another node at another time, and may be at any speed. The same choice is then right in one snapshot and wrong in the next, so a fix
-needs regions that seal together.
+needs regions that seal together. An attempt let a way in serve streets whose closed road lies beyond the border, which needs no speeds from
+there. On 700 random countries it opened 1,645 detours for 1,622, and the reference agreed. It does nothing for a hamlet whose way out crosses the
+border, as in the test, and was not kept.
 
 **The bound.** Any landing may have a slow way by open roads, so a zone must be searched whole, and closures must not stall a seal. So some bound
 has to stay. An attempt raised that on one search from 20,000 segments to 50,000, and stopped each passage once it was slower than the open way.

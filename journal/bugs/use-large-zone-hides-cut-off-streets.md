@@ -12,9 +12,11 @@ enter a zone on its copies, which lead to no public street. Once a detour let th
 (`OpenGround::is_reached`). So it gets a detour in, or else its pickups are moved. The same goes for small zones behind it. Streets that
 hours make a zone still count as reached from their own network, so trips within such a town go on.
 
-The first fix asked this only of streets that a detour let out, and so missed a closure of the way in alone.
+The first fix asked this only of streets that a detour let out, and so missed a closure of the way in alone. The second asked it only
+of streets with no copies, and so missed those behind a gate or a road with hours, open or shut. Found by a tester (a model) while trying that fix
+on a running cluster. Now nothing that cars from the streets usually get to counts as reached from a zone whose originals they never drive on.
 
-**Tests.** `HamletBehindLargeZone.*`, and the `Reference` tests, whose reference has the rule too.
+**Tests.** `HamletBehindLargeZone.*`, `Placing.AStreetWithHoursIsNotTakenForReachedFromALargeZone`, and the `Reference` tests, whose reference has the rule too.
 
 **Cost.** Two more searches in a plan, near the closures. While no detour is open, such a pickup is moved even for a driver in the
 large zone, who could get there. No format changes.

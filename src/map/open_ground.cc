@@ -109,6 +109,11 @@ bool OpenGround::is_reached_from_streets(SegmentId id) {
   return (to_large_.is_joined(id) && from_large_streets_.is_joined(id)) || from_streets_.is_joined(id);
 }
 
+bool OpenGround::counts_zones_cars(TurnKey turn) {
+  return !usually_from_streets_.is_joined(turn.to) ||
+         (is_zoned(map_, turn.to) && usually_from_streets_.is_joined(turn.from));
+}
+
 bool OpenGround::has_lost_way_in(SegmentId id) {
   if (is_reached_from_streets(id)) return false;
   return usually_from_streets_.is_joined(id) || (!is_reached(id) && is_usually_reached(id));
@@ -178,7 +183,10 @@ Reach::Rule OpenGround::to_large_with_street(Reach::Steps steps) const {
 
 Reach::Steps OpenGround::within_zones(Reach::Steps steps) {
   return [this, steps = std::move(steps)](SegmentId id, std::vector<SegmentId>& next) {
-    if (!needs_streets(id)) steps(id, next);
+    const auto first = std::ssize(next);
+    steps(id, next);
+    const auto is_left_out = [&](SegmentId from) { return !counts_zones_cars({id, from}); };
+    next.erase(std::remove_if(next.begin() + first, next.end(), is_left_out), next.end());
   };
 }
 

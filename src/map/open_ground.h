@@ -15,7 +15,6 @@
 #include "map/detours.h"
 #include "map/main_network.h"
 #include "map/reach.h"
-#include "map/spare_turns.h"
 #include "map/zone_ways.h"
 
 namespace kestrel::map {
@@ -46,11 +45,12 @@ class OpenGround {
   bool is_trapped(SegmentId id) { return !leaves(id) && usually_leaves(id); }
   // A car from a network can get to it by open turns.
   bool is_entered(SegmentId id);
-  // The same, but onto the public streets that usually have cars from the streets only those cars count.
+  // The same, but a zone's own cars do not count where cars from the streets usually get to. Those of a town that only
+  // hours make a zone count up to the next public street.
   bool is_reached(SegmentId id) { return is_reached_from_streets(id) || from_zones_.is_joined(id); }
   // Whether cars that get to one segment count on the next.
   bool hands_on(TurnKey turn) {
-    return needs_streets(turn.to) ? is_reached_from_streets(turn.from) : is_reached(turn.from);
+    return is_reached_from_streets(turn.from) || (counts_zones_cars(turn) && is_reached(turn.from));
   }
   // Some of the cars that usually get to it do not now.
   bool has_lost_way_in(SegmentId id);
@@ -105,7 +105,7 @@ class OpenGround {
     return (marks_[id] & mark) != 0;
   }
   bool is_reached_from_streets(SegmentId id);
-  bool needs_streets(SegmentId id) { return !is_zoned(map_, id) && usually_from_streets_.is_joined(id); }
+  bool counts_zones_cars(TurnKey turn);
   bool is_in_small_usual_network(SegmentId id);
   bool is_in_small_network(SegmentId id);
   void mark_largest(std::span<const SegmentId> candidates, Reach& pieces, Mark mark);
@@ -146,7 +146,7 @@ class OpenGround {
   Reach to_zone_way_;
   Reach entered_;
   Reach from_streets_;
-  // These two keep off the segments that need cars from the streets.
+  // These two keep to the turns on which a zone's cars count.
   Reach from_large_zones_;
   Reach from_zones_;
 };

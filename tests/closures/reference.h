@@ -313,14 +313,15 @@ class Reference {
     });
   }
 
-  // A public street that is usually reached from the public streets of a network must still be, and not only from
-  // within a large zone.
+  // What is usually reached from the public streets of a network must still be, and not only from within a large zone.
+  // Where it is no public street, a zone counts that is usually reached in that way too.
   void find_reached(const Graph& all, const Flags& usual_networks, const Flags& networks) {
     Graph open = graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); });
     const Flags usually = flood(all, where([&](uint32_t id) { return usual_networks[id] && is_public(id); }));
     const Flags from_streets = flood(open, where([&](uint32_t id) { return networks[id] && is_public(id); }));
-    for (std::vector<uint32_t>& next : open) {
-      std::erase_if(next, [&](uint32_t to) { return is_public(to) && usually[to] && !from_streets[to]; });
+    for (uint32_t from = 0; from < count_; ++from) {
+      if (from_streets[from]) continue;
+      std::erase_if(open[from], [&](uint32_t to) { return usually[to] && (is_public(to) || !usually[from]); });
     }
     reached_ = flood(open, networks);
   }

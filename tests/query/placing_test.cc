@@ -13,6 +13,7 @@
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/check/answers.h"
@@ -470,6 +471,52 @@ TEST_F(Placing, DetoursStayAsTheyAreWhileSpeedsDo) {
   const std::vector<map::TurnKey> first = seal();
   ASSERT_FALSE(first.empty());
   for (int seals = 1; seals < 8; ++seals) EXPECT_TRUE(seal() == first) << seals;
+}
+
+// A street from the town ends at an estate of 1,520 segments, which has an entrance of its own. Hours give it copies.
+TEST_F(Placing, AStreetWithHoursIsNotTakenForReachedFromALargeZone) {
+  const std::string zone = tag("access", "destination");
+  grid({-2000, 0}, 21, 20);
+  grid({1000, 0}, 20, 20, zone);
+  way({{0, 0}, {1000, 0}}, zone);
+  const int way_in = way({{0, 400}, {200, 400}}, one_way);
+  way({{200, 400}, {400, 400}, {600, 400}, {800, 400}});
+  way({{200, 400}, {0, 500}}, one_way);
+  way({{800, 400}, {1000, 400}}, zone);
+  for (const char* hours : {"2019", "2018"}) {
+    gate_hours[{400, 400}] = hours;
+    Traffic traffic = closing({way_in});
+    for (const double x : {300, 700}) EXPECT_GT(traffic.metres({west_bank, at(x, 400)}), 0) << hours << ", " << x;
+  }
+}
+
+// A hamlet lies behind an estate, and has a shut gate. The closure leaves its west end only a way in by an open gate.
+TEST_F(Placing, APartOfALargeZoneIsReachedByAnOpenGateWhenItsOtherWayIsClosed) {
+  const std::string zone = tag("access", "destination");
+  grid({-2000, -2000}, 31, 21);
+  grid({1000, 200}, 20, 20, zone);
+  way({{1000, 0}, {1000, 200}}, zone);
+  way({{1000, 300}, {600, 200}}, zone);
+  way({{1000, 600}, {600, 600}}, zone);
+  way({{600, 200}, {400, 200}, {200, 200}});
+  way({{600, 600}, {200, 600}, {200, 400}, {200, 200}});
+  const int west = way({{200, 200}, {0, 200}});
+  way({{0, 200}, {0, 400}, {100, 400}, {200, 400}});
+  gate_hours = {{{100, 400}, "2019"}, {{400, 200}, "2018"}};
+  const std::vector trip{at(-150, 0, kEast), at(0, 300)};
+  EXPECT_GT(closing({}).metres(trip), 0);
+  test::expect_known_bug("use-large-zone-hides-cut-off-streets", closing({west}).metres(trip) > 0);
+}
+
+TEST_F(Placing, ATownThatHoursMakeAZoneKeepsItsOwnTripsWhileItsWayInIsClosed) {
+  const std::string hours = tag("access:conditional", "destination @ 2019");
+  grid({-2000, 0}, 21, 20);
+  grid({500, 0}, 18, 18, hours);
+  way({{500, 400}, {0, 400}}, hours + one_way);
+  const v1::RouteResponse route =
+      closing({way({{0, 0}, {500, 0}}, hours + one_way)}).route({at(650, 500, kEast), at(1050, 500)});
+  EXPECT_NEAR(route.distance_m(), 400, 1);
+  EXPECT_EQ(route.moved_size(), 0);
 }
 
 // The public streets have 80 segments, and the zone 360 or 1,520.
