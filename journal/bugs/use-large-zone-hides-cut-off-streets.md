@@ -1,6 +1,6 @@
 # Behind a large zone, streets that a closure cut off were `unreachable`
 
-Status: fixed. Found by a tester (a model) while writing a test for the bound on the work for detours.
+Status: partly fixed. Found by a tester (a model) while writing a test for the bound on the work for detours.
 
 **How it showed.** A hamlet had a public road, and a destination-only one that also served an estate of over 1,000 segments. With the
 public road closed, its pickups were neither reached by the zone nor moved. With a smaller estate they were reached. 0.5.0 has the bug too.
@@ -16,7 +16,16 @@ The first fix asked this only of streets that a detour let out, and so missed a 
 of streets with no copies, and so missed those behind a gate or a road with hours, open or shut. Found by a tester (a model) while trying that fix
 on a running cluster. Now nothing that cars from the streets usually get to counts as reached from a zone whose originals they never drive on.
 
-**Tests.** `HamletBehindLargeZone.*`, `Placing.AStreetWithHoursIsNotTakenForReachedFromALargeZone`, and the `Reference` tests, whose reference has the rule too.
+Streets that are left by the large zone are a part of its network, so their pickups are never moved. If cars from outside have lost their way to
+them, they now get a detour too (`Detour::is_within_zone`). In 20 random hamlets with gates and an estate, under five sets of closures, 25 trips
+from the town or to it had no route without that, and one has.
+
+**What is left.** While that detour stays shut, or there is none, trips from outside are `unreachable`, as for a town whose way in is closed.
+Moving those pickups would take them from the zone's own drivers. An attempt that moved all which cars from the streets had lost sent a trip of 400 m
+within a town with hours 950 m to another place, and was not kept.
+
+**Tests.** `PlacingBehindAnEstate.*` (one has the expected failure), `Placing.ATownThatHoursMakeAZone*`,
+`HamletBehindLargeZone.*`, `Placing.AStreetWithHoursIsNotTakenForReachedFromALargeZone`, and the `Reference` tests, whose reference has the rule too.
 
 **Cost.** Two more searches in a plan, near the closures. While no detour is open, such a pickup is moved even for a driver in the
 large zone, who could get there. No format changes.

@@ -89,7 +89,7 @@ BarrierPlan plan_barriers(const Map& map, RegionId region, std::span<const Segme
     const std::vector<SegmentId> affected = find_affected(ground, region);
     SegmentTable<WayOut> ways_out = find_ways_out(ground, affected);
     plan.barriers = list_all(ground, region, affected, ways_out);
-    plan.detours = find_detours(ground, region, plan.barriers, liftable);
+    plan.detours = find_detours(ground, region, affected, plan.barriers, liftable);
     plan.towns = find_shut_in_towns(ground, region, affected, ways_out, plan.detours);
   }
   plan.runs_read = ground.runs_read();

@@ -66,6 +66,7 @@ class Judge {
   }
   bool is_needed(const Detour& detour) const {
     if (detour.leads_out) return is_stuck(detour.turn.from);
+    if (detour.is_within_zone) return !is_entered(detour.turn.to);
     return std::ranges::any_of(detour.streets, [&](SegmentId id) {
       const SegmentId original = map_.original_of(id);
       return !is_stuck(id) && std::ranges::binary_search(barriers_.cut_off, original) && !is_entered(original);

@@ -27,7 +27,7 @@ class Finder {
         barriers_(barriers),
         liftable_(liftable) {}
 
-  std::vector<Detour> find() && {
+  std::vector<Detour> find(std::span<const SegmentId> affected) && {
     add_rounds(&Finder::turns_out, &Finder::way_out);
     add_last_resorts(lifts_out(), &Finder::way_out);
     if (!find_regained()) return {};
@@ -36,6 +36,9 @@ class Finder {
     std::vector<Detour> kept = take_with_passages();
     // None of those is opened after these, so their passages can do without them.
     add_last_resorts(other_turns_in(), &Finder::way_in);
+    const size_t before = detours_.size();
+    add_last_resorts(turns_within_zones(affected), &Finder::way_in);
+    for (Detour& detour : std::span{detours_}.subspan(before)) detour.is_within_zone = true;
     std::ranges::move(take_with_passages(), std::back_inserter(kept));
     return kept;
   }
@@ -239,6 +242,30 @@ class Finder {
     return turns;
   }
 
+  // Spare turns onto roads that cars from the streets have lost, but a large zone's own have not.
+  std::set<TurnKey> turns_within_zones(std::span<const SegmentId> affected) {
+    std::set<TurnKey> turns;
+    for (const SegmentId to : affected) {
+      if (!own_.contains(to) || is_copy(to, Segment::kCopy) || is_stuck(to) || !ground_.is_reached(to)) continue;
+      std::vector<SegmentId> group{to};
+      while (is_copy(group.back().next(), Segment::kCopy)) group.push_back(group.back().next());
+      const auto is_from_streets = std::bind_front(&OpenGround::is_reached_from_streets, &ground_);
+      if (std::ranges::any_of(group, is_from_streets) ||
+          std::ranges::none_of(group, std::bind_front(&OpenGround::has_lost_way_in, &ground_))) {
+        continue;
+      }
+      const auto is_alike = [&](const Turn& turn) { return model_of(map_, turn.to) == to; };
+      for (const SegmentId from : ground_.predecessors(to)) {
+        for (const SegmentId copy : zone_copies_of(map_, from)) {
+          if (is_lawful({to, from}) && is_from_streets(copy) && std::ranges::none_of(map_.turns(copy), is_alike)) {
+            turns.insert({to, copy});
+          }
+        }
+      }
+    }
+    return turns;
+  }
+
   std::optional<Detour> way_in(TurnKey turn) {
     auto streets = spread({turn.to}, ground_.forward([this](TurnKey one) { return is_open(one); }),
                           [&](SegmentId id) { return !ground_.is_reached(id); });
@@ -312,9 +339,9 @@ class Finder {
 
 }  // namespace
 
-std::vector<Detour> find_detours(OpenGround& ground, RegionId region, const Barriers& barriers,
-                                 std::span<const TurnKey> liftable) {
-  return Finder{ground, region, barriers, liftable}.find();
+std::vector<Detour> find_detours(OpenGround& ground, RegionId region, std::span<const SegmentId> affected,
+                                 const Barriers& barriers, std::span<const TurnKey> liftable) {
+  return Finder{ground, region, barriers, liftable}.find(affected);
 }
 
 }  // namespace kestrel::map

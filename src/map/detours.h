@@ -25,6 +25,8 @@ struct Detour {
   std::vector<SegmentId> streets;
   // Of one that leads in: cars get to its turn only by another that does.
   bool follows_another = false;
+  // Of one that leads in: its road is not cut off, but only a large zone's own cars get to it.
+  bool is_within_zone = false;
   // It is tried after the others, and only for streets that those leave shut in or cut off.
   bool is_last_resort = false;
   // Of one that leads out: the turns onto its streets, which are banned while those are stuck.
@@ -40,7 +42,7 @@ struct Detour {
 // In the order in which to try them. Other regions know nothing of them, so each lies wholly within the region, with
 // its passages and the closed roads that lead to it. `barriers` are those of `ground`. `liftable` ascends, and names
 // the turns that are ruled out only to through traffic.
-std::vector<Detour> find_detours(OpenGround& ground, RegionId region, const Barriers& barriers,
-                                 std::span<const TurnKey> liftable);
+std::vector<Detour> find_detours(OpenGround& ground, RegionId region, std::span<const SegmentId> affected,
+                                 const Barriers& barriers, std::span<const TurnKey> liftable);
 
 }  // namespace kestrel::map

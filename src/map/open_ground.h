@@ -48,6 +48,7 @@ class OpenGround {
   // The same, but a zone's own cars do not count where cars from the streets usually get to. Those of a town that only
   // hours make a zone count up to the next public street.
   bool is_reached(SegmentId id) { return is_reached_from_streets(id) || from_zones_.is_joined(id); }
+  bool is_reached_from_streets(SegmentId id);
   // Whether cars that get to one segment count on the next.
   bool hands_on(TurnKey turn) {
     return is_reached_from_streets(turn.from) || (counts_zones_cars(turn) && is_reached(turn.from));
@@ -104,7 +105,6 @@ class OpenGround {
     runs_read_[id.value / kRunSegments] = true;
     return (marks_[id] & mark) != 0;
   }
-  bool is_reached_from_streets(SegmentId id);
   bool counts_zones_cars(TurnKey turn);
   bool is_in_small_usual_network(SegmentId id);
   bool is_in_small_network(SegmentId id);

@@ -491,21 +491,41 @@ TEST_F(Placing, AStreetWithHoursIsNotTakenForReachedFromALargeZone) {
 }
 
 // A hamlet lies behind an estate, and has a shut gate. The closure leaves its west end only a way in by an open gate.
-TEST_F(Placing, APartOfALargeZoneIsReachedByAnOpenGateWhenItsOtherWayIsClosed) {
-  const std::string zone = tag("access", "destination");
-  grid({-2000, -2000}, 31, 21);
-  grid({1000, 200}, 20, 20, zone);
-  way({{1000, 0}, {1000, 200}}, zone);
-  way({{1000, 300}, {600, 200}}, zone);
-  way({{1000, 600}, {600, 600}}, zone);
-  way({{600, 200}, {400, 200}, {200, 200}});
-  way({{600, 600}, {200, 600}, {200, 400}, {200, 200}});
-  const int west = way({{200, 200}, {0, 200}});
-  way({{0, 200}, {0, 400}, {100, 400}, {200, 400}});
-  gate_hours = {{{100, 400}, "2019"}, {{400, 200}, "2018"}};
-  const std::vector trip{at(-150, 0, kEast), at(0, 300)};
-  EXPECT_GT(closing({}).metres(trip), 0);
-  test::expect_known_bug("use-large-zone-hides-cut-off-streets", closing({west}).metres(trip) > 0);
+class PlacingBehindAnEstate : public Placing {
+ protected:
+  v1::RouteResponse route_to_west_end(int side) {
+    const std::string zone = tag("access", "destination");
+    grid({-2000, -2000}, 31, 21);
+    grid({1000, 200}, side, side, zone);
+    way({{1000, 0}, {1000, 200}}, zone);
+    way({{1000, 300}, {600, 200}}, zone);
+    way({{1000, 600}, {600, 600}}, zone);
+    const std::vector<Spot> ring{{200, 200}, {400, 200}, {600, 200}, {600, 400}, {600, 600},
+                                 {400, 600}, {200, 600}, {200, 400}, {200, 200}};
+    for (size_t at = 2; at < ring.size(); ++at) way({ring[at - 1], ring[at]});
+    way({{200, 200}, {300, 200}, {400, 200}});
+    const int west = way({{200, 200}, {0, 200}});
+    way({{0, 200}, {0, 400}});
+    way({{0, 400}, {100, 400}, {200, 400}});
+    gate_hours = {{{100, 400}, "2019"}, {{300, 200}, "2018"}};
+    const map::Map map = build();
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      const map::Segment& segment = map.segment(id);
+      if (map.road(segment.road).osm_way == west && !segment.has(map::Segment::kReversed)) closed.push_back(id);
+    }
+    return Traffic{map, closed, kJuly2019Ms}.route({at(-150, 0, kEast), at(0, 300)});
+  }
+};
+
+TEST_F(PlacingBehindAnEstate, APickupIsReachedByTheOpenGate) {
+  const v1::RouteResponse route = route_to_west_end(20);
+  EXPECT_GT(route.distance_m(), 0);
+  EXPECT_EQ(route.moved_size(), 0);
+}
+
+TEST_F(PlacingBehindAnEstate, APickupIsReachedOrMovedThoughTheEstateIsTooLargeToSearch) {
+  test::expect_known_bug("use-large-zone-hides-cut-off-streets", route_to_west_end(72).distance_m() > 0);
 }
 
 TEST_F(Placing, ATownThatHoursMakeAZoneKeepsItsOwnTripsWhileItsWayInIsClosed) {
