@@ -15,6 +15,8 @@
 #include <thread>
 
 #include "net/loop_thread.h"
+#include "store/rocks/table.h"
+#include "support/known_bug.h"
 #include "support/temp_dir.h"
 
 namespace {
@@ -300,6 +302,8 @@ TEST_F(RocksDiskTest, SyncsTheInodesOfRemovedFilesBeforeTheirBlocksAreFree) {
       [&](auto done) { disk_->write_file("speeds", std::make_shared<std::string>(kBytes, 'x'), std::move(done)); });
   const fs::path blob = fs::canonical(folder_ / "blobs/speeds");
   disk_->remove_file("speeds");
+  wait_for<void>([&](auto done) { disk_->write_file("small", std::make_shared<std::string>("x"), std::move(done)); });
+  disk_->remove_file("small");
   wait_for<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); });
   const fs::path last_log = write_log();
   wait_for<Disk::Opened>([&](auto done) { disk_->open(true, std::move(done)); });
@@ -309,6 +313,35 @@ TEST_F(RocksDiskTest, SyncsTheInodesOfRemovedFilesBeforeTheirBlocksAreFree) {
 
   const std::lock_guard lock{removals_mutex};
   for (const fs::path& file : {replayed_log, blob, set_aside_log}) EXPECT_TRUE(synced_removals.contains(file)) << file;
+  test::expect_known_bug("store-power-cut-damages-table-without-journal",
+                         synced_removals.contains(blob.parent_path() / "small"));
+}
+
+// Or else that repair drops an extent that passes the length on disk, with the synced writes in it.
+TEST_F(RocksDiskTest, NoSyncedWriteMakesALogLongerOrNeedsABlockOfExtentsInTheManifest) {
+  open();
+  put("A");
+  const uintmax_t length = fs::file_size(newest_log());
+  put("L1", 1 << 20);
+  EXPECT_EQ(fs::file_size(newest_log()), length);
+
+  // The files as a crash leaves them, with zeros at the log's end.
+  put("L2", 40 << 10);
+  fs::copy(folder_ / "table", folder_ / "crashed");
+  disk_.reset();
+  fs::remove_all(folder_ / "table");
+  fs::rename(folder_ / "crashed", folder_ / "table");
+  EXPECT_FALSE(open());
+  EXPECT_EQ(size_of("L2"), 40 << 10);
+  disk_.reset();
+
+  rocks::Table table;
+  ASSERT_TRUE(table.open(folder_ / "table").ok());
+  for (int purge = 0; purge < 80; ++purge) {
+    ASSERT_TRUE(table.write({{"L1", std::make_shared<const std::string>("x")}}).ok());
+    table.purge();
+  }
+  EXPECT_LE(fs::file_size(*files_named("MANIFEST").rbegin()), 16 << 10);
 }
 
 TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {

@@ -1,10 +1,9 @@
 #include "store/rocks/table.h"
 
-#include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/write_batch.h>
 
-#include "base/remove_file.h"
+#include "store/rocks/safe_files.h"
 
 namespace kestrel::store::rocks {
 namespace {
@@ -28,21 +27,9 @@ struct NoMessages : rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-struct SafeRemovals : rocksdb::FileSystemWrapper {
-  SafeRemovals() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
-  const char* Name() const override { return "SafeRemovals"; }
-  rocksdb::IOStatus DeleteFile(const std::string& name, const rocksdb::IOOptions& /*options*/,
-                               rocksdb::IODebugContext* /*context*/) override {
-    const std::error_code failure = remove_file(name);
-    return failure ? rocksdb::IOStatus::IOError(name, failure.message()) : rocksdb::IOStatus::OK();
-  }
-};
-
 rocksdb::DBOptions database_options(LogOrder& log_order) {
-  // Never destroyed, like the default one, whose threads it uses.
-  static rocksdb::Env* const env = rocksdb::NewCompositeEnv(std::make_shared<SafeRemovals>()).release();
   rocksdb::DBOptions options;
-  options.env = env;
+  options.env = &env_with_safe_files();
   options.wal_filter = &log_order;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
@@ -53,7 +40,8 @@ rocksdb::DBOptions database_options(LogOrder& log_order) {
   options.allow_fallocate = false;
   options.max_total_wal_size = 256 << 20;
   options.bytes_per_sync = 1 << 20;  // A flush that syncs all at once would hold up the log's syncs.
-  options.max_manifest_file_size = 16 << 20;
+  // A manifest may not end in zeros, as a log does (safe_files.h). In up to four blocks its extents are in its inode.
+  options.max_manifest_file_size = 8 << 10;
   options.max_open_files = 256;
   options.listeners = {std::make_shared<StopAtFirstFailure>()};
   options.info_log = std::make_shared<NoMessages>();
