@@ -16,6 +16,8 @@ A tester (a model) found three gaps in that. A writer that never started again a
 a batch beyond the end of a non-member's log now counts as lost. A writer that the salvaged disk had never met added none either, and now every new member of
 a salvaged store does. And a start from backups of all folders added none: it is now [noted like a salvage](store-restore-turns-ids-back.md).
 `DiskStory.ASalvageKnowsWhatItLostOfWritersThatNeverReturnOrThatItNeverMet` and `WhatARestoreOfAllFoldersLostIsRememberedThroughManyStarts` test these.
+At first a node that woke from a pause then called a new member's batch lost. It now goes by its list of members only for 0.75 s after a majority has
+answered (`AfterARestoreANodeThatSleptTakesNoNewMembersBatchForLost`).
 
 **Tests.** `Forks.NoReceiptCallsABatchCoveredThatOnlyALostSnapshotRead`, `NorOneThatItsWriterForgotManyStartsAgo` and
 `DiskStory.WhatASalvageLostIsRememberedThroughManyStarts`.

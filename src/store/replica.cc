@@ -152,8 +152,8 @@ class Replica::Host final : public Node::Listener {
   net::Scope scope_;
 };
 
-bool ReplicaStatus::has_lost(const Receipt& receipt) const {
-  return (open_logs && !open_logs->contains(receipt.writer) && !log_ends.covers(receipt)) ||
+bool ReplicaStatus::has_lost(const Receipt& receipt, Instant now) const {
+  return (open_logs && now < open_logs_until && !open_logs->contains(receipt.writer) && !log_ends.covers(receipt)) ||
          std::ranges::any_of(gaps, [&](const Gap& gap) { return gap.holds(receipt); });
 }
 

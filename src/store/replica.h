@@ -23,7 +23,7 @@ struct Backlog {
 
 struct ReplicaStatus {
   // Whether a fork, a salvage or a restore has lost the batch, or left it unread.
-  bool has_lost(const Receipt& receipt) const;
+  bool has_lost(const Receipt& receipt, Instant now) const;
 
   // Whether the node counts towards majorities, and in words what it is doing or waiting for. That is "serving"
   // only while it also holds the whole history, so that another node's disk may be lost.
@@ -55,10 +55,11 @@ struct ReplicaStatus {
 
   // A receipt in one of these names a batch that the snapshots have passed over, whatever a coverage says.
   std::vector<Gap> gaps;
-  // After a salvage or a restore, no log but the open ones will get beyond its end. Empty if there was neither, or this
-  // node is out of touch.
+  // After a salvage or a restore, no log but the open ones will get beyond its end. Empty if there was neither.
   Coverage log_ends;
   std::optional<std::set<MemberId>> open_logs;
+  // Those two hold only so long, as the others may add a member without this node.
+  Instant open_logs_until = Instant::min();
   // A manifest that the later ones may not have built on. Its blobs are kept until forget_left_behind().
   ManifestPtr left_behind;
   std::string fork_warning;

@@ -125,7 +125,7 @@ std::optional<Result<v1::CheckReceiptResponse>> Intake::check(const v1::CheckRec
   const Result<BatchReceipt> receipt = BatchReceipt::parse(request.receipt());
   if (!receipt) return error_of(receipt);
   const auto status = replica_.status();
-  if (status->has_lost(receipt->stored)) {
+  if (status->has_lost(receipt->stored, scope_.now())) {
     return error(Code::kDataLoss,
                  "snapshots may lack this batch, as an ingest node went on from an old copy of its disk or was "
                  "salvaged; send it again");

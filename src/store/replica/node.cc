@@ -409,7 +409,8 @@ void Node::report_status() {
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),
       .log_ends = logs_.synced_ends(),
-      .open_logs = phase_ == Phase::kCounting && peers_.hears_quorum() ? roster_.open_logs() : std::nullopt,
+      .open_logs = phase_ == Phase::kCounting ? roster_.open_logs() : std::nullopt,
+      .open_logs_until = std::min(scope_.now(), peers_.quorum_heard()) + 3 * kStatusPeriod,
       .left_behind = forks_.left_behind(),
       .fork_warning = forks_.warning(),
   });

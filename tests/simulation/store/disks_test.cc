@@ -16,6 +16,7 @@ class DiskStory : public StoreStory {
   bool comes_to_serve(size_t node, Duration patience = 10s) {
     return cluster_->world().run_until([&] { return status(node)->state == "serving"; }, patience);
   }
+  bool has_lost(size_t node, const Receipt& receipt) { return status(node)->has_lost(receipt, machine(node).now()); }
   Result<> salvage(size_t node) { return cluster_->run(store::salvage(cluster_->scope(), machine(node).url())); }
   Result<> change(const std::set<size_t>& ask, const std::set<size_t>& members) {
     return cluster_->run(store::change_members(cluster_->scope(), cluster_->urls(ask), cluster_->urls(members), 20s));
@@ -597,9 +598,9 @@ TEST_F(DiskStory, ASalvageKnowsWhatItLostOfWritersThatNeverReturnOrThatItNeverMe
   ASSERT_TRUE(salvage(kA));
   const auto expect_losses = [&](size_t node) {
     wait(6s);
-    EXPECT_TRUE(status(node)->has_lost(of_known));
-    EXPECT_TRUE(status(node)->has_lost(of_unknown));
-    EXPECT_FALSE(status(node)->has_lost(kept));
+    EXPECT_TRUE(has_lost(node, of_known));
+    EXPECT_TRUE(has_lost(node, of_unknown));
+    EXPECT_FALSE(has_lost(node, kept));
   };
   expect_losses(kA);
 
@@ -612,7 +613,7 @@ TEST_F(DiskStory, ASalvageKnowsWhatItLostOfWritersThatNeverReturnOrThatItNeverMe
   }
   expect_losses(kA);
   const Receipt later = append(kNew);
-  EXPECT_FALSE(status(kA)->has_lost(later));
+  EXPECT_FALSE(has_lost(kA, later));
 }
 
 TEST_F(DiskStory, WhatARestoreOfAllFoldersLostIsRememberedThroughManyStarts) {
@@ -637,11 +638,31 @@ TEST_F(DiskStory, WhatARestoreOfAllFoldersLostIsRememberedThroughManyStarts) {
       cut_all_power();
       start_all();
     }
-    for (const Receipt& receipt : lost) EXPECT_TRUE(status(kA)->has_lost(receipt)) << members;
-    EXPECT_FALSE(status(kA)->has_lost(kept) || status(kA)->has_lost(append(members - 1)));
+    for (const Receipt& receipt : lost) EXPECT_TRUE(has_lost(kA, receipt)) << members;
+    EXPECT_FALSE(has_lost(kA, kept) || has_lost(kA, append(members - 1)));
     // The next snapshot's id then passes those that were lost.
     EXPECT_EQ(value_or_fail(cluster_->run(client_->accepted())).salvaged_after, 1);
   }
+}
+
+TEST_F(DiskStory, AfterARestoreANodeThatSleptTakesNoNewMembersBatchForLost) {
+  constexpr size_t kNew = 3;
+  begin(3, 1);
+  cluster_->stop_watching_disks();
+  ASSERT_TRUE(commit(seal(1)));
+  cut_all_power();
+  for (const size_t node : {kA, kB, kC, kNew}) {
+    ++disk(node).place;
+    machine(node).start();
+  }
+  wait(6s);
+  ASSERT_TRUE(status(kB)->open_logs);
+  machine(kB).pause();
+  wait(1s);
+  ASSERT_TRUE(change({kA}, {kA, kB, kC, kNew}));
+  const Receipt receipt = append(kNew);
+  machine(kB).resume();
+  for (int look = 0; look < 200; ++look, wait(10ms)) ASSERT_FALSE(has_lost(kB, receipt));
 }
 
 TEST_F(DiskStory, OneCopiedFolderAmongSoundOnesIsNoRestore) {
