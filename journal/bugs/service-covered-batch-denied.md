@@ -40,6 +40,8 @@ of their notes, so such a node answers as the others do. Once all query nodes ar
 **A fifth cause.** Another tester found that all nodes denied for 2 s what they had confirmed as `notInService`, once the query nodes were back and
 before the next switch. Until that switch a node now holds the call for such a batch, and after 1 s says `unavailable`. An ingest node that restarts in just
 those seconds does not know of the stall. `Receipts.NorOneThatWasConfirmedWhileTheQueryNodesWereAway` is the test.
+For some 20 ms at the start of such an outage, a node also denied what a quicker one had confirmed. It now holds those calls from 0.5 s earlier
+(`NorOneThatANodeConfirmsWhichIsTheFirstToMissTheQueryNodes`). By the code, a stall that begins while query nodes are heard has as short a window, which has not been seen.
 
 **Tests.** `LateChanges.ANodeThatIsCutOffDoesNotTakeItsSilenceForAStall`, `Receipts.NoNodeDeniesOneThatAnotherHasConfirmedThoughNotesAreLate`,
 `ServiceStory.AfterAPowerCutTheDiskOfANodeThatLaggedBringsNoOldSnapshotIntoService`,

@@ -29,7 +29,7 @@ are a program that writes a table and blobs, cut by freezing the file system und
 | Writes with no pause, and a new log every 30 ms | | 3 of 360 | 1 of 1,392 |
 
 **What stays.** That one was the third way. The table's checksums showed it, so a node would rebuild. Syncing small removed files too was tried: the cuts
-with shared blocks fell from 29% to 5%, but not to none, and each small blob would cost a slow disk a third sync. Files that other programs remove can do
+with shared blocks fell from 29% to 5%, but not to none, and each small blob would cost a slow disk a third sync. Abandoned drafts, and files that other programs remove, can do
 the same harm, so the manual asks for a journal.
 
 **Tests.** `RocksDiskTest.SyncsTheInodesOfRemovedFilesBeforeTheirBlocksAreFree`, which has the expected failure for a small file,

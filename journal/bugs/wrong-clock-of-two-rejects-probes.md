@@ -27,6 +27,7 @@ wrong clock accepted then chose that clock. The balance must now be a tenth of a
 **What stays.** Of three clocks read that all differ, the middle one counts. With no witnesses, a feed over 30 s late, and a clock that is ahead by under an
 hour, a node goes by its own. That looks just like a right clock beside a slow one, with a feed that is later by their difference. Most probes
 being wrong or late by just what the wrong clock is would make that one win, and so would a feed over an hour late that only a slow clock accepts.
+During a tie, a tester saw one phone that only the fast clock accepts leave answers marked degraded, though the jam showed. That was not traced.
 
 **Tests.** `OneWrongClock.ItsNodeStillTakesProbes`, `HidesNoJam`, `NorDoesOneThatIsOnlyMinutesAheadOnANodeThatGetsNoProbes`,
 `NorOneOfAFollowerThatGetsAllProbes` and `TwoWrongClocksOfFive.HideNoJamThoughOnlyThreeNodesStart`.

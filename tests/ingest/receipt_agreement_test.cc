@@ -86,6 +86,38 @@ TEST(Receipts, NorOneThatANodeHasConfirmedWhichIsCutFromTheQueryNodesAlone) {
   EXPECT_FALSE(says_in_service());
 }
 
+TEST(Receipts, NorOneThatANodeConfirmsWhichIsTheFirstToMissTheQueryNodes) {
+  SimulatedCluster cluster{1};
+  simulation::World& world = cluster.world;
+  simulation::Machine& voter = cluster.add_voting_query_node();
+  world.network().set_weather({.most_delay = 40ms});
+  for (int outage = 0; outage < 8; ++outage) {
+    world.run_for(15s);
+    ASSERT_TRUE(world.run_until([&, last = cluster.newest()] { return cluster.newest() != last; }, 10s));
+    const v1::CheckReceiptRequest request = push_one_probe(cluster);
+    world.run_for(4500ms);  // The next snapshot is committed before the silence counts.
+    voter.pause();
+    size_t confirmed = 0;
+    size_t denied = 0;
+    size_t waiting = 0;
+    for (const Instant end = world.now() + 3s; world.now() < end; world.run_for(10ms)) {
+      for (simulation::Machine* node : cluster.ingest) {
+        ++waiting;
+        net::call(*node, node->url(), client::kCheckReceipt, request, 5s,
+                  [&, is_late = confirmed > 0](const Result<v1::CheckReceiptResponse>& reply) {
+                    --waiting;
+                    confirmed += reply && reply->snapshot_id() != 0;
+                    denied += is_late && reply && reply->snapshot_id() == 0;
+                  });
+      }
+    }
+    ASSERT_TRUE(world.run_until([&] { return waiting == 0; }, 6s));
+    EXPECT_GT(confirmed, 0);
+    EXPECT_EQ(denied, 0) << "outage " << outage;
+    voter.resume();
+  }
+}
+
 TEST(Receipts, NorOneThatWasConfirmedWhileTheQueryNodesWereAway) {
   SimulatedCluster cluster{1};
   simulation::World& world = cluster.world;

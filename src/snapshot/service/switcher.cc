@@ -373,8 +373,8 @@ void Switcher::update_status() {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";
   }
   next.is_stalled = !is_served || !next.problem.empty();
-  if (next.is_stalled) last_stalled_ = now;
-  // The others may learn of a stall's end a little later.
+  // The others may take the query nodes for gone a little sooner, and learn of a stall's end a little later.
+  if (next.is_stalled || query_node_heard_ < now - kSilentAfter) last_stalled_ = now;
   if (last_stalled_ >= now - kLease) next.given_in_stall = newest;
   if (next.in_service && next.given_in_stall && next.given_in_stall->id() <= id) next.given_in_stall = nullptr;
   if (leases_.is_gone(leases_.self()) && !has_resigned_) {
