@@ -32,6 +32,12 @@ a factor of two.
 | A queue turns into a blockage | 9.8% | 11.7% |
 | Free, but a probe rests in the tunnel every 200 s | 4.9% | 10.9% |
 
+**That first erased a queue with a faster lane.** A tester (a model) found it while trying to break the fix: a few probes at 40% of free flow counted as passers, and 204 s of
+delay became 45. No release had it. Such a car is now no passer within 100 s of a slow car that one of them had overtaken. On 100 random streets, missed answers fell from 15.8% to 2.0%, and wrong
+ones after a queue had eased or ended stayed as they were. Taking any slow car for that changed a new owner's verdict as a queue ended.
+Never counting it missed 33% of answers in blockages after heavy traffic, in place of 6%. The test is
+`Tunnels.AndThoughSomeProbesAreInAFasterLane`.
+
 **Failed attempt.** Counting a jam's cars for ordinary speeds too gained about a point in the first row, and tripled the wrong answers after a queue had ended.
 
 **Tests.** `Tunnels.ASlowQueueOutlastsItsFeed`, `ButIsNoBlockageThoughOtherCarsAreHeard`, `ASlowQueueLastsFromOneRareProbeToTheNextUntilItEnds` and

@@ -234,6 +234,19 @@ TEST(Tunnels, ASlowQueueLastsFromOneRareProbeToTheNextUntilItEnds) {
   }
 }
 
+TEST(Tunnels, AndThoughSomeProbesAreInAFasterLane) {
+  for (const int faster_gap_s : {40, 60, 100}) {
+    Tunnel tunnel{kMain, {.block_m = 300, .has_tunnel = true}};
+    const Speeds slower = tunnel.queue(1230, 570, 2.2, 400);
+    const Speeds faster = tunnel.queue(1230, 570, 5.5, 400);
+    for (int start_s = 0; start_s < 1500; start_s += 15) tunnel.drive_through(slower, start_s);
+    for (int start_s = 5; start_s < 1500; start_s += faster_gap_s) tunnel.drive_through(faster, start_s);
+    EXPECT_GT(tunnel.delays(900, 1200).least_s, tunnel.true_delay_s(slower, 400) / 2) << faster_gap_s;
+    tunnel.take_over();
+    EXPECT_GT(tunnel.delays(1205, 1500).least_s, tunnel.true_delay_s(slower, 400) / 2) << faster_gap_s;
+  }
+}
+
 TEST(Tunnels, TrafficThatIsSlowButNoJamCostsWhatItLoses) {
   for (const double m_s : {5.0, 7.0, 9.0}) {
     Tunnel tunnel{kMain, {.block_m = 400, .has_tunnel = true}};

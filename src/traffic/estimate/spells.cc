@@ -99,6 +99,8 @@ constexpr float kSlowGapPace = 3;
 constexpr float kFreeGapPace = 1.5F;
 // A tunnel explains a gap if it has this share of the way. Then any that is not slow is a passage.
 constexpr float kUndergroundShare = 0.25F;
+// But unless it is free, it disproves no queue within this time of a slow car that such a one had overtaken.
+constexpr int32_t kFasterLaneS = 100;
 constexpr float kSamePlaceM = 30;
 constexpr float kLongestGapM = 5000;
 constexpr float kStandingSpeed = 0.25F;
@@ -574,7 +576,20 @@ void Spells::pass_through(const Gap& gap, std::span<const Spell::Mark> way, floa
     if (map_.segment(segments_[mark.index]).has(map::Segment::kTunnel)) underground_s += free_flow_s(mark);
   }
   const bool is_tunnel = !gap.is_blind && !gap.is_usual && underground_s > kUndergroundShare * free_s;
-  if (gap.seconds > (is_tunnel ? kSlowGapPace : kFreeGapPace) * free_s) return;
+  const bool is_free = gap.seconds <= kFreeGapPace * free_s;
+  if (!is_free && !is_tunnel) return;
+  const int32_t time = seconds_ago(gap.age_s);
+  const int32_t since = seconds_ago(gap.age_s + gap.seconds);
+  const bool is_slow = gap.seconds > kSlowGapPace * free_s;
+  bool is_in_queue = false;
+  for (const Spell::Mark& mark : way) {
+    if (is_free) break;
+    TunnelLanes& lanes = tunnel_lanes_[mark.index];
+    if (!is_slow) lanes.faster_entered = std::max(lanes.faster_entered, since);
+    if (is_slow && since < lanes.faster_entered) lanes.overtaken_left = time;
+    is_in_queue |= lanes.overtaken_left > time - kFasterLaneS;
+  }
+  if (is_slow) return;
   float ago_s = gap.age_s + gap.seconds;
   for (const Spell::Mark& mark : way) {
     const float took_s = gap.seconds * free_flow_s(mark) / free_s;
@@ -586,7 +601,7 @@ void Spells::pass_through(const Gap& gap, std::span<const Spell::Mark> way, floa
                               .age_s = gap.age_s,
                               .driver = static_cast<DriverTag>(gap.driver)});
     }
-    if (mark.to - mark.from == map::Position::kEnd)
+    if (!is_in_queue && mark.to - mark.from == map::Position::kEnd)
       let_through(crossing_of({segments_[mark.index], gap.driver, took_s, ago_s, false}));
   }
 }
@@ -861,6 +876,8 @@ std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jam
   rebuild_index();
   std::erase_if(ended_, [this](const auto& ended) { return ended.second.until < now() - kOverdueS; });
   std::erase_if(unheard_jams_, [this](const auto& jam) { return jam.second < now() - Spell::kStandsS; });
+  std::erase_if(tunnel_lanes_,
+                [this](const auto& lanes) { return lanes.second.faster_entered < now() - 2 * kOverdueS; });
   lanes_.forget_old_overtakers(now());
   reviewed_s_ = now();
   return spells;

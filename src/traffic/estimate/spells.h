@@ -80,6 +80,12 @@ class Spells {
     Pass pass;
     Crossing crossing;
   };
+  // When the latest car entered a tunnel that was neither free nor in a jam, and when the latest that such a car had
+  // overtaken came out.
+  struct TunnelLanes {
+    int32_t faster_entered = 0;
+    int32_t overtaken_left = 0;
+  };
   struct Entry {
     Spell spell;
     // The driver, or its complement for a late upload of an earlier spell.
@@ -148,6 +154,8 @@ class Spells {
   std::unordered_multimap<uint32_t, EndedSpell> ended_;
   // By segment: the last time at which cars could join its jam unheard, as the feed was failing or had another owner.
   std::unordered_map<uint32_t, int32_t> unheard_jams_;
+  // By segment.
+  std::unordered_map<uint32_t, TunnelLanes> tunnel_lanes_;
   // Where the blind gaps since the last review began.
   std::vector<uint32_t> blind_;
   // The first and last marks of the restored spells that crossed a gap.
