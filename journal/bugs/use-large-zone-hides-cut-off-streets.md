@@ -20,6 +20,10 @@ Streets that are left by the large zone are a part of its network, so their pick
 them, they now get a detour too (`Detour::is_within_zone`). In 20 random hamlets with gates and an estate, under five sets of closures, 25 trips
 from the town or to it had no route without that, and one has.
 
+**A bug of the fix.** Found by a tester (a model) while comparing random hamlets before and after. Streets that a detour let out counted as entered
+as usual if only the zone's own cars came to them, so they lost their detour in. Only cars from the streets count for that again
+(`Placing.AHamletThatIsLeftByALargeZoneIsEnteredByItToo`).
+
 **What is left.** While that detour stays shut, or there is none, trips from outside are `unreachable`, as for a town whose way in is closed.
 Moving those pickups would take them from the zone's own drivers. An attempt that moved all which cars from the streets had lost sent a trip of 400 m
 within a town with hours 950 m to another place, and was not kept.

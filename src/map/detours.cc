@@ -170,7 +170,9 @@ class Finder {
   bool find_regained() {
     std::vector<SegmentId> open;
     for (const SegmentId to : freed_) {
-      const auto leads_in = [&](SegmentId from) { return is_open({to, from}) && ground_.hands_on({to, from}); };
+      const auto leads_in = [&](SegmentId from) {
+        return is_open({to, from}) && ground_.is_reached_from_streets(from);
+      };
       if (std::ranges::any_of(ground_.predecessors(to), leads_in)) open.push_back(to);
     }
     const auto found = spread(open, ground_.forward([this](TurnKey one) { return is_open(one); }),

@@ -49,10 +49,6 @@ class OpenGround {
   // hours make a zone count up to the next public street.
   bool is_reached(SegmentId id) { return is_reached_from_streets(id) || from_zones_.is_joined(id); }
   bool is_reached_from_streets(SegmentId id);
-  // Whether cars that get to one segment count on the next.
-  bool hands_on(TurnKey turn) {
-    return is_reached_from_streets(turn.from) || (counts_zones_cars(turn) && is_reached(turn.from));
-  }
   // Some of the cars that usually get to it do not now.
   bool has_lost_way_in(SegmentId id);
   bool is_usually_reached(SegmentId id);

@@ -528,6 +528,21 @@ TEST_F(PlacingBehindAnEstate, APickupIsReachedOrMovedThoughTheEstateIsTooLargeTo
   test::expect_known_bug("use-large-zone-hides-cut-off-streets", route_to_west_end(72).distance_m() > 0);
 }
 
+// The hamlet's other way out has hours, which give its streets copies.
+TEST_F(Placing, AHamletThatIsLeftByALargeZoneIsEnteredByItToo) {
+  const std::string zone = tag("access", "destination");
+  grid({-2000, -2000}, 31, 21);
+  grid({1000, 200}, 20, 20, zone);
+  way({{1000, 0}, {1000, 200}}, zone);
+  way({{1000, 300}, {600, 200}}, zone);
+  way({{600, 200}, {600, 0}}, one_way + tag("access:conditional", "destination @ 2019"));
+  way({{400, 200}, {600, 200}}, "", "service");
+  way({{400, 200}, {400, 400}});
+  way({{600, 200}, {600, 400}});
+  Traffic traffic = closing({way({{400, 0}, {400, 200}})});
+  for (const double x : {400, 600}) EXPECT_GT(traffic.metres({at(-150, 0, kEast), at(x, 300)}), 0) << x;
+}
+
 TEST_F(Placing, ATownThatHoursMakeAZoneKeepsItsOwnTripsWhileItsWayInIsClosed) {
   const std::string hours = tag("access:conditional", "destination @ 2019");
   grid({-2000, 0}, 21, 20);
