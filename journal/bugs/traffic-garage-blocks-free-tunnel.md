@@ -39,6 +39,11 @@ with the next probe that gets through.
 The first fix's rule on speed could then go. It had hidden every blockage in traffic at 40 to 55% of free flow: missed answers fell from 99.8% to 5.1%. With a garage
 that cars brake for, false ones stayed as they were, and missed ones went from 15.5% to 16.5%. `Tunnels.ABlockageShowsInHeavyTraffic` tests that.
 
+**The third fix hid a blockage where only two or three rare probes had got through.** A tester (a model) found that while trying to break it. The table's figures presumed
+0.2 cars to have vanished before any is seen to, and that is now 0.04. On 100 streets of each kind, the first two rows rose from 0.3 and 0.2% to 1.1%, and missed answers with a probe
+every 100 to 150 s fell from 49% to 46%. `Tunnels.AlsoWhereOnlyTwoRareProbesHadGotThrough` tests it. If one car had also vanished among those few, the blockage is still hidden, and
+`AndOneHadSwitchedOffAtItsMouth` is expected to fail. Those are the counts of the third tester's free tunnels. Counting the run for longer than 10 minutes has not been tried.
+
 **Impossible.** A garage that begins to fill as probes stop driving the tunnel gives the fixes of a blockage.
 `Twins.AFlowThatStopsComingOutOfATunnelIsBlockedAndNotInAGarage` builds both worlds. The rest of the table is chance: with few probes, a run of cars
 into the garage looks like a blockage, and a blockage like such a run.

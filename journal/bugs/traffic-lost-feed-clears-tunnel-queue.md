@@ -43,4 +43,4 @@ Never counting it missed 33% of answers in blockages after heavy traffic, in pla
 **Tests.** `Tunnels.ASlowQueueOutlastsItsFeed`, `ButIsNoBlockageThoughOtherCarsAreHeard`, `ASlowQueueLastsFromOneRareProbeToTheNextUntilItEnds` and
 `TrafficThatIsSlowButNoJamCostsWhatItLoses`.
 
-**Cost.** The last four rows. A seal's overdue cars have one more field, `crossing_s`, which older releases ignore. Where the map has no tunnel, nothing has changed.
+**Cost.** The last four rows. One car that took 350 to 500 s delays a blockage after it by two to four minutes. A seal's overdue cars have one more field, `crossing_s`, which older releases ignore. Where the map has no tunnel, nothing has changed.

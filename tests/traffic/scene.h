@@ -23,7 +23,7 @@ struct Car {
   // The junctions it passes, such as "ABC". It vanishes at the last, or when its phases end.
   std::string route;
   double start_s = 0;
-  std::vector<Phase> phases{Phase{}};
+  std::vector<Phase> phases = std::vector<Phase>(1);
   double every_s = 4;
   double error_m = 3;
   bool has_sensors = true;

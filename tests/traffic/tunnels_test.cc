@@ -43,6 +43,23 @@ TEST(Tunnels, OneThatIsBlockedShowsUntilCarsGetThrough) {
   }
 }
 
+TEST(Tunnels, AlsoWhereOnlyTwoRareProbesHadGotThrough) {
+  for (const int gap_s : {130, 150}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, gap_s + 100);
+    for (int start_s = 0; start_s < 1500; start_s += gap_s) tunnel.drive_through(speeds, start_s);
+    EXPECT_GT(tunnel.delays(4 * gap_s + 300, 5 * gap_s + 300).least_s, 200) << gap_s;
+  }
+}
+
+TEST(Tunnels, AndOneHadSwitchedOffAtItsMouth) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(1000, 99, 0.0, 230);
+  tunnel.vanish(60);
+  for (int start_s = 0; start_s < 1500; start_s += 130) tunnel.drive_through(speeds, start_s);
+  test::expect_known_bug("traffic-garage-blocks-free-tunnel", tunnel.delays(820, 1500).most_s > 200);
+}
+
 TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {
   for (const int replaced_s : {330, 400}) {
     Tunnel tunnel{kMain};

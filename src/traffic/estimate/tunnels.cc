@@ -29,7 +29,7 @@ constexpr float kLeastPassersShare = 0.125F;
 constexpr float kMostLeaversShare = 0.5F;
 // And so many trips in a row must have less than this chance of ending there. Few tunnels have a garage at all.
 constexpr float kMostChance = 0.015F;
-constexpr float kPresumedLeavers = 0.2F;
+constexpr float kPresumedLeavers = 0.04F;
 // A new owner is told of those who got through for this long.
 constexpr int32_t kUsedS = 1800;
 // A car that has come out tells of the queue behind it for this long.
@@ -122,7 +122,7 @@ std::vector<uint32_t> Tunnels::unheard_queues(std::span<const Spell> spells) con
     }
   }
   std::vector<uint32_t> unheard;
-  for (const auto [index, last] : last_exits) {
+  for (const auto& [index, last] : last_exits) {
     if (last < -kJustOutS && spells_.gate(index).passers[0].entered < last) unheard.push_back(index);
   }
   return unheard;
