@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "map/geometry.h"
+#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -52,6 +53,18 @@ TEST(BrokenFeed, FixesThatAreOfNoUseDoNotKeepAPlaceFresh) {
       EXPECT_LT(age_ms_at(street, 815), 20'000);
     }
   }
+}
+
+TEST(BrokenFeed, OnePromptPhoneMakesNoFeedFreshThatWasAlwaysLate) {
+  const auto age_ms = [](bool has_prompt_phone) {
+    Street street{kMain};
+    const Car late{.sent = [](double second) { return 200 + 10 * std::ceil(second / 10); }};
+    street.drive_every(2, street.free_flow(), 0, 400, late);
+    if (has_prompt_phone) street.drive(street.free_flow(), 230);
+    return age_ms_at(street, 340);
+  };
+  EXPECT_GT(age_ms(false), 190'000);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_ms(true) > 190'000);
 }
 
 TEST(BrokenFeed, AFeedOfFirstFixesIsTrustedOnlyUntilSecondOnesAreDue) {
