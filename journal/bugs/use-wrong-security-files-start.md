@@ -7,10 +7,12 @@ refused callers who sent the visible text.
 
 **Cause.** OpenSSL compares a key only with a certificate of its own kind. The mark was read as part of the token.
 
-**Fix.** The pair is checked at the start, and tokens are compared without the mark.
+**Fix.** The pair is checked at the start, and the query, ingest and admin tokens are compared without the mark. The secret is a key,
+and counts byte for byte as before.
 
-**Failed attempt.** Dropping the mark as the file is read locked out callers who send the whole file, as the manual's `$(cat FILE)` does.
-Another tester (a model) found that.
+**Failed attempts.** Dropping the mark as the file is read locked out callers who send the whole file, as the manual's `$(cat FILE)` does.
+Comparing the secret without it let a node join that hashed drivers with another key, so that one car counted as two and made a jam.
+Other testers (models) found both.
 
 **Tests.** `TlsTest.RefusesAKeyOfAnotherKindThanTheCertificates` and `Security.AByteOrderMarkIsNoPartOfAToken`. Both failed without the fix.
 

@@ -20,15 +20,20 @@ std::string_view token_in(const Request& request) {
   return equal_ignoring_case(value.substr(0, kScheme.size()), kScheme) ? value.substr(kScheme.size()) : "";
 }
 
-// Some callers keep the byte order mark of a token's file, and some send the visible text.
 std::string_view without_mark(std::string_view token) {
   return token.substr(token.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
 
+// Some callers keep the byte order mark of a token's file, and some send the visible text. The secret must match
+// exactly instead, since nodes also use it as a key.
+bool is_class_token(std::string_view presented, std::string_view token) {
+  return is_token(without_mark(presented), without_mark(token));
+}
+
 bool has_any_token(const Request& request, const Security& security) {
   const std::string_view token = token_in(request);
-  return is_token(token, security.query_token) || is_token(token, security.ingest_token) ||
-         is_token(token, security.admin_token) || is_token(token, security.secret);
+  return is_class_token(token, security.query_token) || is_class_token(token, security.ingest_token) ||
+         is_class_token(token, security.admin_token) || is_token(token, security.secret);
 }
 
 // Nobody can register such a name on the internet.
@@ -73,19 +78,17 @@ Result<> check_not_from_another_site(const Request& request, Access access, cons
 
 }  // namespace
 
-bool is_token(std::string_view presented, const std::string& configured) {
-  presented = without_mark(presented);
-  const std::string_view token = without_mark(configured);
+bool is_token(std::string_view presented, std::string_view token) {
   return !token.empty() && presented.size() == token.size() &&
          CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
 }
 
 Result<> Security::check(const Request& request, Access access) const {
   const std::string_view token = token_in(request);
-  if (is_token(token, secret) || (access != Access::kNode && is_token(token, admin_token))) return {};
+  if (is_token(token, secret) || (access != Access::kNode && is_class_token(token, admin_token))) return {};
 
   const auto demand = [&](bool demanded, const std::string& own_token, std::string_view what) -> Result<> {
-    if (is_token(token, own_token)) return {};
+    if (is_class_token(token, own_token)) return {};
     const bool known = has_any_token(request, *this);
     if (!demanded) return known ? Result<>{} : check_not_from_another_site(request, access, *this);
     return error(known ? Code::kPermissionDenied : Code::kUnauthenticated,
@@ -95,7 +98,7 @@ Result<> Security::check(const Request& request, Access access) const {
     case Access::kOpen:
       break;
     case Access::kView:
-      if (is_token(token, ingest_token)) return {};
+      if (is_class_token(token, ingest_token)) return {};
       [[fallthrough]];
     case Access::kQuery:
       return demand(!query_token.empty(), query_token, "the query token");
@@ -106,7 +109,7 @@ Result<> Security::check(const Request& request, Access access) const {
       return demand(!secret.empty() || !admin_token.empty(), admin_token,
                     is_secret_local ? kLocalSecret : "the admin token or the cluster's secret");
     case Access::kNode:
-      return demand(!secret.empty(), secret, is_secret_local ? kLocalSecret : "the cluster's secret");
+      return demand(!secret.empty(), "", is_secret_local ? kLocalSecret : "the cluster's secret");
   }
   return demand(false, query_token, "");
 }

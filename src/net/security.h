@@ -67,7 +67,7 @@ struct Security {
 };
 
 // Takes the same time wherever the two differ. Nothing matches an empty token.
-bool is_token(std::string_view presented, const std::string& configured);
+bool is_token(std::string_view presented, std::string_view token);
 
 // Reads a secret or a token from a file, without the white space round it. Throws a Failure if it is too short.
 std::string read_token(const std::filesystem::path& file);

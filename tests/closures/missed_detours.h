@@ -135,9 +135,9 @@ class MissedDetours {
     const Times approaches = ends_from(reversed(graph), true, turn.from.value);
     if (is_excused) return true;
     const int64_t turn_ms = map::turn_cost_ms(map_, turn.from, turn.to).value();
-    for (const auto [approach, before_ms] : approaches) {
+    for (const auto& [approach, before_ms] : approaches) {
       const Times open = times_from(open_roads_, false, approach, [](uint32_t) { return true; });
-      for (const auto [landing, after_ms] : landings) {
+      for (const auto& [landing, after_ms] : landings) {
         if (!open.contains(landing) || before_ms + turn_ms + after_ms <= open.at(landing)) return true;
       }
     }

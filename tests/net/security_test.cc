@@ -166,10 +166,11 @@ TEST(Security, AByteOrderMarkIsNoPartOfAToken) {
   const std::string visible = "made-up-token-0123456789";
   const test::TempDir folder;
   std::ofstream{folder / "token"} << mark << visible << "\r\n";
-  const Security security{.secret = read_token(folder / "token"), .query_token = "query"};
-  EXPECT_EQ(opened_by(visible, security), "ovqian");
-  EXPECT_EQ(opened_by(mark + visible, security), "ovqian");
+  const Security security{.secret = "secret", .query_token = read_token(folder / "token")};
+  EXPECT_EQ(opened_by(visible, security), "ovq");
+  EXPECT_EQ(opened_by(mark + visible, security), "ovq");
   EXPECT_EQ(opened_by(mark, security), "o");
+  EXPECT_EQ(opened_by(mark + "secret", security), "o") << "a node with another key must not join";
 }
 
 std::string client_hello() {
