@@ -465,8 +465,40 @@ during the first four runs, so those say little about the timed promises: 26,215
 The five runs on 8703cd7 went side by side, each on four cores of a busy machine, and 27,548 more misses were put down to that. B13 and L6 were
 [a burst that left a region behind](bugs/audit-burst-leaves-traffic-behind.md), and R1 and C2 [a restart after a drain](bugs/audit-restart-after-undrain-fails-calls.md).
 N8 and O2 were late by 1.8 and 0.2 s around a roll-back. L5 was calls through HAProxy that timed out just after the machine had stalled. None of these was
-traced to a cause. No run showed a time that differed from Dijkstra, a lost batch, or an answer with no floor that went back. Since then the product has gained
-[one small fix](bugs/wire-silent-crowd-pushes-out-caller.md).
+traced to a cause. No run showed a time that differed from Dijkstra, a lost batch, or an answer with no floor that went back.
+
+A second series followed, with no change to the rules.
+
+| Seed | Commit | Broken, by the rules of 0.5.0 | Broken, by today's |
+|---|---|---|---|
+| 3101 | 2c4f31a | L3 866 | The same |
+| 3102 | 2c4f31a | B11 40, B14 24, L3 15, L4 7, L5 96, L7 16, R5 44, C2 5 | The same |
+| 3103 | 2c4f31a | B11 3, B14 1, B16 3, L3 354, L5 44, L6 704, R5 14 | The same, but no B16, and L3 307 |
+| 3104 | 2c4f31a | B10 1, B12 925, B16 12, L3 471 | B12 925, B16 1 |
+| 3103, with splits alone | 2c4f31a | L3 14,340 | L3 14,124 |
+| 3105, with the faults behind known bugs | 2c4f31a | B4 5, B10 5 | None |
+| 3101 again | 2c4f31a | None | None |
+| 3102 again | 2c4f31a | L5 4 | The same |
+| 3103 again | 2c4f31a | B4 1, B10 1, B11 44, B16 3, L3 191, L4 83, L5 2, R1 9, R5 39, C2 1 | The same, but no B4, B10 or B16, and L3 147 |
+| 3201 | 25952be | L3 16 | None |
+| 3202 | 25952be | L7 101, B4 2, B10 2 | None |
+| 3203, 3204 | 25952be | None | None |
+| 3205 and 3207, with drains, old disks and changes of members | 25952be | None | None |
+| 3206, with bursts, a switch and an overload | 25952be | B13 3,342, L6 6,571 | The same |
+| 3208, with a frozen traffic node and a burst | 25952be | B4 1, B10 1 | None |
+
+The machine was crowded during the runs on 2c4f31a, and other clusters shared the cores of the first four. Three were repeated only to tell
+that load from the product. Their time-outs of a second or two were not traced, nor was the B16 of 3104, a jam that went from 324 s to 259 s.
+B12 came from a cut of 137 s between all query nodes and all ingest nodes, with answers marked as degraded. The L3 of the splits is
+[a side that moves on without the whole map](bugs/service-split-moves-on-without-whole-map.md).
+
+Each run on 25952be had five cores of its own. L3 and L7 there are [the cost of letting one voter pass a switch](bugs/service-minority-loss-freezes-answers.md),
+B4 and B10 the old limit for a marked batch, and B13 and L6 [the burst](bugs/audit-burst-leaves-traffic-behind.md). No run showed a time that
+differed from Dijkstra, a lost batch, or an answer with no floor that went back.
+
+A tester (a model) read the changed tests. The reference for closures changed together with the planner, and is looser for one case: a street
+that is usually reached only from a large zone. The import tests now use their own copy of the rule for needless gates, so only the tests of
+placing cover the real one.
 
 ## Checking the promises for 0.6.0
 

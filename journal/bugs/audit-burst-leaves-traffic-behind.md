@@ -28,3 +28,7 @@ that, as it needs a shortage of real CPU.
 
 **Cost.** An overdue region shares cores equally with its node's punctual regions, and with any query node on its machine. What that does to calls, or to a map
 switch under the mission load, was not measured. Ingest and traffic nodes have one more set of threads, which is mostly idle.
+
+**Seen again** by a tester (a model) on 25952be, with five idle cores for the whole cluster and its load: `--seed 3206 --seconds 150 --calm 22
+--faults burst:14,switch+burst:8,overload:14`. Answers were degraded from 23 to 40 s after a burst alone, and ages reached 91 s after one with
+a switch of maps. The logs showed no cause.

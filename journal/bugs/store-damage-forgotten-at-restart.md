@@ -8,3 +8,6 @@ The distrust was only in memory, and the next write wiped out the signs of the l
 any other write. A disk that belongs to another URL keeps its roster, with the distrust in it.
 
 Test: `DiskStory.ALossOfWritesIsRememberedThroughARestart`. No cost.
+
+**Its first case** finds the end of the write-ahead log by the file's size. Since 0410172 a log ends in a hole, so that script damages
+nothing and stops with an error. With the size replaced by the length of the written part, it passes on 25952be.
