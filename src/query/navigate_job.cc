@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
+#include <set>
 
 #include "base/square.h"
 #include "map/geometry.h"
@@ -17,6 +18,8 @@ constexpr float kOnRouteWithinM = 35;
 constexpr float kOtherPassM = 2 * kOnRouteWithinM;
 // A fix that fits one pass so much better than another may still be a GPS error.
 constexpr float kAlikeM = 3;
+// A driver is taken off their route for a road beyond its end only if that fits so much better.
+constexpr float kClearlyBetterM = 10;
 constexpr uint32_t kMinSavingMs = 30'000;
 constexpr uint32_t kMinSavingShare = 20;
 
@@ -67,6 +70,45 @@ std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, s
   const uint32_t beyond_cm = map::Path{segments, route.end_offset, driver.offset}.length_cm(map, 0);
   if (static_cast<float>(beyond_cm) > 100 * kOnRouteWithinM) return std::nullopt;
   return {{segments, route.end_offset, route.end_offset}};
+}
+
+// Whether a car that drives on from the end of a route, and does not turn round, soon comes to a place.
+bool is_just_beyond(const map::Map& map, const map::Path& route, map::Position place) {
+  constexpr auto kMostCm = static_cast<uint64_t>(100 * kOnRouteWithinM);
+  const SegmentId last = map.original_of(route.segments.back());
+  const auto from_end_cm = [&](uint16_t offset) {
+    return map::Path{route.segments.last(1), route.end_offset, offset}.length_cm(map);
+  };
+  if (place.segment == last) return place.offset > route.end_offset && from_end_cm(place.offset) <= kMostCm;
+  // By the way to their heads.
+  std::set<std::pair<uint64_t, SegmentId>> open{{from_end_cm(map::Position::kEnd), last}};
+  std::set<SegmentId> seen;
+  while (!open.empty() && open.begin()->first <= kMostCm) {
+    const auto [gone_cm, from] = open.extract(open.begin()).value();
+    if (!seen.insert(from).second) continue;
+    for (const map::Turn& turn : map.turns(from)) {
+      const SegmentId to = map.original_of(turn.to);
+      if (to == map::opposite_of(map, from)) continue;
+      if (to == place.segment) return gone_cm + map::part_cm(map.segment(to), place.offset) <= kMostCm;
+      open.emplace(gone_cm + map.segment(to).length_cm, to);
+    }
+  }
+  return false;
+}
+
+// Whether a driver is on a road just beyond the route's end, and clearly not at any place that has more of it ahead.
+// With no heading, a GPS error too often looks like that.
+bool has_passed_end(const map::Map& map, const map::Path& route, const map::Pin& driver,
+                    std::span<const map::NearPosition> places, std::span<const map::Path> possible) {
+  if (!driver.heading) return false;
+  double most_m = kOnRouteWithinM;
+  for (const map::Path& ahead : possible) {
+    const double on_route_m = misfit_m(map, driver, {ahead.segments.front(), ahead.start_offset});
+    if (ahead.length_cm(map) > 0) most_m = std::min(most_m, on_route_m - kClearlyBetterM);
+  }
+  return std::ranges::any_of(places, [&](const map::NearPosition& one) {
+    return misfit_m(map, driver, one.position) < most_m && is_just_beyond(map, route, one.position);
+  });
 }
 
 }  // namespace
@@ -173,7 +215,12 @@ void NavigateJob::find_driver(const map::Path& route, const map::Pin& driver,
       nearest_m = distance_m;
     }
   }
-  if (!possible.empty()) prefer_earlier_pass(driver, possible);
+  if (rule_.version >= 3 && has_passed_end(map_, route, driver, places, possible)) {
+    remainder_ = least_remainder_ = {route.segments.last(1), route.end_offset, route.end_offset};
+    passed_ = std::min(passed_, segments_.size() - 1);
+  } else if (!possible.empty()) {
+    prefer_earlier_pass(driver, possible);
+  }
 }
 
 // Snapping favours a street over a tunnel or a ferry, and would let the driver skip all that lies between the two.
@@ -248,9 +295,17 @@ bool NavigateJob::is_sent_on_from(map::Position at) const {
   return std::ranges::count(start.positions(), at) > 0;
 }
 
+bool NavigateJob::turns_round_after(size_t at) const {
+  return at + 1 < segments_.size() &&
+         map_.original_of(segments_[at + 1]) == map::opposite_of(map_, map_.original_of(segments_[at]));
+}
+
 std::optional<size_t> NavigateJob::start_of_way_out() const {
   if (!map::is_stuck(map_, costs_.barriers, map_.original_of(remainder_.segments.front()))) return std::nullopt;
-  for (size_t at = segments_.size() - remainder_.segments.size(); at-- > 0;) {
+  const size_t behind = segments_.size() - remainder_.segments.size();
+  // A way out may begin by turning round. With no heading, a driver on the way back seems to be on its first segment.
+  if (behind == 0 && turns_round_after(0) && !client::has_heading(request_.position())) return 0;
+  for (size_t at = behind; at-- > 0;) {
     if (std::ranges::count(map::open_turns(map_, costs_.barriers, segments_[at]), segments_[at + 1]) == 0) break;
     if (is_sent_on_from({map_.original_of(segments_[at]), map::Position::kEnd})) return at;
   }
@@ -291,8 +346,9 @@ void NavigateJob::measure(v1::Remainder& remainder) {
   std::ranges::unique_copy(line, std::back_inserter(places_passed_), {}, &Square::at);
   remainder.set_duration_ms(time_ms(remainder_));
   remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);
-  // The next call needs that start too.
-  remainder.set_segments_passed(std::min(passed_, way_out.value_or(passed_)));
+  // The next call needs that start too, and must not take a route that turns round later for one that begins so.
+  const size_t passed = std::min(passed_, way_out.value_or(passed_));
+  remainder.set_segments_passed(passed > 0 && turns_round_after(passed) ? passed - 1 : passed);
 }
 
 Result<v1::NavigateResponse> NavigateJob::reply() {

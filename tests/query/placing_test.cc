@@ -680,6 +680,68 @@ TEST_F(Placing, NavigateKeepsToARouteThatTurnsADriverRoundInAClosure) {
   EXPECT_EQ(traffic.navigate(west, at(-50, 0, kEast), east_bank).current().problem(), "off_route");
 }
 
+// The route starts at the dead end, with a U-turn.
+TEST_F(Placing, NavigateLeavesADriverWithNoHeadingOnTheWayOutOfADeadEnd) {
+  two_banks();
+  Traffic traffic = closing({way({{0, 200}, {205, 200}})});
+  const v1::RouteResponse route = traffic.route({at(204, 200, kEast), east_bank});
+  ASSERT_EQ(route.legs(0).start().offset(), map::Position::kEnd);
+  for (const double x : {190, 100, 20, 3}) {
+    const v1::NavigateResponse reply = traffic.navigate(route, at(x, 200), east_bank);
+    EXPECT_EQ(reply.current().problem(), "") << x;
+    EXPECT_FALSE(reply.change_route()) << x;
+  }
+  EXPECT_EQ(traffic.navigate(route, at(100, 200, kEast), east_bank).current().problem(), "closed");
+}
+
+// A ban makes the route turn round in a dead end, which closes once the driver is in it.
+TEST_F(Placing, NavigateTurnsBackADriverWithNoHeadingWhoIsToTurnRoundInAClosure) {
+  grid({-400, 0}, 5, 5);
+  const int from = way({{0, 0}, {300, 0}}, one_way), dead_end = way({{300, 0}, {600, 0}});
+  ban(from, "node", node({300, 0}), way({{300, 0}, {300, 400}, {0, 400}}, one_way));
+  way({{300, 0}, {300, -100}, {-100, -100}, {-100, 0}}, one_way);
+  const v1::Point driver = at(400, 0), goal = at(150, 400);
+  Traffic open = closing({});
+  v1::RouteResponse route = open.route({west_bank, goal});
+  const uint32_t passed = open.navigate(route, driver, goal).current().segments_passed();
+  EXPECT_GT(passed, 0);
+  route.mutable_segments()->erase(route.segments().begin(), route.segments().begin() + passed);
+  EXPECT_EQ(closing({dead_end}).navigate(route, driver, goal).current().problem(), "closed");
+}
+
+// The way out is a one-way loop, which ends beside its beginning.
+TEST_F(Placing, NavigateLeavesADriverWithNoHeadingOnAWayOutThatPassesItsStart) {
+  two_banks();
+  way({{0, 200}, {100, 200}});
+  Traffic traffic = closing({way({{100, 200}, {200, 199}, {200, 300}}, one_way),
+                             way({{200, 300}, {110, 300}, {110, 201}, {100, 200}}, one_way)});
+  const v1::RouteResponse route = traffic.route({at(200, 250), east_bank});
+  EXPECT_EQ(traffic.navigate(route, at(105, 200.5, kWest), east_bank).current().problem(), "");
+  test::expect_known_bug("exact-navigate-denies-own-way-out",
+                         traffic.navigate(route, at(105, 200.5), east_bank).current().problem().empty());
+}
+
+// The route goes up one side of a hairpin and down the other. The destination lies 20 m from the first side.
+TEST_F(Placing, NavigateTakesADriverJustPastTheDestinationForArrivedBesideAnEarlierPartOfTheRoute) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {400, 0}, {400, 100}, {100, 100}}, one_way);
+  way({{100, 100}, {100, 20}, {300, 20}}, one_way);
+  way({{300, 20}, {300, 60}, {200, 60}, {200, 400}, {0, 400}}, one_way);
+  way({{300, 20}, {300, -100}, {0, -100}, {0, 0}}, one_way);
+  Traffic traffic = closing({});
+  const auto left_m = [&](const v1::Point& driver, const v1::Point& goal) {
+    const v1::NavigateResponse reply = traffic.navigate(traffic.route({west_bank, goal}), driver, goal);
+    EXPECT_FALSE(reply.change_route());
+    return reply.current().distance_m();
+  };
+  EXPECT_EQ(left_m(at(225, 20, kEast), at(200, 20)), 0) << "on the same segment";
+  EXPECT_EQ(left_m(at(300, 5, 180), at(290, 20)), 0) << "round a corner";
+  EXPECT_EQ(left_m(at(300, 40, 355), at(290, 20)), 0) << "facing away from the route";
+  EXPECT_GT(left_m(at(225, 12, kEast), at(200, 20)), 500) << "on the first side, with a GPS error";
+  EXPECT_GT(left_m(at(300, 5, kEast), at(290, 20)), 500) << "the same, on top of the road that crosses";
+  test::expect_known_bug("exact-navigate-misses-arrival", left_m(at(225, 20), at(200, 20)) == 0);
+}
+
 TEST_F(Placing, NavigateTurnsBackADriverWhoHasPassedAShortFirstPieceOfAClosure) {
   two_banks();
   const int first = way({{0, 0}, {10, 0}}, one_way), second = way({{10, 0}, {1000, 0}}, one_way);
