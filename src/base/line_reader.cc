@@ -49,6 +49,8 @@ std::optional<std::string_view> LineReader::next() {
   constexpr int kEnd = std::char_traits<char>::eof();
   std::streambuf& bytes = *input_->rdbuf();
   int byte = bytes.sbumpc();
+  // Windows turns a CRLF that is written as text into CR CR LF, which other tools count as one line end.
+  if (ended_in_return_ && byte == '\r' && bytes.sgetc() == '\n') byte = bytes.sbumpc();
   if (ended_in_return_ && byte == '\n') byte = bytes.sbumpc();
   if (byte == kEnd) return std::nullopt;
 

@@ -16,7 +16,7 @@ namespace kestrel {
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // UTF-8 text, a line at a time, from a file or an endless pipe. Takes a byte order mark and any system's line ends.
-// Never waits for more input than the line that it returns.
+// Never waits for more input than the line that it returns, unless that is empty.
 class LineReader {
  public:
   static constexpr size_t kMaxLineBytes = 4 << 20;

@@ -99,6 +99,8 @@ TEST(TextTable, NamesTheLineAndTheCause) {
   EXPECT_EQ(read("a,1\n\nb,fast"), R"(t.csv line 3: top_speed "fast" is not a number)");
   EXPECT_EQ(read("a,1\nb,inf"), R"(t.csv line 2: top_speed "inf" is not a number)");
   EXPECT_EQ(read("a,1\r\nb"), "t.csv line 2: top_speed is missing");
+  EXPECT_EQ(read("a,1\r\r\n\r\r\nb"), "t.csv line 3: top_speed is missing");
+  EXPECT_EQ(read("a,1\r\rb"), "t.csv line 3: top_speed is missing");
   EXPECT_EQ(read("name,kmh\na,1,5"), "t.csv line 2: 3 cells, but the header has 2");
   EXPECT_EQ(read("a,1\n\"b,2\nc,3"), "t.csv line 2: a quote is never closed");
   EXPECT_EQ(read("name,note\n"), "t.csv line 1: the header has no column top_speed");
