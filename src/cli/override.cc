@@ -1,4 +1,5 @@
 #include <fmt/chrono.h>
+#include <simdjson.h>
 
 #include <algorithm>
 
@@ -70,12 +71,16 @@ v1::Roads roads_of(const Options& options) {
   return roads;
 }
 
-// A request must be UTF-8, and only a comment in the file can need more than ASCII.
-std::string ascii_text_of(const std::string& file) {
+// A request must be UTF-8, but a comment in the file may be in any encoding.
+std::string utf8_text_of(const std::string& file) {
+  constexpr char kNoBreakSpace = '\xA0';
   std::string text;
   LineReader lines = LineReader::open(file);
-  while (const std::optional<std::string_view> line = lines.next()) text.append(*line).push_back('\n');
-  std::ranges::replace_if(text, [](unsigned char byte) { return byte > 127; }, ' ');
+  while (const std::optional<std::string_view> line = lines.next()) {
+    const bool is_utf8 = simdjson::validate_utf8(*line);
+    for (const char byte : *line) text += is_utf8 || isascii(byte) != 0 ? byte : byte == kNoBreakSpace ? ' ' : '?';
+    text += '\n';
+  }
   return text;
 }
 
@@ -130,7 +135,7 @@ int ignore_live(const Options& options) {
 
 int load_speeds(const Options& options) {
   v1::SetOverrideRequest request;
-  request.set_speed_file(ascii_text_of(options.file));
+  request.set_speed_file(utf8_text_of(options.file));
   return set(options, std::move(request));
 }
 

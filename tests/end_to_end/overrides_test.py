@@ -107,12 +107,16 @@ class OverridesTest(ClusterTest):
         self.assertEqual(explained["overrides"], ["rain"])
 
     def test_a_mistake_is_named_and_changes_nothing(self):
+        (self.folder / "minus.csv").write_bytes("1,2,5\n2,3,\u22121\n".encode())
+        (self.folder / "half.csv").write_bytes("1,2,5\n2,3,7½\n".encode("latin-1"))
         for words, cause in [
             (["close", "x", "--way", 1, "--for", "1h"], "OSM way 1"),
             (["close", "x", "--way", "0777777777777", "--for", "1h"], "OSM way 777777777777"),
             (["close", "x", "--at", "north", "--for", "1h"], "LON,LAT"),
             (["close", "x", "--way", 1, "--for", "30"], "unit"),
             (["load", "x", self.folder / "absent.csv", "--for", "1h"], "absent.csv"),
+            (["load", "x", self.folder / "minus.csv", "--for", "1h"], "line 2"),
+            (["load", "x", self.folder / "half.csv", "--for", "1h"], "line 2"),
         ]:
             done = run("override", *words, "--url", self.url)
             self.assertEqual(done.returncode, 2, words)
