@@ -201,8 +201,9 @@ buffer = Buffer()
                 self.transport.call("Matrix", {}, 0.3)
 
     def test_a_token_may_end_its_line_and_no_error_shows_one(self):
-        self.transport_to(self.server, token="\ufeffmade-up\r\n").call("Matrix", {}, PATIENCE_S)
-        self.assertEqual(self.server.token, "Bearer made-up")
+        for token, sent in [("made-up\r\n", "made-up"), ("\ufeffmade-up\r\n", "\xef\xbb\xbfmade-up")]:
+            self.transport_to(self.server, token=token).call("Matrix", {}, PATIENCE_S)
+            self.assertEqual(self.server.token, f"Bearer {sent}")
         with self.assertRaises(ValueError) as raised:
             self.transport_to(self.server, token="made-up\nmore")
         self.assertNotIn("made-up", str(raised.exception))

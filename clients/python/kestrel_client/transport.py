@@ -88,11 +88,12 @@ def _parse_url(url: str) -> SplitResult:
 
 
 def _authorization(token: str | None) -> dict[str, str]:
-    """Takes a token as it is read from its file."""
-    token = (token or "").removeprefix("\ufeff").strip()
-    if not (token.isascii() and token.isprintable()):
+    """Takes a token as it is read from its file. A byte order mark is sent too, as it counts in a cluster's secret."""
+    token = (token or "").strip()
+    visible = token.removeprefix("\ufeff")
+    if not (visible.isascii() and visible.isprintable()):
         raise ValueError("the token must be one line of ASCII text")
-    return {"Authorization": f"Bearer {token}"} if token else {}
+    return {"Authorization": f"Bearer {token}".encode().decode("latin-1")} if visible else {}
 
 
 def _error_in(response: http.client.HTTPResponse, body: bytes) -> KestrelError:
