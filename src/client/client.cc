@@ -7,6 +7,7 @@
 #include "client/balancer.h"
 #include "client/error_details.h"
 #include "client/grids.h"
+#include "client/holdout.h"
 #include "client/methods.h"
 #include "cluster/view_follower.h"
 #include "net/json.h"
@@ -79,6 +80,7 @@ struct Client::State {
     options.token = checked_token(options.token);
     for (unsigned i = 0; i < std::max(1U, options.threads); ++i) workers.emplace_back(options);
     views.emplace(workers[0].thread.loop(), options.urls);
+    holdout.emplace(*views);
     for (Worker& worker : workers)
       worker.balancer.emplace(worker.thread.loop(), *views, Seeds{options.urls, options.urls});
     scope.emplace(workers[0].thread.loop());
@@ -152,7 +154,8 @@ struct Client::State {
       };
       const MapGrid& by = worker.grids.current();
       const auto replicas = Destination::near(home_region(by.grid, request), far_region(by.grid, request)).on(by.map);
-      worker.balancer->send(replicas, encode(method.path, request), effort, std::move(accept));
+      holdout->send(worker.thread.loop(), *worker.balancer, replicas, encode(method.path, request),
+                    request.min_snapshot(), effort, std::move(accept));
     });
   }
 
@@ -187,6 +190,7 @@ struct Client::State {
   std::atomic<SnapshotId> floor{0};
   std::atomic<unsigned> turn{0};
   std::atomic<bool> connected{false};
+  std::optional<Holdout> holdout;
   std::deque<Worker> workers;
   // These belong to the first worker's thread.
   std::optional<cluster::ViewFollower> views;

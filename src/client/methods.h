@@ -27,6 +27,8 @@ constexpr net::Method<v1::ListOverridesRequest, v1::ListOverridesResponse> kList
 constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetRegionGrid{
     "/kestrel.client.pb.Routing/GetRegionGrid", net::Access::kView, net::Lane::kBulk};
 
+// On an answer, its snapshot. On a query, its floor.
+constexpr std::string_view kSnapshotHeader = "Kestrel-Snapshot";
 // A response has this header if its snapshot has `no_lease`, so that a caller can tell without reading the body.
 constexpr std::string_view kNoLeaseHeader = "Kestrel-No-Lease";
 // On a request that carries Kestrel-Call: its caller will try no other node.

@@ -24,6 +24,8 @@ struct Destination {
   static Destination near(RegionId region, RegionId also = {}) { return {cluster::pb::QUERY, region, false, also}; }
   // The region's replicas only.
   static Destination holder_of(RegionId region) { return {cluster::pb::QUERY, region, true}; }
+  // The query nodes that the view has lost.
+  static Destination absent() { return holder_of({}); }
   // Says which map's regions are meant. By default they are those of the map that the view calls served.
   Destination on(MapKey regions_map) const { return {role, region, holders_only, also, regions_map}; }
 
