@@ -59,6 +59,16 @@ class Clients(ClusterTest):
         navigation = client.navigate(*self.places, route, min_saving=60)
         self.assertEqual((navigation.remaining, navigation.change_route), (self.seconds, False))
 
+    def test_python_can_leave_out_the_segments_that_a_driver_has_passed(self):
+        client = self.python_client()
+        route = client.route(self.places)
+        position = route.coordinates[len(route.coordinates) // 2]
+        first = client.navigate(position, self.places[1], route)
+        rest = route.without_first(first.segments_passed)
+        self.assertTrue(0 < len(rest.segments) < len(route.segments))
+        second = client.navigate(position, self.places[1], rest)
+        self.assertEqual((second.problem, second.remaining, second.segments_passed), ("", first.remaining, 0))
+
     def test_python_probes_may_have_numbers_as_ids_and_fractions_of_milliseconds(self):
         # Read, and then rejected for its place, so that this cluster still has no probes.
         lost = {"driver": 17, "unix_ms": time.time() * 1000 + 0.5, "lon": 0, "lat": 0}

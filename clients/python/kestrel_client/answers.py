@@ -1,6 +1,6 @@
 """What the calls take and give. Times are in seconds and distances in metres."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import TypedDict
 
 import numpy as np
@@ -93,6 +93,10 @@ class Route:
         lat_lon: Floats = ((zigzags >> 1) ^ -(zigzags & 1)).reshape(-1, 2).cumsum(axis=0) / 1e6
         return lat_lon[:, ::-1]
 
+    def without_first(self, segments: int) -> "Route":
+        """For the next call to `navigate`. Only `segments` changes."""
+        return replace(self, segments=self.segments[segments:])
+
     @staticmethod
     def read(reply: Json, snapshot: Snapshot) -> "Route":
         duration = reply.get("durationMs", 0) / 1000
@@ -109,6 +113,8 @@ class Navigation:
     problem: str
     best: Route
     change_route: bool
+    # How many of the route's segments are behind the driver. See Route.without_first.
+    segments_passed: int = 0
 
     @staticmethod
     def read(reply: Json) -> "Navigation":
@@ -116,7 +122,8 @@ class Navigation:
         problem = reply["current"].get("problem", "")
         remaining = None if problem else reply["current"].get("durationMs", 0) / 1000
         best = Route.read(reply["best"], snapshot)
-        return Navigation(snapshot, remaining, problem, best, reply.get("changeRoute", False))
+        passed = reply["current"].get("segmentsPassed", 0)
+        return Navigation(snapshot, remaining, problem, best, reply.get("changeRoute", False), passed)
 
 
 class _Fix(TypedDict):
