@@ -25,19 +25,22 @@ had their last failure within 5 s of the thaw. With no balancer and links of hal
 nginx did not repeat a large matrix that a cut-off node refused, as counting 503s would take every node out when callers refuse degraded
 answers. It now counts them in a step of their own, and falls back on one that does not.
 
-**Still open.**
+nginx checks no health, so gRPC pushes and large gRPC queries failed on a node that was cut from every other. It now sends `Kestrel-If-Ready` with them. A node
+that is not ready refuses such a call with HTTP 503, and gives a call that it had already taken its HTTP 503 or 504. A last try goes without, in case no node is
+ready. A node that is ready gives gRPC errors as before, so a loss of the ingest nodes brings no more tries. With a node cut off for 20 s, none of 1,961 calls failed, and one push took 10 s.
+A refusal followed by a failed connection then passed for a push that may be stored, so nginx now pairs each try's status with the bytes that it sent.
 
-- HAProxy can repeat only what fits its buffer of 72 KiB, so a larger push or matrix that meets a frozen node fails after 35 s. Its buffers
-  all have one size, and it takes one for the copy of each call that it may repeat, so 16 MiB was not tried. Ending the calls of a node that
-  fails its check would only fail them sooner, and would also end those of a node that is stopping.
-- A gRPC push or large query fails if its node is cut from every other node but not from the balancer. HAProxy stops using that node
-  within seconds, as it is not ready. nginx checks no health, and goes on. There is no test of this.
+**Still open.** HAProxy can repeat only what fits its buffer of 72 KiB, so a larger push or matrix that meets a frozen node fails after 35 s. Its buffers
+all have one size, and it takes one for the copy of each call that it may repeat, so 16 MiB was not tried. Ending the calls of a node that
+fails its check would only fail them sooner, and would also end those of a node that is stopping.
 
 **Tests.** `test_pushes_pass_a_node_that_is_cut_from_the_ingest_nodes` in `tests/end_to_end/balancers_test.py`, `Split/Relays.*` and the four tests
-after it, and `test_a_large_query_passes_a_node_that_refuses_it` in `balancer_refusals_test.py`. There, HAProxy's part of
+after it, and `test_a_large_query_passes_a_node_that_refuses_it` in `balancer_refusals_test.py`, with `test_nginx_takes_grpc_calls_*` and
+`test_nginx_doubts_only_a_push_whose_failed_try_was_sent`, and `Http2.ANodeThatIsNotReady*`. In that file, HAProxy's part of
 `test_a_large_call_passes_a_node_that_gives_no_reply` is expected to fail. So is its part of `test_a_large_push_passes_a_frozen_node` in
 `balancers_test.py`, which freezes a real node.
 
 **Cost.** Up to 32 pushes that time out on every node are sent three times, over 30 s. A caller that half-closes after a push counts as
 gone. HAProxy's file has two more lists of nodes for pushes. While every ingest node is frozen, relays add up to as much again to the query nodes' inbound traffic.
-Relayed calls carry a new header, `Kestrel-Relayed`.
+Relayed calls carry a new header, `Kestrel-Relayed`. Older nodes ignore `Kestrel-If-Ready`. While no node is ready, nginx sends such a gRPC call up to four times, and a
+push's refusal comes in a trailer, which a channel does not retry.

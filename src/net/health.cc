@@ -1,7 +1,5 @@
 #include "net/health.h"
 
-#include <mutex>
-
 #include "net/excerpt.h"
 #include "net/grpc.pb.h"
 
@@ -12,33 +10,34 @@ using State = pb::HealthCheckResponse;
 constexpr Method<pb::HealthCheckRequest, State> kCheck{kHealthCheckPath, Access::kOpen};
 constexpr Method<pb::HealthCheckRequest, State> kWatch{kHealthWatchPath, Access::kOpen};
 
-// Thousands of watchers ask at one instant, and share one look at the node.
 class Health {
  public:
   Health(std::string service, std::function<bool()> is_ready)
-      : service_(std::move(service)), is_ready_(std::move(is_ready)) {}
+      : service_(std::move(service)), readiness_(std::move(is_ready)) {}
 
   State of(const std::string& service, Instant now) {
-    constexpr Duration kShelfLife = 20ms;
-    const std::lock_guard lock{mutex_};
-    if (now >= expires_) {
-      status_ = is_ready_() ? State::SERVING : State::NOT_SERVING;
-      expires_ = now + kShelfLife;
-    }
+    const State::ServingStatus status = readiness_.at(now) ? State::SERVING : State::NOT_SERVING;
     State state;
-    state.set_status(service.empty() || service == service_ ? status_ : State::SERVICE_UNKNOWN);
+    state.set_status(service.empty() || service == service_ ? status : State::SERVICE_UNKNOWN);
     return state;
   }
 
  private:
   const std::string service_;
-  const std::function<bool()> is_ready_;
-  std::mutex mutex_;
-  State::ServingStatus status_ = State::UNKNOWN;
-  Instant expires_;
+  Readiness readiness_;
 };
 
 }  // namespace
+
+bool Readiness::at(Instant now) {
+  constexpr Duration kShelfLife = 20ms;
+  const std::lock_guard lock{mutex_};
+  if (now >= expires_) {
+    is_ready_ = look_();
+    expires_ = now + kShelfLife;
+  }
+  return is_ready_;
+}
 
 void serve_health(Router& router, std::string service, std::function<bool()> is_ready) {
   const auto health = std::make_shared<Health>(std::move(service), std::move(is_ready));

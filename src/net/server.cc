@@ -247,9 +247,10 @@ size_t Server::loop_count() const { return parts_->workers.size(); }
 
 Loop& Server::loop(size_t index) const { return parts_->workers.at(index).thread.loop(); }
 
-void Server::start(const Router& router) {
+void Server::start(const Router& router, std::function<bool()> is_ready) {
   KESTREL_CHECK(parts_->listener != nullptr);
   parts_->service.router = &router;
+  parts_->service.readiness.emplace(std::move(is_ready));
   parts_->started_listener = parts_->listener;
   parts_->accepting.loop().post([listener = std::move(parts_->listener)] { listener->accept(); });
 }

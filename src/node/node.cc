@@ -117,7 +117,7 @@ Node::Node(NodeOptions options)
   directory_.add_reporter(cluster::CpuReporter{});
   directory_.add_reporter([this](cluster::pb::Report& report) { complete_report(report); });
   router_.keep_to_cluster(cluster_, store::kCallsOfAnyCluster);
-  server_.start(router_);
+  server_.start(router_, [this] { return is_ready(); });
   spdlog::info("{} has map {}, and serves at {}", options.name, map_folder_.library().initial().id(),
                directory_.self().url());
 }
@@ -160,7 +160,7 @@ void Node::serve_monitoring() {
                           ? net::make_response(200, net::kTextType, "ready\n")
                           : net::make_response(503, net::kTextType, fmt::format("{}\n", fmt::join(reasons, "\n"))));
   });
-  net::serve_health(router_, "kestrel.v1.Kestrel", [this] { return vitals().reasons_not_ready().empty(); });
+  net::serve_health(router_, "kestrel.v1.Kestrel", [this] { return is_ready(); });
   router_.handle("GET", "/metrics", net::Access::kView, [this](const net::ExchangePtr& exchange) {
     exchange->respond(net::make_response(200, kMetricsType, metrics_text(vitals(), server_.calls(), BootClock::now())));
   });

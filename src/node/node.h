@@ -62,6 +62,7 @@ class Node {
   void serve_monitoring();
   void complete_report(cluster::pb::Report& report);
   Vitals vitals() const;
+  bool is_ready() const { return vitals().reasons_not_ready().empty(); }
   void hand_over_regions() const;
   void resign();
 

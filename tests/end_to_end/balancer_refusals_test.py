@@ -1,13 +1,18 @@
 """Behind the shipped settings, a push is called refused only if no try may have stored it. Nodes follow a script."""
 
 import contextlib
+import functools
 import http.client
 import http.server
 import json
+import re
 import select
+import shutil
 import signal
 import socket
 import socketserver
+import struct
+import subprocess
 import tempfile
 import threading
 import time
@@ -18,11 +23,15 @@ from urllib.parse import urlsplit
 
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
-from harness import KESTREL, PATIENCE_S, free_ports, get, stop, wait_for
+from harness import KESTREL, PATIENCE_S, as_admin, command, free_ports, get, stop, succeed, wait_for
 from known_bug import expect_known_bug
 
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
+ROUTE = "/kestrel.v1.Kestrel/Route"
+NAVIGATE = "/kestrel.v1.Kestrel/Navigate"
+# Two points, each at 1° E 1° N.
+ROUTE_REQUEST = 2 * (b"\n\x12" + struct.pack("<BdBd", 9, 1, 17, 1))
 HANG_UP = None
 SLOW_ANSWER = "slow"
 FROZEN = "frozen"
@@ -202,6 +211,10 @@ class Refusals(unittest.TestCase):
         with self.balancer(start_nginx, "") as urls:
             self.assertTrue(any(passes_soon(urls) for _ in range(50)))
 
+    def test_nginx_takes_a_huge_answer_past_a_frozen_node(self):
+        self.statuses_by_try["1000"] = 412
+        self.test_nginx_takes_a_large_answer_past_a_frozen_node()
+
     def test_large_queries_that_every_node_refuses_keep_no_other_from_a_node(self):
         self.start_http_nodes(self.nodes)
         with self.balancer(start_nginx, "") as urls:
@@ -292,7 +305,7 @@ class Refusals(unittest.TestCase):
             caller.result()
         self.assertEqual(statuses, {200})
 
-    def start_grpc_node(self, port):
+    def start_grpc_node(self, port, **more_handlers):
         def push(_, context):
             step = self.next_step()
             if step is HANG_UP:
@@ -306,7 +319,7 @@ class Refusals(unittest.TestCase):
             time.sleep(0.5)
             return b"answer"
 
-        handlers = {"PushProbes": push, "Matrix": pause_after_header}
+        handlers = {"PushProbes": push, "Matrix": pause_after_header, **more_handlers}
         methods = {name: grpc.unary_unary_rpc_method_handler(handler) for name, handler in handlers.items()}
         node = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("kestrel.v1.Kestrel", methods)])
         relay = self.enterContext(Relay(port, node.add_insecure_port("127.0.0.1:0")))
@@ -334,6 +347,88 @@ class Refusals(unittest.TestCase):
                             self.assertEqual(call.result(), b"receipt")
                         else:
                             self.assertIn(REASON, call.details())
+
+    def start_lone_node(self, port):
+        """A real one that reaches no other."""
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        succeed("map", "generate", "--segments", 10000, "--metros", 1, "--out", folder / "a.osm.pbf")
+        succeed("map", "build", folder / "a.osm.pbf", "--out", folder / "a.map")
+        flags = ["--role", "query", "--name", "lone", "--map", folder / "a.map", "--data", folder / "data"]
+        flags += ["--listen", f"127.0.0.1:{port}", "--ingest", f"127.0.0.1:{self.port + 7}", "--threads", 1]
+        node = self.enterContext(subprocess.Popen(command("node", *flags), stdin=subprocess.DEVNULL))
+        self.addCleanup(node.kill)
+        wait_for("the node", lambda: node.poll() is not None or get(f"http://127.0.0.1:{port}/live")[0])
+        self.assertIsNone(node.poll())
+
+    def push_and_route_behind_nginx(self, times):
+        """Gives the calls, which have ended. They skip the short tries, whose outcome depends on the machine."""
+        deploy = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        settings = shutil.copytree(DEPLOY / "nginx", deploy / "nginx") / "nginx.conf"
+        settings.write_text(settings.read_text().replace("limit_conn short_tries 1000;", "return 418;"))
+        start = functools.partial(start_nginx, deploy=deploy)
+        with self.balancer(start, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
+            options = {"metadata": [("authorization", as_admin()["Authorization"])], "wait_for_ready": True}
+            for path in (PUSH, ROUTE) * times:
+                call = channel.unary_unary(path).future(ROUTE_REQUEST, timeout=PATIENCE_S, **options)
+                call.code()
+                yield call
+
+    def test_nginx_takes_grpc_calls_past_a_node_that_is_cut_off(self):
+        self.script = [grpc.StatusCode.OK]
+        self.start_lone_node(self.nodes[0])
+        for port in self.nodes[1:]:
+            self.start_grpc_node(port, Route=lambda *_: b"answer")
+        self.assertEqual({call.code() for call in self.push_and_route_behind_nginx(6)}, {grpc.StatusCode.OK})
+
+    def test_nginx_takes_grpc_calls_to_any_node_if_none_is_ready(self):
+        self.start_lone_node(self.nodes[0])
+        push, route = self.push_and_route_behind_nginx(1)
+        self.assertEqual((push.code(), route.code()), (grpc.StatusCode.UNAVAILABLE,) * 2)
+        self.assertIn("cannot reach", push.details())
+        self.assertIn("no node that could answer", route.details())
+
+    def test_nginx_doubts_only_a_push_whose_failed_try_was_sent(self):
+        self.start_http_nodes(self.nodes[1:])
+        with self.balancer(start_nginx, "") as urls:
+            for script, status in [([503], 503), ([503, HANG_UP, 503], 504)]:
+                for _ in range(3):
+                    self.script = list(script)
+                    self.assertEqual(send(urls, PUSH, 10)[0], status, script)
+
+    def keeps_unread_routes_apart(self, haproxy_setting_to_drop, patience_s):
+        """Whether no call follows one on its connection to a node, which HAProxy then no longer reads."""
+
+        def navigate(port, request, context):
+            context.send_initial_metadata([("via", f"{context.peer()} to {port}")])
+            return request or bytes(8_000_000)
+
+        for port in self.nodes:
+            self.start_grpc_node(port, Navigate=functools.partial(navigate, port))
+        unread = set()
+        with self.balancer(start_haproxy, haproxy_setting_to_drop) as urls, contextlib.suppress(TimeoutError):
+            for request in [b""] * 6 + [b"short"] * 30:
+                caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=patience_s)
+                self.addCleanup(caller.close)
+                body = struct.pack(">BI", 0, len(request)) + request
+                caller.request("POST", NAVIGATE, body, {"Content-Type": "application/grpc", "TE": "trailers"})
+                reply = self.enterContext(caller.getresponse())
+                if reply.status == 504:  # A busy machine has paused the answer for a whole try.
+                    continue
+                self.assertEqual(reply.status, 200)
+                if reply.headers["via"] in unread:
+                    return False
+                if not request:
+                    unread.add(reply.headers["via"])
+            return True
+        return False
+
+    def test_haproxy_gives_a_route_that_is_not_read_its_own_connection(self):
+        self.assertTrue(self.keeps_unread_routes_apart("", PATIENCE_S))
+
+    def test_haproxy_does_so_in_an_overload_too(self):
+        ways_of_trips = re.search(r"( +use_backend trips.*\n)+", (DEPLOY / "haproxy/haproxy.cfg").read_text())[0]
+        right = self.keeps_unread_routes_apart(ways_of_trips, patience_s=5)
+        expect_known_bug("wire-haproxy-slow-reader-stalls-matching", right, always_shows=False)
 
     def test_a_grpc_answer_may_pause_after_its_header(self):
         for port in self.nodes:

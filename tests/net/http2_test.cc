@@ -4,6 +4,7 @@
 #include "net/deflated.h"
 #include "net/echo_server.h"
 #include "net/frames.h"
+#include "net/grpc.h"
 
 namespace kestrel::net {
 namespace {
@@ -52,6 +53,29 @@ TEST(Http2, AShortTryIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
   if (HasFailure()) return;
   EXPECT_THAT(client.send(frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0)).read("first"), HasSubstr("first"));
   EXPECT_THAT(client.send(call(3, "second")).read("second"), HasSubstr("second"));
+}
+
+// Only an HTTP error has a body, and so spells out its code.
+TEST(Http2, ANodeThatIsNotReadyGivesHttpErrorsToABalancerThatAsks) {
+  std::atomic<bool> is_ready{true};
+  EchoServer echo;
+  constexpr Method<Text, Text> kFail{"/test/Fail", Access::kQuery};
+  echo.router.handle(kFail, [](const TextCall& call) { call.reply(error(Code::kUnavailable, "degraded")); });
+  echo.server.start(echo.router, [&] { return is_ready.load(); });
+  RawClient client{echo.server.url()};
+  const auto call = [](uint32_t stream, std::string_view path, const char* field = "kestrel-if-ready") {
+    return header(stream, "POST", path, {{"content-type", "application/grpc"}, {field, "1"}}) +
+           frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, grpc::with_prefix(text("words").SerializeAsString()));
+  };
+  client.send(preface(65'535) + call(1, kFail.path) + call(3, kHold.path) + call(5, kEcho.path));
+  EXPECT_THAT(client.read("words"), testing::Not(HasSubstr("unavailable")));
+
+  is_ready = false;
+  std::this_thread::sleep_for(50ms);  // Longer than a look at the node lasts.
+  echo.held.get_future().get().reply(error(Code::kDeadlineExceeded, "cut off"));
+  EXPECT_THAT(client.read("deadline_exceeded"), HasSubstr("deadline_exceeded"));
+  EXPECT_THAT(client.send(call(7, kEcho.path)).read("unavailable"), HasSubstr("unavailable"));
+  EXPECT_THAT(client.send(call(9, kEcho.path, "other")).read("words"), HasSubstr("words"));
 }
 
 TEST(Http2, UnfinishedRequestsShareOneAllowance) {

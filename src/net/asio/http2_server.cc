@@ -254,7 +254,7 @@ void Http2Server::write(const Ticket& ticket, Response response) {
   if (stream == nullptr) return;  // The caller has cancelled it.
   stream->stage = Stage::kResponse;
   if (ticket.origin != nullptr) add_sharing_fields(response.headers, *ticket.origin);
-  if (response.status == kNeedsLongTry) stream->grpc_type.reset();
+  if (response.is_for_balancer) stream->grpc_type.reset();
   if (!stream->grpc_type) {
     write_plain(*stream, response);
     if (!ticket.head_only) stream->response.bytes = std::move(response.body);

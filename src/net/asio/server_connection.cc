@@ -238,6 +238,7 @@ Result<> ServerConnection::check_header(const Request& request, Ticket& ticket, 
   if (ticket.granted == Access::kQuery) {
     if (const auto ms = request.headers.find(kShortTryHeader)) ticket.short_try_ms = parse_unsigned(*ms);
   }
+  ticket.needs_readiness = request.headers.find(kIfReadyHeader).has_value();
   is_trusted_ |= ticket.granted >= Access::kAdmin;
   ticket.max_body_bytes = ticket.granted == Access::kNode ? options.max_node_body_bytes : options.max_body_bytes;
   if (ticket.granted == Access::kOpen && !options.security.knows_caller(request)) {
@@ -280,7 +281,16 @@ Result<ByteBudget::Share> ServerConnection::charge_call(const Ticket& ticket, co
   return no_room("too many calls are waiting on this node");
 }
 
+bool ServerConnection::is_unready_for(const Ticket& ticket) {
+  return ticket.needs_readiness && !service_.readiness->at(loop().now());
+}
+
 void ServerConnection::dispatch(Ticket ticket, Request request) {
+  if (is_unready_for(ticket)) {
+    Response refusal = error_response({Code::kUnavailable, "this node is not ready"});
+    refusal.is_for_balancer = true;
+    return answer(ticket, std::move(refusal));
+  }
   Result<ByteBudget::Share> charge = charge_call(ticket, request);
   if (!charge) return answer(ticket, error_response(charge.error()));
   if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
@@ -342,7 +352,10 @@ void ServerConnection::answer(Ticket ticket, Response response) {
 void ServerConnection::respond(const Ticket& ticket, Response response) {
   --unanswered_;
   if (ticket.is_paced) paced_since_.erase(paced_since_.find(ticket.arrived));
-  if (may_be_cut_off(ticket, response.body.size(), loop().now())) response = {.status = kNeedsLongTry};
+  if (may_be_cut_off(ticket, response.body.size(), loop().now())) {
+    response = {.status = kNeedsLongTry, .is_for_balancer = true};
+  }
+  if ((response.status == 503 || response.status == 504) && is_unready_for(ticket)) response.is_for_balancer = true;
   const bool may_refuse = Allowances::may_refuse_response(ticket.granted) && response.body.size() > kRefusalBytes;
   if (may_refuse && !make_room_for_response(response.body.size())) {
     response = error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s});

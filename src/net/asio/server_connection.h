@@ -18,6 +18,7 @@ struct Service {
 
   ServerOptions options;
   const Router* router = nullptr;
+  std::optional<Readiness> readiness;
   std::unique_ptr<asio::ssl::context> tls;
   Allowances allowances{options.max_receiving_bytes, options.max_unsent_bytes};
   // How many connections beyond the limit each loop keeps until they show who they are. The oldest makes way.
@@ -65,6 +66,8 @@ struct Ticket {
   Instant arrived;
   // From a query's kShortTryHeader.
   std::optional<uint64_t> short_try_ms;
+  // It has kIfReadyHeader.
+  bool needs_readiness = false;
 };
 
 // What is known of a caller that has been prodded.
@@ -164,6 +167,7 @@ class ServerConnection final : public Wire {
  private:
   void join_those_beyond_limit();
   void shake_hands_in_turn();
+  bool is_unready_for(const Ticket& ticket);
   Result<> check_header(const Request& request, Ticket& ticket, bool is_multiplexed);
   Result<ByteBudget::Share> charge_call(const Ticket& ticket, const Request& request) const;
   void respond(const Ticket& ticket, Response response);
