@@ -397,14 +397,16 @@ class Refusals(unittest.TestCase):
 
     def keeps_unread_routes_apart(self, haproxy_setting_to_drop, patience_s):
         """Whether no call follows one on its connection to a node, which HAProxy then no longer reads."""
+        unread, followed = set(), set()
 
         def navigate(port, request, context):
-            context.send_initial_metadata([("via", f"{context.peer()} to {port}")])
+            via = f"{context.peer()} to {port}"
+            followed.update({via} & unread)
+            context.send_initial_metadata([("via", via)])
             return request or bytes(8_000_000)
 
         for port in self.nodes:
             self.start_grpc_node(port, Navigate=functools.partial(navigate, port))
-        unread = set()
         with self.balancer(start_haproxy, haproxy_setting_to_drop) as urls, contextlib.suppress(TimeoutError):
             for request in [b""] * 6 + [b"short"] * 30:
                 caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=patience_s)
@@ -415,12 +417,9 @@ class Refusals(unittest.TestCase):
                 if reply.status == 504:  # A busy machine has paused the answer for a whole try.
                     continue
                 self.assertEqual(reply.status, 200)
-                if reply.headers["via"] in unread:
-                    return False
                 if not request:
                     unread.add(reply.headers["via"])
-            return True
-        return False
+        return not followed
 
     def test_haproxy_gives_a_route_that_is_not_read_its_own_connection(self):
         self.assertTrue(self.keeps_unread_routes_apart("", PATIENCE_S))
