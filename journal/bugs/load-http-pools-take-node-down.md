@@ -15,7 +15,8 @@ TLS 500 ms.
 That was not enough for pools with a deadline of 2 s. They stayed, 16,000 sockets were ready at once, and 85% of another caller's
 matching calls still failed. So once a round takes 100 ms, plain connections queue before they read on, 64 in each turn.
 
-With either deadline, no other caller's matching call and no `/live` now fails. The pools' own calls still fare
+With either deadline, no other caller's matching call now fails. One `/live` failed in nine runs of the case, and
+[a stall](load-stall-fills-accept-queue.md) can make it take over a second. The pools' own calls still fare
 [badly](load-many-callers-overload-serves-little.md).
 
 A tester (a model) then ran the case under TLS, where 535 of 998 matching calls failed, and 619 of 988 in a second run. A

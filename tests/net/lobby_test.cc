@@ -1,15 +1,20 @@
 #include "net/asio/lobby.h"
 
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
 #include <deque>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "net/echo_server.h"
 #include "net/raw_client.h"
+#include "support/known_bug.h"
 
 namespace kestrel::net {
 namespace {
@@ -94,6 +99,40 @@ TEST(Overload, CallersThatHaveGivenUpCostTheLoopNothing) {
   EXPECT_LE(open_files(), kCallers / 4);
   release.set_value();
   EXPECT_THAT(patient.read("\r\n"), testing::HasSubstr("200"));
+}
+
+// Whether all can connect to a server that accepts nothing, as in a stall. Empty without the right to make a network.
+std::optional<bool> can_all_wait(int callers, int somaxconn) {
+  const auto in_own_network = [&]() -> std::optional<bool> {
+    if (unshare(CLONE_NEWNET) != 0 || !(std::ofstream{"/proc/sys/net/core/somaxconn"} << somaxconn << std::flush))
+      return std::nullopt;
+    const int control = socket(AF_INET, SOCK_DGRAM, 0);
+    const ifreq loopback{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
+    const bool is_up = ioctl(control, SIOCSIFFLAGS, &loopback) == 0;
+    close(control);
+    if (!is_up) return std::nullopt;
+    const Server server{{}};
+    const sockaddr_in address{AF_INET, htons(Address::parse(server.url())->port), {htonl(INADDR_LOOPBACK)}};
+    const timeval patience{.tv_sec = 2};
+    bool is_in = true;
+    for (int i = 0; i < callers && is_in; ++i) {
+      const int caller = socket(AF_INET, SOCK_STREAM, 0);
+      setsockopt(caller, SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
+      is_in = connect(caller, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+      EXPECT_TRUE(is_in || errno == EINPROGRESS);
+      close(caller);
+    }
+    return is_in;
+  };
+  return std::async(std::launch::async, in_own_network).get();
+}
+
+TEST(Overload, ACrowdCanWaitOutAStall) {
+  constexpr int kLinuxDefault = 4'096;
+  const std::optional<bool> if_allowed = can_all_wait(6'000, 65'535);
+  if (!if_allowed) GTEST_SKIP() << "it needs a network of its own";
+  EXPECT_TRUE(*if_allowed);
+  test::expect_known_bug("load-stall-fills-accept-queue", can_all_wait(6'000, kLinuxDefault).value_or(false));
 }
 
 // Each call takes a while, and its caller has the next one ready. The handler ends turns as a CallQueue does.
