@@ -148,6 +148,7 @@ net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> u
                                          : as_safe_as(named.front(), members));
     if (leader != hellos.end()) {
       leader_url = urls[leader - hellos.begin()];
+      request.set_seen_ballot(Membership::version_of((*leader)->roster().membership()).ballot);
       const Result<pb::Nothing> changed =
           co_await scope.call(leader_url, wire::kChangeMembers, request, kChangeTimeout);
       if (changed) co_return Result<>{};

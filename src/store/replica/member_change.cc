@@ -15,7 +15,7 @@ net::Task<Result<pb::Nothing>> MemberChange::on_change(pb::Members& wanted) {
   if (!members) co_return error_of(members);
   const uint64_t ballot = draw_ballot();
 
-  Result<> done = co_await take_over(ballot);
+  Result<> done = co_await take_over(ballot, wanted.has_seen_ballot() ? wanted.seen_ballot() : UINT64_MAX);
   // A handover is never undone, because some nodes may already count on the new set alone.
   if (done && !roster_.membership().next_voters.empty()) done = co_await hand_over(ballot);
   if (done) done = co_await admit_learners(ballot, *members);
@@ -30,10 +30,12 @@ net::Task<Result<pb::Nothing>> MemberChange::on_change(pb::Members& wanted) {
 // Random low bits keep two leaders' ballots apart, even if one has lost its disk.
 uint64_t MemberChange::draw_ballot() { return ((roster_.highest_ballot() >> 32) + 1) << 32 | random_() >> 32; }
 
-net::Task<Result<>> MemberChange::take_over(uint64_t ballot) {
+net::Task<Result<>> MemberChange::take_over(uint64_t ballot, uint64_t seen_ballot) {
   roster_.raise_ballot(ballot);
   const Result<> promised = co_await confirm(ballot);
   if (!promised) co_return promised;
+  if (roster_.membership().version.ballot > seen_ballot)
+    co_return error(Code::kUnavailable, "the ingest nodes have been changed since this change was asked for");
   co_return co_await step_to(ballot, roster_.membership());
 }
 

@@ -12,6 +12,9 @@ namespace kestrel::store {
 // Any node may lead a change. As in Paxos it takes a higher ballot, and builds on the newest membership that a quorum
 // knows. It stops with `aborted` when it hears of a higher ballot, so two changes at once cannot split the cluster.
 // Ballots and memberships travel in every header.
+//
+// A request that was long on its way must not undo a later change. So it names the ballot that its sender saw, and is
+// refused if there has been a change since. A sender that is still waiting then looks again.
 class MemberChange {
  public:
   MemberChange(net::Scope& scope, Roster& roster, MemberLinks& peers, Random& random)
@@ -23,7 +26,7 @@ class MemberChange {
   uint64_t draw_ballot();
 
  private:
-  net::Task<Result<>> take_over(uint64_t ballot);
+  net::Task<Result<>> take_over(uint64_t ballot, uint64_t seen_ballot);
   net::Task<Result<>> admit_learners(uint64_t ballot, const Members& wanted);
   net::Task<Result<>> hand_over(uint64_t ballot);
 

@@ -389,6 +389,28 @@ TEST_F(StoreStory, ADeadNodeIsReplacedWithNoBatchRefused) {
   append(3);
 }
 
+// The link is cut at each moment of the first command in turn, and so at times with its request on the way.
+TEST_F(StoreStory, AChangeThatWasGivenUpDoesNotUndoALaterOne) {
+  begin(3, 1);
+  for (Duration moment = 0ms; moment < 3ms; moment += 100us) {
+    {
+      net::Scope command{cluster_->operator_machine()};
+      const auto change = [](net::Task<Result<>> task) -> net::Task<> { std::ignore = co_await task; };
+      command.spawn(change(store::change_members(command, cluster_->urls({kA}), cluster_->urls({kA, kB, 3}), 1min)));
+      wait(moment);
+      cluster_->world().network().cut(cluster_->operator_machine(), machine(kA));
+      wait(100ms);
+    }
+    wait(3s);
+    const std::vector<std::string> wanted = cluster_->urls({kA, kB, kC});
+    ASSERT_TRUE(cluster_->run(store::change_members(cluster_->scope(), cluster_->urls({kB}), wanted, 1min)));
+    cluster_->world().network().mend_all();
+    wait(3s);
+    ASSERT_THAT(cluster_->node(kB).replica().status()->members, testing::UnorderedElementsAreArray(wanted))
+        << moment.count();
+  }
+}
+
 TEST_F(StoreStory, AChangeToANodeThatIsNotThereChangesNothing) {
   const std::vector<std::string> wanted{machine(kA).url(), machine(kB).url(), "http://misspelt:1"};
   const Result<> changed = cluster_->run(store::change_members(cluster_->scope(), cluster_->all_urls(), wanted, 10s));
