@@ -14,8 +14,11 @@ message names it.
 That still lost a change that was in no snapshot yet, and an override whose manifest the node had but not its blob. The simulation
 showed both. Each survivor may be ahead in another log, so a refusal would not do: the node now copies those from all of them first.
 
-**Tests.** `DiskStory.ASalvageIsRefusedBesideANodeWithLaterSnapshots` and
-`ASalvageTakesTheBatchesAndBlobsThatOnlyAnotherSurvivorHolds`.
+A survivor that runs 0.6.0 cannot be copied from, and a salvage beside one lost its override in silence, in one run of one. It is now refused. With
+that folder under the new program, the override was kept.
+
+**Tests.** `DiskStory.ASalvageIsRefusedBesideANodeWithLaterSnapshots`, `ASalvageTakesTheBatchesAndBlobsThatOnlyAnotherSurvivorHolds` and
+`ASalvageIsRefusedBesideASurvivorWhoseReleaseCannotBeCopiedFrom`.
 
 **Cost.** To salvage an older disk on purpose, stop the newer nodes first. There is a new call, `GetPage`, and `HelloReply` has a new
-field, so no batches are copied from a survivor that runs 0.6.0 or earlier.
+field, so a survivor that runs 0.6.0 or earlier must be upgraded or stopped first.

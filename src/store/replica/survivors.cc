@@ -21,6 +21,13 @@ tl::unexpected<Error> another_salvage() {
 net::Task<Result<>> Survivors::copy_from(const std::vector<Result<pb::HelloReply>>& hellos) {
   for (const Result<pb::HelloReply>& hello : hellos) {
     if (!hello || hello->roster().cluster() != roster_.cluster()) continue;
+    if (!hello->has_ends() && !hello->empty()) {
+      co_return error(
+          Code::kFailedPrecondition,
+          "{} runs 0.6.0 or earlier, and cannot hand over what it holds; start it with this release, or stop "
+          "it first to give that up",
+          hello->roster().url());
+    }
     Result<> copied = co_await copy_logs(*hello);
     if (copied) copied = co_await copy_blobs(hello->roster().url());
     if (copied) continue;

@@ -556,6 +556,28 @@ TEST_F(DiskStory, ASalvageTakesTheBatchesAndBlobsThatOnlyAnotherSurvivorHolds) {
   }
 }
 
+TEST_F(DiskStory, ASalvageIsRefusedBesideASurvivorWhoseReleaseCannotBeCopiedFrom) {
+  begin(5);
+  cluster_->stop_watching_disks();
+  append(kB);
+  store::pb::HelloReply hello;
+  *hello.mutable_roster() = roster_on(disk(kB));
+  hello.mutable_roster()->set_url("http://old:1");
+  Machine& old = cluster_->world().add_machine(hello.roster().url(), [hello](Machine& machine) {
+    machine.router().handle(store::wire::kHello, [hello](const auto& call) { call.reply(hello); });
+    return std::make_shared<net::Scope>(machine);
+  });
+  cut_all_power();
+  cluster_->node(kA).seeds.push_back(old.url());
+  machine(kA).start();
+  wait(5s);
+  const Result<> refused = salvage(kA);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("runs 0.6.0 or earlier"));
+  old.kill();
+  EXPECT_TRUE(salvage(kA));
+}
+
 TEST_F(DiskStory, WhatASalvageLostIsRememberedThroughManyStarts) {
   cluster_->stop_watching_disks();
   const Receipt kept = append(kB);
