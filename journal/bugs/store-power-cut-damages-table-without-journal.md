@@ -14,7 +14,7 @@ since the sync mark may lag.
 3. It copies the blocks that a removed file shares with a live one. It can pick the room for that before it has seen the newest inodes, and overwrite their files.
 
 **Fixes.** For the first, `remove_file` opens a file, unlinks it, syncs it and then closes it, so the inode is dead on disk before any of its blocks is free.
-RocksDB's files, blobs, old tables and maps go that way. Files of up to four blocks need no list of extents, and are not synced. For the second, a log's
+RocksDB's files, blobs, old tables, maps, drafts and the files that drafts replace go that way. Files of up to four blocks need no list of extents, and are not synced. For the second, a log's
 length is set 16 MiB ahead of its writes, as a hole, and RocksDB's manifest starts anew at 8 KiB.
 
 An earlier attempt made RocksDB sync with `fsync` and allocate no room ahead. That cut the damage from 16 starts in 146 cuts to 3 in 189, and stays.
@@ -29,12 +29,12 @@ are a program that writes a table and blobs, cut by freezing the file system und
 | Writes with no pause, and a new log every 30 ms | | 3 of 360 | 1 of 1,392 |
 
 **What stays.** That one was the third way. The table's checksums showed it, so a node would rebuild. Syncing small removed files too was tried: the cuts
-with shared blocks fell from 29% to 5%, but not to none, and each small blob would cost a slow disk a third sync. Abandoned drafts, and files that other programs remove, can do
+with shared blocks fell from 29% to 5%, but not to none, and each small blob would cost a slow disk a third sync. Drafts were not the cause, as that program writes none. Files that other programs remove can do
 the same harm, so the manual asks for a journal.
 
-**Tests.** `RocksDiskTest.SyncsTheInodesOfRemovedFilesBeforeTheirBlocksAreFree`, which has the expected failure for a small file,
+**Tests.** `RocksDiskTest.SyncsTheInodesOfRemovedFilesBeforeTheirBlocksAreFree`, which has the expected failure for a small file, `NorAreThoseOfDraftsOrOfTheFilesThatTheyReplace`,
 `NoSyncedWriteMakesALogLongerOrNeedsABlockOfExtentsInTheManifest` and `SyncsItsLogWithTheInode`. Real cuts need root and loop mounts, so no test makes them.
 
-**Cost.** One more sync for each removed file of over 16 KiB, in the background, and one for each 16 MiB of a log after the first. An open log
+**Cost.** One more sync for each removed file of over 16 KiB, in the background but for drafts, and one for each 16 MiB of a log after the first. An open log
 looks up to 16 MiB larger than it is. With the earlier attempt, the median push of 200 probes took 3.8 and 4.9 ms in two runs of 600 on a shared machine,
 against 3.5 and 3.9 ms before. With every sync 300 ms slower, a batch reached a snapshot in 11 s, against 9 s, in one run each.

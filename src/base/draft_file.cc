@@ -5,12 +5,11 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <cerrno>
-#include <cstdio>
 #include <regex>
 #include <system_error>
 
 #include "base/error.h"
+#include "base/remove_file.h"
 #include "base/scope_exit.h"
 
 namespace kestrel {
@@ -38,7 +37,7 @@ void DraftFile::remove_abandoned(const std::filesystem::path& folder, std::strin
     if (!name.starts_with(start) || !name.ends_with(".partial") || !std::regex_match(name, kDraftName)) continue;
     const int descriptor = ::open(entry.path().c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
     if (descriptor < 0) continue;
-    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) ::unlink(entry.path().c_str());
+    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) std::ignore = remove_file(entry.path());
     ::close(descriptor);
   }
 }
@@ -54,7 +53,7 @@ DraftFile::DraftFile(const std::filesystem::path& file)
 }
 
 DraftFile::~DraftFile() {
-  ::unlink(draft_.c_str());
+  std::ignore = remove_file(draft_);
   if (lock_ >= 0) ::close(lock_);
 }
 
@@ -63,7 +62,7 @@ void DraftFile::put_in_place(Durability durability) const {
     fail(Code::kFailedPrecondition, "cannot write {}: its draft is empty", file_.string());
   }
   if (durability == kSynced && !sync(draft_)) fail_to_write();
-  if (std::rename(draft_.c_str(), file_.c_str()) != 0) fail_to_write();
+  if (const std::error_code failure = replace_file(file_, draft_)) fail_to_write(failure);
   if (durability == kSynced && !sync(file_.parent_path())) fail_to_write();
 }
 
@@ -71,8 +70,8 @@ void DraftFile::remove_earlier() const {
   if (::unlink(file_.c_str()) != 0 && errno != ENOENT) fail_to_write();
 }
 
-void DraftFile::fail_to_write() const {
-  fail(Code::kFailedPrecondition, "cannot write {}: {}", file_.string(), std::generic_category().message(errno));
+void DraftFile::fail_to_write(std::error_code cause) const {
+  fail(Code::kFailedPrecondition, "cannot write {}: {}", file_.string(), cause.message());
 }
 
 }  // namespace kestrel

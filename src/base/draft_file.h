@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cerrno>
 #include <filesystem>
 #include <string_view>
+#include <system_error>
 
 namespace kestrel {
 
@@ -31,8 +33,8 @@ class DraftFile {
   void put_in_place(Durability durability) const;
   // Removes the earlier file, if any, where it must not be seen beside another that is new. Throws a Failure.
   void remove_earlier() const;
-  // Throws a Failure that names the file and gives errno as the cause.
-  [[noreturn]] void fail_to_write() const;
+  // Throws a Failure that names the file.
+  [[noreturn]] void fail_to_write(std::error_code cause = {errno, std::generic_category()}) const;
 
  private:
   std::filesystem::path file_;

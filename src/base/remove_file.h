@@ -11,5 +11,7 @@ namespace kestrel {
 // e2fsck takes that inode for a live one, and "mends" its list of extents, in a block that now holds another file's.
 // So this syncs the nameless inode while it still has its blocks.
 std::error_code remove_file(const std::filesystem::path& file);
+// Renames `by` to `file`, and takes the same care of an earlier file of that name.
+std::error_code replace_file(const std::filesystem::path& file, const std::filesystem::path& by);
 
 }  // namespace kestrel

@@ -14,6 +14,7 @@
 #include <set>
 #include <thread>
 
+#include "base/draft_file.h"
 #include "net/loop_thread.h"
 #include "store/rocks/table.h"
 #include "support/known_bug.h"
@@ -315,6 +316,24 @@ TEST_F(RocksDiskTest, SyncsTheInodesOfRemovedFilesBeforeTheirBlocksAreFree) {
   for (const fs::path& file : {replayed_log, blob, set_aside_log}) EXPECT_TRUE(synced_removals.contains(file)) << file;
   test::expect_known_bug("store-power-cut-damages-table-without-journal",
                          synced_removals.contains(blob.parent_path() / "small"));
+}
+
+// Maps arrive as drafts, on the same disk.
+TEST_F(RocksDiskTest, NorAreThoseOfDraftsOrOfTheFilesThatTheyReplace) {
+  const auto fill = [](const fs::path& file) {
+    std::ofstream{file} << std::string(1 << 20, 'x');
+    return fs::canonical(file);
+  };
+  fs::create_directories(folder_ / "maps");
+  const fs::path replaced = fill(folder_ / "maps/a.map");
+  const fs::path abandoned = fill(folder_ / "maps/a.map.77-1.partial");
+  const fs::path given_up = fill(DraftFile{replaced}.path());
+  const DraftFile draft{replaced};
+  fill(draft.path());
+  draft.put_in_place(DraftFile::kSynced);
+
+  const std::lock_guard lock{removals_mutex};
+  for (const fs::path& file : {replaced, abandoned, given_up}) EXPECT_TRUE(synced_removals.contains(file)) << file;
 }
 
 // Or else that repair drops an extent that passes the length on disk, with the synced writes in it.
