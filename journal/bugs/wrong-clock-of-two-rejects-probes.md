@@ -24,10 +24,13 @@ say nothing, the [witnesses](wrong-clock-behind-after-fork.md) decide. At first 
 wrong clock accepted then chose that clock. The balance must now be a tenth of at least ten recent probes, whose number is a second new field of `GetTimeReply`.
 `NorFromOnePhoneThatOnlyItAcceptsInAFeedThatIsLate` tests it.
 
+Such a phone also left answers degraded. Its lone batch was stamped by the fast clock, and so dated its region's feed in the future, which counts as
+unknown. A fix now dates its place as if it had been received no later than the owner's present, and just as late. In a backlog such a batch also moved the matcher's present
+ahead, which wiped out the evidence. It no longer does. `OneFastPhone.*` and the two `TrackerTest.*AFastClockHasStamped*` test that.
+
 **What stays.** Of three clocks read that all differ, the middle one counts. With no witnesses, a feed over 30 s late, and a clock that is ahead by under an
 hour, a node goes by its own. That looks just like a right clock beside a slow one, with a feed that is later by their difference. Most probes
 being wrong or late by just what the wrong clock is would make that one win, and so would a feed over an hour late that only a slow clock accepts.
-During a tie, a tester saw one phone that only the fast clock accepts leave answers marked degraded, though the jam showed. That was not traced.
 
 **Tests.** `OneWrongClock.ItsNodeStillTakesProbes`, `HidesNoJam`, `NorDoesOneThatIsOnlyMinutesAheadOnANodeThatGetsNoProbes`,
 `NorOneOfAFollowerThatGetsAllProbes` and `TwoWrongClocksOfFive.HideNoJamThoughOnlyThreeNodesStart`.

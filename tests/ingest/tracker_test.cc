@@ -68,6 +68,29 @@ TEST_F(TrackerTest, ANewOwnerOfAVeryBusyRegionReplaysNothing) {
   EXPECT_EQ(store::Coverage{tracker_.draft(kStartMs).seal.replay_from()}, up_to(1));
 }
 
+TEST_F(TrackerTest, ALateFeedThatAFastClockHasStampedIsStillLate) {
+  const int64_t received_ms = kStartMs + to_ms(1h);
+  std::string part;
+  traffic::pack_fix({.unix_ms = received_ms - to_ms(15min), .place = town_.place('A')}, received_ms, part);
+  const store::RegionRead read{.items = {{up_to(1).ends().front(), part}}, .coverage = up_to(1)};
+  tracker_.take({&read, 1}, kStartMs);
+  EXPECT_EQ(tracker_.draft(kStartMs).seal.fixes_unix_ms(), kStartMs - to_ms(15min));
+}
+
+TEST_F(TrackerTest, ABatchThatAFastClockHasStampedAgesNoEvidenceInABacklog) {
+  traffic::Estimate known = tracker_.draft(kStartMs).estimate;
+  std::ranges::fill(known.evidence, 100);
+  snapshot::pb::Seal seal;
+  seal.set_made_unix_ms(kStartMs);
+  Tracker next{town_.map(), RegionId{0}, 1, seal};
+  ASSERT_TRUE(next.restore(known));
+  const std::string part = part_at(1200);
+  store::RegionRead read{.items = {{up_to(1).ends().front(), part}}, .coverage = up_to(1)};
+  read.more = true;
+  next.take({&read, 1}, kStartMs);
+  EXPECT_EQ(next.draft(kStartMs).estimate.evidence, known.evidence);
+}
+
 TEST_F(TrackerTest, ALateBatchAfterAnOutageDoesNotAgeTheEvidenceTwice) {
   const auto evidence_after = [&](bool late_batch_leaves_more) {
     traffic::Estimate known = tracker_.draft(kStartMs).estimate;

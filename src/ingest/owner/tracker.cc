@@ -19,6 +19,8 @@ constexpr uint64_t kManyBatches = 10'000;
 constexpr size_t kMaxQueuedFixes = 1'000'000;
 
 constexpr size_t kMaxHorizons = 512;
+// A batch that was received later than that after the present has been stamped by another clock.
+constexpr int64_t kMostLeadMs = 60'000;
 
 uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& later) {
   uint64_t batches = 0;
@@ -58,7 +60,7 @@ size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) 
 
   for (const store::RegionRead& read : reads) {
     if (!first_ends_ && read.horizon) first_ends_ = read.horizon->ends;
-    for (const store::RegionRead::Item& item : read.items) new_fixes += add(item);
+    for (const store::RegionRead::Item& item : read.items) new_fixes += add(item, unix_ms);
   }
   has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
 
@@ -75,7 +77,7 @@ size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) 
   return new_fixes;
 }
 
-size_t Tracker::add(const store::RegionRead::Item& item) {
+size_t Tracker::add(const store::RegionRead::Item& item, int64_t unix_ms) {
   const Result<int64_t> received_ms = traffic::unpack_fixes(item.bytes, unpacked_);
   if (!received_ms) {
     spdlog::error("region {} passes over batch {}: {}", region_, item.receipt.text(), received_ms.error().message);
@@ -94,7 +96,8 @@ size_t Tracker::add(const store::RegionRead::Item& item) {
   traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : use);
   fixes_taken_ += unpacked_.size();
   fixes_queued_ += unpacked_.size();
-  input_unix_ms_ = fixes_queued_ == unpacked_.size() ? *received_ms : std::max(input_unix_ms_, *received_ms);
+  if (*received_ms <= unix_ms + kMostLeadMs)
+    input_unix_ms_ = fixes_queued_ == unpacked_.size() ? *received_ms : std::max(input_unix_ms_, *received_ms);
   return replayed ? 0 : unpacked_.size();
 }
 

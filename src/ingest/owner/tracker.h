@@ -59,7 +59,7 @@ class Tracker {
     uint64_t fixes_taken = 0;
   };
 
-  size_t add(const store::RegionRead::Item& item);
+  size_t add(const store::RegionRead::Item& item, int64_t unix_ms);
   void advance();
   void note_horizon(const std::optional<store::Horizon>& horizon);
   const store::Coverage& replay_from(int64_t unix_ms);
