@@ -16,6 +16,7 @@ and one snapshot would give two answers.
 **Why it cannot be fixed there.** An id stands for one set of weights for ever, so the weights without the override need a new id. That id
 must be on a majority of disks before an answer names it, or a power cut could give it to other weights. Disks that take no write cannot hold
 it. Committing it ahead of time does not help: every later snapshot needs a higher id, so each would have to come with a twin for every end of
-an override that lies ahead, sealed and stored in full. What is left is to refuse calls, which is worse than a road that stays closed.
+an override that lies ahead, sealed and stored in full. Room that is set aside for it was weighed, and not built: a node already keeps 256 MiB from
+itself, so only another program can fill the disk, and that would take the room as soon as it was given up. What is left is to refuse calls, which is worse than a road that stays closed.
 
 **Tests.** `OverrideEnd.ComesOnTimeWithAMinorityOfDisksFull` passes. `ComesOnTimeWithEveryDiskFull` is expected to fail.

@@ -19,6 +19,10 @@ class History {
   void note_snapshot(const snapshot::Snapshot& snapshot, const simulation::Machine& heard_by);
   // From now on snapshots may lack batches, as a majority has gone back in time.
   void allow_fork() { may_fork_ = true; }
+  // For a salvage: the other batches were only on disks that are gone.
+  void give_up_batches_beyond(const store::Coverage& held) {
+    std::erase_if(batches_, [&](const Batch& batch) { return !batch.covered && !held.covers(batch.receipt.stored); });
+  }
 
   size_t acknowledged() const { return batches_.size(); }
   size_t snapshots() const { return manifests_.size(); }
